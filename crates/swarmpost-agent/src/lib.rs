@@ -1,0 +1,1 @@
+//! What every node does whatever its role: enrol, keep the map, rotate keys, report.

@@ -1,0 +1,85 @@
+//! RFC 9180 HPKE in base mode, with X25519, HKDF-SHA256 and AES-128-GCM.
+
+use std::fmt;
+
+use aws_lc_rs::agreement::{PrivateKey, X25519};
+use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_128 as SUITE;
+use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePrivateKey, HpkePublicKey};
+use serde::{Deserialize, Serialize};
+
+/// The one-use public key that starts a sealed message.
+pub const ENCAPSULATED_BYTES: usize = 32;
+/// What sealing adds to a plaintext.
+pub const OVERHEAD_BYTES: usize = ENCAPSULATED_BYTES + 16;
+
+/// An X25519 public key.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealingKey(pub [u8; 32]);
+
+impl SealingKey {
+    /// Returns the encapsulated key followed by the ciphertext. Fails only for a small-order key.
+    pub fn seal(&self, info: &[u8], plaintext: &[u8]) -> Result<Vec<u8>, HpkeError> {
+        let (EncapsulatedSecret(mut sealed), ciphertext) =
+            SUITE.seal(info, &[], plaintext, &HpkePublicKey(self.0.to_vec())).map_err(|_| HpkeError)?;
+        sealed.extend_from_slice(&ciphertext);
+        Ok(sealed)
+    }
+}
+
+impl fmt::Debug for SealingKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("SealingKey(..)")
+    }
+}
+
+/// An X25519 secret key, wiped when dropped.
+pub struct OpeningKey(HpkePrivateKey);
+
+impl OpeningKey {
+    /// The key for a secret scalar.
+    pub fn from_secret(secret: [u8; 32]) -> Self {
+        Self(secret.to_vec().into())
+    }
+
+    /// The public half.
+    pub fn public(&self) -> SealingKey {
+        let public = PrivateKey::from_private_key(&X25519, self.0.secret_bytes())
+            .ok()
+            .and_then(|key| key.compute_public_key().ok())
+            .expect("any 32 bytes are an X25519 key");
+        SealingKey(public.as_ref().try_into().expect("X25519 keys have 32 bytes"))
+    }
+
+    /// Opens what [`SealingKey::seal`] returned.
+    pub fn open(&self, info: &[u8], sealed: &[u8]) -> Result<Vec<u8>, HpkeError> {
+        let (encapsulated, ciphertext) = sealed.split_at_checked(ENCAPSULATED_BYTES).ok_or(HpkeError)?;
+        SUITE
+            .open(&EncapsulatedSecret(encapsulated.to_vec()), info, &[], ciphertext, &self.0)
+            .map_err(|_| HpkeError)
+    }
+}
+
+/// The key is wrong or the bytes were changed.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("wrong key or damaged ciphertext")]
+pub struct HpkeError;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_right_key_and_info_open() {
+        let key = OpeningKey::from_secret([7; 32]);
+        let sealed = key.public().seal(b"info", b"text").unwrap();
+        assert_eq!(sealed.len(), 4 + OVERHEAD_BYTES);
+        assert_eq!(key.open(b"info", &sealed).unwrap(), b"text");
+        assert_eq!(key.open(b"other", &sealed), Err(HpkeError));
+        assert_eq!(OpeningKey::from_secret([9; 32]).open(b"info", &sealed), Err(HpkeError));
+    }
+
+    #[test]
+    fn a_small_order_key_is_refused() {
+        assert_eq!(SealingKey([0; 32]).seal(b"info", b"text"), Err(HpkeError));
+    }
+}

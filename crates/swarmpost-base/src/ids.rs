@@ -1,0 +1,71 @@
+//! Names for nodes, shards, mailboxes and messages.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::PublicKey;
+
+macro_rules! numbered {
+    ($(#[$doc:meta])* $name:ident, $prefix:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub u32);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&format!(concat!($prefix, "{}"), self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+    };
+}
+
+numbered!(
+    /// A node, numbered from 1 by the directory when it is admitted. Numbers are never reused.
+    NodeId, "n"
+);
+numbered!(
+    /// A failure domain. Nodes on one host share a role and never share a swarm.
+    HostId, "h"
+);
+numbered!(
+    /// A fixed slice of the mailbox key space, and the Raft log that holds it.
+    ShardId, "shard"
+);
+numbered!(
+    /// Five to seven storage nodes that hold the same shards.
+    SwarmId, "swarm"
+);
+
+/// A mailbox, named by the key that may read it. It has no `Display`, so that it cannot reach a log.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MailboxId(pub PublicKey);
+
+impl MailboxId {
+    /// The key's bytes.
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0.0
+    }
+}
+
+impl fmt::Debug for MailboxId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("MailboxId(..)")
+    }
+}
+
+/// What makes a resend harmless. Random, or keyed so that it reveals nothing; unique within a mailbox.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MessageId(pub [u8; 16]);
+
+impl fmt::Debug for MessageId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        data_encoding::HEXLOWER.encode_write(&self.0, f)
+    }
+}

@@ -1,0 +1,1 @@
+//! The worker's library: outbox, inbox, guards and retries.

@@ -1,0 +1,1 @@
+//! The directory's logic: admission, placement and map signing.

@@ -1,0 +1,60 @@
+//! The file system as protocol logic sees it, so that a node, the lab and the simulator can each supply one.
+//!
+//! Reads and writes go to the page cache and are called inline. Syncs block, so logic hands them to its driver as jobs.
+
+use std::{io, sync::Arc};
+
+/// A folder tree. Paths are relative, separated by `/`, and never come from users.
+pub trait Disk: Send + Sync {
+    /// Opens an existing file for reading and writing.
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>>;
+    /// Creates an empty file, and its folders, replacing any that is there. Its name is durable after [`Disk::sync_folder`].
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>>;
+    /// The sorted names in `folder` (`""` is the root), or none if it is missing.
+    fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+    /// Replaces `to` with `from` atomically.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Deletes a file.
+    fn remove(&self, path: &str) -> io::Result<()>;
+    /// Makes the names in `folder` durable, and the folder's own name too. Blocks.
+    fn sync_folder(&self, folder: &str) -> io::Result<()>;
+    /// The space left for writing.
+    fn free_bytes(&self) -> io::Result<u64>;
+}
+
+/// An open file.
+pub trait File: Send + Sync {
+    /// Fills `buffer` from `offset`, or fails.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Writes all of `bytes` at `offset`. After an error, some of them may have been written.
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// The file's length.
+    fn size(&self) -> io::Result<u64>;
+    /// Cuts the file to `size`.
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    /// Makes everything written so far durable. Blocks. After an error, what was written since the last sync may be gone.
+    fn sync(&self) -> io::Result<()>;
+}
+
+impl dyn Disk {
+    /// A whole small file, or `None` if it is missing.
+    pub fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
+        let file = match self.open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        let mut bytes = vec![0; file.size()? as usize];
+        file.read_at(&mut bytes, 0)?;
+        Ok(Some(bytes))
+    }
+
+    /// Replaces a small file so that a power cut leaves the old bytes or the new. Blocks.
+    pub fn replace(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+        let draft = format!("{path}.new");
+        let file = self.create(&draft)?;
+        file.write_at(bytes, 0)?;
+        file.sync()?;
+        self.rename(&draft, path)?;
+        self.sync_folder(path.rsplit_once('/').map_or("", |(folder, _)| folder))
+    }
+}

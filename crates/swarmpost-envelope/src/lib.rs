@@ -1,0 +1,1 @@
+//! Identities, addresses and end-to-end encryption.

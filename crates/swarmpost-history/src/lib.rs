@@ -1,0 +1,1 @@
+//! Histories of what clients saw, a checker for each promise, and the report.

@@ -1,0 +1,3 @@
+//! Scenarios, faults and benchmarks.
+
+fn main() {}

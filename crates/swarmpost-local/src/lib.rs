@@ -1,0 +1,1 @@
+//! A whole network of node processes on one machine.

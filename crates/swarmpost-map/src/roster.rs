@@ -1,0 +1,90 @@
+//! What only nodes know of the network.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{HostId, NodeId};
+
+use crate::{Contact, Map};
+
+/// One signed version of the network.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Network {
+    /// The part that workers get.
+    pub map: Map,
+    /// The rest.
+    pub roster: Roster,
+}
+
+/// Who is admitted, and where each shard should be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    /// Every admitted node, the directory's included.
+    pub nodes: BTreeMap<NodeId, NodeRecord>,
+    /// The plan for each shard, by shard number.
+    pub shards: Vec<ShardPlan>,
+    /// The operator's settings.
+    pub policy: Policy,
+}
+
+/// One admitted node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    /// Where other nodes dial it.
+    pub contact: Contact,
+    /// Its failure domain.
+    pub host: HostId,
+    /// Fixed for the node and its whole host.
+    pub role: NodeRole,
+    /// Whether it is staying.
+    pub state: NodeState,
+}
+
+/// What a node does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeRole {
+    /// Guard and middle. Never holds mail.
+    Relay,
+    /// Swarm member. Never meets a worker.
+    Storage,
+    /// Admits nodes and signs maps. Never on a message's path.
+    Directory,
+}
+
+/// Whether a node is staying.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeState {
+    /// In service, or away for less than `replace_after`.
+    Active,
+    /// Handing its shards over.
+    Retiring,
+    /// Declared lost: it counts as a bad disk, not as a silent voter.
+    Lost,
+}
+
+/// Where one shard should be, and where it was last seen.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardPlan {
+    /// The members that the shard's leader works towards.
+    pub target: Vec<NodeId>,
+    /// The members of its last reported configuration.
+    pub holders: Vec<NodeId>,
+    /// That configuration's log index. A copy with an older one never campaigns.
+    pub config_index: u64,
+}
+
+/// Settings that hold for the whole network.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    /// How long mail waits.
+    pub retention: Duration,
+    /// The most bytes in one mailbox.
+    pub mailbox_bytes_max: u64,
+    /// How long a member may be away before it is replaced.
+    pub replace_after: Duration,
+    /// The pace at which one node sends copies to new members.
+    pub copy_bytes_per_second: u64,
+    /// The highest feature level that every node has.
+    pub feature_level: u32,
+}

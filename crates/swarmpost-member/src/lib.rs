@@ -1,0 +1,1 @@
+//! The storage node's logic: mailboxes on replicated shards.

@@ -1,0 +1,1 @@
+//! TLS and QUIC links with pinned keys.

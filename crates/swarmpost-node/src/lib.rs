@@ -1,0 +1,1 @@
+//! A node process: configuration, sockets, timers and metrics.

@@ -1,0 +1,4 @@
+//! Sealing and peeling onion layers.
+
+/// A node's onion keys.
+pub struct Keyring;

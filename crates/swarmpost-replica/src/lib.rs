@@ -1,0 +1,1 @@
+//! Raft groups that survive old, empty and damaged disks.

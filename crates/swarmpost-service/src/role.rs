@@ -1,0 +1,57 @@
+//! What a relay, a storage node or a directory node adds to the agent.
+
+use std::sync::Arc;
+
+use swarmpost_base::{Moment, NodeId, Now, Random};
+use swarmpost_map::Network;
+use swarmpost_onion::Keyring;
+use swarmpost_wire::peer::{Channel, PeerFrame};
+use swarmpost_wire::report::{Order, RoleReport};
+
+use crate::{Action, Event, Job, JobId};
+
+/// A relay's or a storage node's logic. It is built once the node knows its number and has a map.
+pub trait Role {
+    /// Takes one event. The agent answers pings and keeps control frames, calls and its own jobs to itself.
+    fn handle(&mut self, cx: &mut Context<'_>, event: Event);
+    /// As [`crate::Service::flush`].
+    fn flush(&mut self, cx: &mut Context<'_>) -> Moment;
+    /// `cx.network` is new. Also called once before anything else.
+    fn network_changed(&mut self, cx: &mut Context<'_>);
+    /// Carries out an order, which may be a repeat.
+    fn obey(&mut self, _cx: &mut Context<'_>, _order: Order) {}
+    /// The role's state, for the directory and for metrics.
+    fn report(&self, now: Now) -> RoleReport;
+}
+
+/// What the agent lends its role for one call.
+pub struct Context<'a> {
+    /// The time.
+    pub now: Now,
+    /// This node.
+    pub me: NodeId,
+    /// The newest verified network.
+    pub network: &'a Arc<Network>,
+    /// The node's onion keys.
+    pub keyring: &'a mut Keyring,
+    /// The only source of randomness.
+    pub random: &'a mut Random,
+    /// The number of the last job started.
+    pub last_job: &'a mut JobId,
+    /// Where actions go.
+    pub out: &'a mut Vec<Action>,
+}
+
+impl Context<'_> {
+    /// Sends a frame on the live connection.
+    pub fn send(&mut self, to: NodeId, frame: PeerFrame) {
+        self.out.push(Action::Send(to, Channel::Live, frame));
+    }
+
+    /// Starts a job, and returns the name that its [`Event::JobDone`] will carry.
+    pub fn start_job(&mut self, job: Job) -> JobId {
+        self.last_job.0 += 1;
+        self.out.push(Action::Job(*self.last_job, job));
+        *self.last_job
+    }
+}

@@ -1,0 +1,1 @@
+//! The real protocol logic on a simulated network, disk and clock.

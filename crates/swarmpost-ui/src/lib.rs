@@ -1,0 +1,1 @@
+//! The chat page, served on loopback.

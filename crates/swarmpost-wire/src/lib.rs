@@ -1,0 +1,14 @@
+//! Every message that crosses a link. All are postcard; new variants go at the end of their enum.
+//!
+//! - [`mail`]: worker and swarm member, inside the onion.
+//! - [`link`]: worker and guard.
+//! - [`peer`]: node and node.
+//! - [`report`]: node and directory.
+
+pub mod link;
+pub mod mail;
+pub mod peer;
+pub mod report;
+
+/// The version of these formats. Links negotiate it by ALPN, and each onion's payload starts with it.
+pub const VERSION: u8 = 1;

@@ -1,0 +1,96 @@
+//! What a worker and its guard say to each other.
+//!
+//! A link starts with a [`Hello`] and carries [`Notice`]s back. Each [`Onion`] opens a stream of [`Down`] frames.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::NodeId;
+use swarmpost_map::Pass;
+
+/// One of a process's worker links. The number means nothing outside that process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// One onion's stream within its link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StreamId(pub u64);
+
+/// The worker's first words. Onions may follow at once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// From the invite.
+    pub pass: Pass,
+    /// The version of the worker's map, or 0 if it has none.
+    pub map_version: u64,
+}
+
+/// What a guard says unasked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    /// The pass is good. A [`Notice::Map`] follows if `map_version` is newer than the worker's.
+    Welcome {
+        /// The version of the guard's map.
+        map_version: u64,
+    },
+    /// A signed update from the worker's version to the guard's.
+    Map(Bytes),
+    /// The pass is unknown or revoked. The link closes.
+    BadPass,
+    /// The guard is full or stopping. Use another, or come back later.
+    GoAway {
+        /// The least wait before dialling this guard again.
+        retry_after_ms: u32,
+    },
+}
+
+/// A request as its guard sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Onion {
+    /// Whether this stream yields the link to the others, both ways.
+    pub bulk: bool,
+    /// The guard tries these in turn until one answers.
+    pub routes: Vec<Route>,
+    /// The same bytes serve every route.
+    pub payload: Bytes,
+}
+
+/// One way to a swarm member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    /// The next hop.
+    pub middle: NodeId,
+    /// Sealed to the middle, with the member's header sealed inside.
+    pub header: Bytes,
+}
+
+/// A frame from the guard on one onion's stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Down {
+    /// The guard has sent the payload on one more route, after the first. A refusal is certain only without these.
+    Spare,
+    /// Sealed bytes. All of a stream's replies come by one route.
+    Reply {
+        /// That route's place in [`Onion::routes`].
+        route: u8,
+        /// The frame.
+        sealed: Bytes,
+        /// Whether the stream ends here.
+        last: bool,
+    },
+    /// The stream ends without a last reply.
+    Broken(Breakage),
+}
+
+/// Why a guard gave up on a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Breakage {
+    /// Nothing left the guard: no middle on offer is known and reachable.
+    NoRoute,
+    /// Nothing left the guard: the link is over its limits.
+    Busy {
+        /// The least wait before another try.
+        retry_after_ms: u32,
+    },
+    /// The payload left the guard, and then the middle failed or fell silent.
+    Lost,
+}

@@ -1,0 +1,252 @@
+//! What a worker asks of a swarm member, and what it is told. No relay can read any of it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MailboxId, MessageId, NodeId, WallTime};
+
+/// One onion's request. It names one mailbox.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// The mailbox.
+    pub mailbox: MailboxId,
+    /// What to do with it.
+    pub op: Op,
+}
+
+/// What can be asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    /// Stores items in the order given; none is stored after one that is refused. Answered by [`Reply::Sent`].
+    Send(Vec<Item>),
+    /// Asks which items are saved already. Answered by [`Reply::Probed`].
+    Probe(Vec<ItemId>),
+    /// Reads a lane. Answered by [`Reply::Page`]s. Owner only.
+    Fetch(Fetch),
+    /// Reads parts by name. Answered by one [`Reply::Part`] for each, in the order asked. Owner only.
+    Parts(Vec<PartRange>),
+    /// Drops main-lane mail up to a cursor, with its parts. Answered by [`Reply::Dropped`]. Owner only.
+    Drop(Cursor),
+}
+
+impl Op {
+    /// Whether the onion must be signed with the mailbox's key.
+    pub fn is_owner_only(&self) -> bool {
+        !matches!(self, Self::Send(_) | Self::Probe(_))
+    }
+}
+
+/// A mailbox's two sequences.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Small messages, and the heads of large ones.
+    Main,
+    /// The parts of large messages.
+    Bulk,
+}
+
+/// One stored unit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    /// The message that it is, or belongs to.
+    pub id: MessageId,
+    /// Which piece of that message.
+    pub kind: ItemKind,
+    /// Sealed end to end, and of a padded length.
+    pub body: Bytes,
+}
+
+impl Item {
+    /// The name under which it is stored once.
+    pub fn item_id(&self) -> ItemId {
+        let part = match self.kind {
+            ItemKind::Head { .. } => None,
+            ItemKind::Part { index } => Some(index),
+        };
+        ItemId { id: self.id, part }
+    }
+}
+
+/// Which piece of a message an item is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ItemKind {
+    /// Goes in the main lane.
+    Head {
+        /// How many parts must be stored before it; 0 for a small message.
+        parts: u16,
+    },
+    /// Goes in the bulk lane.
+    Part {
+        /// Its place in the message, from 0.
+        index: u16,
+    },
+}
+
+impl ItemKind {
+    /// The lane that holds such items.
+    pub fn lane(self) -> Lane {
+        match self {
+            Self::Head { .. } => Lane::Main,
+            Self::Part { .. } => Lane::Bulk,
+        }
+    }
+}
+
+/// Names an item within its mailbox.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ItemId {
+    /// The message.
+    pub id: MessageId,
+    /// The part, or `None` for the head.
+    pub part: Option<u16>,
+}
+
+/// Consecutive parts of one message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartRange {
+    /// The message.
+    pub id: MessageId,
+    /// The first part wanted.
+    pub first: u16,
+    /// How many.
+    pub count: u16,
+}
+
+/// A place in one lane of one mailbox. It is valid at any member, in any later swarm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// Ties the cursor to its mailbox and lane.
+    pub check: [u8; 8],
+    /// The number of the last item passed. Items are numbered from 1, without gaps.
+    pub number: u64,
+}
+
+impl Cursor {
+    /// The cursor just after item `number`; 0 is the start.
+    pub fn new(mailbox: &MailboxId, lane: Lane, number: u64) -> Self {
+        let hash = blake3::keyed_hash(mailbox.as_bytes(), &[lane as u8]);
+        Self { check: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes"), number }
+    }
+
+    /// Whether it was made for this mailbox and lane.
+    pub fn belongs_to(&self, mailbox: &MailboxId, lane: Lane) -> bool {
+        *self == Self::new(mailbox, lane, self.number)
+    }
+}
+
+/// A read of one lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    /// The lane.
+    pub lane: Lane,
+    /// Where to resume.
+    pub cursor: Cursor,
+    /// Ends the stream after this many items.
+    pub limit: Option<u32>,
+    /// Keeps the stream open at the end, and pushes new mail.
+    pub follow: bool,
+}
+
+/// One message in the stream that answers a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// How a send ended.
+    Sent {
+        /// This many items, from the first, are fsynced on three members or more.
+        saved: u16,
+        /// What became of the others, if there are any.
+        rest: Option<NotSaved>,
+    },
+    /// For each item asked about, whether it is saved. `false` says nothing about a send still under way.
+    Probed(Vec<bool>),
+    /// Mail.
+    Page(Page),
+    /// One part.
+    Part {
+        /// Its message.
+        id: MessageId,
+        /// Its place.
+        index: u16,
+        /// `None` if it has expired or was never stored, judged after a fresh read index.
+        body: Option<Bytes>,
+    },
+    /// The drop is committed.
+    Dropped,
+    /// The request was not carried out, or the stream cannot go on. For a send it means certainly not stored.
+    Declined(Refusal),
+}
+
+/// The two outcomes besides saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NotSaved {
+    /// Certainly not stored by this request. The reason is that of the first such item.
+    Refused(Refusal),
+    /// May or may not be stored: send the same IDs again.
+    Unknown,
+}
+
+/// A run of consecutive items.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// The cursor number that this page continues.
+    pub after: u64,
+    /// How many items between `after` and the first one here have expired or been dropped.
+    pub expired: u64,
+    /// The items, in the swarm's order.
+    pub items: Vec<Item>,
+    /// How many more the member holds, for progress bars.
+    pub remaining: u64,
+    /// Whether the page claims, on a fresh read index, to reach the end.
+    pub end: bool,
+    /// When the swarm stored the first item, to the minute, so that a reader can warn of expiry.
+    pub stored_at: WallTime,
+    /// Seconds until the first item expires.
+    pub expires_in_seconds: u32,
+}
+
+impl Page {
+    /// The cursor number after this page.
+    pub fn next(&self) -> u64 {
+        self.after.saturating_add(self.expired).saturating_add(self.items.len() as u64)
+    }
+}
+
+/// Why a member did not do as asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The member has no quorum, or cannot show that it is current.
+    #[error("too few members of the swarm are reachable")]
+    NoQuorum,
+    /// The member does not serve this shard; these nodes may.
+    #[error("the mailbox is served by other nodes")]
+    Elsewhere(Vec<NodeId>),
+    /// Push-back.
+    #[error("the swarm is busy")]
+    Busy {
+        /// The least wait before another try.
+        retry_after_ms: u32,
+    },
+    /// The mailbox is at its quota.
+    #[error("the recipient's mailbox is full")]
+    MailboxFull,
+    /// Too many members are out of space.
+    #[error("the swarm's disks are full")]
+    DiskFull,
+    /// A head came without all of its parts, or they are too old.
+    #[error("parts of the message must be sent again")]
+    PartsMissing,
+    /// The member's copy is being repaired.
+    #[error("this member's copy is damaged")]
+    Damaged,
+    /// The onion was not signed with the mailbox's key.
+    #[error("only the mailbox's owner may do that")]
+    NotOwner,
+    /// See [`Cursor::belongs_to`].
+    #[error("the cursor belongs to another mailbox")]
+    ForeignCursor,
+    /// The cursor is past the last item, judged after a fresh read index.
+    #[error("the cursor is past the end of the mailbox")]
+    FutureCursor,
+    /// Past a limit, badly padded, or of an unknown version.
+    #[error("the request is malformed or too large")]
+    Malformed,
+}

@@ -1,0 +1,3 @@
+//! Offline-first private messaging.
+
+fn main() {}
