@@ -1,4 +1,27 @@
-//! Sealing and peeling onion layers.
+//! Sealing and peeling onion layers. `docs/protocol/onion.md` gives the bytes.
+//!
+//! A worker [`seal`]s a request and reads the answer with a [`ReplyReader`]. A node peels its layer with its
+//! [`Keyring`], and answers through a [`MiddleCircuit`] or a [`ReplyWriter`]. This crate chooses no paths and opens no sockets.
 
-/// A node's onion keys.
-pub struct Keyring;
+mod keyring;
+mod layer;
+mod member;
+mod middle;
+mod replay;
+mod worker;
+
+pub use keyring::Keyring;
+pub use member::{Opened, ReplyWriter, SMALLEST_FRAME_ROOM_BYTES};
+pub use middle::{MiddleCircuit, MiddleFailure, Peeled};
+pub use worker::{Hop, Path, ReadError, ReplyReader, SealError, seal};
+
+/// Why a node could not peel its layer. The node answers with a reset.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PeelError {
+    /// Sealed to a key that this node does not have, or changed on the way.
+    #[error("the onion cannot be opened with this node's keys")]
+    Unreadable,
+    /// This node has peeled it before.
+    #[error("the onion is a replay")]
+    Replayed,
+}

@@ -1,0 +1,140 @@
+//! The keys of one hop's layer, and the ciphers made from them.
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use rand::{CryptoRng, RngExt};
+use swarmpost_base::hpke::ENCAPSULATED_BYTES;
+use zeroize::Zeroizing;
+
+pub const MIDDLE_INFO: &[u8] = b"swarmpost onion 1 middle";
+pub const MEMBER_INFO: &[u8] = b"swarmpost onion 1 member";
+pub const OWNER_PURPOSE: &str = "swarmpost onion 1 owner";
+
+pub const TAG_BYTES: usize = 16;
+const SALT_BYTES: usize = 16;
+
+/// A layer's secret, which a header carries to its hop. All routes of one onion share it, and so share the payload.
+pub type Seed = [u8; 16];
+
+/// Names one header: the hash of its one-use HPKE key.
+pub type HeaderName = [u8; 16];
+
+/// `header` is a key's serial and then an HPKE message.
+pub fn header_name(header: &[u8]) -> Option<HeaderName> {
+    let encapsulated = header.get(1..1 + ENCAPSULATED_BYTES)?;
+    blake3::hash(encapsulated).as_bytes().first_chunk().copied()
+}
+
+/// AES-GCM under one key, with the count of messages as the nonce.
+pub struct Cipher {
+    key: LessSafeKey,
+    count: u64,
+}
+
+impl Cipher {
+    /// The cipher for a request's payload, which is the only message under its key.
+    pub fn for_payload(seed: &Seed) -> Self {
+        Self::derive("swarmpost onion 1 payload", seed)
+    }
+
+    fn derive(purpose: &str, material: &[u8]) -> Self {
+        let key = Zeroizing::new(blake3::derive_key(purpose, material));
+        Self {
+            key: LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &*key).expect("the key has 32 bytes")),
+            count: 0,
+        }
+    }
+
+    /// Encrypts `buffer[from..]` and appends the tag.
+    pub fn seal(&mut self, buffer: &mut Vec<u8>, from: usize) {
+        let nonce = self.next_nonce();
+        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut buffer[from..]);
+        buffer.extend_from_slice(tag.expect("frames are far below AES-GCM's limit").as_ref());
+    }
+
+    /// Decrypts in place and returns the plaintext.
+    pub fn open<'a>(&mut self, sealed: &'a mut [u8]) -> Option<&'a mut [u8]> {
+        let nonce = self.next_nonce();
+        self.key.open_in_place(nonce, Aad::empty(), sealed).ok()
+    }
+
+    fn next_nonce(&mut self) -> Nonce {
+        let mut nonce = [0; 12];
+        nonce[4..].copy_from_slice(&self.count.to_be_bytes());
+        self.count += 1;
+        Nonce::assume_unique_for_key(nonce)
+    }
+}
+
+/// What both ends know of one hop on one route.
+pub struct Layer {
+    pub seed: Zeroizing<Seed>,
+    pub name: HeaderName,
+}
+
+impl Layer {
+    fn reply_cipher(&self, salt: &[u8]) -> Cipher {
+        Cipher::derive(
+            "swarmpost onion 1 reply",
+            &Zeroizing::new([&self.seed[..], &self.name, salt].concat()),
+        )
+    }
+}
+
+/// What a layer adds to a reply frame.
+pub const fn reply_overhead(first: bool) -> usize {
+    TAG_BYTES + if first { SALT_BYTES } else { 0 }
+}
+
+/// A hop's end of the reply stream.
+pub struct LayerSealer {
+    cipher: Cipher,
+    // The hop's own randomness goes into the key, so even a replay that it has forgotten repeats no key and nonce.
+    salt: [u8; SALT_BYTES],
+}
+
+impl LayerSealer {
+    pub fn new(layer: &Layer, random: &mut impl CryptoRng) -> Self {
+        let salt: [u8; SALT_BYTES] = random.random();
+        Self { cipher: layer.reply_cipher(&salt), salt }
+    }
+
+    pub fn is_first(&self) -> bool {
+        self.cipher.count == 0
+    }
+
+    /// Seals `pieces`, followed by zeros, into a frame of `frame_len` bytes.
+    pub fn seal(&mut self, pieces: [&[u8]; 2], frame_len: usize) -> Vec<u8> {
+        let mut frame = Vec::with_capacity(frame_len);
+        if self.is_first() {
+            frame.extend_from_slice(&self.salt);
+        }
+        let from = frame.len();
+        pieces.iter().for_each(|piece| frame.extend_from_slice(piece));
+        assert!(frame.len() + TAG_BYTES <= frame_len);
+        frame.resize(frame_len - TAG_BYTES, 0);
+        self.cipher.seal(&mut frame, from);
+        frame
+    }
+}
+
+/// The worker's end of one hop's reply stream.
+pub struct LayerOpener {
+    layer: Layer,
+    cipher: Option<Cipher>,
+}
+
+impl LayerOpener {
+    pub fn new(layer: Layer) -> Self {
+        Self { layer, cipher: None }
+    }
+
+    pub fn open<'a>(&mut self, frame: &'a mut [u8]) -> Option<&'a mut [u8]> {
+        match &mut self.cipher {
+            Some(cipher) => cipher.open(frame),
+            None => {
+                let (salt, sealed) = frame.split_at_mut_checked(SALT_BYTES)?;
+                self.cipher.insert(self.layer.reply_cipher(salt)).open(sealed)
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The middle's side: peeling its layer, and adding one to each reply.
+
+use bytes::Bytes;
+use rand::CryptoRng;
+use swarmpost_base::{NodeId, padding::padded_len};
+
+use crate::layer::{LayerSealer, MIDDLE_INFO, reply_overhead};
+use crate::{Keyring, PeelError};
+
+/// The first plaintext byte of a frame that the member wrote. Other values are a [`MiddleFailure`].
+pub(crate) const FROM_MEMBER: u8 = 0;
+
+/// What the middle adds to a member's frame.
+pub(crate) const fn middle_overhead(first: bool) -> usize {
+    1 + reply_overhead(first)
+}
+
+/// An onion without its middle layer.
+pub struct Peeled {
+    /// The next hop. The relay must check that it is a storage node.
+    pub member: NodeId,
+    /// Sealed to that node.
+    pub header: Bytes,
+    /// The request, under the member's layer.
+    pub payload: Bytes,
+    /// For the replies.
+    pub circuit: MiddleCircuit,
+}
+
+impl Keyring {
+    /// Peels the middle's layer.
+    pub fn peel_middle(
+        &mut self,
+        header: &[u8],
+        payload: Bytes,
+        random: &mut impl CryptoRng,
+    ) -> Result<Peeled, PeelError> {
+        let (layer, rest, payload) = self.peel(MIDDLE_INFO, header, payload)?;
+        let (member, inner) = rest.split_first_chunk().ok_or(PeelError::Unreadable)?;
+        Ok(Peeled {
+            member: NodeId(u32::from_le_bytes(*member)),
+            header: Bytes::copy_from_slice(inner),
+            payload,
+            circuit: MiddleCircuit(LayerSealer::new(&layer, random)),
+        })
+    }
+}
+
+/// The middle's end of one reply stream.
+pub struct MiddleCircuit(LayerSealer);
+
+impl MiddleCircuit {
+    /// Adds the middle's layer to a member's frame.
+    pub fn wrap(&mut self, frame: &[u8]) -> Bytes {
+        self.0.seal([&[FROM_MEMBER], frame], frame.len() + middle_overhead(self.0.is_first())).into()
+    }
+
+    /// A last frame that tells the worker what went wrong. To the guard it looks like an acknowledgment.
+    pub fn fail(mut self, failure: MiddleFailure) -> Bytes {
+        self.0.seal([&[failure as u8], &[]], padded_len(0)).into()
+    }
+}
+
+/// What a middle can report of the member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MiddleFailure {
+    /// The member is down or not in the middle's map. The request went no further.
+    #[error("the swarm member is unreachable")]
+    Unreachable = 1,
+    /// The request was passed on, and then the member failed or fell silent.
+    #[error("the swarm member was lost")]
+    Lost = 2,
+    /// The member could not open the onion, or dropped the circuit.
+    #[error("the swarm member reset the circuit")]
+    Reset = 3,
+    /// The middle is at its limit. The request went no further.
+    #[error("the middle relay is busy")]
+    Busy = 4,
+}
+
+impl MiddleFailure {
+    pub(crate) fn from_kind(kind: u8) -> Option<Self> {
+        [Self::Unreachable, Self::Lost, Self::Reset, Self::Busy]
+            .into_iter()
+            .find(|&failure| failure as u8 == kind)
+    }
+}

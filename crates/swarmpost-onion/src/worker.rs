@@ -1,0 +1,173 @@
+//! The worker's side: building an onion and reading its replies.
+
+use bytes::{Buf, BytesMut};
+use rand::{CryptoRng, RngExt};
+use swarmpost_base::limits::{PAYLOAD_BYTES_MAX, ROUTES_MAX};
+use swarmpost_base::padding::padded_len;
+use swarmpost_base::{NodeId, SigningKey, codec};
+use swarmpost_map::{Map, OnionKey};
+use swarmpost_wire::link::{Onion, Route};
+use swarmpost_wire::mail::{Reply, Request};
+use zeroize::Zeroizing;
+
+use crate::MiddleFailure;
+use crate::layer::{
+    Cipher, Layer, LayerOpener, MEMBER_INFO, MIDDLE_INFO, OWNER_PURPOSE, Seed, TAG_BYTES, header_name,
+};
+use crate::member::{LAST_FLAG, OwnerProof, REPLY_BYTES_MAX, signed_bytes};
+use crate::middle::FROM_MEMBER;
+
+/// A node, and the key to seal its layer to.
+#[derive(Clone, Copy, Debug)]
+pub struct Hop {
+    /// The node.
+    pub node: NodeId,
+    /// Its onion key.
+    pub key: OnionKey,
+}
+
+impl Hop {
+    /// `None` if the map has no onion key for `node`.
+    pub fn from_map(map: &Map, node: NodeId) -> Option<Self> {
+        Some(Self { node, key: map.onion_key(node)? })
+    }
+
+    fn seal(&self, info: &[u8], seed: &Seed, rest: &[&[u8]]) -> Result<(Vec<u8>, Layer), SealError> {
+        let plaintext = Zeroizing::new([seed, &rest.concat()[..]].concat());
+        let sealed = self.key.key.seal(info, &plaintext).map_err(|_| SealError::BadKey(self.node))?;
+        let header = [&[self.key.serial], &sealed[..]].concat();
+        let name = header_name(&header).expect("a sealed header starts with its key");
+        Ok((header, Layer { seed: Zeroizing::new(*seed), name }))
+    }
+}
+
+/// The two hops beyond the guard.
+#[derive(Clone, Copy, Debug)]
+pub struct Path {
+    /// The relay that knows neither end.
+    pub middle: Hop,
+    /// The storage node.
+    pub member: Hop,
+}
+
+/// Why a request could not be sealed.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SealError {
+    /// No path, or too many.
+    #[error("an onion takes 1 to {ROUTES_MAX} routes")]
+    Routes,
+    /// The request does not fit.
+    #[error("the request is larger than {PAYLOAD_BYTES_MAX} bytes")]
+    TooLarge,
+    /// The map holds a small-order key.
+    #[error("the onion key of {0} is unusable")]
+    BadKey(NodeId),
+}
+
+/// Wraps `request` for each of `paths`, under fresh keys. `owner` signs it, which owner-only requests need.
+pub fn seal(
+    request: &Request,
+    owner: Option<&SigningKey>,
+    paths: &[Path],
+    bulk: bool,
+    random: &mut impl CryptoRng,
+) -> Result<(Onion, ReplyReader), SealError> {
+    if !(1..=ROUTES_MAX).contains(&paths.len()) {
+        return Err(SealError::Routes);
+    }
+    let seeds: Zeroizing<[Seed; 2]> = Zeroizing::new(random.random());
+    let [middle_seed, member_seed] = &*seeds;
+    let (mut routes, mut layers, mut names) = (Vec::new(), Vec::new(), Vec::new());
+    for path in paths {
+        let (inner, member) = path.member.seal(MEMBER_INFO, member_seed, &[])?;
+        // A fixed width, so that the header's length says nothing about the member.
+        let (header, middle) =
+            path.middle.seal(MIDDLE_INFO, middle_seed, &[&path.member.node.0.to_le_bytes(), &inner])?;
+        routes.push(Route { middle: path.middle.node, header: header.into() });
+        names.push(member.name);
+        layers.push(Some((middle, member)));
+    }
+
+    let proof = owner.map(|key| OwnerProof {
+        signature: key.sign(OWNER_PURPOSE, &signed_bytes(&names, request)),
+        headers: names,
+    });
+    let content = (swarmpost_wire::VERSION, request, proof);
+    let len = padded_len(codec::encoded_len(&content) + 2 * TAG_BYTES);
+    if len > PAYLOAD_BYTES_MAX {
+        return Err(SealError::TooLarge);
+    }
+    let mut payload = Vec::with_capacity(len);
+    codec::encode_onto(&content, &mut payload);
+    payload.resize(len - 2 * TAG_BYTES, 0);
+    Cipher::for_payload(member_seed).seal(&mut payload, 0);
+    Cipher::for_payload(middle_seed).seal(&mut payload, 0);
+
+    let reader = ReplyReader { layers, chosen: None, pending: BytesMut::new(), ended: false };
+    Ok((Onion { bulk, routes, payload: payload.into() }, reader))
+}
+
+/// Turns one onion's sealed frames back into replies.
+pub struct ReplyReader {
+    layers: Vec<Option<(Layer, Layer)>>,
+    // Boxed: ciphers are large, and most readers are still waiting for a first frame.
+    chosen: Option<Box<(LayerOpener, LayerOpener)>>,
+    pending: BytesMut,
+    ended: bool,
+}
+
+/// Why a reply stream is of no more use.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// The middle says that the member failed.
+    #[error(transparent)]
+    Middle(MiddleFailure),
+    /// A frame was changed, dropped, repeated or forged.
+    #[error("a reply was damaged on the way")]
+    Damaged,
+}
+
+impl ReplyReader {
+    /// Opens the next frame, which came by `route`, and returns the replies that it completes.
+    pub fn read(&mut self, route: u8, sealed: &[u8]) -> Result<Vec<Reply>, ReadError> {
+        if self.chosen.is_none() {
+            let (middle, member) =
+                self.layers.get_mut(usize::from(route)).and_then(Option::take).ok_or(ReadError::Damaged)?;
+            self.chosen = Some(Box::new((LayerOpener::new(middle), LayerOpener::new(member))));
+            self.layers = Vec::new();
+        }
+        let (middle, member) = &mut **self.chosen.as_mut().expect("set above");
+        let mut frame = sealed.to_vec();
+        let (&mut kind, inner) =
+            middle.open(&mut frame).and_then(<[u8]>::split_first_mut).ok_or(ReadError::Damaged)?;
+        if kind != FROM_MEMBER {
+            return Err(MiddleFailure::from_kind(kind).map_or(ReadError::Damaged, ReadError::Middle));
+        }
+        let (prefix, rest) =
+            member.open(inner).and_then(|plain| plain.split_first_chunk()).ok_or(ReadError::Damaged)?;
+        let prefix = u16::from_le_bytes(*prefix);
+        self.pending
+            .extend_from_slice(rest.get(..usize::from(prefix & !LAST_FLAG)).ok_or(ReadError::Damaged)?);
+        self.ended = prefix & LAST_FLAG != 0;
+        self.take_whole_replies()
+    }
+
+    /// Whether the member itself ended the stream.
+    pub fn ended(&self) -> bool {
+        self.ended
+    }
+
+    fn take_whole_replies(&mut self) -> Result<Vec<Reply>, ReadError> {
+        let mut replies = Vec::new();
+        while let Ok((len, rest)) = codec::decode_prefix::<usize>(&self.pending) {
+            let Some(encoded) = rest.get(..len) else { break };
+            replies.push(codec::decode(encoded).map_err(|_| ReadError::Damaged)?);
+            self.pending.advance(self.pending.len() - rest.len() + len);
+        }
+        if self.pending.is_empty() {
+            // An idle subscription should not keep a backlog's buffer.
+            self.pending = BytesMut::new();
+        }
+        if self.pending.len() > REPLY_BYTES_MAX { Err(ReadError::Damaged) } else { Ok(replies) }
+    }
+}
