@@ -1,0 +1,83 @@
+//! The keys that a group's members share.
+
+use std::fmt;
+
+use aws_lc_rs::aead::AES_256_GCM_SIV;
+use rand::{CryptoRng, RngExt};
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MailboxId, PublicKey, SigningKey};
+
+use crate::{Address, cipher::Cipher};
+
+/// Names a group through all of its epochs. It commits to the admin's key, so nobody else can claim the group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId(pub [u8; 32]);
+
+impl GroupId {
+    /// The ID of the group that `admin` made with `nonce`.
+    pub fn new(admin: &Address, nonce: &[u8; 16]) -> Self {
+        Self(blake3::derive_key("swarmpost 1 group id", &[&admin.as_bytes()[..], nonce].concat()))
+    }
+
+    /// Its stand-in for a recipient's key in [`crate::Identity::message_id`].
+    pub fn conversation(&self) -> PublicKey {
+        PublicKey(self.0)
+    }
+}
+
+/// One epoch of a group: a mailbox, and the keys to use it. Removing a member starts the next epoch.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Seeds", into = "Seeds")]
+pub struct GroupKeys {
+    epoch: u32,
+    read: SigningKey,
+    write: [u8; 32],
+}
+
+#[derive(Serialize, Deserialize)]
+struct Seeds(u32, [u8; 32], [u8; 32]);
+
+impl GroupKeys {
+    /// Fresh keys, and so a fresh mailbox.
+    pub fn generate(epoch: u32, random: &mut impl CryptoRng) -> Self {
+        Seeds(epoch, random.random(), random.random()).into()
+    }
+
+    /// Counts from 0.
+    pub fn epoch(&self) -> u32 {
+        self.epoch
+    }
+
+    /// The mailbox that holds this epoch's posts.
+    pub fn mailbox(&self) -> MailboxId {
+        MailboxId(self.read.public())
+    }
+
+    /// The key that proves the right to read the mailbox, and says nothing of which member reads.
+    pub fn read_key(&self) -> &SigningKey {
+        &self.read
+    }
+
+    /// Posts take their nonce from their ID. With GCM-SIV, a repeated one shows at most that two posts are equal.
+    pub(crate) fn cipher(&self) -> Cipher {
+        Cipher::new(&AES_256_GCM_SIV, &self.write)
+    }
+}
+
+impl From<Seeds> for GroupKeys {
+    fn from(Seeds(epoch, read, write): Seeds) -> Self {
+        Self { epoch, read: SigningKey::from_seed(read), write }
+    }
+}
+
+impl From<GroupKeys> for Seeds {
+    fn from(keys: GroupKeys) -> Self {
+        Self(keys.epoch, *keys.read.seed(), keys.write)
+    }
+}
+
+impl fmt::Debug for GroupKeys {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("GroupKeys").field("epoch", &self.epoch).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,100 @@
+//! An identity as it rests on disk, with or without a passphrase.
+
+use argon2::{Algorithm, Argon2, Params, Version};
+use aws_lc_rs::aead::AES_256_GCM;
+use rand::{CryptoRng, RngExt};
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{PublicKey, codec};
+use zeroize::Zeroizing;
+
+use crate::{Address, Identity, cipher::Cipher};
+
+const VERSION: u8 = 1;
+/// RFC 9106's choice for machines with little memory. Another cost needs another file version.
+const MEMORY_KIB: u32 = 64 * 1024;
+const PASSES: u32 = 3;
+/// Each file has a fresh salt, so each key seals once.
+const NONCE: [u8; 12] = [0; 12];
+
+/// The public key doubles as a checksum: a damaged file is refused, never read as somebody else.
+#[derive(Serialize, Deserialize)]
+struct KeyFile {
+    public: PublicKey,
+    secret: Secret,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Secret {
+    Plain([u8; 32]),
+    Locked { salt: [u8; 16], sealed: Vec<u8> },
+}
+
+impl Identity {
+    /// The bytes of a key file.
+    pub fn to_key_file(&self, passphrase: Option<&str>, random: &mut impl CryptoRng) -> Zeroizing<Vec<u8>> {
+        let (public, seed) = (self.address().0, self.signing_key().seed());
+        let secret = match passphrase {
+            None => Secret::Plain(*seed),
+            Some(passphrase) => {
+                let salt = random.random();
+                Secret::Locked {
+                    salt,
+                    sealed: stretch(passphrase, &salt).seal(NONCE, &public.0, seed.to_vec()),
+                }
+            }
+        };
+        Zeroizing::new(codec::encode_versioned(VERSION, &KeyFile { public, secret }))
+    }
+
+    /// Reads what [`Identity::to_key_file`] wrote. A passphrase is ignored if the file needs none.
+    pub fn from_key_file(bytes: &[u8], passphrase: Option<&str>) -> Result<Self, KeyFileError> {
+        let file = decode(bytes)?;
+        let seed = match file.secret {
+            Secret::Plain(seed) => seed,
+            Secret::Locked { salt, sealed } => {
+                let cipher = stretch(passphrase.ok_or(KeyFileError::Locked)?, &salt);
+                let seed =
+                    cipher.open(NONCE, &file.public.0, &sealed).ok_or(KeyFileError::WrongPassphrase)?;
+                Zeroizing::new(seed).as_slice().try_into().map_err(|_| KeyFileError::Damaged)?
+            }
+        };
+        let identity = Self::from_seed(seed);
+        (identity.address() == Address(file.public)).then_some(identity).ok_or(KeyFileError::Damaged)
+    }
+}
+
+fn decode(bytes: &[u8]) -> Result<KeyFile, KeyFileError> {
+    codec::decode_versioned(VERSION, bytes).map_err(|error| match error {
+        codec::DecodeError::Malformed => KeyFileError::Damaged,
+        codec::DecodeError::Version { found, .. } => KeyFileError::Version { found },
+    })
+}
+
+fn stretch(passphrase: &str, salt: &[u8; 16]) -> Cipher {
+    let mut key = Zeroizing::new([0; 32]);
+    let cost = Params::new(MEMORY_KIB, PASSES, 1, None).expect("the costs are in range");
+    Argon2::new(Algorithm::Argon2id, Version::V0x13, cost)
+        .hash_password_into(passphrase.as_bytes(), salt, key.as_mut())
+        .expect("the salt and key lengths are in range");
+    Cipher::new(&AES_256_GCM, key.as_ref())
+}
+
+/// Why a key file gave no identity.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum KeyFileError {
+    /// It needs a passphrase, and none was given.
+    #[error("the key is protected by a passphrase")]
+    Locked,
+    /// The passphrase does not open it.
+    #[error("the passphrase is wrong")]
+    WrongPassphrase,
+    /// It was cut short or changed.
+    #[error("the key file is damaged; restore it from the recovery phrase")]
+    Damaged,
+    /// Written by a later release.
+    #[error("the key file is of version {found}, which needs a newer Swarmpost")]
+    Version {
+        /// The version in the file.
+        found: u8,
+    },
+}

@@ -1,0 +1,111 @@
+//! What a sender writes and a recipient reads.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{WallTime, limits::MESSAGE_BYTES_MAX};
+
+/// The longest label that travels with a message.
+pub const LABEL_BYTES_MAX: usize = 128;
+/// The longest file name.
+pub const FILE_NAME_BYTES_MAX: usize = 255;
+
+/// Text, a file, or both. Every field is the sender's word, so none is safe to print or use as a path.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message {
+    /// Who it is meant for: a person, or the recipient's software.
+    pub kind: Kind,
+    /// The sender's own name for it.
+    pub label: Option<String>,
+    /// The text, or a file's caption.
+    pub text: String,
+    /// Present if `data` is a file.
+    pub file_name: Option<String>,
+    /// The file's contents, or what `kind` calls for.
+    pub data: Bytes,
+}
+
+impl Message {
+    /// Text alone.
+    pub fn text(text: impl Into<String>) -> Self {
+        Self { text: text.into(), ..Self::default() }
+    }
+
+    /// A file, without a caption.
+    pub fn file(name: impl Into<String>, data: impl Into<Bytes>) -> Self {
+        Self { file_name: Some(name.into()), data: data.into(), ..Self::default() }
+    }
+
+    /// Shows `label` to the recipient, unless it is longer than [`LABEL_BYTES_MAX`].
+    pub fn with_label(self, label: &str) -> Self {
+        Self { label: (label.len() <= LABEL_BYTES_MAX).then(|| label.to_owned()), ..self }
+    }
+
+    /// Whether it is within the limits.
+    pub fn check(&self) -> Result<(), SealError> {
+        let bytes = self.text.len() + self.data.len();
+        let longer = |text: &Option<String>, max| text.as_ref().is_some_and(|text| text.len() > max);
+        if bytes > MESSAGE_BYTES_MAX {
+            Err(SealError::TooLarge { bytes })
+        } else if longer(&self.file_name, FILE_NAME_BYTES_MAX) || longer(&self.label, LABEL_BYTES_MAX) {
+            Err(SealError::NameTooLong)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// What a message is for. A reader passes over kinds that it does not know.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kind(pub u8);
+
+impl Kind {
+    /// For a person to read.
+    pub const CHAT: Self = Self(0);
+    /// A change to a group, in `data`.
+    pub const GROUP: Self = Self(1);
+}
+
+/// Where and when a message was written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Chosen at random for each installation, so that a restored identity starts a new sequence.
+    pub device: u32,
+    /// Counts this device's messages to this recipient from 1, so that a gap is noticed.
+    pub sequence: u64,
+    /// By the sender's clock, and only for display. It travels in whole seconds.
+    pub written_at: WallTime,
+}
+
+/// Why a message cannot be sent.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SealError {
+    /// Past [`MESSAGE_BYTES_MAX`].
+    #[error("the message has {bytes} bytes, and the limit is {MESSAGE_BYTES_MAX} (25 MiB)")]
+    TooLarge {
+        /// Its text and data together.
+        bytes: usize,
+    },
+    /// Past [`FILE_NAME_BYTES_MAX`] or [`LABEL_BYTES_MAX`].
+    #[error("a file name may have {FILE_NAME_BYTES_MAX} bytes, and a label {LABEL_BYTES_MAX}")]
+    NameTooLong,
+    /// Nobody could own the address.
+    #[error("the address does not hold a usable key")]
+    BadRecipient,
+}
+
+/// Why a stored item is not mail. Anyone can put anything in a mailbox, so readers expect these.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OpenError {
+    /// Sealed by a later release.
+    #[error("the message needs a newer Swarmpost")]
+    Unsupported,
+    /// Sealed for another key, mailbox or ID, or changed on the way.
+    #[error("the message is damaged or not for this mailbox")]
+    Unreadable,
+    /// Not signed by the sender that it names.
+    #[error("the sender's signature does not match")]
+    Forged,
+    /// It opens, but breaks the format's rules.
+    #[error("the message is malformed")]
+    Malformed,
+}

@@ -1,0 +1,120 @@
+//! The parts of a large message, and the manifest in its head that describes them.
+
+use std::fmt;
+
+use aws_lc_rs::aead::AES_128_GCM;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::limits::{MESSAGE_BYTES_MAX, PART_BYTES_MAX};
+use swarmpost_base::{MailboxId, MessageId, codec, padding::padded_len};
+use swarmpost_wire::mail::{Item, ItemKind};
+
+use crate::cipher::{Cipher, TAG_BYTES};
+use crate::{Identity, Message, OpenError};
+
+/// The plaintext in every part but the last.
+pub const PART_PLAIN_BYTES: usize = PART_BYTES_MAX - TAG_BYTES;
+
+/// What a head says of its parts. Their plaintext is the text, if the head had no room for it, then the data.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The plaintext's length.
+    pub bytes: u32,
+    /// How much of it is text.
+    pub text_bytes: u32,
+    /// The plaintext's BLAKE3 hash.
+    pub digest: [u8; 32],
+    key: [u8; 16],
+}
+
+impl Manifest {
+    /// Cuts `plaintext` into sealed parts.
+    pub(crate) fn seal(
+        sender: &Identity,
+        mailbox: &MailboxId,
+        id: MessageId,
+        text_bytes: usize,
+        plaintext: &[u8],
+    ) -> (Self, Vec<Item>) {
+        let digest: [u8; 32] = blake3::hash(plaintext).into();
+        // The key follows from the content, so the same message sealed again, even on a restored device, matches
+        // the parts that the swarm already holds. Other content gets another key, so the index is a safe nonce.
+        let secret = sender.derive_secret("swarmpost 1 part key", &codec::encode(&(mailbox, id, digest)));
+        let key = *secret.first_chunk().expect("a secret has 32 bytes");
+        let manifest = Self { bytes: plaintext.len() as u32, text_bytes: text_bytes as u32, digest, key };
+        let cipher = manifest.cipher();
+        let parts = (0..).zip(plaintext.chunks(PART_PLAIN_BYTES)).map(|(index, chunk)| {
+            let sealed_bytes = manifest.sealed_part_bytes(index);
+            let mut padded = Vec::with_capacity(sealed_bytes);
+            padded.extend_from_slice(chunk);
+            padded.resize(sealed_bytes - TAG_BYTES, 0);
+            Item { id, kind: ItemKind::Part { index }, body: cipher.seal(nonce(index), &[], padded).into() }
+        });
+        (manifest, parts.collect())
+    }
+
+    /// How many parts there are.
+    pub fn parts(&self) -> u16 {
+        (self.bytes as usize).div_ceil(PART_PLAIN_BYTES) as u16
+    }
+
+    /// The stored size of part `index`.
+    pub fn sealed_part_bytes(&self, index: u16) -> usize {
+        padded_len(self.plain_part_bytes(index) + TAG_BYTES)
+    }
+
+    /// The stored size of all parts together.
+    pub fn sealed_bytes(&self) -> usize {
+        (0..self.parts()).map(|index| self.sealed_part_bytes(index)).sum()
+    }
+
+    /// Checks one part, without any other, and returns its plaintext.
+    pub fn open_part(&self, index: u16, body: &[u8]) -> Result<Bytes, OpenError> {
+        if index >= self.parts() || body.len() != self.sealed_part_bytes(index) {
+            return Err(OpenError::Unreadable);
+        }
+        let mut plaintext = self.cipher().open(nonce(index), &[], body).ok_or(OpenError::Unreadable)?;
+        plaintext.truncate(self.plain_part_bytes(index));
+        Ok(plaintext.into())
+    }
+
+    /// Checks `plaintext`, which is every opened part in order, and puts it into the `message` from the head.
+    pub fn complete(&self, message: &mut Message, mut plaintext: Bytes) -> Result<(), OpenError> {
+        if !self.is_valid()
+            || plaintext.len() != self.bytes as usize
+            || blake3::hash(&plaintext) != self.digest
+        {
+            return Err(OpenError::Unreadable);
+        }
+        if self.text_bytes > 0 {
+            let text = plaintext.split_to(self.text_bytes as usize);
+            message.text = String::from_utf8(text.into()).map_err(|_| OpenError::Malformed)?;
+        }
+        message.data = plaintext;
+        Ok(())
+    }
+
+    pub(crate) fn is_valid(&self) -> bool {
+        (1..=MESSAGE_BYTES_MAX).contains(&(self.bytes as usize)) && self.text_bytes <= self.bytes
+    }
+
+    fn plain_part_bytes(&self, index: u16) -> usize {
+        (self.bytes as usize).saturating_sub(usize::from(index) * PART_PLAIN_BYTES).min(PART_PLAIN_BYTES)
+    }
+
+    fn cipher(&self) -> Cipher {
+        Cipher::new(&AES_128_GCM, &self.key)
+    }
+}
+
+impl fmt::Debug for Manifest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Manifest").field("bytes", &self.bytes).finish_non_exhaustive()
+    }
+}
+
+fn nonce(index: u16) -> [u8; 12] {
+    let mut nonce = [0; 12];
+    nonce[10..].copy_from_slice(&index.to_be_bytes());
+    nonce
+}

@@ -1,0 +1,117 @@
+//! Addresses, phrases and key files, as people type, paste and damage them.
+
+use proptest::prelude::*;
+use rand::SeedableRng;
+use swarmpost_base::{PublicKey, Random};
+use swarmpost_envelope::*;
+
+fn alice() -> Identity {
+    Identity::from_seed([1; 32])
+}
+
+#[test]
+fn an_address_survives_spaces_line_breaks_case_and_quotes() {
+    let address = alice().address();
+    let text = address.to_string();
+    let pasted = format!(
+        "\u{feff} “{} \r\n{}\u{200b}\u{a0}{}”.\n",
+        text[..20].to_uppercase(),
+        &text[20..40],
+        &text[40..]
+    );
+    assert_eq!(pasted.parse(), Ok(address));
+}
+
+#[test]
+fn every_single_typo_in_an_address_is_caught() {
+    let text = alice().address().to_string();
+    for at in 3..text.len() {
+        for typo in ('a'..='z').chain('0'..='9').filter(|typo| !text[at..].starts_with(*typo)) {
+            assert_eq!(
+                format!("{}{typo}{}", &text[..at], &text[at + 1..]).parse::<Address>(),
+                Err(AddressError::Typo)
+            );
+        }
+    }
+    assert_eq!(text[..50].parse::<Address>(), Err(AddressError::Length { found: 50 }));
+}
+
+#[test]
+fn an_address_that_nobody_could_own_is_refused() {
+    assert_eq!(Address(PublicKey([0; 32])).to_string().parse::<Address>(), Err(AddressError::NotAKey));
+}
+
+#[test]
+fn a_phrase_survives_numbering_case_and_four_letter_words() {
+    let lines: Vec<_> =
+        (1..).zip(alice().phrase().split(' ')).map(|(place, word)| format!("{place}. {word:.4}")).collect();
+    assert_eq!(
+        Identity::from_phrase(&lines.join("\r\n").to_uppercase()).unwrap().address(),
+        alice().address()
+    );
+}
+
+#[test]
+fn a_mistake_in_a_phrase_is_named() {
+    let phrase = alice().phrase();
+    let mut words: Vec<_> = phrase.split(' ').collect();
+    let error = |words: &[&str]| Identity::from_phrase(&words.join(" ")).unwrap_err();
+    assert_eq!(error(&words[1..]), PhraseError::Count { found: 23 });
+    words.swap(0, 1);
+    assert_eq!(error(&words), PhraseError::Checksum);
+    words[4] = "xyzzy";
+    assert_eq!(error(&words), PhraseError::Word { place: 5 });
+}
+
+#[test]
+fn a_locked_key_file_opens_only_with_its_passphrase() {
+    let file = alice().to_key_file(Some("open sesame"), &mut Random::seed_from_u64(1));
+    assert!(!file.windows(32).any(|window| window == [1; 32]));
+    assert_eq!(Identity::from_key_file(&file, None).unwrap_err(), KeyFileError::Locked);
+    assert_eq!(
+        Identity::from_key_file(&file, Some("open barley")).unwrap_err(),
+        KeyFileError::WrongPassphrase
+    );
+    assert_eq!(Identity::from_key_file(&file, Some("open sesame")).unwrap().address(), alice().address());
+}
+
+#[test]
+fn a_damaged_key_file_is_never_read_as_somebody_else() {
+    let file = alice().to_key_file(None, &mut Random::seed_from_u64(1));
+    assert_eq!(Identity::from_key_file(&file, None).unwrap().address(), alice().address());
+    for at in 0..file.len() {
+        let mut damaged = file.clone();
+        damaged[at] ^= 4;
+        assert!(
+            Identity::from_key_file(&damaged, None).is_err()
+                && Identity::from_key_file(&file[..at], None).is_err()
+        );
+    }
+}
+
+#[test]
+fn a_label_gives_one_id_for_each_sender_and_recipient() {
+    let (bob, carol) = (Identity::from_seed([2; 32]), Identity::from_seed([3; 32]));
+    let id = alice().message_id(&bob.address().0, "report");
+    assert_eq!(id, alice().message_id(&bob.address().0, "report"));
+    assert_ne!(id, alice().message_id(&bob.address().0, "Report"));
+    assert_ne!(id, alice().message_id(&carol.address().0, "report"));
+    assert_ne!(id, carol.message_id(&bob.address().0, "report"));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn any_identity_comes_back_from_its_address_and_phrase(seed: [u8; 32]) {
+        let identity = Identity::from_seed(seed);
+        prop_assert_eq!(identity.address().to_string().parse(), Ok(identity.address()));
+        prop_assert_eq!(Identity::from_phrase(&identity.phrase()).unwrap().address(), identity.address());
+    }
+
+    #[test]
+    fn stray_text_is_refused(text in "(sp1)?\\PC{0,80}") {
+        prop_assert!(text.parse::<Address>().is_err() && Identity::from_phrase(&text).is_err());
+        prop_assert!(Identity::from_key_file(text.as_bytes(), None).is_err());
+    }
+}

@@ -1,0 +1,137 @@
+//! What sealing promises: sizes, binding, and that nothing a stranger stores can cause a panic.
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use rand::SeedableRng;
+use swarmpost_base::limits::{HEAD_BYTES_MAX, MESSAGE_BYTES_MAX, PART_BYTES_MAX};
+use swarmpost_base::{MessageId, Random, WallTime, padding::padded_len};
+use swarmpost_envelope::*;
+use swarmpost_wire::mail::{Item, ItemKind};
+
+const ID: MessageId = MessageId([3; 16]);
+const STAMP: Stamp = Stamp { device: u32::MAX, sequence: 1_000_000, written_at: WallTime(1_800_000_000_000) };
+
+fn alice() -> Identity {
+    Identity::from_seed([1; 32])
+}
+
+fn bob() -> (Destination, MailboxKeys) {
+    let bob = Identity::from_seed([2; 32]);
+    (Destination::Person(bob.address()), MailboxKeys::Person(bob))
+}
+
+fn group(seed: u64) -> (Destination, MailboxKeys) {
+    let keys = GroupKeys::generate(4, &mut Random::seed_from_u64(seed));
+    (Destination::Group(keys.clone()), MailboxKeys::Group(keys))
+}
+
+fn items(to: &Destination, message: &Message) -> Vec<Item> {
+    seal(&alice(), to, ID, STAMP, message).unwrap().1
+}
+
+fn read(keys: &MailboxKeys, items: &[Item]) -> Result<Message, OpenError> {
+    let (head, parts) = items.split_last().unwrap();
+    let Opened { from, stamp, mut message, manifest } = open(keys, head)?;
+    assert_eq!((from, stamp), (alice().address(), STAMP));
+    if let Some(manifest) = manifest {
+        let opened: Result<Vec<_>, _> =
+            (0..).zip(parts).map(|(index, part)| manifest.open_part(index, &part.body)).collect();
+        manifest.complete(&mut message, opened?.concat().into())?;
+    }
+    Ok(message)
+}
+
+#[test]
+fn a_200_byte_text_seals_into_384_bytes() {
+    for (to, _) in [bob(), group(1)] {
+        let items = items(&to, &Message::text("x".repeat(200)));
+        assert_eq!(items.iter().map(|item| item.body.len()).collect::<Vec<_>>(), [384]);
+    }
+}
+
+#[test]
+fn the_fullest_head_fits_and_holds_8000_bytes() {
+    let stamp = Stamp { sequence: u64::MAX, written_at: WallTime(u64::MAX), ..STAMP };
+    for (text_bytes, data_bytes, count) in [(8000, 0, 1), (8064, 0, 1), (8064, 1 << 22, 130), (8065, 0, 2)] {
+        let file = Message::file("n".repeat(FILE_NAME_BYTES_MAX), vec![0; data_bytes]);
+        let message =
+            Message { text: "x".repeat(text_bytes), ..file }.with_label(&"l".repeat(LABEL_BYTES_MAX));
+        let (_, items) = seal(&alice(), &bob().0, ID, stamp, &message).unwrap();
+        assert_eq!(items.len(), count);
+        assert!(items[count - 1].body.len() <= HEAD_BYTES_MAX);
+    }
+}
+
+#[test]
+fn the_largest_message_survives_and_one_byte_more_is_refused() {
+    let (to, keys) = bob();
+    let mut message = Message::file("big", vec![7; MESSAGE_BYTES_MAX]);
+    assert!(read(&keys, &items(&to, &message)) == Ok(message.clone()));
+    message.text.push('x');
+    assert_eq!(
+        seal(&alice(), &to, ID, STAMP, &message),
+        Err(SealError::TooLarge { bytes: MESSAGE_BYTES_MAX + 1 })
+    );
+}
+
+#[test]
+fn a_head_opens_only_for_its_mailbox_and_id() {
+    let stranger = MailboxKeys::Person(Identity::from_seed([9; 32]));
+    for ((to, keys), other) in [(bob(), stranger), (group(1), group(2).1)] {
+        let head = items(&to, &Message::text("hello")).remove(0);
+        assert_eq!(open(&other, &head), Err(OpenError::Unreadable));
+        let mut renamed = head.clone();
+        renamed.id.0[15] ^= 1;
+        assert_eq!(open(&keys, &renamed), Err(OpenError::Unreadable));
+        assert_eq!(
+            open(&keys, &Item { kind: ItemKind::Head { parts: 1 }, ..head }),
+            Err(OpenError::Malformed)
+        );
+    }
+}
+
+#[test]
+fn a_part_is_checked_alone_and_only_in_its_own_place() {
+    let data = vec![5; 2 * PART_PLAIN_BYTES + 10];
+    let (opened, items) = seal(&alice(), &bob().0, ID, STAMP, &Message::file("photo", data.clone())).unwrap();
+    let manifest = opened.manifest.unwrap();
+    assert_eq!((manifest.bytes as usize, manifest.digest), (data.len(), blake3::hash(&data).into()));
+    assert_eq!(manifest.sealed_bytes(), 2 * PART_BYTES_MAX + 128);
+    assert_eq!(manifest.open_part(2, &items[2].body).unwrap(), vec![5; 10]);
+    assert_eq!(manifest.open_part(0, &items[1].body), Err(OpenError::Unreadable));
+    let wrong = Bytes::from(vec![6; data.len()]);
+    assert_eq!(manifest.complete(&mut Message::default(), wrong), Err(OpenError::Unreadable));
+}
+
+#[test]
+fn sealing_again_gives_the_same_parts() {
+    let message = Message::file("photo", vec![5; 40_000]);
+    let (_, again) = seal(&alice(), &bob().0, ID, Stamp::default(), &message).unwrap();
+    assert_eq!(items(&bob().0, &message)[..2], again[..2]);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 64, rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn any_message_comes_back_from_padded_items(text in 0..6000usize, data in prop_oneof![0..200usize, 0..100_000usize], to_group: bool) {
+        let (to, keys) = if to_group { group(1) } else { bob() };
+        let message = Message { text: "é".repeat(text), ..Message::file("f", vec![1; data]) };
+        let items = items(&to, &message);
+        prop_assert!(items.iter().all(|item| item.body.len() == padded_len(item.body.len())));
+        prop_assert!(items.iter().rev().skip(2).all(|part| part.body.len() == PART_BYTES_MAX));
+        prop_assert_eq!(read(&keys, &items), Ok(message));
+    }
+
+    #[test]
+    fn a_changed_or_cut_head_is_refused(at in 0..256usize, flip in 1..=255u8, to_group: bool) {
+        let (to, keys) = if to_group { group(1) } else { bob() };
+        let head = items(&to, &Message::text("hello")).remove(0);
+        let mut changed = head.body.to_vec();
+        changed[at] ^= flip;
+        for body in [changed.into(), head.body.slice(..at)] {
+            let damaged = Item { body, ..head.clone() };
+            prop_assert!(open(&keys, &damaged).is_err());
+        }
+    }
+}
