@@ -1,3 +1,96 @@
-//! Offline-first private messaging.
+//! The `swarmpost` command: a thin layer over the client, node and directory libraries.
+//!
+//! - [`worker`]: sending and reading mail.
+//! - [`hosting`]: running nodes and local networks.
+//! - [`operator`]: looking after a network.
 
-fn main() {}
+mod exit;
+mod hosting;
+mod operator;
+mod output;
+mod worker;
+
+use std::{path::PathBuf, process::ExitCode};
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::output::Output;
+
+/// Offline-first private messaging.
+#[derive(Parser)]
+#[command(name = "swarmpost", version, after_long_help = exit::HELP)]
+struct Cli {
+    /// The folder with your key and mail [default: ~/.swarmpost]
+    #[arg(
+        long,
+        global = true,
+        env = "SWARMPOST_HOME",
+        value_name = "FOLDER",
+        help_heading = "Global options"
+    )]
+    home: Option<PathBuf>,
+    /// Print one JSON object a line
+    #[arg(long, global = true, help_heading = "Global options")]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Worker(worker::Command),
+    #[command(flatten)]
+    Hosting(hosting::Command),
+    /// Set up, run and look after nodes
+    #[command(subcommand)]
+    Node(NodeCommand),
+    #[command(flatten)]
+    Operator(operator::Command),
+    /// Print a completion script for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+#[derive(Subcommand)]
+enum NodeCommand {
+    #[command(flatten)]
+    Hosting(hosting::NodeCommand),
+    #[command(flatten)]
+    Operator(operator::NodeCommand),
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    let output = Output::new(cli.json);
+    let result = match cli.command {
+        Command::Worker(command) => worker::run(command, cli.home, output),
+        Command::Hosting(command) => hosting::run(command, output),
+        Command::Node(NodeCommand::Hosting(command)) => hosting::run_node(command, output),
+        Command::Node(NodeCommand::Operator(command)) => operator::run_node(command, output),
+        Command::Operator(command) => operator::run(command, output),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "swarmpost", &mut script);
+            output::print_line(&String::from_utf8_lossy(&script))
+        }
+    };
+    exit::report(result, output)
+}
+
+/// Runs one command's async work. Each command makes its own runtime, because a node sizes its own.
+fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let result = runtime.block_on(work);
+    runtime.shutdown_background();
+    result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_command_line_is_consistent() {
+        Cli::command().debug_assert();
+    }
+}

@@ -1,0 +1,100 @@
+//! Results go to standard output and notes to standard error, as text or as one JSON object a line.
+
+use std::fmt::{Display, Write as _};
+use std::io::{self, Write};
+
+use serde::Serialize;
+use serde_json::json;
+
+/// Rises when a field changes its meaning or goes away, but not when one is added.
+const JSON_VERSION: u32 = 1;
+
+/// Where commands print. Nothing that passes through it can steer a terminal.
+#[derive(Clone, Copy)]
+pub struct Output {
+    json: bool,
+}
+
+impl Output {
+    pub fn new(json: bool) -> Self {
+        Self { json }
+    }
+
+    pub fn is_json(self) -> bool {
+        self.json
+    }
+
+    /// Prints one result: `text` for a person, or the struct or map `fields`, with `"type": kind`.
+    pub fn result(self, kind: &str, fields: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
+        print_line(&self.render(kind, fields, text))
+    }
+
+    /// Like [`Output::result`], but to standard error, for what a script may want and did not ask for.
+    pub fn notice(self, kind: &str, fields: &impl Serialize, text: impl Display) {
+        // With standard error closed there is nowhere left to complain.
+        let _ = writeln!(io::stderr(), "{}", self.render(kind, fields, text));
+    }
+
+    /// Tells a person something, on standard error.
+    pub fn note(self, text: impl Display) {
+        self.notice("note", &json!({ "message": text.to_string() }), text);
+    }
+
+    fn render(self, kind: &str, fields: &impl Serialize, text: impl Display) -> String {
+        #[derive(Serialize)]
+        struct Line<'a, T> {
+            v: u32,
+            r#type: &'a str,
+            #[serde(flatten)]
+            fields: T,
+        }
+        if self.json {
+            let line = Line { v: JSON_VERSION, r#type: kind, fields };
+            escape_controls(
+                &serde_json::to_string(&line).expect("results are structs or maps with string keys"),
+            )
+        } else {
+            escape_controls(&text.to_string())
+        }
+    }
+}
+
+/// Prints the program's own text as it is. Unlike `println!`, it fails without a panic on a closed pipe.
+pub fn print_line(line: &str) -> anyhow::Result<()> {
+    Ok(writeln!(io::stdout().lock(), "{line}")?)
+}
+
+/// Spells out whatever could move the cursor, recolour the screen or reverse a line. JSON reads `\u001b` back.
+fn escape_controls(text: &str) -> String {
+    let mut safe = String::with_capacity(text.len());
+    for c in text.chars() {
+        let reorders = matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        if reorders || (c.is_control() && !matches!(c, '\n' | '\t')) {
+            let _ = write!(safe, "\\u{:04x}", c as u32);
+        } else {
+            safe.push(c);
+        }
+    }
+    safe
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOSTILE: &str = "a\x1b[2J\r\u{9b}\u{202e}\x7f مرحبا\n";
+
+    #[test]
+    fn text_cannot_steer_a_terminal() {
+        let line = Output::new(false).render("message", &json!({}), HOSTILE);
+        assert_eq!(line, "a\\u001b[2J\\u000d\\u009b\\u202e\\u007f مرحبا\n");
+    }
+
+    #[test]
+    fn json_is_one_safe_line_that_keeps_every_character() {
+        let line = Output::new(true).render("message", &json!({ "text": HOSTILE }), "");
+        assert!(!line.chars().any(|c| c.is_control() || c == '\u{202e}'));
+        let parsed: serde_json::Value = serde_json::from_str(&line).unwrap();
+        assert_eq!(parsed, json!({ "v": 1, "type": "message", "text": HOSTILE }));
+    }
+}
