@@ -2,7 +2,13 @@
 //!
 //! Reads and writes go to the page cache and are called inline. Syncs block, so logic hands them to its driver as jobs.
 
+mod memory;
+mod real;
+
 use std::{io, sync::Arc};
+
+pub use memory::MemoryDisk;
+pub use real::RealDisk;
 
 /// A folder tree. Paths are relative, separated by `/`, and never come from users.
 pub trait Disk: Send + Sync {
@@ -55,6 +61,10 @@ impl dyn Disk {
         file.write_at(bytes, 0)?;
         file.sync()?;
         self.rename(&draft, path)?;
-        self.sync_folder(path.rsplit_once('/').map_or("", |(folder, _)| folder))
+        self.sync_folder(folder_of(path))
     }
+}
+
+fn folder_of(path: &str) -> &str {
+    path.rsplit_once('/').map_or("", |(folder, _)| folder)
 }
