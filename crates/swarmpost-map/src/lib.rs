@@ -1,9 +1,37 @@
 //! The signed map: nodes, swarms and where each mailbox lives.
 //!
-//! Workers hold the [`Map`]. Nodes hold the [`Roster`] as well. This crate reads and checks them, and never fetches one.
+//! Workers hold the [`Map`], in a [`WorkerMap`]. Nodes hold the [`Roster`] as well, in a [`Network`]. A [`Genesis`]
+//! starts a network and an [`Invite`] lets a worker in. This crate makes, reads and checks them, and never fetches one.
 
+mod card;
+mod changes;
+mod genesis;
+mod invite;
 mod map;
+mod network;
 mod roster;
+pub mod testing;
+mod text;
+mod trust;
+mod worker;
 
-pub use map::{Contact, Map, OnionKey, Pass, Placement, Relay};
-pub use roster::{Network, NodeRecord, NodeRole, NodeState, Policy, Roster, ShardPlan};
+pub use card::NodeCard;
+pub use genesis::{Genesis, GenesisError};
+pub use invite::{Invite, Pass, PassRecord};
+pub use map::{Contact, Map, OnionKey, Placement, Relay};
+pub use network::Network;
+pub use roster::{NodeRecord, NodeRole, NodeState, Policy, Roster, ShardPlan};
+pub use text::TextError;
+pub use trust::{Endorsement, Handover, Signers, UpdateError};
+pub use worker::WorkerMap;
+
+/// The version of updates, stored maps, invites, cards and the network file.
+pub const FORMAT: u8 = 1;
+/// The most shards in a network.
+pub const SHARDS_MAX: u32 = 65_536;
+/// The most nodes in a network.
+pub const NODES_MAX: usize = 25_000;
+/// The most directory nodes.
+pub const DIRECTORY_NODES_MAX: usize = 7;
+/// The fewest directory nodes.
+pub const DIRECTORY_NODES_MIN: usize = 3;

@@ -1,24 +1,26 @@
 //! What a worker knows of the network.
 
-use std::{collections::BTreeMap, fmt, net::SocketAddr};
+use std::{collections::BTreeMap, net::SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{HostId, MailboxId, NodeId, PublicKey, ShardId, SwarmId, hpke::SealingKey};
 
 /// Enough to build an onion to any mailbox. It holds no storage node's address.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Map {
-    /// Rises with every change.
+    /// The network's version when this part of it last changed.
     pub version: u64,
     /// Mixed into the choice of shard. Fixed when the network is created.
     pub salt: [u8; 32],
-    /// Where each shard is served, by [`ShardId`]. It changes when a move has finished.
+    /// Where each shard is served, by [`ShardId`]. It changes when a move has finished, and is empty until the
+    /// network's first swarms are formed.
     pub shards: Vec<Placement>,
     /// Each swarm's members.
     pub swarms: BTreeMap<SwarmId, Vec<NodeId>>,
     /// Every relay in service.
     pub relays: BTreeMap<NodeId, Relay>,
-    /// For each relay and storage node, its published onion keys, oldest first. Workers seal to the last.
+    /// For each relay and storage node, its published onion keys, oldest first. Workers seal to the last, so the
+    /// directory publishes no other.
     pub onion_keys: BTreeMap<NodeId, Vec<OnionKey>>,
 }
 
@@ -80,14 +82,4 @@ pub struct OnionKey {
     pub serial: u8,
     /// The key.
     pub key: SealingKey,
-}
-
-/// The secret in an invite. All workers share it, so it identifies nobody.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pass(pub [u8; 16]);
-
-impl fmt::Debug for Pass {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Pass(..)")
-    }
 }

@@ -1,23 +1,14 @@
 //! What only nodes know of the network.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{HostId, NodeId};
 
-use crate::{Contact, Map};
-
-/// One signed version of the network.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Network {
-    /// The part that workers get.
-    pub map: Map,
-    /// The rest.
-    pub roster: Roster,
-}
+use crate::{Contact, PassRecord};
 
 /// Who is admitted, and where each shard should be.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
     /// Every admitted node, the directory's included.
     pub nodes: BTreeMap<NodeId, NodeRecord>,
@@ -25,6 +16,17 @@ pub struct Roster {
     pub shards: Vec<ShardPlan>,
     /// The operator's settings.
     pub policy: Policy,
+    /// The passes that guards accept, oldest first.
+    pub passes: Vec<PassRecord>,
+    /// Whether every shard has been created. Workers get in only afterwards, and no shard is ever created again.
+    pub founded: bool,
+}
+
+impl Roster {
+    /// The nodes with `role`, in order of number.
+    pub fn with_role(&self, role: NodeRole) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
+        self.nodes.iter().filter(move |(_, record)| record.role == role).map(|(&node, record)| (node, record))
+    }
 }
 
 /// One admitted node.
@@ -52,8 +54,19 @@ pub enum NodeRole {
     Directory,
 }
 
+impl fmt::Display for NodeRole {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Relay => "relay",
+            Self::Storage => "storage",
+            Self::Directory => "directory",
+        })
+    }
+}
+
 /// Whether a node is staying.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum NodeState {
     /// In service, or away for less than `replace_after`.
     Active,
@@ -64,7 +77,7 @@ pub enum NodeState {
 }
 
 /// Where one shard should be, and where it was last seen.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardPlan {
     /// The members that the shard's leader works towards.
     pub target: Vec<NodeId>,
@@ -87,4 +100,31 @@ pub struct Policy {
     pub copy_bytes_per_second: u64,
     /// The highest feature level that every node has.
     pub feature_level: u32,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            retention: Duration::from_hours(14 * 24),
+            mailbox_bytes_max: 4_000_000_000,
+            replace_after: Duration::from_mins(30),
+            copy_bytes_per_second: 100_000_000,
+            feature_level: 1,
+        }
+    }
+}
+
+impl Policy {
+    /// Says which setting, if any, no network could work with.
+    pub fn check(&self) -> Result<(), &'static str> {
+        if self.retention < Duration::from_secs(1) {
+            Err("retention must be at least one second")
+        } else if self.replace_after < Duration::from_secs(1) {
+            Err("replace_after must be at least one second")
+        } else if self.mailbox_bytes_max == 0 || self.copy_bytes_per_second == 0 {
+            Err("mailbox_bytes_max and copy_bytes_per_second must be above zero")
+        } else {
+            Ok(())
+        }
+    }
 }
