@@ -1,1 +1,320 @@
-//! What every node does whatever its role: enrol, keep the map, rotate keys, report.
+//! What every relay and storage node does whatever its role: enrol, keep and pass on the map, publish keys, report.
+//!
+//! An [`Agent`] is the [`Service`] around one [`Role`]. It knows nothing of mail or onions' contents, and it never makes
+//! its role wait for the directory once it has a map.
+
+mod cache;
+mod gossip;
+mod liaison;
+mod peers;
+
+use std::{io, sync::Arc};
+
+use bytes::Bytes;
+use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, codec};
+use swarmpost_map::{Genesis, Network, NodeRole, UpdateError};
+use swarmpost_onion::Keyring;
+use swarmpost_service::{
+    Action, Context, Disks, Event, Exit, JobId, LinkAction, LinkEvent, Peers, Role, Service,
+};
+use swarmpost_wire::link::Notice;
+use swarmpost_wire::peer::{Channel, PeerFrame};
+use swarmpost_wire::report::{Control, Enrolment, FEATURE_LEVEL, NodeReport, Order, RoleReport};
+
+use crate::{cache::Cache, gossip::Gossip, liaison::Liaison};
+
+/// How soon a worker may come back to a relay that is still starting.
+const STARTING_RETRY_MS: u32 = 250;
+
+type Build<R> = Box<dyn FnOnce(&mut Context<'_>) -> io::Result<R>>;
+
+/// A relay or a storage node.
+pub struct Agent<R> {
+    key: PublicKey,
+    disks: Disks,
+    random: Random,
+    keyring: Keyring,
+    last_job: JobId,
+    network: Arc<Network>,
+    /// Whether the driver and the role have yet to hear of `network`.
+    network_is_new: bool,
+    me: Option<NodeId>,
+    peers: Option<Arc<Peers>>,
+    build: Option<Build<R>>,
+    role: Option<R>,
+    /// Set once the node is on its way out.
+    leaving: Option<Exit>,
+    cache: Cache,
+    gossip: Gossip,
+    liaison: Liaison,
+}
+
+impl<R: Role> Agent<R> {
+    /// Loads the onion keys and the cached map of the node whose identity is `key`. It blocks on the disk.
+    ///
+    /// `build` makes the role once there is work for it. If it fails, the node exits.
+    pub fn open(
+        key: PublicKey,
+        genesis: &Genesis,
+        disks: Disks,
+        mut random: Random,
+        build: impl FnOnce(&mut Context<'_>) -> io::Result<R> + 'static,
+    ) -> io::Result<Self> {
+        let (cache, network) = Cache::load(&disks, genesis.signers());
+        Ok(Self {
+            key,
+            keyring: Keyring::open(disks.keys.clone(), &mut random)?,
+            liaison: Liaison::new(genesis.directory(), &mut random),
+            disks,
+            random,
+            last_job: JobId(0),
+            network_is_new: network.version > 0,
+            network: Arc::new(network),
+            me: None,
+            peers: None,
+            build: Some(Box::new(build)),
+            role: None,
+            leaving: None,
+            cache,
+            gossip: Gossip::default(),
+        })
+    }
+
+    /// The role, once it is built.
+    pub fn role(&self) -> Option<&R> {
+        self.role.as_ref()
+    }
+
+    /// The newest verified network. Its version is 0 until the node has enrolled.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    fn with_role<T>(
+        &mut self,
+        now: Now,
+        out: &mut Vec<Action>,
+        act: impl FnOnce(&mut Option<R>, &mut Context<'_>) -> T,
+    ) -> Option<T> {
+        let before = out.len();
+        let Self { network, keyring, random, last_job, .. } = self;
+        let result =
+            act(&mut self.role, &mut Context { now, me: self.me?, network, keyring, random, last_job, out });
+        if self.leaving == Some(Exit::Retired) {
+            for action in &mut out[before..] {
+                if let Action::Exit(exit @ Exit::Stopped) = action {
+                    *exit = Exit::Retired;
+                }
+            }
+        }
+        Some(result)
+    }
+
+    fn pass_to_role(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
+        if self.role.is_some() {
+            self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.handle(cx, event)));
+        } else if let Event::Link(link, LinkEvent::Opened(_)) = event {
+            let notice = Notice::GoAway { retry_after_ms: STARTING_RETRY_MS };
+            out.extend(
+                [LinkAction::Notice(notice), LinkAction::Close].map(|action| Action::Link(link, action)),
+            );
+        }
+    }
+
+    fn leave(&mut self, now: Now, exit: Exit, out: &mut Vec<Action>) {
+        if self.leaving.is_some() {
+            return;
+        }
+        self.leaving = Some(exit.clone());
+        match self.role {
+            Some(_) => self.pass_to_role(now, Event::Stop, out),
+            None => out.push(Action::Exit(exit)),
+        }
+    }
+
+    fn control(&mut self, now: Now, from: NodeId, control: Control, out: &mut Vec<Action>) {
+        let sender = self.network.roster.nodes.get(&from);
+        let from_directory = sender.is_some_and(|record| record.role == NodeRole::Directory);
+        match control {
+            Control::Have(version) => self.gossip.heard_of(now.moment, from, version, &self.network, out),
+            Control::Want(version) => self.gossip.give(from, version, &self.network, out),
+            Control::Update(update) => match self.update(now, &update, out) {
+                Ok(()) if from_directory => send(out, from, &Control::Have(self.network.version)),
+                Ok(()) => {}
+                Err(UpdateError::Gap) => send(out, from, &Control::Want(self.network.version)),
+                Err(error) => tracing::warn!(%from, %error, "ignoring a map update"),
+            },
+            Control::Noted(orders) if from_directory => {
+                self.liaison.noted(now.moment, from);
+                for order in orders {
+                    self.obey(now, order, out);
+                }
+            }
+            Control::NotLeader(leader) if from_directory => {
+                self.liaison.turn_from(now.moment, from, leader, &mut self.random);
+            }
+            Control::Leading if from_directory => self.liaison.follow(now.moment, from),
+            _ => {}
+        }
+    }
+
+    fn obey(&mut self, now: Now, order: Order, out: &mut Vec<Action>) {
+        // An order to found may be late, or from a deposed leader. After a wipe it would bring a shard back empty.
+        if self.network.roster.founded && matches!(order, Order::Found { .. }) {
+            return;
+        }
+        self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.obey(cx, order)));
+        self.liaison.stir(now.moment);
+    }
+
+    fn update(&mut self, now: Now, update: &[u8], out: &mut Vec<Action>) -> Result<(), UpdateError> {
+        if let Some(network) = self.network.updated(update)? {
+            self.cache.note_change(&self.network, &network);
+            self.network = Arc::new(network);
+            self.network_is_new = true;
+            self.adopt_network(now, out);
+        }
+        Ok(())
+    }
+
+    fn adopt_network(&mut self, now: Now, out: &mut Vec<Action>) {
+        if !std::mem::take(&mut self.network_is_new) {
+            return;
+        }
+        let Some(me) = self.network.node_with(self.key) else {
+            if self.me.is_some() {
+                self.leave(now, Exit::Retired, out);
+            }
+            return;
+        };
+        self.me = Some(me);
+        let peers = Arc::new(peers::table(&self.network, me));
+        if self.peers.as_ref() != Some(&peers) {
+            out.push(Action::Peers(peers.clone()));
+            self.peers = Some(peers);
+        }
+        self.liaison.learn(now.moment, &self.network);
+        if self.role.is_some() {
+            self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.network_changed(cx)));
+        } else if self.has_work(me) && self.leaving.is_none() {
+            self.start_role(now, out);
+        }
+    }
+
+    /// Relays wait for the founding to end, so that no mail exists while shards can still be created.
+    fn has_work(&self, me: NodeId) -> bool {
+        match self.network.roster.nodes[&me].role {
+            NodeRole::Storage => !self.network.map.shards.is_empty(),
+            NodeRole::Relay => self.network.roster.founded,
+            NodeRole::Directory => false,
+        }
+    }
+
+    fn start_role(&mut self, now: Now, out: &mut Vec<Action>) {
+        let Some(build) = self.build.take() else { return };
+        let connected: Vec<_> = self.gossip.connected().collect();
+        self.with_role(now, out, |slot, cx| match build(cx) {
+            Ok(role) => {
+                tracing::info!(node = %cx.me, version = cx.network.version, "in service");
+                let role = slot.insert(role);
+                role.network_changed(cx);
+                connected.into_iter().for_each(|peer| role.handle(cx, Event::PeerUp(peer)));
+            }
+            Err(error) => cx.out.push(Action::Exit(Exit::Failed(error.to_string()))),
+        });
+        self.liaison.report_now(now.moment);
+    }
+
+    fn enrolled(&mut self, now: Now, answer: io::Result<Bytes>, out: &mut Vec<Action>) {
+        match self.liaison.answered(now.moment, answer, &mut self.random) {
+            Some(Enrolment::Update(update)) => {
+                if let Err(error) = self.update(now, &update, out) {
+                    tracing::warn!(%error, "ignoring the directory's map; is the network file this network's?");
+                }
+            }
+            Some(Enrolment::Retired) => self.leave(now, Exit::Retired, out),
+            Some(Enrolment::NothingNew | Enrolment::NotAdmitted) | None => {}
+        }
+    }
+
+    fn report_if_due(&mut self, now: Now, out: &mut Vec<Action>) {
+        if self.me.is_none() || !self.liaison.wants_a_look(now.moment) {
+            return;
+        }
+        let RoleReport { ready, shards, .. } =
+            self.role.as_ref().map(|role| role.report(now)).unwrap_or_default();
+        if let Some(to) = self.liaison.look(now.moment, ready, &shards, &mut self.random) {
+            let report = NodeReport {
+                version: self.network.version,
+                release: env!("CARGO_PKG_VERSION").to_owned(),
+                feature_level: FEATURE_LEVEL,
+                wall: now.wall,
+                free_bytes: self.disks.data.free_bytes().unwrap_or(0),
+                onion_key: Some(self.keyring.newest()),
+                ready,
+                shards,
+            };
+            send(out, to, &Control::Report(Box::new(report)));
+        }
+    }
+}
+
+impl<R: Role> Service for Agent<R> {
+    fn handle(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
+        self.adopt_network(now, out);
+        match event {
+            Event::Peer(from, PeerFrame::Ping) => {
+                out.push(Action::Send(from, Channel::Live, PeerFrame::Pong))
+            }
+            Event::Peer(from, PeerFrame::Control(bytes)) => match codec::decode(&bytes) {
+                Ok(control) => self.control(now, from, control, out),
+                Err(error) => tracing::debug!(%from, %error, "ignoring a control frame"),
+            },
+            Event::PeerUp(peer) => {
+                self.gossip.greet(peer, &self.network, out);
+                self.pass_to_role(now, event, out);
+            }
+            Event::PeerDown(peer) => {
+                self.gossip.part(peer);
+                self.liaison.turn_from(now.moment, peer, None, &mut self.random);
+                self.pass_to_role(now, event, out);
+            }
+            Event::JobDone(job, result) if self.cache.owns(job) => self.cache.written(now.moment, result),
+            Event::Answered(_, answer) => self.enrolled(now, answer, out),
+            Event::Called { .. } => {}
+            Event::Stop => self.leave(now, Exit::Stopped, out),
+            event => self.pass_to_role(now, event, out),
+        }
+    }
+
+    fn flush(&mut self, now: Now, out: &mut Vec<Action>) -> Moment {
+        self.adopt_network(now, out);
+        let role_wake =
+            self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.flush(cx))).flatten();
+        self.report_if_due(now, out);
+        let published = self.me.and_then(|me| self.network.map.onion_key(me));
+        [
+            self.keyring.maintain(now.moment, published, &mut self.random),
+            self.liaison.flush(now.moment, self.network.version, out),
+            self.gossip.flush(now.moment, &self.network, &mut self.random, out),
+            self.cache.flush(now.moment, &self.network, &self.disks, &mut self.last_job, out),
+        ]
+        .into_iter()
+        .fold(role_wake.unwrap_or(NEVER), Moment::min)
+    }
+
+    fn report(&self, now: Now) -> RoleReport {
+        let mut report = self.role.as_ref().map(|role| role.report(now)).unwrap_or_default();
+        report.metrics.extend([
+            ("map_version".to_owned(), self.network.version),
+            ("directory_silent_seconds".to_owned(), self.liaison.silence(now.moment).as_secs()),
+        ]);
+        report
+    }
+}
+
+const NEVER: Moment = Moment(u64::MAX);
+
+fn send(out: &mut Vec<Action>, to: NodeId, control: &Control) {
+    out.push(Action::Send(to, Channel::Live, control.frame()));
+}

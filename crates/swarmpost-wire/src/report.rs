@@ -1,7 +1,110 @@
 //! What nodes tell the directory, and what it tells them.
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{NodeId, ShardId};
+use swarmpost_base::codec::{self, DecodeError};
+use swarmpost_base::{NodeId, ShardId, WallTime};
+use swarmpost_map::{Endorsement, OnionKey, Policy};
+
+use crate::peer::PeerFrame;
+
+/// The highest feature level that this release has.
+pub const FEATURE_LEVEL: u32 = 1;
+
+/// How often a node with nothing new to say reports: often enough that `replace_after` spans many reports.
+pub fn report_interval(policy: &Policy) -> Duration {
+    (policy.replace_after / 10).clamp(Duration::from_millis(250), Duration::from_secs(5))
+}
+
+/// The content of a [`PeerFrame::Control`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Control {
+    /// The sender holds this version of the network.
+    Have(u64),
+    /// Asks for an update from this version.
+    Want(u64),
+    /// A signed update.
+    Update(Bytes),
+    /// From a node to the directory.
+    Report(Box<NodeReport>),
+    /// The directory's leader has taken a report, and has these orders.
+    Noted(Vec<Order>),
+    /// The sender does not lead the directory. It names who does, if it knows.
+    NotLeader(Option<NodeId>),
+    /// The sender has begun to lead the directory, and wants a report.
+    Leading,
+    /// Between directory nodes: the sender's signatures for a committed version.
+    Endorse {
+        /// The version.
+        version: u64,
+        /// On that version.
+        map: Option<Endorsement>,
+        /// On the keys that should follow that version's, if they differ.
+        handover: Option<Endorsement>,
+    },
+}
+
+impl Control {
+    /// The frame that carries this.
+    pub fn frame(&self) -> PeerFrame {
+        PeerFrame::Control(codec::encode(self).into())
+    }
+}
+
+/// A one-off request to a directory node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Call {
+    /// From a node that holds this version, or 0, and cannot reach the directory as a peer. Answered by an [`Enrolment`].
+    Enrol(u64),
+    /// From the operator, in the directory crate's encoding.
+    Admin(Bytes),
+}
+
+/// The answer to [`Call::Enrol`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Enrolment {
+    /// The caller is admitted. This is a signed update from its version.
+    Update(Bytes),
+    /// The answering node has nothing newer, or no map yet.
+    NothingNew,
+    /// The operator has not admitted the caller's key.
+    NotAdmitted,
+    /// The caller has been retired, and may be switched off.
+    Retired,
+}
+
+/// Encodes a call or its answer behind the wire version.
+pub fn encode_call(value: &impl Serialize) -> Bytes {
+    codec::encode_versioned(crate::VERSION, value).into()
+}
+
+/// Decodes what [`encode_call`] wrote.
+pub fn decode_call<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    codec::decode_versioned(crate::VERSION, bytes)
+}
+
+/// What a node tells the directory every few seconds, and at once when its standing changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// The version of the network that it holds.
+    pub version: u64,
+    /// The software's version.
+    pub release: String,
+    /// Its [`FEATURE_LEVEL`].
+    pub feature_level: u32,
+    /// Its clock.
+    pub wall: WallTime,
+    /// Space left for its data.
+    pub free_bytes: u64,
+    /// The onion key to publish. A directory node has none.
+    pub onion_key: Option<OnionKey>,
+    /// See [`RoleReport::ready`].
+    pub ready: bool,
+    /// See [`RoleReport::shards`].
+    pub shards: Vec<ShardReport>,
+}
 
 /// What a node's role knows of itself. It names no mailbox and no worker.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +142,7 @@ pub struct ShardReport {
 
 /// How one copy of a shard stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum CopyHealth {
     /// Counts in full.
     Current,

@@ -1,0 +1,106 @@
+//! The map on disk, which lets a node restart while the directory is down.
+
+use std::{io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use swarmpost_base::Moment;
+use swarmpost_map::{Network, Signers};
+use swarmpost_service::{Action, Disks, JobId};
+
+use crate::NEVER;
+
+const FILE: &str = "map";
+/// A large map is half a megabyte, and changes every second while shards move.
+const WRITE_GAP: Duration = Duration::from_secs(2);
+
+/// Two copies. The data folder has the newest. The spare, beside the keys, outlives a wiped data folder, and is written
+/// only when the list of nodes changes: with that list a node can reach its peers, who have the rest.
+pub(crate) struct Cache {
+    main_is_stale: bool,
+    spare_is_stale: bool,
+    /// The running job, and whether it writes the spare too.
+    writing: Option<(JobId, bool)>,
+    next_write: Moment,
+    failing: bool,
+}
+
+impl Cache {
+    /// The newer of the copies that still verify, or a blank network.
+    pub fn load(disks: &Disks, first_signers: Signers) -> (Self, Network) {
+        let blank = Network::blank(first_signers);
+        let [main, spare] = [&disks.data, &disks.keys].map(|disk| {
+            let bytes = disk.read(FILE).ok()??;
+            blank.updated(&bytes).inspect_err(|error| tracing::warn!(%error, "ignoring a cached map")).ok()?
+        });
+        let cache = Self {
+            main_is_stale: main.is_none(),
+            spare_is_stale: spare
+                .as_ref()
+                .is_none_or(|spare| main.as_ref().is_some_and(|main| outdates(main, spare))),
+            writing: None,
+            next_write: Moment::default(),
+            failing: false,
+        };
+        (cache, main.into_iter().chain(spare).max_by_key(|network| network.version).unwrap_or(blank))
+    }
+
+    pub fn note_change(&mut self, old: &Network, new: &Network) {
+        self.main_is_stale = true;
+        if outdates(new, old) {
+            self.spare_is_stale = true;
+            self.next_write = Moment::default();
+        }
+    }
+
+    pub fn owns(&self, job: JobId) -> bool {
+        self.writing.is_some_and(|(running, _)| running == job)
+    }
+
+    pub fn written(&mut self, now: Moment, result: io::Result<Bytes>) {
+        let with_spare = self.writing.take().is_some_and(|(_, with_spare)| with_spare);
+        if let Err(error) = &result {
+            if !self.failing {
+                tracing::warn!(%error, "could not cache the map; trying again");
+            }
+            self.main_is_stale = true;
+            self.spare_is_stale |= with_spare;
+            self.next_write = now + WRITE_GAP;
+        }
+        self.failing = result.is_err();
+    }
+
+    pub fn flush(
+        &mut self,
+        now: Moment,
+        network: &Arc<Network>,
+        disks: &Disks,
+        last_job: &mut JobId,
+        out: &mut Vec<Action>,
+    ) -> Moment {
+        if self.writing.is_some() || network.version == 0 || !(self.main_is_stale || self.spare_is_stale) {
+            return NEVER;
+        }
+        if now < self.next_write {
+            return self.next_write;
+        }
+        let (network, disks, with_spare) = (network.clone(), disks.clone(), self.spare_is_stale);
+        last_job.0 += 1;
+        out.push(Action::Job(
+            *last_job,
+            Box::new(move || {
+                let bytes = network.update_for_node(0);
+                let spare = if with_spare { disks.keys.replace(FILE, &bytes) } else { Ok(()) };
+                disks.data.replace(FILE, &bytes).and(spare).map(|()| Bytes::new())
+            }),
+        ));
+        self.writing = Some((*last_job, with_spare));
+        (self.main_is_stale, self.spare_is_stale) = (false, false);
+        self.next_write = now + WRITE_GAP;
+        NEVER
+    }
+}
+
+/// Whether `new` differs from `old` in what the spare is for.
+fn outdates(new: &Network, old: &Network) -> bool {
+    new.roster.founded != old.roster.founded || new.roster.nodes != old.roster.nodes
+}

@@ -1,0 +1,206 @@
+//! When to speak to the directory, and to which of its nodes.
+
+use std::{io, mem, time::Duration};
+
+use bytes::Bytes;
+use rand::RngExt;
+use swarmpost_base::{Moment, NodeId, Random, ShardId};
+use swarmpost_map::{Contact, Network, NodeRole};
+use swarmpost_service::{Action, CallId};
+use swarmpost_wire::report::{self, Call, CopyHealth, Enrolment, ShardReport};
+
+use crate::NEVER;
+
+/// How long a directory node has to answer a report.
+const ANSWER_WAIT: Duration = Duration::from_secs(2);
+/// After this long without a leader's answer, the node also calls: the directory may have moved, or have retired it.
+const CALL_AFTER: Duration = Duration::from_secs(3);
+const RETRY_MIN: Duration = Duration::from_millis(40);
+const REPORT_RETRY_MAX: Duration = Duration::from_secs(3);
+const CALL_RETRY_MAX: Duration = Duration::from_secs(10);
+/// How often the role is checked for news: closely for a while after a change, then at leisure.
+const LOOK_GAP_STIRRED: Duration = Duration::from_millis(50);
+const LOOK_GAP_CALM: Duration = Duration::from_secs(1);
+const STIRRED_FOR: Duration = Duration::from_secs(3);
+
+/// The part of a report that is worth sending at once when it changes.
+type Standing = (bool, Vec<(ShardId, Option<u64>, u64, mem::Discriminant<CopyHealth>)>);
+
+pub(crate) struct Liaison {
+    /// From the network file, until there is a map.
+    contacts: Vec<Contact>,
+    directory: Vec<NodeId>,
+    /// Picks the next directory node to try. It starts at random, to spread the fleet's first calls.
+    turn: usize,
+    leader: Option<NodeId>,
+    interval: Duration,
+    /// Since when the node has been without a leader's answer. `None` while it has one.
+    adrift_since: Option<Moment>,
+    answer_due: Option<Moment>,
+    report_due: Moment,
+    look_due: Moment,
+    stirred_until: Moment,
+    standing: Standing,
+    last_call: CallId,
+    /// `None` while a call is under way.
+    call_due: Option<Moment>,
+    told_not_admitted: bool,
+}
+
+impl Liaison {
+    pub fn new(contacts: Vec<Contact>, random: &mut Random) -> Self {
+        Self {
+            turn: random.random_range(0..contacts.len().max(1)),
+            contacts,
+            directory: Vec::new(),
+            leader: None,
+            interval: LOOK_GAP_CALM,
+            adrift_since: None,
+            answer_due: None,
+            report_due: Moment::default(),
+            look_due: Moment::default(),
+            stirred_until: Moment::default(),
+            standing: Standing::default(),
+            last_call: CallId(0),
+            call_due: Some(Moment::default()),
+            told_not_admitted: false,
+        }
+    }
+
+    pub fn learn(&mut self, now: Moment, network: &Network) {
+        if self.directory.is_empty() {
+            self.adrift_since = Some(now);
+        }
+        let directory = network.roster.with_role(NodeRole::Directory);
+        let (nodes, mut contacts): (_, Vec<_>) =
+            directory.map(|(node, record)| (node, record.contact)).unzip();
+        // The file may be newer than a cached map.
+        self.contacts.retain(|contact| !contacts.contains(contact));
+        contacts.append(&mut self.contacts);
+        (self.directory, self.contacts) = (nodes, contacts);
+        self.leader = self.leader.filter(|leader| self.directory.contains(leader));
+        self.interval = report::report_interval(&network.roster.policy);
+        self.stir(now);
+    }
+
+    /// How long the node has been without a leader's answer.
+    pub fn silence(&self, now: Moment) -> Duration {
+        self.adrift_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// The role may soon have news.
+    pub fn stir(&mut self, now: Moment) {
+        self.stirred_until = now + STIRRED_FOR;
+        self.look_due = self.look_due.min(now + LOOK_GAP_STIRRED);
+    }
+
+    pub fn report_now(&mut self, now: Moment) {
+        self.report_due = now;
+    }
+
+    pub fn noted(&mut self, now: Moment, from: NodeId) {
+        if self.silence(now) > CALL_AFTER {
+            tracing::info!(leader = %from, "in touch with the directory");
+        }
+        (self.leader, self.adrift_since, self.answer_due) = (Some(from), None, None);
+    }
+
+    pub fn follow(&mut self, now: Moment, leader: NodeId) {
+        (self.leader, self.answer_due, self.report_due) = (Some(leader), None, now);
+    }
+
+    /// If reports go to `node`, sends the next one elsewhere.
+    pub fn turn_from(&mut self, now: Moment, node: NodeId, hint: Option<NodeId>, random: &mut Random) {
+        if self.leader != Some(node) {
+            return;
+        }
+        self.adrift_since.get_or_insert(now);
+        self.leader = hint.filter(|hint| self.directory.contains(hint));
+        self.answer_due = None;
+        self.report_due =
+            now + if self.leader.is_some() { RETRY_MIN } else { self.retry(now, REPORT_RETRY_MAX, random) };
+    }
+
+    pub fn wants_a_look(&self, now: Moment) -> bool {
+        now >= self.next_look()
+    }
+
+    /// Takes the role's state, and returns the node to report it to, if it is time.
+    pub fn look(
+        &mut self,
+        now: Moment,
+        ready: bool,
+        shards: &[ShardReport],
+        random: &mut Random,
+    ) -> Option<NodeId> {
+        if let (Some(due), Some(leader)) = (self.answer_due, self.leader)
+            && now >= due
+        {
+            self.turn_from(now, leader, None, random);
+        }
+        let brief = |copy: &ShardReport| {
+            (copy.shard, copy.leads_in_term, copy.config_index, mem::discriminant(&copy.health))
+        };
+        let standing = (ready, shards.iter().map(brief).collect());
+        if standing != self.standing {
+            self.standing = standing;
+            self.stirred_until = now + STIRRED_FOR;
+            if self.leader.is_some() {
+                self.report_due = now;
+            }
+        }
+        self.look_due = now + if now < self.stirred_until { LOOK_GAP_STIRRED } else { LOOK_GAP_CALM };
+        if now < self.report_due {
+            return None;
+        }
+        self.report_due = now + self.interval;
+        if self.leader.is_none() {
+            self.turn += 1;
+            self.leader = Some(self.directory[self.turn.checked_rem(self.directory.len())?]);
+        }
+        self.answer_due.get_or_insert(now + ANSWER_WAIT);
+        self.leader
+    }
+
+    pub fn answered(
+        &mut self,
+        now: Moment,
+        answer: io::Result<Bytes>,
+        random: &mut Random,
+    ) -> Option<Enrolment> {
+        self.call_due = Some(now + self.retry(now, CALL_RETRY_MAX, random));
+        let answer = answer.and_then(|answer| report::decode_call(&answer).map_err(io::Error::other));
+        let answer =
+            answer.inspect_err(|error| tracing::debug!(%error, "a directory node did not answer")).ok()?;
+        if answer == Enrolment::NotAdmitted && !mem::replace(&mut self.told_not_admitted, true) {
+            tracing::warn!("waiting to be admitted: give this node's card to `swarmpost network admit`");
+        }
+        Some(answer)
+    }
+
+    /// Calls the directory if it cannot be reached as a peer.
+    pub fn flush(&mut self, now: Moment, version: u64, out: &mut Vec<Action>) -> Moment {
+        let enrolled = !self.directory.is_empty();
+        let wanted_from = match enrolled {
+            true => self.adrift_since.map(|since| since + CALL_AFTER),
+            false => Some(*self.adrift_since.get_or_insert(now)),
+        };
+        let mut call_due = wanted_from.zip(self.call_due).map_or(NEVER, |(wanted, due)| wanted.max(due));
+        if now >= call_due {
+            (call_due, self.call_due) = (NEVER, None);
+            self.last_call.0 += 1;
+            let contact = self.contacts[(self.turn + self.last_call.0 as usize) % self.contacts.len()];
+            out.push(Action::Call(self.last_call, contact, report::encode_call(&Call::Enrol(version))));
+        }
+        if enrolled { call_due.min(self.next_look()) } else { call_due }
+    }
+
+    fn next_look(&self) -> Moment {
+        self.look_due.min(self.report_due).min(self.answer_due.unwrap_or(NEVER))
+    }
+
+    /// Waits grow with the outage, so a short one costs little time and a long one little work.
+    fn retry(&self, now: Moment, longest: Duration, random: &mut Random) -> Duration {
+        (self.silence(now) / 5).clamp(RETRY_MIN, longest).mul_f64(random.random_range(0.5..1.0))
+    }
+}

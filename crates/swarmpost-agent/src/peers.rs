@@ -1,0 +1,24 @@
+//! Whom a node talks to.
+
+use std::collections::BTreeSet;
+
+use swarmpost_base::NodeId;
+use swarmpost_map::{Network, NodeRole};
+use swarmpost_service::Peers;
+
+/// A relay keeps a link to every node that workers can name. A storage node keeps one to all who share a shard with it.
+pub(crate) fn table(network: &Network, me: NodeId) -> Peers {
+    let roster = &network.roster;
+    let wanted: BTreeSet<NodeId> = match roster.nodes[&me].role {
+        NodeRole::Relay => network.map.onion_keys.keys().copied().collect(),
+        NodeRole::Storage | NodeRole::Directory => {
+            let members = roster.shards.iter().map(|plan| plan.target.iter().chain(&plan.holders));
+            members.filter(|members| members.clone().any(|&member| member == me)).flatten().copied().collect()
+        }
+    };
+    Peers {
+        me,
+        admitted: roster.nodes.iter().map(|(&node, record)| (node, record.contact)).collect(),
+        warm: wanted.into_iter().filter(|node| *node != me && roster.nodes.contains_key(node)).collect(),
+    }
+}
