@@ -3,7 +3,7 @@
 use std::{io::ErrorKind, sync::Arc};
 
 use rand::{SeedableRng, rngs::StdRng};
-use swarmpost_disk::{Disk, MemoryDisk, RealDisk};
+use swarmpost_disk::{MemoryDisk, RealDisk};
 
 #[test]
 fn both_disks_keep_the_same_contract() {

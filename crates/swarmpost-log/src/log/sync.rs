@@ -1,0 +1,174 @@
+//! Making changes durable: one job at a time, each covering everything written before it began.
+
+use std::{io, mem, sync::Arc};
+
+use bytes::Bytes;
+use swarmpost_disk::File;
+
+use super::Log;
+use crate::base::{BASE_NAME, Base};
+use crate::{Error, Job, Result, Ticket, record::Position, segment::Folder};
+
+/// What is durable, and what the next job must do.
+#[derive(Default)]
+pub struct Syncs {
+    issued: Ticket,
+    durable: Point,
+    running: Option<Point>,
+    work: Work,
+    drafts: u64,
+    failed: bool,
+    /// Whether a sync or a commit has happened that no record tells of yet.
+    pub unrecorded: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Point {
+    ticket: Ticket,
+    position: Position,
+    /// The snapshot's index, if the job replaces the base.
+    base_index: Option<u64>,
+    epoch: u64,
+}
+
+#[derive(Default)]
+struct Work {
+    files: Vec<Arc<dyn File>>,
+    has_new_names: bool,
+    base_draft: Option<(String, Arc<dyn File>)>,
+    expired: Vec<String>,
+}
+
+impl Log {
+    /// A job that makes every change so far durable, unless there is none or a job is running.
+    pub fn begin_sync(&mut self) -> Option<Job> {
+        if self.syncs.failed || self.syncs.running.is_some() || self.syncs.issued == self.syncs.durable.ticket
+        {
+            return None;
+        }
+        let (folder, work) = (self.folder.clone(), mem::take(&mut self.syncs.work));
+        // A settled record is the only write that no job covers, and nothing may be called synced on its account.
+        let covers_tail = self.tail.as_ref().and_then(|tail| tail.file.borrow().clone());
+        let covers_tail =
+            covers_tail.is_some_and(|tail| work.files.iter().any(|file| Arc::ptr_eq(file, &tail)));
+        self.syncs.running = Some(Point {
+            ticket: self.syncs.issued,
+            position: if covers_tail { self.end() } else { self.syncs.durable.position },
+            base_index: work.base_draft.as_ref().map(|_| self.base.snapshot.index),
+            epoch: self.base.epoch,
+        });
+        Some(Box::new(move || work.run(&folder).map(|()| Bytes::new())))
+    }
+
+    /// Takes the running job's result, and returns [`Log::synced`]. After a failure every change is refused.
+    pub fn end_sync(&mut self, result: io::Result<Bytes>) -> Result<Ticket> {
+        let point = self.syncs.running.take().ok_or(Error::Invalid("no sync is running"))?;
+        result.map_err(|_| self.syncs.fail())?;
+        self.syncs.check()?;
+        // Until now a crash could bring back the old base, and a new segment's opening had to reach back to it.
+        if let Some(index) = point.base_index.filter(|_| point.epoch == self.base.epoch) {
+            self.terms.forget_before(index);
+        }
+        self.syncs.durable = point;
+        self.syncs.unrecorded = true;
+        Ok(point.ticket)
+    }
+
+    /// The latest change that is durable, with all before it.
+    pub fn synced(&self) -> Ticket {
+        self.syncs.durable.ticket
+    }
+
+    /// Puts a quiet log to rest: records the last sync and commit, without syncing again, and closes its files.
+    ///
+    /// Until some record says that the last batch was synced, damage to it would be taken for a torn write.
+    pub fn settle(&mut self) {
+        self.readers.get_mut().clear();
+        if self.syncs.failed || self.syncs.issued != self.syncs.durable.ticket {
+            return;
+        }
+        if self.syncs.unrecorded
+            && self.tail.is_some()
+            && self.write_batch(&[], self.hard_state.clone()).is_ok()
+        {
+            self.syncs.unrecorded = false;
+        }
+        if let Some(tail) = &mut self.tail {
+            *tail.file.get_mut() = None;
+        }
+    }
+
+    pub(super) fn sync_tail_later(&mut self) -> Result<()> {
+        if let Some(file) = self.tail.as_ref().map(|tail| self.tail_file(tail)).transpose()?
+            && !self.syncs.work.files.iter().any(|listed| Arc::ptr_eq(listed, &file))
+        {
+            self.syncs.work.files.push(file);
+        }
+        Ok(())
+    }
+
+    /// Writes `base` now, so that a full disk is an ordinary error, and has the next job put it in place.
+    pub(super) fn replace_base(&mut self, base: Base) -> Result<()> {
+        self.sync_tail_later()?;
+        self.syncs.drafts += 1;
+        let name = format!("{BASE_NAME}.{}.draft", self.syncs.drafts);
+        let file = self.folder.create(&name, &base.encode())?;
+        let superseded = self.syncs.work.base_draft.replace((name, file));
+        self.syncs.delete_later(superseded.map(|(name, _)| name));
+        self.base = base;
+        Ok(())
+    }
+}
+
+impl Syncs {
+    pub fn new(position: Position, sync_recorded: bool) -> Self {
+        Self {
+            durable: Point { position, ..Point::default() },
+            unrecorded: !sync_recorded,
+            ..Self::default()
+        }
+    }
+
+    pub fn position(&self) -> Position {
+        self.durable.position
+    }
+
+    pub fn issue_ticket(&mut self) -> Ticket {
+        self.issued.0 += 1;
+        self.issued
+    }
+
+    pub fn add_new_file(&mut self, file: Arc<dyn File>) {
+        self.work.files.push(file);
+        self.work.has_new_names = true;
+    }
+
+    pub fn delete_later(&mut self, names: impl IntoIterator<Item = String>) {
+        self.work.expired.extend(names);
+    }
+
+    pub fn fail(&mut self) -> Error {
+        self.failed = true;
+        Error::Failed
+    }
+
+    pub fn check(&self) -> Result<()> {
+        if self.failed { Err(Error::Failed) } else { Ok(()) }
+    }
+}
+
+impl Work {
+    /// The order matters: a base vouches for the segments before it, and only a durable base frees old ones.
+    fn run(self, folder: &Folder) -> io::Result<()> {
+        self.files.iter().try_for_each(|file| file.sync())?;
+        if self.has_new_names {
+            folder.sync()?;
+        }
+        if let Some((name, file)) = self.base_draft {
+            file.sync()?;
+            folder.disk.rename(&folder.path(&name), &folder.path(BASE_NAME))?;
+            folder.sync()?;
+        }
+        self.expired.iter().try_for_each(|name| folder.remove(name))
+    }
+}
