@@ -1,1 +1,18 @@
 //! Raft groups that survive old, empty and damaged disks.
+//!
+//! [`Replicas`] hosts every group of one node: it elects, replicates, confirms reads, changes members, copies and repairs.
+//! It knows nothing of mail, maps or what an entry means, and it reads no clock and opens no socket.
+//!
+//! Its owner offers it each event with [`Replicas::handle`]. At the end of a batch the owner looks at the groups in
+//! [`Replicas::take_changed`], reads their [`Replicas::entries`] up to [`Replicas::committed`], proposes what it likes, and
+//! calls [`Replicas::flush`].
+
+mod api;
+mod host;
+
+pub use api::*;
+pub use host::Replicas;
+pub use swarmpost_log::{Entry, Snapshot};
+
+/// The [`Entry::kind`] of what the owner proposed. It skips entries of any other kind.
+pub const KIND_DATA: u8 = 0;

@@ -1,0 +1,132 @@
+//! The values that pass between [`crate::Replicas`] and its owner.
+
+use std::time::Duration;
+
+use swarmpost_base::{Moment, NodeId, Now, ShardId, limits};
+use swarmpost_service::{Action, JobId};
+
+/// Names a group. A node that hosts only one calls it `ShardId(0)`.
+pub type GroupId = ShardId;
+
+/// Group numbers are below this.
+pub const GROUPS_MAX: u32 = 1 << 16;
+/// The largest entry.
+pub const ENTRY_BYTES_MAX: usize = 4 * 1024 * 1024;
+/// The largest snapshot.
+pub const SNAPSHOT_BYTES_MAX: usize = 256 * 1024 * 1024;
+/// How long a read index vouches for "that is the end", counted from when it was asked for.
+pub const READ_FRESHNESS: Duration = Duration::from_secs(2);
+
+/// What is fixed while a node runs.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// This node.
+    pub me: NodeId,
+    /// No change leaves fewer voters, and a group with fewer takes no proposal.
+    pub voters_min: usize,
+    /// With less free space than this, the node says that its disk is full.
+    pub reserve_bytes: u64,
+    /// The size at which a log starts a new file.
+    pub segment_bytes: u32,
+}
+
+impl Settings {
+    /// The settings of a swarm member.
+    pub fn new(me: NodeId) -> Self {
+        Self { me, voters_min: limits::SWARM_MEMBERS_MIN, reserve_bytes: 64 << 20, segment_bytes: 8 << 20 }
+    }
+}
+
+/// What [`crate::Replicas::flush`] borrows from the node.
+pub struct Io<'a> {
+    /// The time.
+    pub now: Now,
+    /// The number of the last job started.
+    pub last_job: &'a mut JobId,
+    /// Where frames and jobs go.
+    pub out: &'a mut Vec<Action>,
+}
+
+/// Where a group should be.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Plan {
+    /// The members that the leader works towards. If it is empty, they stay as they are.
+    pub target: Vec<NodeId>,
+    /// The member that leads whenever it can.
+    pub preferred: Option<NodeId>,
+    /// The members of the last reported configuration.
+    pub holders: Vec<NodeId>,
+    /// That configuration's index. A copy with an older one never campaigns.
+    pub config_index: u64,
+}
+
+/// Who can take a proposal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lead {
+    /// This node leads, has a live quorum, and has committed everything that earlier leaders left.
+    Here {
+        /// Its term. A proposal is saved once its index is committed with this term.
+        term: u64,
+        /// Its first entry. Every later one is a barrier, a change of members, or the owner's own proposal in this term.
+        start: u64,
+    },
+    /// That node leads, as far as this one knows.
+    At(NodeId),
+    /// An election or a handover is under way, among enough live voters to end it.
+    Soon,
+    /// Too few voters are live and current.
+    NoQuorum,
+    /// This node holds no working copy.
+    Absent,
+}
+
+/// Why an entry was certainly not appended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProposeError {
+    /// [`crate::Replicas::lead`] does not say [`Lead::Here`].
+    #[error("this node does not lead a live quorum")]
+    NotLeading,
+    /// Too many bytes are waiting to be committed.
+    #[error("too much is waiting to be committed")]
+    Busy,
+    /// The leader's own disk is refusing writes.
+    #[error("the disk is full")]
+    DiskFull,
+    /// The entry is empty, or larger than [`ENTRY_BYTES_MAX`].
+    #[error("the entry is empty or too large")]
+    BadSize,
+}
+
+/// Why entries could not be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// This node holds no working copy, or the log does not reach that far.
+    #[error("the entry is not here")]
+    Absent,
+    /// The snapshot has replaced it.
+    #[error("the entry has been compacted")]
+    Compacted,
+    /// It is being fetched again from a peer. The group counts as changed once it is back.
+    #[error("the entry is damaged")]
+    Damaged,
+}
+
+/// Whether a member may tell a reader "that is the end".
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Freshness {
+    /// It may.
+    Fresh,
+    /// A check is under way, or entries have yet to be applied. The group counts as changed when the check ends.
+    Checking,
+    /// It is not current, or cannot get a read index.
+    Unavailable,
+}
+
+/// A leader's word that nothing past `index` was committed at `asked_at`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadIndex {
+    /// When this node asked.
+    pub asked_at: Moment,
+    /// What the owner must have applied.
+    pub index: u64,
+}
