@@ -1,0 +1,347 @@
+//! The waits and costs in a report. `docs/lab.md` defines each.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use serde::Serialize;
+
+use crate::Spread;
+use crate::history::{History, Mailbox, Name, Send, Spell, TEXT_BYTES_MAX, Worker};
+use crate::record::{Run, SendResult};
+
+/// The largest message whose send wait counts.
+const SMALL_BYTES_MAX: u64 = 1000;
+/// A swarm with fewer waits than this has no meaningful p99, unless every swarm has so few.
+const SWARM_WAITS_MIN: usize = 100;
+const PERIOD_SECONDS: f64 = 10.0;
+/// A queued send falls due when its worker comes online, which two records may time this far apart.
+const SAME_MOMENT_SECONDS: f64 = 0.002;
+
+/// Everything measured.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Figures {
+    /// By class of worker.
+    pub classes: BTreeMap<String, ClassFigures>,
+    /// Sends that fell due in the measured time.
+    pub sends: u64,
+    /// Those of them that were acknowledged.
+    pub acknowledged: u64,
+    /// Onions for each of those.
+    pub attempts_per_acknowledged: f64,
+    /// The share of pages and failures, in the measured time, that were failures. Pushed pages are left out.
+    pub failed_fetch_share: f64,
+    /// Those failures, by cause.
+    pub fetch_failures: BTreeMap<String, u64>,
+    /// For each swarm, the longest stretch in which requests were made and none succeeded.
+    pub longest_outage_seconds: BTreeMap<String, f64>,
+    /// The same, counting only sends.
+    pub longest_acknowledgment_gap_seconds: BTreeMap<String, f64>,
+}
+
+/// One class's figures.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ClassFigures {
+    /// Waits in seconds, and multiples of a floor, by name.
+    pub waits: BTreeMap<&'static str, Spread>,
+    /// The same for the swarm with the worst p99.
+    pub worst_swarm: BTreeMap<&'static str, (String, Spread)>,
+    /// For each ten seconds, the send wait to swarms that hold no group.
+    pub send_wait_by_period: Vec<Option<Spread>>,
+    /// Onions for each acknowledged send.
+    pub attempts_per_acknowledged: Option<f64>,
+    /// Bytes on the link for each plaintext byte sent or received.
+    pub wire_bytes_per_byte: Option<f64>,
+    /// Bytes for an hour online with nothing to send or receive.
+    pub idle_bytes_per_hour: Option<f64>,
+}
+
+#[derive(Default)]
+struct Samples {
+    /// Each with the swarm that it is counted under.
+    waits: BTreeMap<&'static str, Vec<(Option<Name>, f64)>>,
+    by_period: Vec<Vec<f64>>,
+    attempts: Ratio,
+    wire: Ratio,
+    idle: Ratio,
+}
+
+impl Samples {
+    fn wait(&mut self, name: &'static str, swarm: Option<Name>, value: f64) {
+        self.waits.entry(name).or_default().push((swarm, value));
+    }
+}
+
+#[derive(Default)]
+struct Ratio(f64, f64);
+
+impl Ratio {
+    fn add(&mut self, above: f64, below: f64) {
+        (self.0, self.1) = (self.0 + above, self.1 + below);
+    }
+
+    fn value(&self) -> Option<f64> {
+        (self.1 > 0.0).then(|| self.0 / self.1)
+    }
+}
+
+/// One worker's share of the history.
+#[derive(Default)]
+struct Activity<'a> {
+    sends: Vec<&'a Send>,
+    reads: BTreeSet<Name>,
+    /// When each message of each mailbox was stored.
+    delivered: HashMap<(Name, Name), f64>,
+}
+
+struct Measurer<'a> {
+    history: &'a History,
+    run: &'a Run,
+    classes: BTreeMap<Name, Samples>,
+}
+
+impl Figures {
+    pub(crate) fn of(history: &History, run: &Run) -> Self {
+        let mut figures = Self::default();
+        let mut measurer = Measurer { history, run, classes: BTreeMap::new() };
+        measurer.sends(&mut figures);
+        measurer.availability(&mut figures);
+        for (client, activity) in activities(history) {
+            let (Some(worker), Some(spells)) = (history.workers.get(&client), history.spells.get(&client))
+            else {
+                continue;
+            };
+            measurer.catch_ups(worker, spells, &activity);
+            measurer.delivery_waits(worker, spells, &activity);
+            measurer.link_bytes(worker, spells, &activity);
+        }
+        for (class, samples) in measurer.classes {
+            figures.classes.insert(history.names.text(class).into(), summarize(history, samples));
+        }
+        figures
+    }
+}
+
+fn activities(history: &History) -> HashMap<Name, Activity<'_>> {
+    let mut all: HashMap<Name, Activity<'_>> = HashMap::new();
+    for (&client, worker) in &history.workers {
+        all.entry(client).or_default().reads.insert(worker.mailbox);
+    }
+    for (&name, mailbox) in &history.mailboxes {
+        for send in mailbox.sends.iter().filter(|send| !send.backlog) {
+            all.entry(send.client).and_modify(|activity| activity.sends.push(send));
+        }
+        for page in &mailbox.pages {
+            all.entry(page.client).and_modify(|activity| activity.reads.extend([name]));
+        }
+        for delivery in &mailbox.deliveries {
+            all.entry(delivery.client)
+                .and_modify(|activity| activity.delivered.extend([((name, delivery.id), delivery.end)]));
+        }
+    }
+    all
+}
+
+fn acknowledged_at(send: &Send) -> f64 {
+    if send.result == SendResult::Acked { send.end } else { f64::INFINITY }
+}
+
+impl Measurer<'_> {
+    fn measured(&self, time: f64) -> bool {
+        (self.run.measure_from..self.run.measure_to).contains(&time)
+    }
+
+    fn sends(&mut self, figures: &mut Figures) {
+        let own: HashSet<Name> = self.history.workers.values().map(|worker| worker.mailbox).collect();
+        let groups = self.history.mailboxes.iter().filter(|(name, _)| !own.contains(name));
+        let group_swarms: HashSet<Name> = groups.filter_map(|(_, mailbox)| mailbox.swarm).collect();
+        let mut attempts = Ratio::default();
+        for mailbox in self.history.mailboxes.values() {
+            for send in &mailbox.sends {
+                let Some(worker) = self.history.workers.get(&send.client) else { continue };
+                if send.backlog || !self.measured(send.due) {
+                    continue;
+                }
+                let samples = self.classes.entry(worker.class).or_default();
+                let acked = send.result == SendResult::Acked;
+                figures.sends += 1;
+                figures.acknowledged += u64::from(acked);
+                for ratio in [&mut attempts, &mut samples.attempts] {
+                    ratio.add(send.attempts.into(), acked.into());
+                }
+                if send.bytes > SMALL_BYTES_MAX {
+                    continue;
+                }
+                let wait = acknowledged_at(send) - send.due;
+                samples.wait("send_wait", mailbox.swarm, wait);
+                if mailbox.moving.iter().any(|&(from, to)| (from..=to).contains(&send.due)) {
+                    samples.wait("send_wait_while_moving", mailbox.swarm, wait);
+                }
+                if !mailbox.swarm.is_some_and(|swarm| group_swarms.contains(&swarm)) {
+                    let period = ((send.due - self.run.measure_from) / PERIOD_SECONDS) as usize;
+                    samples.by_period.resize_with(samples.by_period.len().max(period + 1), Vec::new);
+                    samples.by_period[period].push(wait);
+                }
+            }
+        }
+        figures.attempts_per_acknowledged = attempts.value().unwrap_or_default();
+    }
+
+    fn availability(&self, figures: &mut Figures) {
+        let names = &self.history.names;
+        let mut swarms: BTreeMap<&str, Vec<&Mailbox>> = BTreeMap::new();
+        for mailbox in self.history.mailboxes.values() {
+            swarms
+                .entry(mailbox.swarm.map_or("unplaced", |swarm| names.text(swarm)))
+                .or_default()
+                .push(mailbox);
+        }
+        let mut failed = Ratio::default();
+        for (swarm, mailboxes) in swarms {
+            let sends = mailboxes.iter().flat_map(|mailbox| &mailbox.sends).filter(|send| !send.backlog);
+            let mut requests: Vec<_> =
+                sends.map(|send| (send.start.max(send.due), acknowledged_at(send))).collect();
+            figures.longest_acknowledgment_gap_seconds.insert(swarm.into(), self.longest_outage(&requests));
+            for mailbox in mailboxes {
+                for page in mailbox.pages.iter().filter(|page| !page.push && self.measured(page.start)) {
+                    requests.push((page.start, page.end));
+                    failed.add(0.0, 1.0);
+                }
+                for &(start, cause) in mailbox.failures.iter().filter(|(start, _)| self.measured(*start)) {
+                    requests.push((start, f64::INFINITY));
+                    failed.add(1.0, 1.0);
+                    *figures.fetch_failures.entry(names.text(cause).into()).or_default() += 1;
+                }
+            }
+            figures.longest_outage_seconds.insert(swarm.into(), self.longest_outage(&requests));
+        }
+        figures.failed_fetch_share = failed.value().unwrap_or_default();
+    }
+
+    /// The longest time from the start of a request until it or any other succeeded.
+    fn longest_outage(&self, requests: &[(f64, f64)]) -> f64 {
+        let mut successes: Vec<f64> =
+            requests.iter().map(|&(_, end)| end).filter(|end| end.is_finite()).collect();
+        successes.sort_unstable_by(f64::total_cmp);
+        let next_success = |start| successes.get(successes.partition_point(|&end| end < start)).copied();
+        let starts = requests.iter().map(|&(start, _)| start).filter(|&start| self.measured(start));
+        starts.map(|start| next_success(start).unwrap_or(self.run.measure_to) - start).fold(0.0, f64::max)
+    }
+
+    fn catch_ups(&mut self, worker: &Worker, spells: &[Spell], activity: &Activity<'_>) {
+        let swarm = self.history.mailboxes.get(&worker.mailbox).and_then(|mailbox| mailbox.swarm);
+        let starts: Vec<f64> =
+            spells.iter().map(|spell| spell.start).filter(|&start| self.measured(start)).collect();
+        for start in starts {
+            // Each is a size and the time that it was done.
+            let queued = activity.sends.iter().filter(|send| send.due <= start + SAME_MOMENT_SECONDS);
+            let queued: Vec<_> = queued
+                .map(|send| (send.bytes, acknowledged_at(send)))
+                .filter(|&(_, end)| end > start)
+                .collect();
+            let mut waiting = Vec::new();
+            for (&name, mailbox) in
+                activity.reads.iter().filter_map(|name| self.history.mailboxes.get_key_value(name))
+            {
+                for (&id, message) in
+                    mailbox.messages.iter().filter(|(_, message)| message.acked.is_some_and(|at| at <= start))
+                {
+                    let expired = message.start + self.run.retention <= self.run.measure_to;
+                    let stored =
+                        activity.delivered.get(&(name, id)).copied().or((!expired).then_some(f64::INFINITY));
+                    waiting.extend(stored.filter(|&end| end > start).map(|end| (message.bytes, end)));
+                }
+            }
+            for (seconds, multiple, bytes_max) in [
+                ("catch_up", "catch_up_times_floor", u64::MAX),
+                ("text_catch_up", "text_catch_up_times_floor", TEXT_BYTES_MAX),
+            ] {
+                let counted = |work: &[(u64, f64)]| -> Vec<_> {
+                    work.iter().copied().filter(|&(bytes, _)| bytes <= bytes_max).collect()
+                };
+                let (up, down) = (counted(&queued), counted(&waiting));
+                let Some(end) = up.iter().chain(&down).map(|&(_, end)| end).max_by(f64::total_cmp) else {
+                    continue;
+                };
+                let floor = transfer_seconds(&up, worker.up_kbit)
+                    .max(transfer_seconds(&down, worker.down_kbit))
+                    + 2.0 * worker.rtt
+                    + 0.5;
+                let samples = self.classes.entry(worker.class).or_default();
+                samples.wait(seconds, swarm, end - start);
+                samples.wait(multiple, swarm, (end - start) / floor);
+            }
+        }
+    }
+
+    fn delivery_waits(&mut self, worker: &Worker, spells: &[Spell], activity: &Activity<'_>) {
+        for (&(name, id), &end) in &activity.delivered {
+            let mailbox = &self.history.mailboxes[&name];
+            let Some(message) = mailbox.messages.get(&id) else { continue };
+            let online = spells.iter().any(|spell| spell.start <= message.due && end <= spell.end);
+            if message.backlog || !self.measured(message.due) || !online {
+                continue;
+            }
+            let samples = self.classes.entry(worker.class).or_default();
+            let wait = end - message.due;
+            if name != worker.mailbox {
+                samples.wait("group_delivery_wait", mailbox.swarm, wait);
+                continue;
+            }
+            samples.wait("delivery_wait", mailbox.swarm, wait);
+            if self.history.workers.get(&message.client).is_some_and(|sender| sender.class == worker.class) {
+                samples.wait("delivery_wait_within_class", mailbox.swarm, wait);
+            }
+        }
+    }
+
+    fn link_bytes(&mut self, worker: &Worker, spells: &[Spell], activity: &Activity<'_>) {
+        let size = |(name, id): &(Name, Name)| {
+            self.history.mailboxes[name].messages.get(id).map_or(0, |message| message.bytes)
+        };
+        let received = activity.delivered.iter().map(|(message, &end)| (size(message), end));
+        let carried: Vec<_> =
+            activity.sends.iter().map(|send| (send.bytes, send.end)).chain(received).collect();
+        let samples = self.classes.entry(worker.class).or_default();
+        for spell in spells {
+            let plaintext: u64 = carried
+                .iter()
+                .filter(|(_, end)| (spell.start..=spell.end).contains(end))
+                .map(|(bytes, _)| bytes)
+                .sum();
+            samples.wire.add(spell.bytes as f64, plaintext as f64);
+            if let (0, Some((since, bytes))) = (plaintext, spell.settled) {
+                samples.idle.add(spell.bytes.saturating_sub(bytes) as f64, (spell.end - since) / 3600.0);
+            }
+        }
+    }
+}
+
+/// A rate of zero is unlimited.
+fn transfer_seconds(work: &[(u64, f64)], kbit: f64) -> f64 {
+    let bytes: u64 = work.iter().map(|&(bytes, _)| bytes).sum();
+    if kbit > 0.0 { bytes as f64 * 8.0 / (kbit * 1000.0) } else { 0.0 }
+}
+
+fn summarize(history: &History, samples: Samples) -> ClassFigures {
+    let mut figures = ClassFigures {
+        send_wait_by_period: samples.by_period.into_iter().map(Spread::of).collect(),
+        attempts_per_acknowledged: samples.attempts.value(),
+        wire_bytes_per_byte: samples.wire.value(),
+        idle_bytes_per_hour: samples.idle.value(),
+        ..ClassFigures::default()
+    };
+    for (name, waits) in samples.waits {
+        figures.waits.extend(Spread::of(waits.iter().map(|&(_, wait)| wait)).map(|spread| (name, spread)));
+        let mut swarms: BTreeMap<Name, Vec<f64>> = BTreeMap::new();
+        for (swarm, wait) in waits.into_iter().filter_map(|(swarm, wait)| Some((swarm?, wait))) {
+            swarms.entry(swarm).or_default().push(wait);
+        }
+        let spreads = swarms
+            .into_iter()
+            .filter_map(|(swarm, waits)| Some((history.names.text(swarm).to_owned(), Spread::of(waits)?)));
+        let meaningful = |spread: &Spread| spread.count >= SWARM_WAITS_MIN;
+        let worst =
+            spreads.max_by(|(_, a), (_, b)| meaningful(a).cmp(&meaningful(b)).then(a.p99.total_cmp(&b.p99)));
+        figures.worst_swarm.extend(worst.map(|worst| (name, worst)));
+    }
+    figures
+}

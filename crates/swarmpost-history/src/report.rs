@@ -1,0 +1,177 @@
+//! The verdict on one run, for people and as JSON.
+
+use std::{collections::BTreeMap, fmt};
+
+use anyhow::Context;
+use serde::Serialize;
+
+use crate::record::{Cost, Fault, Lateness};
+use crate::{Figures, History, Promise, Verdict, check};
+
+/// A driver that starts one send in a hundred later than this did not offer the scenario's load.
+const LATENESS_P99_SECONDS_MAX: f64 = 0.5;
+const LISTED_MAX: usize = 20;
+
+/// What a history shows.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// The scenario's name.
+    pub scenario: String,
+    /// Whether every promise held and the run had no problem.
+    pub passed: bool,
+    /// The length of the measured time.
+    pub seconds: f64,
+    /// Each promise's verdict.
+    pub promises: BTreeMap<Promise, Verdict>,
+    /// What makes the run invalid.
+    pub problems: Vec<String>,
+    /// The waits.
+    #[serde(flatten)]
+    pub figures: Figures,
+    /// What all nodes used.
+    pub cost: Cost,
+    /// The worst of the drivers' figures.
+    pub lateness: Lateness,
+    /// The faults applied.
+    pub faults: Vec<Fault>,
+    /// The nodes that faults spared.
+    pub skips: Vec<String>,
+    /// Remarks by the driver.
+    pub notes: Vec<String>,
+}
+
+impl History {
+    /// Checks every promise and works out the figures.
+    pub fn report(mut self) -> anyhow::Result<Report> {
+        let run = self.run.take().context("the history has no `run` line")?;
+        let (promises, figures) = std::thread::scope(|scope| {
+            let figures = scope.spawn(|| Figures::of(&self, &run));
+            (check::all(&self, &run), figures.join().expect("measuring does not panic"))
+        });
+        if self.lateness.p99 > LATENESS_P99_SECONDS_MAX {
+            self.problems.push(format!(
+                "the driver ran {:.2} s late at p99, so the load was not offered",
+                self.lateness.p99
+            ));
+        }
+        self.faults.sort_by(|a, b| a.start.total_cmp(&b.start));
+        Ok(Report {
+            scenario: run.scenario,
+            passed: self.problems.is_empty() && promises.values().all(|verdict| verdict.violations == 0),
+            seconds: run.measure_to - run.measure_from,
+            promises,
+            problems: self.problems,
+            figures,
+            cost: self.cost,
+            lateness: self.lateness,
+            faults: self.faults,
+            skips: self.skips,
+            notes: self.notes.into_iter().collect(),
+        })
+    }
+}
+
+impl Report {
+    fn write_waits(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (class, figures) in &self.figures.classes {
+            writeln!(
+                f,
+                "{:<30} {:>8} {:>8} {:>8} {:>8} {:>8}  worst swarm's p99",
+                class.escape_debug().to_string(),
+                "count",
+                "p50",
+                "p99",
+                "p99.9",
+                "max"
+            )?;
+            for (name, spread) in &figures.waits {
+                let worst = figures
+                    .worst_swarm
+                    .get(name)
+                    .map(|(swarm, spread)| format!("{:.3} ({})", spread.p99, swarm.escape_debug()));
+                writeln!(f, "  {name:<28} {spread}  {}", worst.unwrap_or_default())?;
+            }
+            let ratios = [
+                (figures.attempts_per_acknowledged, 3, "attempts for each acknowledged send"),
+                (figures.wire_bytes_per_byte, 3, "wire bytes for each plaintext byte"),
+                (figures.idle_bytes_per_hour, 0, "bytes for an idle hour"),
+            ];
+            let ratios: Vec<_> = ratios
+                .iter()
+                .filter_map(|&(value, digits, name)| Some(format!("{:.digits$} {name}", value?)))
+                .collect();
+            writeln!(f, "  {}", ratios.join("; "))?;
+        }
+        Ok(())
+    }
+
+    fn write_totals(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { figures, cost, lateness, .. } = self;
+        let (rate, attempts) = (figures.sends as f64 / self.seconds, figures.attempts_per_acknowledged);
+        writeln!(
+            f,
+            "sends: {} ({rate:.0}/s), {} acknowledged, {attempts:.3} attempts each",
+            figures.sends, figures.acknowledged
+        )?;
+        writeln!(
+            f,
+            "failed fetches: {:.2}% {:?}",
+            figures.failed_fetch_share * 100.0,
+            figures.fetch_failures
+        )?;
+        for (what, stretches) in [
+            ("success", &figures.longest_outage_seconds),
+            ("acknowledgment", &figures.longest_acknowledgment_gap_seconds),
+        ] {
+            if let Some((swarm, seconds)) = stretches.iter().max_by(|a, b| a.1.total_cmp(b.1)) {
+                writeln!(
+                    f,
+                    "longest stretch with requests and no {what}: {seconds:.3} s ({})",
+                    swarm.escape_debug()
+                )?;
+            }
+        }
+        if cost.nodes > 0 {
+            let [memory, live, copied] =
+                [cost.peak_memory_bytes, cost.live_bytes, cost.copy_bytes].map(|bytes| bytes as f64 / 1e6);
+            let micros = cost.cpu_seconds * 1e6 / figures.acknowledged.max(1) as f64;
+            writeln!(
+                f,
+                "{} nodes: {:.1} CPU seconds, {micros:.0} µs for each acknowledged send, {memory:.0} MB at peak",
+                cost.nodes, cost.cpu_seconds
+            )?;
+            writeln!(f, "between nodes: {live:.1} MB live, {copied:.1} MB of copies")?;
+        }
+        writeln!(
+            f,
+            "driver lateness: p50 {:.3} s, p99 {:.3} s, max {:.3} s",
+            lateness.p50, lateness.p99, lateness.max
+        )?;
+        writeln!(f, "faults applied: {}", self.faults.len())
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write_waits(f)?;
+        self.write_totals(f)?;
+        write_list(f, "skipped", &self.skips)?;
+        write_list(f, "note", &self.notes)?;
+        for (promise, Verdict { checked, violations, examples }) in &self.promises {
+            writeln!(f, "{:<9} {checked} checks, {violations} violations", format!("{promise:?}:"))?;
+            write_list(f, "  violation", examples)?;
+        }
+        write_list(f, "problem", &self.problems)?;
+        writeln!(f, "{}: {}", self.scenario.escape_debug(), if self.passed { "PASSED" } else { "FAILED" })
+    }
+}
+
+fn write_list(f: &mut fmt::Formatter<'_>, label: &str, lines: &[String]) -> fmt::Result {
+    for line in lines.iter().take(LISTED_MAX) {
+        writeln!(f, "{label}: {}", line.replace(char::is_control, " "))?;
+    }
+    match lines.len().saturating_sub(LISTED_MAX) {
+        0 => Ok(()),
+        more => writeln!(f, "{label}: and {more} more"),
+    }
+}

@@ -1,0 +1,129 @@
+//! Each checker passes a sound history and fails on a planted violation.
+
+use serde_json::{Value, json};
+use swarmpost_history::{History, Promise, Report};
+
+fn send(id: &str, start: f64, result: &str) -> Value {
+    json!({"op": "send", "client": "a", "mailbox": "m", "id": id, "digest": id, "bytes": 500, "due": start,
+           "start": start, "end": start + 0.5, "result": result, "attempts": 1})
+}
+
+/// A page that reaches the end, and a delivery for each message on it.
+fn read(client: &str, after: usize, ids: &[&str], start: f64) -> Vec<Value> {
+    let messages: Vec<_> = ids.iter().map(|id| json!({"id": id, "digest": id})).collect();
+    let page = json!({"op": "fetch", "client": client, "mailbox": "m", "cursor": (after > 0).then(|| format!("c{after}")),
+        "next": format!("c{}", after + ids.len()), "start": start, "end": start + 1.0, "result": "ok", "more": false,
+        "expired": 0, "messages": messages, "final": start >= 100.0});
+    let deliver = |id| json!({"op": "deliver", "client": client, "mailbox": "m", "id": id, "digest": id, "end": start + 1.0});
+    [page].into_iter().chain(ids.iter().map(deliver)).collect()
+}
+
+fn history(fresh_reading: &[&str]) -> Vec<Value> {
+    let worker = |client, mailbox| {
+        json!({"op": "worker", "client": client, "class": client, "mailbox": mailbox, "address": "127.1.0.1",
+               "rtt": 0.25, "up_kbit": 8, "down_kbit": 8})
+    };
+    let mut lines = vec![
+        json!({"op": "run", "scenario": "planted", "retention": 1000, "measure_from": 0, "measure_to": 90}),
+        worker("a", "other"),
+        worker("b", "m"),
+        send("x", 1.0, "acked"),
+        send("y", 2.0, "acked"),
+        send("x", 3.0, "acked"),
+        send("r", 41.0, "refused"),
+        json!({"op": "online", "client": "b", "start": 18.0, "end": 110.0, "up_bytes": 500, "down_bytes": 1500}),
+        json!({"op": "unreachable", "mailboxes": ["m"], "start": 40.0, "end": 50.0}),
+        json!({"op": "path", "client": "a", "mailbox": "m", "hops": ["n1", "n2", "n3"], "holders": ["n3", "n4"], "start": 1.0}),
+    ];
+    lines.extend(read("b", 0, &["x", "y"], 20.0));
+    lines.extend(read("b", 2, &[], 100.0));
+    lines.extend(read("fresh", 0, fresh_reading, 100.0));
+    lines
+}
+
+fn report(lines: Vec<Value>) -> Report {
+    let mut history = History::default();
+    lines.into_iter().rev().for_each(|line| history.add(serde_json::from_value(line).unwrap()));
+    history.report().unwrap()
+}
+
+#[track_caller]
+fn assert_breaks(promise: Promise, lines: Vec<Value>) {
+    let report = report(lines);
+    assert!(!report.passed && report.promises[&promise].violations > 0, "{report}");
+}
+
+fn sound_with(planted: impl IntoIterator<Item = Value>) -> Vec<Value> {
+    history(&["x", "y"]).into_iter().chain(planted).collect()
+}
+
+fn fresh_reading_after_expiry(retention: f64) -> Vec<Value> {
+    let mut lines = history(&["y"]);
+    lines[0]["retention"] = json!(retention);
+    let page = lines.iter_mut().find(|line| line["client"] == "fresh").unwrap();
+    (page["expired"], page["next"]) = (json!(1), json!("c2"));
+    lines
+}
+
+#[test]
+fn a_sound_history_passes_with_the_right_figures() {
+    let report = report(sound_with([]));
+    assert!(report.passed, "{report}");
+    let reader = &report.figures.classes["b"];
+    assert_eq!(reader.waits["catch_up"].max, 3.0);
+    // 1,000 bytes at 8 kbit/s, two round trips and half a second make a floor of 2 s.
+    assert_eq!(reader.waits["catch_up_times_floor"].max, 1.5);
+    assert_eq!(reader.wire_bytes_per_byte, Some(2.0));
+    let waits = report.figures.classes["a"].waits["send_wait"];
+    assert_eq!((waits.count, waits.p50, waits.max), (4, 0.5, f64::INFINITY));
+}
+
+#[test]
+fn saved_fails_on_loss_damage_and_early_expiry() {
+    assert_breaks(Promise::Saved, history(&["x"]));
+    assert_breaks(Promise::Saved, sound_with([send("z", 98.0, "acked")]));
+    assert_breaks(Promise::Saved, sound_with(read("c", 2, &["phantom"], 30.0)));
+    assert_breaks(
+        Promise::Saved,
+        sound_with([
+            json!({"op": "deliver", "client": "c", "mailbox": "m", "id": "x", "digest": "0", "end": 9}),
+        ]),
+    );
+    assert_breaks(Promise::Saved, sound_with(read("c", 0, &["x", "y"], 100.0).into_iter().take(2)));
+    assert_breaks(Promise::Saved, fresh_reading_after_expiry(1000.0));
+    assert!(report(fresh_reading_after_expiry(99.5)).passed);
+}
+
+#[test]
+fn ordered_fails_on_two_orders_a_skip_and_a_stale_end() {
+    assert_breaks(Promise::Ordered, history(&["y", "x"]));
+    assert_breaks(Promise::Ordered, sound_with(read("c", 0, &["y"], 3.0)));
+    assert_breaks(Promise::Ordered, sound_with(read("c", 0, &["x"], 7.6)));
+    assert_breaks(Promise::Ordered, sound_with(read("c", 7, &[], 30.0)));
+    assert!(report(sound_with(read("c", 0, &["x"], 7.4))).passed);
+    assert!(report(sound_with(read("c", 0, &["x"], 45.0))).passed);
+}
+
+#[test]
+fn once_fails_on_a_second_position_or_delivery() {
+    assert_breaks(Promise::Once, history(&["x", "y", "x"]));
+    assert_breaks(Promise::Once, sound_with(read("b", 0, &["x", "y"], 30.0)));
+}
+
+#[test]
+fn honest_fails_on_an_acknowledgment_without_quorum_or_a_stored_refusal() {
+    assert_breaks(Promise::Honest, sound_with([send("x", 42.0, "acked")]));
+    assert_breaks(Promise::Honest, history(&["x", "y", "r"]));
+}
+
+#[test]
+fn unlinked_fails_on_a_relay_that_holds_mail_or_a_short_path() {
+    for hops in [json!(["n4", "n2", "n3"]), json!(["n1", "n1", "n3"]), json!(["n1", "n3"])] {
+        let path = json!({"op": "path", "client": "a", "mailbox": "m", "hops": hops, "holders": ["n3"], "start": 2.0});
+        assert_breaks(Promise::Unlinked, sound_with([path]));
+    }
+    assert_breaks(
+        Promise::Unlinked,
+        sound_with(["n1", "n2"].map(|node| json!({"op": "node", "node": node, "host": "h"}))),
+    );
+}
