@@ -1,0 +1,178 @@
+//! Values on a byte stream: each is a varint length and that many bytes of postcard.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::Buf;
+use serde::{Serialize, de::DeserializeOwned};
+use swarmpost_base::codec;
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::violation;
+
+const LENGTH_BYTES_MAX: usize = 5;
+
+/// Appends `value` as one frame.
+pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    let len = codec::encoded_len(value);
+    bytes.reserve(LENGTH_BYTES_MAX + len);
+    codec::encode_onto(&(len as u64, value), bytes);
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    append(value, &mut bytes);
+    bytes
+}
+
+pub async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> io::Result<()> {
+    stream.write_all(&encode(value)).await?;
+    stream.flush().await
+}
+
+/// Writes from the front of `bytes` until none are left, and then flushes.
+pub fn poll_write_all(
+    cx: &mut Context<'_>,
+    stream: &mut (impl AsyncWrite + Unpin),
+    bytes: &mut impl Buf,
+) -> Poll<io::Result<()>> {
+    while bytes.has_remaining() {
+        match ready!(Pin::new(&mut *stream).poll_write(cx, bytes.chunk()))? {
+            0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+            written => bytes.advance(written),
+        }
+    }
+    Pin::new(stream).poll_flush(cx)
+}
+
+/// Reads one frame, and not a byte more.
+pub async fn read<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+    bytes_max: usize,
+) -> io::Result<T> {
+    let mut bytes = Vec::new();
+    let len = loop {
+        bytes.push(stream.read_u8().await?);
+        if let Some((len, _)) = split_length(&bytes, bytes_max)? {
+            break len;
+        }
+    };
+    bytes.clear();
+    if stream.take(len as u64).read_to_end(&mut bytes).await? < len {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    decode(&bytes)
+}
+
+/// Cuts frames out of chunks as they arrive. It holds memory only while a frame is incomplete.
+#[derive(Default)]
+pub struct Deframer {
+    partial: Vec<u8>,
+}
+
+impl Deframer {
+    /// Passes each frame that `chunk` completes to `take`.
+    pub fn feed<T: DeserializeOwned>(
+        &mut self,
+        chunk: &[u8],
+        bytes_max: usize,
+        mut take: impl FnMut(T),
+    ) -> io::Result<()> {
+        let mut joined = std::mem::take(&mut self.partial);
+        let mut rest = if joined.is_empty() {
+            chunk
+        } else {
+            joined.extend_from_slice(chunk);
+            &joined
+        };
+        while let Some((len, after)) = split_length(rest, bytes_max)?
+            && let Some((frame, after)) = after.split_at_checked(len)
+        {
+            take(decode(frame)?);
+            rest = after;
+        }
+        self.partial = if rest.len() == joined.len() && rest.as_ptr() == joined.as_ptr() {
+            joined
+        } else {
+            rest.to_vec()
+        };
+        Ok(())
+    }
+
+    /// Feeds on the next chunk of `stream`. Its end is an error.
+    pub fn poll_feed<T: DeserializeOwned>(
+        &mut self,
+        cx: &mut Context<'_>,
+        stream: &mut (impl AsyncBufRead + Unpin),
+        bytes_max: usize,
+        take: impl FnMut(T),
+    ) -> Poll<io::Result<()>> {
+        let chunk = ready!(Pin::new(&mut *stream).poll_fill_buf(cx))?;
+        let len = chunk.len();
+        if len == 0 {
+            return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+        }
+        self.feed(chunk, bytes_max, take)?;
+        Pin::new(stream).consume(len);
+        Poll::Ready(Ok(()))
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.partial.len()
+    }
+}
+
+fn split_length(bytes: &[u8], bytes_max: usize) -> io::Result<Option<(usize, &[u8])>> {
+    match codec::decode_prefix::<u32>(bytes) {
+        Ok((len, rest)) if len as usize <= bytes_max => Ok(Some((len as usize, rest))),
+        Err(_) if bytes.len() < LENGTH_BYTES_MAX => Ok(None),
+        _ => Err(violation("a frame is over its size limit")),
+    }
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    codec::decode(bytes).map_err(|_| violation("a frame is malformed"))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+    use swarmpost_wire::peer::PeerFrame;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn frames_survive_any_chunking(values in vec(vec(any::<u8>(), 0..300), 0..8), step in 1..400usize) {
+            let bytes: Vec<u8> = values.iter().flat_map(encode).collect();
+            let (mut deframer, mut got) = (Deframer::default(), Vec::<Vec<u8>>::new());
+            for chunk in bytes.chunks(step) {
+                deframer.feed(chunk, 400, |value| got.push(value)).unwrap();
+            }
+            prop_assert_eq!(got, values);
+            prop_assert_eq!(deframer.partial.capacity(), 0);
+        }
+
+        #[test]
+        fn noise_is_refused_or_held_within_the_limit(noise in vec(any::<u8>(), 0..600), step in 1..50usize) {
+            let mut deframer = Deframer::default();
+            for chunk in noise.chunks(step) {
+                if deframer.feed(chunk, 100, drop::<PeerFrame>).is_err() {
+                    break;
+                }
+                prop_assert!(deframer.held_bytes() < 100 + LENGTH_BYTES_MAX);
+            }
+        }
+    }
+
+    #[test]
+    fn an_oversized_frame_is_refused_by_its_length_alone() {
+        let bytes = encode(&vec![0u8; 1000]);
+        assert!(Deframer::default().feed(&bytes[..2], 999, drop::<Vec<u8>>).is_err());
+    }
+}

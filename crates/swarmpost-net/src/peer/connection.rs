@@ -1,0 +1,114 @@
+//! Opening one connection to a peer, and moving frames over it.
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::Mutex;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use swarmpost_base::limits::PEER_FRAME_BYTES_MAX;
+use swarmpost_service::Event;
+use tokio::net::TcpStream;
+
+use super::{Link, Local, Queue};
+use crate::frame::{self, Deframer};
+use crate::tls::{self, Purpose};
+use crate::{lock, within};
+
+pub const GREETING_BYTES_MAX: usize = 64;
+const CONNECT_WAIT: Duration = Duration::from_secs(3);
+const HANDSHAKE_WAIT: Duration = Duration::from_secs(10);
+const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(30);
+const KEEP_ALIVE_GAP: Duration = Duration::from_secs(5);
+/// How long sent bytes may go unacknowledged. It also caps TCP's back-off, and so the wait after a partition heals.
+#[cfg(target_os = "linux")]
+const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(15);
+
+pub type Stream = tokio_rustls::TlsStream<TcpStream>;
+
+/// A stream that is read and written at once. `tokio::io::split` would hide its read buffer.
+pub struct Shared(pub Mutex<Box<Stream>>);
+
+/// A point in one process's run of dials. The dialler opens with its own, and the other end answers with `Some` of its
+/// own to accept, or `None` if it is dialling too and has the right of way.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Stamp {
+    boot: u64,
+    dials: u64,
+}
+
+impl Stamp {
+    /// Whether `dial` had begun by this point, and so has since been abandoned or lost.
+    pub fn covers(self, dial: Self) -> bool {
+        self.boot == dial.boot && dial.dials <= self.dials
+    }
+}
+
+impl Local {
+    pub(super) fn stamp(&self) -> Stamp {
+        Stamp { boot: self.boot, dials: self.dials.load(Ordering::Relaxed) }
+    }
+}
+
+/// Has the kernel notice a machine that vanished without closing its connections.
+pub fn keep_alive(socket: &TcpStream) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE_AFTER).with_interval(KEEP_ALIVE_GAP))
+}
+
+impl Link {
+    pub(super) async fn dial(&self, purpose: Purpose) -> io::Result<(Option<Stamp>, Box<Stream>)> {
+        let contact = lock(&self.wishes).contact.ok_or_else(not_admitted)?;
+        self.local.dials.fetch_add(1, Ordering::Relaxed);
+        let stamp = self.local.stamp();
+        let socket = within(CONNECT_WAIT, TcpStream::connect(contact.address)).await?;
+        socket.set_nodelay(true)?;
+        keep_alive(&socket)?;
+        within(HANDSHAKE_WAIT, async {
+            let config = tls::client_config(purpose, Some(&self.local.identity), contact.key);
+            let mut stream = Box::new(Stream::from(tls::connect(config, socket).await?));
+            frame::write(&mut stream, &stamp).await?;
+            Ok((frame::read(&mut stream, GREETING_BYTES_MAX).await?, stream))
+        })
+        .await
+    }
+
+    /// Writes what is queued, as one batch.
+    pub(super) async fn write_batch(&self, queue: &Queue, stream: &Shared) -> io::Result<()> {
+        let bytes = queue.take();
+        let mut rest = bytes.as_slice();
+        poll_fn(|cx| frame::poll_write_all(cx, &mut *lock(&stream.0), &mut rest)).await?;
+        queue.written();
+        self.local.sent_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Turns frames into events until the connection ends. It decodes in TLS's own buffer, so an idle link holds none.
+    pub(super) async fn read_frames(&self, stream: &Shared) -> io::Result<()> {
+        let mut deframer = Deframer::default();
+        loop {
+            let mut frames = Vec::new();
+            poll_fn(|cx| {
+                let mut stream = lock(&stream.0);
+                deframer.poll_feed(cx, &mut *stream, PEER_FRAME_BYTES_MAX, |frame| frames.push(frame))
+            })
+            .await?;
+            for frame in frames {
+                self.report(Event::Peer(self.peer, frame)).await;
+            }
+        }
+    }
+
+    pub(super) async fn report(&self, event: Event) {
+        // The receiver goes only when the process is ending.
+        self.local.events.send(event).await.ok();
+    }
+}
+
+pub fn not_admitted() -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, "the node is not admitted")
+}

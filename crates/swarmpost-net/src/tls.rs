@@ -1,0 +1,203 @@
+//! TLS 1.3 with raw Ed25519 keys, the hybrid key exchange alone, and no resumption, whose tickets would link visits.
+
+use std::io;
+use std::net::Ipv4Addr;
+use std::sync::{Arc, LazyLock};
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::sign::CertifiedKey;
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
+    SignatureScheme,
+};
+use swarmpost_base::{PublicKey, SigningKey};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::TlsConnector;
+use zeroize::Zeroizing;
+
+/// What precedes an Ed25519 public key in DER, from RFC 8410.
+const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+/// The same for a secret key.
+const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// Keys are pinned, so the name is never looked at. An address keeps it off the wire.
+pub const UNUSED_NAME: Ipv4Addr = Ipv4Addr::UNSPECIFIED;
+
+static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![
+            aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
+            aws_lc_rs::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        ],
+        kx_groups: vec![aws_lc_rs::kx_group::X25519MLKEM768],
+        ..aws_lc_rs::default_provider()
+    })
+});
+
+/// What a connection is for. It is named by ALPN, with the wire version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Live,
+    Copy,
+    Call,
+    Worker,
+}
+
+impl Purpose {
+    pub fn alpn(self) -> Vec<u8> {
+        let name = match self {
+            Self::Live => "live",
+            Self::Copy => "copy",
+            Self::Call => "call",
+            Self::Worker => "worker",
+        };
+        format!("sp{}-{name}", swarmpost_wire::VERSION).into_bytes()
+    }
+}
+
+/// A key, ready to prove itself in handshakes.
+#[derive(Clone)]
+pub struct Identity(Arc<CertifiedKey>);
+
+impl Identity {
+    pub fn new(key: &SigningKey) -> Self {
+        let secret = Zeroizing::new([SECRET_KEY_PREFIX, key.seed()].concat());
+        let signer = aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(secret.as_slice()))
+            .expect("any seed is an Ed25519 key");
+        let public = [PUBLIC_KEY_PREFIX, &key.public().0].concat();
+        Self(Arc::new(CertifiedKey::new(vec![public.into()], signer)))
+    }
+
+    /// Workers are anonymous. Everyone else must prove a key, which [`proven_key`] then returns.
+    pub fn server_config(&self, purpose: Purpose) -> Arc<ServerConfig> {
+        let builder = ServerConfig::builder_with_provider(PROVIDER.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider has TLS 1.3 suites");
+        let builder = match purpose {
+            Purpose::Worker => builder.with_no_client_auth(),
+            _ => builder.with_client_cert_verifier(Arc::new(AnyKey)),
+        };
+        let mut config =
+            builder.with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.0.clone())));
+        config.alpn_protocols = vec![purpose.alpn()];
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        Arc::new(config)
+    }
+}
+
+pub fn client_config(purpose: Purpose, me: Option<&Identity>, server: PublicKey) -> Arc<ClientConfig> {
+    let builder = ClientConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the provider has TLS 1.3 suites")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(Pinned(server)));
+    let mut config = match me {
+        Some(Identity(key)) => {
+            builder.with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())))
+        }
+        None => builder.with_no_client_auth(),
+    };
+    config.alpn_protocols = vec![purpose.alpn()];
+    config.resumption = Resumption::disabled();
+    Arc::new(config)
+}
+
+pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
+    config: Arc<ClientConfig>,
+    stream: S,
+) -> io::Result<tokio_rustls::client::TlsStream<S>> {
+    TlsConnector::from(config).connect(UNUSED_NAME.into(), stream).await
+}
+
+/// The key that the other end proved in a finished handshake.
+pub fn proven_key(connection: &rustls::CommonState) -> io::Result<PublicKey> {
+    let raw = connection.peer_certificates().and_then(<[_]>::first);
+    parse_key(raw.ok_or(io::ErrorKind::PermissionDenied)?).map_err(io::Error::other)
+}
+
+fn parse_key(raw: &CertificateDer<'_>) -> Result<PublicKey, Error> {
+    raw.strip_prefix(PUBLIC_KEY_PREFIX)
+        .and_then(|key| Some(PublicKey(key.try_into().ok()?)))
+        .filter(|key| key.point().is_some())
+        .ok_or(CertificateError::BadEncoding.into())
+}
+
+/// The part that checking a server and checking a client share, in two traits that rustls keeps apart.
+macro_rules! verify_raw_signatures {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            raw: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            let algorithms = &PROVIDER.signature_verification_algorithms;
+            verify_tls13_signature_with_raw_key(message, &raw.as_ref().into(), signature, algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+#[derive(Debug)]
+struct Pinned(PublicKey);
+
+impl ServerCertVerifier for Pinned {
+    fn verify_server_cert(
+        &self,
+        raw: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        if parse_key(raw)? == self.0 {
+            Ok(ServerCertVerified::assertion())
+        } else {
+            Err(Error::General("another key answers at this address".into()))
+        }
+    }
+
+    verify_raw_signatures!();
+}
+
+#[derive(Debug)]
+struct AnyKey;
+
+impl ClientCertVerifier for AnyKey {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        raw: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        parse_key(raw).map(|_| ClientCertVerified::assertion())
+    }
+
+    verify_raw_signatures!();
+}

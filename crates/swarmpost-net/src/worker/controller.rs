@@ -1,0 +1,255 @@
+//! Congestion control for links that lose packets at random.
+//!
+//! The window is a gain times the best recent delivery rate times the round trip of an empty link. Loss does not shrink
+//! it, unless it is heavy or total. A round ends when a packet sent in it is acknowledged.
+
+use std::any::Any;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn::congestion::{Controller, ControllerFactory};
+use quinn_proto::RttEstimator;
+
+const INITIAL_PACKETS: u64 = 10;
+const PACKETS_MIN: u64 = 4;
+/// Covers delayed acknowledgments, and the time that a full packet takes on a slow link.
+const SPARE_PACKETS: u64 = 2;
+const WINDOW_BYTES_MAX: u64 = 1 << 20;
+/// Below this a round trip measures the two ends' scheduling more than the link.
+const BASE_RTT_MIN: Duration = Duration::from_millis(10);
+
+const STARTUP_GAIN: f64 = 2.5;
+const CRUISE_GAIN: f64 = 1.5;
+/// Used while more than [`HEAVY_LOSS`] of the bytes are lost, as they are behind a shallow queue or a policer.
+const LOSSY_GAIN: f64 = 1.15;
+const HEAVY_LOSS: f64 = 0.25;
+const PROBE_GAIN: f64 = 0.85;
+
+/// Busy rounds over which the best rate is remembered.
+const RATE_ROUNDS: usize = 10;
+/// Busy rounds until the base round trip is measured afresh: while it is in doubt, and otherwise.
+const PROBE_SOON_ROUNDS: u32 = 6;
+const PROBE_ROUNDS: u32 = 40;
+/// A link that was idle for this long may have become another.
+const STALE_AFTER: Duration = Duration::from_secs(20);
+const HISTORY_MAX: usize = 48;
+
+pub struct RateControllerFactory;
+
+impl ControllerFactory for RateControllerFactory {
+    fn build(self: Arc<Self>, now: Instant, packet_bytes: u16) -> Box<dyn Controller> {
+        Box::new(RateController::new(now, packet_bytes.into()))
+    }
+}
+
+#[derive(Clone)]
+struct RateController {
+    packet_bytes: u64,
+    phase: Phase,
+    /// The least mean round trip of a round since the last probe. A mean, so that jitter counts as part of the link.
+    base_rtt: Option<Duration>,
+    /// Bytes a second: the best of each recent busy round, the present one first.
+    rates: [f64; RATE_ROUNDS],
+    loss: f64,
+    rounds_until_probe: u32,
+    round: Round,
+    delivered: u64,
+    /// How much had been delivered at some recent times.
+    history: VecDeque<(Instant, u64)>,
+    /// When the newest packet in this batch of acknowledgments was sent.
+    newest_sent: Option<Instant>,
+    idle: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Startup {
+        flat_rounds: u8,
+    },
+    Cruise,
+    /// The queue is being emptied, so that the next round's packets will see none.
+    Drain {
+        rate: f64,
+    },
+    /// Those packets are being timed.
+    Measure,
+}
+
+#[derive(Clone)]
+struct Round {
+    start: Instant,
+    acked_bytes: u64,
+    lost_bytes: u64,
+    rtt_sum: Duration,
+    rtt_count: u32,
+    rtt_least: Duration,
+    /// Whether the sender ran out of data, so that a low rate says nothing of the link.
+    app_limited: bool,
+}
+
+impl Round {
+    fn new(start: Instant) -> Self {
+        Self {
+            start,
+            acked_bytes: 0,
+            lost_bytes: 0,
+            rtt_sum: Duration::ZERO,
+            rtt_count: 0,
+            rtt_least: Duration::MAX,
+            app_limited: false,
+        }
+    }
+}
+
+impl RateController {
+    fn new(now: Instant, packet_bytes: u64) -> Self {
+        Self {
+            packet_bytes,
+            phase: Phase::Startup { flat_rounds: 0 },
+            base_rtt: None,
+            rates: [0.0; RATE_ROUNDS],
+            loss: 0.0,
+            rounds_until_probe: PROBE_SOON_ROUNDS,
+            round: Round::new(now),
+            delivered: 0,
+            history: VecDeque::new(),
+            newest_sent: None,
+            idle: true,
+        }
+    }
+
+    fn remember(&mut self, now: Instant) {
+        let gap = self.base_rtt.unwrap_or_default() / 12;
+        if self.idle || self.history.back().is_none_or(|&(last, _)| now - last >= gap) {
+            if self.history.len() == HISTORY_MAX {
+                // The oldest is the only one that a packet in flight may need.
+                self.history.remove(1);
+            }
+            self.history.push_back((now, self.delivered));
+        }
+    }
+
+    /// The rate over the flight of the packet sent at `sent`. It spans a round trip, so bunched acknowledgments barely move it.
+    fn sample_rate(&mut self, now: Instant, sent: Instant) {
+        while self.history.get(1).is_some_and(|&(time, _)| time <= sent) {
+            self.history.pop_front();
+        }
+        if let Some(&(since, delivered)) = self.history.front() {
+            let span = (now - since).max(now - sent).max(BASE_RTT_MIN);
+            self.rates[0] = self.rates[0].max((self.delivered - delivered) as f64 / span.as_secs_f64());
+        }
+    }
+
+    fn end_round(&mut self, now: Instant) {
+        let round = std::mem::replace(&mut self.round, Round::new(now));
+        let rtt = (round.rtt_sum / round.rtt_count.max(1)).max(BASE_RTT_MIN);
+        let base_rtt = self.base_rtt.map_or(rtt, |base| base.min(rtt));
+        self.base_rtt = Some(base_rtt);
+        match self.phase {
+            Phase::Drain { .. } => self.phase = Phase::Measure,
+            Phase::Measure => {
+                let moved = rtt > base_rtt.mul_f64(1.25);
+                self.rounds_until_probe = if moved { PROBE_SOON_ROUNDS } else { PROBE_ROUNDS };
+                self.base_rtt = Some(rtt);
+                self.phase = Phase::Cruise;
+            }
+            _ if round.app_limited => {}
+            _ => self.end_busy_round(&round, base_rtt),
+        }
+    }
+
+    fn end_busy_round(&mut self, round: &Round, base_rtt: Duration) {
+        let (rate, best_before) = (self.rates[0], best(&self.rates[1..]));
+        self.rates.rotate_right(1);
+        self.rates[0] = 0.0;
+        let loss = round.lost_bytes as f64 / (round.lost_bytes + round.acked_bytes).max(1) as f64;
+        self.loss += (loss - self.loss) / 8.0;
+        if let Phase::Startup { flat_rounds } = self.phase {
+            let flat_rounds = if rate < best_before * 1.25 { flat_rounds + 1 } else { 0 };
+            let queueing = round.rtt_least > base_rtt.mul_f64(1.4);
+            self.phase =
+                if queueing || flat_rounds == 2 { Phase::Cruise } else { Phase::Startup { flat_rounds } };
+            return;
+        }
+        // Either the link has slowed or its round trip has grown, and only a probe can tell which.
+        if rate < best_before * 0.7 {
+            self.rounds_until_probe = self.rounds_until_probe.min(PROBE_SOON_ROUNDS);
+        }
+        self.rounds_until_probe = self.rounds_until_probe.saturating_sub(1);
+        if self.rounds_until_probe == 0 {
+            self.phase = Phase::Drain { rate };
+        }
+    }
+}
+
+fn best(rates: &[f64]) -> f64 {
+    rates.iter().copied().fold(0.0, f64::max)
+}
+
+impl Controller for RateController {
+    fn on_sent(&mut self, now: Instant, _bytes: u64, _packet_number: u64) {
+        if self.idle {
+            if self.history.back().is_some_and(|&(last, _)| now - last > STALE_AFTER) {
+                self.rounds_until_probe = self.rounds_until_probe.min(PROBE_SOON_ROUNDS);
+            }
+            self.remember(now);
+            self.idle = false;
+        }
+    }
+
+    fn on_ack(&mut self, _now: Instant, sent: Instant, bytes: u64, _app_limited: bool, _: &RttEstimator) {
+        self.delivered += bytes;
+        self.round.acked_bytes += bytes;
+        self.newest_sent = self.newest_sent.max(Some(sent));
+    }
+
+    fn on_end_acks(&mut self, now: Instant, in_flight: u64, app_limited: bool, _largest: Option<u64>) {
+        let Some(sent) = self.newest_sent.take() else { return };
+        self.sample_rate(now, sent);
+        self.remember(now);
+        self.idle = in_flight == 0;
+        self.round.rtt_sum += now - sent;
+        self.round.rtt_count += 1;
+        self.round.rtt_least = self.round.rtt_least.min(now - sent);
+        self.round.app_limited |= app_limited;
+        if sent >= self.round.start {
+            self.end_round(now);
+        }
+    }
+
+    fn on_congestion_event(&mut self, now: Instant, _sent: Instant, persistent: bool, lost_bytes: u64) {
+        self.round.lost_bytes += lost_bytes;
+        if persistent {
+            *self = Self { base_rtt: self.base_rtt, ..Self::new(now, self.packet_bytes) };
+        }
+    }
+
+    fn on_mtu_update(&mut self, packet_bytes: u16) {
+        self.packet_bytes = packet_bytes.into();
+    }
+
+    fn window(&self) -> u64 {
+        let (rate, spare, least) = match self.phase {
+            Phase::Startup { .. } => (STARTUP_GAIN * best(&self.rates), SPARE_PACKETS, INITIAL_PACKETS),
+            Phase::Drain { rate } => (PROBE_GAIN * rate, 1, PACKETS_MIN),
+            _ if self.loss > HEAVY_LOSS => (LOSSY_GAIN * best(&self.rates), SPARE_PACKETS, PACKETS_MIN),
+            _ => (CRUISE_GAIN * best(&self.rates), SPARE_PACKETS, PACKETS_MIN),
+        };
+        let bytes = (rate * self.base_rtt.unwrap_or_default().as_secs_f64()) as u64;
+        // quinn sends a packet only if it leaves the window short of full, hence the one byte.
+        (bytes + spare * self.packet_bytes).clamp(least * self.packet_bytes + 1, WINDOW_BYTES_MAX)
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        INITIAL_PACKETS * self.packet_bytes
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

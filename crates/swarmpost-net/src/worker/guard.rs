@@ -1,0 +1,283 @@
+//! The guard's end. A worker's address is known only to the socket and to quinn.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use quinn::{AsyncUdpSocket, Endpoint, Runtime, TokioRuntime};
+use socket2::{Domain, Socket, Type};
+use swarmpost_base::SigningKey;
+use swarmpost_base::limits::PAYLOAD_BYTES_MAX;
+use swarmpost_service::{Event, LinkAction, LinkEvent};
+use swarmpost_wire::link::{Down, Hello, LinkId, Onion, StreamId};
+use tokio::io::{AsyncBufRead, AsyncWrite};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+use super::outbox::Class;
+use super::quic::{self, QuicMux};
+use super::tcp::TcpMux;
+use super::{CONTROL_STREAM, End, MuxEvent, Wire, ends_stream};
+use crate::frame::Deframer;
+use crate::lobby::Lobby;
+use crate::{lock, violation};
+
+const HELLO_BYTES_MAX: usize = 256;
+const ONION_BYTES_MAX: usize = PAYLOAD_BYTES_MAX + 4096;
+/// Bytes of onions that may overtake a lost hello.
+const EARLY_BYTES_MAX: usize = 64 * 1024;
+/// Bytes of incomplete onions on one link. A worker sends one at a time in each class, so it stays far below this.
+const PARTIAL_BYTES_MAX: usize = 2 << 20;
+/// Replies and notices that one link has not taken. Credit keeps a worker that reads at all below this.
+const UNSENT_BYTES_MAX: usize = 32 << 20;
+const SHORT_REPLY_BYTES_MAX: u32 = 512;
+/// How long a closing link may take to read its last notices.
+const LINGER: Duration = Duration::from_secs(10);
+const QUIC_GREETINGS_MAX: usize = 4096;
+/// Room for a few thousand handshakes that arrive in the same instant. The kernel may allow less.
+const SOCKET_BUFFER_BYTES: usize = 8 << 20;
+
+/// A relay's links to workers.
+#[derive(Clone)]
+pub struct WorkerLinks {
+    events: mpsc::Sender<Event>,
+    endpoint: Endpoint,
+    table: Arc<Mutex<Table>>,
+    /// Each link over TCP takes a file handle.
+    tcp_handles: Arc<Semaphore>,
+}
+
+#[derive(Default)]
+struct Table {
+    last: u64,
+    links: HashMap<LinkId, mpsc::UnboundedSender<LinkAction>>,
+}
+
+impl WorkerLinks {
+    /// Binds the UDP socket for [`WorkerLinks::new`].
+    pub fn bind(address: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+        socket.bind(&address.into())?;
+        TokioRuntime.wrap_udp_socket(socket.into())
+    }
+
+    /// Starts to accept QUIC on `socket`. Links over TCP come by way of a [`crate::Listener`].
+    pub fn new(
+        key: &SigningKey,
+        socket: Arc<dyn AsyncUdpSocket>,
+        tcp_links_max: usize,
+        events: mpsc::Sender<Event>,
+    ) -> io::Result<Self> {
+        let endpoint = quic::guard_endpoint(key, socket)?;
+        let tcp_handles = Arc::new(Semaphore::new(tcp_links_max));
+        let links = Self { events, endpoint, table: Arc::default(), tcp_handles };
+        tokio::spawn(links.clone().accept_quic());
+        Ok(links)
+    }
+
+    /// Acts on a link, if it is still open.
+    pub fn act(&self, link: LinkId, action: LinkAction) {
+        if let Some(actions) = lock(&self.table).links.get(&link) {
+            actions.send(action).ok();
+        }
+    }
+
+    /// Links that are open.
+    pub fn connected(&self) -> u64 {
+        lock(&self.table).links.len() as u64
+    }
+
+    /// Tells every worker on QUIC that its link has ended, and takes no more.
+    pub fn close_all(&self) {
+        self.endpoint.close(0u32.into(), b"");
+    }
+
+    async fn accept_quic(self) {
+        let mut lobby = Lobby::new(QUIC_GREETINGS_MAX);
+        while let Some(incoming) = self.endpoint.accept().await {
+            // Under pressure a forged address must not cost a handshake, or an honest worker's place.
+            if lobby.is_crowded() && !incoming.remote_address_validated() {
+                incoming.retry().ok();
+            } else if let Ok(connecting) = incoming.accept() {
+                let links = self.clone();
+                lobby.enter(async move {
+                    links.greet(Wire::new(QuicMux::new(connecting.await?, End::Guard)), None).await
+                });
+            }
+            // A handshake is costly, and workers who are already in come first.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    pub(crate) async fn greet_tcp(
+        &self,
+        stream: impl AsyncBufRead + AsyncWrite + Send + Unpin + 'static,
+    ) -> io::Result<()> {
+        self.greet(Wire::new(TcpMux::new(stream, End::Guard, Duration::ZERO)), Some(&self.tcp_handles)).await
+    }
+
+    async fn greet(&self, mut wire: Wire, handles: Option<&Arc<Semaphore>>) -> io::Result<()> {
+        let (hello, early) = read_hello(&mut wire).await?;
+        let handle = handles.map(|handles| handles.clone().try_acquire_owned());
+        let _handle = handle.transpose().map_err(io::Error::other)?;
+        let (sender, actions) = mpsc::unbounded_channel();
+        let id = {
+            let mut table = lock(&self.table);
+            table.last += 1;
+            let id = LinkId(table.last);
+            table.links.insert(id, sender);
+            id
+        };
+        let session = Session { wire, streams: HashMap::new(), partial_bytes: 0, _handle };
+        tokio::spawn(self.clone().serve(id, session, actions, hello, early));
+        Ok(())
+    }
+
+    async fn serve(
+        self,
+        id: LinkId,
+        mut session: Session,
+        mut actions: mpsc::UnboundedReceiver<LinkAction>,
+        hello: Hello,
+        mut happened: Vec<MuxEvent>,
+    ) {
+        let mut news = vec![LinkEvent::Opened(hello)];
+        let close_gently = loop {
+            let handled = happened.into_iter().try_for_each(|event| session.handle(event, &mut news));
+            for event in std::mem::take(&mut news) {
+                self.events.send(Event::Link(id, event)).await.ok();
+            }
+            if handled.is_err() || session.wire.outbox.bytes() > UNSENT_BYTES_MAX {
+                break false;
+            }
+            happened = tokio::select! {
+                biased;
+                action = actions.recv() => match action {
+                    Some(LinkAction::Notice(notice)) => {
+                        session.wire.outbox.push(CONTROL_STREAM, Class::Notice, &notice, 0);
+                        Vec::new()
+                    }
+                    Some(LinkAction::Down(stream, down)) => {
+                        session.send_down(stream.0, &down);
+                        Vec::new()
+                    }
+                    Some(LinkAction::Close) | None => break true,
+                },
+                happened = session.wire.next_events() => match happened {
+                    Ok(happened) => happened,
+                    Err(_) => break false,
+                },
+            };
+        };
+        self.events.send(Event::Link(id, LinkEvent::Closed)).await.ok();
+        if close_gently {
+            // The worker hangs up when it has read the notices. Closing first could destroy them on the way.
+            session.wire.outbox.finish(CONTROL_STREAM);
+            let hung_up = async { while session.wire.next_events().await.is_ok() {} };
+            tokio::time::timeout(LINGER, hung_up).await.ok();
+        }
+        lock(&self.table).links.remove(&id);
+    }
+}
+
+/// Returns the hello, and whatever overtook it.
+async fn read_hello(wire: &mut Wire) -> io::Result<(Hello, Vec<MuxEvent>)> {
+    let (mut deframer, mut hello) = (Deframer::default(), None);
+    let (mut early, mut early_bytes) = (Vec::new(), 0);
+    loop {
+        for event in wire.next_events().await? {
+            match event {
+                MuxEvent::Data(CONTROL_STREAM, bytes) => {
+                    deframer.feed(&bytes, HELLO_BYTES_MAX, |first| hello = Some(first))?;
+                }
+                other => {
+                    early_bytes += size_of::<MuxEvent>();
+                    early_bytes += if let MuxEvent::Data(_, bytes) = &other { bytes.len() } else { 0 };
+                    early.push(other);
+                }
+            }
+        }
+        match hello {
+            Some(hello) => return Ok((hello, early)),
+            None if early_bytes > EARLY_BYTES_MAX => return Err(violation("no hello")),
+            None => {}
+        }
+    }
+}
+
+struct Session {
+    wire: Wire,
+    streams: HashMap<u64, Stream>,
+    partial_bytes: usize,
+    _handle: Option<OwnedSemaphorePermit>,
+}
+
+enum Stream {
+    Arriving(Deframer),
+    Answering(Class),
+    /// The last frame is queued.
+    Ending,
+}
+
+impl Session {
+    fn handle(&mut self, event: MuxEvent, news: &mut Vec<LinkEvent>) -> io::Result<()> {
+        match event {
+            MuxEvent::Data(CONTROL_STREAM, _)
+            | MuxEvent::End(CONTROL_STREAM)
+            | MuxEvent::Cancelled(CONTROL_STREAM) => return Err(violation("nothing may follow the hello")),
+            MuxEvent::Data(id, bytes) if !bytes.is_empty() => {
+                let stream = self.streams.entry(id).or_insert_with(|| Stream::Arriving(Deframer::default()));
+                let Stream::Arriving(deframer) = stream else {
+                    return Err(violation("nothing may follow an onion"));
+                };
+                let mut whole = None::<Onion>;
+                self.partial_bytes -= deframer.held_bytes();
+                deframer.feed(&bytes, ONION_BYTES_MAX, |onion| whole = Some(onion))?;
+                match whole {
+                    Some(onion) => {
+                        *stream = Stream::Answering(if onion.bulk { Class::Bulk } else { Class::Ordinary });
+                        news.push(LinkEvent::Onion(StreamId(id), onion));
+                    }
+                    None => self.partial_bytes += deframer.held_bytes(),
+                }
+                if self.partial_bytes > PARTIAL_BYTES_MAX {
+                    return Err(violation("too many incomplete onions"));
+                }
+            }
+            MuxEvent::End(id) if matches!(self.streams.get(&id), Some(Stream::Arriving(_))) => {
+                return Err(violation("an onion was cut short"));
+            }
+            MuxEvent::Cancelled(id) => {
+                self.wire.outbox.forget(id);
+                match self.streams.remove(&id) {
+                    Some(Stream::Arriving(deframer)) => self.partial_bytes -= deframer.held_bytes(),
+                    Some(Stream::Answering(_)) => news.push(LinkEvent::Cancelled(StreamId(id))),
+                    Some(Stream::Ending) | None => {}
+                }
+            }
+            MuxEvent::Taken(id, bytes) if matches!(self.streams.get(&id), Some(Stream::Answering(_))) => {
+                news.push(LinkEvent::Drained(StreamId(id), bytes));
+            }
+            MuxEvent::Delivered(id) if matches!(self.streams.get(&id), Some(Stream::Ending)) => {
+                self.streams.remove(&id);
+            }
+            MuxEvent::Data(..) | MuxEvent::End(_) | MuxEvent::Taken(..) | MuxEvent::Delivered(_) => {}
+        }
+        Ok(())
+    }
+
+    fn send_down(&mut self, id: u64, down: &Down) {
+        let Some(&Stream::Answering(class)) = self.streams.get(&id) else { return };
+        let credit = if let Down::Reply { sealed, .. } = down { sealed.len() as u32 } else { 0 };
+        // The answer to an upload is a few bytes, and holds up the next upload: it need not wait behind a download.
+        let class = if credit <= SHORT_REPLY_BYTES_MAX { Class::Ordinary } else { class };
+        self.wire.outbox.push(id, class, down, credit);
+        if ends_stream(down) {
+            self.wire.outbox.finish(id);
+            self.streams.insert(id, Stream::Ending);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The link between a worker and its guard.
+//!
+//! Both ends speak in numbered streams through a [`Mux`], which is QUIC or, where UDP is blocked, TLS over TCP. Stream 0
+//! carries the hello and the notices, and each onion has another.
+
+mod controller;
+mod dialer;
+mod guard;
+mod meter;
+mod outbox;
+mod quic;
+mod race;
+mod sockets;
+mod tcp;
+
+use std::future::poll_fn;
+use std::io;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use swarmpost_wire::link::Down;
+
+pub use dialer::{Dialer, GuardEvent, GuardLink, LinkStatus};
+pub use guard::WorkerLinks;
+use outbox::Outbox;
+pub(crate) use sockets::tune_for_bad_links;
+pub use sockets::{ByteStream, Connecting, Sockets, SystemSockets};
+
+/// Onions that one link carries at a time. More wait their turn at the worker.
+pub const STREAMS_MAX: usize = 128;
+const CONTROL_STREAM: u64 = 0;
+/// Short enough to hold a NAT's mapping open.
+const KEEP_ALIVE_GAP: Duration = Duration::from_secs(25);
+/// Long enough for several keep-alives to be lost.
+const SILENCE_MAX: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum End {
+    Worker,
+    Guard,
+}
+
+/// Many byte streams on one connection. The worker opens a stream by writing to it.
+trait Mux: Send {
+    /// Moves bytes both ways as far as it can. Unless it adds to `events`, it arranges to be woken.
+    fn advance(
+        &mut self,
+        cx: &mut Context<'_>,
+        outbox: &mut Outbox,
+        events: &mut Vec<MuxEvent>,
+    ) -> io::Result<()>;
+    /// Abandons both directions of a stream.
+    fn cancel(&mut self, stream: u64);
+    fn rtt(&self) -> Duration;
+}
+
+enum MuxEvent {
+    Data(u64, Bytes),
+    /// The other end has written its last.
+    End(u64),
+    /// A message with this much credit has left the outbox.
+    Taken(u64, u32),
+    /// Everything written to the stream has arrived.
+    Delivered(u64),
+    /// The other end abandoned the stream.
+    Cancelled(u64),
+}
+
+/// A connection, and what waits to go out on it.
+struct Wire {
+    mux: Box<dyn Mux>,
+    outbox: Outbox,
+}
+
+impl Wire {
+    fn new(mux: impl Mux + 'static) -> Self {
+        Self { mux: Box::new(mux), outbox: Outbox::default() }
+    }
+
+    /// Cancel safe.
+    async fn next_events(&mut self) -> io::Result<Vec<MuxEvent>> {
+        poll_fn(|cx| {
+            let mut events = Vec::new();
+            let advanced = self.mux.advance(cx, &mut self.outbox, &mut events);
+            // A failed connection fails again next time, after what came before has been handled.
+            if !events.is_empty() {
+                return Poll::Ready(Ok(events));
+            }
+            advanced?;
+            Poll::Pending
+        })
+        .await
+    }
+
+    fn cancel(&mut self, stream: u64) {
+        self.outbox.forget(stream);
+        self.mux.cancel(stream);
+    }
+}
+
+fn ends_stream(down: &Down) -> bool {
+    matches!(down, Down::Reply { last: true, .. } | Down::Broken(_))
+}

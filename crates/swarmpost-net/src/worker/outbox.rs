@@ -1,0 +1,108 @@
+//! What waits for the link, in the order in which it may have it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use serde::Serialize;
+
+use super::MuxEvent;
+use crate::frame;
+
+/// The first goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// An ordinary stream with little waiting: a text, an acknowledgment, a poll.
+    Small,
+    Ordinary,
+    Notice,
+    Bulk,
+}
+
+/// The most that a [`Class::Small`] stream has waiting.
+const SMALL_BYTES_MAX: usize = 3 * 1024;
+
+#[derive(Default)]
+pub struct Outbox {
+    streams: BTreeMap<u64, Waiting>,
+    bytes: usize,
+}
+
+struct Waiting {
+    class: Class,
+    /// Each with the credit to report when it has gone.
+    messages: VecDeque<(Bytes, u32)>,
+    bytes: usize,
+    last: bool,
+}
+
+impl Outbox {
+    /// Queues `message`. What waits on one stream shares the lowest class among it.
+    pub fn push(&mut self, stream: u64, class: Class, message: &impl Serialize, credit: u32) {
+        let bytes = Bytes::from(frame::encode(message));
+        self.bytes += bytes.len();
+        let waiting = self.waiting(stream);
+        waiting.bytes += bytes.len();
+        waiting.messages.push_back((bytes, credit));
+        if class != Class::Ordinary || waiting.bytes > SMALL_BYTES_MAX {
+            waiting.class = waiting.class.max(class);
+        }
+    }
+
+    /// Ends the stream after what is queued.
+    pub fn finish(&mut self, stream: u64) {
+        self.waiting(stream).last = true;
+    }
+
+    fn waiting(&mut self, stream: u64) -> &mut Waiting {
+        let class = Class::Small;
+        self.streams.entry(stream).or_insert(Waiting {
+            class,
+            messages: VecDeque::new(),
+            bytes: 0,
+            last: false,
+        })
+    }
+
+    pub fn forget(&mut self, stream: u64) {
+        self.bytes -= self.streams.remove(&stream).map_or(0, |waiting| waiting.bytes);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Streams with something to send: by class, and oldest first, so that one message is finished before the next begins.
+    pub fn turns(&self) -> Vec<(Class, u64)> {
+        let mut turns: Vec<_> =
+            self.streams.iter().map(|(&stream, waiting)| (waiting.class, stream)).collect();
+        turns.sort_unstable();
+        turns
+    }
+
+    /// Offers the stream's messages to `write`, which removes what it takes from the front of each, until it leaves
+    /// something. Returns whether the stream should now be finished.
+    pub fn drain(
+        &mut self,
+        stream: u64,
+        events: &mut Vec<MuxEvent>,
+        mut write: impl FnMut(&mut Bytes),
+    ) -> bool {
+        let Some(waiting) = self.streams.get_mut(&stream) else { return false };
+        let mut credit = 0;
+        while let Some((bytes, worth)) = waiting.messages.front_mut() {
+            let before = bytes.len();
+            write(bytes);
+            waiting.bytes -= before - bytes.len();
+            self.bytes -= before - bytes.len();
+            if !bytes.is_empty() {
+                break;
+            }
+            credit += *worth;
+            waiting.messages.pop_front();
+        }
+        if credit > 0 {
+            events.push(MuxEvent::Taken(stream, credit));
+        }
+        waiting.messages.is_empty() && self.streams.remove(&stream).is_some_and(|waiting| waiting.last)
+    }
+}

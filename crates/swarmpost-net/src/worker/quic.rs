@@ -1,0 +1,278 @@
+//! Streams over QUIC, and its settings.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::{Arc, LazyLock};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use aws_lc_rs::hmac;
+use bytes::Bytes;
+use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn::{
+    AsyncUdpSocket, Connection, ConnectionError, Endpoint, EndpointConfig, ReadError, RecvStream, SendStream,
+    StoppedError, TokioRuntime, TransportConfig, VarInt,
+};
+use quinn_proto::RandomConnectionIdGenerator;
+use swarmpost_base::SigningKey;
+use swarmpost_map::Contact;
+
+use super::controller::RateControllerFactory;
+use super::outbox::{Class, Outbox};
+use super::{End, KEEP_ALIVE_GAP, Mux, MuxEvent, SILENCE_MAX, STREAMS_MAX};
+use crate::tls::{self, Identity, Purpose};
+
+const PACKET_BYTES: u16 = 1400;
+/// A guard tells its workers apart by this. A worker has a socket for each link, and needs none.
+const GUARD_CONNECTION_ID_BYTES: usize = 4;
+const RECEIVE_WINDOW_BYTES: u32 = 2 << 20;
+/// A lost packet holds the send buffer's tail for a round trip or two, so the buffer is this many congestion windows.
+const SEND_BUFFER_WINDOWS: u64 = 3;
+const SEND_BUFFER_BYTES_MAX: u64 = 1 << 20;
+/// What small messages may add to a full send buffer.
+const SMALL_HEADROOM_BYTES: u64 = 48 * 1024;
+/// Until the guard speaks, the worker's last handshake message may have been lost, and must find room to be sent again.
+const UNCONFIRMED_BUFFER_BYTES: u64 = 8 * 1024;
+/// The most that is read in one pass, so that one link cannot hold up the thread.
+const READ_BYTES_MAX: usize = 256 * 1024;
+const HANDSHAKES_QUEUED_MAX: usize = 8192;
+const HANDSHAKE_QUEUE_BYTES_MAX: u64 = 32 << 20;
+const CANCELLED: VarInt = VarInt::from_u32(0);
+
+static WORKER_TRANSPORT: LazyLock<Arc<TransportConfig>> = LazyLock::new(|| transport(End::Worker));
+
+fn transport(end: End) -> Arc<TransportConfig> {
+    // quinn announces freed streams an eighth at a time, so the limit leaves room for that and for the control stream.
+    let streams = if end == End::Guard { STREAMS_MAX + STREAMS_MAX / 4 } else { 0 };
+    let mut config = TransportConfig::default();
+    config
+        .congestion_controller_factory(Arc::new(RateControllerFactory))
+        .initial_mtu(PACKET_BYTES)
+        .mtu_discovery_config(None)
+        .max_idle_timeout(SILENCE_MAX.try_into().ok())
+        .keep_alive_interval((end == End::Worker).then_some(KEEP_ALIVE_GAP))
+        .max_concurrent_bidi_streams(VarInt::from_u32(streams as u32))
+        .max_concurrent_uni_streams(VarInt::from_u32(0))
+        .stream_receive_window(RECEIVE_WINDOW_BYTES.into())
+        .receive_window(RECEIVE_WINDOW_BYTES.into())
+        .send_fairness(false)
+        .datagram_receive_buffer_size(None)
+        .allow_spin(false);
+    Arc::new(config)
+}
+
+pub fn guard_endpoint(key: &SigningKey, socket: Arc<dyn AsyncUdpSocket>) -> io::Result<Endpoint> {
+    // A key that outlives the process lets a restarted guard tell its old workers at once that their links are gone.
+    let reset_key = blake3::derive_key("swarmpost 1 QUIC stateless reset", key.seed());
+    let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_key)));
+    config
+        .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(GUARD_CONNECTION_ID_BYTES)))
+        .min_reset_interval(Duration::from_micros(100));
+    let crypto = QuicServerConfig::try_from(Identity::new(key).server_config(Purpose::Worker));
+    let mut server = quinn::ServerConfig::with_crypto(Arc::new(crypto.map_err(io::Error::other)?));
+    server
+        .transport_config(transport(End::Guard))
+        .max_incoming(HANDSHAKES_QUEUED_MAX)
+        .incoming_buffer_size(32 * 1024)
+        .incoming_buffer_size_total(HANDSHAKE_QUEUE_BYTES_MAX);
+    // Like a session ticket, an address token would link a worker's visits.
+    server.validation_token.sent(0);
+    Endpoint::new_with_abstract_socket(config, Some(server), socket, Arc::new(TokioRuntime))
+}
+
+pub async fn connect(socket: Arc<dyn AsyncUdpSocket>, guard: Contact) -> io::Result<QuicMux> {
+    let mut config = EndpointConfig::default();
+    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0)));
+    let endpoint = Endpoint::new_with_abstract_socket(config, None, socket, Arc::new(TokioRuntime))?;
+    let crypto = QuicClientConfig::try_from(tls::client_config(Purpose::Worker, None, guard.key));
+    let mut client = quinn::ClientConfig::new(Arc::new(crypto.map_err(io::Error::other)?));
+    client.transport_config(WORKER_TRANSPORT.clone());
+    let connecting = endpoint.connect_with(client, guard.address, &tls::UNUSED_NAME.to_string());
+    Ok(QuicMux::new(connecting.map_err(io::Error::other)?.await?, End::Worker))
+}
+
+type Later<T> = Pin<Box<dyn Future<Output = T> + Send>>;
+type Opened = Result<(SendStream, RecvStream), ConnectionError>;
+
+pub struct QuicMux {
+    connection: Connection,
+    end: End,
+    confirmed: bool,
+    streams: BTreeMap<u64, Stream>,
+    /// The next stream: being accepted at the guard, being opened at the worker.
+    next: Option<Later<Opened>>,
+}
+
+struct Stream {
+    send: SendStream,
+    /// `None` once the other end has acknowledged everything.
+    stopped: Option<Later<Result<Option<VarInt>, StoppedError>>>,
+    /// `None` once it has been read to its end.
+    receive: Option<RecvStream>,
+}
+
+impl QuicMux {
+    pub fn new(connection: Connection, end: End) -> Self {
+        Self { connection, end, confirmed: end == End::Guard, streams: BTreeMap::new(), next: None }
+    }
+
+    fn poll_next_stream(&mut self, cx: &mut Context<'_>) -> io::Result<Option<Stream>> {
+        let next = self.next.get_or_insert_with(|| {
+            let (connection, end) = (self.connection.clone(), self.end);
+            Box::pin(async move {
+                match end {
+                    End::Worker => connection.open_bi().await,
+                    End::Guard => connection.accept_bi().await,
+                }
+            })
+        });
+        let Poll::Ready(opened) = next.as_mut().poll(cx) else { return Ok(None) };
+        self.next = None;
+        let (send, receive) = opened?;
+        Ok(Some(Stream { stopped: Some(Box::pin(send.stopped())), send, receive: Some(receive) }))
+    }
+
+    fn write(
+        &mut self,
+        cx: &mut Context<'_>,
+        outbox: &mut Outbox,
+        events: &mut Vec<MuxEvent>,
+    ) -> io::Result<()> {
+        let turns = outbox.turns();
+        if turns.is_empty() {
+            return Ok(());
+        }
+        let (buffer, headroom) = if self.confirmed {
+            let buffer = self.connection.stats().path.cwnd * SEND_BUFFER_WINDOWS;
+            (buffer.min(SEND_BUFFER_BYTES_MAX), SMALL_HEADROOM_BYTES)
+        } else {
+            (UNCONFIRMED_BUFFER_BYTES, 0)
+        };
+        // quinn's one send buffer serves all streams. It is widened for a moment so that small messages always get in.
+        let (small, others) = turns.split_at(turns.partition_point(|(class, _)| *class == Class::Small));
+        for (turns, buffer) in [(small, buffer + headroom), (others, buffer)] {
+            self.connection.set_send_window(buffer);
+            for &(class, id) in turns {
+                if self.end == End::Worker && !self.streams.contains_key(&id) {
+                    let Some(stream) = self.poll_next_stream(cx)? else { continue };
+                    self.streams.insert(id, stream);
+                }
+                match self.streams.get_mut(&id) {
+                    Some(stream) => stream.write(cx, id, class, outbox, events),
+                    None => outbox.forget(id),
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Mux for QuicMux {
+    fn advance(
+        &mut self,
+        cx: &mut Context<'_>,
+        outbox: &mut Outbox,
+        events: &mut Vec<MuxEvent>,
+    ) -> io::Result<()> {
+        while self.end == End::Guard
+            && let Some(stream) = self.poll_next_stream(cx)?
+        {
+            self.streams.insert(stream.send.id().index(), stream);
+        }
+        self.write(cx, outbox, events)?;
+        let mut allowance = READ_BYTES_MAX;
+        let mut failure = None;
+        self.streams.retain(|&id, stream| match stream.poll(cx, id, &mut allowance, events) {
+            Ok(open) => open,
+            Err(error) => {
+                failure = Some(error);
+                true
+            }
+        });
+        self.confirmed |= allowance < READ_BYTES_MAX;
+        failure.map_or(Ok(()), Err)
+    }
+
+    fn cancel(&mut self, stream: u64) {
+        if let Some(mut stream) = self.streams.remove(&stream) {
+            stream.send.reset(CANCELLED).ok();
+        }
+    }
+
+    fn rtt(&self) -> Duration {
+        self.connection.rtt()
+    }
+}
+
+impl Stream {
+    fn write(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: u64,
+        class: Class,
+        outbox: &mut Outbox,
+        events: &mut Vec<MuxEvent>,
+    ) {
+        // Every error here is also seen by `poll`, which reports it.
+        self.send.set_priority(-(class as i32)).ok();
+        let finished = outbox.drain(id, events, |bytes| {
+            while !bytes.is_empty()
+                && let Poll::Ready(Ok(written)) = pin!(self.send.write_chunks(&mut [bytes.clone()])).poll(cx)
+            {
+                *bytes = if written.chunks == 1 { Bytes::new() } else { bytes.slice(written.bytes..) };
+            }
+        });
+        if finished {
+            self.send.finish().ok();
+        }
+    }
+
+    /// Returns whether the stream is still open in either direction.
+    fn poll(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: u64,
+        allowance: &mut usize,
+        events: &mut Vec<MuxEvent>,
+    ) -> io::Result<bool> {
+        let mut cancelled = false;
+        if let Some(stopped) = &mut self.stopped
+            && let Poll::Ready(stop) = stopped.as_mut().poll(cx)
+        {
+            self.stopped = None;
+            match stop {
+                Ok(None) => events.push(MuxEvent::Delivered(id)),
+                Ok(Some(_)) => cancelled = true,
+                // What arrived before the connection ended can still be read.
+                Err(_) => {}
+            }
+        }
+        while *allowance > 0
+            && let Some(receive) = &mut self.receive
+        {
+            let Poll::Ready(read) = pin!(receive.read_chunk(usize::MAX, true)).poll(cx) else { break };
+            match read {
+                Ok(Some(chunk)) => {
+                    *allowance = allowance.saturating_sub(chunk.bytes.len());
+                    events.push(MuxEvent::Data(id, chunk.bytes));
+                }
+                Ok(None) => {
+                    events.push(MuxEvent::End(id));
+                    self.receive = None;
+                }
+                Err(ReadError::Reset(_)) => {
+                    cancelled = true;
+                    self.receive = None;
+                }
+                Err(ReadError::ConnectionLost(error)) => return Err(error.into()),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        if cancelled {
+            self.send.reset(CANCELLED).ok();
+            events.push(MuxEvent::Cancelled(id));
+        }
+        Ok(!cancelled && (self.stopped.is_some() || self.receive.is_some()))
+    }
+}

@@ -1,0 +1,65 @@
+//! Where a worker's sockets come from, so that an emulated link can be put underneath.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::pin::Pin;
+use std::sync::Arc;
+
+use quinn::{AsyncUdpSocket, Runtime, TokioRuntime};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpSocket, TcpStream};
+
+/// Anything that behaves like a TCP connection.
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
+
+/// A TCP connection in the making.
+pub type Connecting = Pin<Box<dyn Future<Output = io::Result<Box<dyn ByteStream>>> + Send>>;
+
+/// A source of sockets.
+pub trait Sockets: Send + Sync {
+    /// A fresh packet socket, for one attempt to reach `guard`.
+    fn packet_socket(&self, guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>>;
+    /// A TCP connection to `guard`.
+    fn connect(&self, guard: SocketAddr) -> Connecting;
+}
+
+/// The operating system's sockets.
+#[derive(Clone, Copy, Default)]
+pub struct SystemSockets {
+    /// The address to send from, if it should not be the system's choice.
+    pub source: Option<IpAddr>,
+}
+
+impl Sockets for SystemSockets {
+    fn packet_socket(&self, guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+        let any = if guard.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        TokioRuntime.wrap_udp_socket(UdpSocket::bind((self.source.unwrap_or(any), 0))?)
+    }
+
+    fn connect(&self, guard: SocketAddr) -> Connecting {
+        let source = self.source;
+        Box::pin(async move {
+            let socket = if guard.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            if let Some(source) = source {
+                socket.bind((source, 0).into())?;
+            }
+            let stream = socket.connect(guard).await?;
+            tune_for_bad_links(&stream)?;
+            Ok(Box::new(stream) as Box<dyn ByteStream>)
+        })
+    }
+}
+
+/// Keeps little unsent in the kernel, where nothing can overtake it, and does not take random loss for congestion.
+pub fn tune_for_bad_links(stream: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        let socket = socket2::SockRef::from(stream);
+        socket.set_tcp_notsent_lowat(4096)?;
+        // Only a preference: a kernel without BBR keeps its default.
+        socket.set_tcp_congestion(b"bbr").ok();
+    }
+    stream.set_nodelay(true)
+}

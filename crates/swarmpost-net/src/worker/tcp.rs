@@ -1,0 +1,183 @@
+//! Streams over one TLS connection, for networks that block UDP.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufRead, AsyncWrite};
+use tokio::time::{Instant, Sleep, sleep};
+
+use super::{End, KEEP_ALIVE_GAP, Mux, MuxEvent, Outbox, SILENCE_MAX, STREAMS_MAX};
+use crate::frame::{self, Deframer};
+use crate::violation;
+
+/// The most that is committed to the connection at once, and so the most that a small message waits behind.
+const BATCH_BYTES: usize = 4096;
+const SLICE_BYTES_MAX: usize = BATCH_BYTES + 32;
+/// The most slices that are read in one pass, so that one link cannot hold up the thread.
+const SLICES_READ_MAX: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+enum Slice {
+    Data { stream: u64, last: bool, bytes: Bytes },
+    Cancel(u64),
+    Ping,
+    Pong,
+}
+
+pub struct TcpMux<S> {
+    connection: S,
+    end: End,
+    deframer: Deframer,
+    /// Streams that the worker has begun, and that the guard has not finished.
+    open: BTreeSet<u64>,
+    /// Slices that go before any data.
+    signals: Vec<u8>,
+    pong_owed: bool,
+    writing: Bytes,
+    /// Streams whose last slice is in `writing`.
+    finishing: Vec<u64>,
+    heard: Instant,
+    pinged: Option<Instant>,
+    rtt: Duration,
+    timer: Pin<Box<Sleep>>,
+}
+
+impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
+    pub fn new(connection: S, end: End, rtt: Duration) -> Self {
+        Self {
+            connection,
+            end,
+            deframer: Deframer::default(),
+            open: BTreeSet::new(),
+            signals: Vec::new(),
+            pong_owed: false,
+            writing: Bytes::new(),
+            finishing: Vec::new(),
+            heard: Instant::now(),
+            pinged: None,
+            rtt,
+            timer: Box::pin(sleep(KEEP_ALIVE_GAP)),
+        }
+    }
+
+    fn read(&mut self, cx: &mut Context<'_>, events: &mut Vec<MuxEvent>) -> io::Result<()> {
+        for _ in 0..SLICES_READ_MAX {
+            let mut slices = Vec::new();
+            let fed = self
+                .deframer
+                .poll_feed(cx, &mut self.connection, SLICE_BYTES_MAX, |slice| slices.push(slice));
+            if fed?.is_pending() {
+                return Ok(());
+            }
+            self.heard = Instant::now();
+            for slice in slices {
+                self.take(slice, events)?;
+            }
+        }
+        cx.waker().wake_by_ref();
+        Ok(())
+    }
+
+    fn take(&mut self, slice: Slice, events: &mut Vec<MuxEvent>) -> io::Result<()> {
+        match slice {
+            Slice::Data { stream, last, bytes } => {
+                match self.end {
+                    End::Guard if self.open.insert(stream) && self.open.len() > STREAMS_MAX + 1 => {
+                        return Err(violation("too many streams"));
+                    }
+                    End::Worker if last => drop(self.open.remove(&stream)),
+                    _ => {}
+                }
+                events.push(MuxEvent::Data(stream, bytes));
+                events.extend(last.then_some(MuxEvent::End(stream)));
+            }
+            Slice::Cancel(stream) => {
+                events.extend(self.open.remove(&stream).then_some(MuxEvent::Cancelled(stream)));
+            }
+            Slice::Ping => self.pong_owed = true,
+            Slice::Pong => self.rtt = self.pinged.take().map_or(self.rtt, |pinged| pinged.elapsed()),
+        }
+        Ok(())
+    }
+
+    /// The worker pings at a steady pace, since in a long download the guard would hear nothing else from it.
+    fn keep_alive(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
+        while self.timer.as_mut().poll(cx).is_ready() {
+            if self.heard.elapsed() > SILENCE_MAX {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+            if self.end == End::Worker {
+                frame::append(&Slice::Ping, &mut self.signals);
+                self.pinged.get_or_insert_with(Instant::now);
+            }
+            self.timer.as_mut().reset(Instant::now() + KEEP_ALIVE_GAP);
+        }
+        Ok(())
+    }
+
+    fn next_batch(&mut self, outbox: &mut Outbox, events: &mut Vec<MuxEvent>) -> Vec<u8> {
+        let mut batch = std::mem::take(&mut self.signals);
+        if std::mem::take(&mut self.pong_owed) {
+            frame::append(&Slice::Pong, &mut batch);
+        }
+        for (_, stream) in outbox.turns() {
+            let room = BATCH_BYTES.saturating_sub(batch.len());
+            if room == 0 {
+                break;
+            }
+            if self.end == End::Worker && !self.open.contains(&stream) {
+                if self.open.len() > STREAMS_MAX {
+                    continue;
+                }
+                self.open.insert(stream);
+            }
+            let mut bytes = Vec::new();
+            let last = outbox.drain(stream, events, |message| {
+                bytes.extend_from_slice(&message.split_to(message.len().min(room - bytes.len())));
+            });
+            frame::append(&Slice::Data { stream, last, bytes: bytes.into() }, &mut batch);
+            if last {
+                self.finishing.push(stream);
+                if self.end == End::Guard {
+                    self.open.remove(&stream);
+                }
+            }
+        }
+        batch
+    }
+}
+
+impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> Mux for TcpMux<S> {
+    fn advance(
+        &mut self,
+        cx: &mut Context<'_>,
+        outbox: &mut Outbox,
+        events: &mut Vec<MuxEvent>,
+    ) -> io::Result<()> {
+        self.read(cx, events)?;
+        self.keep_alive(cx)?;
+        while let Poll::Ready(()) = frame::poll_write_all(cx, &mut self.connection, &mut self.writing)? {
+            events.extend(self.finishing.drain(..).map(MuxEvent::Delivered));
+            self.writing = self.next_batch(outbox, events).into();
+            if self.writing.is_empty() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn cancel(&mut self, stream: u64) {
+        if self.open.remove(&stream) {
+            frame::append(&Slice::Cancel(stream), &mut self.signals);
+        }
+    }
+
+    fn rtt(&self) -> Duration {
+        self.rtt
+    }
+}
