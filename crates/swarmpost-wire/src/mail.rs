@@ -2,6 +2,8 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use swarmpost_base::limits::{BATCH_ITEMS_MAX, HEAD_BYTES_MAX, PART_BYTES_MAX, PARTS_MAX};
+use swarmpost_base::padding::padded_len;
 use swarmpost_base::{MailboxId, MessageId, NodeId, WallTime};
 
 /// One onion's request. It names one mailbox.
@@ -11,6 +13,25 @@ pub struct Request {
     pub mailbox: MailboxId,
     /// What to do with it.
     pub op: Op,
+}
+
+impl Request {
+    /// Checks all that can be checked without the mailbox's contents.
+    pub fn check(&self) -> Result<(), Refusal> {
+        let is_batch = |len| (1..=BATCH_ITEMS_MAX).contains(&len);
+        let (valid, refusal) = match &self.op {
+            Op::Send(items) => {
+                (is_batch(items.len()) && items.iter().all(Item::is_valid), Refusal::Malformed)
+            }
+            Op::Probe(items) => (is_batch(items.len()), Refusal::Malformed),
+            Op::Parts(ranges) => {
+                (is_batch(ranges.len()) && ranges.iter().all(PartRange::is_valid), Refusal::Malformed)
+            }
+            Op::Fetch(fetch) => (fetch.cursor.belongs_to(&self.mailbox, fetch.lane), Refusal::ForeignCursor),
+            Op::Drop(cursor) => (cursor.belongs_to(&self.mailbox, Lane::Main), Refusal::ForeignCursor),
+        };
+        if valid { Ok(()) } else { Err(refusal) }
+    }
 }
 
 /// What can be asked.
@@ -58,11 +79,16 @@ pub struct Item {
 impl Item {
     /// The name under which it is stored once.
     pub fn item_id(&self) -> ItemId {
-        let part = match self.kind {
-            ItemKind::Head { .. } => None,
-            ItemKind::Part { index } => Some(index),
-        };
-        ItemId { id: self.id, part }
+        ItemId::new(self.id, self.kind)
+    }
+
+    fn is_valid(&self) -> bool {
+        let len = self.body.len();
+        len == padded_len(len)
+            && match self.kind {
+                ItemKind::Head { parts } => parts <= PARTS_MAX && len <= HEAD_BYTES_MAX,
+                ItemKind::Part { index } => index < PARTS_MAX && len <= PART_BYTES_MAX,
+            }
     }
 }
 
@@ -100,6 +126,17 @@ pub struct ItemId {
     pub part: Option<u16>,
 }
 
+impl ItemId {
+    /// The name of one piece of message `id`.
+    pub fn new(id: MessageId, kind: ItemKind) -> Self {
+        let part = match kind {
+            ItemKind::Head { .. } => None,
+            ItemKind::Part { index } => Some(index),
+        };
+        Self { id, part }
+    }
+}
+
 /// Consecutive parts of one message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartRange {
@@ -109,6 +146,12 @@ pub struct PartRange {
     pub first: u16,
     /// How many.
     pub count: u16,
+}
+
+impl PartRange {
+    fn is_valid(&self) -> bool {
+        self.count > 0 && self.first.checked_add(self.count).is_some_and(|end| end <= PARTS_MAX)
+    }
 }
 
 /// A place in one lane of one mailbox. It is valid at any member, in any later swarm.
@@ -197,9 +240,9 @@ pub struct Page {
     pub remaining: u64,
     /// Whether the page claims, on a fresh read index, to reach the end.
     pub end: bool,
-    /// When the swarm stored the first item, to the minute, so that a reader can warn of expiry.
+    /// When the swarm stored the first item, to about a thousandth of the retention. Zero on an empty page.
     pub stored_at: WallTime,
-    /// Seconds until the first item expires.
+    /// Seconds until the first item expires, by the member's clock, so that a reader can warn of it.
     pub expires_in_seconds: u32,
 }
 
@@ -249,4 +292,7 @@ pub enum Refusal {
     /// Past a limit, badly padded, or of an unknown version.
     #[error("the request is malformed or too large")]
     Malformed,
+    /// The recipient has never had mail, and its shard holds as many mailboxes as it may.
+    #[error("the swarm takes no new mailboxes")]
+    TooManyMailboxes,
 }

@@ -1,0 +1,36 @@
+//! The member's end of one onion's path.
+
+use swarmpost_base::NodeId;
+use swarmpost_onion::ReplyWriter;
+use swarmpost_service::Context;
+use swarmpost_wire::mail::Reply;
+use swarmpost_wire::peer::{Back, CircuitId, PeerFrame};
+
+/// A circuit's middle, and the middle's number for it.
+pub type CircuitKey = (NodeId, CircuitId);
+
+pub struct Circuit {
+    pub key: CircuitKey,
+    pub writer: ReplyWriter,
+}
+
+impl Circuit {
+    /// Sends as much of what was written as there is credit for.
+    pub fn transmit(&mut self, cx: &mut Context<'_>) {
+        while let Some(frame) = self.writer.next_frame() {
+            cx.send(self.key.0, PeerFrame::Back(self.key.1, frame));
+        }
+    }
+
+    /// Ends a circuit on which nothing has been sent, and which therefore has credit.
+    pub fn answer(mut self, cx: &mut Context<'_>, reply: &Reply) {
+        self.writer.write(reply);
+        self.writer.finish();
+        self.transmit(cx);
+    }
+}
+
+/// Tells the middle that this member has no such circuit.
+pub fn reset(cx: &mut Context<'_>, (middle, circuit): CircuitKey) {
+    cx.send(middle, PeerFrame::Back(circuit, Back::Reset));
+}

@@ -1,0 +1,266 @@
+//! Sends, probes and drops, at the member that the worker reached: getting each to the leader, and its outcome back.
+//!
+//! Sending again is harmless, so a request that is caught by a change of leader goes on to the next one. All that must be
+//! remembered is that it may have been stored, after which it is never called refused.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use swarmpost_base::{Moment, NodeId, ShardId};
+use swarmpost_replica::Lead;
+use swarmpost_service::Context;
+use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply, Request};
+
+use crate::circuit::Circuit;
+use crate::leader::refused;
+use crate::metrics::Totals;
+use crate::peer::{Message, Outcome, Ticket};
+use crate::placement;
+use crate::shards::Shards;
+
+const ERRANDS_MAX: usize = 8192;
+const ERRAND_BYTES_MAX: usize = 32 << 20;
+const RETRY_AFTER_MS: u32 = 250;
+/// How long a request waits for there to be a leader.
+const LEADER_WAIT_MAX: Duration = Duration::from_secs(2);
+/// How long it waits for a leader's answer.
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(4);
+/// How long a member that has no copy waits on one node before it tries another.
+const STRANGER_WAIT_MAX: Duration = Duration::from_secs(1);
+/// How often waiting requests are looked at.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
+
+pub struct Errands {
+    open: BTreeMap<Ticket, Errand>,
+    bytes: usize,
+    last_ticket: u64,
+    next_review: Moment,
+}
+
+struct Errand {
+    circuit: Circuit,
+    shard: ShardId,
+    request: Request,
+    arrived: Moment,
+    /// The node that has it, and since when.
+    with: Option<(NodeId, Moment)>,
+    /// Whether some leader had it and gave no outcome.
+    maybe_stored: bool,
+    /// For a member without a copy: whom it was told to ask, and how many it has picked from the map.
+    hint: Option<NodeId>,
+    guesses: usize,
+}
+
+impl Errands {
+    /// `first_ticket` is random, so that an outcome meant for an earlier process matches nothing.
+    pub fn new(first_ticket: u64) -> Self {
+        Self { open: BTreeMap::new(), bytes: 0, last_ticket: first_ticket, next_review: Moment(0) }
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn start(
+        &mut self,
+        cx: &mut Context<'_>,
+        shards: &mut Shards,
+        totals: &mut Totals,
+        circuit: Circuit,
+        (shard, request): (ShardId, Request),
+    ) {
+        let arrived = cx.now.moment;
+        let mut errand = Errand {
+            circuit,
+            shard,
+            request,
+            arrived,
+            with: None,
+            maybe_stored: false,
+            hint: None,
+            guesses: 0,
+        };
+        if self.open.len() >= ERRANDS_MAX || self.bytes + errand.bytes() > ERRAND_BYTES_MAX {
+            return errand.give_up(cx, totals, Refusal::Busy { retry_after_ms: RETRY_AFTER_MS });
+        }
+        self.last_ticket += 1;
+        let ticket = Ticket(self.last_ticket);
+        if let Err(refusal) = errand.dispatch(cx, shards, totals, ticket) {
+            return errand.give_up(cx, totals, refusal);
+        }
+        if self.open.is_empty() {
+            self.next_review = arrived + REVIEW_INTERVAL;
+        }
+        self.bytes += errand.bytes();
+        self.open.insert(ticket, errand);
+    }
+
+    pub fn hear(
+        &mut self,
+        cx: &mut Context<'_>,
+        totals: &mut Totals,
+        from: NodeId,
+        ticket: Ticket,
+        outcome: Outcome,
+    ) {
+        let Some(errand) = self.open.get_mut(&ticket).filter(|errand| errand.is_with(from)) else { return };
+        errand.with = None;
+        match outcome {
+            Outcome::NotLeader(hint) => errand.hint = hint,
+            Outcome::Deposed => errand.maybe_stored = true,
+            Outcome::Done(reply) => {
+                if let Some(errand) = self.remove(ticket) {
+                    errand.finish(cx, totals, reply);
+                }
+            }
+        }
+    }
+
+    /// Takes back what that node had, and drops what came through it.
+    pub fn peer_down(&mut self, peer: NodeId) {
+        self.open.retain(|_, errand| {
+            if errand.is_with(peer) {
+                errand.take_back();
+            }
+            let orphaned = errand.circuit.key.0 == peer;
+            self.bytes -= if orphaned { errand.bytes() } else { 0 };
+            !orphaned
+        });
+    }
+
+    /// Passes on the requests whose leader has changed, oldest first, and ends those that have waited too long.
+    pub fn review(&mut self, cx: &mut Context<'_>, shards: &mut Shards, totals: &mut Totals) {
+        if self.open.is_empty() || cx.now.moment < self.next_review {
+            return;
+        }
+        self.next_review = cx.now.moment + REVIEW_INTERVAL;
+        let mut failed = Vec::new();
+        for (&ticket, errand) in &mut self.open {
+            if let Err(refusal) = errand.review(cx, shards, totals, ticket) {
+                failed.push((ticket, refusal));
+            }
+        }
+        for (ticket, refusal) in failed {
+            if let Some(errand) = self.remove(ticket) {
+                errand.give_up(cx, totals, refusal);
+            }
+        }
+    }
+
+    /// Ends every request now.
+    pub fn abandon(&mut self, cx: &mut Context<'_>, totals: &mut Totals) {
+        self.bytes = 0;
+        while let Some((_, errand)) = self.open.pop_first() {
+            let refusal = placement::elsewhere(cx, errand.shard);
+            errand.give_up(cx, totals, refusal);
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Moment> {
+        (!self.open.is_empty()).then_some(self.next_review)
+    }
+
+    fn remove(&mut self, ticket: Ticket) -> Option<Errand> {
+        self.open.remove(&ticket).inspect(|errand| self.bytes -= errand.bytes())
+    }
+}
+
+impl Errand {
+    fn bytes(&self) -> usize {
+        match &self.request.op {
+            Op::Send(items) => items.iter().map(|item| item.body.len()).sum(),
+            Op::Probe(items) => size_of_val(&items[..]),
+            _ => 0,
+        }
+    }
+
+    fn is_with(&self, node: NodeId) -> bool {
+        self.with.is_some_and(|(with, _)| with == node)
+    }
+
+    fn take_back(&mut self) {
+        self.maybe_stored |= self.with.take().is_some();
+    }
+
+    fn review(
+        &mut self,
+        cx: &mut Context<'_>,
+        shards: &mut Shards,
+        totals: &mut Totals,
+        ticket: Ticket,
+    ) -> Result<(), Refusal> {
+        let waited = cx.now.moment - self.arrived;
+        let lead = shards.replicas.lead(cx.now, self.shard);
+        if let Some((node, since)) = self.with {
+            let superseded = match lead {
+                Lead::Here { .. } => node != cx.me,
+                Lead::At(leader) => node != leader,
+                Lead::Soon => false,
+                Lead::NoQuorum => true,
+                Lead::Absent => cx.now.moment - since > STRANGER_WAIT_MAX,
+            };
+            if !superseded && waited < ANSWER_WAIT_MAX {
+                return Ok(());
+            }
+            self.take_back();
+        }
+        if waited < if self.maybe_stored { ANSWER_WAIT_MAX } else { LEADER_WAIT_MAX } {
+            self.dispatch(cx, shards, totals, ticket)
+        } else if lead == Lead::Absent {
+            Err(placement::elsewhere(cx, self.shard))
+        } else {
+            Err(Refusal::NoQuorum)
+        }
+    }
+
+    /// Hands the request to the leader, unless there is about to be a new one.
+    fn dispatch(
+        &mut self,
+        cx: &mut Context<'_>,
+        shards: &mut Shards,
+        totals: &mut Totals,
+        ticket: Ticket,
+    ) -> Result<(), Refusal> {
+        let node = match shards.replicas.lead(cx.now, self.shard) {
+            Lead::Here { .. } => cx.me,
+            Lead::At(leader) => leader,
+            Lead::Soon => return Ok(()),
+            Lead::NoQuorum => return Err(Refusal::NoQuorum),
+            Lead::Absent => self.guess_leader(cx)?,
+        };
+        self.with = Some((node, cx.now.moment));
+        if node == cx.me {
+            shards.take(cx, self.shard, (node, ticket), &self.request);
+        } else {
+            totals.forwarded += 1;
+            Message::Forward(ticket, self.request.clone()).send(cx, node);
+        }
+        Ok(())
+    }
+
+    /// Tries each node that the map names once, and whoever they point to.
+    fn guess_leader(&mut self, cx: &Context<'_>) -> Result<NodeId, Refusal> {
+        if let Some(hint) = self.hint.take().filter(|&hint| hint != cx.me) {
+            return Ok(hint);
+        }
+        let others = placement::others(cx, self.shard);
+        self.guesses += 1;
+        others.get(self.guesses - 1).copied().ok_or(Refusal::Elsewhere(others))
+    }
+
+    fn give_up(mut self, cx: &mut Context<'_>, totals: &mut Totals, refusal: Refusal) {
+        self.take_back();
+        let reply = refused(&self.request.op, refusal);
+        self.finish(cx, totals, reply);
+    }
+
+    fn finish(self, cx: &mut Context<'_>, totals: &mut Totals, mut reply: Reply) {
+        // "Refused" means certainly not stored.
+        if let Reply::Sent { rest: Some(rest), .. } = &mut reply
+            && self.maybe_stored
+        {
+            *rest = NotSaved::Unknown;
+        }
+        totals.count_reply(&reply);
+        self.circuit.answer(cx, &reply);
+    }
+}

@@ -1,0 +1,155 @@
+//! The index on a real disk.
+
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, RwLock};
+use std::{fs, io};
+
+use bytes::Bytes;
+use fjall::compaction::Leveled;
+use fjall::compaction::filter::{
+    CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
+};
+use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+
+use super::{Index, Obsolete, Row};
+
+const CACHE_BYTES: u64 = 8 << 20;
+const OPEN_FILES_MAX: usize = 64;
+/// Writes that gather before they are merged into the older tables, which rewrites most of those.
+const WRITES_PER_MERGE: u8 = 8;
+const BATCH_ITEMS: usize = 65_536;
+const LOCK_IS_SOUND: &str = "no holder of the lock panics";
+
+/// An index in a folder of its own. Each write becomes a sorted table directly, so there is no journal to replay.
+pub struct FjallIndex {
+    folder: PathBuf,
+    /// `None` while it is being cleared, or if that failed.
+    open: RwLock<Option<(Keyspace, Database)>>,
+    sweeper: Arc<Sweeper>,
+}
+
+impl FjallIndex {
+    /// Opens the index in `folder`, and starts an empty one if that is missing or unreadable.
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        let index = Self { folder: folder.to_owned(), open: RwLock::default(), sweeper: Arc::default() };
+        match index.open_database() {
+            Ok(open) => *index.open.write().expect(LOCK_IS_SOUND) = Some(open),
+            Err(fjall::Error::Locked) => return Err(io::Error::other("another process has the index open")),
+            Err(error) => {
+                tracing::warn!(%error, "the index is unreadable, and will be rebuilt from the logs");
+                index.clear()?;
+            }
+        }
+        Ok(index)
+    }
+
+    fn open_database(&self) -> fjall::Result<(Keyspace, Database)> {
+        let sweeper: Arc<dyn Factory> = self.sweeper.clone();
+        let database = Database::builder(&self.folder)
+            .cache_size(CACHE_BYTES)
+            .max_cached_files(Some(OPEN_FILES_MAX))
+            .worker_threads(1)
+            .with_compaction_filter_factories(Arc::new(move |_| Some(sweeper.clone())))
+            .open()?;
+        // Nearly every look-up is for an ID that is not there, which a pinned filter answers from memory.
+        let keyspace = database.keyspace("mail", || {
+            KeyspaceCreateOptions::default()
+                .filter_block_pinning_policy(PinningPolicy::all(true))
+                .filter_block_partitioning_policy(PartitioningPolicy::all(false))
+                .index_block_pinning_policy(PinningPolicy::all(true))
+                .index_block_partitioning_policy(PartitioningPolicy::all(false))
+                .data_block_compression_policy(CompressionPolicy::disabled())
+                .compaction_strategy(Arc::new(Leveled::default().with_l0_threshold(WRITES_PER_MERGE)))
+        })?;
+        Ok((keyspace, database))
+    }
+
+    fn with<T>(&self, work: impl FnOnce(&Keyspace) -> fjall::Result<T>) -> io::Result<T> {
+        let open = self.open.read().expect(LOCK_IS_SOUND);
+        let (keyspace, _) = open.as_ref().ok_or_else(|| io::Error::other("the index is closed"))?;
+        work(keyspace).map_err(io::Error::other)
+    }
+}
+
+impl Index for FjallIndex {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        self.with(|keyspace| Ok(keyspace.get(key)?.map(|value| Bytes::copy_from_slice(&value))))
+    }
+
+    fn scan(
+        &self,
+        keys: RangeInclusive<&[u8]>,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> io::Result<()> {
+        self.with(|keyspace| {
+            for row in keyspace.range(keys) {
+                let (key, value) = row.into_inner()?;
+                if !visit(&key, &value) {
+                    break;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn write(&self, rows: &mut dyn Iterator<Item = Row>) -> io::Result<()> {
+        self.with(|keyspace| {
+            let mut ingestion = keyspace.start_ingestion()?;
+            for (key, value) in rows {
+                ingestion.write(key, value)?;
+            }
+            ingestion.finish()
+        })
+    }
+
+    fn forget(&self, obsolete: Obsolete) {
+        *self.sweeper.0.lock().expect(LOCK_IS_SOUND) = Some(obsolete);
+    }
+
+    fn shrink(&self) -> io::Result<()> {
+        self.with(Keyspace::major_compact)
+    }
+
+    fn clear(&self) -> io::Result<()> {
+        drop(self.open.write().expect(LOCK_IS_SOUND).take());
+        *self.sweeper.0.lock().expect(LOCK_IS_SOUND) = None;
+        if self.folder.exists() {
+            fs::remove_dir_all(&self.folder)?;
+        }
+        let open = self.open_database().map_err(io::Error::other)?;
+        *self.open.write().expect(LOCK_IS_SOUND) = Some(open);
+        Ok(())
+    }
+
+    fn batch_items(&self) -> usize {
+        BATCH_ITEMS
+    }
+}
+
+/// Hands each merge the rule in force when it starts.
+#[derive(Default)]
+struct Sweeper(Mutex<Option<Obsolete>>);
+
+impl Factory for Sweeper {
+    fn name(&self) -> &str {
+        "obsolete"
+    }
+
+    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
+        Box::new(Sweep(self.0.lock().expect(LOCK_IS_SOUND).clone()))
+    }
+}
+
+struct Sweep(Option<Obsolete>);
+
+impl CompactionFilter for Sweep {
+    fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> CompactionFilterResult {
+        // No tombstone is needed: an older value under the same key is obsolete too.
+        Ok(match &self.0 {
+            Some(obsolete) if obsolete(item.key(), &item.value()?) => Verdict::Destroy,
+            _ => Verdict::Keep,
+        })
+    }
+}

@@ -1,0 +1,88 @@
+//! An index for simulations and tests.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::{Bound, RangeInclusive};
+use std::sync::{Mutex, MutexGuard};
+
+use bytes::Bytes;
+
+use super::{Index, Obsolete, Row};
+
+/// An index in memory. A clone is a separate copy, like an old disk's.
+#[derive(Default)]
+pub struct MemoryIndex(Mutex<Table>);
+
+#[derive(Clone, Default)]
+struct Table {
+    rows: BTreeMap<Vec<u8>, Bytes>,
+    damaged: bool,
+}
+
+impl MemoryIndex {
+    /// Makes every read fail until the index is cleared.
+    pub fn damage(&self) {
+        self.table().damaged = true;
+    }
+
+    /// How many rows it holds.
+    pub fn row_count(&self) -> usize {
+        self.table().rows.len()
+    }
+
+    fn table(&self) -> MutexGuard<'_, Table> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+
+    fn readable(&self) -> io::Result<MutexGuard<'_, Table>> {
+        let table = self.table();
+        if table.damaged { Err(io::ErrorKind::InvalidData.into()) } else { Ok(table) }
+    }
+}
+
+impl Clone for MemoryIndex {
+    fn clone(&self) -> Self {
+        Self(Mutex::new(self.table().clone()))
+    }
+}
+
+impl Index for MemoryIndex {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        Ok(self.readable()?.rows.get(key).cloned())
+    }
+
+    fn scan(
+        &self,
+        keys: RangeInclusive<&[u8]>,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> io::Result<()> {
+        let bounds = (Bound::Included(*keys.start()), Bound::Included(*keys.end()));
+        self.readable()?.rows.range::<[u8], _>(bounds).all(|(key, value)| visit(key, value));
+        Ok(())
+    }
+
+    fn write(&self, rows: &mut dyn Iterator<Item = Row>) -> io::Result<()> {
+        let rows: Vec<_> = rows.collect();
+        debug_assert!(rows.is_sorted_by(|earlier, later| earlier.0 < later.0));
+        self.table().rows.extend(rows.into_iter().map(|(key, value)| (key, value.into())));
+        Ok(())
+    }
+
+    fn forget(&self, obsolete: Obsolete) {
+        self.table().rows.retain(|key, value| !obsolete(key, value));
+    }
+
+    fn shrink(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn clear(&self) -> io::Result<()> {
+        *self.table() = Table::default();
+        Ok(())
+    }
+
+    /// Few, so that short simulations read rows back from the index.
+    fn batch_items(&self) -> usize {
+        32
+    }
+}

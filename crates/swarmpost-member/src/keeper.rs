@@ -1,0 +1,198 @@
+//! Upkeep of the index: loading ledgers from it, writing them to it, and starting over when it is damaged.
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{Moment, ShardId, codec};
+use swarmpost_service::{Context, JobId};
+
+use crate::index::Index;
+use crate::ledger::keys::{self, Generation};
+use crate::ledger::{Batch, Fault, Ledger, Saved};
+
+/// Covers every row. An index of another version is cleared and rebuilt.
+const VERSION: u8 = 1;
+/// The most log that a restart reads again.
+const UNSAVED_BYTES_MAX: u64 = 256 << 20;
+/// A rebuild pauses this many batches ahead of the index.
+const BATCHES_AHEAD_MAX: usize = 2;
+/// With this many batches in memory and an index that takes none, the node gives up.
+const BATCHES_STRANDED_MAX: usize = 16;
+const RETRY_WAIT: Duration = Duration::from_secs(5);
+/// Shrinking rewrites the whole index, so shards that leave together share one.
+const SHRINK_WAIT: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+struct Catalog {
+    last_generation: u32,
+    shards: BTreeMap<ShardId, Generation>,
+}
+
+pub struct Keeper {
+    index: Arc<dyn Index>,
+    last_generation: u32,
+    unsaved_items: usize,
+    unsaved_bytes: u64,
+    job: Option<(JobId, Task)>,
+    must_clear: bool,
+    shrink_at: Option<Moment>,
+    retry_at: Option<Moment>,
+}
+
+enum Task {
+    Write { reached: BTreeMap<Generation, Saved>, items: usize },
+    Clear,
+}
+
+impl Keeper {
+    /// Also returns the ledgers that were saved. Each has yet to be checked against its log.
+    pub fn open(index: Arc<dyn Index>) -> (Self, Vec<(ShardId, Ledger)>) {
+        let loaded = load(&index).inspect_err(|fault| tracing::warn!(%fault, "rebuilding the index"));
+        let must_clear = loaded.is_err();
+        let (last_generation, ledgers) = loaded.unwrap_or_default();
+        let keeper = Self {
+            index,
+            last_generation,
+            unsaved_items: 0,
+            unsaved_bytes: 0,
+            job: None,
+            must_clear,
+            shrink_at: None,
+            retry_at: None,
+        };
+        (keeper, ledgers)
+    }
+
+    /// A ledger to be built from a log's start.
+    pub fn start(&mut self, position: (u64, u64), snapshot: &[u8]) -> Result<Ledger, Fault> {
+        self.last_generation += 1;
+        Ledger::from_snapshot(self.index.clone(), Generation(self.last_generation), position, snapshot)
+    }
+
+    pub fn note_applied(&mut self, items: usize, bytes: u64) {
+        self.unsaved_items += items;
+        self.unsaved_bytes += bytes;
+    }
+
+    /// A ledger has been thrown away, and its rows can go.
+    pub fn note_abandoned(&mut self, now: Moment) {
+        self.shrink_at.get_or_insert(now + SHRINK_WAIT);
+    }
+
+    /// The caller throws every ledger away. New ones read nothing from the index until it has been cleared.
+    pub fn note_damaged(&mut self) {
+        self.must_clear = true;
+    }
+
+    /// Whether a long replay should wait for the write under way.
+    pub fn is_behind(&self) -> bool {
+        self.job.is_some() && self.unsaved_items >= BATCHES_AHEAD_MAX * self.index.batch_items()
+    }
+
+    /// Whether memory is filling with what the index will not take.
+    pub fn is_stranded(&self) -> bool {
+        self.retry_at.is_some() && self.unsaved_items >= BATCHES_STRANDED_MAX * self.index.batch_items()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.job.is_some()
+    }
+
+    pub fn wake_at(&self) -> Option<Moment> {
+        self.retry_at.or(self.shrink_at).filter(|_| !self.is_busy())
+    }
+
+    /// Whether [`Keeper::save`] is due.
+    pub fn wants_to_save(&self, now: Moment) -> bool {
+        !self.is_busy()
+            && match self.retry_at {
+                Some(retry_at) => retry_at <= now,
+                None => {
+                    self.must_clear
+                        || self.unsaved_items >= self.index.batch_items()
+                        || self.unsaved_bytes >= UNSAVED_BYTES_MAX
+                        || self.shrink_at.is_some_and(|shrink_at| shrink_at <= now)
+                }
+            }
+    }
+
+    /// Starts a job that writes all of the node's `ledgers`, or first one that clears the index.
+    pub fn save<'a>(
+        &mut self,
+        cx: &mut Context<'_>,
+        ledgers: impl Iterator<Item = (ShardId, &'a mut Ledger)>,
+    ) {
+        self.retry_at = None;
+        let index = self.index.clone();
+        if std::mem::take(&mut self.must_clear) {
+            self.job =
+                Some((cx.start_job(Box::new(move || index.clear().map(|()| Bytes::new()))), Task::Clear));
+            return;
+        }
+        let mut catalog = Catalog { last_generation: self.last_generation, shards: BTreeMap::new() };
+        let (mut batches, mut reached, mut forgotten) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+        for (shard, ledger) in ledgers {
+            catalog.shards.insert(shard, ledger.generation());
+            forgotten.insert(ledger.generation(), ledger.forgotten());
+            if !ledger.is_saved() {
+                let (batch, saved) = ledger.batch();
+                batches.push((ledger.generation(), batch));
+                reached.insert(ledger.generation(), saved);
+            }
+        }
+        batches.sort_unstable_by_key(|&(generation, _)| generation);
+        let shrink = self.shrink_at.take_if(|shrink_at| *shrink_at <= cx.now.moment).is_some();
+        let job = cx.start_job(Box::new(move || {
+            let catalog_row = (keys::CATALOG.to_vec(), codec::encode_versioned(VERSION, &catalog));
+            let rows = batches.iter().map(|(_, batch)| batch).flat_map(Batch::rows);
+            index.write(&mut [catalog_row].into_iter().chain(rows))?;
+            // Only now: a restart from the ledgers that were saved before would still need these rows.
+            index.forget(keys::obsolete(forgotten, Generation(catalog.last_generation + 1)));
+            if shrink {
+                index.shrink()?;
+            }
+            Ok(Bytes::new())
+        }));
+        self.job = Some((job, Task::Write { reached, items: self.unsaved_items }));
+        self.unsaved_bytes = 0;
+    }
+
+    pub fn owns(&self, job: JobId) -> bool {
+        self.job.as_ref().is_some_and(|(own, _)| *own == job)
+    }
+
+    pub fn job_done<'a>(
+        &mut self,
+        now: Moment,
+        result: io::Result<Bytes>,
+        ledgers: impl Iterator<Item = (ShardId, &'a mut Ledger)>,
+    ) {
+        let Some((_, task)) = self.job.take() else { return };
+        if let Err(error) = &result {
+            tracing::warn!(%error, "could not write the index; trying again soon");
+            self.retry_at = Some(now + RETRY_WAIT);
+        }
+        let Task::Write { reached, items } = task else {
+            self.must_clear |= result.is_err();
+            return;
+        };
+        if result.is_ok() {
+            self.unsaved_items -= items;
+        }
+        for (_, ledger) in ledgers {
+            match reached.get(&ledger.generation()) {
+                Some(&saved) if result.is_ok() => ledger.batch_written(saved),
+                Some(_) => ledger.batch_failed(),
+                None => {}
+            }
+        }
+    }
+}
+
+fn load(index: &Arc<dyn Index>) -> Result<(u32, Vec<(ShardId, Ledger)>), Fault> {
+    let Some(row) = index.get(&keys::CATALOG)? else { return Ok(Default::default()) };
+    let catalog: Catalog = codec::decode_versioned(VERSION, &row)?;
+    let ledgers = catalog.shards.into_iter().map(|(shard, of)| Ok((shard, Ledger::load(index.clone(), of)?)));
+    Ok((catalog.last_generation, ledgers.collect::<Result<_, Fault>>()?))
+}

@@ -1,0 +1,178 @@
+//! The leader's decisions on sends, probes and drops.
+
+use std::time::Duration;
+
+use swarmpost_base::{MailboxId, MessageId, limits::PART_GRACE};
+use swarmpost_wire::mail::{Item, ItemId, ItemKind, Lane, NotSaved, Refusal, Reply};
+
+use super::{Desk, Verdict};
+use crate::clocks::SwarmTime;
+use crate::ledger::{Fault, Mailbox, Place};
+use crate::record::{Lanes, Mail, Parts, Record};
+
+/// Counters are kept for good, so this bounds a shard's memory and its snapshot.
+const MAILBOXES_MAX: usize = 200_000;
+/// A shard takes this many new mailboxes at once, and then one in each interval.
+const NEW_MAILBOX_BURST: u32 = 20_000;
+const NEW_MAILBOX_INTERVAL: Duration = Duration::from_secs(1);
+/// A drop that leaves more heads than this behind frees no parts, rather than look at them all.
+const DROP_SURVEY_MAX: u64 = 100_000;
+
+/// Why an item was not stored.
+enum Stop {
+    Refused(Refusal),
+    Fault(Fault),
+}
+
+impl From<Refusal> for Stop {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl From<Fault> for Stop {
+    fn from(fault: Fault) -> Self {
+        Self::Fault(fault)
+    }
+}
+
+impl Desk<'_> {
+    pub(super) fn judge_send(&mut self, mailbox: &MailboxId, items: &[Item]) -> Result<Verdict, Fault> {
+        let (mut saved, mut rest) = (0, None);
+        for item in items {
+            let stored =
+                if self.holds(mailbox, item.item_id())? { Ok(()) } else { self.store(mailbox, item) };
+            match stored {
+                Ok(()) => saved += 1,
+                Err(Stop::Fault(fault)) => return Err(fault),
+                Err(Stop::Refused(refusal)) => {
+                    rest = Some(NotSaved::Refused(refusal));
+                    break;
+                }
+            }
+        }
+        let reply = Reply::Sent { saved, rest };
+        Ok(if saved == 0 { Verdict::Now(reply) } else { Verdict::OnCommit(reply) })
+    }
+
+    /// A `true` stands in for an acknowledgment, so it waits as one does.
+    pub(super) fn judge_probe(&self, mailbox: &MailboxId, items: &[ItemId]) -> Result<Verdict, Fault> {
+        let held = items.iter().map(|&item| self.holds(mailbox, item)).collect::<Result<Vec<_>, _>>()?;
+        let verdict = if held.contains(&true) { Verdict::OnCommit } else { Verdict::Now };
+        Ok(verdict(Reply::Probed(held)))
+    }
+
+    pub(super) fn judge_drop(&mut self, mailbox: &MailboxId, number: u64) -> Result<Verdict, Fault> {
+        if number > self.last_number(mailbox, Lane::Main) {
+            return Ok(Verdict::OnCommit(Reply::Declined(Refusal::FutureCursor)));
+        }
+        if number > 0 {
+            let through = Lanes { main: number, bulk: self.last_unneeded_part(mailbox, number)? };
+            if let Err(refusal) = self.propose(&Record::Drop { mailbox: *mailbox, through }) {
+                return Ok(Verdict::Now(Reply::Declined(refusal)));
+            }
+        }
+        Ok(Verdict::OnCommit(Reply::Dropped))
+    }
+
+    /// The ID check: whether sending this item again should change nothing.
+    fn holds(&self, mailbox: &MailboxId, item: ItemId) -> Result<bool, Fault> {
+        if let Some(index) = item.part
+            && self.usable_part(mailbox, item.id, index)?.is_some()
+        {
+            return Ok(true);
+        }
+        Ok(self.find(mailbox, ItemId { id: item.id, part: None })?.is_some())
+    }
+
+    fn store(&mut self, mailbox: &MailboxId, item: &Item) -> Result<(), Stop> {
+        if !self.replicas.has_room(self.now, self.shard) {
+            return Err(Refusal::DiskFull.into());
+        }
+        let (applied, proposed) = (self.ledger.mailbox(mailbox), self.leader.draft.tail(mailbox));
+        let bytes = applied.map_or(0, Mailbox::bytes) + proposed.map_or(0, |tail| tail.bytes);
+        if bytes + item.body.len() as u64 > self.rules().mailbox_bytes_max {
+            return Err(Refusal::MailboxFull.into());
+        }
+        let parts = match item.kind {
+            ItemKind::Head { parts } => self.claim_parts(mailbox, item.id, parts)?,
+            ItemKind::Part { .. } => None,
+        };
+        if applied.is_none() && proposed.is_none() {
+            self.allow_new_mailbox()?;
+        }
+        let number = self.last_number(mailbox, item.kind.lane()) + 1;
+        let mail = Mail { mailbox: *mailbox, number, id: item.id, kind: item.kind, parts, body: &item.body };
+        self.propose(&Record::Mail(mail))?;
+        Ok(())
+    }
+
+    /// Finds all `count` parts of a head.
+    fn claim_parts(&self, mailbox: &MailboxId, id: MessageId, count: u16) -> Result<Option<Parts>, Stop> {
+        let mut claimed = None;
+        for index in 0..count {
+            let Place { index, number } =
+                self.usable_part(mailbox, id, index)?.ok_or(Refusal::PartsMissing)?;
+            let parts =
+                claimed.get_or_insert(Parts { first_index: index, first_number: number, last_number: 0 });
+            parts.first_index = parts.first_index.min(index);
+            parts.first_number = parts.first_number.min(number);
+            parts.last_number = parts.last_number.max(number);
+        }
+        Ok(claimed)
+    }
+
+    /// A part that a head may still claim: not dropped, not expiring, and less than a day old.
+    fn usable_part(&self, mailbox: &MailboxId, id: MessageId, index: u16) -> Result<Option<Place>, Fault> {
+        let Some(place) = self.find(mailbox, ItemId { id, part: Some(index) })? else { return Ok(None) };
+        let gone = self.ledger.mailbox(mailbox).map_or(0, |mailbox| mailbox.lanes.bulk.gone);
+        let dropping = self.leader.draft.tail(mailbox).map_or(0, |tail| tail.dropped_parts);
+        let stale = self.ledger.calendar().stored_by(place.index).is_some_and(|stored| {
+            SwarmTime::of(self.replicas, self.now, self.shard)
+                .is_some_and(|time| time.at_least - stored > PART_GRACE)
+        });
+        let held = place.number > gone.max(dropping) && place.index > self.leader.draft.expired.bulk;
+        Ok((held && !stale).then_some(place))
+    }
+
+    /// How far the bulk lane can be dropped with the heads up to `head_number`. Parts go in order, so one that a
+    /// remaining head needs holds back those after it, until that head goes too.
+    fn last_unneeded_part(&self, mailbox: &MailboxId, head_number: u64) -> Result<u64, Fault> {
+        let Some(applied) = self.ledger.mailbox(mailbox) else { return Ok(0) };
+        if applied.lanes.main.last.saturating_sub(head_number) > DROP_SURVEY_MAX {
+            return Ok(0);
+        }
+        let proposed = self.leader.draft.claimed_parts().filter(|(of, _)| of == mailbox);
+        let mut last =
+            proposed.map(|(_, parts)| parts.first_number - 1).fold(applied.last_claimed_part, u64::min);
+        self.ledger.walk(mailbox, Lane::Main, head_number, |_, slot| {
+            last = slot.first_part.checked_sub(1).map_or(last, |before| last.min(before));
+            true
+        })?;
+        Ok(last)
+    }
+
+    fn allow_new_mailbox(&mut self) -> Result<(), Refusal> {
+        if self.ledger.mailbox_count() >= MAILBOXES_MAX {
+            return Err(Refusal::TooManyMailboxes);
+        }
+        let whole_at = self.leader.allowance_whole_at.max(self.now.moment) + NEW_MAILBOX_INTERVAL;
+        if whole_at - self.now.moment > NEW_MAILBOX_INTERVAL * NEW_MAILBOX_BURST {
+            return Err(Refusal::Busy { retry_after_ms: NEW_MAILBOX_INTERVAL.as_millis() as u32 });
+        }
+        self.leader.allowance_whole_at = whole_at;
+        Ok(())
+    }
+
+    fn find(&self, mailbox: &MailboxId, item: ItemId) -> Result<Option<Place>, Fault> {
+        self.leader
+            .draft
+            .find(mailbox, item)
+            .map_or_else(|| self.ledger.find(mailbox, item), |place| Ok(Some(place)))
+    }
+
+    fn last_number(&self, mailbox: &MailboxId, lane: Lane) -> u64 {
+        let applied = self.ledger.mailbox(mailbox).map_or(0, |mailbox| mailbox.lanes[lane].last);
+        applied.max(self.leader.draft.tail(mailbox).map_or(0, |tail| tail.last[lane]))
+    }
+}

@@ -1,0 +1,188 @@
+//! A shard's leader: it judges requests, proposes entries, and answers once they are committed.
+
+mod chores;
+mod draft;
+mod judge;
+
+use std::{collections::VecDeque, time::Duration};
+
+use swarmpost_base::{Moment, NodeId, Now, ShardId};
+use swarmpost_replica::{ProposeError, Replicas};
+use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply, Request};
+
+use self::draft::Draft;
+use crate::ledger::{Fault, Ledger};
+use crate::peer::{Outcome, Ticket};
+use crate::record::{Record, Rules};
+
+/// Items that one shard may have waiting for their commit, and likewise requests.
+const UNCOMMITTED_MAX: usize = 4096;
+/// With no commit for this long, new requests are turned away rather than left in doubt.
+const STALL_MAX: Duration = Duration::from_secs(3);
+const RETRY_AFTER_MS_MIN: u32 = 100;
+
+/// The member that awaits an outcome, and its name for the request.
+pub type Asker = (NodeId, Ticket);
+
+/// What a member keeps for as long as it leads one shard in one term.
+pub struct Leader {
+    pub term: u64,
+    draft: Draft,
+    /// Replies that are held until their entry is committed, in log order.
+    held: VecDeque<Held>,
+    /// The last entry that may already have left for the followers.
+    flushed: u64,
+    /// When the allowance of new mailboxes will be whole again.
+    allowance_whole_at: Moment,
+}
+
+struct Held {
+    index: u64,
+    since: Moment,
+    asker: Asker,
+    reply: Reply,
+}
+
+/// A leader, with all that it needs to decide. The ledger has applied every entry of earlier terms.
+pub struct Desk<'a> {
+    pub now: Now,
+    pub shard: ShardId,
+    pub leader: &'a mut Leader,
+    pub ledger: &'a Ledger,
+    pub replicas: &'a mut Replicas,
+    /// The rules in this node's map.
+    pub published: Rules,
+}
+
+/// How a request was judged.
+enum Verdict {
+    /// The reply promises nothing.
+    Now(Reply),
+    /// The reply is true only if this node still leads a quorum that can write.
+    OnCommit(Reply),
+}
+
+impl Leader {
+    pub fn new(term: u64) -> Self {
+        Self {
+            term,
+            draft: Draft::default(),
+            held: VecDeque::new(),
+            flushed: 0,
+            allowance_whole_at: Moment(0),
+        }
+    }
+
+    /// Releases the replies whose entries have been applied. `term_at` gives an entry's term.
+    pub fn note_applied(
+        &mut self,
+        applied: u64,
+        term_at: impl Fn(u64) -> Option<u64>,
+        outcomes: &mut Vec<(Asker, Outcome)>,
+    ) {
+        self.draft.note_applied(applied);
+        while let Some(held) = self.held.pop_front_if(|held| held.index <= applied) {
+            // Another leader's entry may have taken its place.
+            let ours = term_at(held.index) == Some(self.term);
+            outcomes.push((held.asker, if ours { Outcome::Done(held.reply) } else { Outcome::Deposed }));
+        }
+    }
+
+    /// What has been proposed so far is about to leave.
+    pub fn note_flush(&mut self) {
+        self.flushed = self.draft.last_index;
+    }
+
+    pub fn resign(self, outcomes: &mut Vec<(Asker, Outcome)>) {
+        outcomes.extend(self.held.into_iter().map(|held| (held.asker, Outcome::Deposed)));
+    }
+}
+
+impl Desk<'_> {
+    /// Takes a send, probe or drop. Returns its outcome, unless that awaits a commit.
+    pub fn take(&mut self, asker: Asker, request: &Request) -> Result<Option<Outcome>, Fault> {
+        if let Err(refusal) = self.admit().and_then(|()| self.adopt_rules()) {
+            return Ok(Some(Outcome::Done(refused(&request.op, refusal))));
+        }
+        let verdict = match &request.op {
+            Op::Send(items) => self.judge_send(&request.mailbox, items)?,
+            Op::Probe(items) => self.judge_probe(&request.mailbox, items)?,
+            Op::Drop(cursor) => self.judge_drop(&request.mailbox, cursor.number)?,
+            Op::Fetch(_) | Op::Parts(_) => Verdict::Now(Reply::Declined(Refusal::Malformed)),
+        };
+        let reply = match verdict {
+            Verdict::Now(reply) => reply,
+            Verdict::OnCommit(reply) => match self.confirm_quorum() {
+                Ok(index) => {
+                    self.leader.held.push_back(Held { index, since: self.now.moment, asker, reply });
+                    return Ok(None);
+                }
+                // Nothing was proposed for this request, or no other entry would have been needed.
+                Err(refusal) => refused(&request.op, refusal),
+            },
+        };
+        Ok(Some(Outcome::Done(reply)))
+    }
+
+    fn admit(&self) -> Result<(), Refusal> {
+        if self.longest_wait() > STALL_MAX {
+            Err(Refusal::NoQuorum)
+        } else if self.leader.draft.len().max(self.leader.held.len()) >= UNCOMMITTED_MAX {
+            Err(self.busy())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// An entry whose commit shows a live quorum after this request came, which even a duplicate must wait for.
+    fn confirm_quorum(&mut self) -> Result<u64, Refusal> {
+        let last_index = self.leader.draft.last_index;
+        if last_index > self.leader.flushed { Ok(last_index) } else { self.propose(&Record::Confirm) }
+    }
+
+    fn propose(&mut self, record: &Record<'_>) -> Result<u64, Refusal> {
+        let index =
+            self.replicas.propose(self.now, self.shard, record.encode()).map_err(|error| match error {
+                ProposeError::NotLeading => Refusal::NoQuorum,
+                ProposeError::Busy => self.busy(),
+                ProposeError::DiskFull => Refusal::DiskFull,
+                ProposeError::BadSize => Refusal::Malformed,
+            })?;
+        self.leader.draft.note_proposed(index, record);
+        Ok(index)
+    }
+
+    fn longest_wait(&self) -> Duration {
+        self.leader.held.front().map_or(Duration::ZERO, |held| self.now.moment - held.since)
+    }
+
+    /// Push-back for about as long as the queue takes to drain.
+    fn busy(&self) -> Refusal {
+        Refusal::Busy { retry_after_ms: (self.longest_wait().as_millis() as u32).max(RETRY_AFTER_MS_MIN) }
+    }
+
+    fn logged_rules(&self) -> Option<Rules> {
+        self.leader.draft.rules.or(self.ledger.rules())
+    }
+
+    /// The rules that the next entry falls under.
+    fn rules(&self) -> Rules {
+        self.logged_rules().unwrap_or(self.published)
+    }
+
+    /// Puts the map's rules in the log, if they are news.
+    fn adopt_rules(&mut self) -> Result<(), Refusal> {
+        if self.logged_rules().is_none_or(|logged| self.published.supersede(&logged)) {
+            self.propose(&Record::Rules(self.published))?;
+        }
+        Ok(())
+    }
+}
+
+/// The reply which says that nothing of a request was carried out.
+pub fn refused(op: &Op, refusal: Refusal) -> Reply {
+    match op {
+        Op::Send(_) => Reply::Sent { saved: 0, rest: Some(NotSaved::Refused(refusal)) },
+        _ => Reply::Declined(refusal),
+    }
+}

@@ -1,0 +1,176 @@
+//! When a shard's mail was stored, and so when it may go.
+//!
+//! Mail is stamped after it is committed, a stretch of the log at a time. A send therefore never waits for a clock, and a
+//! late stamp only lengthens a message's life.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::WallTime;
+
+use crate::record::{Lanes, Rules};
+
+/// Stamps in one retention period. It bounds the calendar's size, and how late mail expires.
+const STAMPS_PER_RETENTION: u32 = 1024;
+const STAMP_GAP_MIN: Duration = Duration::from_millis(250);
+/// One expiry covers no more entries than this, or else one stamp, so that a backlog goes in short steps.
+const EXPIRY_ENTRIES_MAX: u64 = 50_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Calendar {
+    /// Oldest first. Each goes once both lanes have expired through it.
+    stamps: VecDeque<Stamp>,
+    /// The log index of the newest item, if no stamp covers it.
+    unstamped: Option<u64>,
+    /// For each unstamped head with parts, its log index and that of its oldest part.
+    unstamped_heads: VecDeque<(u64, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Stamp {
+    through: u64,
+    at: WallTime,
+    /// The log index of the oldest part that a head in this stretch needs.
+    oldest_part: Option<u64>,
+}
+
+impl Calendar {
+    pub fn note_item(&mut self, index: u64, oldest_part: Option<u64>) {
+        self.unstamped = Some(index);
+        self.unstamped_heads.extend(oldest_part.map(|part| (index, part)));
+    }
+
+    pub fn note_stamp(&mut self, through: u64, at: WallTime) {
+        let covered = self.unstamped_heads.partition_point(|&(head, _)| head <= through);
+        let oldest_part = self.unstamped_heads.drain(..covered).map(|(_, part)| part).min();
+        // What was stored earlier was also stored by `at`, which heals a stamp that was too late.
+        for earlier in self.stamps.iter_mut().rev().take_while(|stamp| stamp.at > at) {
+            earlier.at = at;
+        }
+        self.stamps.push_back(Stamp { through, at, oldest_part });
+        self.unstamped.take_if(|newest| *newest <= through);
+    }
+
+    pub fn note_expiry(&mut self, both_lanes_through: u64) {
+        self.stamps.drain(..self.stamps.partition_point(|stamp| stamp.through <= both_lanes_through));
+    }
+
+    /// Whether there is nothing to stamp or expire.
+    pub fn is_empty(&self) -> bool {
+        self.stamps.is_empty() && self.unstamped.is_none()
+    }
+
+    /// The latest time at which the item at log index `index` can have been stored, once that is known.
+    pub fn stored_by(&self, index: u64) -> Option<WallTime> {
+        self.stamps.get(self.stamps.partition_point(|stamp| stamp.through < index)).map(|stamp| stamp.at)
+    }
+
+    /// Whether a stamp is worth an entry at `now`.
+    pub fn wants_stamp(&self, rules: &Rules, now: WallTime) -> bool {
+        let far_from = |last: &Stamp| (now - last.at).max(last.at - now) >= stamp_gap(rules);
+        self.unstamped.is_some() && self.stamps.back().is_none_or(far_from)
+    }
+
+    /// How far each lane may expire at `now`, given how far they have, and the oldest part of any head not yet applied.
+    pub fn expirable(
+        &self,
+        rules: &Rules,
+        now: WallTime,
+        expired: Lanes<u64>,
+        oldest_proposed_part: Option<u64>,
+    ) -> Lanes<u64> {
+        let mut through = Lanes::from_fn(|lane| {
+            let first = self.stamps.partition_point(|stamp| stamp.through <= expired[lane]);
+            let mut due =
+                self.stamps.range(first..).take_while(|stamp| stamp.at + rules.lifetime(lane) <= now);
+            let Some(oldest) = due.next() else { return expired[lane] };
+            let step = due.take_while(|stamp| stamp.through - expired[lane] <= EXPIRY_ENTRIES_MAX);
+            step.last().unwrap_or(oldest).through
+        });
+        if through.bulk > expired.bulk {
+            let needed = self.oldest_needed_part(through.main).into_iter().chain(oldest_proposed_part).min();
+            let unneeded = needed.map_or(u64::MAX, |part| part - 1);
+            through.bulk = through.bulk.min(through.main).min(unneeded).max(expired.bulk);
+        }
+        through
+    }
+
+    /// Parts never expire before their head, whatever the clocks did between the two stamps.
+    fn oldest_needed_part(&self, heads_after: u64) -> Option<u64> {
+        let stamped = self.stamps.iter().filter(|stamp| stamp.through > heads_after);
+        let unstamped = self.unstamped_heads.iter().map(|&(_, part)| part);
+        stamped.filter_map(|stamp| stamp.oldest_part).chain(unstamped).min()
+    }
+}
+
+/// The least time between two stamps.
+pub fn stamp_gap(rules: &Rules) -> Duration {
+    (rules.retention / STAMPS_PER_RETENTION).max(STAMP_GAP_MIN)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY: Duration = Duration::from_hours(24);
+    const RULES: Rules = Rules {
+        map_version: 1,
+        retention: Duration::from_hours(14 * 24),
+        mailbox_bytes_max: 0,
+        feature_level: 1,
+    };
+
+    fn day(number: u32) -> WallTime {
+        WallTime(0) + DAY * number
+    }
+
+    fn expirable(calendar: &Calendar, now: WallTime) -> (u64, u64) {
+        let through = calendar.expirable(&RULES, now, Lanes::default(), None);
+        (through.main, through.bulk)
+    }
+
+    #[test]
+    fn heads_expire_after_the_retention_and_parts_a_day_later() {
+        let mut calendar = Calendar::default();
+        calendar.note_item(5, None);
+        assert_eq!(expirable(&calendar, day(99)), (0, 0), "unstamped mail never expires");
+        calendar.note_stamp(5, day(1));
+        assert_eq!(expirable(&calendar, WallTime(day(15).0 - 1)), (0, 0));
+        assert_eq!(expirable(&calendar, day(15)), (5, 0));
+        assert_eq!(expirable(&calendar, day(16)), (5, 5));
+    }
+
+    #[test]
+    fn a_part_outlives_a_head_that_was_stamped_long_after_it() {
+        let mut calendar = Calendar::default();
+        calendar.note_item(5, None);
+        calendar.note_stamp(6, day(1));
+        calendar.note_item(9, Some(5));
+        assert_eq!(expirable(&calendar, day(20)), (6, 4));
+        calendar.note_stamp(9, day(10));
+        assert_eq!(expirable(&calendar, day(20)), (6, 4));
+        assert_eq!(expirable(&calendar, day(24)), (9, 6));
+    }
+
+    #[test]
+    fn a_later_stamp_corrects_one_from_the_future() {
+        let mut calendar = Calendar::default();
+        calendar.note_item(5, None);
+        calendar.note_stamp(5, day(9000));
+        calendar.note_item(7, None);
+        assert!(calendar.wants_stamp(&RULES, day(2)));
+        calendar.note_stamp(7, day(2));
+        assert_eq!(expirable(&calendar, day(16)).0, 7);
+    }
+
+    #[test]
+    fn a_stamp_leaves_later_items_unstamped() {
+        let mut calendar = Calendar::default();
+        calendar.note_item(5, None);
+        calendar.note_item(6, None);
+        calendar.note_stamp(5, day(1));
+        assert_eq!((calendar.stored_by(5), calendar.stored_by(6)), (Some(day(1)), None));
+        assert!(!calendar.wants_stamp(&RULES, day(1)) && calendar.wants_stamp(&RULES, day(2)));
+    }
+}

@@ -1,0 +1,321 @@
+//! What one shard's applied log adds up to: its mailboxes, and where in the log their items are.
+//!
+//! Counters are in memory. Slots and IDs gather in memory too, and go to the index in large sorted batches.
+
+mod calendar;
+pub mod keys;
+mod mailbox;
+mod saving;
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::codec::{self, DecodeError};
+use swarmpost_base::{MailboxId, MessageId};
+use swarmpost_wire::mail::{ItemId, Lane};
+
+pub use self::calendar::{Calendar, stamp_gap};
+use self::keys::Generation;
+pub use self::mailbox::{Mailbox, Place, Slot};
+pub use self::saving::Batch;
+use crate::index::Index;
+use crate::record::{FEATURE_LEVEL, LANES, Lanes, Mail, Record, Rules};
+
+const SNAPSHOT_VERSION: u8 = 1;
+
+/// Why a ledger cannot be trusted any longer.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    #[error("the index cannot be read: {0}")]
+    Index(#[from] io::Error),
+    #[error("the index disagrees with the log")]
+    Mismatch,
+    #[error("an entry does not follow from those before it")]
+    OutOfSequence,
+    #[error("the log needs a newer release")]
+    Unsupported,
+}
+
+impl From<DecodeError> for Fault {
+    fn from(_: DecodeError) -> Self {
+        Self::Mismatch
+    }
+}
+
+pub struct Ledger {
+    index: Arc<dyn Index>,
+    generation: Generation,
+    header: Header,
+    /// Never shrinks: a cursor stays valid however long its mailbox has been empty.
+    mailboxes: Vec<Mailbox>,
+    places: BTreeMap<MailboxId, u32>,
+    recent_ids: Ids,
+    /// The IDs in the batch that is being written, or whose write failed.
+    saving_ids: Arc<Ids>,
+    /// `None` while the index holds nothing of this generation.
+    saved: Option<Saved>,
+}
+
+type Ids = BTreeMap<(u32, ItemId), Place>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Header {
+    applied: u64,
+    applied_term: u64,
+    /// The newest item and its log index, which tell this log from another with the same terms.
+    witness: Option<(u64, MessageId)>,
+    rules: Option<Rules>,
+    /// The log index through which each lane has expired.
+    expired: Lanes<u64>,
+    calendar: Calendar,
+    mailbox_count: u32,
+}
+
+/// The log index that a batch reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Saved(u64);
+
+/// What must outlive the entries that it replaces. It may be newer than they are, since replaying cannot lower it.
+#[derive(Default, Serialize, Deserialize)]
+struct Snapshot {
+    rules: Option<Rules>,
+    expired: Lanes<u64>,
+    gone: Vec<(MailboxId, Lanes<u64>)>,
+}
+
+impl Ledger {
+    /// The ledger at the start of a log, which is a snapshot at `applied`. A new shard's `snapshot` is empty.
+    pub fn from_snapshot(
+        index: Arc<dyn Index>,
+        generation: Generation,
+        (applied, applied_term): (u64, u64),
+        snapshot: &[u8],
+    ) -> Result<Self, Fault> {
+        let Snapshot { rules, expired, gone } = match snapshot {
+            [] => Snapshot::default(),
+            bytes => codec::decode_versioned(SNAPSHOT_VERSION, bytes).map_err(|_| Fault::Unsupported)?,
+        };
+        let header = Header { applied, applied_term, rules, expired, ..Header::default() };
+        let mailboxes =
+            gone.into_iter().map(|(id, gone)| Mailbox { changed: true, ..Mailbox::new(id, gone) });
+        Ok(Self::new(index, generation, header, mailboxes.collect()))
+    }
+
+    fn new(index: Arc<dyn Index>, generation: Generation, header: Header, mailboxes: Vec<Mailbox>) -> Self {
+        let places = mailboxes.iter().map(|mailbox| mailbox.id).zip(0..).collect();
+        Self {
+            index,
+            generation,
+            header,
+            mailboxes,
+            places,
+            recent_ids: Ids::new(),
+            saving_ids: Arc::default(),
+            saved: None,
+        }
+    }
+
+    /// What stands in for every entry up to [`Ledger::forgotten`].
+    pub fn snapshot(&self) -> Vec<u8> {
+        let gone = self
+            .mailboxes
+            .iter()
+            .map(|mailbox| (mailbox.id, Lanes::from_fn(|lane| mailbox.lanes[lane].gone)))
+            .filter(|(_, gone)| *gone != Lanes::default())
+            .collect();
+        let snapshot = Snapshot { rules: self.header.rules, expired: self.header.expired, gone };
+        codec::encode_versioned(SNAPSHOT_VERSION, &snapshot)
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    pub fn applied(&self) -> u64 {
+        self.header.applied
+    }
+
+    pub fn applied_term(&self) -> u64 {
+        self.header.applied_term
+    }
+
+    pub fn witness(&self) -> Option<(u64, MessageId)> {
+        self.header.witness
+    }
+
+    pub fn rules(&self) -> Option<Rules> {
+        self.header.rules
+    }
+
+    pub fn expired(&self) -> Lanes<u64> {
+        self.header.expired
+    }
+
+    /// The log index through which nothing is needed any longer, not even IDs.
+    pub fn forgotten(&self) -> u64 {
+        self.header.expired.main.min(self.header.expired.bulk)
+    }
+
+    pub fn calendar(&self) -> &Calendar {
+        &self.header.calendar
+    }
+
+    pub fn mailbox(&self, id: &MailboxId) -> Option<&Mailbox> {
+        self.places.get(id).map(|&place| &self.mailboxes[place as usize])
+    }
+
+    pub fn mailbox_count(&self) -> usize {
+        self.mailboxes.len()
+    }
+
+    /// Where an item is, or was until it was dropped or lately expired.
+    pub fn find(&self, mailbox: &MailboxId, item: ItemId) -> Result<Option<Place>, Fault> {
+        let Some(&mailbox) = self.places.get(mailbox) else { return Ok(None) };
+        let key = (mailbox, item);
+        let place = match self.recent_ids.get(&key).or_else(|| self.saving_ids.get(&key)) {
+            Some(&place) => Some(place),
+            None if self.saved.is_none() => None,
+            None => {
+                let row = self.index.get(&self.generation.id_key(mailbox, item))?;
+                row.map(|value| codec::decode(&value)).transpose()?
+            }
+        };
+        Ok(place.filter(|place: &Place| place.index > self.forgotten()))
+    }
+
+    /// Shows `visit` the slots after number `after` that a lane still holds, until it returns `false`.
+    pub fn walk(
+        &self,
+        mailbox: &MailboxId,
+        lane: Lane,
+        after: u64,
+        visit: impl FnMut(u64, Slot) -> bool,
+    ) -> Result<(), Fault> {
+        self.places.get(mailbox).map_or(Ok(()), |&mailbox| self.walk_lane(mailbox, lane, after, visit))
+    }
+
+    fn walk_lane(
+        &self,
+        mailbox: u32,
+        lane: Lane,
+        after: u64,
+        mut visit: impl FnMut(u64, Slot) -> bool,
+    ) -> Result<(), Fault> {
+        let sequence = &self.mailboxes[mailbox as usize].lanes[lane];
+        let last_indexed = sequence.last_indexed();
+        let mut passed = after.max(sequence.gone);
+        let mut wanted = true;
+        if passed < last_indexed {
+            let [from, through] =
+                [passed + 1, u64::MAX].map(|end| self.generation.slots_key(mailbox, lane, end));
+            self.index.scan(&from[..]..=&through[..], &mut |key, value| {
+                let Some(run) = saving::slots_after(key, value, passed) else { return false };
+                for slot in run {
+                    passed += 1;
+                    wanted = visit(passed, slot);
+                    if !wanted || passed == last_indexed {
+                        return false;
+                    }
+                }
+                true
+            })?;
+            // A row that is missing must never look like mail that is not there.
+            if wanted && passed < last_indexed {
+                return Err(Fault::Mismatch);
+            }
+        }
+        if wanted {
+            let skipped = usize::try_from(passed - last_indexed).unwrap_or(usize::MAX);
+            let mut numbered = (last_indexed + 1..).zip(&sequence.recent).skip(skipped);
+            numbered.all(|(number, &slot)| visit(number, slot));
+        }
+        Ok(())
+    }
+
+    /// Applies the next entry, and returns the mailbox that got mail from it. Raft's own entries are empty.
+    pub fn apply(&mut self, index: u64, term: u64, entry: &[u8]) -> Result<Option<MailboxId>, Fault> {
+        let record = match entry {
+            [] => Record::Confirm,
+            bytes => Record::decode(bytes).map_err(|_| Fault::Unsupported)?,
+        };
+        let mut recipient = None;
+        match record {
+            Record::Mail(mail) => {
+                self.store(index, &mail)?;
+                recipient = Some(mail.mailbox);
+            }
+            Record::Confirm => {}
+            Record::Stamp { through, at } => self.header.calendar.note_stamp(through, at),
+            Record::Expire(through) => self.expire(through)?,
+            Record::Drop { mailbox, through } => {
+                let mailbox = *self.places.get(&mailbox).ok_or(Fault::OutOfSequence)?;
+                for lane in LANES {
+                    self.release(mailbox, lane, |number, _| number <= through[lane])?;
+                }
+            }
+            Record::Rules(rules) if rules.feature_level > FEATURE_LEVEL => return Err(Fault::Unsupported),
+            Record::Rules(rules) => self.header.rules = Some(rules),
+        }
+        (self.header.applied, self.header.applied_term) = (index, term);
+        Ok(recipient)
+    }
+
+    fn store(&mut self, index: u64, mail: &Mail<'_>) -> Result<(), Fault> {
+        let place = *self.places.entry(mail.mailbox).or_insert_with(|| {
+            self.mailboxes.push(Mailbox::new(mail.mailbox, Lanes::default()));
+            self.mailboxes.len() as u32 - 1
+        });
+        let mailbox = &mut self.mailboxes[place as usize];
+        let sequence = &mut mailbox.lanes[mail.kind.lane()];
+        if mail.number == sequence.last + 1 {
+            let first_part = mail.parts.map_or(0, |parts| parts.first_number);
+            sequence.push(Slot { index, bytes: mail.body.len() as u32, first_part });
+        } else if mail.number > sequence.gone || sequence.last > sequence.gone {
+            // Only a snapshot can have counted an item already, and then as gone.
+            return Err(Fault::OutOfSequence);
+        }
+        mailbox.last_claimed_part =
+            mailbox.last_claimed_part.max(mail.parts.map_or(0, |parts| parts.last_number));
+        mailbox.changed = true;
+        self.recent_ids.insert((place, mail.item_id()), Place { index, number: mail.number });
+        self.header.calendar.note_item(index, mail.parts.map(|parts| parts.first_index));
+        self.header.witness = Some((index, mail.id));
+        Ok(())
+    }
+
+    fn expire(&mut self, through: Lanes<u64>) -> Result<(), Fault> {
+        for lane in LANES {
+            for mailbox in 0..self.mailboxes.len() {
+                let sequence = &self.mailboxes[mailbox].lanes[lane];
+                if sequence.gone < sequence.last && sequence.oldest_index <= through[lane] {
+                    self.release(mailbox as u32, lane, |_, slot| slot.index <= through[lane])?;
+                }
+            }
+            self.header.expired[lane] = self.header.expired[lane].max(through[lane]);
+        }
+        // Not `forgotten()`: a snapshot's horizons may be ahead of the stamps that are being replayed.
+        self.header.calendar.note_expiry(through.main.min(through.bulk));
+        Ok(())
+    }
+
+    /// Counts a lane's oldest items as gone, for as long as `goes` says so.
+    fn release(&mut self, mailbox: u32, lane: Lane, goes: impl Fn(u64, Slot) -> bool) -> Result<(), Fault> {
+        let (mut count, mut bytes, mut oldest_index) = (0, 0, 0);
+        self.walk_lane(mailbox, lane, 0, |number, slot| {
+            oldest_index = slot.index;
+            let going = goes(number, slot);
+            if going {
+                count += 1;
+                bytes += u64::from(slot.bytes);
+            }
+            going
+        })?;
+        let mailbox = &mut self.mailboxes[mailbox as usize];
+        let sequence = &mut mailbox.lanes[lane];
+        sequence.gone += count;
+        sequence.bytes = sequence.bytes.checked_sub(bytes).ok_or(Fault::Mismatch)?;
+        sequence.oldest_index = oldest_index;
+        mailbox.changed = true;
+        Ok(())
+    }
+}

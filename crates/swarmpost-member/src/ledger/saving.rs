@@ -1,0 +1,113 @@
+//! Writing a ledger to the index, and reading it back after a restart.
+
+use std::{mem, sync::Arc};
+
+use swarmpost_base::codec;
+use swarmpost_wire::mail::Lane;
+
+use super::keys::{self, Generation};
+use super::{Fault, Header, Ids, Ledger, Mailbox, Saved, Slot};
+use crate::index::{Index, Row};
+use crate::record::LANES;
+
+/// A read decodes a whole run to get at one slot.
+const RUN_SLOTS_MAX: usize = 128;
+
+/// Everything that a ledger has learned since its last batch. It is encoded off the node's thread.
+pub struct Batch {
+    generation: Generation,
+    header: Header,
+    mailboxes: Vec<(u32, Mailbox)>,
+    ids: Arc<Ids>,
+}
+
+impl Batch {
+    /// The batch's rows, sorted.
+    pub fn rows(&self) -> impl Iterator<Item = Row> {
+        let generation = self.generation;
+        let header = (generation.header_key(), codec::encode(&self.header));
+        let mailboxes = self.mailboxes.iter();
+        let counters = mailboxes
+            .clone()
+            .map(move |(place, mailbox)| (generation.mailbox_key(*place), codec::encode(mailbox)));
+        let slots = mailboxes.flat_map(move |(place, mailbox)| {
+            LANES.into_iter().flat_map(move |lane| slot_rows(generation, *place, mailbox, lane))
+        });
+        let ids = self
+            .ids
+            .iter()
+            .map(move |(&(place, item), at)| (generation.id_key(place, item), codec::encode(at)));
+        [header].into_iter().chain(counters).chain(slots).chain(ids)
+    }
+}
+
+fn slot_rows(generation: Generation, place: u32, mailbox: &Mailbox, lane: Lane) -> impl Iterator<Item = Row> {
+    let mut last = mailbox.lanes[lane].last_indexed();
+    mailbox.lanes[lane].recent.chunks(RUN_SLOTS_MAX).map(move |run| {
+        last += run.len() as u64;
+        (generation.slots_key(place, lane, last), codec::encode(&(run[run.len() - 1].index, run)))
+    })
+}
+
+/// The slots in a row from number `after + 1` on, or `None` if the row does not hold that one.
+pub fn slots_after(key: &[u8], value: &[u8], after: u64) -> Option<impl Iterator<Item = Slot> + use<>> {
+    let (_, run): (u64, Vec<Slot>) = codec::decode(value).ok()?;
+    let wanted = usize::try_from(keys::last_number(key)?.checked_sub(after)?).ok()?;
+    let skipped = run.len().checked_sub(wanted)?;
+    Some(run.into_iter().skip(skipped))
+}
+
+impl Ledger {
+    /// The ledger as it was last saved under `generation`. The caller must check it against the log.
+    pub fn load(index: Arc<dyn Index>, generation: Generation) -> Result<Self, Fault> {
+        let header: Header = codec::decode(&index.get(&generation.header_key())?.ok_or(Fault::Mismatch)?)?;
+        let mut mailboxes = Vec::new();
+        let [from, through] = [0, u32::MAX].map(|place| generation.mailbox_key(place));
+        index.scan(&from[..]..=&through[..], &mut |_, value| {
+            codec::decode(value).map(|mailbox| mailboxes.push(mailbox)).is_ok()
+        })?;
+        if mailboxes.len() != header.mailbox_count as usize {
+            return Err(Fault::Mismatch);
+        }
+        let mut ledger = Self::new(index, generation, header, mailboxes);
+        ledger.saved = Some(Saved(ledger.applied()));
+        Ok(ledger)
+    }
+
+    pub fn was_ever_saved(&self) -> bool {
+        self.saved.is_some()
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.saved == Some(Saved(self.applied()))
+    }
+
+    /// Starts a batch. Until [`Ledger::batch_written`], memory keeps it all, and the next batch would repeat it.
+    pub fn batch(&mut self) -> (Batch, Saved) {
+        Arc::make_mut(&mut self.saving_ids).append(&mut self.recent_ids);
+        self.header.mailbox_count = self.mailboxes.len() as u32;
+        let mailboxes = (0..)
+            .zip(&mut self.mailboxes)
+            .filter_map(|(place, mailbox)| mem::take(&mut mailbox.changed).then(|| (place, mailbox.clone())))
+            .collect();
+        let (generation, header, ids) = (self.generation, self.header.clone(), self.saving_ids.clone());
+        (Batch { generation, header, mailboxes, ids }, Saved(self.applied()))
+    }
+
+    /// Frees what the index now holds.
+    pub fn batch_written(&mut self, saved: Saved) {
+        for mailbox in &mut self.mailboxes {
+            for lane in LANES {
+                let recent = &mut mailbox.lanes[lane].recent;
+                *recent = recent.split_off(recent.partition_point(|slot| slot.index <= saved.0));
+            }
+        }
+        self.saving_ids = Arc::default();
+        self.saved = Some(saved);
+    }
+
+    /// Has the next batch cover for one that could not be written.
+    pub fn batch_failed(&mut self) {
+        self.mailboxes.iter_mut().for_each(|mailbox| mailbox.changed = true);
+    }
+}

@@ -1,0 +1,278 @@
+//! The storage node's role: routing events to its parts, and running them in order.
+
+use std::{io, mem, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng};
+use swarmpost_base::{Moment, NodeId, Now, Random};
+use swarmpost_map::NodeRole;
+use swarmpost_onion::Opened;
+use swarmpost_replica::{Io, Replicas, Settings};
+use swarmpost_service::{Action, Context, Disks, Event, Exit, Role};
+use swarmpost_wire::mail::{Op, Reply, Request};
+use swarmpost_wire::peer::{Forward, PeerFrame};
+use swarmpost_wire::report::{CopyHealth, Order, RoleReport, ShardReport};
+
+use crate::circuit::{self, Circuit, CircuitKey};
+use crate::clocks::SwarmTime;
+use crate::errands::Errands;
+use crate::index::Index;
+use crate::metrics::Totals;
+use crate::peer::Message;
+use crate::placement;
+use crate::reads::{Reads, Task};
+use crate::shard::Standing;
+use crate::shards::Shards;
+
+/// How long a stopping member goes on passing sends to the new leaders.
+const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// A storage node's logic.
+pub struct Member {
+    me: NodeId,
+    shards: Shards,
+    errands: Errands,
+    reads: Reads,
+    totals: Totals,
+    life: Life,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Life {
+    Serving,
+    /// Until the leads are with others.
+    HandingOver,
+    /// Until the sends in hand are answered, or this moment.
+    Draining(Moment),
+    /// Until the index is written, so that the next start replays nothing.
+    Saving,
+    Ended,
+}
+
+impl Member {
+    /// Opens the shards on `disks`. `index` may be empty, old, damaged, or another node's.
+    pub fn open(
+        me: NodeId,
+        now: Now,
+        random: &mut Random,
+        disks: &Disks,
+        index: Arc<dyn Index>,
+    ) -> io::Result<Self> {
+        Self::with_settings(Settings::new(me), now, random, disks, index)
+    }
+
+    /// As [`Member::open`], with other sizes for segments or for the disk's reserve.
+    pub fn with_settings(
+        settings: Settings,
+        now: Now,
+        random: &mut Random,
+        disks: &Disks,
+        index: Arc<dyn Index>,
+    ) -> io::Result<Self> {
+        let me = settings.me;
+        let replicas =
+            Replicas::open(settings, disks.data.clone(), disks.runtime.clone(), Random::from_rng(random))?;
+        Ok(Self {
+            me,
+            shards: Shards::new(replicas, index, now.moment),
+            errands: Errands::new(random.random::<u64>() / 2),
+            reads: Reads::default(),
+            totals: Totals::default(),
+            life: Life::Serving,
+        })
+    }
+
+    fn open_circuit(&mut self, cx: &mut Context<'_>, key: CircuitKey, header: &[u8], payload: Bytes) {
+        self.totals.onions += 1;
+        let Ok(Opened { request, writer }) = cx.keyring.peel_member(header, payload, cx.random) else {
+            self.totals.onions_unreadable += 1;
+            return circuit::reset(cx, key);
+        };
+        let circuit = Circuit { key, writer };
+        let request = match request.and_then(|request| request.check().map(|()| request)) {
+            Ok(request) => request,
+            Err(refusal) => return self.decline(cx, circuit, &Reply::Declined(refusal)),
+        };
+        let shard = cx.network.map.shard_of(&request.mailbox);
+        self.shards.count_request(shard);
+        let task = match request.op {
+            _ if !self.takes(&request) => {
+                return self.decline(cx, circuit, &Reply::Declined(placement::elsewhere(cx, shard)));
+            }
+            Op::Fetch(fetch) => Task::pages(fetch),
+            Op::Parts(ranges) => Task::Parts(ranges.into()),
+            Op::Send(_) | Op::Probe(_) | Op::Drop(_) => {
+                return self.errands.start(cx, &mut self.shards, &mut self.totals, circuit, (shard, request));
+            }
+        };
+        self.reads.start(cx, &mut self.totals, circuit, (shard, request.mailbox), task);
+    }
+
+    fn takes(&self, request: &Request) -> bool {
+        match self.life {
+            Life::Serving => true,
+            Life::HandingOver => !matches!(request.op, Op::Fetch(_) | Op::Parts(_)),
+            Life::Draining(_) | Life::Saving | Life::Ended => false,
+        }
+    }
+
+    fn decline(&mut self, cx: &mut Context<'_>, circuit: Circuit, reply: &Reply) {
+        self.totals.count_reply(reply);
+        circuit.answer(cx, reply);
+    }
+
+    fn hear(&mut self, cx: &mut Context<'_>, from: NodeId, bytes: &[u8]) {
+        // A relay must not be able to skip the owner's signature by posing as a member.
+        if cx.network.roster.nodes.get(&from).is_none_or(|node| node.role != NodeRole::Storage) {
+            return;
+        }
+        match Message::decode(bytes) {
+            Ok(Message::Forward(ticket, request)) => {
+                self.shards.take(cx, cx.network.map.shard_of(&request.mailbox), (from, ticket), &request);
+            }
+            Ok(Message::Outcome(ticket, outcome)) => {
+                self.errands.hear(cx, &mut self.totals, from, ticket, outcome)
+            }
+            Err(error) => tracing::debug!(%from, %error, "ignoring a frame from another member"),
+        }
+    }
+
+    fn deliver_outcomes(&mut self, cx: &mut Context<'_>) {
+        for ((asker, ticket), outcome) in mem::take(&mut self.shards.outcomes) {
+            if asker == cx.me {
+                self.errands.hear(cx, &mut self.totals, asker, ticket, outcome);
+            } else {
+                Message::Outcome(ticket, outcome).send(cx, asker);
+            }
+        }
+    }
+
+    /// Takes the next steps of a clean stop.
+    fn wind_down(&mut self, cx: &mut Context<'_>) {
+        if self.life == Life::HandingOver && self.shards.replicas.is_stopped() {
+            self.life = Life::Draining(cx.now.moment + DRAIN_TIME_MAX);
+        }
+        if let Life::Draining(until) = self.life
+            && (self.errands.len() == 0 || cx.now.moment >= until)
+        {
+            self.errands.abandon(cx, &mut self.totals);
+            if !self.shards.keeper.is_busy() {
+                self.shards.save(cx);
+                self.life = Life::Saving;
+            }
+        }
+        if self.life == Life::Saving && !self.shards.keeper.is_busy() {
+            self.end(cx, Exit::Stopped);
+        }
+    }
+
+    fn end(&mut self, cx: &mut Context<'_>, exit: Exit) {
+        if mem::replace(&mut self.life, Life::Ended) != Life::Ended {
+            cx.out.push(Action::Exit(exit));
+        }
+    }
+
+    /// How far this node's clock is from its swarm's median.
+    fn clock_error(&self, now: Now) -> Duration {
+        let time =
+            self.shards.held.keys().find_map(|&shard| SwarmTime::of(&self.shards.replicas, now, shard));
+        time.map_or(Duration::ZERO, |time| (time.median - now.wall).max(now.wall - time.median))
+    }
+}
+
+impl Role for Member {
+    fn handle(&mut self, cx: &mut Context<'_>, event: Event) {
+        match self.shards.replicas.handle(cx.now, event) {
+            Some(Event::Peer(from, PeerFrame::Forward(circuit, forward))) => match forward {
+                Forward::Open { header, payload } => self.open_circuit(cx, (from, circuit), &header, payload),
+                Forward::Credit(bytes) => self.reads.credit((from, circuit), bytes),
+                Forward::Close => self.reads.remove((from, circuit)),
+            },
+            Some(Event::Peer(from, PeerFrame::Member(bytes))) => self.hear(cx, from, &bytes),
+            Some(Event::PeerDown(peer)) => {
+                self.errands.peer_down(peer);
+                self.reads.peer_down(peer);
+            }
+            Some(Event::JobDone(job, result)) if self.shards.keeper.owns(job) => {
+                self.shards.save_done(cx.now.moment, result);
+            }
+            Some(Event::Stop) if self.life == Life::Serving => {
+                self.life = Life::HandingOver;
+                self.reads.abandon(cx, &mut self.totals);
+            }
+            _ => {}
+        }
+    }
+
+    fn flush(&mut self, cx: &mut Context<'_>) -> Moment {
+        let now = cx.now.moment;
+        for (shard, recipients) in self.shards.advance(cx) {
+            self.reads.shard_changed(&self.shards, shard, &recipients);
+        }
+        self.deliver_outcomes(cx);
+        self.errands.review(cx, &mut self.shards, &mut self.totals);
+        self.reads.serve(cx, &mut self.shards, &mut self.totals);
+        if self.shards.keeper.is_stranded() {
+            self.end(cx, Exit::Failed("the index cannot be written".into()));
+        } else if self.life == Life::Serving && self.shards.keeper.wants_to_save(now) {
+            self.shards.save(cx);
+        }
+        self.shards.end_batch();
+        let replicas =
+            self.shards.replicas.flush(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
+        self.wind_down(cx);
+        let index = self.shards.keeper.wake_at().filter(|_| self.life == Life::Serving);
+        [self.errands.wake_at(), self.reads.wake_at(now), index]
+            .into_iter()
+            .flatten()
+            .fold(replicas.min(self.shards.wake_at(now)), Moment::min)
+    }
+
+    fn network_changed(&mut self, cx: &mut Context<'_>) {
+        placement::announce(cx, &mut self.shards.replicas);
+        self.shards.network_changed(cx);
+    }
+
+    fn obey(&mut self, _: &mut Context<'_>, order: Order) {
+        let replicas = &mut self.shards.replicas;
+        match order {
+            Order::Found { shards, voters } => {
+                shards.into_iter().for_each(|shard| replicas.found(shard, &voters, Bytes::new()));
+            }
+            Order::AcceptLoss { shard } => replicas.accept_loss(shard),
+        }
+    }
+
+    fn report(&self, now: Now) -> RoleReport {
+        let mut shards = self.shards.replicas.reports(now);
+        for report in &mut shards {
+            let Some(shard) = self.shards.held.get(&report.shard) else { continue };
+            report.requests_total = shard.requests_total;
+            match &shard.standing {
+                Standing::Broken(reason) => report.health = CopyHealth::Waiting(reason.clone()),
+                Standing::InStep => {}
+                _ if report.health == CopyHealth::Current => report.health = CopyHealth::CatchingUp,
+                _ => {}
+            }
+        }
+        let ledgers = self.shards.held.values().filter_map(|shard| shard.serving());
+        let levels = [
+            ("member_index_rebuilds_total", self.shards.rebuilds_total),
+            ("member_mailboxes", ledgers.map(|ledger| ledger.mailbox_count() as u64).sum()),
+            ("member_requests_waiting", self.errands.len() as u64),
+            ("member_streams", self.reads.len() as u64),
+            ("member_subscriptions", self.reads.subscriptions() as u64),
+            ("member_clock_error_seconds", self.clock_error(now).as_secs()),
+        ];
+        let mut metrics = self.shards.replicas.metrics();
+        metrics.extend(
+            self.totals.named().into_iter().chain(levels).map(|(name, value)| (name.to_owned(), value)),
+        );
+        // A copy that is still being filled is not expected to serve.
+        let serves =
+            |copy: &ShardReport| copy.health == CopyHealth::Current || !copy.voters.contains(&self.me);
+        let ready =
+            self.life == Life::Serving && !self.shards.replicas.is_opening() && shards.iter().all(serves);
+        RoleReport { ready, shards, metrics }
+    }
+}

@@ -1,0 +1,66 @@
+//! What a member counts. None of it names a mailbox.
+
+use swarmpost_wire::mail::{NotSaved, Refusal, Reply};
+
+/// Running totals since the node started.
+#[derive(Default)]
+pub struct Totals {
+    pub onions: u64,
+    pub onions_unreadable: u64,
+    pub forwarded: u64,
+    pub slow_readers_reset: u64,
+    sends_saved: u64,
+    sends_refused: u64,
+    sends_unknown: u64,
+    items_served: u64,
+    refused_no_quorum: u64,
+    refused_busy: u64,
+    refused_mailbox_full: u64,
+    refused_disk_full: u64,
+    refused_other: u64,
+}
+
+impl Totals {
+    pub fn count_reply(&mut self, reply: &Reply) {
+        match reply {
+            Reply::Sent { rest: None, .. } => self.sends_saved += 1,
+            Reply::Sent { rest: Some(NotSaved::Unknown), .. } => self.sends_unknown += 1,
+            Reply::Sent { rest: Some(NotSaved::Refused(refusal)), .. } => {
+                self.sends_refused += 1;
+                self.count_refusal(refusal);
+            }
+            Reply::Declined(refusal) => self.count_refusal(refusal),
+            Reply::Page(page) => self.items_served += page.items.len() as u64,
+            Reply::Part { body, .. } => self.items_served += u64::from(body.is_some()),
+            Reply::Probed(_) | Reply::Dropped => {}
+        }
+    }
+
+    fn count_refusal(&mut self, refusal: &Refusal) {
+        *match refusal {
+            Refusal::NoQuorum => &mut self.refused_no_quorum,
+            Refusal::Busy { .. } => &mut self.refused_busy,
+            Refusal::MailboxFull => &mut self.refused_mailbox_full,
+            Refusal::DiskFull => &mut self.refused_disk_full,
+            _ => &mut self.refused_other,
+        } += 1;
+    }
+
+    pub fn named(&self) -> [(&'static str, u64); 13] {
+        [
+            ("member_onions_total", self.onions),
+            ("member_onions_unreadable_total", self.onions_unreadable),
+            ("member_forwarded_total", self.forwarded),
+            ("member_slow_readers_reset_total", self.slow_readers_reset),
+            ("member_sends_saved_total", self.sends_saved),
+            ("member_sends_refused_total", self.sends_refused),
+            ("member_sends_unknown_total", self.sends_unknown),
+            ("member_items_served_total", self.items_served),
+            ("member_refused_no_quorum_total", self.refused_no_quorum),
+            ("member_refused_busy_total", self.refused_busy),
+            ("member_refused_mailbox_full_total", self.refused_mailbox_full),
+            ("member_refused_disk_full_total", self.refused_disk_full),
+            ("member_refused_other_total", self.refused_other),
+        ]
+    }
+}

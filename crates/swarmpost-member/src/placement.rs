@@ -1,0 +1,49 @@
+//! What the map says of where shards are.
+
+use swarmpost_base::{NodeId, ShardId, limits::SWARM_MEMBERS_MAX};
+use swarmpost_map::NodeState;
+use swarmpost_replica::{Plan, Replicas};
+use swarmpost_service::Context;
+use swarmpost_wire::mail::Refusal;
+
+/// Tells the replicas where each shard should be.
+pub fn announce(cx: &Context<'_>, replicas: &mut Replicas) {
+    let (map, roster) = (&cx.network.map, &cx.network.roster);
+    let lost = roster.nodes.iter().filter(|(_, node)| node.state == NodeState::Lost);
+    // A holder that is no longer admitted has left for good.
+    let left =
+        roster.shards.iter().flat_map(|plan| &plan.holders).filter(|node| !roster.nodes.contains_key(node));
+    replicas.set_lost(lost.map(|(id, _)| id).chain(left).copied().collect());
+    replicas.set_copy_pace(roster.policy.copy_bytes_per_second);
+    for ((shard, plan), placement) in (0..).map(ShardId).zip(&roster.shards).zip(&map.shards) {
+        let plan = Plan {
+            target: plan.target.clone(),
+            preferred: Some(placement.leader),
+            holders: plan.holders.clone(),
+            config_index: plan.config_index,
+        };
+        replicas.set_plan(shard, plan);
+    }
+}
+
+/// The other nodes that may serve a shard which this one does not, likeliest first.
+pub fn others(cx: &Context<'_>, shard: ShardId) -> Vec<NodeId> {
+    let (map, plan) = (&cx.network.map, &cx.network.roster.shards[shard.0 as usize]);
+    // A holder that has no copy has given it up, so the move is further on than the map says.
+    let (first, second) = match plan.holders.contains(&cx.me) {
+        true => (&plan.target[..], &plan.holders[..]),
+        false => (&plan.holders[..], &plan.target[..]),
+    };
+    let leader = Some(map.placement(shard).leader).filter(|leader| first.contains(leader));
+    let mut others = Vec::new();
+    for &node in leader.iter().chain(first).chain(second) {
+        if node != cx.me && !others.contains(&node) && others.len() < SWARM_MEMBERS_MAX {
+            others.push(node);
+        }
+    }
+    others
+}
+
+pub fn elsewhere(cx: &Context<'_>, shard: ShardId) -> Refusal {
+    Refusal::Elsewhere(others(cx, shard))
+}

@@ -1,0 +1,332 @@
+//! Readers' streams: who is served next, who waits for what, and who is sent away.
+
+mod cache;
+mod task;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{mem, time::Duration};
+
+use swarmpost_base::{MailboxId, Moment, NodeId, ShardId, codec};
+use swarmpost_replica::{Freshness, Lead};
+use swarmpost_service::Context;
+use swarmpost_wire::mail::{Refusal, Reply};
+use swarmpost_wire::peer::CircuitId;
+
+use self::cache::Cache;
+pub use self::task::Task;
+use self::task::{Failure, Next, Source};
+use crate::circuit::{self, Circuit, CircuitKey};
+use crate::metrics::Totals;
+use crate::placement;
+use crate::shard::Shard;
+use crate::shards::Shards;
+
+const STREAMS_MAX: usize = 32_768;
+/// Streams that are out of credit, each with up to 48 KiB unsent. Past this, the one that has waited longest is reset.
+const BLOCKED_MAX: usize = 2048;
+const RETRY_AFTER_MS: u32 = 1000;
+/// What one flush spends on readers, so that sends and heartbeats are never far behind.
+const FLUSH_BYTES: usize = 512 * 1024;
+/// A turn is charged this much beside its bytes.
+const TURN_BYTES: usize = 2048;
+/// How long a reader waits for a read index.
+const FRESHNESS_WAIT_MAX: Duration = Duration::from_secs(2);
+/// Subscriptions outlast an election, and are closed after this long without freshness.
+const STALE_SUBSCRIPTION_MAX: Duration = Duration::from_secs(2);
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Reads {
+    streams: BTreeMap<CircuitKey, Stream>,
+    audiences: BTreeMap<ShardId, Audience>,
+    /// Streams that may have something to say, in turn.
+    ready: VecDeque<CircuitKey>,
+    blocked: BTreeSet<(Moment, CircuitKey)>,
+    cache: Cache,
+    next_review: Moment,
+}
+
+struct Stream {
+    circuit: Circuit,
+    shard: ShardId,
+    mailbox: MailboxId,
+    asked_at: Moment,
+    /// `None` once the last reply is written.
+    task: Option<Task>,
+    ready: bool,
+    awaiting_freshness_since: Option<Moment>,
+    blocked_since: Option<Moment>,
+}
+
+/// The readers that wait on one shard.
+#[derive(Default)]
+struct Audience {
+    followers: BTreeSet<(MailboxId, CircuitKey)>,
+    /// May name streams that have since ended.
+    awaiting_freshness: Vec<CircuitKey>,
+    /// The newest read index when they began to wait: when it was asked for, and whether it had been applied.
+    awaited: Option<(Moment, bool)>,
+    stale_since: Option<Moment>,
+}
+
+impl Reads {
+    pub fn len(&self) -> usize {
+        self.streams.len()
+    }
+
+    pub fn subscriptions(&self) -> usize {
+        self.audiences.values().map(|audience| audience.followers.len()).sum()
+    }
+
+    pub fn start(
+        &mut self,
+        cx: &mut Context<'_>,
+        totals: &mut Totals,
+        circuit: Circuit,
+        (shard, mailbox): (ShardId, MailboxId),
+        task: Task,
+    ) {
+        if self.streams.len() >= STREAMS_MAX {
+            let reply = Reply::Declined(Refusal::Busy { retry_after_ms: RETRY_AFTER_MS });
+            totals.count_reply(&reply);
+            return circuit.answer(cx, &reply);
+        }
+        let key = circuit.key;
+        self.remove(key);
+        if task.follows() {
+            self.audiences.entry(shard).or_default().followers.insert((mailbox, key));
+        }
+        let stream = Stream {
+            circuit,
+            shard,
+            mailbox,
+            asked_at: cx.now.moment,
+            task: Some(task),
+            ready: false,
+            awaiting_freshness_since: None,
+            blocked_since: None,
+        };
+        self.streams.insert(key, stream);
+        self.wake(key);
+    }
+
+    pub fn credit(&mut self, key: CircuitKey, bytes: u32) {
+        let Some(stream) = self.streams.get_mut(&key) else { return };
+        stream.circuit.writer.add_credit(bytes);
+        if let Some(since) = stream.blocked_since.take() {
+            self.blocked.remove(&(since, key));
+            self.wake(key);
+        }
+    }
+
+    pub fn remove(&mut self, key: CircuitKey) {
+        let Some(stream) = self.streams.remove(&key) else { return };
+        if let Some(since) = stream.blocked_since {
+            self.blocked.remove(&(since, key));
+        }
+        if let Some(audience) = self.audiences.get_mut(&stream.shard) {
+            audience.followers.remove(&(stream.mailbox, key));
+        }
+    }
+
+    pub fn peer_down(&mut self, middle: NodeId) {
+        let through = self.streams.range((middle, CircuitId(0))..=(middle, CircuitId(u64::MAX)));
+        for key in through.map(|(&key, _)| key).collect::<Vec<_>>() {
+            self.remove(key);
+        }
+    }
+
+    /// Wakes those who follow `recipients`, and those who wait for a read index if there is news of one.
+    pub fn shard_changed(&mut self, shards: &Shards, shard: ShardId, recipients: &BTreeSet<MailboxId>) {
+        let Some(audience) = self.audiences.get_mut(&shard) else { return };
+        let mut woken = Vec::new();
+        if audience.awaited != read_index_state(shards, shard) {
+            woken = mem::take(&mut audience.awaiting_freshness);
+        }
+        for &mailbox in recipients.iter().filter(|_| !audience.followers.is_empty()) {
+            let from = audience.followers.range((mailbox, (NodeId(0), CircuitId(0)))..);
+            woken.extend(from.take_while(|(followed, _)| *followed == mailbox).map(|&(_, key)| key));
+        }
+        woken.into_iter().for_each(|key| self.wake(key));
+    }
+
+    fn wake(&mut self, key: CircuitKey) {
+        if let Some(stream) = self.streams.get_mut(&key)
+            && !mem::replace(&mut stream.ready, true)
+        {
+            self.ready.push_back(key);
+        }
+    }
+
+    /// Gives streams their turns, until the flush's share is spent.
+    pub fn serve(&mut self, cx: &mut Context<'_>, shards: &mut Shards, totals: &mut Totals) {
+        if cx.now.moment >= self.next_review {
+            self.review(cx, shards, totals);
+        }
+        let mut spent = 0;
+        while spent < FLUSH_BYTES
+            && let Some(key) = self.ready.pop_front()
+        {
+            spent += TURN_BYTES + self.take_turn(cx, shards, totals, key);
+        }
+        while self.blocked.len() > BLOCKED_MAX
+            && let Some((_, key)) = self.blocked.pop_first()
+        {
+            totals.slow_readers_reset += 1;
+            self.remove(key);
+            circuit::reset(cx, key);
+        }
+    }
+
+    /// Writes as much as the stream has credit for. Returns how many bytes that was.
+    fn take_turn(
+        &mut self,
+        cx: &mut Context<'_>,
+        shards: &mut Shards,
+        totals: &mut Totals,
+        key: CircuitKey,
+    ) -> usize {
+        let Some(stream) = self.streams.get_mut(&key) else { return 0 };
+        stream.ready = false;
+        let mut bytes = 0;
+        while stream.task.is_some() && stream.circuit.writer.has_room() {
+            match stream.next(cx, shards, &mut self.cache) {
+                Next::More(reply) => bytes += stream.write(totals, &reply),
+                Next::Last(reply) => bytes += stream.write_last(totals, &reply),
+                Next::AwaitMail => break,
+                Next::AwaitFreshness => {
+                    stream.awaiting_freshness_since.get_or_insert(cx.now.moment);
+                    let audience = self.audiences.entry(stream.shard).or_default();
+                    audience.awaited = read_index_state(shards, stream.shard);
+                    audience.awaiting_freshness.push(key);
+                    break;
+                }
+            }
+        }
+        self.transmit(cx, key);
+        bytes
+    }
+
+    fn transmit(&mut self, cx: &mut Context<'_>, key: CircuitKey) {
+        let Some(stream) = self.streams.get_mut(&key) else { return };
+        stream.circuit.transmit(cx);
+        if stream.circuit.writer.is_done() {
+            self.remove(key);
+        } else if !stream.circuit.writer.has_room() && stream.blocked_since.is_none() {
+            stream.blocked_since = Some(cx.now.moment);
+            self.blocked.insert((cx.now.moment, key));
+        }
+    }
+
+    /// Keeps followed shards fresh, closes subscriptions where that fails, and lets waiting readers time out.
+    fn review(&mut self, cx: &mut Context<'_>, shards: &mut Shards, totals: &mut Totals) {
+        let now = cx.now.moment;
+        self.next_review = now + REVIEW_INTERVAL;
+        self.audiences
+            .retain(|_, audience| !audience.followers.is_empty() || !audience.awaiting_freshness.is_empty());
+        let (mut woken, mut closed) = (Vec::new(), Vec::new());
+        for (&shard, audience) in &mut self.audiences {
+            woken.append(&mut audience.awaiting_freshness);
+            let applied = shards.held.get(&shard).and_then(Shard::serving).map(|ledger| ledger.applied());
+            if applied
+                .is_some_and(|applied| shards.replicas.freshness(cx.now, shard, applied) == Freshness::Fresh)
+            {
+                audience.stale_since = None;
+            } else if now - *audience.stale_since.get_or_insert(now) >= STALE_SUBSCRIPTION_MAX
+                || applied.is_none()
+            {
+                closed.extend(audience.followers.iter().map(|&(_, key)| key));
+            }
+        }
+        woken.into_iter().for_each(|key| self.wake(key));
+        for key in closed {
+            let Some(stream) = self.streams.get_mut(&key) else { continue };
+            if stream.task.as_ref().is_some_and(Task::is_subscribed) {
+                stream.write_last(totals, &Reply::Declined(unavailable(cx, shards, stream.shard)));
+                self.transmit(cx, key);
+            }
+        }
+    }
+
+    /// Sends every reader to another member.
+    pub fn abandon(&mut self, cx: &mut Context<'_>, totals: &mut Totals) {
+        for (key, mut stream) in mem::take(self).streams {
+            if stream.task.is_some() {
+                stream.write_last(totals, &Reply::Declined(placement::elsewhere(cx, stream.shard)));
+            }
+            stream.circuit.transmit(cx);
+            if !stream.circuit.writer.is_done() {
+                circuit::reset(cx, key);
+            }
+        }
+    }
+
+    pub fn wake_at(&self, now: Moment) -> Option<Moment> {
+        if self.ready.is_empty() {
+            (!self.audiences.is_empty()).then_some(self.next_review)
+        } else {
+            Some(now)
+        }
+    }
+}
+
+impl Stream {
+    fn next(&mut self, cx: &Context<'_>, shards: &mut Shards, cache: &mut Cache) -> Next {
+        let shard = self.shard;
+        // A member answers no reader until it is known to be current.
+        let ledger =
+            shards.held.get(&shard).and_then(Shard::serving).filter(|_| shards.replicas.is_current(shard));
+        let (Some(ledger), Some(task)) = (ledger, &mut self.task) else {
+            return Next::Last(Reply::Declined(unavailable(cx, shards, shard)));
+        };
+        let mut source = Source {
+            now: cx.now,
+            asked_at: self.asked_at,
+            overdue: self
+                .awaiting_freshness_since
+                .is_some_and(|since| cx.now.moment - since >= FRESHNESS_WAIT_MAX),
+            shard,
+            mailbox: &self.mailbox,
+            ledger,
+            replicas: &mut shards.replicas,
+            cache,
+        };
+        let refusal = match task.next(&mut source) {
+            Ok(next) => return next,
+            Err(Failure::Refused(refusal)) => refusal,
+            Err(Failure::Fault(fault)) => {
+                shards.recover(cx.now.moment, shard, &fault);
+                Refusal::Damaged
+            }
+        };
+        Next::Last(Reply::Declined(refusal))
+    }
+
+    fn write(&mut self, totals: &mut Totals, reply: &Reply) -> usize {
+        let encoded = codec::encode(reply);
+        self.circuit.writer.write_encoded(&encoded);
+        self.awaiting_freshness_since = None;
+        totals.count_reply(reply);
+        encoded.len()
+    }
+
+    fn write_last(&mut self, totals: &mut Totals, reply: &Reply) -> usize {
+        let bytes = self.write(totals, reply);
+        self.circuit.writer.finish();
+        self.task = None;
+        bytes
+    }
+}
+
+fn unavailable(cx: &Context<'_>, shards: &Shards, shard: ShardId) -> Refusal {
+    match shards.replicas.lead(cx.now, shard) {
+        Lead::Absent => placement::elsewhere(cx, shard),
+        _ => Refusal::NoQuorum,
+    }
+}
+
+/// Changes whenever a reader that waits for freshness could stop waiting. A busy shard changes far more often.
+fn read_index_state(shards: &Shards, shard: ShardId) -> Option<(Moment, bool)> {
+    let applied = shards.held.get(&shard)?.serving()?.applied();
+    shards.replicas.read_index(shard).map(|read| (read.asked_at, applied >= read.index))
+}

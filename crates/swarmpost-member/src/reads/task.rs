@@ -1,0 +1,227 @@
+//! What one reader is told next.
+
+use std::collections::VecDeque;
+
+use swarmpost_base::{MailboxId, Moment, Now, ShardId};
+use swarmpost_replica::{Freshness, ReadError, Replicas};
+use swarmpost_wire::mail::{Fetch, Item, ItemId, Lane, Page, PartRange, Refusal, Reply};
+
+use super::cache::Cache;
+use crate::ledger::{Fault, Ledger, Slot};
+use crate::record::Record;
+
+/// A reader keeps only whole pages, so a cut link repeats less than this.
+const PAGE_BYTES: u32 = 8 * 1024;
+
+pub enum Task {
+    Pages(Pages),
+    Parts(VecDeque<PartRange>),
+}
+
+pub struct Pages {
+    lane: Lane,
+    after: u64,
+    /// How many more items are wanted.
+    left: u32,
+    follow: bool,
+    /// Whether the last page claimed the end.
+    at_end: bool,
+    /// Whether any page has, so that what follows is pushed.
+    subscribed: bool,
+}
+
+pub enum Next {
+    More(Reply),
+    Last(Reply),
+    /// Until a read index comes, or the log is applied up to one.
+    AwaitFreshness,
+    /// Until there is mail.
+    AwaitMail,
+}
+
+pub enum Failure {
+    Refused(Refusal),
+    Fault(Fault),
+}
+
+impl From<Fault> for Failure {
+    fn from(fault: Fault) -> Self {
+        Self::Fault(fault)
+    }
+}
+
+/// One mailbox, at a member that is current.
+pub struct Source<'a> {
+    pub now: Now,
+    /// When the request came.
+    pub asked_at: Moment,
+    /// Whether the reader has waited as long as it should for a read index.
+    pub overdue: bool,
+    pub shard: ShardId,
+    pub mailbox: &'a MailboxId,
+    pub ledger: &'a Ledger,
+    pub replicas: &'a mut Replicas,
+    pub cache: &'a mut Cache,
+}
+
+impl Task {
+    pub fn pages(fetch: Fetch) -> Self {
+        let Fetch { lane, cursor, limit, follow } = fetch;
+        let left = limit.unwrap_or(u32::MAX);
+        Self::Pages(Pages { lane, after: cursor.number, left, follow, at_end: false, subscribed: false })
+    }
+
+    pub fn follows(&self) -> bool {
+        matches!(self, Self::Pages(pages) if pages.follow)
+    }
+
+    pub fn is_subscribed(&self) -> bool {
+        matches!(self, Self::Pages(pages) if pages.subscribed)
+    }
+
+    pub fn next(&mut self, source: &mut Source<'_>) -> Result<Next, Failure> {
+        match self {
+            Self::Pages(pages) => pages.next(source),
+            Self::Parts(ranges) => next_part(ranges, source),
+        }
+    }
+}
+
+impl Pages {
+    fn next(&mut self, source: &mut Source<'_>) -> Result<Next, Failure> {
+        let sequence = source.ledger.mailbox(source.mailbox).map(|mailbox| &mailbox.lanes[self.lane]);
+        let (gone, last) = sequence.map_or((0, 0), |sequence| (sequence.gone, sequence.last));
+        if self.after > last {
+            // The cursor may come from a member that was ahead of this one.
+            return source.once_certain(Next::Last(Reply::Declined(Refusal::FutureCursor)));
+        }
+        if self.after == last && self.at_end {
+            return Ok(Next::AwaitMail);
+        }
+        let (mut slots, mut bytes) = (Vec::new(), 0);
+        source.ledger.walk(source.mailbox, self.lane, self.after, |number, slot| {
+            bytes += slot.bytes;
+            let fits = slots.len() < self.left as usize && (slots.is_empty() || bytes <= PAGE_BYTES);
+            slots.extend(fits.then_some((number, slot)));
+            fits
+        })?;
+        let next = self.after.max(gone) + slots.len() as u64;
+        let left = self.left - slots.len() as u32;
+
+        let mut end = false;
+        if next == last {
+            let freshness = source.freshness();
+            end = freshness == Freshness::Fresh;
+            // A poll's last page waits to claim the end. Mail is not held back from a subscriber, or for long.
+            let worth_sending = next > self.after && (self.subscribed || source.is_hopeless(freshness));
+            if !end && !worth_sending {
+                return source.await_freshness(freshness);
+            }
+        }
+
+        let stored_at = slots.first().map(|(_, slot)| source.ledger.calendar().stored_by(slot.index));
+        let stored_at = stored_at.map(|stamp| stamp.unwrap_or(source.now.wall));
+        let expires_at =
+            stored_at.zip(source.ledger.rules()).map(|(at, rules)| at + rules.lifetime(self.lane));
+        let items = slots.into_iter().map(|(number, slot)| source.slot_item(self.lane, number, slot));
+        let page = Reply::Page(Page {
+            after: self.after,
+            expired: gone.saturating_sub(self.after),
+            items: items.collect::<Result<_, _>>()?,
+            remaining: last - next,
+            end,
+            stored_at: stored_at.unwrap_or_default(),
+            expires_in_seconds: expires_at
+                .map_or(0, |at| (at - source.now.wall).as_secs().try_into().unwrap_or(u32::MAX)),
+        });
+        (self.after, self.left, self.at_end) = (next, left, end);
+        self.subscribed |= end;
+        Ok(if left == 0 || (end && !self.follow) { Next::Last(page) } else { Next::More(page) })
+    }
+}
+
+fn next_part(ranges: &mut VecDeque<PartRange>, source: &mut Source<'_>) -> Result<Next, Failure> {
+    let range = ranges.front_mut().expect("a request names a part, and its stream ends with the last");
+    let (id, index) = (range.id, range.first);
+    let gone = source.ledger.mailbox(source.mailbox).map_or(0, |mailbox| mailbox.lanes.bulk.gone);
+    let wanted = ItemId { id, part: Some(index) };
+    let body = match source.ledger.find(source.mailbox, wanted)?.filter(|place| place.number > gone) {
+        Some(place) => {
+            let item = source.item(Lane::Bulk, place.number, place.index)?;
+            if item.item_id() != wanted {
+                return Err(Fault::Mismatch.into());
+            }
+            Some(item.body)
+        }
+        None => match source.freshness_since_asked() {
+            Freshness::Fresh => None,
+            freshness => return source.await_freshness(freshness),
+        },
+    };
+    (range.first, range.count) = (index + 1, range.count - 1);
+    ranges.pop_front_if(|range| range.count == 0);
+    let part = Reply::Part { id, index, body };
+    Ok(if ranges.is_empty() { Next::Last(part) } else { Next::More(part) })
+}
+
+impl Source<'_> {
+    /// The freshness rule: only `Fresh` lets a page say "that is the end".
+    fn freshness(&mut self) -> Freshness {
+        self.replicas.freshness(self.now, self.shard, self.ledger.applied())
+    }
+
+    /// Only `Fresh` shows that something had not been saved when the reader asked.
+    fn freshness_since_asked(&mut self) -> Freshness {
+        self.replicas.freshness_since(self.now, self.shard, self.ledger.applied(), self.asked_at)
+    }
+
+    fn once_certain(&mut self, next: Next) -> Result<Next, Failure> {
+        match self.freshness_since_asked() {
+            Freshness::Fresh => Ok(next),
+            freshness => self.await_freshness(freshness),
+        }
+    }
+
+    fn is_hopeless(&self, freshness: Freshness) -> bool {
+        self.overdue || freshness == Freshness::Unavailable
+    }
+
+    fn await_freshness(&self, freshness: Freshness) -> Result<Next, Failure> {
+        if self.is_hopeless(freshness) {
+            Err(Failure::Refused(Refusal::NoQuorum))
+        } else {
+            Ok(Next::AwaitFreshness)
+        }
+    }
+
+    /// Heads come from memory if another reader has just had them.
+    fn slot_item(&mut self, lane: Lane, number: u64, slot: Slot) -> Result<Item, Failure> {
+        let key = (self.ledger.generation(), slot.index);
+        if let Some(item) = self.cache.get(key) {
+            return Ok(item);
+        }
+        let item = self.item(lane, number, slot.index)?;
+        if lane == Lane::Main {
+            self.cache.insert(key, &item);
+        }
+        Ok(item)
+    }
+
+    /// Reads the entry at log index `index`, which must be the item that the index said it is.
+    fn item(&mut self, lane: Lane, number: u64, index: u64) -> Result<Item, Failure> {
+        let entries = self.replicas.entries(self.shard, index, index, 0).map_err(|error| match error {
+            ReadError::Damaged => Failure::Refused(Refusal::Damaged),
+            // The ledger has yet to replay the expiry, or the copy has just gone.
+            ReadError::Compacted | ReadError::Absent => Failure::Refused(Refusal::NoQuorum),
+        })?;
+        let entry = &entries.first().ok_or(Fault::Mismatch)?.data;
+        match Record::decode(entry) {
+            Ok(Record::Mail(mail))
+                if (&mail.mailbox, mail.kind.lane(), mail.number) == (self.mailbox, lane, number) =>
+            {
+                Ok(mail.item(entry))
+            }
+            _ => Err(Fault::Mismatch.into()),
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! What a shard's log holds. The leader decides everything, so applying a record decides nothing.
+
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::codec::{self, DecodeError};
+use swarmpost_base::{MailboxId, MessageId, WallTime, limits::PART_GRACE};
+use swarmpost_map::Network;
+use swarmpost_wire::mail::{Item, ItemId, ItemKind, Lane};
+
+const VERSION: u8 = 1;
+/// The highest feature level that this release understands.
+pub const FEATURE_LEVEL: u32 = 1;
+
+/// One log entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record<'a> {
+    /// One item of mail.
+    #[serde(borrow)]
+    Mail(Mail<'a>),
+    /// Changes nothing. Its commit shows that a quorum is alive and writing.
+    Confirm,
+    /// Every item up to log index `through` was stored no later than `at`.
+    Stamp { through: u64, at: WallTime },
+    /// In each lane, the items up to this log index have expired.
+    Expire(Lanes<u64>),
+    /// The owner has dropped each lane's items up to this number.
+    Drop { mailbox: MailboxId, through: Lanes<u64> },
+    /// The operator's settings from here on.
+    Rules(Rules),
+}
+
+impl<'a> Record<'a> {
+    pub fn encode(&self) -> Bytes {
+        codec::encode_versioned(VERSION, self).into()
+    }
+
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        codec::decode_versioned(VERSION, bytes)
+    }
+}
+
+/// An item, and the place that the leader gave it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mail<'a> {
+    pub mailbox: MailboxId,
+    /// Its number in its lane.
+    pub number: u64,
+    pub id: MessageId,
+    pub kind: ItemKind,
+    /// Where a head's parts are.
+    pub parts: Option<Parts>,
+    #[serde(serialize_with = "serialize_bytes")]
+    pub body: &'a [u8],
+}
+
+impl Mail<'_> {
+    pub fn item_id(&self) -> ItemId {
+        ItemId::new(self.id, self.kind)
+    }
+
+    /// The item, sharing its body with the `entry` that this was decoded from.
+    pub fn item(&self, entry: &Bytes) -> Item {
+        Item { id: self.id, kind: self.kind, body: entry.slice_ref(self.body) }
+    }
+}
+
+/// Serde would otherwise write a slice one byte at a time.
+fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+/// The stretch of the bulk lane that holds one head's parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parts {
+    /// The log index of the oldest.
+    pub first_index: u64,
+    pub first_number: u64,
+    pub last_number: u64,
+}
+
+/// The part of the operator's policy that shapes a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rules {
+    /// The map that they came from, so that a leader with an older one leaves them alone.
+    pub map_version: u64,
+    pub retention: Duration,
+    pub mailbox_bytes_max: u64,
+    pub feature_level: u32,
+}
+
+impl Rules {
+    pub fn of(network: &Network) -> Self {
+        let policy = &network.roster.policy;
+        Self {
+            map_version: network.map.version,
+            retention: policy.retention,
+            mailbox_bytes_max: policy.mailbox_bytes_max,
+            feature_level: policy.feature_level,
+        }
+    }
+
+    /// Whether these are newer than `other`, and say something else.
+    pub fn supersede(&self, other: &Self) -> bool {
+        self.map_version > other.map_version && *other != Self { map_version: other.map_version, ..*self }
+    }
+
+    /// How long a lane keeps an item. Parts get a day more, or less where that would dwarf a short retention.
+    pub fn lifetime(&self, lane: Lane) -> Duration {
+        match lane {
+            Lane::Main => self.retention,
+            Lane::Bulk => self.retention.saturating_add(PART_GRACE.min(self.retention / 14)),
+        }
+    }
+}
+
+/// One value for each lane.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lanes<T> {
+    pub main: T,
+    pub bulk: T,
+}
+
+pub const LANES: [Lane; 2] = [Lane::Main, Lane::Bulk];
+
+impl<T> Lanes<T> {
+    pub fn from_fn(mut value: impl FnMut(Lane) -> T) -> Self {
+        Self { main: value(Lane::Main), bulk: value(Lane::Bulk) }
+    }
+}
+
+impl<T> Index<Lane> for Lanes<T> {
+    type Output = T;
+
+    fn index(&self, lane: Lane) -> &T {
+        match lane {
+            Lane::Main => &self.main,
+            Lane::Bulk => &self.bulk,
+        }
+    }
+}
+
+impl<T> IndexMut<Lane> for Lanes<T> {
+    fn index_mut(&mut self, lane: Lane) -> &mut T {
+        match lane {
+            Lane::Main => &mut self.main,
+            Lane::Bulk => &mut self.bulk,
+        }
+    }
+}

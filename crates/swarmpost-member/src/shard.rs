@@ -1,0 +1,150 @@
+//! One shard at one member: keeping its ledger in step with its log.
+
+use std::collections::BTreeSet;
+
+use swarmpost_base::{MailboxId, Moment, ShardId};
+use swarmpost_replica::{Entry, KIND_DATA, ReadError, Replicas};
+
+use crate::keeper::Keeper;
+use crate::leader::Leader;
+use crate::ledger::{Fault, Ledger};
+use crate::record::Record;
+
+/// The most log that one shard applies in one flush.
+const STEP_BYTES: usize = 2 << 20;
+/// A ledger this many entries behind neither leads nor answers readers.
+const LAG_ENTRIES_MAX: u64 = 8192;
+
+#[derive(Default)]
+pub struct Shard {
+    /// `None` until it is started from the log's snapshot.
+    pub ledger: Option<Ledger>,
+    pub leader: Option<Leader>,
+    pub standing: Standing,
+    /// Whether the ledger came from the index, and not from a replay since the node started.
+    pub loaded: bool,
+    /// Whether the lead has been declined.
+    pub declined: bool,
+    pub next_chores: Moment,
+    pub requests_total: u64,
+    /// The last index that the log was asked to compact.
+    compacted: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Standing {
+    /// The ledger has not been compared with the log since either was opened.
+    #[default]
+    Unchecked,
+    /// The ledger is far behind, or held up by a damaged entry.
+    Lagging,
+    InStep,
+    /// The log is not here, and has not been since then.
+    Absent(Moment),
+    /// The log cannot be applied, for this reason.
+    Broken(String),
+}
+
+/// What one step applied.
+#[derive(Default)]
+pub struct Step {
+    pub bytes: usize,
+    pub recipients: BTreeSet<MailboxId>,
+    /// Whether another step could be taken at once.
+    pub more: bool,
+}
+
+impl Shard {
+    pub fn loaded(ledger: Ledger, now: Moment) -> Self {
+        Self { ledger: Some(ledger), loaded: true, standing: Standing::Absent(now), ..Self::default() }
+    }
+
+    /// The ledger, if it may be used for requests.
+    pub fn serving(&self) -> Option<&Ledger> {
+        self.ledger.as_ref().filter(|_| self.standing == Standing::InStep)
+    }
+
+    pub fn is_lagging(&self) -> bool {
+        self.standing == Standing::Lagging
+    }
+
+    /// Applies some of what has been committed.
+    pub fn step(
+        &mut self,
+        id: ShardId,
+        now: Moment,
+        replicas: &mut Replicas,
+        keeper: &mut Keeper,
+    ) -> Result<Step, Fault> {
+        let (Some(committed), Some(snapshot)) = (replicas.committed(id), replicas.snapshot(id)) else {
+            if !matches!(self.standing, Standing::Absent(_)) {
+                self.standing = Standing::Absent(now);
+            }
+            return Ok(Step::default());
+        };
+        let ledger = match (&mut self.ledger, &self.standing) {
+            (_, Standing::Broken(_)) => return Ok(Step::default()),
+            (Some(ledger), _) => ledger,
+            (unstarted, _) => {
+                unstarted.insert(keeper.start((snapshot.index, snapshot.term), &snapshot.data)?)
+            }
+        };
+        let checked = matches!(self.standing, Standing::Lagging | Standing::InStep);
+        if replicas.term(id, ledger.applied()) != Some(ledger.applied_term())
+            || !(checked || has_witness(id, ledger, replicas))
+        {
+            return Err(Fault::Mismatch);
+        }
+
+        let mut step = Step::default();
+        let mut held_up = false;
+        if ledger.applied() < committed {
+            match replicas.entries(id, ledger.applied() + 1, committed, STEP_BYTES) {
+                Ok(entries) => step = apply(ledger, &entries, keeper)?,
+                Err(ReadError::Compacted) => return Err(Fault::Mismatch),
+                Err(ReadError::Damaged | ReadError::Absent) => held_up = true,
+            }
+        }
+        let lag = committed.saturating_sub(ledger.applied());
+        step.more = lag > 0 && !held_up;
+        self.standing = if held_up || lag > LAG_ENTRIES_MAX { Standing::Lagging } else { Standing::InStep };
+
+        // The snapshot's counters are fsynced before any segment goes.
+        let forgotten = ledger.forgotten().min(committed).min(ledger.applied());
+        if forgotten > self.compacted
+            && replicas.snapshot(id).is_some_and(|snapshot| snapshot.index < forgotten)
+        {
+            replicas.compact(id, forgotten, ledger.snapshot().into());
+            self.compacted = forgotten;
+        }
+        Ok(step)
+    }
+
+    /// Lets the next step ask again for a compaction that did not happen.
+    pub fn retry_compaction(&mut self) {
+        self.compacted = 0;
+    }
+}
+
+fn apply(ledger: &mut Ledger, entries: &[Entry], keeper: &mut Keeper) -> Result<Step, Fault> {
+    let (mut step, mut items) = (Step::default(), 0);
+    for entry in entries {
+        let record = if entry.kind == KIND_DATA { &entry.data[..] } else { &[] };
+        if let Some(recipient) = ledger.apply(entry.index, entry.term, record)? {
+            step.recipients.insert(recipient);
+            items += 1;
+        }
+        step.bytes += entry.data.len();
+    }
+    keeper.note_applied(items, step.bytes as u64);
+    Ok(step)
+}
+
+/// Whether the log holds the ledger's newest item where the ledger says, as far as can be told.
+fn has_witness(id: ShardId, ledger: &Ledger, replicas: &mut Replicas) -> bool {
+    let Some((index, message)) = ledger.witness() else { return true };
+    let Ok(entries) = replicas.entries(id, index, index, 0) else { return true };
+    entries
+        .iter()
+        .all(|entry| matches!(Record::decode(&entry.data), Ok(Record::Mail(mail)) if mail.id == message))
+}

@@ -1,0 +1,235 @@
+//! All of a member's shards: applying their logs, leading them, and rebuilding their ledgers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, mem, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use swarmpost_base::{MailboxId, Moment, ShardId};
+use swarmpost_replica::{Lead, Replicas};
+use swarmpost_service::Context;
+use swarmpost_wire::mail::{Refusal, Request};
+
+use crate::index::Index;
+use crate::keeper::Keeper;
+use crate::leader::{Asker, Desk, Leader, refused};
+use crate::ledger::{Fault, Ledger, stamp_gap};
+use crate::peer::Outcome;
+use crate::record::Rules;
+use crate::shard::{Shard, Standing};
+
+/// Once a flush has applied this much, shards that are far behind wait for the next.
+const REPLAY_BYTES_PER_FLUSH: usize = 4 << 20;
+/// A busy shard does its chores no more often than this.
+const CHORES_INTERVAL_MIN: Duration = Duration::from_millis(250);
+/// An idle shard does them at least this often.
+const CHORES_INTERVAL_MAX: Duration = Duration::from_secs(60);
+/// A log that is only being reopened is back before its ledger is thrown away.
+const ABSENCE_MAX: Duration = Duration::from_secs(30);
+
+pub struct Shards {
+    pub replicas: Replicas,
+    pub keeper: Keeper,
+    pub held: BTreeMap<ShardId, Shard>,
+    /// Outcomes for the member to deliver.
+    pub outcomes: Vec<(Asker, Outcome)>,
+    pub rebuilds_total: u64,
+    /// Shards to look at in the next flush.
+    due: BTreeSet<ShardId>,
+    /// Shards that may have proposed something since the last flush.
+    proposing: BTreeSet<ShardId>,
+    next_round: Moment,
+}
+
+impl Shards {
+    pub fn new(replicas: Replicas, index: Arc<dyn Index>, now: Moment) -> Self {
+        let (keeper, ledgers) = Keeper::open(index);
+        Self {
+            replicas,
+            keeper,
+            held: ledgers.into_iter().map(|(id, ledger)| (id, Shard::loaded(ledger, now))).collect(),
+            outcomes: Vec::new(),
+            rebuilds_total: 0,
+            due: BTreeSet::new(),
+            proposing: BTreeSet::new(),
+            next_round: now,
+        }
+    }
+
+    /// Brings the shards that have changed up to date. Returns them, each with the mailboxes that got mail.
+    pub fn advance(&mut self, cx: &Context<'_>) -> Vec<(ShardId, BTreeSet<MailboxId>)> {
+        if cx.now.moment >= self.next_round {
+            self.start_round(cx);
+        }
+        let mut due = mem::take(&mut self.due);
+        due.append(&mut self.replicas.take_changed());
+        let (mut changed, mut bytes) = (Vec::new(), 0);
+        for id in due {
+            let shard = self.held.entry(id).or_default();
+            if shard.is_lagging() && (bytes > REPLAY_BYTES_PER_FLUSH || self.keeper.is_behind()) {
+                self.due.insert(id);
+                continue;
+            }
+            let step =
+                shard.step(id, cx.now.moment, &mut self.replicas, &mut self.keeper).unwrap_or_else(|fault| {
+                    self.recover(cx.now.moment, id, &fault);
+                    Default::default()
+                });
+            if step.more {
+                self.due.insert(id);
+            }
+            bytes += step.bytes;
+            self.settle_lead(cx, id);
+            changed.push((id, step.recipients));
+        }
+        changed
+    }
+
+    /// Has every shard looked at, so that idle ones stamp and expire their mail, and forgets those that have left.
+    fn start_round(&mut self, cx: &Context<'_>) {
+        let now = cx.now.moment;
+        self.next_round = now + stamp_gap(&Rules::of(cx.network)).min(CHORES_INTERVAL_MAX);
+        let opening = self.replicas.is_opening();
+        self.held.retain(|_, shard| {
+            let left =
+                !opening && matches!(shard.standing, Standing::Absent(since) if now - since >= ABSENCE_MAX);
+            if left && shard.ledger.is_some() {
+                self.keeper.note_abandoned(now);
+            }
+            !left
+        });
+        self.due.extend(self.held.keys());
+        self.held.values_mut().for_each(Shard::retry_compaction);
+    }
+
+    /// The rules may have changed, and with them how often chores are due.
+    pub fn network_changed(&mut self, cx: &Context<'_>) {
+        self.next_round = self.next_round.min(cx.now.moment + stamp_gap(&Rules::of(cx.network)));
+    }
+
+    /// Releases committed replies, notices a lost lead, and does a leader's chores.
+    fn settle_lead(&mut self, cx: &Context<'_>, id: ShardId) {
+        let Some(shard) = self.held.get_mut(&id) else { return };
+        let lead = self.replicas.lead(cx.now, id);
+        if let (Some(leader), Some(ledger)) = (&mut shard.leader, &shard.ledger) {
+            leader.note_applied(ledger.applied(), |index| self.replicas.term(id, index), &mut self.outcomes);
+        }
+        // During a handover or a lapse of the quorum the term may go on, and the draft with it.
+        let last_term = self.replicas.last_index(id).and_then(|last| self.replicas.term(id, last));
+        let deposed = |leader: &mut Leader| matches!(lead, Lead::At(_)) || last_term != Some(leader.term);
+        if let Some(leader) = shard.leader.take_if(deposed) {
+            leader.resign(&mut self.outcomes);
+        }
+        let decline = matches!(shard.standing, Standing::Lagging | Standing::Broken(_));
+        if mem::replace(&mut shard.declined, decline) != decline {
+            self.replicas.decline_lead(id, decline);
+        }
+        if cx.now.moment >= shard.next_chores {
+            // A refusal needs no handling: the chore is still due next time.
+            let expiring = self.desk(cx, id).is_some_and(|mut desk| desk.do_chores() == Ok(true));
+            if let Some(shard) = self.held.get_mut(&id).filter(|_| !expiring) {
+                shard.next_chores = cx.now.moment + CHORES_INTERVAL_MIN;
+            }
+        }
+    }
+
+    /// `None` unless this node leads the shard, and knows everything in its log.
+    fn desk(&mut self, cx: &Context<'_>, id: ShardId) -> Option<Desk<'_>> {
+        let Lead::Here { term, start } = self.replicas.lead(cx.now, id) else { return None };
+        let shard = self.held.get_mut(&id).filter(|shard| shard.standing == Standing::InStep)?;
+        let ledger = shard.ledger.as_ref().filter(|ledger| ledger.applied() >= start)?;
+        if let Some(leader) = shard.leader.take_if(|leader| leader.term != term) {
+            leader.resign(&mut self.outcomes);
+        }
+        // A new draft is empty, so the ledger must hold whatever one abandoned in this term had proposed.
+        if shard.leader.is_none() && ledger.applied() < self.replicas.last_index(id)? {
+            return None;
+        }
+        self.proposing.insert(id);
+        let leader = shard.leader.get_or_insert_with(|| Leader::new(term));
+        let published = Rules::of(cx.network);
+        Some(Desk { now: cx.now, shard: id, leader, ledger, replicas: &mut self.replicas, published })
+    }
+
+    /// Takes a send, probe or drop as the shard's leader. Its outcome appears in `outcomes`, at once or on its commit.
+    pub fn take(&mut self, cx: &Context<'_>, id: ShardId, asker: Asker, request: &Request) {
+        let outcome = match self.desk(cx, id).map(|mut desk| desk.take(asker, request)) {
+            Some(Ok(None)) => return,
+            Some(Ok(Some(outcome))) => outcome,
+            Some(Err(fault)) => {
+                self.recover(cx.now.moment, id, &fault);
+                Outcome::Deposed
+            }
+            None => match self.replicas.lead(cx.now, id) {
+                Lead::At(leader) => Outcome::NotLeader(Some(leader)),
+                Lead::Here { .. } | Lead::Soon => Outcome::NotLeader(Some(cx.me)),
+                Lead::NoQuorum => Outcome::Done(refused(&request.op, Refusal::NoQuorum)),
+                Lead::Absent => Outcome::NotLeader(None),
+            },
+        };
+        self.outcomes.push((asker, outcome));
+    }
+
+    pub fn count_request(&mut self, id: ShardId) {
+        if let Some(shard) = self.held.get_mut(&id) {
+            shard.requests_total += 1;
+        }
+    }
+
+    /// Throws away what `fault` casts doubt on, to be built again from the log.
+    pub fn recover(&mut self, now: Moment, id: ShardId, fault: &Fault) {
+        let replayed = self.held.get(&id).is_some_and(|shard| !shard.loaded);
+        let standing = match fault {
+            Fault::Unsupported => Standing::Broken(fault.to_string()),
+            Fault::OutOfSequence if replayed => Standing::Broken(fault.to_string()),
+            Fault::OutOfSequence | Fault::Mismatch | Fault::Index(_) => Standing::Unchecked,
+        };
+        match standing {
+            Standing::Unchecked => tracing::info!(shard = %id, %fault, "rebuilding from the log"),
+            _ => tracing::error!(shard = %id, %fault, "this copy cannot be served"),
+        }
+        let everything = matches!(fault, Fault::Index(_));
+        if everything {
+            self.keeper.note_damaged();
+        }
+        for (&id, shard) in self.held.iter_mut().filter(|&(&other, _)| everything || other == id) {
+            if let Some(leader) = shard.leader.take() {
+                leader.resign(&mut self.outcomes);
+            }
+            if shard.ledger.take().is_some_and(|ledger| ledger.was_ever_saved()) {
+                self.keeper.note_abandoned(now);
+            }
+            (shard.standing, shard.loaded) = (standing.clone(), false);
+            self.due.insert(id);
+        }
+        self.rebuilds_total += 1;
+    }
+
+    /// Call before the replicas are flushed.
+    pub fn end_batch(&mut self) {
+        for id in mem::take(&mut self.proposing) {
+            if let Some(leader) = self.held.get_mut(&id).and_then(|shard| shard.leader.as_mut()) {
+                leader.note_flush();
+            }
+        }
+    }
+
+    pub fn save(&mut self, cx: &mut Context<'_>) {
+        self.keeper.save(cx, ledgers(&mut self.held));
+    }
+
+    pub fn save_done(&mut self, now: Moment, result: io::Result<Bytes>) {
+        self.keeper.job_done(now, result, ledgers(&mut self.held));
+    }
+
+    pub fn wake_at(&self, now: Moment) -> Moment {
+        let paused = |id| self.keeper.is_behind() && self.held.get(id).is_some_and(Shard::is_lagging);
+        if !self.due.iter().all(paused) || !self.outcomes.is_empty() {
+            return now;
+        }
+        self.next_round
+    }
+}
+
+fn ledgers(held: &mut BTreeMap<ShardId, Shard>) -> impl Iterator<Item = (ShardId, &mut Ledger)> {
+    held.iter_mut().filter_map(|(&id, shard)| Some((id, shard.ledger.as_mut()?)))
+}
