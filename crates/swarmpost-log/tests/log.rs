@@ -204,3 +204,17 @@ fn lone_entries_of_a_kibibyte_take_under_a_tenth_more_on_disk() {
     }
     assert!(disk.used_bytes() * 10 < 5000 * 1024 * 11, "{}", disk.used_bytes());
 }
+
+#[test]
+fn an_abandoned_writes_entry_does_not_complete_the_batch_that_took_its_place() {
+    let path = "log/1-00000001-2.segment";
+    let (abandoned, disk) = (MemoryDisk::new(), MemoryDisk::new());
+    let mut log = create(&abandoned);
+    let entry_end = log.size_bytes() as usize + 30 + 100;
+    log.append(&[Entry { data: vec![0; 100].into(), ..entry(2, 1, 0) }], state(1, 1)).unwrap();
+    create(&disk).append(&[entry(2, 1, 100)], state(1, 1)).unwrap();
+    let stale = abandoned.shared().read(path).unwrap().unwrap();
+    disk.open(path).unwrap().write_at(&stale[..entry_end], 0).unwrap();
+    let log = open(&disk);
+    assert_eq!((log.last_index(), log.cut_tail()), (1, true));
+}
