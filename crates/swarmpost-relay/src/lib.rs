@@ -1,1 +1,137 @@
 //! The relay's logic: guard and middle.
+//!
+//! A guard sees a worker's link but cannot open its onions. A middle opens one layer and sees the member, but not the
+//! worker. Neither holds mail, and this crate is never told a worker's address.
+
+mod circuits;
+mod guard;
+mod links;
+mod middle;
+mod peers;
+mod spare_timer;
+mod token_bucket;
+
+use std::time::Duration;
+
+use swarmpost_base::{Moment, NodeId, Now};
+use swarmpost_map::NodeRole;
+use swarmpost_service::{Action, Context, Event, Exit, LinkEvent, Role};
+use swarmpost_wire::link::LinkId;
+use swarmpost_wire::peer::PeerFrame;
+use swarmpost_wire::report::RoleReport;
+
+use crate::{guard::Guard, links::Links, middle::Middle, peers::Peers};
+
+/// How long a stopping relay waits for requests that it has passed on.
+const STOP_WAIT: Duration = Duration::from_secs(1);
+const NEVER: Moment = Moment(u64::MAX);
+
+/// A relay.
+#[derive(Default)]
+pub struct Relay {
+    links: Links,
+    guard: Guard,
+    middle: Middle,
+    peers: Peers,
+    exit_by: Option<Moment>,
+}
+
+impl Relay {
+    fn on_frame(&mut self, cx: &mut Context<'_>, from: NodeId, frame: PeerFrame) {
+        self.peers.heard(from, cx.now.moment, frame == PeerFrame::Pong);
+        match (role_of(cx, from), frame) {
+            (Some(NodeRole::Relay), PeerFrame::Forward(circuit, frame)) => {
+                self.middle.on_forward(cx, &mut self.peers, (from, circuit), frame);
+            }
+            (Some(NodeRole::Storage), PeerFrame::Back(circuit, frame)) => {
+                self.middle.on_back(cx, (from, circuit), frame)
+            }
+            (Some(NodeRole::Relay), PeerFrame::Back(circuit, frame)) => {
+                self.guard.on_back(cx, &mut self.peers, (from, circuit), frame);
+            }
+            _ => {}
+        }
+    }
+
+    fn on_link(&mut self, cx: &mut Context<'_>, link: LinkId, event: LinkEvent) {
+        match event {
+            LinkEvent::Opened(hello) => self.links.open(cx, link, hello),
+            LinkEvent::Onion(stream, onion) => {
+                if let Some(allowance) = self.links.allowance(link) {
+                    self.guard.open(cx, &mut self.peers, allowance, (link, stream), onion);
+                }
+            }
+            LinkEvent::Drained(stream, bytes) => self.guard.drained(cx, (link, stream), bytes),
+            LinkEvent::Cancelled(stream) => self.guard.forget(cx, (link, stream)),
+            LinkEvent::Closed => self.drop_link(cx, link),
+        }
+    }
+
+    fn drop_link(&mut self, cx: &mut Context<'_>, link: LinkId) {
+        self.links.forget(link);
+        self.guard.forget_link(cx, link);
+    }
+
+    /// A node that is still connected may only be slow, so it is told.
+    fn drop_circuits_with(&mut self, cx: &mut Context<'_>, node: NodeId, still_connected: bool) {
+        self.guard.on_peer_lost(cx, &mut self.peers, node, still_connected);
+        self.middle.on_peer_lost(cx, node, still_connected);
+    }
+}
+
+impl Role for Relay {
+    fn handle(&mut self, cx: &mut Context<'_>, event: Event) {
+        match event {
+            Event::Peer(from, frame) => self.on_frame(cx, from, frame),
+            Event::PeerUp(node) => self.peers.up(cx, node),
+            Event::PeerDown(node) => {
+                self.peers.down(node);
+                self.drop_circuits_with(cx, node, false);
+            }
+            Event::Link(link, event) => self.on_link(cx, link, event),
+            Event::Stop => {
+                self.links.send_all_away(cx);
+                self.exit_by.get_or_insert(cx.now.moment + STOP_WAIT);
+            }
+            Event::JobDone(..) | Event::Called { .. } | Event::Answered(..) => {}
+        }
+    }
+
+    fn flush(&mut self, cx: &mut Context<'_>) -> Moment {
+        for node in self.peers.check(cx, |node| self.guard.uses(node) || self.middle.uses(node)) {
+            tracing::info!(%node, "a node has fallen silent; dropping its circuits");
+            self.drop_circuits_with(cx, node, true);
+        }
+        while let Some(link) = self.guard.link_to_shed() {
+            self.links.send_away(cx, link);
+            self.drop_link(cx, link);
+        }
+        if self.exit_by.is_some_and(|deadline| deadline <= cx.now.moment || self.guard.unanswered() == 0) {
+            self.exit_by = None;
+            cx.out.push(Action::Exit(Exit::Stopped));
+        }
+        let wake = self.guard.run_timers(cx, &mut self.peers).min(self.links.send_maps(cx));
+        wake.min(self.peers.next_check()).min(self.exit_by.unwrap_or(NEVER))
+    }
+
+    fn network_changed(&mut self, cx: &mut Context<'_>) {
+        self.peers.keep(|node| role_of(cx, node).is_some());
+        for link in self.links.network_changed(cx) {
+            self.drop_link(cx, link);
+        }
+    }
+
+    fn report(&self, _now: Now) -> RoleReport {
+        let metrics =
+            self.links.metrics().into_iter().chain(self.guard.metrics()).chain(self.middle.metrics());
+        RoleReport {
+            ready: self.exit_by.is_none(),
+            metrics: metrics.map(|(name, value)| (name.to_owned(), value)).collect(),
+            ..RoleReport::default()
+        }
+    }
+}
+
+fn role_of(cx: &Context<'_>, node: NodeId) -> Option<NodeRole> {
+    cx.network.roster.nodes.get(&node).map(|record| record.role)
+}

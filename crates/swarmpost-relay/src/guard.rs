@@ -1,0 +1,359 @@
+//! The first hop: passes each onion to a middle, fails over to its spare routes, and paces replies to the worker's link.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, PAYLOAD_BYTES_MAX, REPLY_FRAME_BYTES_MAX, ROUTES_MAX};
+use swarmpost_base::{Moment, NodeId};
+use swarmpost_map::NodeRole;
+use swarmpost_service::{Action, Context, LinkAction};
+use swarmpost_wire::link::{Breakage, Down, LinkId, Onion, Route, StreamId};
+use swarmpost_wire::peer::{Back, CircuitId, Forward};
+
+use crate::circuits::{Leg, forward, legs_with};
+use crate::{NEVER, links::Allowance, peers::Peers, spare_timer::SpareTimer};
+
+const STREAMS_PER_LINK_MAX: usize = 256;
+const UNANSWERED_MAX: usize = 32_768;
+const UNANSWERED_BYTES_MAX: usize = 64 << 20;
+/// Past this, the link with the most waiting is closed, so slow readers cannot exhaust the relay.
+const QUEUED_BYTES_MAX: u64 = 512 << 20;
+const WINDOW_BYTES_MAX: u32 = 2 << 20;
+const CREDIT_STEP_BYTES: u32 = 32 * 1024;
+const BUSY: Breakage = Breakage::Busy { retry_after_ms: 250 };
+/// Workers give up sooner. This only frees what a vanished one left behind.
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(30);
+/// Each onion earns one point and each timed spare costs this many, so overload cannot double itself.
+const SPARE_COST: u32 = 5;
+const SPARE_DEBT_MAX: u32 = 50 * SPARE_COST;
+
+type StreamKey = (LinkId, StreamId);
+
+#[derive(Default)]
+pub struct Guard {
+    streams: BTreeMap<StreamKey, Stream>,
+    streams_per_link: BTreeMap<LinkId, usize>,
+    legs: BTreeMap<Leg, Attempt>,
+    timers: BTreeSet<(Moment, StreamKey)>,
+    spare_timer: SpareTimer,
+    spare_debt: u32,
+    unanswered_bytes: usize,
+    queued_bytes: u64,
+    circuits_total: u64,
+    spares_total: u64,
+    busy_total: u64,
+}
+
+struct Attempt {
+    stream: StreamKey,
+    route: u8,
+    sent_at: Moment,
+}
+
+enum Stream {
+    Asking(Asking),
+    Flowing(Flow),
+    /// The last reply is with the transport, which has yet to take this many bytes.
+    Ending(u32),
+}
+
+struct Asking {
+    payload: Bytes,
+    /// Routes not yet tried, with their places, last first.
+    untried: Vec<(u8, Route)>,
+    legs: Vec<Leg>,
+    has_left: bool,
+    timer: Moment,
+}
+
+struct Flow {
+    leg: Leg,
+    window_bytes: u32,
+    queued_bytes: u32,
+    /// Drained, but not yet given back as credit.
+    owed_bytes: u32,
+    /// Drained since the window last grew.
+    drained_bytes: u32,
+}
+
+impl Stream {
+    fn queued_bytes(&self) -> u64 {
+        match self {
+            Self::Asking(_) => 0,
+            Self::Flowing(Flow { queued_bytes, .. }) | Self::Ending(queued_bytes) => (*queued_bytes).into(),
+        }
+    }
+}
+
+impl Guard {
+    pub fn open(
+        &mut self,
+        cx: &mut Context<'_>,
+        peers: &mut Peers,
+        allowance: &mut Allowance,
+        key: StreamKey,
+        onion: Onion,
+    ) {
+        self.forget(cx, key);
+        if onion.routes.len() > ROUTES_MAX || onion.payload.len() > PAYLOAD_BYTES_MAX {
+            return down(cx, key, Down::Broken(Breakage::NoRoute));
+        }
+        let full = self.unanswered() >= UNANSWERED_MAX || self.unanswered_bytes >= UNANSWERED_BYTES_MAX;
+        let open = self.streams_per_link.entry(key.0).or_default();
+        if full || *open >= STREAMS_PER_LINK_MAX || !allowance.take(cx.now.moment) {
+            self.busy_total += 1;
+            return down(cx, key, Down::Broken(BUSY));
+        }
+        *open += 1;
+        self.spare_debt = self.spare_debt.saturating_sub(1);
+        self.unanswered_bytes += onion.payload.len();
+        let untried =
+            onion.routes.into_iter().enumerate().map(|(place, route)| (place as u8, route)).rev().collect();
+        let asking =
+            Asking { payload: onion.payload, untried, legs: Vec::new(), has_left: false, timer: NEVER };
+        self.streams.insert(key, Stream::Asking(asking));
+        self.try_next_route(cx, peers, key);
+    }
+
+    pub fn on_back(&mut self, cx: &mut Context<'_>, peers: &mut Peers, leg: Leg, frame: Back) {
+        let Back::Reply { sealed, last } = frame else { return self.leg_failed(cx, peers, leg) };
+        let Some(&Attempt { stream: key, route, sent_at }) = self.legs.get(&leg) else { return };
+        if let Some(Stream::Asking(asking)) = self.streams.get_mut(&key) {
+            self.spare_timer.observe(
+                asking.payload.len(),
+                (cx.now.moment - sent_at).saturating_sub(peers.round_trip(leg.0)),
+            );
+            asking.legs.retain(|&other| other != leg);
+            let flow = Flow {
+                leg,
+                window_bytes: CIRCUIT_WINDOW_BYTES,
+                queued_bytes: 0,
+                owed_bytes: 0,
+                drained_bytes: 0,
+            };
+            let asked = self.streams.insert(key, Stream::Flowing(flow)).expect("found above");
+            self.release(cx, key, asked);
+        }
+        let Some(stream) = self.streams.get_mut(&key) else { return };
+        let Stream::Flowing(flow) = stream else { return };
+        // A member may finish the frame that uses up its credit, and a middle may add its own last word.
+        if sealed.len() > REPLY_FRAME_BYTES_MAX
+            || flow.queued_bytes > flow.window_bytes + REPLY_FRAME_BYTES_MAX as u32
+        {
+            return self.break_stream(cx, key, Breakage::Lost);
+        }
+        flow.queued_bytes += sealed.len() as u32;
+        self.queued_bytes += sealed.len() as u64;
+        if last {
+            *stream = Stream::Ending(flow.queued_bytes);
+            self.legs.remove(&leg);
+        }
+        down(cx, key, Down::Reply { route, sealed, last });
+    }
+
+    pub fn drained(&mut self, cx: &mut Context<'_>, key: StreamKey, bytes: u32) {
+        let Some(stream) = self.streams.get_mut(&key) else { return };
+        let bytes = bytes.min(stream.queued_bytes() as u32);
+        self.queued_bytes -= u64::from(bytes);
+        match stream {
+            Stream::Asking(_) => {}
+            Stream::Flowing(flow) => flow.drain(cx, bytes),
+            Stream::Ending(left) => {
+                *left -= bytes;
+                if *left == 0 {
+                    self.forget(cx, key);
+                }
+            }
+        }
+    }
+
+    /// Drops a stream without a word to the worker.
+    pub fn forget(&mut self, cx: &mut Context<'_>, key: StreamKey) {
+        if let Some(stream) = self.streams.remove(&key) {
+            self.streams_per_link.entry(key.0).and_modify(|open| *open -= 1);
+            self.release(cx, key, stream);
+        }
+    }
+
+    pub fn forget_link(&mut self, cx: &mut Context<'_>, link: LinkId) {
+        while let Some((&key, _)) =
+            self.streams.range((link, StreamId(0))..=(link, StreamId(u64::MAX))).next()
+        {
+            self.forget(cx, key);
+        }
+        self.streams_per_link.remove(&link);
+    }
+
+    pub fn on_peer_lost(
+        &mut self,
+        cx: &mut Context<'_>,
+        peers: &mut Peers,
+        node: NodeId,
+        still_connected: bool,
+    ) {
+        for leg in legs_with(&self.legs, node).collect::<Vec<_>>() {
+            self.leg_failed(cx, peers, leg);
+            if still_connected {
+                forward(cx, leg, Forward::Close);
+            }
+        }
+    }
+
+    /// Sends the spares that are due, and returns when the next is.
+    pub fn run_timers(&mut self, cx: &mut Context<'_>, peers: &mut Peers) -> Moment {
+        while let Some(&(at, key)) = self.timers.first() {
+            if at > cx.now.moment {
+                return at;
+            }
+            let Some(Stream::Asking(asking)) = self.streams.get_mut(&key) else {
+                unreachable!("timers end with the asking")
+            };
+            if asking.untried.is_empty() {
+                self.break_stream(cx, key, Breakage::Lost);
+                continue;
+            }
+            if self.spare_debt >= SPARE_DEBT_MAX {
+                asking.untried.clear();
+            } else {
+                self.spare_debt += SPARE_COST;
+            }
+            self.try_next_route(cx, peers, key);
+        }
+        NEVER
+    }
+
+    /// The link to close, if replies that workers are not taking have outgrown their limit.
+    pub fn link_to_shed(&self) -> Option<LinkId> {
+        if self.queued_bytes <= QUEUED_BYTES_MAX {
+            return None;
+        }
+        let mut by_link = BTreeMap::new();
+        self.streams
+            .iter()
+            .for_each(|((link, _), stream)| *by_link.entry(*link).or_insert(0) += stream.queued_bytes());
+        by_link.into_iter().max_by_key(|&(_, bytes)| bytes).map(|(link, _)| link)
+    }
+
+    pub fn uses(&self, node: NodeId) -> bool {
+        legs_with(&self.legs, node).next().is_some()
+    }
+
+    pub fn unanswered(&self) -> usize {
+        self.timers.len()
+    }
+
+    pub fn metrics(&self) -> [(&'static str, u64); 5] {
+        [
+            ("guard_streams", self.streams.len() as u64),
+            ("guard_queued_bytes", self.queued_bytes),
+            ("guard_circuits_opened_total", self.circuits_total),
+            ("guard_spare_routes_total", self.spares_total),
+            ("guard_onions_pushed_back_total", self.busy_total),
+        ]
+    }
+
+    /// Sends the payload by the next usable route. With none left, waits for those under way or gives up.
+    fn try_next_route(&mut self, cx: &mut Context<'_>, peers: &mut Peers, key: StreamKey) {
+        let Some(Stream::Asking(asking)) = self.streams.get_mut(&key) else { return };
+        let now = cx.now.moment;
+        let mut wait = ANSWER_WAIT_MAX;
+        let usable = |(_, route): &(u8, Route)| may_be_middle(cx, route.middle) && peers.usable(route.middle);
+        if let Some((route, Route { middle, header })) =
+            std::iter::from_fn(|| asking.untried.pop()).find(usable)
+        {
+            self.circuits_total += 1;
+            let leg = (middle, CircuitId(self.circuits_total));
+            self.legs.insert(leg, Attempt { stream: key, route, sent_at: now });
+            asking.legs.push(leg);
+            peers.expect(middle, now);
+            forward(cx, leg, Forward::Open { header, payload: asking.payload.clone() });
+            if std::mem::replace(&mut asking.has_left, true) {
+                self.spares_total += 1;
+                down(cx, key, Down::Spare);
+            }
+            if !asking.untried.is_empty() {
+                wait = peers.round_trip(middle) + self.spare_timer.wait(asking.payload.len());
+            }
+        } else if asking.legs.is_empty() {
+            let why = if asking.has_left { Breakage::Lost } else { Breakage::NoRoute };
+            return self.break_stream(cx, key, why);
+        }
+        self.timers.remove(&(asking.timer, key));
+        asking.timer = now + wait;
+        self.timers.insert((asking.timer, key));
+    }
+
+    fn leg_failed(&mut self, cx: &mut Context<'_>, peers: &mut Peers, leg: Leg) {
+        let Some(Attempt { stream: key, .. }) = self.legs.remove(&leg) else { return };
+        match self.streams.get_mut(&key) {
+            Some(Stream::Asking(asking)) => {
+                asking.legs.retain(|&other| other != leg);
+                self.try_next_route(cx, peers, key);
+            }
+            _ => self.break_stream(cx, key, Breakage::Lost),
+        }
+    }
+
+    fn break_stream(&mut self, cx: &mut Context<'_>, key: StreamKey, why: Breakage) {
+        down(cx, key, Down::Broken(why));
+        match self.streams.get(&key).map_or(0, Stream::queued_bytes) {
+            0 => self.forget(cx, key),
+            // What is queued still reaches the worker, so it still counts against the limits.
+            queued => {
+                let broken =
+                    self.streams.insert(key, Stream::Ending(queued as u32)).expect("it has bytes queued");
+                self.release(cx, key, broken);
+                self.queued_bytes += queued;
+            }
+        }
+    }
+
+    /// Closes a stream's circuits, and gives back what it was counted for.
+    fn release(&mut self, cx: &mut Context<'_>, key: StreamKey, stream: Stream) {
+        self.queued_bytes -= stream.queued_bytes();
+        let legs = match &stream {
+            Stream::Asking(asking) => {
+                self.timers.remove(&(asking.timer, key));
+                self.unanswered_bytes -= asking.payload.len();
+                &asking.legs[..]
+            }
+            Stream::Flowing(flow) => std::slice::from_ref(&flow.leg),
+            Stream::Ending(_) => &[],
+        };
+        for &leg in legs {
+            if self.legs.remove(&leg).is_some() {
+                forward(cx, leg, Forward::Close);
+            }
+        }
+    }
+}
+
+impl Flow {
+    fn drain(&mut self, cx: &mut Context<'_>, bytes: u32) {
+        self.queued_bytes -= bytes;
+        self.owed_bytes += bytes;
+        self.drained_bytes = self.drained_bytes.saturating_add(bytes);
+        // A link that has emptied its queue after taking a whole window is waiting for the member, so the window doubles.
+        if self.queued_bytes == 0 && self.drained_bytes >= self.window_bytes {
+            let growth = self.window_bytes.min(WINDOW_BYTES_MAX - self.window_bytes);
+            self.window_bytes += growth;
+            self.owed_bytes += growth;
+            self.drained_bytes = 0;
+        }
+        if self.owed_bytes >= CREDIT_STEP_BYTES {
+            forward(cx, self.leg, Forward::Credit(std::mem::take(&mut self.owed_bytes)));
+        }
+    }
+}
+
+/// Only a relay in the roster, on another host: a worker cannot use a guard to reach anything else.
+fn may_be_middle(cx: &Context<'_>, node: NodeId) -> bool {
+    let nodes = &cx.network.roster.nodes;
+    let my_host = nodes.get(&cx.me).map(|me| me.host);
+    nodes.get(&node).is_some_and(|middle| middle.role == NodeRole::Relay && Some(middle.host) != my_host)
+}
+
+fn down(cx: &mut Context<'_>, (link, stream): StreamKey, frame: Down) {
+    cx.out.push(Action::Link(link, LinkAction::Down(stream, frame)));
+}

@@ -1,0 +1,133 @@
+//! The middle hop: peels a layer, passes the rest to a storage node, and wraps what comes back. It buffers nothing.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use swarmpost_base::NodeId;
+use swarmpost_map::NodeRole;
+use swarmpost_onion::{MiddleCircuit, MiddleFailure, PeelError};
+use swarmpost_service::Context;
+use swarmpost_wire::peer::{Back, CircuitId, Forward};
+
+use crate::circuits::{Leg, back, forward, legs_with};
+use crate::{peers::Peers, role_of};
+
+const CIRCUITS_MAX: usize = 200_000;
+
+#[derive(Default)]
+pub struct Middle {
+    by_guard: BTreeMap<Leg, Leg>,
+    by_member: BTreeMap<Leg, Circuit>,
+    opened_total: u64,
+    failed_total: u64,
+    unreadable_total: u64,
+    replayed_total: u64,
+}
+
+struct Circuit {
+    guard: Leg,
+    layer: Box<MiddleCircuit>,
+}
+
+impl Middle {
+    pub fn on_forward(&mut self, cx: &mut Context<'_>, peers: &mut Peers, guard: Leg, frame: Forward) {
+        match frame {
+            Forward::Open { header, payload } => self.open(cx, peers, guard, &header, payload),
+            Forward::Credit(_) => {
+                if let Some(&member) = self.by_guard.get(&guard) {
+                    forward(cx, member, frame);
+                }
+            }
+            Forward::Close => self.close(cx, guard),
+        }
+    }
+
+    pub fn on_back(&mut self, cx: &mut Context<'_>, member: Leg, frame: Back) {
+        let Back::Reply { sealed, last } = frame else { return self.fail(cx, member, MiddleFailure::Reset) };
+        let Some(circuit) = self.by_member.get_mut(&member) else { return };
+        back(cx, circuit.guard, Back::Reply { sealed: circuit.layer.wrap(&sealed), last });
+        if last {
+            self.remove(member);
+        }
+    }
+
+    pub fn on_peer_lost(&mut self, cx: &mut Context<'_>, node: NodeId, still_connected: bool) {
+        for member in legs_with(&self.by_member, node).collect::<Vec<_>>() {
+            self.fail(cx, member, MiddleFailure::Lost);
+            if still_connected {
+                forward(cx, member, Forward::Close);
+            }
+        }
+        for guard in legs_with(&self.by_guard, node).collect::<Vec<_>>() {
+            self.close(cx, guard);
+            if still_connected {
+                back(cx, guard, Back::Reset);
+            }
+        }
+    }
+
+    pub fn uses(&self, node: NodeId) -> bool {
+        legs_with(&self.by_member, node).chain(legs_with(&self.by_guard, node)).next().is_some()
+    }
+
+    pub fn metrics(&self) -> [(&'static str, u64); 5] {
+        [
+            ("middle_circuits", self.by_member.len() as u64),
+            ("middle_circuits_opened_total", self.opened_total),
+            ("middle_circuits_failed_total", self.failed_total),
+            ("middle_onions_unreadable_total", self.unreadable_total),
+            ("middle_onions_replayed_total", self.replayed_total),
+        ]
+    }
+
+    fn open(&mut self, cx: &mut Context<'_>, peers: &mut Peers, guard: Leg, header: &[u8], payload: Bytes) {
+        self.close(cx, guard);
+        let peeled = match cx.keyring.peel_middle(header, payload, cx.random) {
+            Ok(peeled) => peeled,
+            Err(error) => {
+                match error {
+                    PeelError::Unreadable => self.unreadable_total += 1,
+                    PeelError::Replayed => self.replayed_total += 1,
+                }
+                return back(cx, guard, Back::Reset);
+            }
+        };
+        if role_of(cx, peeled.member) != Some(NodeRole::Storage) || !peers.usable(peeled.member) {
+            return self.report(cx, guard, peeled.circuit, MiddleFailure::Unreachable);
+        }
+        if self.by_member.len() >= CIRCUITS_MAX {
+            return self.report(cx, guard, peeled.circuit, MiddleFailure::Busy);
+        }
+        self.opened_total += 1;
+        let member = (peeled.member, CircuitId(self.opened_total));
+        self.by_guard.insert(guard, member);
+        self.by_member.insert(member, Circuit { guard, layer: Box::new(peeled.circuit) });
+        peers.watch(guard.0, cx.now.moment);
+        peers.expect(member.0, cx.now.moment);
+        forward(cx, member, Forward::Open { header: peeled.header, payload: peeled.payload });
+    }
+
+    fn close(&mut self, cx: &mut Context<'_>, guard: Leg) {
+        if let Some(&member) = self.by_guard.get(&guard) {
+            self.remove(member);
+            forward(cx, member, Forward::Close);
+        }
+    }
+
+    fn fail(&mut self, cx: &mut Context<'_>, member: Leg, failure: MiddleFailure) {
+        if let Some(circuit) = self.remove(member) {
+            self.report(cx, circuit.guard, *circuit.layer, failure);
+        }
+    }
+
+    fn report(&mut self, cx: &mut Context<'_>, guard: Leg, layer: MiddleCircuit, failure: MiddleFailure) {
+        self.failed_total += 1;
+        back(cx, guard, Back::Reply { sealed: layer.fail(failure), last: true });
+    }
+
+    fn remove(&mut self, member: Leg) -> Option<Circuit> {
+        let circuit = self.by_member.remove(&member)?;
+        self.by_guard.remove(&circuit.guard);
+        Some(circuit)
+    }
+}

@@ -1,0 +1,134 @@
+//! Which nodes are worth sending to. Only those with circuits are pinged, so an idle fleet is quiet.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use swarmpost_base::{Moment, NodeId};
+use swarmpost_map::NodeRole;
+use swarmpost_service::Context;
+use swarmpost_wire::peer::PeerFrame;
+
+use crate::{NEVER, role_of};
+
+const CHECK_EVERY: Duration = Duration::from_millis(250);
+/// A node that owes a reply is pinged after this much silence.
+const PING_AFTER_OWING: Duration = Duration::from_millis(600);
+/// One that only carries subscriptions, after this much.
+const PING_AFTER_IDLE: Duration = Duration::from_secs(10);
+/// A ping unanswered for this long steers new circuits away.
+const AVOID_AFTER: Duration = Duration::from_millis(1200);
+/// For this long, and its circuits are dropped, so that their readers resume elsewhere.
+const DROP_AFTER: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub struct Peers {
+    all: BTreeMap<NodeId, Peer>,
+    watched: BTreeSet<NodeId>,
+    checked_at: Moment,
+}
+
+#[derive(Default)]
+struct Peer {
+    avoided: bool,
+    heard_at: Moment,
+    owing_since: Option<Moment>,
+    /// When the ping was sent that nothing has followed yet.
+    pinged_at: Option<Moment>,
+    /// The same, but only a pong clears it.
+    timing_since: Option<Moment>,
+    round_trip: Option<Duration>,
+}
+
+impl Peer {
+    fn ping(&mut self, cx: &mut Context<'_>, node: NodeId) {
+        self.pinged_at = Some(cx.now.moment);
+        self.timing_since.get_or_insert(cx.now.moment);
+        cx.send(node, PeerFrame::Ping);
+    }
+}
+
+impl Peers {
+    pub fn usable(&self, node: NodeId) -> bool {
+        self.all.get(&node).is_none_or(|peer| !peer.avoided)
+    }
+
+    /// The least round trip seen to `node`, or zero.
+    pub fn round_trip(&self, node: NodeId) -> Duration {
+        self.all.get(&node).and_then(|peer| peer.round_trip).unwrap_or_default()
+    }
+
+    /// A circuit to `node` has been opened, so it owes a reply.
+    pub fn expect(&mut self, node: NodeId, now: Moment) {
+        self.all.entry(node).or_default().owing_since.get_or_insert(now);
+        self.watch(node, now);
+    }
+
+    /// A circuit depends on `node`.
+    pub fn watch(&mut self, node: NodeId, now: Moment) {
+        if self.watched.is_empty() {
+            self.checked_at = now;
+        }
+        self.watched.insert(node);
+    }
+
+    pub fn heard(&mut self, node: NodeId, now: Moment, pong: bool) {
+        let peer = self.all.entry(node).or_default();
+        (peer.avoided, peer.heard_at, peer.owing_since, peer.pinged_at) = (false, now, None, None);
+        if let Some(since) = peer.timing_since.take_if(|_| pong) {
+            peer.round_trip = Some(peer.round_trip.unwrap_or(AVOID_AFTER).min(now - since));
+        }
+    }
+
+    pub fn up(&mut self, cx: &mut Context<'_>, node: NodeId) {
+        let peer =
+            self.all.entry(node).insert_entry(Peer { heard_at: cx.now.moment, ..Peer::default() }).into_mut();
+        if role_of(cx, node) == Some(NodeRole::Relay) {
+            peer.ping(cx, node);
+        }
+    }
+
+    pub fn down(&mut self, node: NodeId) {
+        self.all.insert(node, Peer { avoided: true, ..Peer::default() });
+        self.watched.remove(&node);
+    }
+
+    pub fn keep(&mut self, admitted: impl Fn(NodeId) -> bool) {
+        self.all.retain(|&node, _| admitted(node) || self.watched.contains(&node));
+    }
+
+    pub fn next_check(&self) -> Moment {
+        if self.watched.is_empty() { NEVER } else { self.checked_at + CHECK_EVERY }
+    }
+
+    /// Pings quiet nodes, and returns those whose circuits should be dropped.
+    pub fn check(&mut self, cx: &mut Context<'_>, in_use: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        let now = cx.now.moment;
+        let mut silent = Vec::new();
+        if now < self.next_check() {
+            return silent;
+        }
+        // If this node was itself stalled, the answers may be waiting unread.
+        let stalled = now - self.next_check() > PING_AFTER_OWING;
+        self.checked_at = now;
+        self.watched.retain(|&node| {
+            let peer = self.all.entry(node).or_default();
+            match peer.pinged_at {
+                Some(_) if stalled => peer.pinged_at = Some(now),
+                Some(at) if now - at >= DROP_AFTER => {
+                    silent.extend(in_use(node).then_some(node));
+                    peer.ping(cx, node);
+                }
+                Some(at) => peer.avoided |= now - at >= AVOID_AFTER,
+                None if peer.owing_since.is_some_and(|since| now - since >= PING_AFTER_OWING) => {
+                    peer.ping(cx, node)
+                }
+                None if peer.owing_since.is_some() => {}
+                None if !in_use(node) => return false,
+                None if now - peer.heard_at >= PING_AFTER_IDLE => peer.ping(cx, node),
+                None => {}
+            }
+            true
+        });
+        silent
+    }
+}
