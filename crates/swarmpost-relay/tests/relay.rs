@@ -1,0 +1,258 @@
+//! One relay, driven event by event. Nodes 1 to 5 store mail, and 6 to 9 relay.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, REPLY_FRAME_BYTES_MAX};
+use swarmpost_base::{MailboxId, Moment, NodeId, Now, PublicKey, Random, WallTime};
+use swarmpost_disk::MemoryDisk;
+use swarmpost_map::{Pass, testing::TestNetwork};
+use swarmpost_onion::{Hop, Keyring, MiddleFailure, Path, ReadError, ReplyReader};
+use swarmpost_relay::Relay;
+use swarmpost_service::{Action, Context, Event, JobId, LinkAction, LinkEvent, Role};
+use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Onion, Route, StreamId};
+use swarmpost_wire::mail::{Op, Request};
+use swarmpost_wire::peer::{Back, CircuitId, Forward, PeerFrame};
+
+const ME: NodeId = NodeId(6);
+const LINK: LinkId = LinkId(1);
+
+struct Bench {
+    relay: Relay,
+    network: TestNetwork,
+    keyring: Keyring,
+    random: Random,
+    now: Moment,
+}
+
+#[derive(Debug, Default)]
+struct Output {
+    sent: Vec<(u32, PeerFrame)>,
+    downs: Vec<Down>,
+    notices: Vec<Notice>,
+    closed: bool,
+}
+
+impl Output {
+    fn opened(&self) -> Vec<(u32, CircuitId)> {
+        let open = |(node, frame): &(u32, PeerFrame)| match frame {
+            PeerFrame::Forward(circuit, Forward::Open { .. }) => Some((*node, *circuit)),
+            _ => None,
+        };
+        self.sent.iter().filter_map(open).collect()
+    }
+}
+
+impl Bench {
+    /// A relay with one worker connected.
+    fn new() -> Self {
+        let mut random = Random::seed_from_u64(1);
+        let keyring = Keyring::open(MemoryDisk::new().shared(), &mut random).unwrap();
+        let mut bench = Self {
+            relay: Relay::default(),
+            network: TestNetwork::new(4, 1, 5, 4),
+            keyring,
+            random,
+            now: Moment(0),
+        };
+        let hello = Hello { pass: bench.network.invite.pass, map_version: 0 };
+        let greeted = bench.event(Event::Link(LINK, LinkEvent::Opened(hello)));
+        assert!(matches!(greeted.notices[..], [Notice::Welcome { .. }, Notice::Map(_)]));
+        bench
+    }
+
+    fn step(&mut self, act: impl FnOnce(&mut Relay, &mut Context<'_>)) -> Output {
+        let mut out = Vec::new();
+        let cx = &mut Context {
+            now: Now { moment: self.now, wall: WallTime(0) },
+            me: ME,
+            network: &self.network.network,
+            keyring: &mut self.keyring,
+            random: &mut self.random,
+            last_job: &mut JobId(0),
+            out: &mut out,
+        };
+        act(&mut self.relay, cx);
+        self.relay.flush(cx);
+        let mut output = Output::default();
+        for action in out {
+            match action {
+                Action::Send(node, _, frame) => output.sent.push((node.0, frame)),
+                Action::Link(_, LinkAction::Down(_, frame)) => output.downs.push(frame),
+                Action::Link(_, LinkAction::Notice(notice)) => output.notices.push(notice),
+                Action::Link(_, LinkAction::Close) => output.closed = true,
+                _ => panic!("a relay does nothing else"),
+            }
+        }
+        output
+    }
+
+    fn event(&mut self, event: Event) -> Output {
+        self.step(|relay, cx| relay.handle(cx, event))
+    }
+
+    fn wait(&mut self, millis: u64) -> Output {
+        let mut all = Output::default();
+        for _ in 0..millis / 10 {
+            self.now = self.now + Duration::from_millis(10);
+            let output = self.step(|_, _| {});
+            all.sent.extend(output.sent);
+            all.downs.extend(output.downs);
+        }
+        all
+    }
+
+    fn ask(&mut self, stream: u64, middles: &[u32]) -> Output {
+        let routes =
+            middles.iter().map(|&middle| Route { middle: NodeId(middle), header: Bytes::new() }).collect();
+        self.event(Event::Link(
+            LINK,
+            LinkEvent::Onion(StreamId(stream), Onion { bulk: false, routes, payload: vec![0; 512].into() }),
+        ))
+    }
+
+    fn reply(&mut self, (node, circuit): (u32, CircuitId), bytes: usize, last: bool) -> Output {
+        self.event(Event::Peer(
+            NodeId(node),
+            PeerFrame::Back(circuit, Back::Reply { sealed: vec![0; bytes].into(), last }),
+        ))
+    }
+
+    fn drain(&mut self, stream: u64, bytes: usize) -> Output {
+        self.event(Event::Link(LINK, LinkEvent::Drained(StreamId(stream), bytes as u32)))
+    }
+
+    /// Makes this relay the middle of an onion from `guard` to `member`.
+    fn pass_on(&mut self, guard: u32, member: u32) -> (Output, ReplyReader) {
+        let key = self.keyring.newest();
+        let path = Path { middle: Hop { node: ME, key }, member: Hop { node: NodeId(member), key } };
+        let request = Request { mailbox: MailboxId(PublicKey([1; 32])), op: Op::Probe(Vec::new()) };
+        let (mut onion, reader) =
+            swarmpost_onion::seal(&request, None, &[path], false, &mut self.random).unwrap();
+        let open = Forward::Open { header: onion.routes.remove(0).header, payload: onion.payload };
+        (self.event(Event::Peer(NodeId(guard), PeerFrame::Forward(CircuitId(1), open))), reader)
+    }
+
+    fn metric(&self, name: &str) -> u64 {
+        let report = self.relay.report(Now { moment: self.now, wall: WallTime(0) });
+        report.metrics.iter().find(|metric| metric.0 == name).unwrap().1
+    }
+}
+
+fn failure_in(output: &Output, reader: &mut ReplyReader) -> ReadError {
+    let sealed = output.sent.iter().find_map(|(_, frame)| match frame {
+        PeerFrame::Back(_, Back::Reply { sealed, last: true }) => Some(sealed),
+        _ => None,
+    });
+    reader.read(0, sealed.unwrap()).unwrap_err()
+}
+
+#[test]
+fn a_link_needs_a_pass_and_closes_when_it_is_revoked() {
+    let mut bench = Bench::new();
+    let refused =
+        bench.event(Event::Link(LinkId(2), LinkEvent::Opened(Hello { pass: Pass([0; 16]), map_version: 0 })));
+    assert!(refused.closed && refused.notices == [Notice::BadPass]);
+    bench.network.change(|_, roster| roster.passes.clear());
+    let revoked = bench.step(|relay, cx| relay.network_changed(cx));
+    assert!(revoked.closed && revoked.notices == [Notice::BadPass]);
+    assert!(bench.ask(1, &[7]).sent.is_empty());
+}
+
+#[test]
+fn a_guard_reaches_only_other_relays_in_the_roster() {
+    let mut bench = Bench::new();
+    let output = bench.ask(1, &[1, ME.0, 99]);
+    assert!(output.sent.is_empty());
+    assert_eq!(output.downs, [Down::Broken(Breakage::NoRoute)]);
+}
+
+#[test]
+fn silence_sends_the_spare_and_the_first_reply_wins() {
+    let mut bench = Bench::new();
+    let first = bench.ask(1, &[7, 8]).opened()[0];
+    let waited = bench.wait(700);
+    assert_eq!(waited.downs, [Down::Spare]);
+    let won = bench.reply(waited.opened()[0], 128, true);
+    assert!(matches!(won.downs[..], [Down::Reply { route: 1, last: true, .. }]));
+    assert_eq!(won.sent, [(7, PeerFrame::Forward(first.1, Forward::Close))]);
+    assert!(bench.reply(first, 128, true).downs.is_empty());
+    bench.drain(1, 128);
+    assert_eq!((bench.metric("guard_streams"), bench.metric("guard_queued_bytes")), (0, 0));
+}
+
+#[test]
+fn the_spare_timer_follows_the_replies_seen() {
+    let mut bench = Bench::new();
+    for stream in 0..32 {
+        let leg = bench.ask(stream, &[7]).opened()[0];
+        bench.wait(50);
+        bench.reply(leg, 128, true);
+    }
+    bench.ask(32, &[7, 8]);
+    assert!(bench.wait(60).downs.is_empty());
+    assert_eq!(bench.wait(20).downs, [Down::Spare]);
+}
+
+#[test]
+fn spares_have_a_budget() {
+    let mut bench = Bench::new();
+    (0..200).for_each(|stream| drop(bench.ask(stream, &[7, 8])));
+    assert_eq!(bench.wait(700).opened().len(), 50);
+}
+
+#[test]
+fn a_dead_middle_is_passed_over_at_once() {
+    let mut bench = Bench::new();
+    bench.ask(1, &[7, 8]);
+    assert_eq!(bench.event(Event::PeerDown(NodeId(7))).opened()[0].0, 8);
+    let skipped = bench.ask(2, &[7, 9]);
+    assert!(skipped.downs.is_empty() && skipped.opened()[0].0 == 9);
+    assert_eq!(bench.event(Event::PeerDown(NodeId(8))).downs, [Down::Broken(Breakage::Lost)]);
+}
+
+#[test]
+fn credit_follows_the_link_and_is_enforced() {
+    let mut bench = Bench::new();
+    let leg = bench.ask(1, &[7]).opened()[0];
+    let window_frames = CIRCUIT_WINDOW_BYTES as usize / REPLY_FRAME_BYTES_MAX;
+    (0..window_frames).for_each(|_| assert!(bench.reply(leg, REPLY_FRAME_BYTES_MAX, false).sent.is_empty()));
+    assert_eq!(bench.drain(1, 40_000).sent, [(7, PeerFrame::Forward(leg.1, Forward::Credit(40_000)))]);
+    let flood: Vec<_> =
+        (0..window_frames).flat_map(|_| bench.reply(leg, REPLY_FRAME_BYTES_MAX, false).downs).collect();
+    assert!(flood.len() < window_frames && flood.last() == Some(&Down::Broken(Breakage::Lost)));
+    bench.event(Event::Link(LINK, LinkEvent::Closed));
+    assert_eq!((bench.metric("guard_streams"), bench.metric("guard_queued_bytes")), (0, 0));
+}
+
+#[test]
+fn a_link_past_its_stream_limit_is_pushed_back() {
+    let mut bench = Bench::new();
+    (0..256).for_each(|stream| assert!(bench.ask(stream, &[7]).downs.is_empty()));
+    assert!(matches!(bench.ask(256, &[7]).downs[..], [Down::Broken(Breakage::Busy { .. })]));
+}
+
+#[test]
+fn a_middle_joins_only_a_relay_to_a_storage_node() {
+    let mut bench = Bench::new();
+    assert!(bench.pass_on(2, 1).0.sent.is_empty());
+    for not_storage in [8, 99] {
+        let (output, mut reader) = bench.pass_on(7, not_storage);
+        assert_eq!(failure_in(&output, &mut reader), ReadError::Middle(MiddleFailure::Unreachable));
+    }
+}
+
+#[test]
+fn a_middle_reports_a_member_that_falls_silent_until_it_speaks_again() {
+    let mut bench = Bench::new();
+    let (output, mut reader) = bench.pass_on(7, 1);
+    assert_eq!(output.opened()[0].0, 1);
+    let waited = bench.wait(5500);
+    assert!(waited.sent.contains(&(1, PeerFrame::Ping)));
+    assert_eq!(failure_in(&waited, &mut reader), ReadError::Middle(MiddleFailure::Lost));
+    let (output, mut reader) = bench.pass_on(7, 1);
+    assert_eq!(failure_in(&output, &mut reader), ReadError::Middle(MiddleFailure::Unreachable));
+    bench.event(Event::Peer(NodeId(1), PeerFrame::Pong));
+    assert_eq!(bench.pass_on(7, 1).0.opened().len(), 1);
+}
