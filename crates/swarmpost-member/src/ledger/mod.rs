@@ -6,6 +6,8 @@ mod calendar;
 pub mod keys;
 mod mailbox;
 mod saving;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::BTreeMap, io, sync::Arc};
 

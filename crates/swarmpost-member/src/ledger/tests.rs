@@ -1,0 +1,143 @@
+//! The ledger on a real index.
+
+use std::{fs, path::Path};
+
+use swarmpost_base::{PublicKey, WallTime};
+use swarmpost_wire::mail::ItemKind;
+
+use super::*;
+use crate::FjallIndex;
+
+const MAILBOX: MailboxId = MailboxId(PublicKey([1; 32]));
+const GENERATION: Generation = Generation(1);
+
+fn name(number: u64) -> ItemId {
+    ItemId { id: MessageId(u128::from(number).to_le_bytes()), part: None }
+}
+
+fn append(ledger: &mut Ledger, record: &Record<'_>) -> Result<(), Fault> {
+    ledger.apply(ledger.applied() + 1, 1, &record.encode()).map(drop)
+}
+
+fn mail(number: u64) -> Record<'static> {
+    let kind = ItemKind::Head { parts: 0 };
+    Record::Mail(Mail { mailbox: MAILBOX, number, id: name(number).id, kind, parts: None, body: &[0; 128] })
+}
+
+fn save(ledger: &mut Ledger) {
+    let (batch, saved) = ledger.batch();
+    ledger.index.write(&mut batch.rows()).unwrap();
+    ledger.batch_written(saved);
+}
+
+/// Message `n` is at log index `n + 1`.
+fn filled(folder: &Path) -> Ledger {
+    let index = Arc::new(FjallIndex::open(folder).unwrap());
+    let mut ledger = Ledger::from_snapshot(index, GENERATION, (1, 1), &[]).unwrap();
+    for number in 1..=3000 {
+        append(&mut ledger, &mail(number)).unwrap();
+        if number % 300 == 0 {
+            save(&mut ledger);
+        }
+    }
+    ledger
+}
+
+fn reopen(folder: &Path) -> Result<Ledger, Fault> {
+    Ledger::load(Arc::new(FjallIndex::open(folder)?), GENERATION)
+}
+
+fn indexes(ledger: &Ledger, after: u64) -> Result<Vec<u64>, Fault> {
+    let mut indexes = Vec::new();
+    ledger.walk(&MAILBOX, Lane::Main, after, |_, slot| {
+        indexes.push(slot.index);
+        true
+    })?;
+    Ok(indexes)
+}
+
+fn files(folder: &Path) -> Vec<std::path::PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+#[test]
+fn a_saved_ledger_comes_back_whole() {
+    let folder = tempfile::tempdir().unwrap();
+    drop(filled(folder.path()));
+    let mut ledger = reopen(folder.path()).unwrap();
+    append(&mut ledger, &mail(3001)).unwrap();
+    assert_eq!(indexes(&ledger, 130).unwrap(), Vec::from_iter(132..=3002));
+    assert_eq!(ledger.find(&MAILBOX, name(7)).unwrap(), Some(Place { index: 8, number: 7 }));
+    assert_eq!(ledger.find(&MAILBOX, name(3002)).unwrap(), None);
+}
+
+#[test]
+fn a_batch_that_failed_is_covered_by_the_next() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut ledger = filled(folder.path());
+    append(&mut ledger, &mail(3001)).unwrap();
+    drop(ledger.batch());
+    ledger.batch_failed();
+    save(&mut ledger);
+    drop(ledger);
+    let ledger = reopen(folder.path()).unwrap();
+    assert_eq!(indexes(&ledger, 2999).unwrap(), [3001, 3002]);
+    assert!(ledger.find(&MAILBOX, name(3001)).unwrap().is_some());
+}
+
+#[test]
+fn shrinking_removes_the_rows_of_expired_mail_and_no_others() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut ledger = filled(folder.path());
+    append(&mut ledger, &Record::Stamp { through: 2000, at: WallTime(1) }).unwrap();
+    append(&mut ledger, &Record::Expire(Lanes { main: 2000, bulk: 2000 })).unwrap();
+    save(&mut ledger);
+    ledger.index.forget(keys::obsolete([(GENERATION, ledger.forgotten())].into(), Generation(2)));
+    ledger.index.shrink().unwrap();
+    let has_row = |number| ledger.index.get(&GENERATION.id_key(0, name(number))).unwrap().is_some();
+    assert_eq!([1, 1999, 2000, 3000].map(has_row), [false, false, true, true]);
+    assert_eq!(indexes(&ledger, 0).unwrap(), Vec::from_iter(2001..=3001));
+    assert_eq!(ledger.mailbox(&MAILBOX).unwrap().bytes(), 1001 * 128);
+}
+
+#[test]
+fn a_flipped_bit_anywhere_in_the_index_gives_an_error_or_the_right_answer() {
+    use rand::{RngExt, SeedableRng};
+    let mut random = swarmpost_base::Random::seed_from_u64(1);
+    let (original, mut errors) = (tempfile::tempdir().unwrap(), 0);
+    drop(filled(original.path()));
+    let paths: Vec<_> = files(original.path());
+    for round in 0..10 * paths.len() {
+        let folder = tempfile::tempdir().unwrap();
+        for (place, path) in paths.iter().enumerate() {
+            let mut bytes = fs::read(path).unwrap();
+            if place == round % paths.len() && !bytes.is_empty() {
+                let offset = random.random_range(0..bytes.len());
+                bytes[offset] ^= 1 << random.random_range(0..8);
+            }
+            let copy = folder.path().join(path.strip_prefix(original.path()).unwrap());
+            fs::create_dir_all(copy.parent().unwrap()).unwrap();
+            fs::write(copy, bytes).unwrap();
+        }
+        let check = || {
+            let ledger = reopen(folder.path())?;
+            assert_eq!(indexes(&ledger, 0)?, Vec::from_iter(2..=ledger.applied()));
+            for number in 1..ledger.applied() {
+                assert_eq!(ledger.find(&MAILBOX, name(number))?, Some(Place { index: number + 1, number }));
+            }
+            Ok::<_, Fault>(())
+        };
+        errors += usize::from(check().is_err());
+    }
+    assert!(errors > 0);
+}
+
+#[test]
+fn an_entry_that_skips_or_repeats_a_number_is_not_applied() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut ledger = filled(folder.path());
+    for number in [3000, 3002] {
+        assert!(matches!(append(&mut ledger, &mail(number)), Err(Fault::OutOfSequence)));
+    }
+}

@@ -1,0 +1,116 @@
+//! Retention, and the counters that outlive it.
+
+use std::sync::Arc;
+
+use swarmpost_base::NodeId;
+use swarmpost_wire::mail::{Op, Refusal, Reply};
+
+use crate::fleet::{DAY, Fleet, SECOND, nodes};
+use crate::worker::{Mail, Owner, head, part, refused_after, saved, text, texts};
+
+const LEADER: NodeId = NodeId(1);
+
+#[test]
+fn mail_lasts_fourteen_days_and_is_then_counted_exactly() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    fleet.store(LEADER, &ada, &texts(1..=100));
+    fleet.age(DAY * 7);
+    fleet.store(LEADER, &ada, &texts(101..=103));
+    fleet.age(DAY * 7 - 600 * SECOND);
+    assert_eq!(fleet.read(LEADER, &ada, 0), Mail::of(texts(1..=103)));
+    let warning = fleet.pages(LEADER, &ada, ada.fetch(0)).unwrap()[0].expires_in_seconds;
+    assert!((1..600).contains(&warning), "{warning}");
+    fleet.age(1800 * SECOND);
+    for member in nodes([1, 2, 3, 4, 5]) {
+        assert_eq!(fleet.read(member, &ada, 40), Mail::after_expired(60, texts(101..=103)));
+    }
+}
+
+#[test]
+fn parts_live_a_day_longer_than_their_head() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    fleet.store(LEADER, &ada, &[part(1, 0), head(1, 1)]);
+    fleet.age(DAY * 14 + DAY / 2);
+    assert_eq!(fleet.read(LEADER, &ada, 0), Mail::after_expired(1, vec![]));
+    assert_eq!(fleet.has_parts(LEADER, &ada, 1, 1), [true]);
+    fleet.age(DAY);
+    assert_eq!(fleet.has_parts(LEADER, &ada, 1, 1), [false]);
+}
+
+#[test]
+fn parts_more_than_a_day_old_must_be_sent_again() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    fleet.store(LEADER, &ada, &[part(1, 0)]);
+    fleet.age(DAY * 2);
+    assert_eq!(fleet.ask(LEADER, &ada, Op::Probe(vec![part(1, 0).item_id()])), Reply::Probed(vec![false]));
+    assert_eq!(fleet.send(LEADER, &ada, vec![head(1, 1)]), refused_after(0, Refusal::PartsMissing));
+    assert_eq!(fleet.send(LEADER, &ada, vec![part(1, 0), head(1, 1)]), saved(2));
+    fleet.age(DAY * 13 + DAY / 2);
+    assert_eq!(fleet.read(LEADER, &ada, 0), Mail::of(vec![head(1, 1)]));
+    assert_eq!(fleet.has_parts(LEADER, &ada, 1, 1), [true]);
+}
+
+#[test]
+fn a_cursor_holds_after_a_year_a_power_cut_without_indexes_and_a_move() {
+    let (mut fleet, ada) = (Fleet::new(10), Owner::new(1));
+    fleet.store(LEADER, &ada, &texts(1..=900));
+    let full = fleet.node(LEADER).data.used_bytes();
+    fleet.age(DAY * 365);
+    assert!(fleet.node(LEADER).data.used_bytes() < full / 3);
+
+    let swarm = nodes([1, 2, 3, 4, 5]);
+    for member in swarm {
+        fleet.power_off(member);
+        fleet.node(member).index = Arc::default();
+    }
+    swarm.into_iter().for_each(|member| fleet.start(member));
+    fleet.settle(&swarm);
+    fleet.move_to(&nodes([6, 7, 8, 9, 10]));
+    fleet.store(NodeId(6), &ada, &[text(901)]);
+    assert_eq!(fleet.read(NodeId(7), &ada, 900), Mail::of(vec![text(901)]));
+    assert_eq!(fleet.read(NodeId(8), &ada, 5), Mail::after_expired(895, vec![text(901)]));
+}
+
+#[test]
+fn a_member_that_joins_between_the_two_lanes_expiries_counts_alike() {
+    let (mut fleet, ada) = (Fleet::new(10), Owner::new(1));
+    fleet.store(LEADER, &ada, &texts(1..=300));
+    fleet.age(DAY);
+    fleet.store(LEADER, &ada, &[part(301, 0), head(301, 1)]);
+    fleet.age(DAY);
+    fleet.store(LEADER, &ada, &texts(302..=304));
+    assert_eq!(fleet.ask(LEADER, &ada, Op::Drop(ada.cursor(1))), Reply::Dropped);
+    fleet.age(DAY * 13 + DAY / 2);
+    fleet.move_to(&nodes([6, 2, 3, 4, 5]));
+    assert_eq!(fleet.read(NodeId(6), &ada, 0), Mail::after_expired(301, texts(302..=304)));
+    fleet.age(DAY);
+    fleet.store(NodeId(6), &ada, &[text(305)]);
+    assert_eq!(fleet.read(NodeId(6), &ada, 0), Mail::after_expired(304, vec![text(305)]));
+}
+
+#[test]
+fn disk_and_index_stay_level_while_mail_expires_as_fast_as_it_comes() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    fleet.change(|_, roster| roster.policy.retention = 20 * SECOND);
+    let mut levels = Vec::new();
+    for round in 0..300 {
+        fleet.store(LEADER, &ada, &texts(round * 64 + 1..=round * 64 + 64));
+        let node = fleet.node(NodeId(3));
+        levels.push((node.data.used_bytes(), node.index.row_count() as u64));
+    }
+    let peak = |levels: &[(u64, u64)]| {
+        levels.iter().fold((0, 0), |peak, level| (level.0.max(peak.0), level.1.max(peak.1)))
+    };
+    let (early, late) = (peak(&levels[..100]), peak(&levels[200..]));
+    assert!(late.0 <= early.0 * 21 / 20 && late.1 <= early.1 * 21 / 20, "{early:?} {late:?}");
+}
+
+#[test]
+fn a_shard_without_mail_writes_nothing() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    fleet.store(LEADER, &ada, &[text(1)]);
+    fleet.age(DAY * 16);
+    let before = fleet.node(LEADER).data.files();
+    fleet.age(DAY * 16);
+    assert_eq!(fleet.node(LEADER).data.files(), before);
+}

@@ -1,0 +1,306 @@
+//! Storage nodes on a virtual clock and network. The test itself plays the guard and the middle.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
+
+use rand::SeedableRng;
+use swarmpost_base::{Moment, NodeId, Now, Random, ShardId, SwarmId, WallTime};
+use swarmpost_disk::MemoryDisk;
+use swarmpost_map::testing::TestNetwork;
+use swarmpost_map::{Map, Placement, Roster};
+use swarmpost_member::{Member, MemoryIndex};
+use swarmpost_onion::Keyring;
+use swarmpost_replica::Settings;
+use swarmpost_service::{Action, Context, Disks, Event, Exit, Job, JobId, Role};
+use swarmpost_wire::peer::PeerFrame;
+use swarmpost_wire::report::{CopyHealth, Order, RoleReport, ShardReport};
+
+use crate::worker::Streams;
+
+pub const MIDDLE: NodeId = NodeId(1000);
+pub const SHARD: ShardId = ShardId(0);
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const DAY: Duration = Duration::from_hours(24);
+const LATENCY: Duration = Duration::from_millis(1);
+const SEGMENT_BYTES: u64 = 64 * 1024;
+
+/// Nodes 1 to 5 start with the network's one shard, and node 1 leads it. Any others start with nothing.
+pub struct Fleet {
+    pub now: Moment,
+    pub nodes: BTreeMap<NodeId, Node>,
+    pub random: Random,
+    pub streams: Streams,
+    pub signed: TestNetwork,
+    /// Nodes whose frames to and from other nodes vanish.
+    pub isolated: BTreeSet<NodeId>,
+    /// Nodes that are not told of new maps.
+    pub uninformed: BTreeSet<NodeId>,
+    queue: BTreeMap<(Moment, u64), (NodeId, u64, Work)>,
+    queued: u64,
+}
+
+enum Work {
+    Event(Event),
+    Job(JobId, Job),
+}
+
+pub struct Node {
+    pub data: MemoryDisk,
+    pub index: Arc<MemoryIndex>,
+    pub keyring: Keyring,
+    pub wall_at_start: WallTime,
+    pub exit: Option<Exit>,
+    network: Arc<swarmpost_map::Network>,
+    runtime: MemoryDisk,
+    member: Option<Member>,
+    boots: u64,
+    last_job: JobId,
+    wake_at: Moment,
+}
+
+pub fn nodes<const N: usize>(numbers: [u32; N]) -> [NodeId; N] {
+    numbers.map(NodeId)
+}
+
+impl Fleet {
+    pub fn new(node_count: u32) -> Self {
+        let mut random = Random::seed_from_u64(1);
+        let signed = TestNetwork::new(4, node_count / 5, 5, 1);
+        let mut keyring = || Keyring::open(MemoryDisk::new().shared(), &mut random).unwrap();
+        let streams = Streams::new(keyring());
+        let node = |id| {
+            let node = Node {
+                data: MemoryDisk::new(),
+                index: Arc::default(),
+                keyring: keyring(),
+                wall_at_start: WallTime(1_800_000_000_000),
+                exit: None,
+                network: signed.network.clone(),
+                runtime: MemoryDisk::new(),
+                member: None,
+                boots: 0,
+                last_job: JobId(0),
+                wake_at: Moment(0),
+            };
+            (NodeId(id), node)
+        };
+        let all = (1..=node_count).map(node).collect();
+        let (isolated, uninformed, queue) = Default::default();
+        let mut fleet = Self {
+            now: Moment(1),
+            nodes: all,
+            random,
+            streams,
+            signed,
+            isolated,
+            uninformed,
+            queue,
+            queued: 0,
+        };
+        (1..=node_count).for_each(|id| fleet.start(NodeId(id)));
+        let voters = nodes([1, 2, 3, 4, 5]);
+        for id in voters {
+            let order = Order::Found { shards: vec![SHARD], voters: voters.to_vec() };
+            fleet.call(id, |member, cx| member.obey(cx, order));
+        }
+        fleet.settle(&voters);
+        fleet
+    }
+
+    pub fn node(&mut self, id: NodeId) -> &mut Node {
+        self.nodes.get_mut(&id).unwrap()
+    }
+
+    fn running(&self) -> Vec<NodeId> {
+        self.nodes.iter().filter(|(_, node)| node.member.is_some()).map(|(&id, _)| id).collect()
+    }
+
+    fn now_at(&self, id: NodeId) -> Now {
+        Now { moment: self.now, wall: self.nodes[&id].wall_at_start + (self.now - Moment(0)) }
+    }
+
+    pub fn start(&mut self, id: NodeId) {
+        let (now, peers) = (self.now_at(id), self.running());
+        let node = self.nodes.get_mut(&id).unwrap();
+        let disks = Disks {
+            keys: MemoryDisk::new().shared(),
+            data: node.data.shared(),
+            runtime: node.runtime.shared(),
+        };
+        let settings = Settings { segment_bytes: SEGMENT_BYTES, ..Settings::new(id) };
+        node.member =
+            Some(Member::with_settings(settings, now, &mut self.random, &disks, node.index.clone()).unwrap());
+        node.exit = None;
+        self.call(id, Member::network_changed);
+        for peer in peers {
+            self.post(id, Event::PeerUp(peer));
+            self.post(peer, Event::PeerUp(id));
+        }
+    }
+
+    pub fn kill(&mut self, id: NodeId) {
+        let node = self.node(id);
+        node.member = None;
+        node.boots += 1;
+        self.streams.member_lost(id);
+        self.running().into_iter().for_each(|peer| self.post(peer, Event::PeerDown(id)));
+    }
+
+    /// Kills a node, and forgets what proves that its disk is not behind.
+    pub fn power_off(&mut self, id: NodeId) {
+        self.kill(id);
+        self.node(id).data.power_cut();
+        self.node(id).runtime.wipe();
+    }
+
+    pub fn change(&mut self, edit: impl FnOnce(&mut Map, &mut Roster)) {
+        self.signed.change(edit);
+        self.inform();
+    }
+
+    pub fn inform(&mut self) {
+        for id in self.nodes.keys().copied().filter(|id| !self.uninformed.contains(id)).collect::<Vec<_>>() {
+            self.node(id).network = self.signed.network.clone();
+            self.call(id, Member::network_changed);
+        }
+    }
+
+    pub fn begin_move(&mut self, target: &[NodeId]) {
+        self.change(|_, roster| roster.shards[0].target = target.to_vec());
+    }
+
+    /// Does the directory's part: waits for the new voters to report, and then publishes that.
+    pub fn finish_move(&mut self, target: &[NodeId]) {
+        self.run_until("the move ends", |fleet| target.iter().all(|&id| fleet.is_voter_among(id, target)));
+        let config_index = self.copy(target[0]).unwrap().config_index;
+        self.change(|map, roster| {
+            map.swarms.insert(SwarmId(0), target.to_vec());
+            map.shards[0] = Placement { swarm: SwarmId(0), leader: target[0] };
+            (roster.shards[0].holders, roster.shards[0].config_index) = (target.to_vec(), config_index);
+        });
+        self.settle(target);
+    }
+
+    pub fn move_to(&mut self, target: &[NodeId]) {
+        self.begin_move(target);
+        self.finish_move(target);
+    }
+
+    fn is_voter_among(&self, id: NodeId, voters: &[NodeId]) -> bool {
+        self.copy(id).is_some_and(|copy| {
+            copy.health == CopyHealth::Current
+                && !copy.joint
+                && BTreeSet::from_iter(&copy.voters) == BTreeSet::from_iter(voters)
+        })
+    }
+
+    /// Waits until `members` are current, and the first of them leads.
+    pub fn settle(&mut self, members: &[NodeId]) {
+        self.run_until("the swarm settles", |fleet| {
+            members.iter().all(|&id| fleet.copy(id).is_some_and(|copy| copy.health == CopyHealth::Current))
+                && fleet.copy(members[0]).is_some_and(|copy| copy.leads_in_term.is_some())
+        });
+        self.run_for(SECOND / 5);
+    }
+
+    pub fn report(&self, id: NodeId) -> Option<RoleReport> {
+        Some(self.nodes[&id].member.as_ref()?.report(self.now_at(id)))
+    }
+
+    pub fn copy(&self, id: NodeId) -> Option<ShardReport> {
+        self.report(id)?.shards.pop()
+    }
+
+    pub fn metric(&self, id: NodeId, name: &str) -> u64 {
+        self.report(id).unwrap().metrics.into_iter().find(|(metric, _)| metric == name).unwrap().1
+    }
+
+    /// Moves every wall clock on, as if that much time had passed quietly, and lets the leader notice.
+    pub fn age(&mut self, by: Duration) {
+        self.run_for(61 * SECOND);
+        self.nodes.values_mut().for_each(|node| node.wall_at_start = node.wall_at_start + by);
+        self.run_for(122 * SECOND);
+    }
+
+    pub fn post(&mut self, to: NodeId, event: Event) {
+        self.enqueue(to, Work::Event(event));
+    }
+
+    fn enqueue(&mut self, to: NodeId, work: Work) {
+        self.queued += 1;
+        self.queue.insert((self.now + LATENCY, self.queued), (to, self.nodes[&to].boots, work));
+    }
+
+    fn call(&mut self, id: NodeId, work: impl FnOnce(&mut Member, &mut Context<'_>)) {
+        let (now, mut out) = (self.now_at(id), Vec::new());
+        let node = self.nodes.get_mut(&id).unwrap();
+        let Some(member) = &mut node.member else { return };
+        node.wake_at = self.now;
+        let (network, keyring, last_job) = (&node.network, &mut node.keyring, &mut node.last_job);
+        work(
+            member,
+            &mut Context { now, me: id, network, keyring, random: &mut self.random, last_job, out: &mut out },
+        );
+        out.into_iter().for_each(|action| self.act(id, action));
+    }
+
+    fn act(&mut self, from: NodeId, action: Action) {
+        match action {
+            Action::Send(MIDDLE, _, PeerFrame::Back(circuit, back)) => {
+                if let Some(credit) = self.streams.receive(circuit, back) {
+                    self.post(from, Event::Peer(MIDDLE, PeerFrame::Forward(circuit, credit)));
+                }
+            }
+            Action::Send(to, ..) if self.isolated.contains(&from) != self.isolated.contains(&to) => {}
+            Action::Send(to, ..) if self.nodes[&to].member.is_none() => self.post(from, Event::PeerDown(to)),
+            Action::Send(to, _, frame) => self.post(to, Event::Peer(from, frame)),
+            Action::Job(id, job) => self.enqueue(from, Work::Job(id, job)),
+            Action::Exit(exit) => {
+                self.kill(from);
+                self.node(from).exit = Some(exit);
+            }
+            _ => panic!("a member does nothing else"),
+        }
+    }
+
+    /// Runs everything that is due at the next moment, unless that is after `limit`.
+    fn step(&mut self, limit: Moment) {
+        let timers = self.nodes.values().filter(|node| node.member.is_some()).map(|node| node.wake_at);
+        let next = timers.chain(self.queue.keys().next().map(|&(at, _)| at)).fold(limit, Moment::min);
+        self.now = next.max(Moment(self.now.0 + 1));
+        while let Some(entry) = self.queue.first_entry().filter(|entry| entry.key().0 <= self.now) {
+            let (to, boots, work) = entry.remove();
+            if self.nodes[&to].boots == boots {
+                let event = match work {
+                    Work::Event(event) => event,
+                    Work::Job(id, job) => Event::JobDone(id, job()),
+                };
+                self.call(to, |member, cx| member.handle(cx, event));
+            }
+        }
+        for id in self.running() {
+            if self.nodes[&id].wake_at <= self.now {
+                let mut wake_at = self.now;
+                self.call(id, |member, cx| wake_at = member.flush(cx));
+                self.node(id).wake_at = wake_at;
+            }
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let until = self.now + duration;
+        while self.now < until {
+            self.step(until);
+        }
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
+        let until = self.now + 120 * SECOND;
+        while !done(self) {
+            let copies = || self.nodes.keys().map(|&id| (id, self.copy(id))).collect::<Vec<_>>();
+            assert!(self.now < until, "gave up waiting until {what}: {:#?}", copies());
+            self.step(until);
+        }
+    }
+}

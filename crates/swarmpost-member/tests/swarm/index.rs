@@ -1,0 +1,108 @@
+//! Whatever is wrong with the index, the answers are the log's.
+
+use std::sync::Arc;
+
+use swarmpost_base::NodeId;
+use swarmpost_member::{Index, MemoryIndex};
+use swarmpost_service::Event;
+use swarmpost_wire::mail::Refusal;
+
+use crate::fleet::{Fleet, SECOND, nodes};
+use crate::worker::{Mail, Owner, text, texts};
+
+const LEADER: NodeId = NodeId(1);
+const REBUILDS: &str = "member_index_rebuilds_total";
+
+fn filled(first: u32) -> (Fleet, Owner) {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    fleet.store(LEADER, &ada, &texts(first..=first + 199));
+    (fleet, ada)
+}
+
+fn restart_with(fleet: &mut Fleet, index: MemoryIndex) {
+    fleet.kill(LEADER);
+    fleet.node(LEADER).index = Arc::new(index);
+    fleet.start(LEADER);
+    fleet.settle(&nodes([1, 2, 3, 4, 5]));
+}
+
+/// The leader knows every ID, numbers the next message rightly, and serves them all.
+#[track_caller]
+fn assert_whole(fleet: &mut Fleet, ada: &Owner, count: u32) {
+    fleet.store(LEADER, ada, &texts(1..=count + 1));
+    for member in nodes([1, 2]) {
+        assert_eq!(fleet.read(member, ada, 0), Mail::of(texts(1..=count + 1)));
+    }
+}
+
+#[test]
+fn a_clean_stop_leaves_an_index_that_is_used_again() {
+    let (mut fleet, ada) = filled(1);
+    fleet.post(LEADER, Event::Stop);
+    fleet.run_until("it exits", |fleet| fleet.nodes[&LEADER].exit.is_some());
+    fleet.start(LEADER);
+    fleet.settle(&[LEADER]);
+    assert_eq!(fleet.metric(LEADER, REBUILDS), 0);
+    assert_whole(&mut fleet, &ada, 200);
+}
+
+#[test]
+fn an_index_that_is_missing_or_behind_is_brought_up_to_date() {
+    let (mut fleet, ada) = filled(1);
+    let old = MemoryIndex::clone(&fleet.node(LEADER).index);
+    restart_with(&mut fleet, MemoryIndex::default());
+    assert_whole(&mut fleet, &ada, 200);
+    fleet.store(LEADER, &ada, &texts(202..=300));
+    restart_with(&mut fleet, old);
+    assert_eq!(fleet.metric(LEADER, REBUILDS), 0);
+    assert_whole(&mut fleet, &ada, 300);
+}
+
+#[test]
+fn an_index_that_is_ahead_of_a_rolled_back_log_is_rebuilt() {
+    let (mut fleet, ada) = filled(1);
+    let old_disk = fleet.node(LEADER).data.copy();
+    fleet.store(LEADER, &ada, &texts(201..=300));
+    fleet.power_off(LEADER);
+    fleet.node(LEADER).data.restore(&old_disk);
+    fleet.start(LEADER);
+    fleet.settle(&[LEADER]);
+    assert_whole(&mut fleet, &ada, 300);
+}
+
+#[test]
+fn an_index_from_another_log_with_the_same_terms_is_rebuilt() {
+    let (mut fleet, ada) = filled(1);
+    let (mut other, _) = filled(5001);
+    restart_with(&mut fleet, MemoryIndex::clone(&other.node(LEADER).index));
+    assert_eq!(fleet.metric(LEADER, REBUILDS), 1);
+    assert_whole(&mut fleet, &ada, 200);
+}
+
+#[test]
+fn an_index_that_turns_unreadable_is_cleared_and_no_duplicate_slips_in() {
+    let (mut fleet, ada) = filled(1);
+    fleet.node(LEADER).index.damage();
+    fleet.store(LEADER, &ada, &[text(1)]);
+    fleet.settle(&[LEADER]);
+    assert_eq!(fleet.metric(LEADER, REBUILDS), 1);
+    assert_whole(&mut fleet, &ada, 200);
+    let damaged = MemoryIndex::clone(&fleet.node(LEADER).index);
+    damaged.damage();
+    restart_with(&mut fleet, damaged);
+    assert_whole(&mut fleet, &ada, 201);
+}
+
+#[test]
+fn a_missing_run_of_slots_is_noticed_and_never_shortens_a_list() {
+    let (mut fleet, ada) = filled(1);
+    let (index, mut runs) = (fleet.node(LEADER).index.clone(), Vec::new());
+    index
+        .scan(&[0, 0, 0, 1, 2][..]..=&[0, 0, 0, 1, 3][..], &mut |key, _| (runs.push(key.to_vec()), true).1)
+        .unwrap();
+    let lost = runs.swap_remove(2);
+    index.forget(Arc::new(move |key, _| key == lost));
+    assert_eq!(fleet.read(LEADER, &ada, 0), Err(Refusal::Damaged));
+    fleet.run_for(SECOND);
+    assert_whole(&mut fleet, &ada, 200);
+}

@@ -1,0 +1,147 @@
+//! Pages, credit, freshness and push.
+
+use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, REPLY_FRAME_BYTES_MAX};
+use swarmpost_base::{NodeId, padding::padded_len};
+use swarmpost_service::Event;
+use swarmpost_wire::mail::{Cursor, Fetch, Item, Lane, Op, Refusal, Reply};
+use swarmpost_wire::peer::{CircuitId, Forward};
+
+use crate::fleet::{Fleet, MIDDLE, SECOND};
+use crate::worker::{Mail, Owner, head, pages, part, text, texts};
+
+const LEADER: NodeId = NodeId(1);
+const FOLLOWER: NodeId = NodeId(2);
+
+fn subscribe(fleet: &mut Fleet, member: NodeId, owner: &Owner) -> CircuitId {
+    let circuit = fleet.begin(member, owner, Op::Fetch(Fetch { follow: true, ..owner.fetch(0) }));
+    fleet.run_until("the first page comes", |fleet| !fleet.stream(circuit).replies.is_empty());
+    circuit
+}
+
+fn received(fleet: &Fleet, circuit: CircuitId) -> Vec<Item> {
+    pages(&fleet.stream(circuit).replies, 0).unwrap().into_iter().flat_map(|page| page.items).collect()
+}
+
+#[test]
+fn an_acknowledgment_an_empty_poll_and_a_redirect_each_fill_one_smallest_frame() {
+    let (mut fleet, ada) = (Fleet::new(10), Owner::new(1));
+    let requests = [(1, Op::Send(vec![text(1)])), (1, Op::Fetch(ada.fetch(1))), (7, Op::Fetch(ada.fetch(1)))];
+    for (member, op) in requests {
+        let circuit = fleet.begin(NodeId(member), &ada, op);
+        fleet.replies(circuit);
+        assert_eq!(fleet.stream(circuit).frame_bytes, [padded_len(0)]);
+    }
+}
+
+#[test]
+fn a_backlog_stops_at_the_window_and_resumes_with_credit() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    fleet.store(LEADER, &ada, &texts(1..=2000));
+    fleet.streams.stalled = true;
+    let circuit = fleet.begin(FOLLOWER, &ada, Op::Fetch(ada.fetch(0)));
+    fleet.run_for(10 * SECOND);
+    let sent: usize = fleet.stream(circuit).frame_bytes.iter().sum();
+    assert!(sent.abs_diff(CIRCUIT_WINDOW_BYTES as usize) < REPLY_FRAME_BYTES_MAX, "{sent}");
+
+    fleet.streams.stalled = false;
+    fleet.forward(circuit, Forward::Credit(sent as u32));
+    let pages = pages(&fleet.replies(circuit), 0).unwrap();
+    assert!(pages.iter().all(|page| page.items.len() <= 32 && page.remaining == 2000 - page.next()));
+    assert_eq!(received(&fleet, circuit), texts(1..=2000));
+    let sent: usize = fleet.stream(circuit).frame_bytes.iter().sum();
+    assert!(sent < 2000 * (256 + 24), "{sent}");
+}
+
+#[test]
+fn the_bulk_lane_has_its_own_order_and_cursor() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    fleet.store(LEADER, &ada, &[part(1, 1), text(2), part(1, 0), head(1, 2)]);
+    let bulk = Fetch { lane: Lane::Bulk, cursor: Cursor::new(&ada.mailbox(), Lane::Bulk, 1), ..ada.fetch(0) };
+    assert_eq!(fleet.pages(FOLLOWER, &ada, bulk).unwrap()[0].items, [part(1, 0)]);
+    assert_eq!(fleet.pages(FOLLOWER, &ada, Fetch { lane: Lane::Main, ..bulk }), Err(Refusal::ForeignCursor));
+}
+
+#[test]
+fn a_member_that_is_cut_off_never_claims_the_end() {
+    for (cut_off, other) in [(FOLLOWER, LEADER), (LEADER, FOLLOWER)] {
+        let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+        fleet.store(LEADER, &ada, &[text(1)]);
+        assert_eq!(fleet.read(cut_off, &ada, 0), Mail::of(vec![text(1)]));
+        fleet.isolated.insert(cut_off);
+        fleet.run_for(2 * SECOND);
+        fleet.store(other, &ada, &[text(2)]);
+        assert_eq!(fleet.read(cut_off, &ada, 0), Err(Refusal::NoQuorum));
+        assert_eq!(fleet.read(cut_off, &ada, 2), Err(Refusal::NoQuorum), "a cursor from ahead is no error");
+    }
+}
+
+#[test]
+fn a_cursor_from_a_member_that_is_ahead_waits_for_this_one_to_catch_up() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    assert_eq!(fleet.read(FOLLOWER, &ada, 0), Mail::of(vec![]));
+    fleet.isolated.insert(FOLLOWER);
+    fleet.send(LEADER, &ada, texts(1..=3));
+    fleet.isolated.clear();
+    assert_eq!(fleet.read(FOLLOWER, &ada, 2), Mail::of(vec![text(3)]));
+}
+
+#[test]
+fn every_subscriber_is_pushed_new_mail_across_a_change_of_leader() {
+    let (mut fleet, group, other) = (Fleet::new(5), Owner::new(1), Owner::new(2));
+    let readers: Vec<_> =
+        (0..300).map(|reader| subscribe(&mut fleet, NodeId(2 + reader % 4), &group)).collect();
+    let bystander = subscribe(&mut fleet, FOLLOWER, &other);
+    fleet.run_for(30 * SECOND);
+    fleet.send(LEADER, &group, vec![text(1)]);
+    fleet.run_for(SECOND / 10);
+    assert!(readers.iter().all(|&reader| received(&fleet, reader) == [text(1)]));
+
+    fleet.kill(LEADER);
+    fleet.store(FOLLOWER, &group, &[text(2)]);
+    fleet.run_for(10 * SECOND);
+    assert!(readers.iter().all(|&reader| received(&fleet, reader) == texts(1..=2)));
+    assert_eq!(fleet.stream(bystander).frame_bytes.len(), 1, "an idle subscription costs no bytes");
+}
+
+#[test]
+fn a_subscription_is_closed_within_five_seconds_of_losing_the_swarm() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    let circuit = subscribe(&mut fleet, FOLLOWER, &ada);
+    fleet.isolated.insert(FOLLOWER);
+    let start = fleet.now;
+    assert_eq!(fleet.replies(circuit).last(), Some(&Reply::Declined(Refusal::NoQuorum)));
+    assert!(fleet.now - start <= 5 * SECOND);
+}
+
+#[test]
+fn a_stream_is_forgotten_when_it_is_closed_or_its_middle_goes() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    let [first, _] = [(); 2].map(|()| subscribe(&mut fleet, FOLLOWER, &ada));
+    fleet.forward(first, Forward::Close);
+    fleet.run_for(SECOND);
+    assert_eq!(fleet.metric(FOLLOWER, "member_subscriptions"), 1);
+    fleet.post(FOLLOWER, Event::PeerDown(MIDDLE));
+    fleet.run_for(SECOND);
+    assert_eq!(["member_subscriptions", "member_streams"].map(|name| fleet.metric(FOLLOWER, name)), [0, 0]);
+}
+
+#[test]
+fn a_damaged_record_is_not_served_and_comes_back_from_a_peer() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    let mail = texts(0xabcd_0001..=0xabcd_0200);
+    fleet.store(LEADER, &ada, &mail);
+    fleet.kill(FOLLOWER);
+    fleet.start(FOLLOWER);
+    fleet.settle(&[LEADER, FOLLOWER]);
+    let mut found = None;
+    fleet.node(FOLLOWER).data.any_durable(|path, bytes| {
+        found = bytes.windows(256).position(|window| window == mail[2].body).map(|at| (path.to_owned(), at));
+        found.is_some()
+    });
+    let (path, offset) = found.unwrap();
+    fleet.node(FOLLOWER).data.flip_bit(&path, offset as u64 + 9);
+
+    assert_eq!(fleet.read(FOLLOWER, &ada, 0), Err(Refusal::Damaged));
+    fleet.run_for(5 * SECOND);
+    assert_eq!(fleet.read(FOLLOWER, &ada, 0), Mail::of(mail));
+}
