@@ -85,9 +85,10 @@ impl Keeper {
         self.must_clear = true;
     }
 
-    /// Whether a long replay should wait for the write under way.
+    /// Whether a long replay should wait for the index.
     pub fn is_behind(&self) -> bool {
-        self.job.is_some() && self.unsaved_items >= BATCHES_AHEAD_MAX * self.index.batch_items()
+        (self.is_busy() || self.retry_at.is_some())
+            && self.unsaved_items >= BATCHES_AHEAD_MAX * self.index.batch_items()
     }
 
     /// Whether memory is filling with what the index will not take.
@@ -165,11 +166,11 @@ impl Keeper {
     pub fn job_done<'a>(
         &mut self,
         now: Moment,
-        result: io::Result<Bytes>,
+        result: &io::Result<Bytes>,
         ledgers: impl Iterator<Item = (ShardId, &'a mut Ledger)>,
     ) {
         let Some((_, task)) = self.job.take() else { return };
-        if let Err(error) = &result {
+        if let Err(error) = result {
             tracing::warn!(%error, "could not write the index; trying again soon");
             self.retry_at = Some(now + RETRY_WAIT);
         }

@@ -218,7 +218,12 @@ impl Shards {
     }
 
     pub fn save_done(&mut self, now: Moment, result: io::Result<Bytes>) {
-        self.keeper.job_done(now, result, ledgers(&mut self.held));
+        self.keeper.job_done(now, &result, ledgers(&mut self.held));
+        if let Some(damage) = result.err().filter(|error| error.kind() == io::ErrorKind::InvalidData)
+            && let Some(&any) = self.held.keys().next()
+        {
+            self.recover(now, any, &Fault::Index(damage));
+        }
     }
 
     pub fn wake_at(&self, now: Moment) -> Moment {

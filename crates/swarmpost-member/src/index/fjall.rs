@@ -11,7 +11,7 @@ use fjall::compaction::filter::{
     CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
 };
 use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 
 use super::{Index, Obsolete, Row};
 
@@ -69,7 +69,20 @@ impl FjallIndex {
     fn with<T>(&self, work: impl FnOnce(&Keyspace) -> fjall::Result<T>) -> io::Result<T> {
         let open = self.open.read().expect(LOCK_IS_SOUND);
         let (keyspace, _) = open.as_ref().ok_or_else(|| io::Error::other("the index is closed"))?;
-        work(keyspace).map_err(io::Error::other)
+        work(keyspace).map_err(to_io)
+    }
+
+    /// A merge that fails, on a full disk or a damaged table, ends fjall's worker for good. Merging again here tells which.
+    fn revive(&self) -> io::Result<()> {
+        let is_sound = |(_, database): &(Keyspace, Database)| database.persist(PersistMode::Buffer).is_ok();
+        if self.open.read().expect(LOCK_IS_SOUND).as_ref().is_some_and(is_sound) {
+            return Ok(());
+        }
+        let mut open = self.open.write().expect(LOCK_IS_SOUND);
+        drop(open.take());
+        *open = Some(self.open_database().map_err(to_io)?);
+        drop(open);
+        self.shrink()
     }
 }
 
@@ -95,6 +108,7 @@ impl Index for FjallIndex {
     }
 
     fn write(&self, rows: &mut dyn Iterator<Item = Row>) -> io::Result<()> {
+        self.revive()?;
         self.with(|keyspace| {
             let mut ingestion = keyspace.start_ingestion()?;
             for (key, value) in rows {
@@ -118,13 +132,20 @@ impl Index for FjallIndex {
         if self.folder.exists() {
             fs::remove_dir_all(&self.folder)?;
         }
-        let open = self.open_database().map_err(io::Error::other)?;
+        let open = self.open_database().map_err(to_io)?;
         *self.open.write().expect(LOCK_IS_SOUND) = Some(open);
         Ok(())
     }
 
     fn batch_items(&self) -> usize {
         BATCH_ITEMS
+    }
+}
+
+fn to_io(error: fjall::Error) -> io::Error {
+    match error {
+        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => error,
+        damage => io::Error::new(io::ErrorKind::InvalidData, damage),
     }
 }
 

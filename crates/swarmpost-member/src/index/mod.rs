@@ -15,7 +15,7 @@ pub type Row = (Vec<u8>, Vec<u8>);
 /// Says from a key and its value that nobody will read the row again.
 pub type Obsolete = Arc<dyn Fn(&[u8], &[u8]) -> bool + Send + Sync + RefUnwindSafe>;
 
-/// A sorted table of bytes. A failed read means that it is damaged.
+/// A sorted table of bytes. It is damaged if a read fails, or anything fails with `InvalidData`.
 ///
 /// Reads are called inline. The calls that block run as jobs, one at a time.
 pub trait Index: Send + Sync {

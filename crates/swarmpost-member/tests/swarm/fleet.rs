@@ -22,7 +22,7 @@ pub const SHARD: ShardId = ShardId(0);
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const DAY: Duration = Duration::from_hours(24);
 const LATENCY: Duration = Duration::from_millis(1);
-const SEGMENT_BYTES: u64 = 64 * 1024;
+const SEGMENT_BYTES: u32 = 64 * 1024;
 
 /// Nodes 1 to 5 start with the network's one shard, and node 1 leads it. Any others start with nothing.
 pub struct Fleet {

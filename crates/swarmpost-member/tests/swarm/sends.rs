@@ -182,7 +182,7 @@ fn a_batch_past_any_limit_is_declined_whole() {
 #[test]
 fn a_flood_is_pushed_back_at_once_and_what_was_taken_is_saved() {
     let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
-    let batch = |number| Op::Send(texts(number * 200 + 1..=number * 200 + 200));
+    let batch = |number: u32| Op::Send(texts(number * 200 + 1..=number * 200 + 200));
     let flood: Vec<_> = (0..60).map(|number| fleet.begin(LEADER, &ada, batch(number))).collect();
     let mut taken = 0;
     for circuit in flood {
