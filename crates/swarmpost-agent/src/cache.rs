@@ -32,11 +32,10 @@ impl Cache {
             let bytes = disk.read(FILE).ok()??;
             blank.updated(&bytes).inspect_err(|error| tracing::warn!(%error, "ignoring a cached map")).ok()?
         });
+        let in_step = matches!((&main, &spare), (Some(main), Some(spare)) if !outdates(main, spare));
         let cache = Self {
-            main_is_stale: main.is_none(),
-            spare_is_stale: spare
-                .as_ref()
-                .is_none_or(|spare| main.as_ref().is_some_and(|main| outdates(main, spare))),
+            main_is_stale: !in_step && (main.is_some() || spare.is_some()),
+            spare_is_stale: !in_step,
             writing: None,
             next_write: Moment::default(),
             failing: false,
@@ -77,7 +76,7 @@ impl Cache {
         last_job: &mut JobId,
         out: &mut Vec<Action>,
     ) -> Moment {
-        if self.writing.is_some() || network.version == 0 || !(self.main_is_stale || self.spare_is_stale) {
+        if self.writing.is_some() || !self.main_is_stale {
             return NEVER;
         }
         if now < self.next_write {

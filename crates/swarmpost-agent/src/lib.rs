@@ -1,4 +1,4 @@
-//! What every relay and storage node does whatever its role: enrol, keep and pass on the map, publish keys, report.
+//! What every node does whatever its role: enrol, keep and pass on the map, publish keys, report.
 //!
 //! An [`Agent`] is the [`Service`] around one [`Role`]. It knows nothing of mail or onions' contents, and it never makes
 //! its role wait for the directory once it has a map.
@@ -28,7 +28,7 @@ const STARTING_RETRY_MS: u32 = 250;
 
 type Build<R> = Box<dyn FnOnce(&mut Context<'_>) -> io::Result<R>>;
 
-/// A relay or a storage node.
+/// One node. A directory node's role also gets calls, and the control frames that other roles never see.
 pub struct Agent<R> {
     key: PublicKey,
     disks: Disks,
@@ -78,6 +78,19 @@ impl<R: Role> Agent<R> {
             cache,
             gossip: Gossip::default(),
         })
+    }
+
+    /// Takes `network` on trust if nothing is cached. The first directory nodes start so, before anything is signed.
+    pub fn start_from(&mut self, network: Network) {
+        if self.network.version == 0 {
+            self.network = Arc::new(network);
+            self.network_is_new = true;
+        }
+    }
+
+    /// This node's number, once it has enrolled.
+    pub fn me(&self) -> Option<NodeId> {
+        self.me
     }
 
     /// The role, once it is built.
@@ -132,9 +145,12 @@ impl<R: Role> Agent<R> {
         }
     }
 
+    fn is_directory(&self, node: NodeId) -> bool {
+        self.network.roster.nodes.get(&node).is_some_and(|record| record.role == NodeRole::Directory)
+    }
+
     fn control(&mut self, now: Now, from: NodeId, control: Control, out: &mut Vec<Action>) {
-        let sender = self.network.roster.nodes.get(&from);
-        let from_directory = sender.is_some_and(|record| record.role == NodeRole::Directory);
+        let from_directory = self.is_directory(from);
         match control {
             Control::Have(version) => self.gossip.heard_of(now.moment, from, version, &self.network, out),
             Control::Want(version) => self.gossip.give(from, version, &self.network, out),
@@ -206,7 +222,7 @@ impl<R: Role> Agent<R> {
         match self.network.roster.nodes[&me].role {
             NodeRole::Storage => !self.network.map.shards.is_empty(),
             NodeRole::Relay => self.network.roster.founded,
-            NodeRole::Directory => false,
+            NodeRole::Directory => true,
         }
     }
 
@@ -266,10 +282,15 @@ impl<R: Role> Service for Agent<R> {
             Event::Peer(from, PeerFrame::Ping) => {
                 out.push(Action::Send(from, Channel::Live, PeerFrame::Pong))
             }
-            Event::Peer(from, PeerFrame::Control(bytes)) => match codec::decode(&bytes) {
-                Ok(control) => self.control(now, from, control, out),
-                Err(error) => tracing::debug!(%from, %error, "ignoring a control frame"),
-            },
+            Event::Peer(from, PeerFrame::Control(ref bytes)) => {
+                match codec::decode(bytes) {
+                    Ok(control) => self.control(now, from, control, out),
+                    Err(error) => tracing::debug!(%from, %error, "ignoring a control frame"),
+                }
+                if self.me.is_some_and(|me| self.is_directory(me)) {
+                    self.pass_to_role(now, event, out);
+                }
+            }
             Event::PeerUp(peer) => {
                 self.gossip.greet(peer, &self.network, out);
                 self.pass_to_role(now, event, out);
@@ -281,7 +302,6 @@ impl<R: Role> Service for Agent<R> {
             }
             Event::JobDone(job, result) if self.cache.owns(job) => self.cache.written(now.moment, result),
             Event::Answered(_, answer) => self.enrolled(now, answer, out),
-            Event::Called { .. } => {}
             Event::Stop => self.leave(now, Exit::Stopped, out),
             event => self.pass_to_role(now, event, out),
         }

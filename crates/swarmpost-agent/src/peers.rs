@@ -11,7 +11,8 @@ pub(crate) fn table(network: &Network, me: NodeId) -> Peers {
     let roster = &network.roster;
     let wanted: BTreeSet<NodeId> = match roster.nodes[&me].role {
         NodeRole::Relay => network.map.onion_keys.keys().copied().collect(),
-        NodeRole::Storage | NodeRole::Directory => {
+        NodeRole::Directory => roster.with_role(NodeRole::Directory).map(|(node, _)| node).collect(),
+        NodeRole::Storage => {
             let members = roster.shards.iter().map(|plan| plan.target.iter().chain(&plan.holders));
             members.filter(|members| members.clone().any(|&member| member == me)).flatten().copied().collect()
         }

@@ -1,43 +1,89 @@
 //! The directory's logic: admission, placement and map signing.
 //!
-//! It is never on a message's path, and knows no mailbox and no worker.
+//! It is never on a message's path, and knows no mailbox and no worker. Its nodes share one Raft log. The leader hears the
+//! fleet's reports, drafts each new version of the network and commits it. Then a majority signs it and it goes out.
 
 pub mod admin;
+mod fleet;
+mod moves;
+mod office;
+pub mod planner;
+mod requests;
+mod seat;
+mod state;
 mod status;
+mod steward;
+mod survey;
+mod updates;
 
-use std::io;
+use std::{io, sync::Arc};
 
+use swarmpost_agent::Agent;
 use swarmpost_base::{Moment, Now, Random, SigningKey};
-use swarmpost_map::Genesis;
+use swarmpost_map::{Genesis, Network};
 use swarmpost_service::{Action, Disks, Event, Service};
 use swarmpost_wire::report::RoleReport;
 
-/// One directory node.
-pub struct Directory;
+use crate::{seat::Seat, state::State};
+
+/// One directory node. Like any node it has an agent, which enrols it, caches its map and reports on it.
+pub struct Directory(Agent<Seat>);
 
 impl Directory {
     /// Opens the node's state. It blocks on the disk.
     pub fn open(
-        _key: SigningKey,
-        _genesis: &Genesis,
-        _disks: Disks,
-        _random: Random,
+        key: SigningKey,
+        genesis: &Genesis,
+        disks: Disks,
+        random: Random,
         _now: Now,
     ) -> io::Result<Self> {
-        todo!()
+        let state = State::genesis(genesis).map_err(io::Error::other)?;
+        let (public, operator, first) = (key.public(), genesis.operator, state.network.clone());
+        let mut agent = Agent::open(public, genesis, disks.clone(), random, move |cx| {
+            Seat::open(cx, key, operator, state, disks)
+        })?;
+        if genesis.signers().keys.contains(&public) {
+            agent.start_from(first);
+        }
+        Ok(Self(agent))
+    }
+
+    /// The newest signed network that this node holds.
+    pub fn network(&self) -> &Arc<Network> {
+        self.0.network()
+    }
+
+    /// Delivers what this node has sent to itself since `start`, as its agent and its role talk like any two nodes.
+    fn loop_back(&mut self, now: Now, start: usize, out: &mut Vec<Action>) -> bool {
+        let Some(me) = self.0.me() else { return false };
+        let (mut index, mut delivered) = (start, false);
+        while index < out.len() {
+            if !matches!(out[index], Action::Send(to, ..) if to == me) {
+                index += 1;
+            } else if let Action::Send(_, _, frame) = out.remove(index) {
+                self.0.handle(now, Event::Peer(me, frame), out);
+                delivered = true;
+            }
+        }
+        delivered
     }
 }
 
 impl Service for Directory {
-    fn handle(&mut self, _now: Now, _event: Event, _out: &mut Vec<Action>) {
-        todo!()
+    fn handle(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
+        let start = out.len();
+        self.0.handle(now, event, out);
+        self.loop_back(now, start, out);
     }
 
-    fn flush(&mut self, _now: Now, _out: &mut Vec<Action>) -> Moment {
-        todo!()
+    fn flush(&mut self, now: Now, out: &mut Vec<Action>) -> Moment {
+        let start = out.len();
+        let wake = self.0.flush(now, out);
+        if self.loop_back(now, start, out) { now.moment } else { wake }
     }
 
-    fn report(&self, _now: Now) -> RoleReport {
-        todo!()
+    fn report(&self, now: Now) -> RoleReport {
+        self.0.report(now)
     }
 }

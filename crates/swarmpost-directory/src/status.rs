@@ -1,8 +1,9 @@
 //! How the network stands, as the directory's leader sees it.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use swarmpost_base::limits::RELAY_HOSTS_MIN;
 use swarmpost_base::{NodeId, ShardId, SwarmId};
 use swarmpost_map::{NodeRole, NodeState, Policy};
 use swarmpost_wire::report::CopyHealth;
@@ -26,10 +27,14 @@ pub struct Status {
     pub settled: bool,
     /// So much of the fleet is silent that the directory suspects itself, and replaces nobody.
     pub suspects_itself: bool,
+    /// The leader is new, and nodes that look silent may simply not have reported to it yet.
+    pub listening: bool,
     /// The settings in force.
     pub policy: Policy,
     /// The epochs of the passes that guards accept.
     pub pass_epochs: Vec<u32>,
+    /// The directory nodes whose keys sign the map.
+    pub signers: Vec<NodeId>,
     /// Every node in the roster, by number. A retired node is no longer here.
     pub nodes: Vec<NodeStatus>,
     /// Every swarm, by number.
@@ -69,8 +74,6 @@ pub struct NodeStatus {
     pub stored_bytes: u64,
     /// Shards whose last confirmed configuration includes it.
     pub shards_held: u32,
-    /// Why stopping it now would interrupt service. `None` if it would not.
-    pub must_not_stop: Option<String>,
 }
 
 /// One swarm.
@@ -128,6 +131,36 @@ pub struct Move {
 }
 
 impl Status {
+    /// Why stopping all of `nodes` now would interrupt service. `None` if it would not.
+    pub fn why_not_stop(&self, nodes: &[NodeId]) -> Option<String> {
+        if self.listening {
+            return Some("the directory has a new leader, which is still collecting reports".to_owned());
+        }
+        for shard in self.shards.iter().filter(|shard| shard.voters.iter().any(|voter| nodes.contains(voter)))
+        {
+            let counted = |copy: &&CopyStatus| {
+                copy.health == Some(CopyHealth::Current) && shard.voters.contains(&copy.node)
+            };
+            let stopping =
+                shard.copies.iter().filter(counted).filter(|copy| nodes.contains(&copy.node)).count();
+            if shard.spare_voters < stopping as i32 {
+                return Some(format!("{} in {} would be left without a majority", shard.shard, shard.swarm));
+            }
+        }
+        let stops = |role| {
+            self.nodes.iter().any(|status| status.role == role && status.up && nodes.contains(&status.node))
+        };
+        let left = self.nodes.iter().filter(|status| status.ready && !nodes.contains(&status.node));
+        let relay_hosts: BTreeSet<_> =
+            left.clone().filter(|status| status.role == NodeRole::Relay).map(|status| &status.host).collect();
+        if stops(NodeRole::Relay) && relay_hosts.len() < RELAY_HOSTS_MIN - 1 {
+            return Some(format!("only {} hosts would be left to relay", relay_hosts.len()));
+        }
+        let signers = left.filter(|status| self.signers.contains(&status.node)).count();
+        (stops(NodeRole::Directory) && signers <= self.signers.len() / 2)
+            .then(|| "the directory would be left without a majority".to_owned())
+    }
+
     /// The node with this number, unless it has left or never joined.
     pub fn node(&self, node: NodeId) -> Option<&NodeStatus> {
         self.nodes.binary_search_by_key(&node, |status| status.node).ok().map(|index| &self.nodes[index])

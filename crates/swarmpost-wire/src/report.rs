@@ -98,7 +98,7 @@ pub struct NodeReport {
     pub wall: WallTime,
     /// Space left for its data.
     pub free_bytes: u64,
-    /// The onion key to publish. A directory node has none.
+    /// The onion key to publish. A directory node's is not used.
     pub onion_key: Option<OnionKey>,
     /// See [`RoleReport::ready`].
     pub ready: bool,

@@ -1,0 +1,208 @@
+//! What the leader has heard from the fleet. None of it is stored: a new leader listens afresh.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use swarmpost_base::{Moment, NodeId, Now, ShardId};
+use swarmpost_map::{NodeState, Roster, ShardPlan};
+use swarmpost_wire::report::{NodeReport, ShardReport, report_interval};
+
+/// Long enough that a passing storm moves nothing.
+const LOAD_MEMORY: Duration = Duration::from_secs(60);
+/// So few silent nodes are never a reason for the directory to doubt itself.
+const SILENT_NODES_BELIEVED: usize = 2;
+
+pub(crate) struct Fleet {
+    now: Moment,
+    listening_since: Moment,
+    /// Silence before this does not count towards `replace_after`.
+    trusted_since: Moment,
+    suspects_itself: bool,
+    patience: Duration,
+    sightings: BTreeMap<NodeId, Sighting>,
+    /// Requests a second, for each shard.
+    loads: Vec<f64>,
+}
+
+pub(crate) struct Sighting {
+    /// Its shards are in order.
+    pub report: NodeReport,
+    /// Its clock less the leader's.
+    pub clock_offset_ms: i64,
+    /// The newest version that it holds or has been sent.
+    pub version_sent: u64,
+    heard: Moment,
+    connected: bool,
+}
+
+impl Fleet {
+    pub fn new(now: Moment, roster: &Roster, shard_count: u32) -> Self {
+        Self {
+            now,
+            listening_since: now,
+            trusted_since: now,
+            suspects_itself: false,
+            patience: patience(roster),
+            sightings: BTreeMap::new(),
+            loads: vec![0.0; shard_count as usize],
+        }
+    }
+
+    pub fn hear(&mut self, now: Now, node: NodeId, mut report: NodeReport) -> &mut Sighting {
+        report.shards.retain(|copy| (copy.shard.0 as usize) < self.loads.len());
+        report.shards.sort_by_key(|copy| copy.shard);
+        for copy in &report.shards {
+            let before =
+                self.last_copy(node, copy.shard).map_or(copy.requests_total, |old| old.requests_total);
+            self.loads[copy.shard.0 as usize] +=
+                copy.requests_total.saturating_sub(before) as f64 / LOAD_MEMORY.as_secs_f64();
+        }
+        let clock_offset_ms = report.wall.0.wrapping_sub(now.wall.0) as i64;
+        let sent = self.sightings.get(&node).filter(|old| old.connected).map_or(0, |old| old.version_sent);
+        let version_sent = sent.max(report.version);
+        let sighting = Sighting { report, clock_offset_ms, version_sent, heard: now.moment, connected: true };
+        self.sightings.entry(node).insert_entry(sighting).into_mut()
+    }
+
+    pub fn holds_version(&mut self, node: NodeId, version: u64) {
+        if let Some(sighting) = self.sightings.get_mut(&node) {
+            sighting.report.version = version;
+        }
+    }
+
+    pub fn disconnect(&mut self, node: NodeId) {
+        if let Some(sighting) = self.sightings.get_mut(&node) {
+            sighting.connected = false;
+        }
+    }
+
+    /// Brings every judgment up to `now`.
+    pub fn advance(&mut self, now: Moment, roster: &Roster) {
+        let decay = (-(now - self.now).as_secs_f64() / LOAD_MEMORY.as_secs_f64()).exp();
+        self.loads.iter_mut().for_each(|load| *load *= decay);
+        self.now = now;
+        self.patience = patience(roster);
+        self.sightings.retain(|node, _| roster.nodes.contains_key(node));
+        self.doubt(roster);
+    }
+
+    /// When a third of the fleet falls silent, the fault is more likely the directory's own link than theirs.
+    fn doubt(&mut self, roster: &Roster) {
+        let expected = roster.nodes.iter().filter(|(_, record)| record.state != NodeState::Lost);
+        let silent = expected.clone().filter(|(node, _)| !self.is_up(**node)).count();
+        self.suspects_itself = silent > (expected.count() / 3).max(SILENT_NODES_BELIEVED);
+        if self.suspects_itself {
+            self.trusted_since = self.now;
+        }
+    }
+
+    pub fn now(&self) -> Moment {
+        self.now
+    }
+
+    pub fn suspects_itself(&self) -> bool {
+        self.suspects_itself
+    }
+
+    /// Whether every node that is running has had the time to report to this leader.
+    pub fn has_listened(&self, roster: &Roster) -> bool {
+        self.now - self.listening_since > self.patience
+            || roster
+                .nodes
+                .iter()
+                .all(|(node, record)| record.state == NodeState::Lost || self.sightings.contains_key(node))
+    }
+
+    /// The last report, however old.
+    pub fn last_sighting(&self, node: NodeId) -> Option<&Sighting> {
+        self.sightings.get(&node)
+    }
+
+    /// The last report of a node that is up.
+    pub fn report(&self, node: NodeId) -> Option<&NodeReport> {
+        let sighting = self.sightings.get(&node)?;
+        (sighting.connected && self.now - sighting.heard < self.patience).then_some(&sighting.report)
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.report(node).is_some()
+    }
+
+    pub fn connected(&mut self) -> impl Iterator<Item = (NodeId, &mut Sighting)> {
+        self.sightings
+            .iter_mut()
+            .filter(|(_, sighting)| sighting.connected)
+            .map(|(&node, sighting)| (node, sighting))
+    }
+
+    pub fn silence(&self, node: NodeId) -> Duration {
+        self.now - self.sightings.get(&node).map_or(self.listening_since, |sighting| sighting.heard)
+    }
+
+    /// The part of a node's silence that can be blamed on the node.
+    pub fn absence(&self, node: NodeId) -> Duration {
+        if self.is_up(node) { Duration::ZERO } else { self.silence(node).min(self.now - self.trusted_since) }
+    }
+
+    pub fn load(&self, shard: ShardId) -> f64 {
+        self.loads[shard.0 as usize]
+    }
+
+    /// The median of the clocks, less the leader's.
+    pub fn median_clock_offset_ms(&self) -> i64 {
+        let mut offsets: Vec<_> = self.sightings.values().map(|sighting| sighting.clock_offset_ms).collect();
+        offsets.sort_unstable();
+        offsets.get(offsets.len() / 2).copied().unwrap_or(0)
+    }
+
+    /// What a node that is up says of its copy.
+    pub fn copy(&self, node: NodeId, shard: ShardId) -> Option<&ShardReport> {
+        find_copy(self.report(node)?, shard)
+    }
+
+    /// What a node last said of its copy, however long ago.
+    pub fn last_copy(&self, node: NodeId, shard: ShardId) -> Option<&ShardReport> {
+        find_copy(&self.sightings.get(&node)?.report, shard)
+    }
+
+    /// Sums up what the members of one shard say.
+    pub fn view<'a>(&'a self, shard: ShardId, plan: &ShardPlan) -> ShardView<'a> {
+        let members =
+            plan.holders.iter().chain(plan.target.iter().filter(|node| !plan.holders.contains(node)));
+        let mut view = ShardView { config: None, leader: None, bytes: 0 };
+        let mut term = None;
+        for (node, copy) in members.filter_map(|&node| Some((node, self.last_copy(node, shard)?))) {
+            view.bytes = view.bytes.max(copy.bytes);
+            let newest = view.config.map_or(plan.config_index, |config| config.config_index + 1);
+            if copy.config_index >= newest && !copy.voters.is_empty() {
+                view.config = Some(copy);
+            }
+            if copy.leads_in_term > term && self.is_up(node) {
+                (term, view.leader) = (copy.leads_in_term, Some(node));
+            }
+        }
+        view
+    }
+}
+
+/// One shard, as its members report it.
+pub(crate) struct ShardView<'a> {
+    /// A report of the newest configuration, if any is as new as the roster's.
+    pub config: Option<&'a ShardReport>,
+    pub leader: Option<NodeId>,
+    pub bytes: u64,
+}
+
+impl ShardView<'_> {
+    pub fn votes(&self, node: NodeId) -> bool {
+        self.config.is_some_and(|config| config.voters.contains(&node))
+    }
+}
+
+fn find_copy(report: &NodeReport, shard: ShardId) -> Option<&ShardReport> {
+    report.shards.binary_search_by_key(&shard, |copy| copy.shard).ok().map(|index| &report.shards[index])
+}
+
+/// How long a connected node may be quiet and still count as up.
+fn patience(roster: &Roster) -> Duration {
+    report_interval(&roster.policy) * 2 + Duration::from_secs(1)
+}

@@ -1,0 +1,54 @@
+//! Placement as a pure function: which nodes form each swarm, and which swarm holds each shard.
+//!
+//! It plans the end state at once, so nothing is copied twice, and leaves pacing to its caller. A layout that is good
+//! enough comes back unchanged.
+
+mod shards;
+mod swarms;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{HostId, NodeId, SwarmId};
+
+pub(crate) use shards::hot_load;
+
+/// Where everything should be.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Each swarm's five to seven members, in order of number.
+    pub swarms: BTreeMap<SwarmId, Vec<NodeId>>,
+    /// Each shard's swarm. Empty until there is one.
+    pub shards: Vec<SwarmId>,
+    /// Swarm numbers are never reused.
+    pub swarms_formed: u32,
+}
+
+/// A storage node that is staying.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Candidate {
+    /// Its failure domain.
+    pub host: HostId,
+    /// One that is away keeps its place, but is given no new one.
+    pub up: bool,
+}
+
+/// What one shard costs its swarm.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Weight {
+    /// The size of one copy.
+    pub bytes: u64,
+    /// Over all members.
+    pub requests_per_second: f64,
+    /// Whether it has yet to reach its planned swarm, so that sending it elsewhere wastes little.
+    pub in_transit: bool,
+}
+
+/// The layout that should follow `old`. `weights` has an entry for every shard.
+///
+/// If `nodes` cannot make even one swarm, nothing changes.
+pub fn plan(old: &Layout, nodes: &BTreeMap<NodeId, Candidate>, weights: &[Weight]) -> Layout {
+    let Some((swarms, swarms_formed)) = swarms::regroup(old, nodes) else { return old.clone() };
+    let shards = shards::deal(&old.shards, swarms.keys().copied(), weights);
+    Layout { swarms, shards, swarms_formed }
+}

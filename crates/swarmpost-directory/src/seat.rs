@@ -1,0 +1,306 @@
+//! One directory node's role: it keeps the log, signs what is committed, answers calls, and takes office when elected.
+
+use std::{collections::BTreeSet, io, time::Duration};
+
+use rand::SeedableRng;
+use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, ShardId, SigningKey, codec};
+use swarmpost_map::{DIRECTORY_NODES_MIN, NodeRole, NodeState, UpdateError};
+use swarmpost_replica::{GroupId, Io, KIND_DATA, Lead, Plan, Replicas, Settings};
+use swarmpost_service::{Action, CallId, Context, Disks, Event, Exit, Role};
+use swarmpost_wire::peer::PeerFrame;
+use swarmpost_wire::report::{Call, Control, Enrolment, RoleReport, decode_call, encode_call};
+
+use crate::admin::{Answer, Request, Response};
+use crate::office::{Office, answer};
+use crate::state::{GENESIS_VERSION, State};
+use crate::updates::Updates;
+
+const GROUP: GroupId = ShardId(0);
+const SEGMENT_BYTES: u32 = 4 << 20;
+const READ_BYTES_MAX: usize = 4 << 20;
+/// Each entry replayed at a start costs a hash of the whole network.
+const ENTRIES_PER_SNAPSHOT: u64 = 128;
+const ENDORSE_AGAIN_AFTER: Duration = Duration::from_millis(250);
+
+pub(crate) struct Seat {
+    key: SigningKey,
+    operator: PublicKey,
+    replicas: Replicas,
+    state: State,
+    applied: u64,
+    compacted: u64,
+    plan: Plan,
+    /// Directory nodes that the operator declared lost while there was no leader to record it.
+    told_lost: BTreeSet<NodeId>,
+    office: Option<Office>,
+    updates: Updates,
+    /// The version last signed, the leader that it went to, and when to send it again.
+    endorsed: Option<(u64, NodeId, Moment)>,
+    stopping: bool,
+}
+
+impl Seat {
+    pub fn open(
+        cx: &mut Context<'_>,
+        key: SigningKey,
+        operator: PublicKey,
+        genesis: State,
+        disks: Disks,
+    ) -> io::Result<Self> {
+        let settings = Settings {
+            voters_min: DIRECTORY_NODES_MIN,
+            segment_bytes: SEGMENT_BYTES,
+            ..Settings::new(cx.me)
+        };
+        let mut replicas = Replicas::open(settings, disks.data, disks.runtime, Random::from_rng(cx.random))?;
+        // A node that has ever seen a signed map has one beside its keys, so a wiped node does not found again.
+        if cx.network.version == GENESIS_VERSION {
+            replicas.found(GROUP, &genesis.ledger.directory, genesis.snapshot());
+        }
+        Ok(Self {
+            key,
+            operator,
+            replicas,
+            state: genesis,
+            applied: 0,
+            compacted: 0,
+            plan: Plan::default(),
+            told_lost: BTreeSet::new(),
+            office: None,
+            updates: Updates::default(),
+            endorsed: None,
+            stopping: false,
+        })
+    }
+
+    fn leader(&self, now: Now, me: NodeId) -> Option<NodeId> {
+        match self.replicas.lead(now, GROUP) {
+            Lead::Here { .. } => Some(me),
+            Lead::At(leader) => Some(leader),
+            Lead::Soon | Lead::NoQuorum | Lead::Absent => None,
+        }
+    }
+
+    fn control(&mut self, cx: &mut Context<'_>, from: NodeId, control: Control) {
+        let Some(office) = &mut self.office else {
+            if let Control::Report(_) = control {
+                cx.send(from, Control::NotLeader(self.leader(cx.now, cx.me)).frame());
+            }
+            return;
+        };
+        match control {
+            Control::Report(report) => office.hear(cx, from, *report, &self.state, &mut self.updates),
+            Control::Have(version) => office.holds_version(from, version),
+            Control::Endorse { version, map, handover } => {
+                let map = map.filter(|_| version > cx.network.version).map(|map| (version, map));
+                let signed = office.collect(from, map, handover, &self.state);
+                if let Some(signed) = signed.filter(|signed| signed.version > cx.network.version) {
+                    cx.send(cx.me, Control::Update(signed.update_for_node(cx.network.version)).frame());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn called(&mut self, cx: &mut Context<'_>, call: CallId, caller: PublicKey, request: &[u8]) {
+        let refusal = match decode_call(request) {
+            Ok(Call::Enrol(version)) => {
+                let enrolment = self.enrol(cx, caller, version);
+                return cx.out.push(Action::Answer(call, encode_call(&enrolment)));
+            }
+            Ok(Call::Admin(_)) if caller != self.operator => "only the operator's key may do that".to_owned(),
+            Ok(Call::Admin(request)) => match codec::decode(&request) {
+                Ok(request) => return self.administer(cx, call, request),
+                Err(error) => format!("the request is unreadable: {error}"),
+            },
+            Err(error) => format!("the request is unreadable: {error}"),
+        };
+        answer(cx, call, &Answer::Refused(refusal));
+    }
+
+    fn enrol(&mut self, cx: &Context<'_>, caller: PublicKey, version: u64) -> Enrolment {
+        if cx.network.node_with(caller).is_some() {
+            self.updates.since(cx.network, version).map_or(Enrolment::NothingNew, Enrolment::Update)
+        } else if self.state.ledger.departed.contains(&caller) {
+            Enrolment::Retired
+        } else {
+            Enrolment::NotAdmitted
+        }
+    }
+
+    fn administer(&mut self, cx: &mut Context<'_>, call: CallId, request: Request) {
+        let leader = self.leader(cx.now, cx.me);
+        let reply = match (request, &mut self.office) {
+            (Request::Network { from_version }, _) if cx.network.version > GENESIS_VERSION => {
+                Answer::Good(Response::Network(self.updates.since(cx.network, from_version)))
+            }
+            (Request::Network { .. }, _) => Answer::Elsewhere(None),
+            (request, Some(office)) => return office.request(cx, call, request, &self.state),
+            (Request::DeclareLost(nodes), None) if leader.is_none() => {
+                // After a power cut, the directory's own election may be waiting for the very node that is named.
+                self.told_lost.extend(
+                    nodes.into_iter().filter(|node| *node != cx.me && self.plan.holders.contains(node)),
+                );
+                self.name_the_lost(cx);
+                Answer::Elsewhere(None)
+            }
+            (_, None) => Answer::Elsewhere(
+                leader.and_then(|leader| Some(cx.network.roster.nodes.get(&leader)?.contact)),
+            ),
+        };
+        answer(cx, call, &reply);
+    }
+
+    fn name_the_lost(&mut self, cx: &Context<'_>) {
+        let lost = cx
+            .network
+            .roster
+            .with_role(NodeRole::Directory)
+            .filter(|(_, record)| record.state == NodeState::Lost);
+        self.replicas.set_lost(lost.map(|(node, _)| node).chain(self.told_lost.iter().copied()).collect());
+    }
+
+    fn apply_committed(&mut self) -> Result<(), UpdateError> {
+        if let Some(snapshot) = self.replicas.snapshot(GROUP).filter(|snapshot| snapshot.index > self.applied)
+        {
+            self.state.apply(&snapshot.data)?;
+            (self.applied, self.compacted) = (snapshot.index, snapshot.index);
+        }
+        while let Some(committed) =
+            self.replicas.committed(GROUP).filter(|&committed| committed > self.applied)
+            && let Ok(entries) = self.replicas.entries(GROUP, self.applied + 1, committed, READ_BYTES_MAX)
+        {
+            for entry in entries {
+                if entry.kind == KIND_DATA && !entry.data.is_empty() {
+                    self.state.apply(&entry.data)?;
+                }
+                self.applied = entry.index;
+            }
+        }
+        if self.applied >= self.compacted + ENTRIES_PER_SNAPSHOT {
+            self.replicas.compact(GROUP, self.applied, self.state.snapshot());
+            self.compacted = self.applied;
+        }
+        Ok(())
+    }
+
+    fn take_or_leave_office(&mut self, cx: &mut Context<'_>) {
+        let term = match self.replicas.lead(cx.now, GROUP) {
+            Lead::Here { term, start } if self.applied >= start => Some(term),
+            _ => None,
+        };
+        if let Some(office) = self.office.take_if(|office| Some(office.term) != term) {
+            office.resign(cx);
+        }
+        if let (None, Some(term)) = (&self.office, term) {
+            self.office = Some(Office::take(cx, term, &self.state));
+        }
+    }
+
+    /// Only a leader that has applied the whole log knows what the group's members should be.
+    fn steer_group(&mut self, cx: &Context<'_>) {
+        let holders: Vec<_> =
+            cx.network.roster.with_role(NodeRole::Directory).map(|(node, _)| node).collect();
+        let plan = Plan {
+            target: if self.office.is_some() { self.state.ledger.directory.clone() } else { Vec::new() },
+            // It speeds up the first election. Later, taking the lead back would only discard what the leader has heard.
+            preferred: holders.first().copied().filter(|_| cx.network.version == GENESIS_VERSION),
+            holders,
+            config_index: 0,
+        };
+        if plan != self.plan {
+            self.replicas.set_plan(GROUP, plan.clone());
+            self.plan = plan;
+        }
+    }
+
+    /// Sends the leader this node's signatures, until a signed version shows that it needs them no more.
+    fn endorse(&mut self, cx: &mut Context<'_>) -> Option<Moment> {
+        let State { network, ledger } = &self.state;
+        let wanted = network.version > cx.network.version || ledger.next_signers.is_some();
+        let leader = self.leader(cx.now, cx.me).filter(|_| wanted)?;
+        match self.endorsed {
+            Some((version, to, again))
+                if (version, to) == (network.version, leader) && cx.now.moment < again =>
+            {
+                Some(again)
+            }
+            _ => {
+                let handover = ledger
+                    .next_signers
+                    .as_ref()
+                    .and_then(|next| network.signers().endorse_handover(&self.key, next));
+                cx.send(
+                    leader,
+                    Control::Endorse { version: network.version, map: network.endorse(&self.key), handover }
+                        .frame(),
+                );
+                self.endorsed = Some((network.version, leader, cx.now.moment + ENDORSE_AGAIN_AFTER));
+                Some(cx.now.moment + ENDORSE_AGAIN_AFTER)
+            }
+        }
+    }
+
+    fn govern(&mut self, cx: &mut Context<'_>) -> Option<Moment> {
+        let office = self.office.as_mut()?;
+        let idle = self.replicas.last_index(GROUP) == Some(self.applied)
+            && self.state.network.version == cx.network.version;
+        if idle
+            && cx.now.moment >= office.next_round(&self.state)
+            && let Some(entry) = office.draft(cx, &self.state, &self.replicas.voters(GROUP))
+            && let Err(error) = self.replicas.propose(cx.now, GROUP, entry)
+        {
+            tracing::debug!(%error, "could not record a change");
+            office.withdraw(&self.state);
+        }
+        office.answer_requests(cx);
+        Some(if idle { office.next_round(&self.state) } else { cx.now.moment + ENDORSE_AGAIN_AFTER })
+    }
+}
+
+impl Role for Seat {
+    fn handle(&mut self, cx: &mut Context<'_>, event: Event) {
+        match self.replicas.handle(cx.now, event) {
+            Some(Event::Peer(from, PeerFrame::Control(bytes))) => {
+                if let Ok(control) = codec::decode(&bytes) {
+                    self.control(cx, from, control);
+                }
+            }
+            Some(Event::PeerDown(node)) => self.office.iter_mut().for_each(|office| office.disconnect(node)),
+            Some(Event::Called { call, caller, request }) => self.called(cx, call, caller, &request),
+            Some(Event::Stop) => self.stopping = true,
+            _ => {}
+        }
+    }
+
+    fn flush(&mut self, cx: &mut Context<'_>) -> Moment {
+        self.replicas.take_changed();
+        if let Err(error) = self.apply_committed() {
+            cx.out
+                .push(Action::Exit(Exit::Failed(format!("the directory's log cannot be applied: {error}"))));
+        }
+        self.take_or_leave_office(cx);
+        self.steer_group(cx);
+        let wakes = [self.endorse(cx), self.govern(cx)];
+        let wake = self.replicas.flush(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
+        if self.stopping && self.replicas.is_stopped() {
+            self.stopping = false;
+            cx.out.push(Action::Exit(Exit::Stopped));
+        }
+        wakes.into_iter().flatten().fold(wake, Moment::min)
+    }
+
+    fn network_changed(&mut self, cx: &mut Context<'_>) {
+        self.told_lost.clear();
+        self.name_the_lost(cx);
+        self.replicas.set_copy_pace(cx.network.roster.policy.copy_bytes_per_second);
+        self.office.iter_mut().for_each(|office| office.send_out(cx, &mut self.updates));
+    }
+
+    fn report(&self, now: Now) -> RoleReport {
+        let mut metrics = self.replicas.metrics();
+        metrics.push(("directory_leader".to_owned(), self.office.is_some().into()));
+        let led = matches!(self.replicas.lead(now, GROUP), Lead::Here { .. } | Lead::At(_));
+        RoleReport { ready: led && self.replicas.is_current(GROUP), shards: Vec::new(), metrics }
+    }
+}

@@ -1,0 +1,291 @@
+//! The leader's routine decisions: who is lost, when to plan, what to publish, and who may leave.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use swarmpost_base::limits::{CRASHES_TOLERATED, RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
+use swarmpost_base::{Moment, NodeId, ShardId};
+use swarmpost_map::{Contact, DIRECTORY_NODES_MIN, NodeRole, NodeState, Relay, Roster, Signers};
+use swarmpost_wire::report::Order;
+
+use crate::fleet::Fleet;
+use crate::planner::{self, Candidate, Weight};
+use crate::state::Draft;
+
+/// Joins and departures come in batches. Planning for half a batch would copy shards that the other half moves again.
+const QUIET: Duration = Duration::from_millis(1500);
+/// The same, while some admitted node has yet to start.
+const QUIET_AWAITING_NODES: Duration = Duration::from_secs(10);
+/// A fleet that never falls quiet is planned this often all the same.
+const UNPLANNED_MAX: Duration = Duration::from_secs(30);
+/// How long founding waits after the last arrival for nodes that have not started.
+const FOUNDING_GRACE: Duration = Duration::from_secs(30);
+/// How long a node stays after the map stops naming it, for requests that were made on the map before.
+const DRAIN: Duration = Duration::from_secs(3);
+
+/// The timers behind the decisions. A new leader starts them again.
+#[derive(Default)]
+pub(crate) struct Steward {
+    /// The nodes that a plan could use, and how many more are awaited.
+    stock: (Vec<NodeId>, usize),
+    stock_changed: Moment,
+    unplanned_since: Option<Moment>,
+    first_seen: BTreeMap<NodeId, Moment>,
+    unneeded_since: BTreeMap<NodeId, Moment>,
+}
+
+impl Steward {
+    /// Edits `draft` to follow what the fleet reports. `voters` are those of the directory's own group.
+    pub fn tend(&mut self, draft: &mut Draft, fleet: &Fleet, signers: &Signers, voters: &[NodeId]) {
+        if draft.map.shards.is_empty() {
+            self.form_first_swarms(draft, fleet);
+        } else if !draft.roster.founded {
+            draft.roster.founded = founders_missing(&draft.roster, fleet).is_empty();
+        }
+        draft.confirm_holders(fleet);
+        if fleet.has_listened(&draft.roster) {
+            self.judge_absences(draft, fleet);
+            if draft.roster.founded {
+                self.plan(draft, fleet);
+                draft.start_moves(fleet);
+                draft.publish_placements(fleet);
+            }
+            raise_feature_level(&mut draft.roster, fleet);
+        }
+        publish_nodes(draft, fleet);
+        reseat_directory(draft, fleet, signers, voters);
+        self.release_retired(draft, fleet, voters);
+    }
+
+    /// Whether a change in the fleet is waiting to be planned for.
+    pub fn is_waiting_to_plan(&self) -> bool {
+        self.unplanned_since.is_some()
+    }
+
+    /// Notes the storage nodes that are staying, and how many nodes are awaited. Returns the former.
+    fn take_stock(&mut self, draft: &Draft, fleet: &Fleet) -> BTreeMap<NodeId, Candidate> {
+        let placed: BTreeSet<_> = draft.ledger.layout.swarms.values().flatten().collect();
+        let mut candidates = BTreeMap::new();
+        let mut awaited = 0;
+        for (&node, record) in &draft.roster.nodes {
+            let (active, up) = (record.state == NodeState::Active, fleet.is_up(node));
+            if active && record.role == NodeRole::Storage && (up || placed.contains(&node)) {
+                candidates.insert(node, Candidate { host: record.host, up });
+            } else if active && !up && record.role != NodeRole::Directory {
+                awaited += usize::from(!draft.map.onion_keys.contains_key(&node));
+            }
+        }
+        let stock = (candidates.keys().copied().collect(), awaited);
+        if stock != self.stock {
+            (self.stock, self.stock_changed) = (stock, fleet.now());
+            self.unplanned_since.get_or_insert(fleet.now());
+        }
+        candidates
+    }
+
+    fn form_first_swarms(&mut self, draft: &mut Draft, fleet: &Fleet) {
+        let candidates = self.take_stock(draft, fleet);
+        let all_here = absentees(&draft.roster, fleet).next().is_none();
+        if shortage(&draft.roster, fleet).is_none()
+            && (all_here || fleet.now() - self.stock_changed >= FOUNDING_GRACE)
+        {
+            let weights = vec![Weight::default(); draft.ledger.shard_count as usize];
+            draft.ledger.layout = planner::plan(&draft.ledger.layout, &candidates, &weights);
+            draft.place_first_shards();
+            self.unplanned_since = None;
+        }
+    }
+
+    fn plan(&mut self, draft: &mut Draft, fleet: &Fleet) {
+        let candidates = self.take_stock(draft, fleet);
+        let quiet = if self.stock.1 > 0 { QUIET_AWAITING_NODES } else { QUIET };
+        let settling = self.unplanned_since.is_some_and(|since| {
+            fleet.now() - self.stock_changed < quiet && fleet.now() - since < UNPLANNED_MAX
+        });
+        if settling || fleet.suspects_itself() {
+            return;
+        }
+        let weigh = |(index, plan)| {
+            let shard = ShardId(index as u32);
+            Weight {
+                bytes: fleet.view(shard, plan).bytes,
+                requests_per_second: fleet.load(shard),
+                in_transit: draft.map.placement(shard).swarm != draft.ledger.layout.shards[index],
+            }
+        };
+        let weights: Vec<_> = draft.roster.shards.iter().enumerate().map(weigh).collect();
+        draft.ledger.layout = planner::plan(&draft.ledger.layout, &candidates, &weights);
+        self.unplanned_since = None;
+    }
+
+    /// Declares lost whoever has been away for `replace_after`, and takes back whoever has returned.
+    fn judge_absences(&mut self, draft: &mut Draft, fleet: &Fleet) {
+        let roster = &mut draft.roster;
+        self.first_seen.retain(|node, _| roster.nodes.contains_key(node));
+        for node in roster.nodes.keys().copied().collect::<Vec<_>>() {
+            let admitted_for = fleet.now() - *self.first_seen.entry(node).or_insert(fleet.now());
+            let lost = roster.nodes[&node].state == NodeState::Lost;
+            let state = if lost && fleet.is_up(node) {
+                if draft.ledger.leaving.contains(&node) { NodeState::Retiring } else { NodeState::Active }
+            } else if !lost
+                && fleet.absence(node).min(admitted_for) >= roster.policy.replace_after
+                && !would_be_third_bad_disk(roster, fleet, node)
+            {
+                NodeState::Lost
+            } else {
+                continue;
+            };
+            tracing::info!(%node, ?state, "a node's state has changed");
+            roster.nodes.entry(node).and_modify(|record| record.state = state);
+        }
+    }
+
+    fn release_retired(&mut self, draft: &mut Draft, fleet: &Fleet, voters: &[NodeId]) {
+        let Draft { map, roster, ledger, .. } = draft;
+        let mut unneeded = ledger.leaving.clone();
+        let members = roster.shards.iter().flat_map(|plan| plan.target.iter().chain(&plan.holders));
+        let swarms = map.swarms.values().chain(ledger.layout.swarms.values()).flatten();
+        for needed in members.chain(swarms).chain(map.relays.keys()).chain(&ledger.directory).chain(voters) {
+            unneeded.remove(needed);
+        }
+        self.unneeded_since.retain(|node, _| unneeded.contains(node));
+        for node in unneeded {
+            if fleet.now() - *self.unneeded_since.entry(node).or_insert(fleet.now()) >= DRAIN {
+                tracing::info!(%node, "a retired node has left");
+                ledger.departed.extend(roster.nodes.remove(&node).map(|record| record.contact.key));
+                ledger.leaving.remove(&node);
+                ledger.public_addresses.remove(&node);
+                map.onion_keys.remove(&node);
+            }
+        }
+    }
+}
+
+/// A lost voter counts as one of the two bad disks that an election survives. Past two, only the operator may say so.
+fn would_be_third_bad_disk(roster: &Roster, fleet: &Fleet, node: NodeId) -> bool {
+    let is_lost =
+        |holder: &&NodeId| roster.nodes.get(holder).is_none_or(|record| record.state == NodeState::Lost);
+    (0..).map(ShardId).zip(&roster.shards).any(|(shard, plan)| {
+        plan.holders.contains(&node)
+            && plan.holders.iter().filter(is_lost).count() >= CRASHES_TOLERATED
+            && fleet.view(shard, plan).leader.is_none()
+    })
+}
+
+/// Publishes onion keys and relays. Being away changes neither; only being lost or retired does.
+fn publish_nodes(draft: &mut Draft, fleet: &Fleet) {
+    let Draft { map, roster, ledger, .. } = draft;
+    let listed: BTreeSet<_> = map.swarms.values().flatten().copied().collect();
+    for (&node, record) in roster.nodes.iter().filter(|(_, record)| record.role != NodeRole::Directory) {
+        if let Some(key) = fleet.report(node).and_then(|report| report.onion_key) {
+            map.onion_keys.insert(node, vec![key]);
+        }
+        let active = record.state == NodeState::Active;
+        if record.role == NodeRole::Relay && active && map.onion_keys.contains_key(&node) {
+            let address = ledger.public_addresses.get(&node).copied().unwrap_or(record.contact.address);
+            map.relays
+                .insert(node, Relay { host: record.host, contact: Contact { address, ..record.contact } });
+        }
+        if !active && map.relays.contains_key(&node) {
+            let others = map.relays.iter().filter(|(other, _)| **other != node);
+            if others.map(|(_, relay)| relay.host).collect::<BTreeSet<_>>().len() >= RELAY_HOSTS_MIN {
+                map.relays.remove(&node);
+            }
+        }
+        if record.state == NodeState::Lost && !listed.contains(&node) && !map.relays.contains_key(&node) {
+            map.onion_keys.remove(&node);
+        }
+    }
+}
+
+/// A directory node joins the group before it becomes a signer, and stops being one before it leaves, so that the
+/// signers can always read what they are to sign.
+fn reseat_directory(draft: &mut Draft, fleet: &Fleet, signers: &Signers, voters: &[NodeId]) {
+    let Draft { roster, ledger, handover, .. } = draft;
+    let signers = handover.as_ref().map_or(signers, |handover| &handover.next);
+    let (mut members, mut keys) = (Vec::new(), Vec::new());
+    for (node, record) in roster.with_role(NodeRole::Directory) {
+        let (signs, staying) = (signers.keys.contains(&record.contact.key), !ledger.leaving.contains(&node));
+        if signs || staying && (fleet.is_up(node) || ledger.directory.contains(&node)) {
+            members.push(node);
+        }
+        if staying && (signs || voters.contains(&node) && fleet.is_up(node)) {
+            keys.push(record.contact.key);
+        }
+    }
+    ledger.directory = members;
+    let differs = keys != signers.keys && keys.len() >= DIRECTORY_NODES_MIN;
+    ledger.next_signers = differs.then_some(Signers { epoch: signers.epoch + 1, keys });
+}
+
+/// A feature turns on only when every node has it, and never turns off.
+fn raise_feature_level(roster: &mut Roster, fleet: &Fleet) {
+    let nodes = roster.nodes.iter().filter(|(_, record)| record.state != NodeState::Lost);
+    let common = nodes.map(|(&node, _)| fleet.report(node).map_or(0, |report| report.feature_level)).min();
+    roster.policy.feature_level = roster.policy.feature_level.max(common.unwrap_or(0));
+}
+
+/// The orders that create `node`'s shards. There are none once the network is founded, whatever the node lacks.
+pub(crate) fn founding_orders(roster: &Roster, fleet: &Fleet, node: NodeId) -> Vec<Order> {
+    if roster.founded {
+        return Vec::new();
+    }
+    let mut lacking = BTreeMap::<_, Vec<_>>::new();
+    for (shard, plan) in (0..).map(ShardId).zip(&roster.shards) {
+        if plan.target.contains(&node) && fleet.copy(node, shard).is_none() {
+            lacking.entry(&plan.target).or_default().push(shard);
+        }
+    }
+    lacking.into_iter().map(|(voters, shards)| Order::Found { shards, voters: voters.clone() }).collect()
+}
+
+/// What founding is waiting for, in words for the operator.
+pub(crate) fn founding_waits_for(roster: &Roster, fleet: &Fleet) -> Option<String> {
+    let some = |nodes: Vec<NodeId>| {
+        let named: Vec<_> = nodes.iter().take(8).map(NodeId::to_string).collect();
+        format!("{} nodes ({}{})", nodes.len(), named.join(", "), if nodes.len() > 8 { ", ..." } else { "" })
+    };
+    if roster.founded {
+        None
+    } else if roster.shards.is_empty() {
+        shortage(roster, fleet)
+            .or_else(|| Some(format!("{} to start", some(absentees(roster, fleet).collect()))))
+    } else {
+        Some(format!(
+            "{} to create their shards",
+            some(founders_missing(roster, fleet).into_iter().collect())
+        ))
+    }
+}
+
+fn absentees<'a>(roster: &'a Roster, fleet: &'a Fleet) -> impl Iterator<Item = NodeId> + 'a {
+    let expected = roster
+        .nodes
+        .iter()
+        .filter(|(_, record)| record.state == NodeState::Active && record.role != NodeRole::Directory);
+    expected.map(|(&node, _)| node).filter(|&node| !fleet.is_up(node))
+}
+
+/// What the smallest network needs and this one lacks.
+fn shortage(roster: &Roster, fleet: &Fleet) -> Option<String> {
+    [(NodeRole::Storage, SWARM_MEMBERS_MIN), (NodeRole::Relay, RELAY_HOSTS_MIN)].into_iter().find_map(
+        |(role, least)| {
+            let running = roster
+                .with_role(role)
+                .filter(|(node, record)| record.state == NodeState::Active && fleet.is_up(*node));
+            let hosts = running.map(|(_, record)| record.host).collect::<BTreeSet<_>>().len();
+            (hosts < least).then(|| format!("{role} nodes on {least} hosts; {hosts} so far"))
+        },
+    )
+}
+
+/// Founders that have yet to report a copy. A minority of lost ones is not waited for.
+fn founders_missing(roster: &Roster, fleet: &Fleet) -> BTreeSet<NodeId> {
+    let mut missing = BTreeSet::new();
+    for (shard, plan) in (0..).map(ShardId).zip(&roster.shards) {
+        let lacking = plan.target.iter().copied().filter(|&node| fleet.copy(node, shard).is_none());
+        let excusable = lacking.clone().count() <= CRASHES_TOLERATED;
+        missing.extend(lacking.filter(|node| !excusable || roster.nodes[node].state != NodeState::Lost));
+    }
+    missing
+}

@@ -1,0 +1,138 @@
+//! Works out a [`Status`] from the state and the fleet's reports.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use swarmpost_base::{NodeId, ShardId};
+use swarmpost_map::{Network, NodeRole, NodeState};
+use swarmpost_wire::report::CopyHealth;
+
+use crate::fleet::Fleet;
+use crate::state::Ledger;
+use crate::status::{CopyStatus, Move, NodeStatus, ShardStatus, Status, SwarmStatus};
+use crate::{moves, planner, steward};
+
+/// A guard and a middle.
+const RELAY_HOSTS_TO_SERVE: usize = 2;
+
+pub(crate) fn status(
+    me: NodeId,
+    network: &Network,
+    ledger: &Ledger,
+    fleet: &Fleet,
+    planning: bool,
+) -> Status {
+    let Network { map, roster, .. } = network;
+    let numbers = (0..roster.shards.len() as u32).map(ShardId);
+    let hot_load =
+        planner::hot_load(numbers.clone().map(|shard| fleet.load(shard)).sum(), ledger.layout.swarms.len());
+    let shards: Vec<_> = numbers.map(|shard| shard_status(shard, network, ledger, fleet, hot_load)).collect();
+    let nodes = node_statuses(network, ledger, fleet);
+
+    let is_ready = |node: NodeId| fleet.report(node).is_some_and(|report| report.ready);
+    let relay_hosts: BTreeSet<_> =
+        map.relays.iter().filter(|(node, _)| is_ready(**node)).map(|(_, relay)| relay.host).collect();
+    let serving = roster.founded
+        && relay_hosts.len() >= RELAY_HOSTS_TO_SERVE
+        && shards.iter().all(|shard| shard.leader.is_some() && shard.spare_voters >= 0);
+    let mut active = nodes.iter().filter(|status| status.state == NodeState::Active);
+    let informed = |node| fleet.report(node).is_some_and(|report| report.version >= map.version);
+    let swarms: BTreeSet<_> = ledger.layout.swarms.keys().chain(map.swarms.keys()).collect();
+    let members = |swarm| ledger.layout.swarms.get(swarm).cloned().unwrap_or_default();
+    Status {
+        version: network.version,
+        leader: me,
+        founded: roster.founded,
+        founding_waits_for: steward::founding_waits_for(roster, fleet),
+        serving,
+        ready: serving && active.all(|status| status.ready && informed(status.node)),
+        settled: roster.founded
+            && !planning
+            && ledger.leaving.is_empty()
+            && ledger.next_signers.is_none()
+            && shards.iter().all(|shard| shard.moving.is_none()),
+        suspects_itself: fleet.suspects_itself(),
+        listening: !fleet.has_listened(roster),
+        policy: roster.policy.clone(),
+        pass_epochs: roster.passes.iter().map(|pass| pass.epoch).collect(),
+        signers: (roster.with_role(NodeRole::Directory))
+            .filter_map(|(node, record)| network.signers().keys.contains(&record.contact.key).then_some(node))
+            .collect(),
+        swarms: swarms
+            .into_iter()
+            .map(|swarm| SwarmStatus { swarm: *swarm, members: members(swarm) })
+            .collect(),
+        nodes,
+        shards,
+    }
+}
+
+fn shard_status(
+    shard: ShardId,
+    network: &Network,
+    ledger: &Ledger,
+    fleet: &Fleet,
+    hot_load: f64,
+) -> ShardStatus {
+    let plan = &network.roster.shards[shard.0 as usize];
+    let view = fleet.view(shard, plan);
+    let voters = view.config.map_or(&plan.holders, |config| &config.voters).clone();
+    let learners = view.config.iter().flat_map(|config| &config.learners);
+    let health = |node| fleet.copy(node, shard).map(|copy| copy.health.clone());
+    let current = voters.iter().filter(|&&voter| health(voter) == Some(CopyHealth::Current)).count();
+
+    let (swarm, to) = (network.map.placement(shard).swarm, ledger.layout.shards[shard.0 as usize]);
+    let wanted = &ledger.layout.swarms[&to];
+    let started = plan.target == *wanted;
+    let filling = wanted.iter().filter(|member| !voters.contains(member));
+    let copied = |member| fleet.last_copy(member, shard).map_or(0, |copy| copy.bytes);
+    let bytes_left = filling.map(|&member| view.bytes.saturating_sub(copied(member))).sum();
+    let settled = started && swarm == to && moves::has_arrived(plan, &view, fleet);
+    ShardStatus {
+        shard,
+        swarm,
+        leader: view.leader,
+        copies: voters
+            .iter()
+            .chain(learners)
+            .map(|&node| CopyStatus { node, health: health(node) })
+            .collect(),
+        spare_voters: current as i32 - (voters.len() / 2 + 1) as i32,
+        voters,
+        moving: (!settled).then_some(Move { to, started, bytes_left }),
+        bytes: view.bytes,
+        requests_per_second: fleet.load(shard),
+        hot: fleet.load(shard) > hot_load,
+    }
+}
+
+fn node_statuses(network: &Network, ledger: &Ledger, fleet: &Fleet) -> Vec<NodeStatus> {
+    let host_names: BTreeMap<_, _> = ledger.hosts.iter().map(|(name, host)| (host.id, name)).collect();
+    let swarms: BTreeMap<_, _> = (ledger.layout.swarms.iter())
+        .flat_map(|(&swarm, members)| members.iter().map(move |&member| (member, swarm)))
+        .collect();
+    let mut held = BTreeMap::<NodeId, u32>::new();
+    for &holder in network.roster.shards.iter().flat_map(|plan| &plan.holders) {
+        *held.entry(holder).or_default() += 1;
+    }
+    let median_offset_ms = fleet.median_clock_offset_ms();
+    let statuses = network.roster.nodes.iter().map(|(&node, record)| {
+        let last = fleet.last_sighting(node);
+        NodeStatus {
+            node,
+            role: record.role,
+            state: record.state,
+            host: host_names[&record.host].clone(),
+            address: record.contact.address,
+            swarm: swarms.get(&node).copied(),
+            up: fleet.is_up(node),
+            ready: fleet.report(node).is_some_and(|report| report.ready),
+            silent_for: fleet.silence(node),
+            release: last.map(|last| last.report.release.clone()),
+            clock_error_ms: last.map_or(0, |last| last.clock_offset_ms.saturating_sub(median_offset_ms)),
+            free_bytes: last.map(|last| last.report.free_bytes),
+            stored_bytes: last.iter().flat_map(|last| &last.report.shards).map(|copy| copy.bytes).sum(),
+            shards_held: held.get(&node).copied().unwrap_or(0),
+        }
+    });
+    statuses.collect()
+}
