@@ -1,1 +1,109 @@
 //! A node process: configuration, sockets, timers and metrics.
+//!
+//! [`run`] drives one [`Service`] on one thread, with disk jobs on a few more. It knows which service a role needs, and
+//! nothing of what that service does.
+
+mod clock;
+mod config;
+mod driver;
+pub mod files;
+mod locks;
+mod logging;
+mod monitor;
+mod runtime_folder;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::time::Duration;
+
+use anyhow::Context;
+use swarmpost_agent::Agent;
+use swarmpost_base::{Now, SigningKey, system_random};
+use swarmpost_directory::Directory;
+use swarmpost_disk::RealDisk;
+use swarmpost_map::{Genesis, NodeRole};
+use swarmpost_member::{FjallIndex, Member};
+use swarmpost_relay::Relay;
+use swarmpost_service::{Disks, Exit, Service};
+
+pub use config::Config;
+pub use locks::running_process;
+
+use crate::{clock::Clock, driver::Driver};
+
+/// Disk jobs at one time: about one for each of a swarm's shards. Idle threads end.
+const JOB_THREADS_MAX: usize = 16;
+/// How long a job that is still running may hold up the end of the process.
+const LAST_JOB_WAIT: Duration = Duration::from_secs(2);
+
+/// Puts something around a value.
+pub type Wrapper<T> = Box<dyn FnOnce(T) -> T>;
+
+/// Where a test bed puts its delays and faults. The default changes nothing.
+pub struct Seams {
+    /// Wraps the node's logic.
+    pub service: Wrapper<Box<dyn Service>>,
+    /// Wraps its folders, before the logic opens them.
+    pub disks: Box<dyn FnOnce(Disks) -> io::Result<Disks>>,
+    /// Added to every reading of the wall clock.
+    pub wall_offset_ms: Arc<AtomicI64>,
+}
+
+impl Default for Seams {
+    fn default() -> Self {
+        Self { service: Box::new(|service| service), disks: Box::new(Ok), wall_offset_ms: Arc::default() }
+    }
+}
+
+/// Runs a node until it ends. It takes over the process's log, which goes to standard error, and SIGTERM and SIGINT.
+pub fn run(config: &Config, seams: Seams) -> anyhow::Result<Exit> {
+    logging::start(&config.log)?;
+    let (key, genesis) = (config.key()?, config.genesis()?);
+    let open =
+        |folder: &Path| RealDisk::new(folder).with_context(|| format!("cannot open {}", folder.display()));
+    let (keys, data) = (config.keys_folder(), config.data_folder());
+    let (keys, data) = (Arc::new(open(&keys)?), Arc::new(open(&data)?));
+    let _locks = locks::take(config)?;
+    let runtime = runtime_folder::open(config, key.public())?;
+    let disks = (seams.disks)(Disks { keys, data, runtime })?;
+
+    let clock = Clock::new(seams.wall_offset_ms);
+    let tokio = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(JOB_THREADS_MAX)
+        .thread_name("disk")
+        .enable_all()
+        .build()?;
+    let exit = tokio.block_on(async {
+        let driver = Driver::start(config, &key, disks.data.clone(), clock.clone())?;
+        let service = open_service(config, &key, &genesis, disks, clock.now())
+            .with_context(|| format!("cannot open the node's state in {}", config.folder.display()))?;
+        tracing::info!(role = %config.role, address = %config.address, "started");
+        anyhow::Ok(driver.run((seams.service)(service)).await)
+    });
+    tokio.shutdown_timeout(LAST_JOB_WAIT);
+    exit
+}
+
+fn open_service(
+    config: &Config,
+    key: &SigningKey,
+    genesis: &Genesis,
+    disks: Disks,
+    now: Now,
+) -> io::Result<Box<dyn Service>> {
+    let random = system_random();
+    Ok(match config.role {
+        NodeRole::Directory => Box::new(Directory::open(key.clone(), genesis, disks, random, now)?),
+        NodeRole::Relay => {
+            Box::new(Agent::open(key.public(), genesis, disks, random, |_| Ok(Relay::default()))?)
+        }
+        NodeRole::Storage => {
+            let index = Arc::new(FjallIndex::open(&config.data_folder().join("index"))?);
+            Box::new(Agent::open(key.public(), genesis, disks.clone(), random, move |cx| {
+                Member::open(cx.me, cx.now, cx.random, &disks, index)
+            })?)
+        }
+    })
+}

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use tokio::task::AbortHandle;
 
 use super::meter::Meter;
 use super::outbox::Class;
-use super::race::Race;
+use super::race::{Effort, Experience, Race};
 use super::{CONTROL_STREAM, MuxEvent, Sockets, SystemSockets, Wire};
 use crate::frame::Deframer;
 use crate::lock;
@@ -27,7 +26,7 @@ const DOWN_BYTES_MAX: usize = REPLY_FRAME_BYTES_MAX + 64;
 pub struct Dialer {
     sockets: Arc<dyn Sockets>,
     totals: Arc<Mutex<(u64, u64)>>,
-    tcp_won: Arc<AtomicBool>,
+    experience: Arc<Experience>,
 }
 
 /// A link to a guard, from the start of its dial. Dropping it hangs up, without a [`GuardEvent::Closed`].
@@ -66,6 +65,8 @@ pub struct LinkStatus {
     pub bytes_sent: u64,
     /// Bytes received, likewise.
     pub bytes_received: u64,
+    /// Whether the link came up over TCP.
+    pub is_tcp: bool,
 }
 
 enum Command {
@@ -82,7 +83,7 @@ impl Default for Dialer {
 impl Dialer {
     /// A dialler that takes its sockets from `sockets`.
     pub fn new(sockets: Arc<dyn Sockets>) -> Self {
-        Self { sockets, totals: Arc::default(), tcp_won: Arc::default() }
+        Self { sockets, totals: Arc::default(), experience: Arc::default() }
     }
 
     /// Starts to dial `guard`, by QUIC and then by TCP too if UDP is silent, for up to 30 s. Events are tagged with `id`.
@@ -94,13 +95,36 @@ impl Dialer {
         hello: Hello,
         events: mpsc::Sender<(LinkId, GuardEvent)>,
     ) -> GuardLink {
+        self.start(Effort::Race, id, guard, hello, events)
+    }
+
+    /// Like [`Dialer::dial`], but with one handshake, for a long outage. It uses the transport that worked last, and
+    /// the other on every fourth call.
+    pub fn dial_once(
+        &self,
+        id: LinkId,
+        guard: Contact,
+        hello: Hello,
+        events: mpsc::Sender<(LinkId, GuardEvent)>,
+    ) -> GuardLink {
+        self.start(Effort::Single, id, guard, hello, events)
+    }
+
+    fn start(
+        &self,
+        effort: Effort,
+        id: LinkId,
+        guard: Contact,
+        hello: Hello,
+        events: mpsc::Sender<(LinkId, GuardEvent)>,
+    ) -> GuardLink {
         let (commands, inbox) = mpsc::unbounded_channel();
         let meter = Arc::new(Meter::new(self.totals.clone()));
         let (dialer, task_meter) = (self.clone(), meter.clone());
         let task = tokio::spawn(async move {
             let meter = &task_meter;
-            let race = Race { sockets: &*dialer.sockets, guard, meter, tcp_won: &dialer.tcp_won };
-            let error = match Box::pin(race.run()).await {
+            let race = Race { sockets: &*dialer.sockets, guard, meter, experience: &dialer.experience };
+            let error = match Box::pin(race.run(effort)).await {
                 Ok(wire) => {
                     let session = Session { wire, streams: HashMap::new(), notices: Deframer::default() };
                     session.run(hello, inbox, meter, id, &events).await
@@ -137,6 +161,7 @@ impl GuardLink {
             silent_for: readings.heard.elapsed(),
             bytes_sent: readings.sent,
             bytes_received: readings.received,
+            is_tcp: readings.is_tcp,
         }
     }
 }

@@ -27,11 +27,21 @@ pub struct Readings {
     pub received: u64,
     pub heard: Instant,
     pub rtt: Option<Duration>,
+    pub is_tcp: bool,
 }
 
 impl Meter {
     pub fn new(totals: Arc<Mutex<(u64, u64)>>) -> Self {
-        Self { link: Mutex::new(Readings { sent: 0, received: 0, heard: Instant::now(), rtt: None }), totals }
+        Self {
+            link: Mutex::new(Readings {
+                sent: 0,
+                received: 0,
+                heard: Instant::now(),
+                rtt: None,
+                is_tcp: false,
+            }),
+            totals,
+        }
     }
 
     fn sent(&self, bytes: usize) {

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use swarmpost_map::Contact;
@@ -20,40 +20,64 @@ const QUIC_RETRY_GAP: Duration = Duration::from_secs(8);
 const TCP_AFTER: Duration = Duration::from_secs(4);
 const DIAL_WAIT: Duration = Duration::from_secs(30);
 
+/// One in this many single attempts uses the transport that did not win last.
+const OTHER_TRANSPORT_EVERY: u32 = 4;
+
+/// What a worker's dials have learned. It is not stored, since the next network may be another.
+#[derive(Default)]
+pub struct Experience {
+    tcp_won: AtomicBool,
+    single_attempts: AtomicU32,
+}
+
+/// How hard to try.
+#[derive(Clone, Copy)]
+pub enum Effort {
+    Race,
+    Single,
+}
+
 pub struct Race<'a> {
     pub sockets: &'a dyn Sockets,
     pub guard: Contact,
     pub meter: &'a Arc<Meter>,
-    /// Whether TCP won last time. It then starts level with QUIC, which is a round trip quicker wherever it works.
-    pub tcp_won: &'a AtomicBool,
+    pub experience: &'a Experience,
 }
 
 impl Race<'_> {
-    pub async fn run(&self) -> io::Result<Wire> {
-        let quic = async {
-            tokio::select! {
-                wire = self.quic(0) => wire,
-                wire = self.quic(1) => wire,
-                wire = self.quic(2) => wire,
+    pub async fn run(&self, effort: Effort) -> io::Result<Wire> {
+        let dialling = async {
+            match effort {
+                Effort::Race => self.race().await,
+                Effort::Single => self.single().await,
             }
         };
-        let mut quic = Box::pin(quic);
-        let racing = async {
-            let (wire, by_tcp) = tokio::select! {
-                wire = &mut quic => match wire {
-                    Ok(wire) => (wire, false),
-                    // The guard answered and the handshake failed, which TCP would only repeat.
-                    Err(error) if self.has_heard() => return Err(error),
-                    Err(_) => (self.tcp().await?, true),
-                },
-                Ok(wire) = self.tcp_unless_udp_works() => (wire, true),
-            };
-            self.tcp_won.store(by_tcp, Ordering::Relaxed);
-            Ok(wire)
-        };
-        tokio::time::timeout(DIAL_WAIT, racing)
+        let wire = tokio::time::timeout(DIAL_WAIT, dialling)
             .await
-            .map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "the guard does not answer"))?
+            .map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "the guard does not answer"))??;
+        self.experience.tcp_won.store(lock(&self.meter.link).is_tcp, Ordering::Relaxed);
+        Ok(wire)
+    }
+
+    async fn single(&self) -> io::Result<Wire> {
+        let attempt = self.experience.single_attempts.fetch_add(1, Ordering::Relaxed) + 1;
+        let by_tcp =
+            self.experience.tcp_won.load(Ordering::Relaxed) != attempt.is_multiple_of(OTHER_TRANSPORT_EVERY);
+        if by_tcp { self.tcp().await } else { self.quic(0).await }
+    }
+
+    async fn race(&self) -> io::Result<Wire> {
+        let failure = tokio::select! {
+            Ok(wire) = self.tcp_unless_udp_works() => return Ok(wire),
+            first = self.quic(0) => match first {
+                Ok(wire) => return Ok(wire),
+                Err(error) => error,
+            },
+            Ok(wire) = self.quic(1) => return Ok(wire),
+            Ok(wire) = self.quic(2) => return Ok(wire),
+        };
+        // If the guard answered and the handshake failed, TCP would only repeat that.
+        if self.has_heard() { Err(failure) } else { self.tcp().await }
     }
 
     fn has_heard(&self) -> bool {
@@ -69,7 +93,8 @@ impl Race<'_> {
     }
 
     async fn tcp_unless_udp_works(&self) -> io::Result<Wire> {
-        if !self.tcp_won.load(Ordering::Relaxed) {
+        // If TCP won last time it starts level with QUIC, which is a round trip quicker wherever it works.
+        if !self.experience.tcp_won.load(Ordering::Relaxed) {
             sleep(TCP_AFTER).await;
         }
         if self.has_heard() {
@@ -84,6 +109,7 @@ impl Race<'_> {
         let start = Instant::now();
         let config = tls::client_config(Purpose::Worker, None, self.guard.key);
         let stream = Box::pin(tls::connect(config, stream)).await?;
+        lock(&self.meter.link).is_tcp = true;
         Ok(Wire::new(TcpMux::new(stream, End::Worker, start.elapsed())))
     }
 }

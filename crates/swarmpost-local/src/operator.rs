@@ -1,0 +1,78 @@
+//! The operator's folder: the key that administers a network, and the network file.
+
+use std::path::Path;
+
+use anyhow::ensure;
+use swarmpost_base::SigningKey;
+use swarmpost_directory::admin::{self, AdminError, Request, Response, Status};
+use swarmpost_map::{Contact, Genesis, Network};
+use swarmpost_node::files::{self, NETWORK_FILE};
+
+const KEY_FILE: &str = "operator.key";
+
+/// Asks a network's directory, as its operator.
+#[derive(Clone)]
+pub struct Operator {
+    /// The operator's key.
+    pub key: SigningKey,
+    /// How the network began.
+    pub genesis: Genesis,
+    /// The directory nodes to try, the last to answer first.
+    directory: Vec<Contact>,
+}
+
+impl Operator {
+    /// An operator with no folder.
+    pub fn new(key: SigningKey, genesis: Genesis) -> Self {
+        Self { directory: genesis.directory(), key, genesis }
+    }
+
+    /// Whether `folder` holds an operator's files, or part of them.
+    pub fn exists(folder: &Path) -> bool {
+        [KEY_FILE, NETWORK_FILE].iter().any(|name| folder.join(name).exists())
+    }
+
+    /// Writes the key and the network file into `folder`. It replaces nothing.
+    pub fn save(&self, folder: &Path) -> anyhow::Result<()> {
+        ensure!(!Self::exists(folder), "{} already holds a network", folder.display());
+        files::write_key(&folder.join(KEY_FILE), &self.key)?;
+        files::write_text(&folder.join(NETWORK_FILE), &self.genesis.to_toml())
+    }
+
+    /// Reads what [`Operator::save`] wrote.
+    pub fn open(folder: &Path) -> anyhow::Result<Self> {
+        ensure!(Self::exists(folder), "{} does not hold a network", folder.display());
+        let genesis = files::read_network(&folder.join(NETWORK_FILE))?;
+        let key = files::read_key(&folder.join(KEY_FILE))?;
+        ensure!(
+            key.public() == genesis.operator,
+            "{KEY_FILE} is not the key of the network in {NETWORK_FILE}"
+        );
+        Ok(Self::new(key, genesis))
+    }
+
+    /// Tries each directory node once. After [`AdminError::Unavailable`] it is safe to ask again.
+    pub async fn ask(&mut self, request: &Request) -> Result<Response, AdminError> {
+        let key = &self.key;
+        admin::ask(&mut self.directory, request, |contact, bytes| swarmpost_net::call(key, contact, bytes))
+            .await
+    }
+
+    /// How the network stands.
+    pub async fn status(&mut self) -> Result<Status, AdminError> {
+        match self.ask(&Request::Status).await? {
+            Response::Status(status) => Ok(*status),
+            _ => Err(AdminError::Unavailable("the answer is not a status".to_owned())),
+        }
+    }
+
+    /// The newest signed network, verified from the first keys.
+    pub async fn network(&mut self) -> Result<Network, AdminError> {
+        let Response::Network(Some(update)) = self.ask(&Request::Network { from_version: 0 }).await? else {
+            return Err(AdminError::Unavailable("no map has been signed yet".to_owned()));
+        };
+        let blank = Network::blank(self.genesis.signers());
+        let updated = blank.updated(&update).map_err(|error| AdminError::Refused(error.to_string()))?;
+        Ok(updated.unwrap_or(blank))
+    }
+}

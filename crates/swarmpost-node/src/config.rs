@@ -1,0 +1,304 @@
+//! A node's folder and its `node.toml`.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use serde::Deserialize;
+use swarmpost_base::{PublicKey, SigningKey};
+use swarmpost_map::{Contact, Genesis, NodeCard, NodeRole};
+
+use crate::files::{self, NETWORK_FILE};
+use crate::{logging, runtime_folder};
+
+const CONFIG_FILE: &str = "node.toml";
+const KEY_FILE: &str = "node.key";
+const CARD_FILE: &str = "card";
+const FORMAT: u32 = 1;
+
+/// One node's settings. Relative paths start at [`Config::folder`].
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The folder that holds `node.toml` and the node's key.
+    #[serde(skip)]
+    pub folder: PathBuf,
+    format: u32,
+    /// What the node does.
+    pub role: NodeRole,
+    /// The name of its failure domain.
+    pub host: String,
+    /// Where other nodes dial it.
+    pub address: SocketAddr,
+    /// Where workers dial a relay, if not at `address`.
+    pub public_address: Option<SocketAddr>,
+    /// What to bind, if not `address`.
+    pub listen: Option<SocketAddr>,
+    /// Where to serve metrics and health checks, if anywhere.
+    pub metrics: Option<SocketAddr>,
+    /// The network file, if not `network.toml`.
+    pub network: Option<PathBuf>,
+    /// The data folder, if not `data`.
+    pub data: Option<PathBuf>,
+    /// A memory-backed folder of this node's own, if not the default.
+    pub runtime: Option<PathBuf>,
+    /// What to log, unless `RUST_LOG` is set.
+    #[serde(default = "default_log")]
+    pub log: String,
+}
+
+fn default_log() -> String {
+    "info".to_owned()
+}
+
+impl Config {
+    /// The default settings.
+    pub fn new(folder: PathBuf, role: NodeRole, host: String, address: SocketAddr) -> Self {
+        Self {
+            folder,
+            format: FORMAT,
+            role,
+            host,
+            address,
+            public_address: None,
+            listen: None,
+            metrics: None,
+            network: None,
+            data: None,
+            runtime: None,
+            log: default_log(),
+        }
+    }
+
+    /// Reads the settings in `folder`.
+    pub fn load(folder: &Path) -> anyhow::Result<Self> {
+        let path = folder.join(CONFIG_FILE);
+        ensure!(path.exists(), "{} is missing; `swarmpost node init` writes one", path.display());
+        let config = Self::parse(&files::read_text(&path)?);
+        Ok(Self {
+            folder: folder.to_owned(),
+            ..config.with_context(|| format!("{} is not usable", path.display()))?
+        })
+    }
+
+    fn parse(text: &str) -> anyhow::Result<Self> {
+        let config: Self = toml::from_str(text)?;
+        config.check_values()?;
+        Ok(config)
+    }
+
+    fn check_values(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.format == FORMAT,
+            "format {} is not supported; this release reads {FORMAT}",
+            self.format
+        );
+        ensure!(
+            self.public_address.is_none() || self.role == NodeRole::Relay,
+            "only a relay has a `public_address`, since workers dial no other node"
+        );
+        ensure!(self.metrics != Some(self.listen_address()), "`metrics` needs a port of its own");
+        logging::parse_filter(&self.log).map(drop)
+    }
+
+    /// Writes a new node's folder: its key, its settings and its card. It contacts nobody, and replaces nothing.
+    pub fn create(&self, key: &SigningKey) -> anyhow::Result<NodeCard> {
+        let card = self.card(key.public())?;
+        self.check_values()?;
+        if [KEY_FILE, CONFIG_FILE, CARD_FILE].iter().any(|name| self.folder.join(name).exists()) {
+            bail!("{} already holds a node", self.folder.display());
+        }
+        files::write_key(&self.folder.join(KEY_FILE), key)?;
+        files::write_text(&self.folder.join(CONFIG_FILE), &self.to_toml())?;
+        files::write_text(&self.folder.join(CARD_FILE), &format!("{card}\n"))?;
+        Ok(card)
+    }
+
+    /// Checks all that [`crate::run`] reads before it starts, and returns the node's card.
+    pub fn check(&self) -> anyhow::Result<NodeCard> {
+        let card = self.card(self.key()?.public())?;
+        if let Some(first) = self.genesis()?.nodes.iter().find(|first| first.contact.key == card.contact.key)
+        {
+            ensure!(first.role == card.role, "the network file has this node as {}, for good", first.role);
+        }
+        runtime_folder::check(self, card.contact.key)?;
+        Ok(card)
+    }
+
+    /// What the operator needs to admit the node that holds `key`.
+    pub fn card(&self, key: PublicKey) -> anyhow::Result<NodeCard> {
+        let card = NodeCard {
+            role: self.role,
+            host: self.host.clone(),
+            contact: Contact { key, address: self.address },
+            public_address: self.public_address,
+        };
+        card.check().map_err(|reason| anyhow!(reason))?;
+        Ok(card)
+    }
+
+    /// Reads the node's key.
+    pub fn key(&self) -> anyhow::Result<SigningKey> {
+        files::read_key(&self.folder.join(KEY_FILE))
+    }
+
+    /// Reads the network file.
+    pub fn genesis(&self) -> anyhow::Result<Genesis> {
+        let path = self.network_file();
+        ensure!(path.exists(), "{} is missing; copy it from the operator's folder", path.display());
+        files::read_network(&path)
+    }
+
+    /// Where the network file is.
+    pub fn network_file(&self) -> PathBuf {
+        self.folder.join(self.network.as_deref().unwrap_or(NETWORK_FILE.as_ref()))
+    }
+
+    /// Where mail and the cached map are.
+    pub fn data_folder(&self) -> PathBuf {
+        self.folder.join(self.data.as_deref().unwrap_or("data".as_ref()))
+    }
+
+    /// Where onion keys are.
+    pub fn keys_folder(&self) -> PathBuf {
+        self.folder.join("keys")
+    }
+
+    /// Where the node that holds `key` keeps what must not outlive a reboot. Removing it is like rebooting.
+    pub fn runtime_folder(&self, key: PublicKey) -> PathBuf {
+        match &self.runtime {
+            Some(folder) => self.folder.join(folder),
+            None => runtime_folder::default_for(key),
+        }
+    }
+
+    pub(crate) fn listen_address(&self) -> SocketAddr {
+        self.listen.unwrap_or(self.address)
+    }
+
+    fn to_toml(&self) -> String {
+        let address = |address: Option<SocketAddr>| address.map(|address| address.to_string());
+        let path = |path: &Option<PathBuf>| path.as_ref().map(|path| path.to_string_lossy().into_owned());
+        let settings = [
+            ("role", Some(self.role.to_string()), "", "relay, storage or directory. It never changes."),
+            (
+                "host",
+                Some(self.host.clone()),
+                "",
+                "What fails together. Nodes on one host never share a swarm, and a host relays or stores, not both.",
+            ),
+            (
+                "address",
+                address(Some(self.address)),
+                "",
+                "Where other nodes dial this one, by TCP. To change it, admit the card that `config check` prints.",
+            ),
+            (
+                "public_address",
+                address(self.public_address),
+                "203.0.113.7:443",
+                "Relays only: where workers dial, by UDP and TCP. It must lead to `listen`. Default: `address`.",
+            ),
+            ("listen", address(self.listen), "0.0.0.0:7400", "What to bind. Default: `address`."),
+            (
+                "metrics",
+                address(self.metrics),
+                "127.0.0.1:7401",
+                "Serves /metrics, /healthz and /readyz to anyone who can reach it, so keep it private. Default: off.",
+            ),
+            (
+                "network",
+                path(&self.network),
+                NETWORK_FILE,
+                "The network file. Paths start at this file's folder.",
+            ),
+            ("data", path(&self.data), "data", "Mail and the cached map."),
+            (
+                "runtime",
+                path(&self.runtime),
+                "/run/swarmpost-node",
+                "A memory-backed folder of this node's own, which tells a restart from a reboot. Default: in /dev/shm.",
+            ),
+            (
+                "log",
+                Some(self.log.clone()),
+                "",
+                "error, warn, info, debug or trace. No level shows a worker or a mailbox.",
+            ),
+        ];
+        let mut text = format!(
+            "# One Swarmpost node. Check changes with `swarmpost config check`.\nformat = {FORMAT}\n"
+        );
+        for (name, value, example, comment) in settings {
+            let lead = if value.is_some() { "" } else { "# " };
+            let value = toml::Value::from(value.as_deref().unwrap_or(example));
+            text += &format!("\n# {comment}\n{lead}{name} = {value}\n");
+        }
+        text
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    fn relay(folder: &Path) -> Config {
+        Config::new(folder.to_owned(), NodeRole::Relay, "rack-1".into(), "10.0.0.1:7400".parse().unwrap())
+    }
+
+    #[test]
+    fn what_is_written_is_read_back_and_never_replaced() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = Config { data: Some("odd \"name\"\\".into()), ..relay(folder.path()) };
+        config.create(&SigningKey::from_seed([1; 32])).unwrap();
+        assert!(config.create(&SigningKey::from_seed([2; 32])).is_err());
+        assert_eq!(Config::load(folder.path()).unwrap(), config);
+        assert_eq!(config.key().unwrap().seed(), &[1; 32]);
+    }
+
+    #[test]
+    fn files_saved_on_windows_are_read() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = relay(folder.path());
+        let text = format!("\u{feff}{}", config.to_toml().replace('\n', "\r\n"));
+        let little = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        let big = text.encode_utf16().flat_map(u16::to_be_bytes).collect();
+        for bytes in [text.clone().into_bytes(), little, big] {
+            fs::write(folder.path().join(CONFIG_FILE), bytes).unwrap();
+            assert_eq!(Config::load(folder.path()).unwrap(), config);
+        }
+    }
+
+    #[test]
+    fn a_mistake_is_named() {
+        let good = relay(Path::new("")).to_toml();
+        let cases = [
+            (good.replace("# listen =", "lisen ="), "lisen"),
+            (good.replace("10.0.0.1:7400", "10.0.0.1"), "address"),
+            (good.replace("\"info\"", "\"loud\""), "loud"),
+            (good.replace("format = 1", "format = 2"), "format 2"),
+        ];
+        for (text, named) in cases {
+            let error = format!("{:#}", Config::parse(&text).unwrap_err());
+            assert!(error.contains(named), "{error}");
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn a_damaged_file_is_refused_or_reads_back_the_same(at in 0..1000usize, junk in ".{0,6}") {
+            let mut text = relay(Path::new("")).to_toml();
+            text.insert_str(at, &junk);
+            if let Ok(config) = Config::parse(&text) {
+                prop_assert_eq!(Config::parse(&config.to_toml()).unwrap(), config);
+            }
+        }
+    }
+}

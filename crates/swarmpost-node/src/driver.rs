@@ -1,0 +1,225 @@
+//! The loop that feeds a service its events and carries out its actions.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use rustix::process::{Resource, getrlimit, setrlimit};
+use swarmpost_base::{Moment, SigningKey};
+use swarmpost_disk::Disk;
+use swarmpost_map::NodeRole;
+use swarmpost_net::{Calls, Listener, PeerLinks, Services, WorkerLinks};
+use swarmpost_service::{Action, Event, Exit, Service};
+use swarmpost_wire::report::RoleReport;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::monitor::{self, Question};
+use crate::{Config, clock::Clock};
+
+/// When this many events wait, links stop reading, which slows their senders.
+const EVENTS_QUEUED_MAX: usize = 1024;
+const BATCH_EVENTS_MAX: usize = 512;
+/// tokio's timers stand still in a suspended machine, so none is trusted for longer than this.
+const SLEEP_MAX: Duration = Duration::from_secs(5);
+/// How long the service may take to hand its work over.
+const STOP_WAIT: Duration = Duration::from_secs(15);
+/// How long its last frames may take to leave.
+const DRAIN_WAIT: Duration = Duration::from_millis(500);
+const DRAIN_STEP: Duration = Duration::from_millis(5);
+const GREETINGS_MAX: usize = 4096;
+const FILE_HANDLES_WANTED: u64 = 1 << 20;
+
+pub struct Driver {
+    key: SigningKey,
+    clock: Clock,
+    data: Arc<dyn Disk>,
+    peers: PeerLinks,
+    workers: Option<WorkerLinks>,
+    calls: Option<Calls>,
+    events: mpsc::Receiver<Event>,
+    event_sender: mpsc::Sender<Event>,
+    /// Finished jobs do not queue behind the network: acknowledgments wait for them.
+    jobs_done: mpsc::UnboundedReceiver<Event>,
+    job_sender: mpsc::UnboundedSender<Event>,
+    questions: mpsc::Receiver<Question>,
+    signals: [Signal; 2],
+    started: Moment,
+    busy: Duration,
+    events_total: u64,
+}
+
+impl Driver {
+    /// Binds the node's ports, and starts to accept.
+    pub fn start(
+        config: &Config,
+        key: &SigningKey,
+        data: Arc<dyn Disk>,
+        clock: Clock,
+    ) -> anyhow::Result<Self> {
+        let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+        let (event_sender, events) = mpsc::channel(EVENTS_QUEUED_MAX);
+        let (job_sender, jobs_done) = mpsc::unbounded_channel();
+        let (question_sender, questions) = mpsc::channel(1);
+        let cannot_bind = |address| move || format!("cannot listen on {address}");
+
+        // Strangers get a quarter of the file handles and workers half, so that peers and logs always have some.
+        let handles = raise_file_limit();
+        let address = config.listen_address();
+        let listener = Listener::bind(address).with_context(cannot_bind(address))?;
+        let peers = PeerLinks::new(key, event_sender.clone());
+        let calls = (config.role == NodeRole::Directory).then(|| Calls::new(event_sender.clone()));
+        let workers = (config.role == NodeRole::Relay)
+            .then(|| WorkerLinks::new(key, WorkerLinks::bind(address)?, handles / 2, event_sender.clone()))
+            .transpose()
+            .with_context(cannot_bind(address))?;
+        let services = Services { peers: peers.clone(), workers: workers.clone(), calls: calls.clone() };
+        tokio::spawn(listener.serve(key.clone(), services, GREETINGS_MAX.min(handles / 4)));
+        if let Some(address) = config.metrics {
+            let listener = bind_monitor(address).with_context(cannot_bind(address))?;
+            tokio::spawn(monitor::serve(listener, config.role, question_sender));
+        }
+        Ok(Self {
+            key: key.clone(),
+            started: clock.now().moment,
+            clock,
+            data,
+            peers,
+            workers,
+            calls,
+            events,
+            event_sender,
+            jobs_done,
+            job_sender,
+            questions,
+            signals,
+            busy: Duration::ZERO,
+            events_total: 0,
+        })
+    }
+
+    pub async fn run(mut self, mut service: Box<dyn Service>) -> Exit {
+        let (mut batch, mut actions) = (Vec::new(), Vec::new());
+        let mut timer = pin!(sleep(SLEEP_MAX));
+        let mut stop_by = None;
+        let exit = loop {
+            let began = self.clock.now();
+            self.events_total += batch.len() as u64;
+            let batch_was_full = batch.len() >= BATCH_EVENTS_MAX;
+            for event in batch.drain(..) {
+                service.handle(began, event, &mut actions);
+            }
+            let wake = service.flush(self.clock.now(), &mut actions);
+            if let Some(exit) = actions.drain(..).fold(None, |exit, action| exit.or(self.carry_out(action))) {
+                break exit;
+            }
+            let now = self.clock.now().moment;
+            self.busy += now - began.moment;
+            if stop_by.is_some_and(|deadline| now > deadline) {
+                tracing::warn!("stopping without having handed all work over");
+                break Exit::Stopped;
+            }
+            if batch_was_full || wake <= now {
+                // More work is ready, but what was just sent must get its turn to leave.
+                tokio::task::yield_now().await;
+            }
+            timer.as_mut().reset(Instant::now() + SLEEP_MAX.min(wake - now));
+            let [terminate, interrupt] = &mut self.signals;
+            tokio::select! {
+                _ = self.events.recv_many(&mut batch, BATCH_EVENTS_MAX) => {}
+                Some(done) = self.jobs_done.recv() => batch.push(done),
+                () = &mut timer, if wake > now => {}
+                () = async {}, if wake <= now => {}
+                Some(question) = self.questions.recv() => drop(question.send(self.report(&*service))),
+                _ = async { tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} } } => {
+                    if stop_by.is_none() {
+                        stop_by = Some(self.clock.now().moment + STOP_WAIT);
+                        batch.push(Event::Stop);
+                    }
+                }
+            }
+            batch.extend(std::iter::from_fn(|| self.jobs_done.try_recv().ok()));
+            let room = BATCH_EVENTS_MAX.saturating_sub(batch.len());
+            batch.extend(std::iter::from_fn(|| self.events.try_recv().ok()).take(room));
+        };
+        match &exit {
+            Exit::Stopped => tracing::info!("stopped"),
+            Exit::Retired => tracing::info!("retired: this node may be switched off"),
+            Exit::Failed(reason) => tracing::error!(reason, "stopping, because going on could lose mail"),
+        }
+        self.drain().await;
+        exit
+    }
+
+    fn carry_out(&self, action: Action) -> Option<Exit> {
+        match action {
+            Action::Send(to, channel, frame) => self.peers.send(to, channel, &frame),
+            Action::Peers(peers) => self.peers.set_peers(peers),
+            Action::Link(link, action) => self.workers.as_ref()?.act(link, action),
+            Action::Answer(call, answer) => self.calls.as_ref()?.answer(call, answer),
+            Action::Job(id, job) => {
+                let done = self.job_sender.clone();
+                tokio::task::spawn_blocking(move || done.send(Event::JobDone(id, job())).is_ok());
+            }
+            Action::Call(id, contact, request) => {
+                let (key, events) = (self.key.clone(), self.event_sender.clone());
+                tokio::spawn(async move {
+                    let answer = swarmpost_net::call(&key, contact, request).await;
+                    events.send(Event::Answered(id, answer)).await.ok();
+                });
+            }
+            Action::Exit(exit) => return Some(exit),
+        }
+        None
+    }
+
+    fn report(&self, service: &dyn Service) -> RoleReport {
+        let now = self.clock.now();
+        let mut report = service.report(now);
+        let own = [
+            ("uptime_seconds", Some((now.moment - self.started).as_secs())),
+            ("wall_clock_seconds", Some(now.wall.0 / 1000)),
+            ("busy_microseconds_total", Some(self.busy.as_micros() as u64)),
+            ("events_total", Some(self.events_total)),
+            ("peer_connections", Some(self.peers.connected())),
+            ("peer_sent_bytes_total", Some(self.peers.sent_bytes())),
+            ("worker_connections", self.workers.as_ref().map(WorkerLinks::connected)),
+            ("data_free_bytes", self.data.free_bytes().ok()),
+        ];
+        report.metrics.extend(own.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))));
+        report
+    }
+
+    async fn drain(mut self) {
+        self.events.close();
+        self.questions.close();
+        let workers_left = || self.workers.as_ref().is_some_and(|workers| workers.connected() > 0);
+        let leaving = async {
+            while !self.peers.is_flushed() || workers_left() {
+                sleep(DRAIN_STEP).await;
+            }
+        };
+        timeout(DRAIN_WAIT, leaving).await.ok();
+        if let Some(workers) = &self.workers {
+            workers.close_all();
+            sleep(DRAIN_STEP).await;
+        }
+    }
+}
+
+fn bind_monitor(address: std::net::SocketAddr) -> io::Result<tokio::net::TcpListener> {
+    let listener = std::net::TcpListener::bind(address)?;
+    listener.set_nonblocking(true)?;
+    listener.try_into()
+}
+
+/// Takes as many file handles as the system allows, and returns how many that is.
+fn raise_file_limit() -> usize {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.current.max(Some(limit.maximum.unwrap_or(u64::MAX).min(FILE_HANDLES_WANTED)));
+    setrlimit(Resource::Nofile, limit).ok();
+    getrlimit(Resource::Nofile).current.unwrap_or(FILE_HANDLES_WANTED) as usize
+}

@@ -1,0 +1,97 @@
+//! The small text files that nodes and operators keep: secret keys and the network file.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use data_encoding::{HEXLOWER, HEXLOWER_PERMISSIVE};
+use swarmpost_base::SigningKey;
+use swarmpost_map::Genesis;
+use zeroize::Zeroizing;
+
+/// The name of the network file, in a node's folder and in the operator's.
+pub const NETWORK_FILE: &str = "network.toml";
+const KEY_PREFIX: &str = "swarmpost-secret-key-1:";
+/// Far above a network file for the largest fleet.
+const TEXT_BYTES_MAX: u64 = 32 << 20;
+
+/// Reads text as any editor may have saved it: UTF-8, or UTF-16 with a byte order mark.
+pub fn read_text(path: &Path) -> anyhow::Result<String> {
+    let read = || {
+        let facts = fs::metadata(path)?;
+        ensure!(facts.is_file() && facts.len() <= TEXT_BYTES_MAX, "it is not a file of at most 32 MiB");
+        decode_text(&fs::read(path)?).context("it is not UTF-8 or UTF-16 text")
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn decode_text(bytes: &[u8]) -> Option<String> {
+    let utf16 = |bytes: &[u8], unit: fn([u8; 2]) -> u16| match bytes.as_chunks() {
+        (pairs, []) => char::decode_utf16(pairs.iter().copied().map(unit)).map(Result::ok).collect(),
+        _ => None,
+    };
+    match bytes {
+        [0xff, 0xfe, rest @ ..] => utf16(rest, u16::from_le_bytes),
+        [0xfe, 0xff, rest @ ..] => utf16(rest, u16::from_be_bytes),
+        [0xef, 0xbb, 0xbf, rest @ ..] | rest => String::from_utf8(rest.to_vec()).ok(),
+    }
+}
+
+/// Reads a network file.
+pub fn read_network(path: &Path) -> anyhow::Result<Genesis> {
+    Genesis::from_toml(&read_text(path)?).with_context(|| format!("{} is not usable", path.display()))
+}
+
+/// Reads a secret key, unless other users could too.
+pub fn read_key(path: &Path) -> anyhow::Result<SigningKey> {
+    let text = Zeroizing::new(read_text(path)?);
+    if fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
+        bail!("other users can reach the secret key {0}; run `chmod 600 {0}`", path.display());
+    }
+    let seed = text.trim().strip_prefix(KEY_PREFIX).and_then(|digits| {
+        Zeroizing::new(HEXLOWER_PERMISSIVE.decode(digits.as_bytes()).ok()?).as_slice().try_into().ok()
+    });
+    seed.map(SigningKey::from_seed).with_context(|| format!("{} does not hold a secret key", path.display()))
+}
+
+/// Stores a secret key durably, for its owner alone. It never replaces a file.
+pub fn write_key(path: &Path, key: &SigningKey) -> anyhow::Result<()> {
+    let digits = Zeroizing::new(HEXLOWER.encode(key.seed()));
+    write_new(path, 0o600, &Zeroizing::new([KEY_PREFIX, &digits, "\n"].concat()))
+}
+
+/// Stores text that is not secret, durably. It never replaces a file.
+pub fn write_text(path: &Path, text: &str) -> anyhow::Result<()> {
+    write_new(path, 0o644, text)
+}
+
+fn write_new(path: &Path, mode: u32, text: &str) -> anyhow::Result<()> {
+    let write = || {
+        let path = std::path::absolute(path)?;
+        let folder = path.parent().context("it has no folder")?;
+        fs::create_dir_all(folder)?;
+        let mut file = File::options().write(true).create_new(true).mode(mode).open(&path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        anyhow::Ok(File::open(folder)?.sync_all()?)
+    };
+    write().with_context(|| format!("cannot create {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_private_and_is_never_replaced() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, key) = (folder.path().join("key"), SigningKey::from_seed([3; 32]));
+        write_key(&path, &key).unwrap();
+        assert!(write_key(&path, &SigningKey::from_seed([4; 32])).is_err());
+        assert_eq!(read_key(&path).unwrap().public(), key.public());
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
+        assert!(read_key(&path).unwrap_err().to_string().contains("chmod 600"));
+    }
+}

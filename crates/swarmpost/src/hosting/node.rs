@@ -1,0 +1,111 @@
+//! `node init`, `node run` and `config check`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::bail;
+use clap::{Args, ValueEnum};
+use serde_json::json;
+use swarmpost_base::{SigningKey, system_random};
+use swarmpost_map::{NodeCard, NodeRole};
+use swarmpost_node::{Config, Seams, files};
+use swarmpost_service::Exit as Ending;
+
+use crate::{exit::Exit, output::Output};
+
+#[derive(Args)]
+pub struct Folder {
+    /// The node's folder
+    #[arg(long, value_name = "FOLDER")]
+    dir: PathBuf,
+}
+
+#[derive(Args)]
+pub struct Init {
+    #[command(flatten)]
+    folder: Folder,
+    /// What the node does, for good
+    #[arg(long)]
+    role: Role,
+    /// Where other nodes dial it
+    #[arg(long, value_name = "IP:PORT")]
+    address: SocketAddr,
+    /// The machine or rack that it fails with [default: the IP of --address]
+    #[arg(long, value_name = "NAME")]
+    host: Option<String>,
+    /// Where workers dial a relay [default: --address]
+    #[arg(long, value_name = "IP:PORT")]
+    public_address: Option<SocketAddr>,
+    /// What to bind [default: --address]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// A private address for /metrics, /healthz and /readyz
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
+    /// The network file to copy in, if the network exists already
+    #[arg(long, value_name = "FILE")]
+    network: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Role {
+    /// Passes onions on, and never holds mail
+    Relay,
+    /// Holds mail, and never meets a worker
+    Storage,
+    /// Admits nodes and signs the map
+    Directory,
+}
+
+pub fn init(init: Init, output: Output) -> anyhow::Result<()> {
+    let role = match init.role {
+        Role::Relay => NodeRole::Relay,
+        Role::Storage => NodeRole::Storage,
+        Role::Directory => NodeRole::Directory,
+    };
+    let host = init.host.unwrap_or_else(|| init.address.ip().to_string());
+    let mut config = Config::new(init.folder.dir, role, host, init.address);
+    (config.public_address, config.listen, config.metrics) = (init.public_address, init.listen, init.metrics);
+    let genesis = init.network.as_deref().map(files::read_network).transpose().map_err(bad_input)?;
+    let card = config.create(&SigningKey::generate(&mut system_random())).map_err(bad_input)?;
+    let network_file = config.network_file();
+    match genesis {
+        _ if network_file.exists() => {}
+        Some(genesis) => files::write_text(&network_file, &genesis.to_toml())?,
+        None => output.note(format!(
+            "Give this card to the operator, and copy the operator's network file to {} before `node run`.",
+            network_file.display()
+        )),
+    }
+    print_card(&card, output)
+}
+
+pub fn check(folder: &Folder, output: Output) -> anyhow::Result<()> {
+    let (config, card) = load(folder)?;
+    output
+        .note(format!("The settings are good: {} on host {}, at {}.", card.role, card.host, config.address));
+    print_card(&card, output)
+}
+
+pub fn run(folder: &Folder) -> anyhow::Result<()> {
+    match swarmpost_node::run(&load(folder)?.0, Seams::default())? {
+        Ending::Stopped | Ending::Retired => Ok(()),
+        Ending::Failed(reason) => bail!(reason),
+    }
+}
+
+fn load(folder: &Folder) -> anyhow::Result<(Config, NodeCard)> {
+    let config = Config::load(&folder.dir).map_err(bad_input)?;
+    let card = config.check().map_err(bad_input)?;
+    Ok((config, card))
+}
+
+fn print_card(card: &NodeCard, output: Output) -> anyhow::Result<()> {
+    let NodeCard { role, host, contact, .. } = card;
+    let fields = json!({ "card": card.to_string(), "role": role, "host": host, "address": contact.address });
+    output.result("card", &fields, card)
+}
+
+fn bad_input(error: anyhow::Error) -> anyhow::Error {
+    Exit::BadInput.because(error)
+}
