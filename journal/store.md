@@ -38,7 +38,7 @@ These were settled by reasoning, not by trial.
 
 ## Measured
 
-With 14 logs of 2.3 million entries of 11,400 bytes in all (26.3 GB, 6,271 files): 1.004 bytes on disk for each byte, 48 to 50 ms
+With 14 logs of 2.3 million entries of 11,400 bytes in all (26.3 GB, about 6,300 files): 1.004 bytes on disk for each byte, 48 to 50 ms
 to open against a target of 3 s, and 71 to 87 µs for a random read. An append took 23 µs for each entry, nearly all in the kernel.
 `docs/protocol/storage.md` has the conditions. Lone entries of 1 KiB take under 1.1 bytes for each; below about 600 bytes they
 pass 1.15.

@@ -1,1 +1,35 @@
-//! The real protocol logic on a simulated network, disk and clock.
+//! The real protocol logic on a simulated network, disk and clock. `docs/simulator.md` says what it covers.
+//!
+//! A [`World`] holds relays, storage nodes, a directory and workers, and replays exactly from its seed. Every reply that
+//! reaches a worker is checked against the promises, and the first broken one panics. Nothing here touches a socket, a
+//! file or a real clock. Set `RUST_LOG=info`, `debug` or `trace` to watch.
+//!
+//! ```
+//! use swarmpost_sim::{Layout, World};
+//!
+//! let mut world = World::new(1, Layout::default());
+//! let (mailbox, letter) = (world.mailbox(), world.item(200));
+//! let members = world.members(&mailbox);
+//! world.power_cut(members[0]);
+//! world.save(&mailbox, &letter);
+//! assert_eq!(world.read(members[1], &mailbox).ids, [letter.id]);
+//! world.heal();
+//! ```
+
+mod calls;
+mod copies;
+mod faults;
+mod healing;
+mod ledger;
+mod links;
+mod mail;
+mod network;
+mod node;
+mod operator;
+mod probe;
+mod world;
+
+pub use faults::Backup;
+pub use mail::{Fetched, Mailbox, Sent};
+pub use probe::Exchange;
+pub use world::{Layout, World};

@@ -1,0 +1,219 @@
+//! What can go wrong. No time passes in any of these.
+
+use std::{sync::Arc, time::Duration};
+
+use rand::RngExt;
+use swarmpost_base::NodeId;
+use swarmpost_disk::MemoryDisk;
+use swarmpost_member::MemoryIndex;
+use swarmpost_service::Event;
+use swarmpost_wire::peer::PeerFrame;
+
+use crate::World;
+
+/// A node's data folder at some earlier time.
+#[derive(Clone)]
+pub struct Backup {
+    data: MemoryDisk,
+    index: MemoryIndex,
+}
+
+/// Processes and machines.
+impl World {
+    /// Kills the process. Its unsynced writes and its watermarks survive.
+    pub fn kill(&mut self, node: NodeId) {
+        self.note(format_args!("kill {node}"));
+        self.end_process(node, true);
+    }
+
+    /// Asks the process to stop. It exits once it has handed its work over.
+    pub fn stop(&mut self, node: NodeId) {
+        self.note(format_args!("stop {node}"));
+        self.deliver(node, Event::Stop, None);
+    }
+
+    /// Cuts the machine's power: unsynced writes are lost or torn, and no connection is closed.
+    pub fn power_cut(&mut self, id: NodeId) {
+        self.note(format_args!("cut the power of {id}"));
+        self.end_process(id, false);
+        let Self { nodes, random, .. } = self;
+        let node = &mut nodes[id.0 as usize - 1];
+        for disk in [&node.data, &node.keys] {
+            if !node.holds_jobs && random.random_bool(0.7) {
+                disk.torn_power_cut(random)
+            } else {
+                disk.power_cut()
+            }
+        }
+        node.runtime.wipe();
+        (node.powered, node.image) = (false, None);
+    }
+
+    /// Cuts the power for good, and loses the disk. The directory is not told.
+    pub fn destroy(&mut self, node: NodeId) {
+        self.power_cut(node);
+        self.wipe(node);
+        self.node_mut(node).gone = true;
+    }
+
+    /// Freezes the process, with its sockets open, or wakes it.
+    pub fn set_paused(&mut self, node: NodeId, paused: bool) {
+        if let Some(process) = self.process(node).filter(|process| process.paused != paused) {
+            process.paused = paused;
+            self.note(format_args!("{} {node}", if paused { "pause" } else { "resume" }));
+            self.schedule_step(node, Duration::ZERO);
+        }
+    }
+
+    /// Sets how far the node's wall clock is ahead of the truth.
+    pub fn set_clock_error(&mut self, node: NodeId, ahead_ms: i64) {
+        self.note(format_args!("set the clock of {node} {ahead_ms} ms ahead"));
+        self.node_mut(node).clock_error_ms = ahead_ms;
+    }
+}
+
+/// Disks.
+impl World {
+    /// Copies the node's data folder.
+    pub fn backup(&self, node: NodeId) -> Backup {
+        Backup { data: self.disk(node).copy(), index: (*self.node(node).index).clone() }
+    }
+
+    /// Kills the process and puts an old data folder back. The watermarks stay, unless the power is cut as well.
+    pub fn roll_back(&mut self, node: NodeId, backup: &Backup) {
+        self.note(format_args!("roll back the disk of {node}"));
+        self.end_process(node, true);
+        self.spoil(node).restore(&backup.data);
+        self.node_mut(node).index = Arc::new(backup.index.clone());
+    }
+
+    /// Kills the process and empties its data folder. The watermarks stay, unless the power is cut as well.
+    pub fn wipe(&mut self, node: NodeId) {
+        self.note(format_args!("wipe the disk of {node}"));
+        self.end_process(node, true);
+        self.spoil(node).wipe();
+        self.node_mut(node).index = Arc::default();
+    }
+
+    /// Flips one bit somewhere in the node's data folder.
+    pub fn flip_random_bit(&mut self, node: NodeId) {
+        let place = self.spoil(node).flip_random_bit(&mut self.random);
+        self.note(format_args!("flip a bit on {node}: {place:?}"));
+    }
+
+    /// Flips a bit in each file of the node where `bytes` are found, and says whether there was one.
+    pub fn damage(&mut self, node: NodeId, bytes: &[u8]) -> bool {
+        self.note(format_args!("damage a record on {node}"));
+        let (disk, mut places) = (self.spoil(node), Vec::new());
+        disk.any_durable(|path, file| {
+            places.extend(memchr::memmem::find(file, bytes).map(|offset| (path.to_owned(), offset as u64)));
+            false
+        });
+        places.iter().for_each(|(path, offset)| disk.flip_bit(path, *offset));
+        !places.is_empty()
+    }
+
+    /// Makes the member's index unreadable.
+    pub fn damage_index(&mut self, node: NodeId) {
+        self.note(format_args!("damage the index of {node}"));
+        self.node(node).index.damage();
+    }
+
+    /// Leaves the disk `free_bytes` of room, or with `None` all that it could want.
+    pub fn set_free_space(&mut self, node: NodeId, free_bytes: Option<u64>) {
+        self.note(format_args!("leave {free_bytes:?} bytes free on {node}"));
+        self.disk(node).set_capacity(free_bytes.map(|free| self.disk(node).used_bytes() + free));
+        self.node_mut(node).disk_may_fail |= free_bytes.is_some();
+    }
+
+    /// Makes the node's next `count` syncs fail.
+    pub fn fail_syncs(&mut self, node: NodeId, count: u32) {
+        self.note(format_args!("fail {count} syncs on {node}"));
+        self.disk(node).fail_syncs(count);
+        self.node_mut(node).disk_may_fail |= count > 0;
+    }
+
+    /// Adds up to `delay` to each of the node's jobs.
+    pub fn slow_disk(&mut self, node: NodeId, delay: Duration) {
+        self.note(format_args!("slow the disk of {node} by {delay:?}"));
+        self.node_mut(node).extra_disk_delay = delay;
+    }
+
+    /// Holds back the node's jobs, its syncs among them, or lets them run. A power cut meanwhile saves nothing unsynced.
+    pub fn hold_jobs(&mut self, node: NodeId, hold: bool) {
+        self.note(format_args!("hold the jobs of {node}: {hold}"));
+        self.node_mut(node).holds_jobs = hold;
+        let jobs: Vec<_> =
+            self.process(node).iter().flat_map(|process| process.jobs.keys().copied()).collect();
+        jobs.into_iter().filter(|_| !hold).for_each(|job| self.schedule_job(node, job));
+    }
+
+    /// The node's disk, which is about to lose something that it had synced.
+    fn spoil(&mut self, id: NodeId) -> MemoryDisk {
+        let node = self.node_mut(id);
+        node.spoiled_images.push(node.data.copy());
+        node.image = None;
+        node.data.clone()
+    }
+}
+
+/// The network.
+impl World {
+    /// Loses everything that `from` sends to `to`. Their connection waits, and times out after 15 s.
+    pub fn block(&mut self, from: NodeId, to: NodeId) {
+        self.pipe(from, to).blocked = true;
+    }
+
+    /// Ends [`World::block`].
+    pub fn unblock(&mut self, from: NodeId, to: NodeId) {
+        self.open_pipe(from, to);
+    }
+
+    /// Blocks each of `these` from each of `those`, both ways.
+    pub fn partition(&mut self, these: &[NodeId], those: &[NodeId]) {
+        self.note(format_args!("partition {these:?} from {those:?}"));
+        for (&this, &that) in these.iter().flat_map(|this| those.iter().map(move |that| (this, that))) {
+            self.block(this, that);
+            self.block(that, this);
+        }
+    }
+
+    /// Adds `delay` to everything that `from` sends to `to`.
+    pub fn delay(&mut self, from: NodeId, to: NodeId, delay: Duration) {
+        self.pipe(from, to).extra_delay = delay;
+    }
+
+    /// Resets the connection between two nodes, which loses frames in flight.
+    pub fn reset_connection(&mut self, node: NodeId, peer: NodeId) {
+        self.note(format_args!("reset the connection of {node} to {peer}"));
+        self.hang_up(node, peer);
+    }
+
+    /// Makes this share of Raft frames, control frames and copies arrive late, twice or out of order.
+    pub fn scramble(&mut self, share: f64) {
+        self.note(format_args!("scramble {share} of frames"));
+        self.wires.stray_share = share;
+    }
+
+    /// Shows each frame to `keeps`, with its sender and receiver, and silently drops those that it refuses.
+    pub fn filter_frames(&mut self, keeps: impl FnMut(NodeId, NodeId, &PeerFrame) -> bool + 'static) {
+        self.wires.filter = Some(Box::new(keeps));
+    }
+
+    /// Breaks a random worker's link, with or without word to its ends.
+    pub fn cut_random_link(&mut self) {
+        let Some(link) = self.pick(&self.open_links()) else { return };
+        self.note(format_args!("cut {link:?}"));
+        if self.random.random_bool(0.7) { self.break_link(link) } else { self.silence_link(link) }
+    }
+
+    /// Ends every block, delay, scramble and filter.
+    pub fn heal_network(&mut self) {
+        self.note(format_args!("heal the network"));
+        (self.wires.stray_share, self.wires.filter) = (0.0, None);
+        for (from, to) in self.pipes() {
+            self.delay(from, to, Duration::ZERO);
+            self.open_pipe(from, to);
+        }
+    }
+}

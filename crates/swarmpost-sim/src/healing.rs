@@ -1,0 +1,152 @@
+//! Once faults stop, everything must come right unaided.
+
+use std::{fmt::Write, time::Duration};
+
+use swarmpost_base::limits::{SWARM_MEMBERS_MAX, SWARM_MEMBERS_MIN};
+use swarmpost_base::{NodeId, ShardId};
+use swarmpost_directory::admin::{Request, Response};
+use swarmpost_map::NodeRole;
+use swarmpost_wire::report::{CopyHealth, ShardReport};
+
+use crate::{Mailbox, World};
+
+const HEALING_TIME_MAX: Duration = Duration::from_secs(120);
+const LOOK_GAP: Duration = Duration::from_millis(100);
+
+impl World {
+    /// Ends every fault and starts every node. Then the network must settle, take mail, and serve all of it everywhere.
+    pub fn heal(&mut self) {
+        self.end_faults();
+        self.settle();
+        self.audit();
+    }
+
+    /// Ends every fault that can be ended, and starts every node. No time passes.
+    pub fn end_faults(&mut self) {
+        self.heal_network();
+        for id in self.all_nodes() {
+            if self.node(id).holds_jobs {
+                self.hold_jobs(id, false);
+            }
+            let node = self.node_mut(id);
+            node.data.set_capacity(None);
+            node.data.fail_syncs(0);
+            (node.extra_disk_delay, node.clock_error_ms) = (Duration::ZERO, 0);
+            self.set_paused(id, false);
+            self.start(id);
+        }
+    }
+
+    /// Runs until every node is up, no shard is moving, and each node holds current copies of its shards and no others.
+    pub fn settle(&mut self) {
+        let deadline = self.elapsed + HEALING_TIME_MAX;
+        while self.failure.is_none() {
+            // One that was asked to stop may have only just done so.
+            self.all_nodes().into_iter().for_each(|node| self.start(node));
+            let verdict =
+                self.check_copies().and_then(|()| self.check_status()).and_then(|()| self.check_copies());
+            match verdict {
+                Ok(()) => return,
+                Err(why) if self.elapsed > deadline => {
+                    self.fail(format!("healing: after {HEALING_TIME_MAX:?}, {why}\n{}", self.describe()));
+                }
+                Err(_) => self.run(LOOK_GAP),
+            }
+        }
+    }
+
+    /// Saves one more message in each of the world's mailboxes, and reads each from the start through every member.
+    pub fn audit(&mut self) {
+        let accounts = self.ledger.mailboxes.iter();
+        let mailboxes: Vec<_> = accounts
+            .filter_map(|(id, account)| Some(Mailbox { id: *id, key: account.key.clone()? }))
+            .collect();
+        for mailbox in mailboxes {
+            self.save_many(&mailbox, 1);
+            for member in self.members(&mailbox) {
+                self.read(member, &mailbox);
+            }
+            let (member, last) = (self.members(&mailbox)[0], self.time());
+            // The newest may take a moment to show.
+            self.run_until(Duration::from_secs(5), |world| {
+                world.ledger.check_complete(mailbox.id, last).is_ok() || !world.read(member, &mailbox).end
+            });
+            let verdict = self.ledger.check_complete(mailbox.id, self.time());
+            self.check(verdict);
+        }
+    }
+
+    /// The node's copy of `shard`, if it is running and has one.
+    pub fn copy(&self, node: NodeId, shard: ShardId) -> Option<ShardReport> {
+        self.report(node).shards.into_iter().find(|copy| copy.shard == shard)
+    }
+
+    /// Where each shard should be and how each copy stands, for a failure's message.
+    pub fn describe(&self) -> String {
+        let mut text = format!("  network {}:", self.network.version);
+        for (number, plan) in self.network.roster.shards.iter().enumerate() {
+            let _ = write!(text, " shard{number} {plan:?};");
+        }
+        for id in self.all_nodes().into_iter().filter(|id| self.node(*id).card.role != NodeRole::Relay) {
+            let (role, report) = (self.node(id).card.role, self.report(id));
+            let state = self.network.roster.nodes.get(&id).map(|record| record.state);
+            let version = self.network_at(id).map(|network| network.version);
+            let _ =
+                write!(text, "\n  {id} {role} {state:?}, awake {}, network {version:?}:", self.is_awake(id));
+            for ShardReport { shard, leads_in_term, config_index, voters, learners, joint, health, .. } in
+                report.shards
+            {
+                let joint = if joint { " joint" } else { "" };
+                let _ = write!(text, " {shard} {health:?} {voters:?}+{learners:?}@{config_index}{joint}");
+                let _ = write!(
+                    text,
+                    "{};",
+                    leads_in_term.map(|term| format!(" leads term {term}")).unwrap_or_default()
+                );
+            }
+        }
+        text
+    }
+
+    fn check_status(&mut self) -> Result<(), String> {
+        let Ok(Response::Status(status)) = self.admin(Request::Status) else {
+            return Err("the directory gives no status".into());
+        };
+        if !(status.ready && status.settled) {
+            let unready: Vec<_> =
+                status.nodes.iter().filter(|node| !node.ready).map(|node| (node.node, node.state)).collect();
+            return Err(format!(
+                "the directory says ready {}, settled {}; unready {unready:?}",
+                status.ready, status.settled
+            ));
+        }
+        let sizes = SWARM_MEMBERS_MIN..=SWARM_MEMBERS_MAX;
+        let odd = status.swarms.iter().find(|swarm| !sizes.contains(&swarm.members.len()));
+        odd.map_or(Ok(()), |swarm| Err(format!("{} has {} members", swarm.swarm, swarm.members.len())))
+    }
+
+    fn check_copies(&self) -> Result<(), String> {
+        for node in self.nodes(NodeRole::Storage) {
+            let copies = self.report(node).shards;
+            for (plan, shard) in self.network.roster.shards.iter().zip((0..).map(ShardId)) {
+                let in_place = |copy: &ShardReport| {
+                    let has_target = plan.target.iter().all(|member| copy.voters.contains(member));
+                    has_target && !copy.joint && copy.health == CopyHealth::Current
+                };
+                match (plan.target.contains(&node), copies.iter().find(|copy| copy.shard == shard)) {
+                    (true, copy) if !copy.is_some_and(in_place) => {
+                        return Err(format!("{node} lacks a current {shard}"));
+                    }
+                    (false, Some(_)) => return Err(format!("{node} still holds {shard}")),
+                    _ => {}
+                }
+            }
+        }
+        let unsound =
+            |node: &NodeId| self.report(*node).shards.iter().any(|copy| copy.health != CopyHealth::Current);
+        self.nodes(NodeRole::Directory)
+            .into_iter()
+            .find(unsound)
+            .map_or(Ok(()), |node| Err(format!("{node} is not current")))
+    }
+}

@@ -1,0 +1,149 @@
+//! Workers' links to their guards, which behave as QUIC does: each stream is in order, and streams overtake each other.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swarmpost_base::NodeId;
+use swarmpost_service::{Event, LinkAction, LinkEvent};
+use swarmpost_wire::link::{Down, Hello, LinkId, Notice, StreamId};
+
+use crate::{Exchange, World, copies::Witness};
+
+/// How long either end of a dead link takes to give it up.
+const SILENCE_MAX: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(crate) struct Links {
+    open: BTreeMap<LinkId, Link>,
+    last: u64,
+}
+
+/// Who is at the worker's end.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Owner {
+    Probe(Exchange),
+}
+
+/// What reaches the worker's end.
+pub(crate) enum Arrival {
+    Notice(Notice),
+    Down(StreamId, Down),
+    Closed,
+}
+
+struct Link {
+    owner: Owner,
+    guard: NodeId,
+    /// Nothing gets through, and neither end has been told.
+    is_dead: bool,
+    /// When the last frame arrives, for each direction (true is up) and stream.
+    busy_until: BTreeMap<(bool, Option<StreamId>), Duration>,
+}
+
+impl World {
+    /// Opens a link whose handshake is done.
+    pub(crate) fn open_link(&mut self, owner: Owner, guard: NodeId, hello: Hello) -> LinkId {
+        self.links.last += 1;
+        let link = LinkId(self.links.last);
+        self.links.open.insert(link, Link { owner, guard, is_dead: false, busy_until: BTreeMap::new() });
+        self.send_up(link, LinkEvent::Opened(hello));
+        link
+    }
+
+    pub(crate) fn send_up(&mut self, link: LinkId, event: LinkEvent) {
+        let stream = match &event {
+            LinkEvent::Onion(stream, _) | LinkEvent::Drained(stream, _) | LinkEvent::Cancelled(stream) => {
+                Some(*stream)
+            }
+            LinkEvent::Opened(_) | LinkEvent::Closed => None,
+        };
+        let is_last = matches!(event, LinkEvent::Closed);
+        self.cross(link, (true, stream), is_last, move |world, _, guard| {
+            if is_last {
+                world.links.open.remove(&link);
+            }
+            world.deliver(guard, Event::Link(link, event), None);
+        });
+    }
+
+    pub(crate) fn guard_acts(&mut self, link: LinkId, action: LinkAction, witness: Option<Witness>) {
+        match action {
+            LinkAction::Notice(notice) => self.cross(link, (false, None), false, move |world, owner, _| {
+                world.reach_owner(owner, link, Arrival::Notice(notice), None);
+            }),
+            LinkAction::Down(stream, frame) => {
+                self.cross(link, (false, Some(stream)), false, move |world, owner, guard| {
+                    if let Down::Reply { sealed, .. } = &frame {
+                        world.deliver(
+                            guard,
+                            Event::Link(link, LinkEvent::Drained(stream, sealed.len() as u32)),
+                            None,
+                        );
+                    }
+                    world.reach_owner(owner, link, Arrival::Down(stream, frame), witness);
+                })
+            }
+            LinkAction::Close => {
+                self.cross(link, (false, None), false, move |world, _, _| world.break_link(link))
+            }
+        }
+    }
+
+    /// The guard's process has ended. What it sent last is lost with it.
+    pub(crate) fn lose_links(&mut self, guard: NodeId, closes: bool) {
+        let lost: Vec<_> =
+            self.links.open.iter().filter(|(_, link)| link.guard == guard).map(|(id, _)| *id).collect();
+        for link in lost {
+            let delay =
+                self.draw(Duration::ZERO..if closes { self.layout.link_delay.end } else { SILENCE_MAX });
+            let Some(Link { owner, .. }) = self.links.open.remove(&link) else { continue };
+            self.after(delay, move |world| world.reach_owner(owner, link, Arrival::Closed, None));
+        }
+    }
+
+    /// Loses what is in flight on `link`, and tells both ends.
+    pub(crate) fn break_link(&mut self, link: LinkId) {
+        if let Some(Link { owner, guard, .. }) = self.links.open.remove(&link) {
+            self.deliver(guard, Event::Link(link, LinkEvent::Closed), None);
+            self.reach_owner(owner, link, Arrival::Closed, None);
+        }
+    }
+
+    /// Lets nothing more through `link`. Its ends find out only when it times out.
+    pub(crate) fn silence_link(&mut self, link: LinkId) {
+        self.links.open.entry(link).and_modify(|link| link.is_dead = true);
+        self.after(SILENCE_MAX, move |world| world.break_link(link));
+    }
+
+    pub(crate) fn open_links(&self) -> Vec<LinkId> {
+        self.links.open.keys().copied().collect()
+    }
+
+    fn cross(
+        &mut self,
+        id: LinkId,
+        lane: (bool, Option<StreamId>),
+        is_last: bool,
+        arrive: impl FnOnce(&mut Self, Owner, NodeId) + 'static,
+    ) {
+        let (now, delay) = (self.elapsed, self.draw(self.layout.link_delay.clone()));
+        let Some(link) = self.links.open.get_mut(&id) else { return };
+        // Nothing overtakes the hello, and a clean close overtakes nothing.
+        let before =
+            link.busy_until.iter().filter(|(other, _)| is_last || [lane, (true, None)].contains(other));
+        let arrival = before.map(|(_, until)| *until).fold(now + delay, Duration::max);
+        link.busy_until.retain(|_, until| *until >= now);
+        link.busy_until.insert(lane, arrival);
+        self.after(arrival - now, move |world| {
+            if let Some(&Link { owner, guard, is_dead: false, .. }) = world.links.open.get(&id) {
+                arrive(world, owner, guard);
+            }
+        });
+    }
+
+    fn reach_owner(&mut self, owner: Owner, _link: LinkId, arrival: Arrival, witness: Option<Witness>) {
+        match owner {
+            Owner::Probe(exchange) => self.reach_probe(exchange, arrival, witness),
+        }
+    }
+}

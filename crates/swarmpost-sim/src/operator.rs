@@ -1,0 +1,132 @@
+//! The operator, who puts requests to the directory one at a time and repeats each until it is answered.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use swarmpost_base::{NodeId, SigningKey};
+use swarmpost_directory::admin::{AdminError, Request, Response, Status};
+use swarmpost_map::NodeRole;
+
+use crate::{World, node::Node};
+
+const RETRY_GAP: Duration = Duration::from_millis(50);
+const STATUS_GAP: Duration = Duration::from_millis(250);
+/// How long [`World::admin`] waits.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub(crate) struct Operator {
+    pub key: SigningKey,
+    /// The first is under way.
+    waiting: VecDeque<Request>,
+    last_answer: Option<Result<Response, String>>,
+    turn: usize,
+}
+
+impl Operator {
+    pub fn new(key: SigningKey) -> Self {
+        Self { key, waiting: VecDeque::new(), last_answer: None, turn: 0 }
+    }
+}
+
+impl World {
+    /// Queues a request for the directory. No time passes.
+    pub fn order(&mut self, request: Request) {
+        if let Request::SetPolicy { retention: Some(retention), .. } = request {
+            self.ledger.retention = self.ledger.retention.min(retention);
+        }
+        self.operator.waiting.push_back(request);
+        if self.operator.waiting.len() == 1 {
+            self.call_directory();
+        }
+    }
+
+    /// Runs until the directory has answered `request`, or refused it with a reason.
+    pub fn admin(&mut self, request: Request) -> Result<Response, String> {
+        self.order(request);
+        self.wait_for("the directory to answer", PATIENCE, |world| world.operator.waiting.is_empty());
+        self.operator.last_answer.take().unwrap_or_else(|| Err("no answer".into()))
+    }
+
+    /// The directory's view.
+    pub fn status(&mut self) -> Status {
+        match self.admin(Request::Status) {
+            Ok(Response::Status(status)) => *status,
+            other => panic!("the directory answered a request for its status with {other:?}"),
+        }
+    }
+
+    /// Runs until the directory's view passes `test`. Taking longer than `limit` is a failure.
+    pub fn wait_for_status(&mut self, what: &str, limit: Duration, test: impl Fn(&Status) -> bool) {
+        let deadline = self.elapsed + limit;
+        while let Ok(Response::Status(status)) = self.admin(Request::Status) {
+            if test(&status) || self.failure.is_some() {
+                return;
+            }
+            if self.elapsed > deadline {
+                let Status { serving, ready, settled, suspects_itself, .. } = *status;
+                let unready = status.nodes.iter().filter(|node| !node.ready);
+                let unready: Vec<_> = unready.map(|node| (node.node, node.state, node.up)).collect();
+                let flags = format!(
+                    "serving {serving}, ready {ready}, settled {settled}, self-doubt {suspects_itself}"
+                );
+                return self.fail(format!(
+                    "waited {limit:?} for {what}: {flags}, unready {unready:?}\n{}",
+                    self.describe()
+                ));
+            }
+            self.run(STATUS_GAP);
+        }
+    }
+
+    /// Queues the admission of a new node on a new host, without starting it. No time passes.
+    pub fn admit(&mut self, role: NodeRole) -> NodeId {
+        let id = NodeId(self.nodes.len() as u32 + 1);
+        let node = Node::new(id, role, &mut self.random);
+        self.note(format_args!("admit {id} as {role}"));
+        if role == NodeRole::Directory {
+            self.genesis.later_directory.push(node.card.contact);
+        }
+        let card = node.card.clone();
+        self.nodes.push(node);
+        self.order(Request::Admit(vec![card]));
+        id
+    }
+
+    /// Starts a new node and queues its admission. No time passes.
+    pub fn join(&mut self, role: NodeRole) -> NodeId {
+        let id = self.admit(role);
+        self.start(id);
+        id
+    }
+
+    /// Queues a node's retirement. It exits by itself when that is done. No time passes.
+    pub fn retire(&mut self, node: NodeId) {
+        self.note(format_args!("retire {node}"));
+        self.order(Request::Retire(vec![node]));
+    }
+
+    fn call_directory(&mut self) {
+        let Some(request) = self.operator.waiting.front().map(Request::to_call) else { return };
+        let awake: Vec<_> =
+            self.nodes(NodeRole::Directory).into_iter().filter(|node| self.is_awake(*node)).collect();
+        let Some(&to) = awake.get(self.operator.turn % awake.len().max(1)) else {
+            return self.after(STATUS_GAP, Self::call_directory);
+        };
+        self.call(self.operator.key.public(), to, Some(request), |world, answer| {
+            let answer = match answer.map(|answer| Response::from_answer(&answer)) {
+                Ok(Ok(response)) => Ok(response),
+                Ok(Err(AdminError::Refused(why))) => Err(why),
+                Ok(Err(AdminError::Unavailable(_))) | Err(_) => {
+                    world.operator.turn += 1;
+                    return world.after(RETRY_GAP, Self::call_directory);
+                }
+            };
+            let request = world.operator.waiting.pop_front();
+            if let Err(why) = &answer {
+                world.note(format_args!("the directory refused {request:?}: {why}"));
+            }
+            world.operator.last_answer = Some(answer);
+            world.call_directory();
+        });
+    }
+}

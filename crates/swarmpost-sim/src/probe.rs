@@ -1,0 +1,204 @@
+//! Single requests to a chosen member, through a real guard and middle, with no retries.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+use swarmpost_base::{NodeId, SigningKey};
+use swarmpost_map::Pass;
+use swarmpost_onion::{Hop, Path, ReadError, ReplyReader};
+use swarmpost_service::LinkEvent;
+use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, StreamId};
+use swarmpost_wire::mail::{Fetch, Item, ItemKind, Lane, NotSaved, Op, Page, Refusal, Reply, Request};
+
+use crate::ledger::{Reading, Verdict};
+use crate::links::{Arrival, Owner};
+use crate::{World, copies::Witness};
+
+/// How long [`World::finish`] waits.
+const REPLY_WAIT: Duration = Duration::from_secs(10);
+
+/// One request and its replies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Exchange(usize);
+
+pub(crate) struct Probe {
+    request: Request,
+    /// Until the stream ends.
+    open: Option<(LinkId, ReplyReader)>,
+    replies: Vec<Reply>,
+    /// The highest number that had been read when the request was made.
+    known_number: u64,
+}
+
+impl World {
+    /// Sends one request to `member`, signed by `owner` if given. No time passes.
+    pub fn ask(&mut self, member: NodeId, request: Request, owner: Option<&SigningKey>) -> Exchange {
+        let (exchange, mailbox, now) = (Exchange(self.probes.len()), request.mailbox, self.time());
+        let open = self.choose_path(member).map(|(guard, path)| {
+            let sealed = swarmpost_onion::seal(&request, owner, &[path], false, &mut self.random);
+            let (onion, reader) = sealed.expect("the request fits in an onion");
+            let pass = Pass::derive(
+                &self.operator.key,
+                self.network.roster.passes.last().map_or(1, |pass| pass.epoch),
+            );
+            let link = self.open_link(
+                Owner::Probe(exchange),
+                guard,
+                Hello { pass, map_version: self.network.map.version },
+            );
+            self.send_up(link, LinkEvent::Onion(StreamId(0), onion));
+            (link, reader)
+        });
+        match &request.op {
+            Op::Send(items) if open.is_some() => {
+                for (item, pieces) in heads(items) {
+                    self.ledger.attempt(mailbox, item.id, pieces, Some(digest(&item.body)), now);
+                }
+            }
+            Op::Drop(cursor) => {
+                let account = self.ledger.account(mailbox);
+                account.dropped_through = account.dropped_through.max(cursor.number);
+            }
+            _ => {}
+        }
+        let known_number = self.ledger.account(mailbox).highest_number;
+        self.probes.push(Probe { request, open, replies: Vec::new(), known_number });
+        exchange
+    }
+
+    /// The replies so far.
+    pub fn replies(&self, exchange: Exchange) -> &[Reply] {
+        &self.probes[exchange.0].replies
+    }
+
+    /// Whether the stream has ended, cleanly or not.
+    pub fn has_ended(&self, exchange: Exchange) -> bool {
+        self.probes[exchange.0].open.is_none()
+    }
+
+    /// Runs until the stream ends, or for ten seconds, and returns its replies.
+    pub fn finish(&mut self, exchange: Exchange) -> Vec<Reply> {
+        self.run_until(REPLY_WAIT, |world| world.has_ended(exchange));
+        self.abandon(exchange);
+        self.replies(exchange).to_vec()
+    }
+
+    /// Hangs up. The request still arrives, but no more replies do: this is how to lose an acknowledgment.
+    pub fn abandon(&mut self, exchange: Exchange) {
+        if let Some((link, _)) = self.probes[exchange.0].open.take() {
+            self.send_up(link, LinkEvent::Closed);
+        }
+    }
+
+    fn choose_path(&mut self, member: NodeId) -> Option<(NodeId, Path)> {
+        let network = self.network.clone();
+        let mut relays: Vec<_> =
+            network.map.relays.keys().copied().filter(|relay| self.is_awake(*relay)).collect();
+        let guard = self.pick(&relays)?;
+        relays.retain(|relay| *relay != guard);
+        let middle = Hop::from_map(&network.map, self.pick(&relays)?)?;
+        Some((guard, Path { middle, member: Hop::from_map(&network.map, member)? }))
+    }
+
+    pub(crate) fn reach_probe(&mut self, exchange: Exchange, arrival: Arrival, witness: Option<Witness>) {
+        let Some((_, reader)) = &mut self.probes[exchange.0].open else { return };
+        match arrival {
+            Arrival::Notice(notice) => return tracing::trace!(?notice),
+            Arrival::Down(_, Down::Spare) => {
+                self.fail("a guard used a spare route that it was not given".into())
+            }
+            Arrival::Down(_, Down::Reply { route, sealed, last }) => {
+                match (reader.read(route, &sealed), witness) {
+                    (Ok(replies), Some(witness)) => {
+                        for reply in replies {
+                            let verdict = self.judge(exchange, &reply, &witness);
+                            self.check(verdict);
+                            self.probes[exchange.0].replies.push(reply);
+                        }
+                        if !last {
+                            return;
+                        }
+                    }
+                    (Ok(_), None) => self.fail("a reply came from no member".into()),
+                    (Err(ReadError::Damaged), _) => self.fail("a reply was damaged on the way".into()),
+                    (Err(ReadError::Middle(_)), _) => {}
+                }
+            }
+            Arrival::Down(_, Down::Broken(Breakage::NoRoute | Breakage::Busy { .. })) => {
+                let verdict = self.refuse_from(exchange, 0);
+                self.check(verdict);
+            }
+            Arrival::Down(_, Down::Broken(Breakage::Lost)) | Arrival::Closed => {}
+        }
+        self.abandon(exchange);
+    }
+
+    fn judge(&mut self, exchange: Exchange, reply: &Reply, witness: &Witness) -> Verdict {
+        let probe = &self.probes[exchange.0];
+        let mailbox = probe.request.mailbox;
+        match (&probe.request.op, reply) {
+            (Op::Send(items), Reply::Sent { saved, rest }) => {
+                let saved = usize::from(*saved);
+                if saved > items.len() || rest.is_none() != (saved == items.len()) {
+                    return Err(format!("{reply:?} does not account for {} items", items.len()));
+                }
+                heads(&items[..saved])
+                    .try_for_each(|(item, _)| self.ledger.saved(mailbox, item.id, witness))?;
+                if matches!(rest, Some(NotSaved::Refused(_))) {
+                    self.refuse_from(exchange, saved)
+                } else {
+                    Ok(())
+                }
+            }
+            (Op::Probe(items), Reply::Probed(found)) => {
+                let mut saved =
+                    items.iter().zip(found).filter(|(item, found)| **found && item.part.is_none());
+                saved.try_for_each(|(item, _)| self.ledger.saved(mailbox, item.id, witness))
+            }
+            (Op::Fetch(fetch @ Fetch { lane: Lane::Main, .. }), Reply::Page(page)) => {
+                let cursor = probe.replies.last().and_then(next_of).unwrap_or(fetch.cursor.number);
+                if page.after != cursor {
+                    return Err(format!("ordered: a page after {} answered cursor {cursor}", page.after));
+                }
+                let messages: Vec<_> =
+                    page.items.iter().map(|item| (item.id, Some(digest(&item.body)))).collect();
+                let Page { after, expired, end, .. } = *page;
+                self.ledger
+                    .page(mailbox, &Reading { after, expired, messages: &messages, end, time: witness.time })
+            }
+            (Op::Fetch(Fetch { lane: Lane::Main, cursor, .. }), Reply::Declined(Refusal::FutureCursor))
+                if cursor.number <= probe.known_number =>
+            {
+                Err(format!("ordered: cursor {} was handed out, and is now called future", cursor.number))
+            }
+            (_, Reply::Declined(_)) => self.refuse_from(exchange, 0),
+            _ => Ok(()),
+        }
+    }
+
+    fn refuse_from(&mut self, exchange: Exchange, first: usize) -> Verdict {
+        let Request { mailbox, op: Op::Send(items) } = &self.probes[exchange.0].request else {
+            return Ok(());
+        };
+        heads(&items[first..]).try_for_each(|(item, _)| self.ledger.refused(*mailbox, item.id))
+    }
+}
+
+/// The cursor number after a page.
+pub(crate) fn next_of(reply: &Reply) -> Option<u64> {
+    if let Reply::Page(page) = reply { Some(page.next()) } else { None }
+}
+
+/// Each head, with the number of items that make up its message.
+fn heads(items: &[Item]) -> impl Iterator<Item = (&Item, usize)> {
+    items.iter().filter_map(|item| match item.kind {
+        ItemKind::Head { parts } => Some((item, usize::from(parts) + 1)),
+        ItemKind::Part { .. } => None,
+    })
+}
+
+fn digest(bytes: &[u8]) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    bytes.hash(&mut hasher);
+    hasher.finish()
+}
