@@ -10,12 +10,12 @@ use fjall::compaction::Leveled;
 use fjall::compaction::filter::{
     CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
 };
-use fjall::config::{CompressionPolicy, PartitioningPolicy, PinningPolicy};
+use fjall::config::{CompressionPolicy, PartitioningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 
 use super::{Index, Obsolete, Row};
 
-const CACHE_BYTES: u64 = 8 << 20;
+const CACHE_BYTES: u64 = 16 << 20;
 const OPEN_FILES_MAX: usize = 64;
 /// Writes that gather before they are merged into the older tables, which rewrites most of those.
 const WRITES_PER_MERGE: u8 = 8;
@@ -46,6 +46,7 @@ impl FjallIndex {
     }
 
     fn open_database(&self) -> fjall::Result<(Keyspace, Database)> {
+        check_manifests(&self.folder)?;
         let sweeper: Arc<dyn Factory> = self.sweeper.clone();
         let database = Database::builder(&self.folder)
             .cache_size(CACHE_BYTES)
@@ -53,13 +54,12 @@ impl FjallIndex {
             .worker_threads(1)
             .with_compaction_filter_factories(Arc::new(move |_| Some(sweeper.clone())))
             .open()?;
-        // Nearly every look-up is for an ID that is not there, which a pinned filter answers from memory.
+        // Nearly every look-up is for an ID that is not there, which a filter answers. A fresh table's filter is never
+        // pinned and, whole, is too large for the cache, so it would be read again for each one.
         let keyspace = database.keyspace("mail", || {
             KeyspaceCreateOptions::default()
-                .filter_block_pinning_policy(PinningPolicy::all(true))
-                .filter_block_partitioning_policy(PartitioningPolicy::all(false))
-                .index_block_pinning_policy(PinningPolicy::all(true))
-                .index_block_partitioning_policy(PartitioningPolicy::all(false))
+                .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+                .index_block_partitioning_policy(PartitioningPolicy::all(true))
                 .data_block_compression_policy(CompressionPolicy::disabled())
                 .compaction_strategy(Arc::new(Leveled::default().with_l0_threshold(WRITES_PER_MERGE)))
         })?;
@@ -140,6 +140,24 @@ impl Index for FjallIndex {
     fn batch_items(&self) -> usize {
         BATCH_ITEMS
     }
+}
+
+/// Fjall writes a checksum of each list of tables and never reads it, so a flipped bit there can bring old rows back.
+fn check_manifests(folder: &Path) -> fjall::Result<()> {
+    let keyspaces = folder.join("keyspaces");
+    if !keyspaces.exists() {
+        return Ok(());
+    }
+    for keyspace in fs::read_dir(keyspaces)? {
+        let keyspace = keyspace?.path();
+        let current = fs::read(keyspace.join("current"))?;
+        let (number, checksum) = current.split_first_chunk().ok_or(fjall::Error::Unrecoverable)?;
+        let manifest = fs::read(keyspace.join(format!("v{}", u64::from_le_bytes(*number))))?;
+        if !checksum.starts_with(&xxhash_rust::xxh3::xxh3_128(&manifest).to_le_bytes()) {
+            return Err(fjall::Error::Unrecoverable);
+        }
+    }
+    Ok(())
 }
 
 fn to_io(error: fjall::Error) -> io::Error {

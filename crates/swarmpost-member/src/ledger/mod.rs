@@ -70,7 +70,8 @@ struct Header {
     /// The log index through which each lane has expired.
     expired: Lanes<u64>,
     calendar: Calendar,
-    mailbox_count: u32,
+    /// The mailboxes and their counters, summed, so that a row which is missing or stale is noticed.
+    tally: u64,
 }
 
 /// The log index that a batch reached.

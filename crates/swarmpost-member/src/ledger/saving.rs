@@ -57,6 +57,13 @@ pub fn slots_after(key: &[u8], value: &[u8], after: u64) -> Option<impl Iterator
     Some(run.into_iter().skip(skipped))
 }
 
+/// Every change to a mailbox raises this.
+fn tally(mailboxes: &[Mailbox]) -> u64 {
+    let counters =
+        |mailbox: &Mailbox| LANES.map(|lane| 1 + mailbox.lanes[lane].last + mailbox.lanes[lane].gone);
+    mailboxes.iter().flat_map(counters).sum()
+}
+
 impl Ledger {
     /// The ledger as it was last saved under `generation`. The caller must check it against the log.
     pub fn load(index: Arc<dyn Index>, generation: Generation) -> Result<Self, Fault> {
@@ -66,7 +73,7 @@ impl Ledger {
         index.scan(&from[..]..=&through[..], &mut |_, value| {
             codec::decode(value).map(|mailbox| mailboxes.push(mailbox)).is_ok()
         })?;
-        if mailboxes.len() != header.mailbox_count as usize {
+        if tally(&mailboxes) != header.tally {
             return Err(Fault::Mismatch);
         }
         let mut ledger = Self::new(index, generation, header, mailboxes);
@@ -85,7 +92,7 @@ impl Ledger {
     /// Starts a batch. Until [`Ledger::batch_written`], memory keeps it all, and the next batch would repeat it.
     pub fn batch(&mut self) -> (Batch, Saved) {
         Arc::make_mut(&mut self.saving_ids).append(&mut self.recent_ids);
-        self.header.mailbox_count = self.mailboxes.len() as u32;
+        self.header.tally = tally(&self.mailboxes);
         let mailboxes = (0..)
             .zip(&mut self.mailboxes)
             .filter_map(|(place, mailbox)| mem::take(&mut mailbox.changed).then(|| (place, mailbox.clone())))

@@ -122,7 +122,7 @@ fn a_flipped_bit_anywhere_in_the_index_gives_an_error_or_the_right_answer() {
         }
         let check = || {
             let ledger = reopen(folder.path())?;
-            assert_eq!(indexes(&ledger, 0)?, Vec::from_iter(2..=ledger.applied()));
+            assert!(indexes(&ledger, 0)?.into_iter().eq(2..=ledger.applied()), "round {round}");
             for number in 1..ledger.applied() {
                 assert_eq!(ledger.find(&MAILBOX, name(number))?, Some(Place { index: number + 1, number }));
             }
@@ -131,6 +131,22 @@ fn a_flipped_bit_anywhere_in_the_index_gives_an_error_or_the_right_answer() {
         errors += usize::from(check().is_err());
     }
     assert!(errors > 0);
+}
+
+#[test]
+fn a_flipped_bit_in_the_list_of_tables_is_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    drop(filled(folder.path()));
+    let is_manifest = |path: &&std::path::PathBuf| {
+        path.parent().unwrap().ends_with("keyspaces/1")
+            && path.file_name().unwrap().as_encoded_bytes()[0] == b'v'
+    };
+    for path in files(folder.path()).iter().filter(is_manifest) {
+        let mut bytes = fs::read(path).unwrap();
+        bytes[16] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    assert!(matches!(reopen(folder.path()), Err(Fault::Mismatch)));
 }
 
 #[test]
