@@ -24,7 +24,9 @@ pub(super) fn regroup(
     groups.refill();
     let (needed, ideal) = (capacity.fewest_swarms_using_all(), capacity.ideal_swarms());
     // Spares alone may form a swarm. Working members are uprooted only when nodes would otherwise sit idle.
-    while groups.swarms.len() < ideal && groups.form(groups.swarms.len() < needed) {}
+    while groups.swarms.len() < ideal && groups.form(groups.swarms.len() < needed) {
+        groups.top_up_newest(ideal - groups.swarms.len());
+    }
     groups.deal_spares();
     groups.swarms.values_mut().for_each(|members| members.sort_unstable());
     (!groups.swarms.is_empty()).then_some((groups.swarms, groups.formed))
@@ -66,6 +68,9 @@ struct Groups<'a> {
     spares: BTreeMap<HostId, Vec<NodeId>>,
     /// Hosts with the most spares go first, or their last nodes would find no swarm to join.
     spare_hosts: BTreeSet<(Reverse<usize>, HostId)>,
+    spare_count: usize,
+    /// Swarms with a member to give, by members that are up and then by size.
+    donors: BTreeSet<(usize, usize, SwarmId)>,
 }
 
 impl<'a> Groups<'a> {
@@ -73,8 +78,10 @@ impl<'a> Groups<'a> {
         let mut swarms = old.swarms.clone();
         swarms.values_mut().for_each(|members| members.retain(|member| nodes.contains_key(member)));
         let placed: BTreeSet<_> = swarms.values().flatten().copied().collect();
-        let (spares, spare_hosts) = Default::default();
-        let mut groups = Self { nodes, swarms, formed: old.swarms_formed, spares, spare_hosts };
+        let (spares, spare_hosts, spare_count, donors) = Default::default();
+        let mut groups =
+            Self { nodes, swarms, formed: old.swarms_formed, spares, spare_hosts, spare_count, donors };
+        groups.list_donors();
         nodes.keys().rev().filter(|node| !placed.contains(node)).for_each(|&node| groups.add_spare(node));
         groups
     }
@@ -92,6 +99,7 @@ impl<'a> Groups<'a> {
         let spares = self.spares.entry(host).or_default();
         self.spare_hosts.remove(&(Reverse(spares.len()), host));
         spares.push(node);
+        self.spare_count += 1;
         self.spare_hosts.insert((Reverse(spares.len()), host));
     }
 
@@ -99,6 +107,7 @@ impl<'a> Groups<'a> {
         let spares = self.spares.get_mut(&host)?;
         self.spare_hosts.remove(&(Reverse(spares.len()), host));
         let node = spares.pop()?;
+        self.spare_count -= 1;
         if !spares.is_empty() {
             self.spare_hosts.insert((Reverse(spares.len()), host));
         }
@@ -118,17 +127,30 @@ impl<'a> Groups<'a> {
         self.take_spare(host)
     }
 
+    /// Lists `swarm` among the donors if it has more members than it needs.
+    fn offer(&mut self, swarm: SwarmId) {
+        let members = &self.swarms[&swarm];
+        if members.len() > SWARM_MEMBERS_MIN {
+            let up = members.iter().filter(|member| self.nodes[member].up).count();
+            self.donors.insert((up, members.len(), swarm));
+        }
+    }
+
+    fn list_donors(&mut self) {
+        self.donors.clear();
+        self.swarms.keys().copied().collect::<Vec<_>>().into_iter().for_each(|swarm| self.offer(swarm));
+    }
+
     /// Takes the newest member that fits from the swarm that can best do without one.
     fn donor_for(&mut self, swarm: SwarmId) -> Option<NodeId> {
-        let offers = self.swarms.iter().filter(|(_, members)| members.len() > SWARM_MEMBERS_MIN);
-        let offers = offers.filter_map(|(&donor, members)| {
-            let up = members.iter().filter(|member| self.nodes[member].up);
-            let &node =
-                up.clone().filter(|member| self.has_room_for(swarm, self.nodes[member].host)).max()?;
-            Some(((up.count(), members.len()), donor, node))
-        });
-        let (_, donor, node) = offers.max()?;
-        self.swarms.get_mut(&donor)?.retain(|member| *member != node);
+        let fits =
+            |member: &&NodeId| self.nodes[member].up && self.has_room_for(swarm, self.nodes[member].host);
+        let (rank, node) = self.donors.iter().rev().find_map(|&rank @ (.., donor)| {
+            Some((rank, *self.swarms.get(&donor)?.iter().filter(fits).max()?))
+        })?;
+        self.donors.remove(&rank);
+        self.swarms.get_mut(&rank.2)?.retain(|member| *member != node);
+        self.offer(rank.2);
         Some(node)
     }
 
@@ -140,6 +162,7 @@ impl<'a> Groups<'a> {
                 // A spare on the wrong host may still free a member of some other swarm.
                 node = self.donor_for(swarm).or_else(|| {
                     self.deal_spares();
+                    self.list_donors();
                     self.donor_for(swarm)
                 });
             }
@@ -180,6 +203,18 @@ impl<'a> Groups<'a> {
             *self = before;
         }
         filled
+    }
+
+    /// Gives the newest swarm a sixth member now, if the swarms still to be formed can do without. Left until last, the
+    /// spares may all be on hosts that it already has.
+    fn top_up_newest(&mut self, swarms_to_form: usize) {
+        let swarm = SwarmId(self.formed);
+        if self.spare_count > swarms_to_form * SWARM_MEMBERS_MIN
+            && let Some(node) = self.spare_for(swarm)
+        {
+            self.join(swarm, node);
+            self.offer(swarm);
+        }
     }
 
     /// Puts each spare in the smallest swarm that can take it.
