@@ -178,8 +178,18 @@ impl World {
         }
     }
 
+    /// Ends [`World::partition`].
+    pub fn rejoin(&mut self, these: &[NodeId], those: &[NodeId]) {
+        self.note(format_args!("rejoin {these:?} with {those:?}"));
+        for (&this, &that) in these.iter().flat_map(|this| those.iter().map(move |that| (this, that))) {
+            self.unblock(this, that);
+            self.unblock(that, this);
+        }
+    }
+
     /// Adds `delay` to everything that `from` sends to `to`.
     pub fn delay(&mut self, from: NodeId, to: NodeId, delay: Duration) {
+        self.note(format_args!("delay {from} to {to} by {delay:?}"));
         self.pipe(from, to).extra_delay = delay;
     }
 
@@ -212,7 +222,7 @@ impl World {
         self.note(format_args!("heal the network"));
         (self.wires.stray_share, self.wires.filter) = (0.0, None);
         for (from, to) in self.pipes() {
-            self.delay(from, to, Duration::ZERO);
+            self.pipe(from, to).extra_delay = Duration::ZERO;
             self.open_pipe(from, to);
         }
     }

@@ -27,9 +27,11 @@ mod network;
 mod node;
 mod operator;
 mod probe;
+mod seeds;
 mod world;
 
 pub use faults::Backup;
 pub use mail::{Fetched, Mailbox, Sent};
 pub use probe::Exchange;
+pub use seeds::{Outcome, Summary, Totals, run_seed, run_seeds};
 pub use world::{Layout, World};

@@ -1,0 +1,87 @@
+//! What workers do during a storm: send, send again, ask, page and follow, through any node.
+
+use rand::RngExt;
+use swarmpost_base::NodeId;
+use swarmpost_map::NodeRole;
+use swarmpost_wire::mail::{Item, ItemKind, Op, Request};
+
+use crate::{Exchange, Mailbox, World};
+
+pub struct Traffic {
+    pub mailboxes: Vec<Mailbox>,
+    /// Each batch that has been sent, with its mailbox.
+    batches: Vec<(Mailbox, Vec<Item>)>,
+    exchanges: Vec<Exchange>,
+}
+
+impl Traffic {
+    pub fn new(world: &mut World) -> Self {
+        let mailboxes = (0..world.layout.shards.min(3)).map(|_| world.mailbox()).collect();
+        Self { mailboxes, batches: Vec::new(), exchanges: Vec::new() }
+    }
+
+    /// Starts one request.
+    pub fn act(&mut self, world: &mut World) {
+        let mailbox = world.pick(&self.mailboxes).expect("there are some");
+        let recent = &self.batches[self.batches.len().saturating_sub(8)..];
+        let exchange = match (world.random.random_range(0..20), world.pick(recent)) {
+            (0..3, Some((mailbox, items))) => {
+                let member = choose_member(world, &mailbox);
+                world.begin_send(member, &mailbox, &items)
+            }
+            (3, Some((mailbox, items))) => {
+                let (member, op) =
+                    (choose_member(world, &mailbox), Op::Probe(items.iter().map(Item::item_id).collect()));
+                world.ask(member, Request { mailbox: mailbox.id, op }, None)
+            }
+            (4..10, _) => {
+                let (member, known) =
+                    (choose_member(world, &mailbox), world.ledger.account(mailbox.id).highest_number);
+                let back = world.pick(&[0, 0, 2, u64::MAX]).unwrap_or_default();
+                let limit = world.pick(&[None, None, Some(1), Some(4)]).flatten();
+                let follows = limit.is_none() && world.random.random_bool(0.15);
+                world.begin_fetch(
+                    member,
+                    &mailbox,
+                    mailbox.cursor(known.saturating_sub(back)),
+                    limit,
+                    follows,
+                )
+            }
+            _ => {
+                let (member, items) = (choose_member(world, &mailbox), new_batch(world));
+                let exchange = world.begin_send(member, &mailbox, &items);
+                self.batches.push((mailbox, items));
+                exchange
+            }
+        };
+        self.exchanges.push(exchange);
+    }
+
+    /// Gives up on whatever is still unanswered.
+    pub fn hang_up(&mut self, world: &mut World) {
+        self.exchanges.drain(..).for_each(|exchange| world.abandon(exchange));
+    }
+}
+
+/// Now and then a node outside the swarm, as a worker with an old map would choose.
+fn choose_member(world: &mut World, mailbox: &Mailbox) -> NodeId {
+    let choices =
+        if world.random.random_bool(0.85) { world.members(mailbox) } else { world.nodes(NodeRole::Storage) };
+    world.pick(&choices).expect("a shard always has a swarm")
+}
+
+/// One message, a few, or one with parts.
+fn new_batch(world: &mut World) -> Vec<Item> {
+    let (count, bytes) =
+        (world.pick(&[1, 1, 1, 3]).unwrap_or(1), world.pick(&[100, 100, 300, 1500]).unwrap_or(0));
+    let mut items: Vec<_> = (0..count).map(|_| world.item(bytes)).collect();
+    if world.random.random_bool(0.3) {
+        let (id, parts) = (items[0].id, count - 1);
+        for (item, index) in items.iter_mut().zip(0..) {
+            (item.id, item.kind) =
+                (id, if index < parts { ItemKind::Part { index } } else { ItemKind::Head { parts } });
+        }
+    }
+    items
+}
