@@ -15,7 +15,7 @@ use crate::World;
 #[derive(Clone)]
 pub(crate) struct Witness {
     pub time: Duration,
-    disks: Rc<[Vec<MemoryDisk>]>,
+    pub disks: Rc<[Vec<MemoryDisk>]>,
 }
 
 impl World {

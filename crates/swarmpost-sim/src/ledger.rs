@@ -241,3 +241,6 @@ impl Message {
 fn ensure(holds: bool, broken: impl FnOnce() -> String) -> Verdict {
     if holds { Ok(()) } else { Err(broken()) }
 }
+
+#[cfg(test)]
+mod tests;

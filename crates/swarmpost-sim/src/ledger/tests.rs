@@ -1,0 +1,102 @@
+//! Each check fails on a planted violation.
+
+use swarmpost_base::PublicKey;
+use swarmpost_disk::MemoryDisk;
+use swarmpost_log::{Config, Entry, HardState, Log, Snapshot};
+
+use super::*;
+
+const MAILBOX: MailboxId = MailboxId(PublicKey([1; 32]));
+const A: MessageId = MessageId([0xA; 16]);
+const B: MessageId = MessageId([0xB; 16]);
+const RETENTION_SECONDS: u64 = 100;
+
+/// A disk whose log was given these IDs for index 1, each overriding the last.
+fn disk(ids: &[MessageId], syncs: bool) -> MemoryDisk {
+    let disk = MemoryDisk::new();
+    let (snapshot, state) = (Snapshot::default(), HardState::default());
+    let mut log = Log::create(disk.shared(), "log", Config::default(), 0, snapshot, state.clone()).unwrap();
+    for (id, term) in ids.iter().zip(1..) {
+        log.append(&[Entry { index: 1, term, kind: 0, data: id.0.to_vec().into() }], state.clone()).unwrap();
+    }
+    if syncs {
+        log.begin_sync().unwrap()().unwrap();
+    }
+    disk
+}
+
+fn acknowledge(ledger: &mut Ledger, id: MessageId, second: u64, third_disk: MemoryDisk) -> Verdict {
+    let disks = [disk(&[id], true), disk(&[id], true), third_disk].map(|disk| vec![disk]);
+    ledger.attempt(MAILBOX, id, 1, Some(7), Duration::from_secs(second));
+    ledger.saved(MAILBOX, id, &Witness { time: Duration::from_secs(second), disks: disks.into() })
+}
+
+/// A was saved at second 1, and B at second 2.
+fn two_saved() -> Ledger {
+    let mut ledger = Ledger::new(Duration::from_secs(RETENTION_SECONDS));
+    acknowledge(&mut ledger, A, 1, disk(&[A], true)).unwrap();
+    acknowledge(&mut ledger, B, 2, disk(&[B], true)).unwrap();
+    ledger
+}
+
+/// A page that reaches the end.
+fn page(ledger: &mut Ledger, second: u64, after: u64, expired: u64, ids: &[MessageId]) -> Verdict {
+    let messages: Vec<_> = ids.iter().map(|id| (*id, Some(7))).collect();
+    ledger.page(
+        MAILBOX,
+        &Reading { after, expired, messages: &messages, end: true, time: Duration::from_secs(second) },
+    )
+}
+
+#[track_caller]
+fn assert_broken(verdict: Verdict, words: &str) {
+    assert!(verdict.as_ref().is_err_and(|why| why.contains(words)), "{verdict:?}");
+}
+
+#[test]
+fn a_faithful_history_passes() {
+    let mut ledger = two_saved();
+    page(&mut ledger, 3, 0, 0, &[A]).unwrap();
+    page(&mut ledger, 9, 1, 0, &[B]).unwrap();
+    page(&mut ledger, RETENTION_SECONDS + 1, 0, 1, &[B]).unwrap();
+    ledger.check_complete(MAILBOX, Duration::from_secs(RETENTION_SECONDS + 1)).unwrap();
+}
+
+#[test]
+fn a_copy_that_is_unsynced_or_overridden_does_not_count() {
+    assert_broken(acknowledge(&mut two_saved(), A, 3, disk(&[A], false)), "2 fsynced copies");
+    assert_broken(acknowledge(&mut two_saved(), A, 3, disk(&[A, B], true)), "2 fsynced copies");
+}
+
+#[test]
+fn a_wrong_order_a_repeat_or_a_stranger_is_caught() {
+    assert_broken(page(&mut two_saved(), 3, 0, 0, &[B, A]), "order of their saving");
+    assert_broken(page(&mut two_saved(), 3, 0, 0, &[A, B, A]), "at both");
+    assert_broken(page(&mut two_saved(), 3, 0, 0, &[MessageId([0; 16])]), "never sent");
+    let mut ledger = two_saved();
+    page(&mut ledger, 3, 0, 0, &[A]).unwrap();
+    assert_broken(page(&mut ledger, 3, 0, 0, &[B]), "is now");
+}
+
+#[test]
+fn a_stale_end_or_a_loss_is_caught() {
+    let mut ledger = two_saved();
+    page(&mut ledger, 9, 0, 0, &[A]).unwrap();
+    assert_broken(ledger.check_complete(MAILBOX, Duration::from_secs(9)), "is lost");
+    assert_broken(page(&mut ledger, 9, 1, 0, &[B]), "ended the mailbox at 1");
+}
+
+#[test]
+fn early_expiry_is_caught() {
+    assert_broken(page(&mut two_saved(), RETENTION_SECONDS, 0, 1, &[B]), "called expired");
+}
+
+#[test]
+fn a_refused_or_changed_message_is_caught() {
+    let mut ledger = Ledger::new(Duration::from_secs(RETENTION_SECONDS));
+    ledger.attempt(MAILBOX, A, 1, Some(7), Duration::ZERO);
+    ledger.attempt(MAILBOX, B, 1, Some(8), Duration::ZERO);
+    ledger.refused(MAILBOX, A).unwrap();
+    assert_broken(page(&mut ledger, 1, 0, 0, &[A]), "was refused");
+    assert_broken(page(&mut ledger, 1, 0, 0, &[B]), "changed");
+}
