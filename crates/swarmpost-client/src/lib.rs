@@ -1,1 +1,41 @@
-//! The worker's library: outbox, inbox, guards and retries.
+//! The worker's library: a durable outbox, mailboxes, guards and retries.
+//!
+//! A [`Home`] is a folder with a key and a [`Store`]. A [`Client`] works on one, on the tokio runtime. Inside it is an
+//! [`engine::Engine`], which has no socket, clock or randomness of its own, so that a simulator can drive the same code.
+//!
+//! This crate contacts only relays, and never lets the device's wall clock shape what it asks or accepts.
+//!
+//! ```no_run
+//! # async fn example(to: swarmpost_client::Address) -> swarmpost_client::Result<()> {
+//! use swarmpost_client::{Client, Draft, Home, Message, Options};
+//!
+//! let client = Client::open(&Home::unlock("alice", None)?, Options::default())?;
+//! client.send(&Draft::to(to, Message::text("Back on Tuesday.")))?;
+//! client.sync().await?;
+//! for entry in client.read(|tx| tx.new_messages(100))? {
+//!     println!("{:?}", entry.message.text);
+//! }
+//! # Ok(()) }
+//! ```
+
+mod client;
+mod driver;
+pub mod engine;
+mod error;
+mod event;
+mod home;
+mod options;
+mod social;
+mod store;
+
+pub use client::Client;
+pub use driver::instant_of;
+pub use engine::{LinkReport, MapMemo, Receive};
+pub use error::{Error, Result};
+pub use event::{Event, PageSeen};
+pub use home::Home;
+pub use options::{Observer, Options, WallClock};
+pub use store::{Draft, Entry, OUTBOX_MESSAGES_MAX, Row, State, Store, StoreMode, Summary, Tx, Usage};
+pub use swarmpost_envelope::{Address, Destination, GroupKeys, Identity, MailboxKeys, Message};
+pub use swarmpost_map::Invite;
+pub use swarmpost_wire::mail::Refusal;

@@ -1,0 +1,212 @@
+//! The handle that programs use.
+
+use std::fs::File;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use rand::SeedableRng;
+use swarmpost_base::{Random, system_random};
+use swarmpost_envelope::{Address, Identity};
+use swarmpost_map::{Invite, WorkerMap};
+use tokio::sync::{Notify, broadcast, watch};
+use tokio::task::AbortHandle;
+use tokio::time::timeout;
+
+use crate::driver::{self, Driver};
+use crate::engine::{Engine, Settings};
+use crate::{
+    Draft, Error, Event, Home, LinkReport, Options, Receive, Result, Row, State, Store, StoreMode, Tx,
+};
+
+/// How long past its timeout [`Client::wait_saved`] waits for an attempt that is under way.
+const LAST_ANSWER_WAIT: Duration = Duration::from_secs(1);
+
+/// One worker's connection to the network. Clones share it, and it stops with the last of them.
+///
+/// Stopping at any moment is safe: what was queued stays queued, and nothing is skipped or delivered twice.
+/// Calls that are not `async` touch only the local store, and block while they do.
+#[derive(Clone)]
+pub struct Client(Arc<Handle>);
+
+struct Handle {
+    driver: Arc<Mutex<Driver>>,
+    wake: Arc<Notify>,
+    changes: watch::Receiver<()>,
+    identity: Identity,
+    task: AbortHandle,
+}
+
+impl Client {
+    /// Starts a client on a home, which other processes may be using too. It must be called inside a tokio runtime.
+    pub fn open(home: &Home, options: Options) -> Result<Self> {
+        let lock = (options.store_mode == StoreMode::Shared).then(|| home.lock_file()).transpose()?;
+        Self::start(home.store(options.store_mode)?, lock, true, options)
+    }
+
+    /// Starts a client that keeps nothing on disk. It must be called inside a tokio runtime.
+    pub fn in_memory(identity: Identity, invite: &Invite, options: Options) -> Result<Self> {
+        Self::start(Store::in_memory(identity, invite, &mut system_random())?, None, false, options)
+    }
+
+    fn start(store: Store, lock: Option<File>, store_map: bool, mut options: Options) -> Result<Self> {
+        let identity = store.identity().clone();
+        let settings = Settings { map: options.map.take(), map_memo: options.map_memo.clone(), store_map };
+        let engine = Engine::with_settings(store, Random::from_rng(&mut rand::rng()), settings)?;
+        let (driver, inbox) = Driver::new(engine, lock, options)?;
+        let (changes, wake) = (driver.changes(), Arc::new(Notify::new()));
+        let driver = Arc::new(Mutex::new(driver));
+        let task = tokio::spawn(driver::run(Arc::downgrade(&driver), inbox, wake.clone())).abort_handle();
+        Ok(Self(Arc::new(Handle { driver, wake, changes, identity, task })))
+    }
+
+    /// Whose client it is.
+    pub fn identity(&self) -> &Identity {
+        &self.0.identity
+    }
+
+    /// What others need in order to write to this worker.
+    pub fn address(&self) -> Address {
+        self.0.identity.address()
+    }
+
+    /// Seals a message and puts it in the outbox, durably. It goes whenever the client is online.
+    pub fn send(&self, draft: &Draft) -> Result<Row> {
+        self.write(|tx| tx.queue(draft))
+    }
+
+    /// Waits until a message has left the outbox, or for `limit`, and returns its state then.
+    ///
+    /// Refusals are retried meanwhile. An attempt that is still unanswered a second later makes the state unknown.
+    pub async fn wait_saved(&self, row: Row, limit: Duration) -> Result<State> {
+        let state = || self.read(|tx| tx.entry(row)).map(|entry| entry.state);
+        let ended = || {
+            Ok(Some(state()?)
+                .filter(|state| matches!(state, State::Saved | State::Cancelled | State::Failed)))
+        };
+        if let Ok(state) = timeout(limit, self.until(ended)).await {
+            return state;
+        }
+        let answered = || Ok(Some(state()?).filter(|state| *state != State::Sending));
+        match timeout(LAST_ANSWER_WAIT, self.until(answered)).await {
+            Ok(state) => state,
+            Err(_) => self.write(|tx| tx.doubt(row)).and_then(|()| state()),
+        }
+    }
+
+    /// Reads every mailbox to its end, with all wanted attachments.
+    ///
+    /// It keeps trying for as long as it is awaited, so give it a timeout. Progress is kept if it is given up.
+    pub async fn fetch(&self) -> Result<()> {
+        self.with_driver(|driver| driver.engine.fetch(driver::moment()));
+        self.until(|| {
+            let fetched = self.lock().engine.is_fetched()?;
+            Ok((fetched && self.read(|tx| tx.downloads_done())?).then_some(()))
+        })
+        .await
+    }
+
+    /// Does what [`Client::fetch`] does, and waits until all in the outbox is saved or refused.
+    pub async fn sync(&self) -> Result<()> {
+        self.fetch().await?;
+        self.until(|| Ok(self.read(|tx| tx.outbox_settled())?.then_some(()))).await
+    }
+
+    /// Asks the swarm to drop what this device has fetched from its own mailbox, which frees its quota.
+    ///
+    /// It stops short of the first attachment that is not yet here. Like [`Client::fetch`], it needs a timeout.
+    pub async fn drop_fetched(&self) -> Result<()> {
+        self.with_driver(|driver| driver.engine.drop_fetched());
+        self.until(|| Ok(self.lock().engine.is_dropped()?.then_some(()))).await
+    }
+
+    /// Waits until a guard has let this client in and there is a map. Like [`Client::fetch`], it needs a timeout.
+    pub async fn connected(&self) -> Result<LinkReport> {
+        self.until(|| {
+            let driver = self.lock();
+            driver.engine.check_health()?;
+            Ok(driver.engine.link())
+        })
+        .await
+    }
+
+    /// Connects, or hangs up. While offline, nothing is sent and messages wait in the outbox.
+    pub fn set_online(&self, online: bool) {
+        self.with_driver(|driver| driver.set_online(online));
+    }
+
+    /// Chooses when to fetch.
+    pub fn set_receive(&self, receive: Receive) {
+        self.with_driver(|driver| driver.engine.set_receive(receive));
+    }
+
+    /// Hangs up and records the data used. Dropping the client instead loses only the last seconds of that count.
+    pub async fn close(self) {
+        self.set_online(false);
+        // Lets the link's last packet leave, so that the guard need not wait for a timeout.
+        tokio::task::yield_now().await;
+    }
+
+    /// Runs `work` on one consistent view of the store.
+    pub fn read<T, E: From<Error>>(&self, work: impl FnOnce(&Tx) -> Result<T, E>) -> Result<T, E> {
+        let driver = self.lock();
+        driver.engine.store().read(driver.now().wall, work)
+    }
+
+    /// Runs `work` in one transaction, which commits if it succeeds.
+    pub fn write<T, E: From<Error>>(&self, work: impl FnOnce(&Tx) -> Result<T, E>) -> Result<T, E> {
+        self.with_driver(|driver| {
+            let wall = driver.now().wall;
+            driver.engine.write(wall, work)
+        })
+    }
+
+    /// Signals whenever the store or the link has changed, even if another process changed the store.
+    pub fn changes(&self) -> watch::Receiver<()> {
+        let mut changes = self.0.changes.clone();
+        changes.mark_unchanged();
+        changes
+    }
+
+    /// This process's events from now on. A receiver that falls far behind misses some.
+    pub fn events(&self) -> broadcast::Receiver<Event> {
+        self.lock().subscribe()
+    }
+
+    /// The link to the guard, if there is one.
+    pub fn link(&self) -> Option<LinkReport> {
+        self.lock().engine.link()
+    }
+
+    /// The newest verified map.
+    pub fn map(&self) -> WorkerMap {
+        self.lock().engine.map().clone()
+    }
+
+    async fn until<T>(&self, check: impl Fn() -> Result<Option<T>>) -> Result<T> {
+        let mut changes = self.changes();
+        loop {
+            if let Some(value) = check()? {
+                return Ok(value);
+            }
+            changes.changed().await.expect("this handle keeps the sender alive");
+        }
+    }
+
+    fn with_driver<T>(&self, work: impl FnOnce(&mut Driver) -> T) -> T {
+        let value = work(&mut self.lock());
+        self.0.wake.notify_one();
+        value
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Driver> {
+        driver::lock(&self.0.driver)
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.task.abort();
+        // The task may be in mid-step on another thread. Once it has ended that, it holds nothing of the store.
+        driver::lock(&self.driver).stop();
+    }
+}

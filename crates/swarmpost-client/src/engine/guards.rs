@@ -1,0 +1,69 @@
+//! The few relays that learn a worker's address. They are chosen at random, kept for good, and never used as middles.
+
+use rand::seq::SliceRandom;
+use swarmpost_base::{NodeId, Random};
+use swarmpost_map::Map;
+
+use crate::{Error, Result, Tx};
+
+const GUARDS: &str = "guards";
+const GUARDS_MAX: usize = 3;
+
+pub(super) struct Guards {
+    /// The last one to have worked is first.
+    nodes: Vec<NodeId>,
+    unsaved: bool,
+}
+
+impl Guards {
+    pub(super) fn load(tx: &Tx) -> Result<Self> {
+        let nodes = match tx.setting(GUARDS) {
+            Err(Error::Damaged(_)) => None,
+            nodes => nodes?,
+        };
+        Ok(Self { nodes: nodes.unwrap_or_default(), unsaved: false })
+    }
+
+    pub(super) fn save(&mut self, tx: &Tx) -> Result<()> {
+        if std::mem::take(&mut self.unsaved) { tx.set_setting(GUARDS, &self.nodes) } else { Ok(()) }
+    }
+
+    pub(super) fn nodes(&self) -> &[NodeId] {
+        &self.nodes
+    }
+
+    /// Replaces guards that have left the network. New ones are on hosts of their own, where there are enough.
+    pub(super) fn refresh(&mut self, map: &Map, random: &mut Random) {
+        let before = self.nodes.clone();
+        self.nodes.retain(|node| map.relays.contains_key(node));
+        self.nodes.truncate(wanted(map));
+        if self.nodes.len() < wanted(map) {
+            let mut others: Vec<_> =
+                map.relays.keys().copied().filter(|node| !self.nodes.contains(node)).collect();
+            others.shuffle(random);
+            while self.nodes.len() < wanted(map) && !others.is_empty() {
+                let apart = |node: &NodeId| {
+                    self.nodes.iter().all(|guard| map.relays[guard].host != map.relays[node].host)
+                };
+                let place = others.iter().position(apart).unwrap_or(0);
+                self.nodes.push(others.swap_remove(place));
+            }
+        }
+        self.unsaved |= self.nodes != before;
+    }
+
+    /// Puts a relay that works first. If it is new, it takes the place of the one that has not worked for longest.
+    pub(super) fn promote(&mut self, node: NodeId, map: &Map) {
+        if self.nodes.first() != Some(&node) {
+            self.nodes.retain(|&other| other != node);
+            self.nodes.insert(0, node);
+            self.nodes.truncate(wanted(map));
+            self.unsaved = true;
+        }
+    }
+}
+
+/// At least half of the relays are left to be middles.
+fn wanted(map: &Map) -> usize {
+    (map.relays.len() / 2).clamp(1, GUARDS_MAX)
+}

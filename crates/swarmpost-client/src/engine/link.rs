@@ -1,0 +1,98 @@
+//! One link to a relay, and the signs that it has stopped working.
+
+use std::time::Duration;
+
+use swarmpost_base::Moment;
+use swarmpost_map::Contact;
+use swarmpost_wire::link::LinkId;
+
+/// An idle link hears a keep-alive about every 25 s.
+const IDLE_SILENCE_MAX: Duration = Duration::from_secs(40);
+const STALL_SLACK: Duration = Duration::from_millis(700);
+const MUTE_SLACK: Duration = Duration::from_secs(3);
+/// Requests in a row that a guard may take without a word, not even of a spare route.
+const MUTE_REQUESTS: u32 = 3;
+/// More than acknowledgments and keep-alives amount to between two looks.
+const BUSY_BYTES: u64 = 1000;
+/// What a TCP upload is allowed for each byte, since nothing is heard meanwhile: that of a 16 kbit/s link.
+const TCP_BYTE_TIME: Duration = Duration::from_micros(500);
+
+pub(super) struct Link {
+    pub id: LinkId,
+    pub contact: Contact,
+    pub dialled_at: Moment,
+    pub up_at: Moment,
+    pub rtt: Duration,
+    pub tcp: bool,
+    /// The version of the relay's map, once it has said that the pass is good.
+    pub welcome: Option<u64>,
+    /// Whether the relay itself has said anything, and not only its transport.
+    pub spoke: bool,
+    /// The relay has asked the worker to go elsewhere.
+    pub leaving: bool,
+    pub heard_at: Moment,
+    /// When data, and not only acknowledgments, last arrived.
+    pub busy_at: Moment,
+    received_bytes: u64,
+    keeps_alive: bool,
+    /// When the first of the requests that were met by silence ran out of time, and how many have.
+    unanswered: Option<(Moment, u32)>,
+}
+
+impl Link {
+    pub(super) fn new(id: LinkId, contact: Contact, now: Moment) -> Self {
+        Self {
+            id,
+            contact,
+            dialled_at: now,
+            up_at: now,
+            rtt: Duration::ZERO,
+            tcp: false,
+            welcome: None,
+            spoke: false,
+            leaving: false,
+            heard_at: now,
+            busy_at: Moment::default(),
+            received_bytes: 0,
+            keeps_alive: false,
+            unanswered: None,
+        }
+    }
+
+    pub(super) fn note_word(&mut self, now: Moment) {
+        (self.spoke, self.heard_at, self.unanswered) = (true, now, None);
+    }
+
+    pub(super) fn note_status(&mut self, now: Moment, silent_for: Duration, received_bytes: u64) {
+        let heard_at = Moment(now.0.saturating_sub(silent_for.as_micros() as u64));
+        // The handshake's bytes are no sign of a download.
+        if self.keeps_alive && received_bytes >= self.received_bytes + BUSY_BYTES {
+            self.busy_at = self.busy_at.max(heard_at);
+        }
+        (self.heard_at, self.received_bytes, self.keeps_alive) =
+            (self.heard_at.max(heard_at), received_bytes, true);
+    }
+
+    pub(super) fn note_late_request(&mut self, now: Moment) {
+        self.unanswered.get_or_insert((now, 0)).1 += 1;
+    }
+
+    /// When to start looking for another guard, unless this one is heard from first.
+    ///
+    /// `unsent` is when the oldest onion that the guard lacks was queued, and the size of the largest.
+    /// `patience` multiplies the waits, so that a link that is slower than it seems is not replaced for ever.
+    pub(super) fn suspect_at(&self, unsent: Option<(Moment, usize)>, patience: u32) -> Option<Moment> {
+        let stalled = unsent.map(|(since, bytes)| {
+            let upload = if self.tcp { TCP_BYTE_TIME * bytes as u32 } else { Duration::ZERO };
+            since.max(self.heard_at) + (3 * self.rtt + STALL_SLACK) * patience + upload
+        });
+        let mute_since = match self.unanswered {
+            _ if !self.spoke => Some(self.up_at),
+            Some((since, requests)) if requests >= MUTE_REQUESTS => Some(since),
+            _ => None,
+        };
+        let mute = mute_since.map(|since| since.max(self.busy_at) + (4 * self.rtt + MUTE_SLACK) * patience);
+        let idle = self.keeps_alive.then(|| self.heard_at + IDLE_SILENCE_MAX);
+        [stalled, mute, idle, self.leaving.then_some(self.up_at)].into_iter().flatten().min()
+    }
+}

@@ -1,0 +1,326 @@
+//! All between a request and its answer: the map, the link, paths, onions and the retry policy.
+
+use std::time::Duration;
+
+use swarmpost_base::limits::PART_BYTES_MAX;
+use swarmpost_base::{Moment, NodeId, Random, SigningKey};
+use swarmpost_map::WorkerMap;
+use swarmpost_wire::link::{LinkId, Notice, StreamId};
+use swarmpost_wire::mail::{self, Refusal};
+
+use super::atlas::Atlas;
+use super::links::{Links, World, node_of};
+use super::paths::{Aim, Paths, Trip};
+use super::requests::{Class, Owner, Report, Request, Requests};
+use super::retry::{Budget, Failure, Retry};
+use super::{Input, LinkReport, Output, Settings};
+use crate::{Event, Result, Tx};
+
+const BATCH_BYTES_MIN: usize = 4 * 1024;
+const BATCH_BYTES_MAX: usize = 4 * PART_BYTES_MAX;
+/// A batch should reach the guard in about this long, which is what a cut link then repeats.
+const BATCH_TIME: Duration = Duration::from_secs(3);
+
+/// A request to be made.
+pub(super) struct Ask<'a> {
+    pub owner: Owner,
+    pub request: mail::Request,
+    /// The mailbox's key, for what only its owner may do.
+    pub key: Option<&'a SigningKey>,
+    pub class: Class,
+    /// Whether it yields the link to other streams.
+    pub bulk: bool,
+    pub aim: Aim,
+    /// Whether to give the guard a second route.
+    pub spare: bool,
+}
+
+pub(super) struct Network {
+    pub invite_stale: bool,
+    atlas: Atlas,
+    links: Links,
+    paths: Paths,
+    requests: Requests,
+    budget: Budget,
+    random: Random,
+    out: Vec<Output>,
+    /// The link that the requests in flight are on.
+    carrier: Option<LinkId>,
+    batch_bytes: usize,
+    revision: u64,
+    now: Moment,
+}
+
+impl Network {
+    pub(super) fn load(tx: &Tx, settings: Settings, mut random: Random) -> Result<Self> {
+        let (atlas, mut links) = (Atlas::load(tx, settings)?, Links::load(tx)?);
+        if let Some(map) = atlas.map() {
+            links.guards.refresh(map, &mut random);
+        }
+        Ok(Self {
+            invite_stale: false,
+            atlas,
+            links,
+            paths: Paths::default(),
+            requests: Requests::default(),
+            budget: Budget::default(),
+            random,
+            out: Vec::new(),
+            carrier: None,
+            batch_bytes: BATCH_BYTES_MAX / 2,
+            revision: 0,
+            now: Moment::default(),
+        })
+    }
+
+    pub(super) fn set_online(&mut self, now: Moment, online: bool) {
+        self.links.set_online(online, &mut self.out);
+        self.hurry(now);
+        self.follow_link();
+    }
+
+    pub(super) fn hurry(&mut self, now: Moment) {
+        self.now = now;
+        self.links.hurry();
+    }
+
+    pub(super) fn handle(&mut self, now: Moment, id: LinkId, input: Input) {
+        let world = &mut World { now, atlas: &self.atlas, random: &mut self.random, out: &mut self.out };
+        match input {
+            Input::Up { rtt } => self.links.on_up(world, id, rtt),
+            Input::Closed => self.links.on_closed(world, id),
+            Input::Notice(notice) => {
+                self.revision += 1;
+                self.links.on_notice(world, id, &notice);
+                if let Notice::Map(update) = notice {
+                    self.update_map(now, id, &update);
+                }
+            }
+            Input::Status { rtt, silent_for, received_bytes, tcp } => {
+                if let Some(link) = self.links.open_link(id) {
+                    (link.rtt, link.tcp) = (rtt, tcp);
+                    link.note_status(now, silent_for, received_bytes);
+                }
+            }
+            Input::Delivered(stream) => self.on_delivered(now, id, stream),
+            Input::Down(stream, down) => {
+                let Some(link) = self.links.active.as_mut().filter(|link| link.id == id) else { return };
+                link.note_word(now);
+                if let Some(answered) = self.requests.on_down(now, link, stream, down, &mut self.out) {
+                    let [middle, member] = answered.hops;
+                    if let Some(guard) = node_of(&self.atlas, link) {
+                        let (mailbox, started) = (answered.mailbox, answered.started);
+                        self.emit(Event::Path { mailbox, hops: [guard, middle, member], started });
+                    }
+                    self.paths.pardon(middle);
+                    self.links.note_answer();
+                }
+            }
+        }
+        self.follow_link();
+    }
+
+    fn on_delivered(&mut self, now: Moment, id: LinkId, stream: StreamId) {
+        let Some(link) = self.links.active.as_mut().filter(|link| link.id == id) else { return };
+        let Some(request) = self.requests.on_delivered(now, link, stream) else { return };
+        link.heard_at = now;
+        if 2 * request.bytes >= self.batch_bytes {
+            let fitting = request.bytes as f64 * BATCH_TIME.as_secs_f64()
+                / (now - request.started).as_secs_f64().max(0.001);
+            self.batch_bytes = (fitting as usize).clamp(BATCH_BYTES_MIN, BATCH_BYTES_MAX);
+        }
+    }
+
+    fn update_map(&mut self, now: Moment, id: LinkId, update: &[u8]) {
+        let applied = self.atlas.apply(update);
+        let world = &mut World { now, atlas: &self.atlas, random: &mut self.random, out: &mut self.out };
+        match applied {
+            Ok(true) => self.links.on_new_map(world),
+            Ok(false) => {}
+            Err(error) => {
+                tracing::warn!(%error, "a relay sent a map that cannot be used");
+                if self.atlas.map().is_none() {
+                    self.links.on_closed(world, id);
+                }
+            }
+        }
+    }
+
+    /// Ends the requests on a link that is no longer the active one.
+    fn follow_link(&mut self) {
+        let active = self.links.active.as_ref().map(|link| link.id);
+        if std::mem::replace(&mut self.carrier, active) != active {
+            if self.requests.unsent().is_some_and(|(_, bytes)| 2 * bytes >= self.batch_bytes) {
+                self.batch_bytes = (self.batch_bytes / 2).max(BATCH_BYTES_MIN);
+            }
+            self.requests.on_link_lost();
+            self.revision += 1;
+        }
+    }
+
+    /// Runs timers, and stores what has been learned.
+    pub(super) fn advance(&mut self, tx: &Tx, now: Moment) -> Result<()> {
+        self.now = now;
+        if std::mem::take(&mut self.invite_stale) {
+            let invite = tx.invite()?;
+            if std::mem::replace(&mut self.atlas.invite, invite) != self.atlas.invite {
+                self.links.start_over(&mut self.out);
+            }
+        }
+        let world = &mut World { now, atlas: &self.atlas, random: &mut self.random, out: &mut self.out };
+        self.links.advance(world, self.requests.unsent());
+        self.follow_link();
+        if let Some(link) = &mut self.links.active {
+            self.requests.run_timers(now, link, &mut self.out);
+        }
+        self.atlas.save(tx)?;
+        self.links.save(tx)
+    }
+
+    pub(super) fn next_timer(&self) -> Option<Moment> {
+        let requests = self.links.active.as_ref().and_then(|link| self.requests.next_timer(link));
+        requests.into_iter().chain(self.links.next_timer(self.now, self.requests.unsent())).min()
+    }
+
+    /// The link on which requests can be made now.
+    pub(super) fn link(&self) -> Option<LinkId> {
+        self.carrier.filter(|_| self.atlas.map().is_some())
+    }
+
+    /// Whether large onions may go. Sent straight after the handshake, they can crowd out its last packet.
+    pub(super) fn takes_uploads(&self) -> bool {
+        self.link().is_some() && self.links.active.as_ref().is_some_and(|link| link.spoke)
+    }
+
+    /// How much one onion should carry on this link.
+    pub(super) fn batch_bytes(&self) -> usize {
+        if self.takes_uploads() { self.batch_bytes } else { BATCH_BYTES_MIN }
+    }
+
+    /// How many bulk uploads have yet to reach the guard.
+    pub(super) fn unsent_uploads(&self) -> usize {
+        self.requests
+            .unsent_requests()
+            .filter(|request| request.bulk && request.class == Class::Write)
+            .count()
+    }
+
+    /// Sends an onion. If there is no path for it, this counts as a failure and gives `None`.
+    pub(super) fn ask(&mut self, now: Moment, ask: Ask, retry: &mut Retry) -> Option<StreamId> {
+        let (link, map) = self.links.active.as_ref().zip(self.atlas.map())?;
+        let trip = Trip {
+            map,
+            guard: node_of(&self.atlas, link),
+            guards: self.links.guards.nodes(),
+            mailbox: &ask.request.mailbox,
+            aim: ask.aim,
+            routes: if ask.spare || retry.failures() > 0 { 2 } else { 1 },
+        };
+        let paths = self.paths.choose(now, &trip, retry, &mut self.random);
+        let Ok((onion, reader)) =
+            swarmpost_onion::seal(&ask.request, ask.key, &paths, ask.bulk, &mut self.random)
+        else {
+            self.budget.fail(now, retry, &Failure::Busy(Duration::from_secs(1)), &mut self.random);
+            return None;
+        };
+        let stream = self.requests.open(Request {
+            owner: ask.owner,
+            mailbox: ask.request.mailbox,
+            class: ask.class,
+            bulk: ask.bulk,
+            bytes: onion.payload.len(),
+            routes: paths.iter().map(|path| [path.middle.node, path.member.node]).collect(),
+            reader,
+            wait: self.requests.wait(ask.class, onion.payload.len(), retry.silences()),
+            started: now,
+        });
+        self.out.push(Output::Open { link: link.id, stream, onion });
+        Some(stream)
+    }
+
+    pub(super) fn next_report(&mut self) -> Option<(Owner, Report)> {
+        self.requests.reports.pop_front()
+    }
+
+    /// Gives a request up. Reports that were already queued for it still arrive.
+    pub(super) fn close(&mut self, stream: StreamId) {
+        if let Some(link) = self.carrier.filter(|_| self.requests.close(stream)) {
+            self.out.push(Output::Cancel { link, stream });
+        }
+    }
+
+    /// Says whether a subscription is expected to be silent.
+    pub(super) fn rest(&mut self, stream: StreamId, resting: bool) {
+        self.requests.rest(stream, resting);
+    }
+
+    pub(super) fn succeed(&mut self, retry: &mut Retry) {
+        self.budget.succeed(retry);
+    }
+
+    /// Blames the hop that failed, and sets when the work is next due.
+    pub(super) fn fail(
+        &mut self,
+        now: Moment,
+        retry: &mut Retry,
+        failure: &Failure,
+        [middle, member]: [NodeId; 2],
+    ) {
+        self.budget.fail(now, retry, failure, &mut self.random);
+        match failure {
+            Failure::Middle => self.paths.shun(now, middle),
+            // One silence is most likely chance.
+            Failure::Silence if retry.silences() < 2 => {}
+            Failure::Silence | Failure::Member | Failure::Declined(Refusal::NoQuorum) => {
+                self.paths.shun(now, member);
+                retry.pass_over(member);
+            }
+            Failure::Declined(_) | Failure::Unsettled => retry.pass_over(member),
+            Failure::LinkLost | Failure::Busy(_) => {}
+        }
+    }
+
+    pub(super) fn emit(&mut self, event: Event) {
+        self.revision += 1;
+        self.out.push(Output::Event(event));
+    }
+
+    /// Gives up every request, and takes back the onions that have not yet been handed to the driver.
+    pub(super) fn forget_requests(&mut self) {
+        self.out.retain(|output| !matches!(output, Output::Open { .. }));
+        let streams = self.requests.close_all();
+        self.out.extend(streams.filter_map(|stream| Some(Output::Cancel { link: self.carrier?, stream })));
+    }
+
+    pub(super) fn take_outputs(&mut self, out: &mut Vec<Output>) {
+        out.append(&mut self.out);
+    }
+
+    pub(super) fn report(&self) -> Option<LinkReport> {
+        let link = self.links.active.as_ref().filter(|link| link.spoke)?;
+        Some(LinkReport {
+            guard: node_of(&self.atlas, link)?,
+            contact: link.contact,
+            guards: self.guards().to_vec(),
+            rtt: link.rtt,
+            tcp: link.tcp,
+            map_version: self.atlas.verified.version(),
+        })
+    }
+
+    pub(super) fn guards(&self) -> &[NodeId] {
+        self.links.guards.nodes()
+    }
+
+    pub(super) fn map(&self) -> &WorkerMap {
+        &self.atlas.verified
+    }
+
+    pub(super) fn is_turned_away(&self) -> bool {
+        self.links.is_turned_away()
+    }
+
+    pub(super) fn revision(&self) -> u64 {
+        self.revision
+    }
+}

@@ -1,0 +1,306 @@
+//! Onions in flight: their replies, and the timers that tell a lost request from a slow link.
+//!
+//! A timer starts only once the guard has the whole onion. A read is not late while the link is busy bringing data,
+//! unless that data is of streams that the guard would have served after it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use swarmpost_base::{MailboxId, Moment, NodeId};
+use swarmpost_onion::{MiddleFailure, ReadError, ReplyReader};
+use swarmpost_wire::link::{Breakage, Down, StreamId};
+use swarmpost_wire::mail::Reply;
+
+use super::Output;
+use super::link::Link;
+use super::retry::{AnswerTimer, Failure};
+
+/// Payloads past this take time of their own beyond the guard, and teach the timer nothing.
+const SMALL_BYTES: usize = 8 * 1024;
+/// Large frames of later streams that show an earlier one to be lost.
+const OVERTAKING_FRAMES: u8 = 3;
+/// How long a late request's answer is still welcome. A member answers a send within 4 s.
+const LATE_GRACE: Duration = Duration::from_secs(5);
+const MIDDLE_BUSY_WAIT: Duration = Duration::from_millis(50);
+
+/// Who is told what becomes of a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Owner {
+    Sender(u64),
+    Reader(MailboxId),
+    Downloads(u64),
+    Dropper,
+}
+
+/// What a request's answer is like, in the order in which the guard serves answers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Class {
+    /// One small answer, to a request that may be large.
+    Write,
+    /// Pages.
+    Mail,
+    /// Parts.
+    Bulk,
+}
+
+/// News of one request.
+pub(super) struct Report {
+    pub stream: StreamId,
+    pub started: Moment,
+    /// The middle and member of the route that answered, or else of the first.
+    pub hops: [NodeId; 2],
+    pub news: News,
+}
+
+pub(super) enum News {
+    /// The guard has tried one more route.
+    Spare,
+    /// `alone` says that no other route has been tried.
+    Reply { reply: Reply, alone: bool },
+    /// The timer has run out. An answer may still come.
+    Late,
+    /// The stream is over, and its owner had not closed it. `harmless` says that no member can have seen the request.
+    Ended { failure: Failure, harmless: bool },
+}
+
+pub(super) struct Request {
+    pub owner: Owner,
+    pub mailbox: MailboxId,
+    pub class: Class,
+    pub bulk: bool,
+    pub bytes: usize,
+    pub routes: Vec<[NodeId; 2]>,
+    pub reader: ReplyReader,
+    pub wait: Duration,
+    pub started: Moment,
+}
+
+struct Flight {
+    request: Request,
+    route: usize,
+    spares: u32,
+    stage: Stage,
+    /// The last sign of life.
+    clock: Moment,
+    overtaken: u8,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Unsent,
+    Asked,
+    Late,
+    Flowing,
+    /// A subscription with nothing more to say for now.
+    Resting,
+}
+
+/// A request's first answer.
+pub(super) struct Answered {
+    pub mailbox: MailboxId,
+    pub hops: [NodeId; 2],
+    pub started: Moment,
+}
+
+#[derive(Default)]
+pub(super) struct Requests {
+    flights: BTreeMap<StreamId, Flight>,
+    pub reports: VecDeque<(Owner, Report)>,
+    streams_made: u64,
+    write_timer: AnswerTimer,
+    read_timer: AnswerTimer,
+}
+
+impl Requests {
+    /// How long to wait for a first answer.
+    pub(super) fn wait(&self, class: Class, bytes: usize, silences: u32) -> Duration {
+        let timer = if class == Class::Write { &self.write_timer } else { &self.read_timer };
+        timer.wait(silences) * if bytes > SMALL_BYTES || class == Class::Bulk { 2 } else { 1 }
+    }
+
+    pub(super) fn open(&mut self, request: Request) -> StreamId {
+        self.streams_made += 1;
+        let (stream, clock) = (StreamId(self.streams_made), request.started);
+        self.flights.insert(
+            stream,
+            Flight { request, route: 0, spares: 0, stage: Stage::Unsent, clock, overtaken: 0 },
+        );
+        stream
+    }
+
+    /// Returns whether the stream was still open.
+    pub(super) fn close(&mut self, stream: StreamId) -> bool {
+        self.flights.remove(&stream).is_some()
+    }
+
+    pub(super) fn close_all(&mut self) -> impl Iterator<Item = StreamId> {
+        self.reports.clear();
+        std::mem::take(&mut self.flights).into_keys()
+    }
+
+    /// Stops a subscription's timer, or starts it again.
+    pub(super) fn rest(&mut self, stream: StreamId, resting: bool) {
+        if let Some(flight) = self.flights.get_mut(&stream) {
+            flight.stage = if resting { Stage::Resting } else { Stage::Flowing };
+        }
+    }
+
+    /// When the oldest onion that the guard lacks was queued, and the size of the largest.
+    pub(super) fn unsent(&self) -> Option<(Moment, usize)> {
+        let unsent = self.unsent_requests().map(|request| (request.started, request.bytes));
+        unsent.reduce(|(at, bytes), (other_at, other_bytes)| (at.min(other_at), bytes.max(other_bytes)))
+    }
+
+    pub(super) fn unsent_requests(&self) -> impl Iterator<Item = &Request> {
+        self.flights.values().filter(|flight| flight.stage == Stage::Unsent).map(|flight| &flight.request)
+    }
+
+    /// Returns the request, if this is news.
+    pub(super) fn on_delivered(&mut self, now: Moment, link: &Link, stream: StreamId) -> Option<&Request> {
+        let flight = self.flights.get_mut(&stream).filter(|flight| flight.stage == Stage::Unsent)?;
+        (flight.stage, flight.clock) = (Stage::Asked, if link.tcp { now + 2 * link.rtt } else { now });
+        Some(&flight.request)
+    }
+
+    pub(super) fn on_down(
+        &mut self,
+        now: Moment,
+        link: &Link,
+        stream: StreamId,
+        down: Down,
+        out: &mut Vec<Output>,
+    ) -> Option<Answered> {
+        let flight = self.flights.get_mut(&stream)?;
+        let (route, sealed, last) = match down {
+            Down::Reply { route, sealed, last } => (route, sealed, last),
+            Down::Spare => {
+                flight.spares += 1;
+                if matches!(flight.stage, Stage::Unsent | Stage::Asked) {
+                    (flight.stage, flight.clock, flight.overtaken) = (Stage::Asked, now, 0);
+                }
+                self.reports.push_back(flight.report(stream, News::Spare));
+                return None;
+            }
+            Down::Broken(breakage) => {
+                let (failure, harmless) = match breakage {
+                    Breakage::NoRoute => (Failure::Middle, true),
+                    Breakage::Busy { retry_after_ms } => {
+                        (Failure::Busy(Duration::from_millis(retry_after_ms.into())), true)
+                    }
+                    Breakage::Lost => (Failure::Middle, false),
+                };
+                self.end(stream, failure, harmless);
+                return None;
+            }
+        };
+
+        let first = !matches!(flight.stage, Stage::Flowing | Stage::Resting);
+        if first {
+            flight.route = usize::from(route).min(flight.request.routes.len() - 1);
+        }
+        // A later route's answer shows that an earlier one may have been tried, whatever the guard has said.
+        flight.spares = flight.spares.max(route.into());
+        let replies = match flight.request.reader.read(route, &sealed) {
+            Ok(replies) => replies,
+            Err(error) => {
+                if !last {
+                    out.push(Output::Cancel { link: link.id, stream });
+                }
+                let (failure, harmless) = match error {
+                    ReadError::Middle(MiddleFailure::Unreachable) => (Failure::Member, first),
+                    ReadError::Middle(MiddleFailure::Lost | MiddleFailure::Reset) => (Failure::Member, false),
+                    ReadError::Middle(MiddleFailure::Busy) => (Failure::Busy(MIDDLE_BUSY_WAIT), first),
+                    ReadError::Damaged => (Failure::Middle, false),
+                };
+                self.end(stream, failure, harmless);
+                return None;
+            }
+        };
+        let (Request { class, bytes, mailbox, started, .. }, alone) = (&flight.request, flight.spares == 0);
+        let (class, answered) = (
+            *class,
+            Answered { mailbox: *mailbox, hops: flight.request.routes[flight.route], started: *started },
+        );
+        let timely =
+            alone && *bytes <= SMALL_BYTES && sealed.len() <= SMALL_BYTES / 8 && link.busy_at <= *started;
+        if timely && matches!(flight.stage, Stage::Asked | Stage::Late) {
+            let timer = if class == Class::Write { &mut self.write_timer } else { &mut self.read_timer };
+            timer.observe(now - flight.clock);
+        }
+        (flight.stage, flight.clock, flight.overtaken) = (Stage::Flowing, now, 0);
+        self.reports
+            .extend(replies.into_iter().map(|reply| flight.report(stream, News::Reply { reply, alone })));
+        if last {
+            self.end(stream, Failure::Unsettled, false);
+        }
+        if sealed.len() >= SMALL_BYTES {
+            self.note_overtaking(now, class, stream);
+        }
+        first.then_some(answered)
+    }
+
+    fn note_overtaking(&mut self, now: Moment, class: Class, stream: StreamId) {
+        for (&other, flight) in &mut self.flights {
+            if (flight.request.class, other) < (class, stream) && now > flight.clock + flight.request.wait {
+                flight.overtaken = flight.overtaken.saturating_add(1);
+            }
+        }
+    }
+
+    pub(super) fn on_link_lost(&mut self) {
+        while let Some((&stream, _)) = self.flights.first_key_value() {
+            self.end(stream, Failure::LinkLost, false);
+        }
+    }
+
+    pub(super) fn run_timers(&mut self, now: Moment, link: &mut Link, out: &mut Vec<Output>) {
+        let is_due = |flight: &Flight| flight.deadline(link).is_some_and(|at| at <= now);
+        let due: Vec<_> =
+            self.flights.iter().filter(|(_, flight)| is_due(flight)).map(|(&stream, _)| stream).collect();
+        for stream in due {
+            let Some(flight) = self.flights.get_mut(&stream) else { continue };
+            if flight.stage == Stage::Late {
+                out.push(Output::Cancel { link: link.id, stream });
+                self.end(stream, Failure::Silence, false);
+            } else {
+                flight.stage = Stage::Late;
+                link.note_late_request(now);
+                self.reports.push_back(flight.report(stream, News::Late));
+            }
+        }
+    }
+
+    pub(super) fn next_timer(&self, link: &Link) -> Option<Moment> {
+        self.flights.values().filter_map(|flight| flight.deadline(link)).min()
+    }
+
+    fn end(&mut self, stream: StreamId, failure: Failure, harmless: bool) {
+        if let Some(flight) = self.flights.remove(&stream) {
+            let harmless = harmless && flight.spares == 0;
+            self.reports.push_back(flight.report(stream, News::Ended { failure, harmless }));
+        }
+    }
+}
+
+impl Flight {
+    fn report(&self, stream: StreamId, news: News) -> (Owner, Report) {
+        let Request { owner, started, routes, .. } = &self.request;
+        (*owner, Report { stream, started: *started, hops: routes[self.route], news })
+    }
+
+    fn deadline(&self, link: &Link) -> Option<Moment> {
+        let wait = self.request.wait;
+        // Behind other data, or in mid-stream, an answer also waits for queues and for packets sent again.
+        let queued = if link.busy_at > self.request.started { link.rtt } else { Duration::ZERO };
+        match self.stage {
+            Stage::Unsent | Stage::Resting => None,
+            Stage::Late => Some(
+                self.clock.max(link.busy_at.min(self.clock + LATE_GRACE)) + wait + 3 * link.rtt + LATE_GRACE,
+            ),
+            Stage::Asked if self.request.class == Class::Write => Some(self.clock + wait + queued),
+            _ if self.overtaken >= OVERTAKING_FRAMES => Some(self.clock),
+            Stage::Asked => Some(self.clock.max(link.busy_at) + wait + 2 * queued),
+            Stage::Flowing => Some(self.clock.max(link.busy_at) + wait + 2 * link.rtt),
+        }
+    }
+}

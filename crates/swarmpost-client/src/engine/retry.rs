@@ -1,0 +1,184 @@
+//! The one retry policy: how long to wait for an answer, and when to try again after a failure.
+
+use std::fmt;
+use std::time::Duration;
+
+use rand::RngExt;
+use swarmpost_base::limits::SWARM_MEMBERS_MAX;
+use swarmpost_base::{Moment, NodeId, Random};
+use swarmpost_wire::mail::Refusal;
+
+/// Failures in a row that are retried at once, while the budget lasts.
+const QUICK_RETRIES: u32 = 3;
+/// Each quick retry costs this much, and each success earns one.
+const RETRY_COST: u32 = 5;
+const DEBT_MAX: u32 = 20 * RETRY_COST;
+const BACKOFF_FIRST: Duration = Duration::from_millis(100);
+const BACKOFF_WITHOUT_BUDGET: Duration = Duration::from_secs(1);
+/// Back-off doubles up to here. Beyond, it is a quarter of the time spent failing.
+const BACKOFF_DOUBLES_TO: Duration = Duration::from_secs(3);
+const BACKOFF_MAX: Duration = Duration::from_secs(60);
+/// A full mailbox or disk will not have emptied sooner.
+const FULL_WAIT: Duration = Duration::from_secs(2);
+
+const ANSWER_GUESS: Duration = Duration::from_millis(300);
+const DEVIATION_GUESS: Duration = Duration::from_millis(100);
+const ANSWER_WAIT_MIN: Duration = Duration::from_millis(400);
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(20);
+
+/// Why a request came to nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Failure {
+    /// No answer in time.
+    Silence,
+    /// The link to the guard ended or was replaced.
+    LinkLost,
+    /// The middle failed, or none could be reached.
+    Middle,
+    /// The middle could not reach the member, or lost it.
+    Member,
+    /// A relay pushed back.
+    Busy(Duration),
+    /// The member said no.
+    Declined(Refusal),
+    /// The member's answer was unusable, or settled nothing.
+    Unsettled,
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Silence => "no answer in time",
+            Self::LinkLost => "the link to the guard ended",
+            Self::Middle => "the middle relay failed",
+            Self::Member => "the swarm member is unreachable",
+            Self::Busy(_) => "a relay is busy",
+            Self::Declined(refusal) => return refusal.fmt(f),
+            Self::Unsettled => "the answer was unusable",
+        })
+    }
+}
+
+/// Whether no member, at any later time, would answer an owner's request differently.
+pub(super) fn is_final(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::FutureCursor | Refusal::ForeignCursor | Refusal::NotOwner | Refusal::Malformed)
+}
+
+/// One piece of work's history of failure. The default has none, and is due at once.
+#[derive(Default)]
+pub(super) struct Retry {
+    failures: u32,
+    silences: u32,
+    first_failure_at: Moment,
+    due_at: Moment,
+    /// Members that have failed in this round.
+    tried: Vec<NodeId>,
+    /// Nodes that a member named as serving the shard.
+    hints: Vec<NodeId>,
+}
+
+impl Retry {
+    pub(super) fn failures(&self) -> u32 {
+        self.failures
+    }
+
+    pub(super) fn silences(&self) -> u32 {
+        self.silences
+    }
+
+    pub(super) fn due_at(&self) -> Moment {
+        self.due_at
+    }
+
+    pub(super) fn hints(&self) -> &[NodeId] {
+        &self.hints
+    }
+
+    pub(super) fn has_tried(&self, member: NodeId) -> bool {
+        self.tried.contains(&member)
+    }
+
+    pub(super) fn start_round(&mut self) {
+        self.tried.clear();
+    }
+
+    pub(super) fn pass_over(&mut self, member: NodeId) {
+        if !self.has_tried(member) {
+            self.tried.push(member);
+        }
+    }
+}
+
+/// Keeps quick retries to a fifth of successes, so that trouble everywhere does not multiply the load.
+#[derive(Default)]
+pub(super) struct Budget {
+    debt: u32,
+}
+
+impl Budget {
+    pub(super) fn succeed(&mut self, retry: &mut Retry) {
+        self.debt = self.debt.saturating_sub(1);
+        *retry = Retry::default();
+    }
+
+    /// Notes a failure, and sets when the work is next due.
+    pub(super) fn fail(&mut self, now: Moment, retry: &mut Retry, failure: &Failure, random: &mut Random) {
+        let least = match failure {
+            // Redialling has its own back-off, and the path beyond the guard is not to blame.
+            Failure::LinkLost => return,
+            Failure::Busy(wait) => *wait,
+            Failure::Declined(Refusal::Busy { retry_after_ms }) => {
+                Duration::from_millis((*retry_after_ms).into())
+            }
+            Failure::Declined(Refusal::Elsewhere(nodes)) => {
+                retry.hints = nodes.iter().copied().take(2 * SWARM_MEMBERS_MAX).collect();
+                Duration::ZERO
+            }
+            Failure::Declined(Refusal::NoQuorum | Refusal::Damaged | Refusal::PartsMissing) => Duration::ZERO,
+            Failure::Declined(_) => FULL_WAIT,
+            Failure::Silence | Failure::Middle | Failure::Member | Failure::Unsettled => Duration::ZERO,
+        };
+        if retry.failures == 0 {
+            retry.first_failure_at = now;
+        }
+        retry.failures += 1;
+        retry.silences += u32::from(*failure == Failure::Silence);
+        let in_budget = self.debt + RETRY_COST <= DEBT_MAX;
+        if least.is_zero() && retry.failures <= QUICK_RETRIES && in_budget {
+            self.debt += RETRY_COST;
+            retry.due_at = now;
+            return;
+        }
+        let doubled = (BACKOFF_FIRST * (1 << (retry.failures - 1).min(8))).min(BACKOFF_DOUBLES_TO);
+        let floor = if in_budget { least } else { least.max(BACKOFF_WITHOUT_BUDGET) };
+        let ceiling = doubled.max(floor).max((now - retry.first_failure_at) / 4).min(BACKOFF_MAX);
+        retry.due_at = now + least.min(BACKOFF_MAX) + random.random_range(Duration::ZERO..=ceiling);
+    }
+}
+
+/// Learns how long answers take beyond the guard. The worker's own link has no part in it.
+pub(super) struct AnswerTimer {
+    mean: Duration,
+    deviation: Duration,
+}
+
+impl Default for AnswerTimer {
+    fn default() -> Self {
+        Self { mean: ANSWER_GUESS, deviation: DEVIATION_GUESS }
+    }
+}
+
+impl AnswerTimer {
+    pub(super) fn observe(&mut self, took: Duration) {
+        // An answer that the link had to send twice would otherwise spoil the timer for long.
+        let took = took.min(2 * self.wait(0));
+        self.deviation = (7 * self.deviation + took.abs_diff(self.mean)) / 8;
+        self.mean = (7 * self.mean + took) / 8;
+    }
+
+    /// The wait for a request whose earlier attempts met `silences`.
+    pub(super) fn wait(&self, silences: u32) -> Duration {
+        let first = (self.mean + 4 * self.deviation).max(ANSWER_WAIT_MIN);
+        (first * (1 << silences.saturating_sub(1).min(6))).min(ANSWER_WAIT_MAX)
+    }
+}

@@ -1,0 +1,75 @@
+//! What can go wrong on the device. Trouble on the network is a message's [`crate::State`], not an error.
+
+use std::{io, path::PathBuf};
+
+use rusqlite::ErrorCode;
+use swarmpost_envelope::{KeyFileError, SealError};
+use swarmpost_wire::mail::Refusal;
+
+/// The result of a call into this crate.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The folder holds no identity.
+    #[error("{0} holds no identity; run `swarmpost init` first")]
+    NoHome(PathBuf),
+    /// The folder holds an identity already.
+    #[error("{0} already holds an identity")]
+    HomeExists(PathBuf),
+    /// The key file gave no identity.
+    #[error(transparent)]
+    Key(#[from] KeyFileError),
+    /// The store was cut short or changed. [`crate::Home::rebuild`] starts a new one with the same key.
+    #[error("the local store is damaged ({0}); the key is safe, and `swarmpost repair` rebuilds the store")]
+    Damaged(String),
+    /// The store was written by a later release.
+    #[error("the local store is of version {0}, which needs a newer Swarmpost")]
+    StoreVersion(u32),
+    /// The message cannot be sent.
+    #[error(transparent)]
+    Seal(#[from] SealError),
+    /// Past [`crate::OUTBOX_MESSAGES_MAX`].
+    #[error("the outbox is full; wait for it to drain, or cancel some messages")]
+    OutboxFull,
+    /// No message has that row.
+    #[error("there is no such message")]
+    NoMessage,
+    /// Not all of the message's parts are on the device.
+    #[error("the attachment has not been downloaded")]
+    Incomplete,
+    /// Guards do not accept the invite's pass.
+    #[error("the network no longer accepts this invite; ask the operator for a new one")]
+    BadPass,
+    /// A swarm said no, and trying again will not help.
+    #[error("the swarm declined: {0}")]
+    Declined(Refusal),
+    /// The database failed, as when the disk is full.
+    #[error("the local store failed: {0}")]
+    Store(rusqlite::Error),
+    /// The client cannot store what it receives, so it has paused. It keeps trying.
+    #[error("{0}")]
+    Stalled(String),
+    /// A file could not be read or written.
+    #[error("{path}: {source}")]
+    File {
+        /// The file.
+        path: PathBuf,
+        /// What the system said.
+        source: io::Error,
+    },
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        use rusqlite::Error::{FromSqlConversionFailure, IntegralValueOutOfRange, InvalidColumnType};
+        let corrupt =
+            matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase));
+        let misshapen = matches!(
+            error,
+            FromSqlConversionFailure(..) | IntegralValueOutOfRange(..) | InvalidColumnType(..)
+        );
+        if corrupt || misshapen { Self::Damaged(error.to_string()) } else { Self::Store(error) }
+    }
+}
