@@ -6,8 +6,10 @@
 use std::any::Any;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use quinn::Connection;
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
 
@@ -15,6 +17,7 @@ const INITIAL_PACKETS: u64 = 10;
 const PACKETS_MIN: u64 = 4;
 /// Covers delayed acknowledgments, and the time that a full packet takes on a slow link.
 const SPARE_PACKETS: u64 = 2;
+const SHORTCUT_PACKETS: u64 = 4;
 const WINDOW_BYTES_MAX: u64 = 1 << 20;
 /// Below this a round trip measures the two ends' scheduling more than the link.
 const BASE_RTT_MIN: Duration = Duration::from_millis(10);
@@ -43,8 +46,22 @@ impl ControllerFactory for RateControllerFactory {
     }
 }
 
+/// Lets a small message leave at once through a full window, where it could otherwise wait most of a round trip.
+#[derive(Clone, Default)]
+pub struct Shortcut(Arc<AtomicBool>);
+
+impl Shortcut {
+    /// Widens the window of `connection` by [`SHORTCUT_PACKETS`] until a packet has been sent.
+    pub fn open(connection: &Connection) {
+        if let Ok(controller) = connection.congestion_state().into_any().downcast::<RateController>() {
+            controller.shortcut.0.store(true, Ordering::Relaxed);
+        }
+    }
+}
+
 #[derive(Clone)]
 struct RateController {
+    shortcut: Shortcut,
     packet_bytes: u64,
     phase: Phase,
     /// The least mean round trip of a round since the last probe. A mean, so that jitter counts as part of the link.
@@ -56,7 +73,7 @@ struct RateController {
     round: Round,
     delivered: u64,
     /// How much had been delivered at some recent times.
-    history: VecDeque<(Instant, u64)>,
+    history: VecDeque<Progress>,
     /// When the newest packet in this batch of acknowledgments was sent.
     newest_sent: Option<Instant>,
     idle: bool,
@@ -74,6 +91,14 @@ enum Phase {
     },
     /// Those packets are being timed.
     Measure,
+}
+
+#[derive(Clone, Copy)]
+struct Progress {
+    time: Instant,
+    delivered: u64,
+    /// When the last of those bytes was sent.
+    sent: Instant,
 }
 
 #[derive(Clone)]
@@ -105,6 +130,7 @@ impl Round {
 impl RateController {
     fn new(now: Instant, packet_bytes: u64) -> Self {
         Self {
+            shortcut: Shortcut::default(),
             packet_bytes,
             phase: Phase::Startup { flat_rounds: 0 },
             base_rtt: None,
@@ -119,24 +145,25 @@ impl RateController {
         }
     }
 
-    fn remember(&mut self, now: Instant) {
+    fn remember(&mut self, now: Instant, sent: Instant) {
         let gap = self.base_rtt.unwrap_or_default() / 12;
-        if self.idle || self.history.back().is_none_or(|&(last, _)| now - last >= gap) {
+        if self.idle || self.history.back().is_none_or(|last| now - last.time >= gap) {
             if self.history.len() == HISTORY_MAX {
                 // The oldest is the only one that a packet in flight may need.
                 self.history.remove(1);
             }
-            self.history.push_back((now, self.delivered));
+            self.history.push_back(Progress { time: now, delivered: self.delivered, sent });
         }
     }
 
-    /// The rate over the flight of the packet sent at `sent`. It spans a round trip, so bunched acknowledgments barely move it.
+    /// The rate over the flight of the packet sent at `sent`. Acknowledgments can bunch up behind traffic the
+    /// other way, so it is never taken to be above the rate at which those bytes were sent.
     fn sample_rate(&mut self, now: Instant, sent: Instant) {
-        while self.history.get(1).is_some_and(|&(time, _)| time <= sent) {
+        while self.history.get(1).is_some_and(|next| next.time <= sent) {
             self.history.pop_front();
         }
-        if let Some(&(since, delivered)) = self.history.front() {
-            let span = (now - since).max(now - sent).max(BASE_RTT_MIN);
+        if let Some(&Progress { time, delivered, sent: sent_before }) = self.history.front() {
+            let span = (now - time).max(now - sent).max(sent - sent_before).max(BASE_RTT_MIN);
             self.rates[0] = self.rates[0].max((self.delivered - delivered) as f64 / span.as_secs_f64());
         }
     }
@@ -189,11 +216,12 @@ fn best(rates: &[f64]) -> f64 {
 
 impl Controller for RateController {
     fn on_sent(&mut self, now: Instant, _bytes: u64, _packet_number: u64) {
+        self.shortcut.0.store(false, Ordering::Relaxed);
         if self.idle {
-            if self.history.back().is_some_and(|&(last, _)| now - last > STALE_AFTER) {
+            if self.history.back().is_some_and(|last| now - last.time > STALE_AFTER) {
                 self.rounds_until_probe = self.rounds_until_probe.min(PROBE_SOON_ROUNDS);
             }
-            self.remember(now);
+            self.remember(now, now);
             self.idle = false;
         }
     }
@@ -207,7 +235,7 @@ impl Controller for RateController {
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, app_limited: bool, _largest: Option<u64>) {
         let Some(sent) = self.newest_sent.take() else { return };
         self.sample_rate(now, sent);
-        self.remember(now);
+        self.remember(now, sent);
         self.idle = in_flight == 0;
         self.round.rtt_sum += now - sent;
         self.round.rtt_count += 1;
@@ -239,6 +267,7 @@ impl Controller for RateController {
         let bytes = (rate * self.base_rtt.unwrap_or_default().as_secs_f64()) as u64;
         // quinn sends a packet only if it leaves the window short of full, hence the one byte.
         (bytes + spare * self.packet_bytes).clamp(least * self.packet_bytes + 1, WINDOW_BYTES_MAX)
+            + u64::from(self.shortcut.0.load(Ordering::Relaxed)) * SHORTCUT_PACKETS * self.packet_bytes
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

@@ -18,7 +18,7 @@ use quinn_proto::RandomConnectionIdGenerator;
 use swarmpost_base::SigningKey;
 use swarmpost_map::Contact;
 
-use super::controller::RateControllerFactory;
+use super::controller::{RateControllerFactory, Shortcut};
 use super::outbox::{Class, Outbox};
 use super::{End, KEEP_ALIVE_GAP, Mux, MuxEvent, SILENCE_MAX, STREAMS_MAX};
 use crate::tls::{self, Identity, Purpose};
@@ -56,7 +56,6 @@ fn transport(end: End) -> Arc<TransportConfig> {
         .max_concurrent_uni_streams(VarInt::from_u32(0))
         .stream_receive_window(RECEIVE_WINDOW_BYTES.into())
         .receive_window(RECEIVE_WINDOW_BYTES.into())
-        .send_fairness(false)
         .datagram_receive_buffer_size(None)
         .allow_spin(false);
     Arc::new(config)
@@ -151,6 +150,9 @@ impl QuicMux {
         };
         // quinn's one send buffer serves all streams. It is widened for a moment so that small messages always get in.
         let (small, others) = turns.split_at(turns.partition_point(|(class, _)| *class == Class::Small));
+        if !small.is_empty() {
+            Shortcut::open(&self.connection);
+        }
         for (turns, buffer) in [(small, buffer + headroom), (others, buffer)] {
             self.connection.set_send_window(buffer);
             for &(class, id) in turns {
@@ -214,8 +216,10 @@ impl Stream {
         outbox: &mut Outbox,
         events: &mut Vec<MuxEvent>,
     ) {
+        // Age is part of the priority. quinn's own first-come order would let a stream finish before any other class is served.
+        let rank = (class as i32) << 28 | (id % (1 << 28)) as i32;
         // Every error here is also seen by `poll`, which reports it.
-        self.send.set_priority(-(class as i32)).ok();
+        self.send.set_priority(-rank).ok();
         let finished = outbox.drain(id, events, |bytes| {
             while !bytes.is_empty()
                 && let Poll::Ready(Ok(written)) = pin!(self.send.write_chunks(&mut [bytes.clone()])).poll(cx)

@@ -1,0 +1,160 @@
+//! How close QUIC gets to a bad link's limit. Run with `--nocapture` for the figures.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::bad_link::{AWFUL, BadLink, EDGE, GEO, MOBILE, Profile};
+use crate::guard::Worker;
+
+const SEEDS: u64 = 15;
+
+/// Prints the median and the worst over the seeds, and checks the median.
+async fn check_median(name: &str, limit: f64, trial: impl AsyncFn(u64) -> f64) {
+    let mut figures = Vec::new();
+    for seed in 0..SEEDS {
+        figures.push(trial(seed).await);
+    }
+    figures.sort_by(f64::total_cmp);
+    let (median, worst) = (figures[figures.len() / 2], figures[figures.len() - 1]);
+    println!("{name}: median {median:.3}, worst {worst:.3}");
+    assert!(median <= limit, "{name}: {median:.3} is over {limit}");
+}
+
+fn times_floor(start: Instant, seconds: u64, profile: Profile) -> f64 {
+    start.elapsed().as_secs_f64() / (seconds as f64 + profile.rtt_ms as f64 / 500.0 + 0.5)
+}
+
+async fn download(profile: Profile, seconds: u64, seed: u64) -> f64 {
+    let (start, (_link, mut worker)) = (Instant::now(), BadLink::start(profile, seed));
+    let stream = worker.ask(256, (profile.down_kbit * 125 * seconds) as u32, true);
+    worker.answer(stream).await;
+    times_floor(start, seconds, profile)
+}
+
+async fn receive_for(worker: &mut Worker, seconds: u64) {
+    let receiving = async {
+        loop {
+            worker.take_event().await;
+        }
+    };
+    timeout(Duration::from_secs(seconds), receiving).await.ok();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_download_is_close_to_the_floor() {
+    for (name, profile, limit) in
+        [("mobile", MOBILE, 1.08), ("geo", GEO, 1.09), ("edge", EDGE, 1.12), ("awful", AWFUL, 1.3)]
+    {
+        check_median(&format!("90 s down, {name}"), limit, async |seed| download(profile, 90, seed).await)
+            .await;
+        check_median(&format!("25 s down, {name}"), limit * 1.1, async |seed| {
+            download(profile, 25, seed).await
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_upload_is_close_to_the_floor() {
+    for (name, profile, limit) in
+        [("mobile", MOBILE, 1.1), ("geo", GEO, 1.15), ("edge", EDGE, 1.2), ("awful", AWFUL, 1.6)]
+    {
+        check_median(&format!("25 s up, {name}"), limit, async |seed| {
+            let (start, (_link, mut worker)) = (Instant::now(), BadLink::start(profile, seed));
+            let part = profile.up_kbit as usize * 125;
+            for stream in (0..25).map(|_| worker.ask(part, 128, true)).collect::<Vec<_>>() {
+                worker.answer(stream).await;
+            }
+            times_floor(start, 25, profile)
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn jitter_and_bursts_of_loss_cost_little() {
+    let cases = [
+        ("mobile, 100 ms of jitter each way", Profile { jitter_ms: 100, ..MOBILE }),
+        ("geo, 300 ms of jitter each way", Profile { jitter_ms: 300, ..GEO }),
+        ("mobile, losses of 20 in a row", Profile { burst: 20, ..MOBILE }),
+        ("geo, losses of 10 in a row", Profile { burst: 10, ..GEO }),
+        ("edge, losses of 4 in a row", Profile { burst: 4, ..EDGE }),
+    ];
+    for (name, profile) in cases {
+        check_median(name, 1.2, async |seed| download(profile, 90, seed).await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_link_that_changes_is_filled_again() {
+    let cases = [
+        ("four times as fast", GEO, Profile { down_kbit: 2048, ..GEO }),
+        ("a quarter as fast", MOBILE, Profile { down_kbit: 1000, ..MOBILE }),
+        ("five times as far", MOBILE, Profile { rtt_ms: 600, ..MOBILE }),
+    ];
+    for (name, before, after) in cases {
+        check_median(name, 1.3, async |seed| {
+            let (link, mut worker) = BadLink::start(before, seed);
+            let stream = worker.ask(256, u32::MAX, true);
+            receive_for(&mut worker, 20).await;
+            link.0.lock().unwrap().profile = after;
+            let so_far = worker.replies[stream].0;
+            receive_for(&mut worker, 60).await;
+            (after.down_kbit * 125 * 60) as f64 / (worker.replies[stream].0 - so_far) as f64
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_spell_does_not_slow_the_next_download() {
+    check_median("10 s down after small talk, geo", 1.1, async |seed| {
+        let (_link, mut worker) = BadLink::start(GEO, seed);
+        for down_bytes in [640_000].into_iter().chain([128; 50]) {
+            let stream = worker.ask(256, down_bytes, false);
+            worker.answer(stream).await;
+        }
+        let (start, stream) = (Instant::now(), worker.ask(256, 640_000, true));
+        worker.answer(stream).await;
+        times_floor(start, 10, GEO)
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_request_overtakes_bulk_both_ways() {
+    for (name, profile) in [("mobile", MOBILE), ("geo", GEO), ("edge", EDGE)] {
+        check_median(&format!("round trips for a request under load, {name}"), 4.0, async |seed| {
+            let (_link, mut worker) = BadLink::start(profile, seed);
+            worker.ask(256, u32::MAX, true);
+            for _ in 0..100 {
+                worker.ask(32_768, 128, true);
+            }
+            receive_for(&mut worker, 15).await;
+            let (start, stream) = (Instant::now(), worker.ask(256, 128, false));
+            worker.answer(stream).await;
+            start.elapsed().as_secs_f64() * 1000.0 / profile.rtt_ms as f64
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_hour_costs_under_20_kilobytes_and_a_poll_little_more_than_its_onion() {
+    let (_link, mut worker) = BadLink::start(Profile { loss: 0.0, ..GEO }, 0);
+    let mut cost = async |polls: u64, seconds: u64| {
+        let before = worker.link.status();
+        for _ in 0..polls {
+            let stream = worker.ask(256, 128, false);
+            worker.answer(stream).await;
+            sleep(Duration::from_secs(seconds)).await;
+        }
+        let after = worker.link.status();
+        (after.bytes_sent + after.bytes_received - before.bytes_sent - before.bytes_received) / polls
+    };
+    let (cold, poll, hour) = (cost(1, 5).await, cost(100, 5).await, cost(1, 3600).await);
+    let added = poll - (256 + 135 + 128);
+    println!("bytes: first request {cold}; added to a poll {added}; an idle hour {hour}");
+    assert!(cold < 9000 && added < 250 && hour < 20_000);
+}

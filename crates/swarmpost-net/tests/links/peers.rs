@@ -1,0 +1,157 @@
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use swarmpost_base::NodeId;
+use swarmpost_map::Contact;
+use swarmpost_net::{Calls, Listener, PeerLinks, Services, call};
+use swarmpost_service::{Event, Peers};
+use swarmpost_wire::peer::{Channel, PeerFrame};
+use tokio::sync::mpsc;
+
+use crate::{key, next};
+
+struct Node {
+    id: NodeId,
+    contact: Contact,
+    links: PeerLinks,
+    calls: Calls,
+    events: mpsc::Receiver<Event>,
+}
+
+impl Node {
+    fn start(number: u8) -> Self {
+        let listener = Listener::bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+        let contact = Contact { key: key(number).public(), address: listener.address().unwrap() };
+        let (sender, events) = mpsc::channel(64);
+        let (links, calls) = (PeerLinks::new(&key(number), sender.clone()), Calls::new(sender));
+        let services = Services { peers: links.clone(), workers: None, calls: Some(calls.clone()) };
+        tokio::spawn(listener.serve(key(number), services, 16));
+        Self { id: NodeId(number.into()), contact, links, calls, events }
+    }
+
+    fn admit(&self, peer: NodeId, contact: Contact, warm: bool) {
+        let warm = Vec::from_iter(warm.then_some(peer));
+        self.links.set_peers(Arc::new(Peers { me: self.id, admitted: [(peer, contact)].into(), warm }));
+    }
+
+    async fn expect_up(&mut self) {
+        let event = next(&mut self.events).await;
+        assert!(matches!(event, Event::PeerUp(_)), "{event:?}");
+    }
+
+    async fn expect_down(&mut self) {
+        let event = next(&mut self.events).await;
+        assert!(matches!(event, Event::PeerDown(_)), "{event:?}");
+    }
+
+    async fn expect_frame(&mut self, wanted: &PeerFrame) {
+        let event = next(&mut self.events).await;
+        assert!(matches!(&event, Event::Peer(_, frame) if frame == wanted), "{event:?}");
+    }
+}
+
+fn pair(warm: bool) -> (Node, Node) {
+    let (a, b) = (Node::start(1), Node::start(2));
+    a.admit(b.id, b.contact, warm);
+    b.admit(a.id, a.contact, warm);
+    (a, b)
+}
+
+fn numbered(number: usize) -> PeerFrame {
+    PeerFrame::Replica(vec![number as u8; number * 97].into())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn simultaneous_dials_give_one_link_and_lose_no_frame() {
+    for _ in 0..40 {
+        let (mut a, mut b) = pair(true);
+        for number in 0..200 {
+            a.links.send(b.id, Channel::Live, &numbered(number));
+            b.links.send(a.id, Channel::Live, &numbered(number));
+        }
+        for node in [&mut a, &mut b] {
+            node.expect_up().await;
+            for number in 0..200 {
+                node.expect_frame(&numbered(number)).await;
+            }
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        assert!(a.events.is_empty() && b.events.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_stranger_is_refused_and_so_is_the_wrong_key() {
+    let (mut a, b) = pair(false);
+    let mut stranger = Node::start(3);
+    stranger.admit(b.id, b.contact, false);
+    a.admit(b.id, Contact { key: key(4).public(), ..b.contact }, false);
+    for node in [&mut a, &mut stranger] {
+        node.links.send(b.id, Channel::Copy, &PeerFrame::Ping);
+        node.links.send(b.id, Channel::Live, &PeerFrame::Ping);
+        node.expect_down().await;
+    }
+    assert!(b.events.is_empty());
+}
+
+#[tokio::test]
+async fn a_peer_that_leaves_the_table_is_cut_off_and_a_warm_link_returns_with_it() {
+    let (mut a, mut b) = pair(true);
+    a.expect_up().await;
+    b.expect_up().await;
+    b.admit(NodeId(9), a.contact, false);
+    b.links.set_peers(Arc::new(Peers { me: b.id, admitted: [].into(), warm: vec![] }));
+    a.expect_down().await;
+    b.expect_down().await;
+    b.admit(a.id, a.contact, false);
+    a.expect_up().await;
+    b.expect_up().await;
+}
+
+#[tokio::test]
+async fn a_restarted_peer_replaces_its_old_connection() {
+    let (old, mut b) = pair(false);
+    old.links.send(b.id, Channel::Live, &numbered(1));
+    b.expect_up().await;
+    b.expect_frame(&numbered(1)).await;
+
+    let new = Node::start(1);
+    new.admit(b.id, b.contact, false);
+    new.links.send(b.id, Channel::Live, &numbered(2));
+    b.expect_down().await;
+    b.expect_up().await;
+    b.expect_frame(&numbered(2)).await;
+}
+
+#[tokio::test]
+async fn frames_for_a_peer_that_does_not_read_are_dropped_with_notice() {
+    let (mut a, b) = pair(true);
+    a.expect_up().await;
+    let megabyte = PeerFrame::Replica(vec![0; 1 << 20].into());
+    for _ in 0..40 {
+        a.links.send(b.id, Channel::Live, &megabyte);
+    }
+    a.expect_down().await;
+}
+
+#[tokio::test]
+async fn copies_travel_without_the_live_connection() {
+    let (a, mut b) = pair(false);
+    let large = PeerFrame::Replica(vec![7; 4 << 20].into());
+    a.links.send(b.id, Channel::Copy, &large);
+    b.expect_frame(&large).await;
+    assert_eq!(a.links.connected(), 0);
+}
+
+#[tokio::test]
+async fn a_call_proves_its_callers_key() {
+    let mut node = Node::start(1);
+    let contact = node.contact;
+    let calling = tokio::spawn(async move { call(&key(7), contact, Bytes::from_static(b"ask")).await });
+    let Event::Called { call, caller, request } = next(&mut node.events).await else { panic!() };
+    assert_eq!((caller, &request[..]), (key(7).public(), &b"ask"[..]));
+    node.calls.answer(call, vec![5; 1 << 20].into());
+    assert_eq!(calling.await.unwrap().unwrap(), vec![5; 1 << 20]);
+}

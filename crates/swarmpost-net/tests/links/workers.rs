@@ -1,0 +1,115 @@
+//! Each case runs over QUIC, and over TCP.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use swarmpost_map::{Contact, Pass};
+use swarmpost_net::quinn::AsyncUdpSocket;
+use swarmpost_net::{
+    Connecting, Dialer, GuardEvent, Listener, PeerLinks, STREAMS_MAX, Services, Sockets, SystemSockets,
+    WorkerLinks,
+};
+use swarmpost_service::LinkEvent;
+use swarmpost_wire::link::{Notice, StreamId};
+use tokio::sync::mpsc;
+
+use crate::guard::{self, PASS, Worker};
+use crate::{key, next};
+
+/// Sends packets to one port and connections to another, so that a test need not find a port that is free for both.
+struct Detour {
+    udp_allowed: bool,
+    tcp: SocketAddr,
+}
+
+impl Sockets for Detour {
+    fn packet_socket(&self, guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+        match self.udp_allowed {
+            true => SystemSockets::default().packet_socket(guard),
+            false => Err(io::ErrorKind::PermissionDenied.into()),
+        }
+    }
+
+    fn connect(&self, _: SocketAddr) -> Connecting {
+        SystemSockets::default().connect(self.tcp)
+    }
+}
+
+fn start(udp_allowed: bool) -> (Dialer, Contact, mpsc::Receiver<LinkEvent>) {
+    let any = SocketAddr::from(([127, 0, 0, 1], 0));
+    let (socket, listener) = (WorkerLinks::bind(any).unwrap(), Listener::bind(any).unwrap());
+    let contact = Contact { key: key(1).public(), address: socket.local_addr().unwrap() };
+    let dialer = Dialer::new(Arc::new(Detour { udp_allowed, tcp: listener.address().unwrap() }));
+    let (sender, events) = mpsc::channel(64);
+    let links = WorkerLinks::new(&key(1), socket, 8, sender.clone()).unwrap();
+    let services =
+        Services { peers: PeerLinks::new(&key(1), sender), workers: Some(links.clone()), calls: None };
+    tokio::spawn(listener.serve(key(1), services, 16));
+    (dialer, contact, guard::serve(links, events))
+}
+
+#[tokio::test]
+async fn more_onions_than_streams_are_all_answered() {
+    for udp in [true, false] {
+        let (dialer, guard, _) = start(udp);
+        let mut worker = Worker::dial(&dialer, guard, PASS);
+        let count = 8 * STREAMS_MAX;
+        for number in 0..count {
+            worker.ask(128 + number % 10 * 15_000, 1 + number as u32 * 50, number % 3 == 0);
+        }
+        for number in 0..count {
+            assert_eq!(worker.answer(number).await, 1 + number * 50);
+        }
+        assert_eq!(worker.link.status().is_tcp, !udp);
+    }
+}
+
+#[tokio::test]
+async fn the_guard_hears_of_a_cancelled_stream_and_then_of_a_dropped_link() {
+    for udp in [true, false] {
+        let (dialer, guard, mut endings) = start(udp);
+        let mut worker = Worker::dial(&dialer, guard, PASS);
+        let endless = worker.ask(128, u32::MAX, true);
+        while worker.replies[endless].0 < 1_000_000 {
+            worker.take_event().await;
+        }
+        worker.link.cancel(StreamId(endless as u64));
+        let after = worker.ask(128, 2_000_000, true);
+        assert_eq!(worker.answer(after).await, 2_000_000);
+        assert!(matches!(next(&mut endings).await, LinkEvent::Cancelled(_)));
+        drop(worker);
+        assert!(matches!(next(&mut endings).await, LinkEvent::Closed));
+    }
+}
+
+#[tokio::test]
+async fn a_last_notice_arrives_before_the_link_closes() {
+    for udp in [true, false] {
+        let (dialer, guard, _) = start(udp);
+        let mut worker = Worker::dial(&dialer, guard, Pass([2; 16]));
+        assert!(matches!(next(&mut worker.events).await.1, GuardEvent::Up { .. }));
+        assert!(matches!(next(&mut worker.events).await.1, GuardEvent::Notice(Notice::BadPass)));
+        assert!(matches!(next(&mut worker.events).await.1, GuardEvent::Closed(_)));
+    }
+}
+
+#[tokio::test]
+async fn a_guard_with_another_key_is_refused() {
+    for udp in [true, false] {
+        let (dialer, guard, _) = start(udp);
+        let mut worker = Worker::dial(&dialer, Contact { key: key(2).public(), ..guard }, PASS);
+        let GuardEvent::Closed(error) = next(&mut worker.events).await.1 else { panic!("it came up") };
+        assert!(error.to_string().contains("another key"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn an_oversized_onion_ends_the_link() {
+    for udp in [true, false] {
+        let (dialer, guard, mut endings) = start(udp);
+        let mut worker = Worker::dial(&dialer, guard, PASS);
+        worker.ask(1 << 20, 1, false);
+        assert!(matches!(next(&mut endings).await, LinkEvent::Closed));
+    }
+}
