@@ -182,3 +182,54 @@ impl AnswerTimer {
         (first * (1 << silences.saturating_sub(1).min(6))).min(ANSWER_WAIT_MAX)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    /// The wait after each of `count` failures in a row.
+    fn waits(budget: &mut Budget, failure: &Failure, count: usize, seed: u64) -> Vec<Duration> {
+        let (mut now, mut retry, mut random) = (Moment(1), Retry::default(), Random::seed_from_u64(seed));
+        let fail = |_| {
+            budget.fail(now, &mut retry, failure, &mut random);
+            retry.due_at - std::mem::replace(&mut now, retry.due_at)
+        };
+        (0..count).map(fail).collect()
+    }
+
+    #[test]
+    fn a_few_retries_are_immediate_and_then_an_hour_of_failure_takes_few_more() {
+        let waits = waits(&mut Budget::default(), &Failure::Member, 200, 1);
+        assert_eq!(waits[..3], [Duration::ZERO; 3]);
+        assert!(waits[3..].iter().all(|wait| !wait.is_zero() && *wait <= BACKOFF_MAX));
+        assert!(waits.iter().sum::<Duration>() > Duration::from_hours(1));
+    }
+
+    #[test]
+    fn immediate_retries_stop_when_the_budget_is_spent_and_return_with_successes() {
+        let mut budget = Budget::default();
+        let quick = (0..100).filter(|&seed| waits(&mut budget, &Failure::Silence, 1, seed)[0].is_zero());
+        assert_eq!(quick.count(), 20);
+        (0..RETRY_COST).for_each(|_| budget.succeed(&mut Retry::default()));
+        assert!(waits(&mut budget, &Failure::Silence, 1, 1)[0].is_zero());
+    }
+
+    #[test]
+    fn push_back_is_obeyed_and_spread_out() {
+        let busy = Failure::Declined(Refusal::Busy { retry_after_ms: 1000 });
+        let waits: Vec<_> = (0..100).map(|seed| waits(&mut Budget::default(), &busy, 1, seed)[0]).collect();
+        let (least, most) = (*waits.iter().min().unwrap(), *waits.iter().max().unwrap());
+        assert!(least >= Duration::from_secs(1) && most - least > Duration::from_millis(800));
+    }
+
+    #[test]
+    fn the_timer_follows_a_slow_swarm_up_and_a_quick_one_down() {
+        let mut timer = AnswerTimer::default();
+        (0..40).for_each(|_| timer.observe(Duration::from_secs(2)));
+        assert!((Duration::from_secs(2)..Duration::from_secs(3)).contains(&timer.wait(0)));
+        (0..80).for_each(|_| timer.observe(Duration::from_millis(5)));
+        assert_eq!(timer.wait(0), ANSWER_WAIT_MIN);
+    }
+}

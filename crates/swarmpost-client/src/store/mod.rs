@@ -235,3 +235,6 @@ impl Tx<'_> {
         self.changes.borrow_mut().events.push(event);
     }
 }
+
+#[cfg(test)]
+mod tests;

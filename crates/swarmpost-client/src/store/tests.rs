@@ -1,0 +1,267 @@
+use bytes::Bytes;
+use rand::SeedableRng;
+use swarmpost_base::MessageId;
+use swarmpost_envelope::{Destination, Message, Stamp};
+use swarmpost_map::testing::TestNetwork;
+use swarmpost_wire::mail::{Item, ItemKind, Page, Refusal};
+
+use super::*;
+
+struct Device {
+    store: Store,
+    events: RefCell<Vec<Event>>,
+}
+
+impl Device {
+    fn new() -> Self {
+        let invite = TestNetwork::new(4, 1, 5, 1).invite;
+        let store = Store::in_memory(Identity::from_seed([1; 32]), &invite, &mut Random::seed_from_u64(1));
+        Self { store: store.unwrap(), events: RefCell::default() }
+    }
+
+    fn with<T>(&self, work: impl FnOnce(&Tx) -> Result<T>) -> T {
+        let (value, changes) = self.store.write(WallTime(0), work).unwrap();
+        self.events.borrow_mut().extend(changes.events);
+        value
+    }
+
+    fn mailbox(&self) -> MailboxId {
+        self.store.identity.mailbox()
+    }
+
+    /// The items of a peer's `sequence`th message to this device.
+    fn letter(&self, sequence: u8, message: &Message) -> Vec<Item> {
+        let to = Destination::Person(self.store.identity.address());
+        let stamp = Stamp { device: 1, sequence: sequence.into(), written_at: WallTime(0) };
+        swarmpost_envelope::seal(&peer(), &to, MessageId([sequence; 16]), stamp, message).unwrap().1
+    }
+
+    fn text(&self, sequence: u8) -> Item {
+        self.letter(sequence, &Message::text(sequence.to_string())).remove(0)
+    }
+
+    fn page(&self, tx: &Tx, after: u64, expired: u64, items: &[Item]) -> Result<bool> {
+        let keys = MailboxKeys::Person(self.store.identity.clone());
+        let heads = items.iter().map(|item| swarmpost_envelope::open(&keys, item).ok()).collect();
+        let (items, stored_at) = (items.to_vec(), WallTime(0));
+        let page = Page { after, expired, items, remaining: 0, end: true, stored_at, expires_in_seconds: 60 };
+        tx.store_page(&self.mailbox(), &page, heads)
+    }
+
+    fn receive(&self, after: u64, items: &[Item]) -> bool {
+        self.with(|tx| self.page(tx, after, 0, items))
+    }
+
+    fn shown(&self) -> Vec<String> {
+        self.with(|tx| tx.new_messages(100)).into_iter().map(|entry| entry.message.text).collect()
+    }
+
+    fn cursor(&self) -> u64 {
+        self.with(|tx| tx.mailbox(&self.mailbox())).cursor
+    }
+
+    fn state(&self, row: Row) -> State {
+        self.with(|tx| tx.entry(row)).state
+    }
+
+    fn queue(&self, message: Message) -> Row {
+        self.with(|tx| tx.queue(&Draft::to(peer().address(), message)))
+    }
+
+    fn ready(&self) -> Vec<Parcel> {
+        self.with(|tx| {
+            let heads = tx.ready_heads(&peer().mailbox(), 100)?.into_iter();
+            heads.filter_map(|(place, _)| tx.head_parcel(&peer().mailbox(), place).transpose()).collect()
+        })
+    }
+
+    fn attempt(&self, verdict: Verdict) {
+        let parcels = self.ready();
+        self.with(|tx| {
+            tx.open_attempt(&parcels)?;
+            tx.close_attempt(&parcels, verdict)?;
+            tx.mark_refused(&peer().mailbox(), &parcels, &Refusal::NoQuorum)
+        });
+    }
+}
+
+fn peer() -> Identity {
+    Identity::from_seed([2; 32])
+}
+
+fn photo() -> Message {
+    Message { text: "photo".into(), ..Message::file("photo.jpg", vec![7; 70_000]) }
+}
+
+#[test]
+fn a_page_that_fails_to_commit_moves_neither_messages_nor_cursor() {
+    let device = Device::new();
+    let failed = device.store.write(WallTime(0), |tx| {
+        device.page(tx, 0, 0, &[device.text(1)])?;
+        Err::<(), _>(Error::NoMessage)
+    });
+    assert!(failed.is_err());
+    assert_eq!((device.cursor(), device.shown().len()), (0, 0));
+    assert!(device.receive(0, &[device.text(1)]));
+    assert_eq!((device.cursor(), device.shown()), (1, vec!["1".into()]));
+}
+
+#[test]
+fn overlapping_pages_from_two_processes_deliver_each_message_once() {
+    let device = Device::new();
+    let [one, two, three] = [1, 2, 3].map(|sequence| device.text(sequence));
+    assert!(device.receive(0, &[one.clone(), two.clone()]));
+    assert!(device.receive(0, std::slice::from_ref(&one)));
+    assert_eq!(device.cursor(), 2);
+    assert!(device.receive(1, &[two, three]));
+    assert_eq!(device.shown(), ["1", "2", "3"]);
+}
+
+#[test]
+fn a_page_beyond_the_cursor_is_not_stored() {
+    let device = Device::new();
+    assert!(!device.receive(1, &[device.text(2)]));
+    assert_eq!((device.cursor(), device.shown().len()), (0, 0));
+}
+
+#[test]
+fn an_id_that_the_swarm_stores_again_is_not_delivered_again_even_after_deletion() {
+    let device = Device::new();
+    device.receive(0, &[device.text(1)]);
+    device.with(|tx| tx.delete(Row(1)));
+    device.receive(1, &[device.text(1), device.text(2)]);
+    assert_eq!((device.cursor(), device.shown()), (3, vec!["2".into()]));
+}
+
+#[test]
+fn rubbish_is_counted_and_passed_over_without_claiming_its_id() {
+    let device = Device::new();
+    let rubbish = Item { body: Bytes::from(vec![0x11; 256]), ..device.text(1) };
+    let stray_part = Item { kind: ItemKind::Part { index: 0 }, ..device.text(1) };
+    device.receive(0, &[rubbish, stray_part, device.text(1)]);
+    assert_eq!((device.cursor(), device.shown()), (3, vec!["1".into()]));
+    assert_eq!(device.with(|tx| tx.summary()).unreadable, 2);
+}
+
+#[test]
+fn expired_mail_is_counted_exactly_once() {
+    let device = Device::new();
+    for _ in 0..2 {
+        device.with(|tx| device.page(tx, 0, 5, &[device.text(6)]));
+    }
+    assert_eq!((device.cursor(), device.with(|tx| tx.summary()).expired), (6, 5));
+}
+
+#[test]
+fn a_gap_in_a_senders_sequence_is_noticed_until_it_is_filled() {
+    let device = Device::new();
+    device.receive(0, &[device.text(1), device.text(4)]);
+    assert!(device.events.borrow().contains(&Event::Gap { from: peer().address(), missing: 2 }));
+    device.receive(2, &[device.text(2)]);
+    assert_eq!(device.with(|tx| tx.missing_from(&peer().address())), 1);
+}
+
+#[test]
+fn an_attachment_is_delivered_with_its_last_part_and_holds_up_no_text() {
+    let device = Device::new();
+    let mut parts = device.letter(1, &photo());
+    device.receive(0, &[parts.pop().unwrap(), device.text(2)]);
+    assert_eq!((device.shown(), device.state(Row(1))), (vec!["2".into()], State::Downloading));
+    assert_eq!(device.with(|tx| tx.fetched_up_to(&device.mailbox())), 0);
+    for index in [2, 0, 0, 1] {
+        device.with(|tx| tx.store_part(Row(1), index, Some(&parts[usize::from(index)].body)));
+    }
+    assert_eq!(device.shown(), ["photo", "2"]);
+    assert_eq!(device.with(|tx| tx.content(Row(1))), photo());
+    assert_eq!(device.with(|tx| tx.fetched_up_to(&device.mailbox())), 2);
+}
+
+#[test]
+fn an_attachment_with_a_missing_or_wrong_part_is_lost_and_never_shown() {
+    for body in [None, Some(&[0; 32 * 1024][..])] {
+        let device = Device::new();
+        device.receive(0, &[device.letter(1, &photo()).pop().unwrap()]);
+        device.with(|tx| tx.store_part(Row(1), 0, body));
+        assert_eq!((device.state(Row(1)), device.shown().len()), (State::Lost, 0));
+        assert!(device.with(|tx| tx.downloads_done()));
+    }
+}
+
+#[test]
+fn low_data_mode_holds_an_attachment_until_it_is_asked_for() {
+    let device = Device::new();
+    device.with(|tx| tx.set_low_data(true));
+    device.receive(0, &[device.letter(1, &photo()).pop().unwrap()]);
+    assert_eq!(device.state(Row(1)), State::Held { expires_at: WallTime(60_000) });
+    assert!(device.with(|tx| tx.downloads_done()));
+    device.with(|tx| tx.request_attachment(Row(1)));
+    assert_eq!(device.with(|tx| tx.wanted_downloads(Row(0), 9)), [Row(1)]);
+}
+
+#[test]
+fn queueing_an_id_again_changes_nothing() {
+    let device = Device::new();
+    let draft = |text| Draft::to(peer().address(), Message::text(text)).with_id(MessageId([9; 16]));
+    let row = device.with(|tx| tx.queue(&draft("first")));
+    let sealed = device.ready().remove(0).item;
+    assert_eq!(device.with(|tx| tx.queue(&draft("second"))), row);
+    assert_eq!(device.ready().into_iter().map(|parcel| parcel.item).collect::<Vec<_>>(), [sealed]);
+}
+
+#[test]
+fn a_message_that_was_once_unknown_is_never_refused() {
+    let device = Device::new();
+    let row = device.queue(Message::text("a"));
+    device.attempt(Verdict::NotStored);
+    assert_eq!(device.state(row), State::Refused(Refusal::NoQuorum));
+    device.attempt(Verdict::Unknown);
+    device.attempt(Verdict::NotStored);
+    assert_eq!(device.state(row), State::Unknown);
+}
+
+#[test]
+fn an_attempt_left_open_by_a_crash_makes_a_later_refusal_unknown() {
+    let device = Device::new();
+    let row = device.queue(Message::text("a"));
+    let parcels = device.ready();
+    device.with(|tx| tx.open_attempt(&parcels));
+    device.attempt(Verdict::NotStored);
+    assert_eq!(device.state(row), State::Sending);
+    device.with(|tx| tx.abandon_attempts());
+    device.attempt(Verdict::NotStored);
+    assert_eq!(device.state(row), State::Unknown);
+}
+
+#[test]
+fn a_saved_message_that_is_resent_is_never_refused() {
+    let device = Device::new();
+    let row = device.queue(Message::text("a"));
+    let parcels = device.ready();
+    device.with(|tx| tx.mark_saved(&parcels[0]).and_then(|()| tx.resend(row)));
+    device.attempt(Verdict::NotStored);
+    assert_eq!(device.state(row), State::Unknown);
+}
+
+#[test]
+fn text_overtakes_an_attachment_but_an_attachment_overtakes_nothing() {
+    let device = Device::new();
+    let rows =
+        [photo(), Message::text("a"), photo(), Message::text("b")].map(|message| device.queue(message));
+    let save_parts = |place| {
+        device.with(|tx| (0..3).try_for_each(|index| tx.mark_saved(&tx.part_parcel(place, index)?.unwrap())))
+    };
+    let ready = || device.ready().iter().map(|parcel| parcel.row).collect::<Vec<_>>();
+    save_parts(3);
+    assert_eq!(ready(), [rows[1], rows[3]]);
+    save_parts(1);
+    assert_eq!(ready(), rows);
+}
+
+#[test]
+fn a_head_damaged_on_the_device_fails_alone_and_is_never_sent() {
+    let device = Device::new();
+    let [first, second] = ["a", "b"].map(|text| device.queue(Message::text(text)));
+    device.with(|tx| tx.execute("UPDATE outbox SET sealed = substr(sealed, 2) WHERE row = ?", [first.0]));
+    assert_eq!(device.ready().iter().map(|parcel| parcel.row).collect::<Vec<_>>(), [second]);
+    assert_eq!(device.state(first), State::Failed);
+}

@@ -1,0 +1,171 @@
+//! A worker's files: who may read them, and what happens when they are cut short or changed.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use rand::{RngExt, SeedableRng};
+use swarmpost_base::Random;
+use swarmpost_client::{Client, Draft, Error, Home, Identity, Message, Options, Result, Row};
+use swarmpost_envelope::KeyFileError;
+use swarmpost_map::testing::TestNetwork;
+use tempfile::TempDir;
+
+const QUEUED: usize = 20;
+
+fn identity() -> Identity {
+    Identity::from_seed([1; 32])
+}
+
+fn new_home(passphrase: Option<&str>) -> (TempDir, Home) {
+    let folder = TempDir::new().unwrap();
+    let invite = TestNetwork::new(4, 1, 5, 1).invite;
+    let home = Home::create(folder.path().join("home"), identity(), &invite, passphrase).unwrap();
+    (folder, home)
+}
+
+fn open(home: &Home) -> Result<Client> {
+    Client::open(home, Options { online: false, ..Options::default() })
+}
+
+fn message(number: usize) -> Message {
+    let text = Message::text(format!("meet at the north gate {number}"));
+    if number % 5 == 4 {
+        Message { text: text.text, ..Message::file("map.png", vec![9; 20_000]) }
+    } else {
+        text
+    }
+}
+
+fn queue(client: &Client, number: usize) -> Row {
+    client.send(&Draft::to(Identity::from_seed([2; 32]).address(), message(number))).unwrap()
+}
+
+fn outbox(home: &Home) -> Result<Vec<Message>> {
+    open(home)?.read(|tx| {
+        tx.check_integrity()?;
+        tx.outbox(100)?.iter().map(|entry| tx.content(entry.row)).collect()
+    })
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
+/// The files as they are now, without the shared memory that a reboot would lose.
+fn copy_of(home: &Home) -> TempDir {
+    let copy = TempDir::new().unwrap();
+    for file in files(home.path()).iter().filter(|file| !file.ends_with("mail.db-shm")) {
+        fs::copy(file, copy.path().join(file.file_name().unwrap())).unwrap();
+    }
+    copy
+}
+
+#[tokio::test]
+async fn only_the_owner_can_read_a_home_and_no_text_rests_in_the_clear() {
+    let (_folder, home) = new_home(Some("open sesame"));
+    let client = open(&home).unwrap();
+    queue(&client, 4);
+    assert_eq!(fs::metadata(home.path()).unwrap().permissions().mode() & 0o077, 0);
+    for file in files(home.path()) {
+        assert_eq!(fs::metadata(&file).unwrap().permissions().mode() & 0o077, 0, "{file:?}");
+        let bytes = fs::read(&file).unwrap();
+        for secret in [&b"north gate"[..], b"map.png", &[9; 32], &[1; 32]] {
+            assert!(!bytes.windows(secret.len()).any(|window| window == secret), "{file:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_passphrase_can_be_changed_and_removed_without_losing_the_store() {
+    let (_folder, home) = new_home(Some("one"));
+    queue(&open(&home).unwrap(), 0);
+    assert!(matches!(Home::unlock(home.path(), None), Err(Error::Key(KeyFileError::Locked))));
+    Home::unlock(home.path(), Some("one")).unwrap().set_passphrase(Some("two")).unwrap();
+    assert!(matches!(Home::unlock(home.path(), Some("one")), Err(Error::Key(KeyFileError::WrongPassphrase))));
+    Home::unlock(home.path(), Some("two")).unwrap().set_passphrase(None).unwrap();
+    assert_eq!(outbox(&Home::unlock(home.path(), None).unwrap()).unwrap(), [message(0)]);
+}
+
+#[test]
+fn an_identity_is_never_overwritten() {
+    let (_folder, home) = new_home(None);
+    let again =
+        Home::create(home.path(), Identity::from_seed([3; 32]), &TestNetwork::new(4, 1, 5, 1).invite, None);
+    assert!(matches!(again, Err(Error::HomeExists(_))));
+    assert_eq!(Home::unlock(home.path(), None).unwrap().identity().address(), identity().address());
+}
+
+#[tokio::test]
+async fn a_client_hears_of_what_another_writes_to_the_same_home() {
+    let (_folder, home) = new_home(None);
+    let (watcher, writer) = (open(&home).unwrap(), open(&home).unwrap());
+    tokio::task::yield_now().await;
+    let mut changes = watcher.changes();
+    let row = queue(&writer, 0);
+    tokio::time::timeout(std::time::Duration::from_secs(30), changes.changed()).await.unwrap().unwrap();
+    assert_eq!(watcher.read(|tx| tx.content(row)).unwrap(), message(0));
+}
+
+/// A power cut leaves the log as it was at the last commit, and after that any part of what was being written.
+#[tokio::test]
+async fn w11_a_power_cut_in_mid_write_keeps_every_message_that_was_queued() {
+    let (_folder, home) = new_home(None);
+    let (client, mut random) = (open(&home).unwrap(), Random::seed_from_u64(11));
+    for number in 0..QUEUED {
+        let committed = fs::metadata(home.path().join("mail.db-wal")).unwrap().len() as usize;
+        queue(&client, number);
+        let copy = copy_of(&home);
+        let log = copy.path().join("mail.db-wal");
+        let mut bytes = fs::read(&log).unwrap();
+        let torn = random.random_range(committed..bytes.len());
+        if number % 2 == 0 {
+            bytes.truncate(torn)
+        } else {
+            random.fill(&mut bytes[torn..])
+        }
+        fs::write(&log, bytes).unwrap();
+        let kept = outbox(&Home::unlock(copy.path(), None).unwrap()).unwrap();
+        assert_eq!(kept, (0..number).map(message).collect::<Vec<_>>());
+    }
+}
+
+#[tokio::test]
+async fn w11_damage_to_any_file_is_survived_or_reported_and_never_costs_the_key() {
+    let (_folder, home) = new_home(None);
+    let client = open(&home).unwrap();
+    (0..QUEUED).for_each(|number| _ = queue(&client, number));
+    drop(client);
+    let (mut random, mut reported) = (Random::seed_from_u64(11), 0);
+    for name in ["key", "key.copy", "invite"].repeat(4).into_iter().chain(["mail.db"; 120]) {
+        let copy = copy_of(&home);
+        let mut bytes = fs::read(copy.path().join(name)).unwrap();
+        let len = bytes.len();
+        match random.random_range(0..8) {
+            0 => bytes.clear(),
+            1 | 2 => bytes.truncate(random.random_range(0..len)),
+            _ => (0..20).for_each(|_| bytes[random.random_range(0..len)] ^= 1 << random.random_range(0..8)),
+        }
+        fs::write(copy.path().join(name), bytes).unwrap();
+
+        let home = Home::unlock(copy.path(), None).unwrap();
+        assert_eq!(home.identity().address(), identity().address());
+        match outbox(&home) {
+            Ok(kept) => assert_eq!(kept, (0..QUEUED).map(message).collect::<Vec<_>>()),
+            Err(error) => {
+                assert!(name == "mail.db" && error.to_string().contains("the local store"), "{error}");
+                reported += 1;
+                home.rebuild(None).unwrap();
+                queue(&open(&home).unwrap(), 0);
+                assert_eq!(outbox(&home).unwrap(), [message(0)]);
+            }
+        }
+        assert_eq!(
+            fs::read(copy.path().join("key")).unwrap(),
+            fs::read(copy.path().join("key.copy")).unwrap()
+        );
+    }
+    assert!(reported > 60, "only {reported} of the damaged stores were noticed");
+}
