@@ -150,15 +150,24 @@ impl Status {
         let stops = |role| {
             self.nodes.iter().any(|status| status.role == role && status.up && nodes.contains(&status.node))
         };
-        let left = self.nodes.iter().filter(|status| status.ready && !nodes.contains(&status.node));
-        let relay_hosts: BTreeSet<_> =
-            left.clone().filter(|status| status.role == NodeRole::Relay).map(|status| &status.host).collect();
-        if stops(NodeRole::Relay) && relay_hosts.len() < RELAY_HOSTS_MIN - 1 {
-            return Some(format!("only {} hosts would be left to relay", relay_hosts.len()));
+        let relay_hosts = self.ready_relay_hosts(nodes);
+        if stops(NodeRole::Relay) && relay_hosts < RELAY_HOSTS_MIN - 1 {
+            return Some(format!("only {relay_hosts} hosts would be left to relay"));
         }
+        let left = self.nodes.iter().filter(|status| status.ready && !nodes.contains(&status.node));
         let signers = left.filter(|status| self.signers.contains(&status.node)).count();
         (stops(NodeRole::Directory) && signers <= self.signers.len() / 2)
             .then(|| "the directory would be left without a majority".to_owned())
+    }
+
+    /// How many hosts have a relay that takes workers, leaving out the nodes in `without`.
+    pub fn ready_relay_hosts(&self, without: &[NodeId]) -> usize {
+        let relays = self.nodes.iter().filter(|status| status.role == NodeRole::Relay && status.ready);
+        relays
+            .filter(|relay| !without.contains(&relay.node))
+            .map(|relay| &relay.host)
+            .collect::<BTreeSet<_>>()
+            .len()
     }
 
     /// The node with this number, unless it has left or never joined.

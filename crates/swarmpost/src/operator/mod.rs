@@ -1,21 +1,154 @@
 //! Looking after a network.
 
-use clap::Subcommand;
+mod check;
+mod health;
+mod nodes;
+mod passes;
+mod session;
+mod setup;
+mod swarms;
+mod words;
 
-use crate::output::Output;
+use std::time::Duration;
+
+use clap::Subcommand;
+use swarmpost_base::{NodeId, SwarmId};
+
+use self::{nodes::Selection, session::Folder};
+use crate::{block_on, output::Output};
 
 /// Top-level commands.
 #[derive(Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Create and look after a network, as its operator
+    Network {
+        #[command(flatten)]
+        folder: Folder,
+        #[command(subcommand)]
+        command: NetworkCommand,
+    },
+    /// Look at swarms, as the operator
+    Swarm {
+        #[command(flatten)]
+        folder: Folder,
+        #[command(subcommand)]
+        command: SwarmCommand,
+    },
+    /// Send a canary through real onions to every swarm and read it back, as the operator
+    Check(Folder),
+}
+
+#[derive(Subcommand)]
+pub enum NetworkCommand {
+    /// Make the operator's key and the network file, from the cards of the first nodes
+    Init(setup::Init),
+    /// Admit nodes, or record their new addresses
+    Admit(setup::Cards),
+    /// Print an invite for workers
+    Invite,
+    /// List, rotate and revoke the pass in invites
+    #[command(subcommand)]
+    Pass(passes::Command),
+    /// Show the network's settings, after changing any that are given
+    Set(setup::Settings),
+    /// Give a verdict, and then only the exceptions
+    Status {
+        /// Wait this long for every node to be ready and every move to end, such as 2m
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        wait: Option<Duration>,
+    },
+    /// Let a swarm with more than two bad disks serve again, at the risk of losing saved mail
+    AcceptLoss {
+        #[arg(value_parser = words::swarm)]
+        swarm: SwarmId,
+        /// Go ahead. Without this, it only says what may be lost
+        #[arg(long)]
+        yes: bool,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum SwarmCommand {
+    /// One line for each swarm
+    List,
+    /// A swarm's members and shards
+    Show {
+        #[arg(value_parser = words::swarm)]
+        swarm: SwarmId,
+    },
+}
 
 /// Commands under `node`.
 #[derive(Subcommand)]
-pub enum NodeCommand {}
-
-pub fn run(command: Command, _output: Output) -> anyhow::Result<()> {
-    match command {}
+pub enum NodeCommand {
+    /// One line for each node of a network
+    List(Folder),
+    /// What the directory knows of one node
+    Show {
+        #[command(flatten)]
+        folder: Folder,
+        #[arg(value_parser = words::node)]
+        node: NodeId,
+    },
+    /// Hand nodes' work to others, and say when they may be switched off
+    Retire {
+        #[command(flatten)]
+        selection: Selection,
+        /// Return as soon as it has begun
+        #[arg(long)]
+        no_wait: bool,
+        /// Keep the nodes after all
+        #[arg(long, conflicts_with = "no_wait")]
+        cancel: bool,
+    },
+    /// Say whether these nodes can all be stopped now without interrupting service
+    OkToStop(Selection),
+    /// Replace silent nodes now, without waiting for replace_after
+    DeclareLost(Selection),
 }
 
-pub fn run_node(command: NodeCommand, _output: Output) -> anyhow::Result<()> {
-    match command {}
+pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
+    block_on(async {
+        match command {
+            Command::Network { folder, command } => run_network(&folder, command, output).await,
+            Command::Swarm { folder, command: SwarmCommand::List } => {
+                swarms::list(folder.open()?, output).await
+            }
+            Command::Swarm { folder, command: SwarmCommand::Show { swarm } } => {
+                swarms::show(folder.open()?, swarm, output).await
+            }
+            Command::Check(folder) => check::run(folder.open()?, output).await,
+        }
+    })
+}
+
+async fn run_network(folder: &Folder, command: NetworkCommand, output: Output) -> anyhow::Result<()> {
+    match command {
+        NetworkCommand::Init(init) => setup::init(&folder.dir, init, output),
+        NetworkCommand::Admit(cards) => setup::admit(folder.open()?, &cards, output).await,
+        NetworkCommand::Invite => passes::invite(folder.open()?, output).await,
+        NetworkCommand::Pass(command) => passes::run(folder.open()?, command, output).await,
+        NetworkCommand::Set(settings) => setup::set(folder.open()?, settings, output).await,
+        NetworkCommand::Status { wait } => health::status(folder.open()?, wait, output).await,
+        NetworkCommand::AcceptLoss { swarm, yes } => {
+            swarms::accept_loss(folder.open()?, swarm, yes, output).await
+        }
+    }
+}
+
+pub fn run_node(command: NodeCommand, output: Output) -> anyhow::Result<()> {
+    block_on(async {
+        match command {
+            NodeCommand::List(folder) => nodes::list(folder.open()?, output).await,
+            NodeCommand::Show { folder, node } => nodes::show(folder.open()?, node, output).await,
+            NodeCommand::Retire { selection, cancel: true, .. } => {
+                nodes::cancel_retire(&selection, output).await
+            }
+            NodeCommand::Retire { selection, no_wait, .. } => {
+                nodes::retire(&selection, !no_wait, output).await
+            }
+            NodeCommand::OkToStop(selection) => nodes::ok_to_stop(&selection, output).await,
+            NodeCommand::DeclareLost(selection) => nodes::declare_lost(&selection, output).await,
+        }
+    })
 }

@@ -1,0 +1,227 @@
+//! `check`: a canary goes to every swarm through real onions and is read back through another member.
+//!
+//! It builds its own onions rather than use the client, whose retries and spare routes would hide what it is looking for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow, bail};
+use rand::seq::{IndexedRandom, IteratorRandom};
+use serde_json::json;
+use swarmpost_base::padding::padded_len;
+use swarmpost_base::{MailboxId, MessageId, NodeId, ShardId, SigningKey, SwarmId, system_random};
+use swarmpost_map::{Contact, Map, Pass};
+use swarmpost_net::{Dialer, GuardEvent, GuardLink};
+use swarmpost_onion::{Hop, Path};
+use swarmpost_wire::link::{Down, Hello, LinkId, Notice, StreamId};
+use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemKind, Lane, NotSaved, Op, Reply, Request};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
+
+use super::{passes, session::Session, words};
+use crate::{exit::Exit, output::Output};
+
+const SWARMS_AT_ONCE: usize = 32;
+/// Each takes a new guard, middle and member, so that a node which is merely restarting fails no swarm.
+const ATTEMPTS: u32 = 5;
+/// Gaps grow from this, and add up to more than the five seconds that a saved message may take to be visible.
+const RETRY_STEP: Duration = Duration::from_millis(200);
+
+pub async fn run(mut session: Session, output: Output) -> anyhow::Result<()> {
+    let network = session.network().await?;
+    if !network.roster.founded {
+        return Err(Exit::Unhealthy.because("the network is not founded yet; see `swarmpost network status`"));
+    }
+    let pass = passes::newest_pass(&session, &network);
+    let mut prober = Prober { map: network.map, pass, patience: session.timeout / ATTEMPTS };
+    let silent_relays = prober.drop_silent_relays().await;
+    if !silent_relays.is_empty() {
+        let text = format!("- relays that let no worker in: {}", words::some(&silent_relays));
+        output.result("relays_silent", &json!({ "nodes": silent_relays }), text)?;
+    }
+    let prober = Arc::new(prober);
+    let turns = Arc::new(Semaphore::new(SWARMS_AT_ONCE));
+    let mut probes = JoinSet::new();
+    for (swarm, key) in canary_keys(&prober.map, &session.operator.key) {
+        let (prober, turns) = (prober.clone(), turns.clone());
+        probes.spawn(async move {
+            let _turn = turns.acquire().await;
+            (swarm, prober.probe(&key).await)
+        });
+    }
+    let outcomes: BTreeMap<_, _> = probes.join_all().await.into_iter().collect();
+    let mut waits = Vec::new();
+    for (swarm, outcome) in &outcomes {
+        match outcome {
+            Ok(wait) => waits.push(wait.as_millis() as u64),
+            Err(error) => {
+                let fields = json!({ "swarm": swarm, "reason": format!("{error:#}") });
+                output.result("swarm_failed", &fields, format!("! {swarm}: {error:#}"))?;
+            }
+        }
+    }
+    waits.sort_unstable();
+    let (median, slowest) = (waits.get(waits.len() / 2), waits.last());
+    let timing = median
+        .zip(slowest)
+        .map(|(median, slowest)| format!(" A send took {median} ms, and {slowest} ms at most."));
+    output.result(
+        "check",
+        &json!({ "swarms": outcomes.len(), "passed": waits.len(), "median_ms": median, "slowest_ms": slowest }),
+        format!("{} of {} saved a canary and gave it back.{}", waits.len(), words::count(outcomes.len(), "swarm"), timing.unwrap_or_default()),
+    )?;
+    match outcomes.len() - waits.len() {
+        0 => Ok(()),
+        failed => Err(Exit::Unhealthy.because(format!("{} failed", words::count(failed, "swarm")))),
+    }
+}
+
+/// A mailbox in each swarm. They derive from the operator's key, so that repeated checks use the same few.
+fn canary_keys(map: &Map, operator: &SigningKey) -> BTreeMap<SwarmId, SigningKey> {
+    let mut keys = BTreeMap::new();
+    let swarms: BTreeSet<_> = map.shards.iter().map(|placement| placement.swarm).collect();
+    let mut seeds =
+        blake3::Hasher::new_derive_key("swarmpost canary 1").update(operator.seed()).finalize_xof();
+    while keys.len() < swarms.len() {
+        let mut seed = [0; 32];
+        seeds.fill(&mut seed);
+        let key = SigningKey::from_seed(seed);
+        keys.entry(map.placement(map.shard_of(&MailboxId(key.public()))).swarm).or_insert(key);
+    }
+    keys
+}
+
+struct Prober {
+    map: Map,
+    pass: Pass,
+    /// For one attempt.
+    patience: Duration,
+}
+
+impl Prober {
+    fn dial(&self, guard: Contact) -> (GuardLink, mpsc::Receiver<(LinkId, GuardEvent)>) {
+        let (sender, events) = mpsc::channel(16);
+        let hello = Hello { pass: self.pass, map_version: self.map.version };
+        (Dialer::default().dial(LinkId(0), guard, hello, sender), events)
+    }
+
+    /// Dials every relay, and takes those that give no welcome off the map, so that no swarm is blamed for them.
+    async fn drop_silent_relays(&mut self) -> Vec<NodeId> {
+        let mut dials = JoinSet::new();
+        for (&node, relay) in &self.map.relays {
+            let (link, mut events) = self.dial(relay.contact);
+            dials.spawn(tokio::time::timeout(self.patience, async move {
+                let _link = link;
+                while !matches!(events.recv().await?.1, GuardEvent::Notice(Notice::Welcome { .. })) {}
+                Some(node)
+            }));
+        }
+        let welcoming: BTreeSet<_> = dials.join_all().await.into_iter().flatten().flatten().collect();
+        self.map.relays.extract_if(.., |node, _| !welcoming.contains(node)).map(|(node, _)| node).collect()
+    }
+
+    /// How long the send took, connecting included.
+    async fn probe(&self, key: &SigningKey) -> anyhow::Result<Duration> {
+        let mailbox = MailboxId(key.public());
+        let shard = self.map.shard_of(&mailbox);
+        let body: Vec<u8> = rand::random_iter().take(padded_len(1)).collect();
+        let canary =
+            Item { id: MessageId(rand::random()), kind: ItemKind::Head { parts: 0 }, body: body.into() };
+
+        let saved = |replies: &[Reply]| match replies {
+            [Reply::Sent { saved: 1, .. }] => Ok(()),
+            [Reply::Sent { rest: Some(NotSaved::Refused(why)), .. }] => bail!("{why}"),
+            _ => bail!("the swarm could not say that it was saved"),
+        };
+        let (writer, wait, ()) =
+            self.insist(key, shard, None, Op::Send(vec![canary.clone()]), saved).await.context("send")?;
+
+        let fetch = Fetch {
+            lane: Lane::Main,
+            cursor: Cursor::new(&mailbox, Lane::Main, 0),
+            limit: None,
+            follow: false,
+        };
+        let found = |replies: &[Reply]| {
+            let number = replies.iter().find_map(|reply| match reply {
+                Reply::Page(page) => Some(
+                    page.after + page.expired + page.items.iter().position(|item| *item == canary)? as u64,
+                ),
+                _ => None,
+            });
+            number.context("the canary was saved but has not been served")
+        };
+        let (_, _, before) =
+            self.insist(key, shard, Some(writer), Op::Fetch(fetch), found).await.context("fetch")?;
+
+        // Dropping earlier checks' canaries keeps the next fetch short.
+        let tidy = Op::Drop(Cursor::new(&mailbox, Lane::Main, before));
+        self.insist(key, shard, None, tidy, |_| Ok(())).await.context("drop")?;
+        Ok(wait)
+    }
+
+    /// Tries `op` through one member after another, apart from `avoid`, until `judge` accepts the replies.
+    async fn insist<T>(
+        &self,
+        key: &SigningKey,
+        shard: ShardId,
+        avoid: Option<NodeId>,
+        op: Op,
+        judge: impl Fn(&[Reply]) -> anyhow::Result<T>,
+    ) -> anyhow::Result<(NodeId, Duration, T)> {
+        let request = Request { mailbox: MailboxId(key.public()), op };
+        let mut members: Vec<_> =
+            self.map.members(shard).sample(&mut rand::rng(), usize::MAX).copied().collect();
+        members.retain(|member| Some(*member) != avoid);
+        let mut trouble = anyhow!("the swarm has no members");
+        for (&member, attempt) in members.iter().cycle().zip(1..=ATTEMPTS) {
+            tokio::time::sleep(RETRY_STEP * (attempt - 1).pow(2)).await;
+            let start = Instant::now();
+            let replies = tokio::time::timeout(self.patience, self.exchange(key, member, &request)).await;
+            match replies.unwrap_or_else(|_| Err(anyhow!("no answer"))).and_then(|replies| judge(&replies)) {
+                Ok(found) => return Ok((member, start.elapsed(), found)),
+                Err(error) => trouble = error.context(format!("attempt {attempt}, through {member}")),
+            }
+        }
+        Err(trouble)
+    }
+
+    /// One onion, by a guard and a middle drawn at random.
+    async fn exchange(
+        &self,
+        key: &SigningKey,
+        member: NodeId,
+        request: &Request,
+    ) -> anyhow::Result<Vec<Reply>> {
+        let (map, mut random) = (&self.map, system_random());
+        let guard = map.relays.values().choose(&mut random).context("there is no relay")?;
+        let middles = map.relays.iter().filter(|(_, relay)| relay.host != guard.host);
+        let (&middle, _) = middles.choose(&mut random).context("relays are on one host only")?;
+        let hop = |node| Hop::from_map(map, node).with_context(|| format!("{node} has no onion key"));
+        let owner = request.op.is_owner_only().then_some(key);
+        let path = Path { middle: hop(middle)?, member: hop(member)? };
+        let (onion, mut reader) = swarmpost_onion::seal(request, owner, &[path], false, &mut random)?;
+
+        let (link, mut events) = self.dial(guard.contact);
+        link.open(StreamId(0), onion);
+        let (mut replies, at) = (Vec::new(), guard.contact.address);
+        while !reader.ended() {
+            match events.recv().await.context("the link ended")?.1 {
+                GuardEvent::Down(_, Down::Reply { route, sealed, .. }) => {
+                    replies.extend(reader.read(route, &sealed)?)
+                }
+                GuardEvent::Down(_, Down::Broken(why)) => {
+                    bail!("the guard at {at} could not use {middle}: {why:?}")
+                }
+                GuardEvent::Notice(Notice::BadPass) => bail!("the guard at {at} refused the pass"),
+                GuardEvent::Closed(error) => bail!("the guard at {at}: {error}"),
+                _ => {}
+            }
+        }
+        match replies.last() {
+            Some(Reply::Declined(why)) => bail!("{why}"),
+            _ => Ok(replies),
+        }
+    }
+}

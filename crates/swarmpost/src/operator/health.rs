@@ -1,0 +1,230 @@
+//! `network status`: a verdict, and then only the exceptions, so that any fleet fits one screen.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+use serde_json::json;
+use swarmpost_base::limits::RELAY_HOSTS_MIN;
+use swarmpost_directory::admin::{NodeStatus, Status};
+use swarmpost_map::{NodeRole, NodeState};
+
+use super::{session::Session, swarms, words};
+use crate::{exit::Exit, output::Output};
+
+const LOOK_GAP: Duration = Duration::from_millis(250);
+const WAITING_SWARMS_SHOWN_MAX: usize = 5;
+const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
+const FREE_BYTES_MIN: u64 = 1_000_000_000;
+/// A node needs room for a quarter more than it holds, which is as uneven as the planner lets swarms get.
+const HEADROOM_DIVISOR: u64 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Verdict {
+    /// Some mail is being refused.
+    Failing,
+    /// Mail flows, but the operator should act.
+    Degraded,
+    Healthy,
+}
+
+#[derive(Debug, Serialize)]
+struct Finding {
+    /// The best verdict that the network can get while this holds.
+    verdict: Verdict,
+    kind: &'static str,
+    message: String,
+}
+
+#[derive(Default)]
+struct Findings(Vec<Finding>);
+
+impl Findings {
+    fn of(status: &Status) -> Self {
+        let mut findings = Self::default();
+        findings.add_service(status);
+        findings.add_swarms(status);
+        findings.add_nodes(status);
+        findings.0.sort_by_key(|finding| finding.verdict);
+        findings
+    }
+
+    fn add(&mut self, verdict: Verdict, kind: &'static str, message: String) {
+        self.0.push(Finding { verdict, kind, message });
+    }
+
+    /// One line for all of `items`, if there are any.
+    fn add_list(
+        &mut self,
+        verdict: Verdict,
+        kind: &'static str,
+        lead: &str,
+        items: impl Iterator<Item = String>,
+    ) {
+        let items: Vec<_> = items.collect();
+        if !items.is_empty() {
+            self.add(verdict, kind, format!("{lead}: {}", words::some(items)));
+        }
+    }
+
+    fn add_service(&mut self, status: &Status) {
+        if let Some(awaited) = &status.founding_waits_for {
+            return self.add(Verdict::Failing, "founding", format!("not founded yet: waiting for {awaited}"));
+        }
+        if status.suspects_itself {
+            let message =
+                "over a third of the fleet is silent, so the directory replaces nobody; check its own links";
+            self.add(Verdict::Degraded, "self_doubt", message.to_owned());
+        }
+        let relay_hosts = status.ready_relay_hosts(&[]);
+        if relay_hosts < RELAY_HOSTS_MIN - 1 {
+            let verdict = if relay_hosts < 2 { Verdict::Failing } else { Verdict::Degraded };
+            self.add(verdict, "relays", format!("only {} relaying", words::count(relay_hosts, "host")));
+        }
+        let signers_up =
+            status.signers.iter().filter(|node| status.node(**node).is_some_and(|node| node.up)).count();
+        if signers_up <= status.signers.len() / 2 + 1 {
+            let message = format!(
+                "the directory has no node to spare: {signers_up} of {} are up",
+                status.signers.len()
+            );
+            self.add(Verdict::Degraded, "directory", message);
+        }
+    }
+
+    fn add_swarms(&mut self, status: &Status) {
+        let swarms = swarms::all(status);
+        let mut waiting =
+            swarms.iter().filter(|(_, swarm)| status.founded && swarm.waiting().next().is_some());
+        for (id, swarm) in waiting.by_ref().take(WAITING_SWARMS_SHOWN_MAX) {
+            let (count, all, why) = (swarm.waiting().count(), swarm.shards.len(), swarm.why_waiting());
+            self.add(
+                Verdict::Failing,
+                "waiting",
+                format!("{id} refuses mail for {count} of {all} shards: {why}"),
+            );
+        }
+        self.add_list(
+            Verdict::Failing,
+            "waiting",
+            "also refusing mail",
+            waiting.map(|(id, _)| id.to_string()),
+        );
+        let at_risk = swarms.iter().filter(|(_, swarm)| swarm.spare_members() == Some(0));
+        self.add_list(
+            Verdict::Degraded,
+            "at_risk",
+            "no member to spare",
+            at_risk.map(|(id, _)| id.to_string()),
+        );
+
+        let moves: Vec<_> = status.shards.iter().filter_map(|shard| shard.moving.as_ref()).collect();
+        if !moves.is_empty() {
+            let started = moves.iter().filter(|change| change.started).count();
+            let left = words::bytes(moves.iter().map(|change| change.bytes_left).sum());
+            let message = format!(
+                "{} moving, {} queued, {left} to copy",
+                words::count(started, "shard"),
+                moves.len() - started
+            );
+            self.add(Verdict::Healthy, "moving", message);
+        }
+        let hot = status.shards.iter().filter(|shard| shard.hot);
+        let hot = hot
+            .map(|shard| format!("{} in {} ({:.0}/s)", shard.shard, shard.swarm, shard.requests_per_second));
+        self.add_list(Verdict::Healthy, "hot", "hot", hot);
+    }
+
+    fn add_nodes(&mut self, status: &Status) {
+        use Verdict::{Degraded, Healthy};
+        let mut list = |verdict, kind, lead, pick: &dyn Fn(&NodeStatus) -> Option<String>| {
+            self.add_list(verdict, kind, lead, status.nodes.iter().filter_map(pick));
+        };
+        let name = |node: &NodeStatus, wanted: bool| wanted.then(|| node.node.to_string());
+        let lost = |node: &NodeStatus| node.state == NodeState::Lost;
+        list(Degraded, "disk", "short of disk", &|node| {
+            let least = (node.stored_bytes / HEADROOM_DIVISOR).max(FREE_BYTES_MIN);
+            let free = node.free_bytes.filter(|&free| node.up && free < least)?;
+            Some(format!("{} ({} free)", node.node, words::bytes(free)))
+        });
+        list(Degraded, "clock", "wrong clock", &|node| {
+            let error = Duration::from_millis(node.clock_error_ms.unsigned_abs());
+            let way = if node.clock_error_ms > 0 { "fast" } else { "slow" };
+            (node.up && error > CLOCK_ERROR_MAX)
+                .then(|| format!("{} ({} {way})", node.node, words::time(error)))
+        });
+        list(Degraded, "unreplaced", "lost and not yet replaced", &|node| {
+            name(node, lost(node) && node.shards_held > 0)
+        });
+        list(Healthy, "lost", "lost (retire them to forget them)", &|node| {
+            name(node, lost(node) && node.shards_held == 0)
+        });
+        list(Healthy, "away", "away", &|node| {
+            (!node.up && !lost(node)).then(|| format!("{} ({})", node.node, words::time(node.silent_for)))
+        });
+        list(Healthy, "not_ready", "not ready", &|node| name(node, status.founded && node.up && !node.ready));
+        list(Healthy, "retiring", "retiring", &|node| name(node, node.state == NodeState::Retiring));
+        list(Healthy, "spare", "in no swarm", &|node| {
+            let working = node.role == NodeRole::Storage && node.state == NodeState::Active && node.up;
+            name(node, status.founded && working && node.swarm.is_none())
+        });
+
+        let mut releases = BTreeMap::<&str, usize>::new();
+        for release in status.nodes.iter().filter(|node| node.up).filter_map(|node| node.release.as_deref()) {
+            *releases.entry(release).or_default() += 1;
+        }
+        if releases.len() > 1 {
+            let releases = releases.iter().map(|(release, count)| format!("{release} on {count}"));
+            self.add_list(Healthy, "releases", "mixed releases", releases);
+        }
+    }
+}
+
+pub async fn status(mut session: Session, wait: Option<Duration>, output: Output) -> anyhow::Result<()> {
+    let start = Instant::now();
+    let mut status = session.status().await?;
+    while !(status.ready && status.settled) && wait.is_some_and(|wait| start.elapsed() < wait) {
+        tokio::time::sleep(LOOK_GAP).await;
+        status = session.status().await?;
+    }
+    let Findings(findings) = Findings::of(&status);
+    let verdict = findings.first().map_or(Verdict::Healthy, |worst| worst.verdict);
+    let with = |role| status.nodes.iter().filter(|node| node.role == role).count();
+    let (relays, storage, directory) =
+        (with(NodeRole::Relay), with(NodeRole::Storage), with(NodeRole::Directory));
+    let bytes: u64 = status.shards.iter().map(|shard| shard.bytes).sum();
+    let mut lines = vec![format!(
+        "{verdict:?}: {}, {} in {}, {}. {} in {}.",
+        words::count(relays, "relay"),
+        words::count(storage, "storage node"),
+        words::count(status.swarms.len(), "swarm"),
+        words::count(directory, "directory node"),
+        words::bytes(bytes),
+        words::count(status.shards.len(), "shard"),
+    )];
+    lines.extend(findings.iter().map(|finding| {
+        format!("{} {}", if finding.verdict == Verdict::Healthy { '-' } else { '!' }, finding.message)
+    }));
+    let fields = json!({
+        "verdict": verdict,
+        "ready": status.ready,
+        "settled": status.settled,
+        "version": status.version,
+        "relays": relays,
+        "storage_nodes": storage,
+        "directory_nodes": directory,
+        "swarms": status.swarms.len(),
+        "shards": status.shards.len(),
+        "bytes": bytes,
+        "findings": findings,
+    });
+    output.result("network_status", &fields, lines.join("\n"))?;
+    if verdict != Verdict::Healthy {
+        Err(Exit::Unhealthy.because("the network needs attention"))
+    } else if wait.is_some() && !(status.ready && status.settled) {
+        Err(Exit::Unhealthy.because("the network did not settle in time"))
+    } else {
+        Ok(())
+    }
+}

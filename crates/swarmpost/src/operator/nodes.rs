@@ -1,0 +1,224 @@
+//! The operator's commands for single nodes and hosts.
+
+use std::time::{Duration, Instant};
+
+use clap::Args;
+use serde_json::{Value, json};
+use swarmpost_base::NodeId;
+use swarmpost_directory::admin::{NodeStatus, Request, Status};
+use swarmpost_map::{NodeRole, NodeState};
+
+use super::session::{Folder, Session};
+use super::words;
+use crate::{exit::Exit, output::Output};
+
+const LOOK_GAP: Duration = Duration::from_secs(1);
+/// How long a retirement may make no progress before the operator is told why.
+const STALL: Duration = Duration::from_secs(20);
+
+#[derive(Args)]
+pub struct Selection {
+    #[command(flatten)]
+    folder: Folder,
+    /// Nodes, such as n12
+    #[arg(value_parser = words::node, required_unless_present = "host")]
+    nodes: Vec<NodeId>,
+    /// Every node on this host
+    #[arg(long, value_name = "NAME")]
+    host: Vec<String>,
+}
+
+impl Selection {
+    async fn open(&self) -> anyhow::Result<(Session, Vec<NodeId>)> {
+        let (mut session, mut nodes) = (self.folder.open()?, self.nodes.clone());
+        if !self.host.is_empty() {
+            let status = session.status().await?;
+            if let Some(host) =
+                self.host.iter().find(|host| status.nodes.iter().all(|node| node.host != **host))
+            {
+                return Err(
+                    Exit::BadInput.because(format!("there is no host {host}; see `swarmpost node list`"))
+                );
+            }
+            nodes.extend(
+                status.nodes.iter().filter(|node| self.host.contains(&node.host)).map(|node| node.node),
+            );
+        }
+        nodes.sort_unstable();
+        nodes.dedup();
+        Ok((session, nodes))
+    }
+}
+
+/// A few words on how a node stands.
+pub fn condition(node: &NodeStatus) -> String {
+    let presence = match (node.up, node.ready) {
+        (true, true) => "ready".to_owned(),
+        (true, false) => "not ready".to_owned(),
+        (false, _) => format!("silent for {}", words::time(node.silent_for)),
+    };
+    match node.state {
+        NodeState::Active => presence,
+        NodeState::Retiring => format!("retiring, {presence}"),
+        NodeState::Lost => "lost".to_owned(),
+    }
+}
+
+pub fn line(node: &NodeStatus) -> String {
+    let swarm = node.swarm.map(|swarm| swarm.to_string()).unwrap_or_default();
+    let address = node.address.to_string();
+    format!(
+        "{:<6} {:<9} {:<16} {address:<21} {swarm:<9} {}",
+        node.node,
+        node.role,
+        node.host,
+        condition(node)
+    )
+}
+
+pub fn fields(node: &NodeStatus) -> Value {
+    json!({
+        "node": node.node,
+        "role": node.role,
+        "state": node.state,
+        "host": node.host,
+        "address": node.address,
+        "swarm": node.swarm,
+        "up": node.up,
+        "ready": node.ready,
+        "silent_seconds": node.silent_for.as_secs(),
+        "release": node.release,
+        "clock_error_ms": node.clock_error_ms,
+        "free_bytes": node.free_bytes,
+        "stored_bytes": node.stored_bytes,
+        "shards": node.shards_held,
+    })
+}
+
+fn find(status: &Status, node: NodeId) -> anyhow::Result<&NodeStatus> {
+    status
+        .node(node)
+        .ok_or_else(|| Exit::BadInput.because(format!("there is no node {node}; see `swarmpost node list`")))
+}
+
+pub async fn list(mut session: Session, output: Output) -> anyhow::Result<()> {
+    session.status().await?.nodes.iter().try_for_each(|node| output.result("node", &fields(node), line(node)))
+}
+
+pub async fn show(mut session: Session, node: NodeId, output: Output) -> anyhow::Result<()> {
+    let status = session.status().await?;
+    let shown = find(&status, node)?;
+    let mut rows = vec![
+        ("node", format!("{node}, {} on {}", shown.role, shown.host)),
+        ("address", shown.address.to_string()),
+        ("condition", condition(shown)),
+    ];
+    rows.extend(shown.release.clone().map(|release| ("release", release)));
+    rows.extend(shown.free_bytes.map(|free| {
+        ("disk", format!("{} stored, {} free", words::bytes(shown.stored_bytes), words::bytes(free)))
+    }));
+    rows.extend(
+        shown.up.then(|| ("clock", format!("{:+} ms from the fleet's median", shown.clock_error_ms))),
+    );
+    if shown.role == NodeRole::Storage {
+        let led = status.shards.iter().filter(|shard| shard.leader == Some(node)).count();
+        rows.push(("swarm", shown.swarm.map_or("none".to_owned(), |swarm| swarm.to_string())));
+        rows.push(("shards", format!("holds {}, leads {led}", shown.shards_held)));
+    }
+    if shown.role == NodeRole::Directory {
+        let signs = if status.signers.contains(&node) { "signs maps" } else { "does not sign maps" };
+        rows.push((
+            "directory",
+            format!("{}, {signs}", if status.leader == node { "leads" } else { "follows" }),
+        ));
+    }
+    rows.push((
+        "ok to stop",
+        status.why_not_stop(&[node]).map_or("yes".to_owned(), |why| format!("no: {why}")),
+    ));
+    let lines: Vec<_> = rows.iter().map(|(name, value)| format!("{name:<11} {value}")).collect();
+    output.result("node", &fields(shown), lines.join("\n"))
+}
+
+pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow::Result<()> {
+    let (mut session, mut nodes) = selection.open().await?;
+    session.ask(Request::Retire(nodes.clone())).await?;
+    if !wait {
+        let text = format!("Retiring {}. Run this without --no-wait to follow it.", words::some(&nodes));
+        return output.result("retiring", &json!({ "nodes": nodes }), text);
+    }
+    let (mut shown, mut since, mut explained) = (None, Instant::now(), false);
+    loop {
+        let status = session.status().await?;
+        for node in nodes.extract_if(.., |node| status.node(*node).is_none()) {
+            output.result(
+                "retired",
+                &json!({ "node": node }),
+                format!("{node} is retired and may be switched off."),
+            )?;
+        }
+        if nodes.is_empty() {
+            return Ok(());
+        }
+        if let Some(kept) =
+            nodes.iter().find(|node| status.node(**node).is_some_and(|node| node.state == NodeState::Active))
+        {
+            return Err(Exit::Refused.because(format!("the retirement of {kept} was cancelled")));
+        }
+        let held =
+            status.shards.iter().filter(|shard| shard.copies.iter().any(|copy| nodes.contains(&copy.node)));
+        let bytes_left: u64 = held.clone().filter_map(|shard| Some(shard.moving.as_ref()?.bytes_left)).sum();
+        let progress = (held.clone().count(), bytes_left);
+        if shown.replace(progress) != Some(progress) {
+            (since, explained) = (Instant::now(), false);
+            let text = format!(
+                "Retiring: {} to hand over, {} to copy.",
+                words::count(progress.0, "shard"),
+                words::bytes(bytes_left)
+            );
+            output.notice("progress", &json!({ "shards_left": progress.0, "bytes_left": bytes_left }), text);
+        } else if since.elapsed() > STALL && !std::mem::replace(&mut explained, true) {
+            let leaderless: Vec<_> =
+                held.filter(|shard| shard.leader.is_none()).map(|shard| shard.shard).collect();
+            let silent = status.nodes.iter().filter(|node| !node.up && node.state != NodeState::Lost);
+            let silent: Vec<_> = silent.map(|node| node.node).collect();
+            output.note(match (leaderless.is_empty(), silent.is_empty()) {
+                (false, _) => format!("Stalled: {} without a leader.", words::some(leaderless)),
+                (_, false) => format!("Stalled, perhaps on silent nodes: {}.", words::some(silent)),
+                _ => "Stalled: check the receiving nodes' free space with `swarmpost network status`."
+                    .to_owned(),
+            });
+        }
+        tokio::time::sleep(LOOK_GAP).await;
+    }
+}
+
+pub async fn cancel_retire(selection: &Selection, output: Output) -> anyhow::Result<()> {
+    let (mut session, nodes) = selection.open().await?;
+    session.ask(Request::CancelRetire(nodes.clone())).await?;
+    output.result("kept", &json!({ "nodes": nodes }), format!("Keeping {}.", words::some(&nodes)))
+}
+
+pub async fn ok_to_stop(selection: &Selection, output: Output) -> anyhow::Result<()> {
+    let (mut session, nodes) = selection.open().await?;
+    let status = session.status().await?;
+    nodes.iter().try_for_each(|&node| find(&status, node).map(drop))?;
+    match status.why_not_stop(&nodes) {
+        Some(why) => Err(Exit::Unhealthy.because(format!("do not stop {} now: {why}", words::some(&nodes)))),
+        None => output.result(
+            "ok_to_stop",
+            &json!({ "nodes": nodes }),
+            format!("{} may be stopped.", words::some(&nodes)),
+        ),
+    }
+}
+
+pub async fn declare_lost(selection: &Selection, output: Output) -> anyhow::Result<()> {
+    let (mut session, nodes) = selection.open().await?;
+    session.ask(Request::DeclareLost(nodes.clone())).await?;
+    let text = format!(
+        "Declared lost: {}. A node that comes back rejoins, unless it is retired.",
+        words::some(&nodes)
+    );
+    output.result("lost", &json!({ "nodes": nodes }), text)
+}

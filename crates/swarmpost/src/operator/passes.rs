@@ -1,0 +1,62 @@
+//! Invites, and the pass that they carry.
+
+use clap::Subcommand;
+use serde_json::json;
+use swarmpost_directory::admin::Request;
+use swarmpost_map::{Network, Pass, PassRecord};
+
+use super::session::Session;
+use crate::{exit::Exit, output::Output};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// The passes that guards accept
+    List,
+    /// Start a new pass and print its invite. Earlier passes work until they are revoked
+    Rotate,
+    /// Shut out every worker whose invite has this pass
+    Revoke { number: u32 },
+}
+
+pub async fn run(mut session: Session, command: Command, output: Output) -> anyhow::Result<()> {
+    match command {
+        Command::List => {
+            let network = session.network().await?;
+            network.roster.passes.iter().try_for_each(|PassRecord { epoch, .. }| {
+                let newest = *epoch == newest_epoch(&network);
+                let text = format!("pass {epoch}{}", if newest { " (in new invites)" } else { "" });
+                output.result("pass", &json!({ "pass": epoch, "newest": newest }), text)
+            })
+        }
+        Command::Rotate => {
+            let old = newest_epoch(&session.network().await?);
+            session.ask(Request::AddPass(PassRecord::derive(&session.operator.key, old + 1))).await?;
+            output.note(format!(
+                "This invite has pass {}. Once workers have it, run `swarmpost network pass revoke {old}`.",
+                old + 1
+            ));
+            invite(session, output).await
+        }
+        Command::Revoke { number } => {
+            session.ask(Request::RevokePass(number)).await?;
+            output.result("revoked", &json!({ "pass": number }), format!("Pass {number} is revoked."))
+        }
+    }
+}
+
+pub async fn invite(mut session: Session, output: Output) -> anyhow::Result<()> {
+    let network = session.network().await?;
+    let invite = network.invite(newest_pass(&session, &network));
+    if invite.relays.is_empty() {
+        return Err(Exit::Unhealthy.because("no relay has started yet; see `swarmpost network status`"));
+    }
+    output.result("invite", &json!({ "invite": invite.to_string(), "pass": newest_epoch(&network) }), invite)
+}
+
+pub fn newest_pass(session: &Session, network: &Network) -> Pass {
+    Pass::derive(&session.operator.key, newest_epoch(network))
+}
+
+fn newest_epoch(network: &Network) -> u32 {
+    network.roster.passes.last().map_or(0, |pass| pass.epoch)
+}

@@ -1,0 +1,107 @@
+//! One command's talk with the directory, which it retries through an election.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use clap::Args;
+use swarmpost_directory::admin::{AdminError, Request, Response, Status};
+use swarmpost_local::Operator;
+use swarmpost_map::{Network, NodeRole};
+use swarmpost_node::files::NETWORK_FILE;
+
+use crate::exit::Exit;
+
+const RETRY_GAP: Duration = Duration::from_millis(200);
+
+#[derive(Args)]
+pub struct Folder {
+    /// The operator's folder, with operator.key and network.toml
+    #[arg(long, global = true, env = "SWARMPOST_OPERATOR", default_value = ".", value_name = "FOLDER")]
+    pub dir: PathBuf,
+    /// How long to wait for each answer
+    #[arg(long, global = true, default_value = "20s", value_name = "TIME", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+pub struct Session {
+    pub operator: Operator,
+    pub timeout: Duration,
+    folder: PathBuf,
+}
+
+impl Folder {
+    pub fn open(&self) -> anyhow::Result<Session> {
+        let operator = Operator::open(&self.dir).map_err(|error| {
+            Exit::BadInput.because(format!("{error:#}; --dir names the operator's folder"))
+        })?;
+        Ok(Session { operator, timeout: self.timeout, folder: self.dir.clone() })
+    }
+}
+
+impl Session {
+    /// Asks for a change.
+    pub async fn ask(&mut self, request: Request) -> anyhow::Result<Response> {
+        self.persist(Exit::Unknown, async |operator| operator.ask(&request).await).await
+    }
+
+    /// The status, from a leader that has had the time to hear from every node.
+    pub async fn status(&mut self) -> anyhow::Result<Status> {
+        let start = Instant::now();
+        loop {
+            let status = self.persist(Exit::Unreachable, async |operator| operator.status().await).await?;
+            if !status.listening || start.elapsed() >= self.timeout {
+                return Ok(status);
+            }
+            tokio::time::sleep(RETRY_GAP).await;
+        }
+    }
+
+    /// The newest signed network. It comes from the leader if there is one, since other nodes may lag.
+    pub async fn network(&mut self) -> anyhow::Result<Network> {
+        self.persist(Exit::Unreachable, async |operator| {
+            operator.status().await.ok();
+            operator.network().await
+        })
+        .await
+    }
+
+    /// Lists today's directory in the network file, so that the file works after the first directory has gone.
+    pub async fn record_directory(&mut self) -> anyhow::Result<()> {
+        let network = self.network().await?;
+        let genesis = &mut self.operator.genesis;
+        let contacts = network.roster.with_role(NodeRole::Directory).map(|(_, record)| record.contact);
+        genesis.later_directory =
+            contacts.filter(|contact| genesis.nodes.iter().all(|card| card.contact != *contact)).collect();
+        let path = self.folder.join(NETWORK_FILE);
+        let write = || {
+            let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
+            draft.write_all(genesis.to_toml().as_bytes())?;
+            draft.as_file().set_permissions(path.metadata()?.permissions())?;
+            draft.as_file().sync_all()?;
+            anyhow::Ok(draft.persist(&path).map(drop)?)
+        };
+        write().with_context(|| format!("cannot update {}", path.display()))
+    }
+
+    async fn persist<T>(
+        &mut self,
+        on_silence: Exit,
+        mut attempt: impl AsyncFnMut(&mut Operator) -> Result<T, AdminError>,
+    ) -> anyhow::Result<T> {
+        let mut trouble = AdminError::Unavailable("no answer came in time".to_owned());
+        let attempts = async {
+            loop {
+                match attempt(&mut self.operator).await {
+                    Ok(answer) => return Ok(answer),
+                    Err(AdminError::Refused(reason)) => return Err(Exit::Refused.because(reason)),
+                    Err(error) => trouble = error,
+                }
+                tokio::time::sleep(RETRY_GAP).await;
+            }
+        };
+        let outcome = tokio::time::timeout(self.timeout, attempts).await;
+        outcome.unwrap_or_else(|_| Err(on_silence.because(format!("{trouble}. Mail does not depend on it."))))
+    }
+}

@@ -1,0 +1,171 @@
+//! The operator's commands for swarms.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde_json::{Value, json};
+use swarmpost_base::{NodeId, SwarmId};
+use swarmpost_directory::admin::{Request, ShardStatus, Status};
+use swarmpost_wire::report::CopyHealth;
+
+use super::{nodes, session::Session, words};
+use crate::{exit::Exit, output::Output};
+
+/// A swarm's planned members, and the shards that it serves now.
+#[derive(Default)]
+pub struct Swarm<'a> {
+    pub members: &'a [NodeId],
+    pub shards: Vec<&'a ShardStatus>,
+}
+
+pub fn all(status: &Status) -> BTreeMap<SwarmId, Swarm<'_>> {
+    let mut swarms = BTreeMap::<_, Swarm<'_>>::new();
+    status.swarms.iter().for_each(|swarm| swarms.entry(swarm.swarm).or_default().members = &swarm.members);
+    status.shards.iter().for_each(|shard| swarms.entry(shard.swarm).or_default().shards.push(shard));
+    swarms
+}
+
+fn find(status: &Status, swarm: SwarmId) -> anyhow::Result<Swarm<'_>> {
+    let missing = || Exit::BadInput.because(format!("there is no {swarm}; see `swarmpost swarm list`"));
+    all(status).remove(&swarm).ok_or_else(missing)
+}
+
+impl Swarm<'_> {
+    /// The shards that take no mail now.
+    pub fn waiting(&self) -> impl Iterator<Item = &ShardStatus> {
+        self.shards.iter().copied().filter(|shard| shard.leader.is_none() || shard.spare_voters < 0)
+    }
+
+    /// How many more members can stop before some shard does.
+    pub fn spare_members(&self) -> Option<i32> {
+        self.shards.iter().map(|shard| shard.spare_voters).min()
+    }
+
+    /// What keeps the waiting shards waiting.
+    pub fn why_waiting(&self) -> String {
+        let copies: Vec<_> = self.waiting().flat_map(|shard| &shard.copies).collect();
+        let absent: BTreeSet<_> =
+            copies.iter().filter(|copy| copy.health.is_none()).map(|copy| copy.node).collect();
+        let said = copies.iter().find_map(|copy| match &copy.health {
+            Some(CopyHealth::Waiting(reason)) => Some(format!("{} says: {reason}", copy.node)),
+            _ => None,
+        });
+        let absent = (!absent.is_empty()).then(|| format!("no copy reported by {}", words::some(absent)));
+        let reasons: Vec<_> = absent.into_iter().chain(said).collect();
+        if reasons.is_empty() { "an election is under way".to_owned() } else { reasons.join("; ") }
+    }
+
+    fn condition(&self) -> String {
+        match self.spare_members() {
+            _ if self.waiting().next().is_some() => format!("waiting: {}", self.why_waiting()),
+            None => "forming".to_owned(),
+            Some(_) if self.members.is_empty() => "dissolving".to_owned(),
+            Some(0) => "at risk: no member to spare".to_owned(),
+            Some(spare) => format!("{spare} to spare"),
+        }
+    }
+
+    fn bytes(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.bytes).sum()
+    }
+
+    fn line(&self, swarm: SwarmId) -> String {
+        let (members, shards) =
+            (words::count(self.members.len(), "member"), words::count(self.shards.len(), "shard"));
+        format!(
+            "{swarm:<9} {members}  {shards:>11}  {:>10}  {}",
+            words::bytes(self.bytes()),
+            self.condition()
+        )
+    }
+
+    fn fields(&self, swarm: SwarmId) -> Value {
+        json!({
+            "swarm": swarm,
+            "members": self.members,
+            "shards": self.shards.len(),
+            "shards_waiting": self.waiting().count(),
+            "spare_members": self.spare_members(),
+            "bytes": self.bytes(),
+        })
+    }
+}
+
+pub async fn list(mut session: Session, output: Output) -> anyhow::Result<()> {
+    let status = session.status().await?;
+    all(&status).iter().try_for_each(|(&id, swarm)| output.result("swarm", &swarm.fields(id), swarm.line(id)))
+}
+
+pub async fn show(mut session: Session, id: SwarmId, output: Output) -> anyhow::Result<()> {
+    let status = session.status().await?;
+    let swarm = find(&status, id)?;
+    output.result("swarm", &swarm.fields(id), swarm.line(id))?;
+    let holders = swarm.shards.iter().flat_map(|shard| &shard.copies).map(|copy| copy.node);
+    let members: BTreeSet<_> = holders.chain(swarm.members.iter().copied()).collect();
+    for node in members.into_iter().filter_map(|node| status.node(node)) {
+        output.result("node", &nodes::fields(node), format!("  {}", nodes::line(node)))?;
+    }
+    swarm
+        .shards
+        .iter()
+        .try_for_each(|shard| output.result("shard", shard, format!("  {}", shard_line(shard))))
+}
+
+fn shard_line(shard: &ShardStatus) -> String {
+    let leader = shard.leader.map_or("no leader".to_owned(), |leader| format!("led by {leader}"));
+    let behind = shard.copies.iter().filter(|copy| copy.health != Some(CopyHealth::Current));
+    let behind: Vec<_> = behind.map(|copy| copy.node).collect();
+    let remarks = [
+        shard.hot.then(|| "hot".to_owned()),
+        (!behind.is_empty()).then(|| format!("not current: {}", words::some(behind))),
+        shard.moving.as_ref().map(|change| {
+            let what = if change.to == shard.swarm {
+                "changing members".to_owned()
+            } else {
+                format!("moving to {}", change.to)
+            };
+            format!(
+                "{what}, {} left{}",
+                words::bytes(change.bytes_left),
+                if change.started { "" } else { ", queued" }
+            )
+        }),
+    ];
+    let remarks: Vec<_> = remarks.into_iter().flatten().collect();
+    let (bytes, load) = (words::bytes(shard.bytes), shard.requests_per_second);
+    format!("{:<10} {leader:<12} {bytes:>10} {load:>7.1}/s  {}", shard.shard, remarks.join("; "))
+        .trim_end()
+        .to_owned()
+}
+
+pub async fn accept_loss(
+    mut session: Session,
+    id: SwarmId,
+    confirmed: bool,
+    output: Output,
+) -> anyhow::Result<()> {
+    let status = session.status().await?;
+    let swarm = find(&status, id)?;
+    let shards: Vec<_> =
+        swarm.waiting().filter(|shard| shard.leader.is_none()).map(|shard| shard.shard).collect();
+    if shards.is_empty() {
+        return Err(
+            Exit::Refused.because(format!("every shard of {id} has a leader, so there is no loss to accept"))
+        );
+    }
+    let risk = format!(
+        "Saved mail in {} of {id} ({}; about {:.1}% of all mailboxes) is lost for good unless a running member holds it",
+        words::count(shards.len(), "shard"),
+        words::some(&shards),
+        100.0 * shards.len() as f64 / status.shards.len() as f64,
+    );
+    if !confirmed {
+        return Err(Exit::Refused.because(format!(
+            "{id} is waiting: {}.\nBring those nodes back if you can, or try `swarmpost node declare-lost`.\n\
+             {risk}. To accept that, add --yes.",
+            swarm.why_waiting()
+        )));
+    }
+    session.ask(Request::AcceptLoss(shards.clone())).await?;
+    let text = format!("Accepted. {risk}. Follow it with `swarmpost swarm show {id}`.");
+    output.result("loss_accepted", &json!({ "swarm": id, "shards": shards }), text)
+}

@@ -1,0 +1,48 @@
+//! Names and amounts, to and from text.
+
+use std::{fmt::Display, time::Duration};
+
+use indicatif::DecimalBytes;
+use swarmpost_base::{NodeId, SwarmId};
+
+const NAMED_MAX: usize = 8;
+
+pub fn node(text: &str) -> Result<NodeId, String> {
+    numbered("n", text).map(NodeId)
+}
+
+pub fn swarm(text: &str) -> Result<SwarmId, String> {
+    numbered("swarm", text).map(SwarmId)
+}
+
+fn numbered(prefix: &str, text: &str) -> Result<u32, String> {
+    let text = text.trim().to_ascii_lowercase();
+    text.strip_prefix(prefix)
+        .unwrap_or(&text)
+        .parse()
+        .map_err(|_| format!("expected a name such as {prefix}12"))
+}
+
+pub fn bytes(count: u64) -> String {
+    DecimalBytes(count).to_string()
+}
+
+/// To the second.
+pub fn time(duration: Duration) -> String {
+    humantime::format_duration(Duration::from_secs(duration.as_secs())).to_string()
+}
+
+/// "1 node", "2 nodes".
+pub fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+/// The first few, and how many more there are.
+pub fn some(all: impl IntoIterator<Item = impl Display>) -> String {
+    let mut all = all.into_iter();
+    let named: Vec<_> = all.by_ref().take(NAMED_MAX).map(|item| item.to_string()).collect();
+    match all.count() {
+        0 => named.join(", "),
+        more => format!("{} and {more} more", named.join(", ")),
+    }
+}
