@@ -1,0 +1,105 @@
+//! Numbers, reads and idle shards.
+
+use swarmpost_map::NodeRole;
+use swarmpost_wire::mail::Refusal;
+
+use crate::*;
+
+const DAY: Duration = Duration::from_hours(24);
+
+#[test]
+fn a_resend_through_any_member_and_any_leader_changes_nothing() {
+    let (mut world, mailbox, members @ [a, b, ..]) = swarm::<5>();
+    let item = [world.item(100)];
+    let sends = members.map(|member| world.begin_send(member, &mailbox, &item));
+    assert_eq!(sends.map(|send| world.finish_send(send)), [const { Sent::Saved }; 5]);
+    world.kill(a);
+    world.save(&mailbox, &item[0]);
+    assert_eq!(world.read(b, &mailbox).ids[1..], [item[0].id]);
+}
+
+#[test]
+fn a_duplicate_is_not_acknowledged_without_a_live_quorum() {
+    let (mut world, mailbox, [a, b, c, d, e]) = swarm();
+    let item = world.item(100);
+    world.save(&mailbox, &item);
+    world.partition(&[a, b], &[c, d, e]);
+    assert_ne!(world.send(a, &mailbox, &[item]), Sent::Saved);
+}
+
+#[test]
+fn a_member_that_is_cut_off_stops_saying_where_the_mailbox_ends() {
+    let (mut world, mailbox, [others @ .., e]) = swarm::<5>();
+    assert!(world.read(e, &mailbox).end);
+    world.partition(&[e], &others);
+    let item = world.item(100);
+    assert_eq!(world.send(others[0], &mailbox, &[item]), Sent::Saved);
+    assert_waits(&mut world, &mailbox, &[e]);
+}
+
+#[test]
+fn a_read_index_that_was_long_on_its_way_is_not_fresh() {
+    let (mut world, mailbox, [a, .., e]) = swarm::<5>();
+    world.delay(a, e, seconds(1));
+    world.begin_fetch(e, &mailbox, mailbox.cursor(0), None, false);
+    world.run(Duration::from_millis(500));
+    // The answer reaches a suspended machine, and nothing after it does.
+    world.set_paused(e, true);
+    let members = world.members(&mailbox);
+    world.filter_frames(move |from, to, _| to != e || !members.contains(&from));
+    world.save_many(&mailbox, 1);
+    world.run(seconds(6));
+    world.set_paused(e, false);
+    world.run(Duration::from_millis(50));
+    assert!(!world.fetch(e, &mailbox, mailbox.cursor(0), None).end);
+}
+
+#[test]
+fn a_cursor_ahead_of_a_slow_member_is_not_an_error() {
+    let (mut world, mailbox, [a, .., e]) = swarm::<5>();
+    world.read(e, &mailbox);
+    world.hold_jobs(e, true);
+    let items = [world.item(100), world.item(100)];
+    assert_eq!(world.send(a, &mailbox, &items), Sent::Saved);
+    assert_eq!(world.fetch(a, &mailbox, mailbox.cursor(0), Some(2)).next, 2);
+    let fetch = world.begin_fetch(e, &mailbox, mailbox.cursor(2), None, true);
+    world.run(Duration::from_millis(500));
+    world.hold_jobs(e, false);
+    world.run(seconds(1));
+    assert_eq!((world.fetched(fetch).ids, world.fetched(fetch).refusal), (vec![items[1].id], None));
+    assert_eq!(world.fetch(e, &mailbox, mailbox.cursor(4), None).refusal, Some(Refusal::FutureCursor));
+}
+
+#[test]
+fn a_member_that_joins_after_a_resent_message_expired_numbers_mail_like_the_rest() {
+    let (mut world, mailbox, [a, ..]) = swarm::<5>();
+    let early = world.item(100);
+    world.save(&mailbox, &early);
+    world.save_many(&mailbox, 20);
+    for leap in [DAY, 9 * DAY] {
+        world.leap(leap);
+        world.run(seconds(5));
+    }
+    world.save(&mailbox, &early);
+    let late = world.save_many(&mailbox, 2);
+    world.leap(7 * DAY);
+    world.wait_for("expiry", seconds(60), |world| world.read(a, &mailbox).expired == 22);
+
+    let newcomer = world.join(NodeRole::Storage);
+    world.run(seconds(5));
+    world.settle();
+    let fetched = world.read(newcomer, &mailbox);
+    assert_eq!((fetched.expired, fetched.ids), (22, late));
+    world.heal();
+}
+
+#[test]
+fn losing_a_node_wakes_every_idle_shard_that_it_led() {
+    let (mut world, _, [a, ..]) = swarm_in::<5>(Layout { shards: 24, ..Layout::default() });
+    world.run(seconds(30));
+    assert!(world.report(a).shards.iter().filter(|copy| copy.leads_in_term.is_some()).count() > 1);
+    world.power_cut(a);
+    world.wait_for("new leaders", seconds(2), |world| {
+        (0..24).all(|shard| world.leader(ShardId(shard)).is_some())
+    });
+}

@@ -1,0 +1,197 @@
+//! Members whose disks may have gone back in time.
+
+use swarmpost_directory::admin::Request;
+
+use crate::*;
+
+#[test]
+fn a_send_waits_for_three_fsyncs() {
+    let (mut world, mailbox, [a, _, c, d, e]) = swarm();
+    each(&mut world, &[c, d, e], |world, node| world.hold_jobs(node, true));
+    let item = world.item(100);
+    let send = world.begin_send(a, &mailbox, std::slice::from_ref(&item));
+    world.run(seconds(1));
+    assert_eq!((world.replies(send), world.holders(item.id).len()), (&[][..], 2));
+    world.hold_jobs(c, false);
+    assert_eq!(world.finish_send(send), Sent::Saved);
+}
+
+#[test]
+fn the_leaders_own_copy_counts_only_once_it_is_fsynced() {
+    let (mut world, mailbox, [a, _, _, d, e]) = swarm();
+    each(&mut world, &[a, d, e], |world, node| world.hold_jobs(node, true));
+    let item = world.item(100);
+    assert_ne!(world.send(a, &mailbox, &[item]), Sent::Saved);
+    world.heal();
+}
+
+#[test]
+fn a_member_with_an_old_or_empty_disk_does_not_help_elect_a_leader_that_lacks_saved_mail() {
+    for is_wiped in [false, true] {
+        let (mut world, mailbox, [a, b, c, d, e]) = swarm();
+        let backup = world.backup(c);
+        each(&mut world, &[d, e], World::kill);
+        let saved = world.save_many(&mailbox, 1);
+        each(&mut world, &[a, b], World::kill);
+        world.power_cut(c);
+        if is_wiped {
+            world.wipe(c)
+        } else {
+            world.roll_back(c, &backup)
+        }
+        each(&mut world, &[c, d, e], World::start);
+        assert_waits(&mut world, &mailbox, &[c, d, e]);
+
+        world.start(b);
+        assert_eq!(world.read(c, &mailbox).ids[1..2], saved);
+        world.heal();
+    }
+}
+
+/// The leader is cut off with `loyal` others. The rest save a message; then `turning` of them forget it and change sides.
+fn turn_back_to_an_old_leader<const N: usize>(loyal: usize, turning: usize) {
+    let (mut world, mailbox, members) = swarm::<N>();
+    let (old_side, new_side) = members.split_at(1 + loyal);
+    let (old_leader, (turncoats, steady)) = (members[0], new_side.split_at(turning));
+    let backups: Vec<_> = turncoats.iter().map(|node| world.backup(*node)).collect();
+    world.partition(old_side, new_side);
+    world.wait_for("a new leader", seconds(2), |world| world.leader(SHARD) != Some(old_leader));
+    let item = world.item(100);
+    assert_eq!(world.send(steady[0], &mailbox, std::slice::from_ref(&item)), Sent::Saved);
+
+    for (&node, backup) in turncoats.iter().zip(&backups) {
+        world.power_cut(node);
+        world.roll_back(node, backup);
+    }
+    world.partition(turncoats, steady);
+    world.rejoin(turncoats, old_side);
+    each(&mut world, turncoats, World::start);
+    world.run(Duration::from_millis(600));
+    assert!(
+        world.copy(old_leader, SHARD).unwrap().leads_in_term.is_some(),
+        "the schedule needs the old leader"
+    );
+    let rival = world.item(100);
+    let fetch = world.begin_fetch(old_leader, &mailbox, mailbox.cursor(0), None, false);
+    assert_ne!(world.send(old_leader, &mailbox, &[rival]), Sent::Saved, "the old leader counted a suspect");
+    assert!(!world.fetched(fetch).end, "a suspect confirmed a read");
+    assert_waits(&mut world, &mailbox, old_side);
+    world.heal();
+    assert_eq!(world.read(old_leader, &mailbox).ids[1], item.id);
+}
+
+#[test]
+fn catching_up_with_a_deposed_leader_does_not_make_a_suspect_current() {
+    turn_back_to_an_old_leader::<5>(1, 1);
+}
+
+#[test]
+fn an_unheard_old_leader_of_seven_cannot_count_two_rolled_back_members() {
+    turn_back_to_an_old_leader::<7>(1, 2);
+}
+
+#[test]
+fn current_members_earn_no_discount_beside_suspects() {
+    turn_back_to_an_old_leader::<7>(2, 2);
+}
+
+#[test]
+fn a_suspect_that_has_forgotten_leading_never_leads_that_term_again() {
+    let delay = Duration::from_millis(10);
+    let (mut world, _, [first, others @ ..]) =
+        swarm_in::<5>(Layout { node_delay: delay..delay, ..Layout::default() });
+    let backups = others.map(|node| world.backup(node));
+    world.kill(first);
+    world.wait_for("a leader", seconds(5), |world| world.leader(SHARD).is_some());
+    let leader = world.leader(SHARD).unwrap();
+    let term = world.copy(leader, SHARD).unwrap().leads_in_term;
+    // Its first entry is still on the wire, so its voters' logs are no better than the one that it goes back to.
+    each(&mut world, &others, World::kill);
+    world.power_cut(leader);
+    world.roll_back(leader, &backups[others.iter().position(|node| *node == leader).unwrap()]);
+    world.run(seconds(1));
+    each(&mut world, &others, World::start);
+    world.wait_for("a leader", seconds(10), |world| world.leader(SHARD).is_some());
+    assert!(world.copy(world.leader(SHARD).unwrap(), SHARD).unwrap().leads_in_term > term);
+    world.heal();
+}
+
+#[test]
+fn votes_do_not_add_up_across_a_long_wait() {
+    let (mut world, mailbox, members @ [a, b, c, d, e]) = swarm();
+    each(&mut world, &members, World::power_cut);
+    each(&mut world, &members[1..], World::start);
+    world.run(seconds(1));
+    world.hold_jobs(e, true);
+    world.start(a);
+    world.run(seconds(1));
+    world.partition(&[b], &[a, c, d, e]);
+    world.run(seconds(10));
+    world.hold_jobs(e, false);
+    assert!(!world.run_until(seconds(10), |world| world.leader(SHARD).is_some()));
+    assert_waits(&mut world, &mailbox, &[a]);
+    world.heal();
+}
+
+/// All lose power, two of the three that hold a message lose it too, and `silent` others stay off.
+fn recover_from_a_blackout<const N: usize>(silent: usize) {
+    let (mut world, mailbox, members) = swarm::<N>();
+    let (holders, rest) = members.split_at(N / 2 + 1);
+    let backup = world.backup(holders[0]);
+    each(&mut world, rest, World::kill);
+    let saved = world.save_many(&mailbox, 1);
+    each(&mut world, &members, World::power_cut);
+    world.roll_back(holders[0], &backup);
+    world.wipe(holders[1]);
+    let (needed, _) = members.split_at(N - silent);
+    each(&mut world, &needed[1..], World::start);
+    assert_waits(&mut world, &mailbox, &needed[2..3]);
+
+    world.start(needed[0]);
+    let started = world.time();
+    world.save_many(&mailbox, 1);
+    assert!(world.time() - started < seconds(10));
+    assert_eq!(world.read(holders[1], &mailbox).ids[1..2], saved);
+    world.heal();
+}
+
+#[test]
+fn a_blackout_with_two_bad_disks_heals_with_five_of_five_five_of_six_or_six_of_seven() {
+    recover_from_a_blackout::<5>(0);
+    recover_from_a_blackout::<6>(1);
+    recover_from_a_blackout::<7>(1);
+}
+
+#[test]
+fn after_a_blackout_a_member_that_never_returns_is_waited_for_until_it_is_declared_lost() {
+    let (mut world, mailbox, members @ [a, .., e]) = swarm();
+    each(&mut world, &members, World::power_cut);
+    world.destroy(e);
+    each(&mut world, &members, World::start);
+    assert_waits(&mut world, &mailbox, &[a]);
+    let health = world.copy(a, SHARD).unwrap().health;
+    assert!(matches!(&health, CopyHealth::Waiting(why) if why.contains(&e.to_string())), "{health:?}");
+
+    world.admin(Request::DeclareLost(vec![e])).unwrap();
+    world.save_many(&mailbox, 1);
+    assert_eq!(world.read(a, &mailbox).ids.len(), 2);
+}
+
+#[test]
+fn three_empty_disks_wait_for_the_operator_to_accept_the_loss() {
+    let (mut world, mailbox, members @ [a, b, c, d, _]) = swarm();
+    each(&mut world, &members, World::power_cut);
+    each(&mut world, &[a, b, c], World::wipe);
+    each(&mut world, &members, World::start);
+    assert_waits(&mut world, &mailbox, &[a, d]);
+    world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
+    world.heal();
+}
+
+#[test]
+fn empty_nodes_never_start_a_shard_because_the_map_names_them() {
+    let (mut world, mailbox, members) = swarm::<5>();
+    each(&mut world, &members, World::wipe);
+    each(&mut world, &members, World::start);
+    assert_waits(&mut world, &mailbox, &members);
+}
