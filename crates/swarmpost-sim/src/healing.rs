@@ -19,6 +19,7 @@ impl World {
         self.end_faults();
         self.settle();
         self.audit();
+        self.await_letters();
     }
 
     /// Ends every fault that can be ended, and starts every node. No time passes.
@@ -73,6 +74,18 @@ impl World {
             });
             let verdict = self.ledger.check_complete(mailbox.id, self.time());
             self.check(verdict);
+        }
+    }
+
+    /// Brings every worker online, and runs until all that they queued is saved and delivered.
+    pub fn await_letters(&mut self) {
+        self.workers().for_each(|worker| self.set_online(worker, true));
+        let is_done = self.run_until(HEALING_TIME_MAX, |world| {
+            world.run(LOOK_GAP);
+            world.overdue_letter().is_none()
+        });
+        if let Some(id) = self.overdue_letter().filter(|_| !is_done) {
+            self.fail(format!("healing: {id:?} is still not saved, or not delivered\n{}", self.describe()));
         }
     }
 

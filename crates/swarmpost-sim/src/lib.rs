@@ -28,10 +28,13 @@ mod node;
 mod operator;
 mod probe;
 mod seeds;
+mod worker;
+mod worker_link;
 mod world;
 
 pub use faults::Backup;
 pub use mail::{Fetched, Mailbox, Sent};
 pub use probe::Exchange;
 pub use seeds::{Outcome, Summary, Totals, run_seed, run_seeds};
+pub use worker::Worker;
 pub use world::{Layout, World};

@@ -7,7 +7,7 @@ use swarmpost_base::NodeId;
 use swarmpost_service::{Event, LinkAction, LinkEvent};
 use swarmpost_wire::link::{Down, Hello, LinkId, Notice, StreamId};
 
-use crate::{Exchange, World, copies::Witness};
+use crate::{Exchange, Worker, World, copies::Witness};
 
 /// How long either end of a dead link takes to give it up.
 const SILENCE_MAX: Duration = Duration::from_secs(20);
@@ -22,11 +22,14 @@ pub(crate) struct Links {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Owner {
     Probe(Exchange),
+    Worker(Worker),
 }
 
 /// What reaches the worker's end.
 pub(crate) enum Arrival {
     Notice(Notice),
+    /// The guard has the whole onion.
+    Delivered(StreamId),
     Down(StreamId, Down),
     Closed,
 }
@@ -35,7 +38,8 @@ struct Link {
     owner: Owner,
     guard: NodeId,
     /// Nothing gets through, and neither end has been told.
-    is_dead: bool,
+    dead_since: Option<Duration>,
+    received_bytes: u64,
     /// When the last frame arrives, for each direction (true is up) and stream.
     busy_until: BTreeMap<(bool, Option<StreamId>), Duration>,
 }
@@ -45,7 +49,10 @@ impl World {
     pub(crate) fn open_link(&mut self, owner: Owner, guard: NodeId, hello: Hello) -> LinkId {
         self.links.last += 1;
         let link = LinkId(self.links.last);
-        self.links.open.insert(link, Link { owner, guard, is_dead: false, busy_until: BTreeMap::new() });
+        self.links.open.insert(
+            link,
+            Link { owner, guard, dead_since: None, received_bytes: 0, busy_until: BTreeMap::new() },
+        );
         self.send_up(link, LinkEvent::Opened(hello));
         link
     }
@@ -62,6 +69,13 @@ impl World {
             if is_last {
                 world.links.open.remove(&link);
             }
+            if let LinkEvent::Onion(stream, _) = event
+                && world.is_awake(guard)
+            {
+                world.cross(link, (false, Some(stream)), false, move |world, owner, _| {
+                    world.reach_owner(owner, link, Arrival::Delivered(stream), None);
+                });
+            }
             world.deliver(guard, Event::Link(link, event), None);
         });
     }
@@ -74,6 +88,11 @@ impl World {
             LinkAction::Down(stream, frame) => {
                 self.cross(link, (false, Some(stream)), false, move |world, owner, guard| {
                     if let Down::Reply { sealed, .. } = &frame {
+                        world
+                            .links
+                            .open
+                            .entry(link)
+                            .and_modify(|link| link.received_bytes += sealed.len() as u64);
                         world.deliver(
                             guard,
                             Event::Link(link, LinkEvent::Drained(stream, sealed.len() as u32)),
@@ -111,8 +130,15 @@ impl World {
 
     /// Lets nothing more through `link`. Its ends find out only when it times out.
     pub(crate) fn silence_link(&mut self, link: LinkId) {
-        self.links.open.entry(link).and_modify(|link| link.is_dead = true);
+        let now = self.elapsed;
+        self.links.open.entry(link).and_modify(|link| link.dead_since = link.dead_since.or(Some(now)));
         self.after(SILENCE_MAX, move |world| world.break_link(link));
+    }
+
+    /// How long the link has been silent, and how many bytes it has brought.
+    pub(crate) fn link_health(&self, link: LinkId) -> Option<(Duration, u64)> {
+        let link = self.links.open.get(&link)?;
+        Some((link.dead_since.map_or(Duration::ZERO, |since| self.elapsed - since), link.received_bytes))
     }
 
     pub(crate) fn open_links(&self) -> Vec<LinkId> {
@@ -135,14 +161,15 @@ impl World {
         link.busy_until.retain(|_, until| *until >= now);
         link.busy_until.insert(lane, arrival);
         self.after(arrival - now, move |world| {
-            if let Some(&Link { owner, guard, is_dead: false, .. }) = world.links.open.get(&id) {
+            if let Some(&Link { owner, guard, dead_since: None, .. }) = world.links.open.get(&id) {
                 arrive(world, owner, guard);
             }
         });
     }
 
-    fn reach_owner(&mut self, owner: Owner, _link: LinkId, arrival: Arrival, witness: Option<Witness>) {
+    fn reach_owner(&mut self, owner: Owner, link: LinkId, arrival: Arrival, witness: Option<Witness>) {
         match owner {
+            Owner::Worker(worker) => self.reach_worker(worker, link, arrival, witness),
             Owner::Probe(exchange) => self.reach_probe(exchange, arrival, witness),
         }
     }

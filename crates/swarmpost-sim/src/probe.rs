@@ -4,7 +4,6 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use swarmpost_base::{NodeId, SigningKey};
-use swarmpost_map::Pass;
 use swarmpost_onion::{Hop, Path, ReadError, ReplyReader};
 use swarmpost_service::LinkEvent;
 use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, StreamId};
@@ -37,10 +36,7 @@ impl World {
         let open = self.choose_path(member).map(|(guard, path)| {
             let sealed = swarmpost_onion::seal(&request, owner, &[path], false, &mut self.random);
             let (onion, reader) = sealed.expect("the request fits in an onion");
-            let pass = Pass::derive(
-                &self.operator.key,
-                self.network.roster.passes.last().map_or(1, |pass| pass.epoch),
-            );
+            let pass = self.pass();
             let link = self.open_link(
                 Owner::Probe(exchange),
                 guard,
@@ -103,7 +99,7 @@ impl World {
     pub(crate) fn reach_probe(&mut self, exchange: Exchange, arrival: Arrival, witness: Option<Witness>) {
         let Some((_, reader)) = &mut self.probes[exchange.0].open else { return };
         match arrival {
-            Arrival::Notice(notice) => return tracing::trace!(?notice),
+            Arrival::Notice(_) | Arrival::Delivered(_) => return,
             Arrival::Down(_, Down::Spare) => {
                 self.fail("a guard used a spare route that it was not given".into())
             }

@@ -10,6 +10,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::{
     calls::Calls, ledger::Ledger, links::Links, network::Wires, node::Node, operator::Operator, probe::Probe,
+    worker::Device,
 };
 
 /// The true date when a world begins.
@@ -76,6 +77,7 @@ pub struct World {
     pub(crate) links: Links,
     pub(crate) operator: Operator,
     pub(crate) probes: Vec<Probe>,
+    pub(crate) devices: Vec<Device>,
     pub(crate) ledger: Ledger,
     /// Time that has been simulated.
     pub(crate) elapsed: Duration,
@@ -133,6 +135,7 @@ impl World {
             calls: Calls::default(),
             links: Links::default(),
             probes: Vec::new(),
+            devices: Vec::new(),
             elapsed: Duration::ZERO,
             leapt: Duration::ZERO,
             queue: BTreeMap::new(),
@@ -208,6 +211,7 @@ impl World {
         self.note(format_args!("leap {duration:?}"));
         self.leapt += duration;
         self.all_nodes().into_iter().for_each(|node| self.schedule_step(node, Duration::ZERO));
+        self.workers().for_each(|worker| self.schedule_worker(worker, Duration::ZERO));
     }
 
     /// Has `happening` run after `delay`.

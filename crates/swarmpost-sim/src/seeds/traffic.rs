@@ -1,27 +1,53 @@
 //! What workers do during a storm: send, send again, ask, page and follow, through any node.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use swarmpost_base::NodeId;
+use swarmpost_client::{Message, Receive};
 use swarmpost_map::NodeRole;
 use swarmpost_wire::mail::{Item, ItemKind, Op, Request};
 
-use crate::{Exchange, Mailbox, World};
+use crate::{Exchange, Mailbox, Worker, World};
 
 pub struct Traffic {
     pub mailboxes: Vec<Mailbox>,
     /// Each batch that has been sent, with its mailbox.
     batches: Vec<(Mailbox, Vec<Item>)>,
     exchanges: Vec<Exchange>,
+    workers: Vec<Worker>,
 }
 
 impl Traffic {
     pub fn new(world: &mut World) -> Self {
         let mailboxes = (0..world.layout.shards.min(3)).map(|_| world.mailbox()).collect();
-        Self { mailboxes, batches: Vec::new(), exchanges: Vec::new() }
+        let count = world.pick(&[0, 1, 2, 2]).unwrap_or_default();
+        let workers = (0..count).map(|_| world.add_worker()).collect();
+        Self { workers, mailboxes, batches: Vec::new(), exchanges: Vec::new() }
     }
 
     /// Starts one request.
     pub fn act(&mut self, world: &mut World) {
+        match world.pick(&self.workers).filter(|_| world.random.random_bool(0.35)) {
+            Some(worker) => self.work(world, worker),
+            None => self.probe(world),
+        }
+    }
+
+    fn work(&self, world: &mut World, worker: Worker) {
+        let to = world.pick(&self.workers).unwrap_or(worker);
+        let message = match world.random.random_range(0..40) {
+            0..3 => return world.crash_worker(worker),
+            3..5 => return world.set_online(worker, false),
+            5..11 => return world.set_online(worker, true),
+            11 => return world.set_receive(worker, Receive::Poll(Duration::from_secs(2))),
+            12 => Message::file("photo", vec![7; world.pick(&[9_000, 40_000]).unwrap_or_default()]),
+            _ => Message::text("Back on Tuesday."),
+        };
+        world.queue(worker, world.address(to), message);
+    }
+
+    fn probe(&mut self, world: &mut World) {
         let mailbox = world.pick(&self.mailboxes).expect("there are some");
         let recent = &self.batches[self.batches.len().saturating_sub(8)..];
         let exchange = match (world.random.random_range(0..20), world.pick(recent)) {

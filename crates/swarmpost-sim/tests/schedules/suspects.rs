@@ -164,7 +164,7 @@ fn a_blackout_with_two_bad_disks_heals_with_five_of_five_five_of_six_or_six_of_s
 
 #[test]
 fn after_a_blackout_a_member_that_never_returns_is_waited_for_until_it_is_declared_lost() {
-    let (mut world, mailbox, members @ [a, .., e]) = swarm();
+    let (mut world, mailbox, members @ [a, .., e]) = swarm::<5>();
     each(&mut world, &members, World::power_cut);
     world.destroy(e);
     each(&mut world, &members, World::start);

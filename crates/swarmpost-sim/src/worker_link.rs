@@ -1,0 +1,81 @@
+//! The driver between a worker's engine and its links.
+
+use std::time::Duration;
+
+use swarmpost_base::NodeId;
+use swarmpost_client::engine::{Input, Output};
+use swarmpost_service::LinkEvent;
+use swarmpost_wire::link::{Hello, LinkId};
+
+use crate::links::{Arrival, Owner};
+use crate::{Worker, World, copies::Witness, network::CONNECT_WAIT};
+
+impl World {
+    pub(crate) fn worker_acts(&mut self, worker: Worker, output: Output) {
+        let links = &mut self.devices[worker.0].links;
+        let (open, event) = match output {
+            Output::Dial { link, guard, hello, .. } => {
+                links.insert(link, None);
+                return self.dial_guard(worker, link, self.node_at(guard), hello);
+            }
+            Output::Open { link, stream, onion } => {
+                (links.get(&link).copied(), LinkEvent::Onion(stream, onion))
+            }
+            Output::Cancel { link, stream } => (links.get(&link).copied(), LinkEvent::Cancelled(stream)),
+            Output::Close { link } => (links.remove(&link), LinkEvent::Closed),
+            Output::Event(_) => return,
+        };
+        if let Some(link) = open.flatten() {
+            self.send_up(link, event);
+        }
+    }
+
+    /// What the transport would say of each of the worker's links.
+    pub(crate) fn link_statuses(&self, worker: Worker) -> Vec<(LinkId, Input)> {
+        let status = |(own, link): (&LinkId, &Option<LinkId>)| {
+            let (silent_for, received_bytes) = self.link_health((*link)?)?;
+            Some((
+                *own,
+                Input::Status { rtt: self.link_round_trip(), silent_for, received_bytes, tcp: false },
+            ))
+        };
+        self.devices[worker.0].links.iter().filter_map(status).collect()
+    }
+
+    pub(crate) fn reach_worker(
+        &mut self,
+        worker: Worker,
+        link: LinkId,
+        arrival: Arrival,
+        witness: Option<Witness>,
+    ) {
+        let Some((&own, _)) = self.devices[worker.0].links.iter().find(|(_, open)| **open == Some(link))
+        else {
+            return;
+        };
+        let input = match arrival {
+            Arrival::Notice(notice) => Input::Notice(notice),
+            Arrival::Delivered(stream) => Input::Delivered(stream),
+            Arrival::Down(stream, frame) => Input::Down(stream, frame),
+            Arrival::Closed => Input::Closed,
+        };
+        self.tell_worker(worker, own, input, witness);
+    }
+
+    fn link_round_trip(&self) -> Duration {
+        self.layout.link_delay.start + self.layout.link_delay.end
+    }
+
+    fn dial_guard(&mut self, worker: Worker, own: LinkId, guard: NodeId, hello: Hello) {
+        let (rtt, crashes) = (self.link_round_trip(), self.devices[worker.0].crashes);
+        self.after(if self.is_awake(guard) { rtt } else { CONNECT_WAIT }, move |world| {
+            let device = &world.devices[worker.0];
+            if device.crashes != crashes || !device.links.contains_key(&own) {
+                return;
+            }
+            let link = world.is_awake(guard).then(|| world.open_link(Owner::Worker(worker), guard, hello));
+            world.devices[worker.0].links.insert(own, link);
+            world.tell_worker(worker, own, link.map_or(Input::Closed, |_| Input::Up { rtt }), None);
+        });
+    }
+}
