@@ -1,0 +1,275 @@
+//! Turns a fault's target into nodes.
+//!
+//! Every machine picks for itself, and all must agree. So a pick depends only on the plan, the signed network and the
+//! earlier picks, and each is a seeded ranking from which the first few are taken.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use anyhow::{Context, Result, ensure};
+use rand::seq::{IndexedRandom, SliceRandom};
+use swarmpost_base::{
+    NodeId, PublicKey, Random, ShardId,
+    limits::{CRASHES_TOLERATED, RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN},
+};
+use swarmpost_map::{DIRECTORY_NODES_MIN, Network, NodeRole};
+
+use crate::{
+    checker::timeline::{is_moving, shards, swarms},
+    plan::{Plan, Strike},
+    scenario::{FaultAction, Target},
+};
+
+/// How the fleet stands at the moment of a pick.
+pub struct View<'a> {
+    pub network: &'a Network,
+    /// Busiest first.
+    pub guards: &'a [NodeId],
+    /// The node that says it leads a shard, where that can be seen.
+    pub leader_of: &'a dyn Fn(ShardId) -> Option<usize>,
+    /// Whether a node that lost data is known to hold these shards in full again.
+    pub is_repaired: &'a dyn Fn(usize, &[ShardId]) -> bool,
+    /// The members of the previous fault's swarm.
+    pub previous_swarm: Option<&'a [usize]>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Pick {
+    pub nodes: Vec<usize>,
+    /// The nodes that were spared, and why.
+    pub skips: Vec<(usize, &'static str)>,
+    /// The members of the swarm that it hit, if it hit one.
+    pub swarm: Option<Vec<usize>>,
+}
+
+/// What earlier faults have done to each planned node, by the schedule.
+pub struct Ledger {
+    entries: Vec<Entry>,
+    places: HashMap<PublicKey, usize>,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    /// It has been started, and has not been stopped for good or told to leave.
+    present: bool,
+    held_until: f64,
+    /// When its data was, or will be, destroyed and the node started again. It counts as a bad disk until repaired.
+    damaged_at: Option<f64>,
+}
+
+impl Ledger {
+    pub fn new(plan: &Plan) -> Self {
+        let nodes = &plan.fleet.nodes;
+        let entry =
+            |node| Entry { present: node < plan.fleet.founders, held_until: f64::MIN, damaged_at: None };
+        Self {
+            entries: (0..nodes.len()).map(entry).collect(),
+            places: nodes.iter().map(|node| node.key.public()).zip(0..).collect(),
+        }
+    }
+
+    /// Picks the nodes for strike `number`, which takes effect `at`, and notes what it does to them.
+    pub fn pick(&mut self, plan: &Plan, number: usize, at: f64, view: &View<'_>) -> Result<Pick> {
+        let strike = &plan.strikes[number];
+        let Some(target) = strike.target else {
+            strike.joiners.clone().for_each(|node| self.entries[node].present = true);
+            return Ok(Pick { nodes: strike.joiners.clone().collect(), ..Pick::default() });
+        };
+        let random = &mut plan.seed.random("targets", number);
+        let (ranked, swarm) = self.rank(plan, strike, target, view, random)?;
+        let mut pick = Pick { swarm, ..Pick::default() };
+        for node in ranked.iter().take(strike.count.of(ranked.len())).flatten().copied() {
+            match self.reason_to_spare(plan, strike, node, view) {
+                Some(reason) => pick.skips.push((node, reason)),
+                None => {
+                    self.note(strike, node, at);
+                    pick.nodes.push(node);
+                }
+            }
+        }
+        pick.swarm = pick.swarm.or_else(|| {
+            let mut swarms =
+                view.network.map.swarms.values().map(|members| self.planned(view.network, members));
+            swarms.find(|members| pick.nodes.first().is_some_and(|node| members.contains(node)))
+        });
+        Ok(pick)
+    }
+
+    /// What the target names, best first, each a node or a host's nodes. Also the swarm, if the target is one.
+    fn rank(
+        &self,
+        plan: &Plan,
+        strike: &Strike,
+        target: Target,
+        view: &View<'_>,
+        random: &mut Random,
+    ) -> Result<(Vec<Vec<usize>>, Option<Vec<usize>>)> {
+        let (fleet, network) = (&plan.fleet, view.network);
+        let service = (0..fleet.nodes.len()).filter(|&node| fleet.nodes[node].role != NodeRole::Directory);
+        let alone = |node| vec![node];
+        let (mut first, mut swarm) = (Vec::new(), None);
+        let mut ranked: Vec<Vec<usize>> = match target {
+            Target::AnyNode => service.map(alone).collect(),
+            Target::AnyHost => {
+                let mut hosts = BTreeMap::<usize, Vec<usize>>::new();
+                service.for_each(|node| hosts.entry(fleet.nodes[node].host).or_default().push(node));
+                hosts.into_values().collect()
+            }
+            Target::Directory => fleet.with_role(NodeRole::Directory).map(alone).collect(),
+            Target::Guards => {
+                first = self.planned(network, view.guards);
+                fleet.with_role(NodeRole::Relay).map(alone).collect()
+            }
+            Target::SameSwarm => {
+                let members =
+                    swarm.insert(view.previous_swarm.context("no earlier fault hit a swarm")?.to_vec());
+                members
+                    .iter()
+                    .copied()
+                    .filter(|&node| self.entries[node].held_until <= strike.pick_at)
+                    .map(alone)
+                    .collect()
+            }
+            Target::MovingSwarm => {
+                let moving = shards(network).filter(|&shard| is_moving(network, shard));
+                let ends: BTreeSet<_> =
+                    moving.flat_map(|shard| swarms(network, shard).into_iter().take(2)).collect();
+                let members = *Vec::from_iter(ends)
+                    .choose(random)
+                    .context("no swarm was moving mailboxes within 30 s")?;
+                swarm.insert(self.planned(network, members)).iter().copied().map(alone).collect()
+            }
+            Target::AnySwarm | Target::HottestSwarm | Target::Leader | Target::HottestLeader => {
+                let shard = busiest_shard(
+                    plan,
+                    network,
+                    matches!(target, Target::HottestSwarm | Target::HottestLeader),
+                    random,
+                )?;
+                if matches!(target, Target::Leader | Target::HottestLeader) {
+                    first = (view.leader_of)(shard)
+                        .map_or_else(|| self.planned(network, &[network.map.placement(shard).leader]), alone);
+                }
+                swarm
+                    .insert(self.planned(network, network.map.members(shard)))
+                    .iter()
+                    .copied()
+                    .map(alone)
+                    .collect()
+            }
+        };
+        ranked.shuffle(random);
+        ranked.iter_mut().for_each(|nodes| nodes.retain(|&node| self.entries[node].present));
+        ranked.retain(|nodes| !nodes.is_empty());
+        // A fault does more to a node that no other is holding.
+        let is_held =
+            |nodes: &[usize]| nodes.iter().any(|&node| self.entries[node].held_until > strike.pick_at);
+        ranked.sort_by_key(|nodes| {
+            (first.iter().position(|node| nodes.contains(node)).unwrap_or(usize::MAX), is_held(nodes))
+        });
+        ensure!(!ranked.is_empty(), "its target names no node");
+        Ok((ranked, swarm))
+    }
+
+    fn reason_to_spare(
+        &mut self,
+        plan: &Plan,
+        strike: &Strike,
+        node: usize,
+        view: &View<'_>,
+    ) -> Option<&'static str> {
+        let (nodes, role) = (&plan.fleet.nodes, plan.fleet.nodes[node].role);
+        if strike.removes_node() {
+            let others =
+                plan.fleet.with_role(role).filter(|&other| other != node && self.entries[other].present);
+            let least = match role {
+                NodeRole::Relay => RELAY_HOSTS_MIN,
+                NodeRole::Storage => SWARM_MEMBERS_MIN,
+                NodeRole::Directory => DIRECTORY_NODES_MIN,
+            };
+            if others.map(|other| nodes[other].host).collect::<BTreeSet<_>>().len() < least {
+                return Some("the smallest network could not spare it");
+            }
+        }
+        if !strike.destroys_data() {
+            return None;
+        }
+        let directory = (role == NodeRole::Directory).then(|| plan.fleet.with_role(role).collect());
+        let mut shares = HashMap::<usize, Vec<ShardId>>::new();
+        let mut groups: Vec<Vec<usize>> = Vec::from_iter(directory);
+        for shard in shards(view.network) {
+            let members =
+                BTreeSet::from_iter(self.planned(view.network, &swarms(view.network, shard)[..2].concat()));
+            members.iter().for_each(|&member| shares.entry(member).or_default().push(shard));
+            groups.extend(members.contains(&node).then(|| Vec::from_iter(members)));
+        }
+        for (other, entry) in self.entries.iter_mut().enumerate() {
+            let share = shares.get(&other).map_or(&[][..], Vec::as_slice);
+            entry.damaged_at.take_if(|&mut at| at < strike.pick_at && (view.is_repaired)(other, share));
+        }
+        let damaged = |group: &Vec<usize>| {
+            group.iter().filter(|&&other| other != node && self.entries[other].damaged_at.is_some()).count()
+        };
+        groups
+            .iter()
+            .any(|group| damaged(group) >= CRASHES_TOLERATED)
+            .then_some("its swarm already has two members unrepaired")
+    }
+
+    fn note(&mut self, strike: &Strike, node: usize, at: f64) {
+        let entry = &mut self.entries[node];
+        let until = at + strike.length.unwrap_or(if strike.damages_disk() { 0.0 } else { f64::INFINITY });
+        entry.held_until = entry.held_until.max(until);
+        entry.present &= !strike.removes_node();
+        if strike.destroys_data() {
+            entry.damaged_at = Some(entry.damaged_at.map_or(until, |earlier| earlier.max(until)));
+        }
+    }
+
+    fn planned(&self, network: &Network, nodes: &[NodeId]) -> Vec<usize> {
+        nodes
+            .iter()
+            .filter_map(|node| self.places.get(&network.roster.nodes.get(node)?.contact.key).copied())
+            .collect()
+    }
+}
+
+impl Strike {
+    /// These boot the node again even without a `for`: it is the damage that stays.
+    pub fn damages_disk(&self) -> bool {
+        matches!(self.action, FaultAction::Wipe | FaultAction::Rollback | FaultAction::Corrupt)
+    }
+
+    pub fn stops_for_good(&self) -> bool {
+        use FaultAction::{Kill, Pause, PowerLoss, Restart};
+        self.length.is_none() && matches!(self.action, Restart | Kill | PowerLoss | Pause)
+    }
+
+    fn destroys_data(&self) -> bool {
+        self.damages_disk() || self.stops_for_good()
+    }
+
+    fn removes_node(&self) -> bool {
+        self.stops_for_good() || self.action == FaultAction::Leave
+    }
+}
+
+/// The shard of the busiest mailbox in one swarm: the swarm with most planned traffic, or else a drawn one.
+fn busiest_shard(plan: &Plan, network: &Network, hottest: bool, random: &mut Random) -> Result<ShardId> {
+    let (map, population) = (&network.map, &plan.population);
+    // For each swarm: its traffic, its busiest mailbox's, and that mailbox's shard.
+    let mut heat: BTreeMap<_, _> =
+        shards(network).map(|shard| (map.placement(shard).swarm, (0.0, 0.0, shard))).collect();
+    ensure!(!heat.is_empty(), "the directory has not given a map");
+    for mailbox in population.mailboxes() {
+        let (shard, traffic) = (map.shard_of(&population.mailbox_id(mailbox)), population.heat(mailbox));
+        heat.entry(map.placement(shard).swarm).and_modify(|(total, most, busiest)| {
+            *total += traffic;
+            if traffic > *most {
+                (*most, *busiest) = (traffic, shard);
+            }
+        });
+    }
+    let heat = Vec::from_iter(heat.into_values());
+    let chosen = if hottest { heat.iter().max_by(|a, b| a.0.total_cmp(&b.0)) } else { heat.choose(random) };
+    Ok(chosen.expect("there is a swarm").2)
+}

@@ -1,0 +1,188 @@
+//! The arithmetic of a link: when each packet arrives, if it does.
+
+use std::{collections::VecDeque, time::Duration};
+
+use rand::RngExt;
+use swarmpost_base::Random;
+use tokio::time::Instant;
+
+use crate::scenario::LinkSpec;
+
+const QUEUE_PACKETS_MIN: usize = 8;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Direction {
+    Up,
+    Down,
+}
+
+/// Both directions of one worker's link.
+#[derive(Debug)]
+pub struct Shaper {
+    spec: LinkSpec,
+    rtt: f64,
+    lanes: [Lane; 2],
+    random: Random,
+    /// Whether a burst of loss is on, and until when that holds.
+    burst: (bool, Instant),
+    /// What the rates are multiplied by, and until when.
+    rate_factor: (f64, Instant),
+}
+
+#[derive(Debug)]
+struct Lane {
+    /// The packets that have not wholly left, each with the time at which it will have.
+    queue: VecDeque<(Instant, usize)>,
+    queued_bytes: usize,
+    last_arrival: Instant,
+    carried_bytes: u64,
+}
+
+impl Shaper {
+    pub fn new(spec: LinkSpec, mut random: Random, now: Instant) -> Self {
+        let lane = || Lane { queue: VecDeque::new(), queued_bytes: 0, last_arrival: now, carried_bytes: 0 };
+        let rtt = spec.rtt.draw(&mut random);
+        // The first calm is cut short at random, or a whole class would fade in the same instant.
+        let calm =
+            spec.loss_bursts.map_or(0.0, |bursts| bursts.every.draw(&mut random) * random.random::<f64>());
+        Self {
+            spec,
+            rtt,
+            lanes: [lane(), lane()],
+            random,
+            burst: (false, after(now, calm)),
+            rate_factor: (1.0, now),
+        }
+    }
+
+    pub fn rtt(&self) -> f64 {
+        self.rtt
+    }
+
+    /// Lifts every limit. Packets already on their way keep their times, and later ones do not pass them.
+    pub fn become_lan(&mut self) {
+        (self.spec, self.rtt) = (LinkSpec::default(), 0.0);
+    }
+
+    /// The bytes that have used the link, up and down, lost ones included.
+    pub fn carried_bytes(&self) -> [u64; 2] {
+        [self.lanes[0].carried_bytes, self.lanes[1].carried_bytes]
+    }
+
+    /// Offers a packet of `bytes`, headers included. Returns its arrival, or `None` if it is dropped or lost.
+    pub fn offer(&mut self, direction: Direction, bytes: usize, now: Instant) -> Option<Instant> {
+        if !self.has_room(direction, bytes, now) {
+            return None;
+        }
+        let arrival = self.carry(direction, bytes, now);
+        let loss = match self.spec.loss_bursts {
+            Some(bursts) if self.burst.0 => bursts.loss,
+            _ => self.spec.loss,
+        };
+        (!self.random.random_bool(loss)).then_some(arrival)
+    }
+
+    /// Whether the queue, which holds one round trip's worth, can take `bytes` more.
+    pub fn has_room(&mut self, direction: Direction, bytes: usize, now: Instant) -> bool {
+        let rate = self.bytes_per_second(direction);
+        let lane = &mut self.lanes[direction as usize];
+        while let Some((_, sent)) = lane.queue.pop_front_if(|(departure, _)| *departure <= now) {
+            lane.queued_bytes -= sent;
+        }
+        rate == 0.0
+            || lane.queue.len() < QUEUE_PACKETS_MIN
+            || (lane.queued_bytes + bytes) as f64 <= rate * self.rtt
+    }
+
+    /// When the packet at the front of the queue will have left.
+    pub fn next_departure(&self, direction: Direction) -> Option<Instant> {
+        self.lanes[direction as usize].queue.front().map(|&(departure, _)| departure)
+    }
+
+    /// Queues a packet that cannot be lost, and returns its arrival.
+    pub fn carry(&mut self, direction: Direction, bytes: usize, now: Instant) -> Instant {
+        self.advance_weather(now);
+        let rate = self.bytes_per_second(direction) * self.rate_factor.0;
+        let lane = &mut self.lanes[direction as usize];
+        lane.carried_bytes += bytes as u64;
+        let mut departure = now;
+        if rate > 0.0 {
+            departure = after(lane.queue.back().map_or(now, |&(last, _)| last.max(now)), bytes as f64 / rate);
+            lane.queue.push_back((departure, bytes));
+            lane.queued_bytes += bytes;
+        }
+        let jitter = self.spec.jitter.draw(&mut self.random) * self.random.random::<f64>();
+        lane.last_arrival = lane.last_arrival.max(after(departure, self.rtt / 2.0 + jitter));
+        lane.last_arrival
+    }
+
+    fn bytes_per_second(&self, direction: Direction) -> f64 {
+        [self.spec.up_kbit, self.spec.down_kbit][direction as usize] * 125.0
+    }
+
+    fn advance_weather(&mut self, now: Instant) {
+        while let Some(bursts) = self.spec.loss_bursts
+            && self.burst.1 <= now
+        {
+            let length = if self.burst.0 { bursts.every } else { bursts.length };
+            self.burst = (!self.burst.0, after(self.burst.1, length.draw(&mut self.random)));
+        }
+        if let Some(changes) = self.spec.rate_changes
+            && self.rate_factor.1 <= now
+        {
+            let factor = self.random.random_range(changes.low..=changes.high);
+            self.rate_factor = (factor, after(now, changes.every.draw(&mut self.random)));
+        }
+    }
+}
+
+fn after(instant: Instant, seconds: f64) -> Instant {
+    instant + Duration::from_secs_f64(seconds)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::Seed;
+
+    fn shaper(table: &str) -> (Shaper, Instant) {
+        let now = Instant::now();
+        (Shaper::new(toml::from_str(table).unwrap(), Seed(1).random("link", 0), now), now)
+    }
+
+    #[test]
+    fn a_packet_arrives_after_its_time_on_the_wire_and_half_a_round_trip() {
+        let (mut link, now) = shaper("rtt = '500ms'\nup_kbit = 8\ndown_kbit = 80");
+        assert_eq!(link.offer(Direction::Up, 1000, now), Some(after(now, 1.25)));
+        assert_eq!(link.offer(Direction::Up, 1000, now), Some(after(now, 2.25)));
+        assert_eq!(link.offer(Direction::Down, 1000, now), Some(after(now, 0.35)));
+    }
+
+    #[test]
+    fn the_queue_holds_a_round_trip_of_bytes_or_eight_packets() {
+        for (table, held) in [("rtt = '1s'\nup_kbit = 160", 20), ("rtt = '1s'\nup_kbit = 8", 8)] {
+            let (mut link, now) = shaper(table);
+            assert_eq!((0..100).filter_map(|_| link.offer(Direction::Up, 1000, now)).count(), held);
+            assert_eq!(link.carried_bytes(), [held as u64 * 1000, 0]);
+        }
+    }
+
+    #[test]
+    fn a_lost_packet_still_uses_the_link() {
+        let (mut link, now) = shaper("up_kbit = 8\nloss = 1.0");
+        assert_eq!(link.offer(Direction::Up, 1000, now), None);
+        assert_eq!(link.carry(Direction::Up, 1000, now), after(now, 2.0));
+    }
+
+    #[test]
+    fn bursts_lose_packets_in_runs_and_jitter_keeps_their_order() {
+        let (mut link, now) =
+            shaper("jitter = '50ms'\nloss_bursts = { every = '9s', for = '1s', loss = 1.0 }");
+        let fates: Vec<_> = (0..10_000)
+            .map(|tick| link.offer(Direction::Up, 100, after(now, f64::from(tick) / 100.0)))
+            .collect();
+        assert!((990..=1010).contains(&fates.iter().filter(|fate| fate.is_none()).count()));
+        assert!(fates.chunk_by(|a, b| a.is_none() == b.is_none()).count() <= 21);
+        assert!(fates.iter().flatten().is_sorted());
+    }
+}

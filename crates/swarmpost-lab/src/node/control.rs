@@ -1,0 +1,77 @@
+//! What the lab and one of its node processes tell each other: JSON lines on the node's standard input and output.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{PublicKey, ShardId};
+
+use crate::{
+    plan::{Plan, Seed},
+    scenario::FaultAction,
+};
+
+/// The first line that a node reads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Setting {
+    pub seed: Seed,
+    /// This node's place in `nodes`.
+    pub me: usize,
+    /// Every planned node's key and host.
+    pub nodes: Vec<(PublicKey, usize)>,
+    /// The least and the most round trip between two hosts, in seconds.
+    pub rtt: (f64, f64),
+    /// Whether to keep what a power loss would need undone.
+    pub may_lose_power: bool,
+    pub conditions: Conditions,
+}
+
+impl Setting {
+    pub fn new(plan: &Plan, me: usize, conditions: Conditions) -> Self {
+        let rtt = plan.scenario.fleet.rtt;
+        Self {
+            seed: plan.seed,
+            me,
+            nodes: plan.fleet.nodes.iter().map(|node| (node.key.public(), node.host)).collect(),
+            rtt: (rtt.low, rtt.high),
+            may_lose_power: plan.strikes.iter().any(|strike| strike.action == FaultAction::PowerLoss),
+            conditions,
+        }
+    }
+}
+
+/// Every later line. Each replaces the last.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Conditions {
+    pub hop_failure: f64,
+    pub partitions: Vec<Partition>,
+    pub disk_full: bool,
+    pub sync_delay: Duration,
+    pub clock_offset_ms: i64,
+}
+
+/// A partition that this node is inside.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Partition {
+    /// The nodes that it still reaches.
+    pub side: Vec<usize>,
+    /// Whether it still hears the others.
+    pub one_way: bool,
+}
+
+/// What a node writes twice a second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sighting {
+    pub ready: bool,
+    /// The shards of which it has a current copy.
+    pub current: Vec<ShardId>,
+    /// The shards that it leads, each with its term.
+    pub leads: Vec<(ShardId, u64)>,
+    pub sent: SentBytes,
+}
+
+/// Bytes sent to other nodes since the process started, before TLS.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SentBytes {
+    pub live: u64,
+    pub copy: u64,
+}

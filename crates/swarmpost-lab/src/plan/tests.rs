@@ -1,0 +1,73 @@
+use std::collections::BTreeSet;
+
+use swarmpost_map::NodeRole;
+
+use super::*;
+use crate::scenario::tests::EXAMPLE;
+
+fn example() -> Plan {
+    Plan::new(Scenario::parse(EXAMPLE).unwrap())
+}
+
+#[test]
+fn one_seed_gives_one_schedule_and_another_seed_another() {
+    let other = Plan::new(Scenario::parse(&EXAMPLE.replace("seed = 1", "seed = 2")).unwrap());
+    assert_eq!(example().sends(0), example().sends(0));
+    assert_ne!(example().sends(0), other.sends(0));
+}
+
+#[test]
+fn a_class_offers_its_rate_and_a_burst_multiplies_it() {
+    let plan = example();
+    let sends: Vec<_> = (0..1200).flat_map(|worker| plan.sends(worker)).collect();
+    let rate = |from: f64, to: f64| {
+        sends.iter().filter(|send| (from..to).contains(&send.due)).count() as f64 / (to - from)
+    };
+    assert!((85.0..95.0).contains(&rate(-10.0, 60.0)));
+    assert!((340.0..380.0).contains(&rate(60.0, 70.0)));
+    assert!(sends.iter().all(|send| (40..=400).contains(&send.bytes)));
+}
+
+#[test]
+fn a_class_wakes_within_one_second_and_then_comes_and_goes() {
+    let plan = example();
+    for worker in 0..1200 {
+        let spells = plan.population.spells(worker);
+        assert!((30.0..31.0).contains(&spells[0].start));
+        assert!(spells.iter().all(|spell| (40.0..=80.0).contains(&(spell.end - spell.start))));
+        assert!(spells.windows(2).all(|pair| (20.0..=60.0).contains(&(pair[1].start - pair[0].end))));
+    }
+}
+
+#[test]
+fn a_fault_repeats_until_its_end() {
+    let times: Vec<_> = example().strikes.iter().map(|strike| strike.at).collect();
+    assert_eq!(times, [20.0, 30.0, 35.0, 50.0]);
+}
+
+#[test]
+fn relays_keep_their_own_hosts_and_joiners_get_new_ones() {
+    let plan = example();
+    let hosts = |nodes: &mut dyn Iterator<Item = usize>| {
+        nodes.map(|node| plan.fleet.nodes[node].host).collect::<BTreeSet<_>>()
+    };
+    let relay_hosts = hosts(&mut plan.fleet.with_role(NodeRole::Relay));
+    assert_eq!(relay_hosts.len(), 4);
+    assert!(relay_hosts.is_disjoint(&hosts(&mut plan.fleet.with_role(NodeRole::Storage))));
+    let new_hosts = hosts(&mut plan.strikes[1].joiners.clone());
+    assert_eq!(new_hosts.len(), 3);
+    assert!(new_hosts.is_disjoint(&hosts(&mut (0..plan.fleet.founders))));
+}
+
+#[test]
+fn machines_share_every_node_and_worker_out_once() {
+    let plan = example();
+    let text =
+        "127.0.0.2 check directory # note\n\n127.0.0.3 nodes\n127.0.0.4 nodes workers\n127.0.0.5 workers";
+    let machines = Machines::parse(text, 9000).unwrap();
+    let places = machines.place(&plan.fleet).unwrap();
+    assert_eq!(places.iter().map(|place| place.1).collect::<BTreeSet<_>>().len(), plan.fleet.nodes.len());
+    assert_eq!(places.iter().filter(|place| place.0 == 0).count(), 5);
+    assert_eq!([0, 2, 3].map(|machine| machines.workers_of(machine, 5)), [vec![], vec![0, 2, 4], vec![1, 3]]);
+    assert!(Machines::parse("127.0.0.2 nodes workers", 9000).is_err());
+}

@@ -1,0 +1,82 @@
+//! Child processes that cannot outlive the lab, and what the operating system says they used.
+
+use std::{ffi::OsString, fs, io, os::unix::process::CommandExt, path::Path, process::Stdio};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{
+    Pid, Resource, Signal, getpid, getppid, getrlimit, set_parent_process_death_signal, setrlimit,
+};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tokio::process::Command;
+
+const PARENT_VARIABLE: &str = "SWARMPOST_LAB_PARENT";
+
+/// This program again. The child must call [`die_with_parent`], and must be spawned by the main thread, because the
+/// kernel ties it to the thread.
+pub fn own_subcommand(name: &str) -> Command {
+    // This path stays good when a rebuild replaces the file in mid-run.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("swarmpost-lab").arg(name).env(PARENT_VARIABLE, getpid().as_raw_nonzero().to_string());
+    // Its own group keeps a terminal's Ctrl-C from looking like a crash.
+    command.stdin(Stdio::piped()).process_group(0).kill_on_drop(true);
+    command
+}
+
+/// Has the kernel kill this process when the lab ends, however it ends, and even if this one is paused.
+pub fn die_with_parent() -> Result<()> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    let parent = Pid::as_raw(getppid()).to_string();
+    ensure!(std::env::var(PARENT_VARIABLE) == Ok(parent), "only a running lab may start this command");
+    Ok(())
+}
+
+/// A command that runs `program` on `cores` alone, and that dies with the lab.
+pub fn pinned(program: &Path, cores: &[usize]) -> std::process::Command {
+    let mut command = own_subcommand("pinned").into_std();
+    command.args(cores.iter().map(|core| format!("--core={core}"))).arg("--").arg(program);
+    command
+}
+
+/// The other half of [`pinned`]. It returns only on failure.
+pub fn become_pinned(cores: &[usize], command: &[OsString]) -> Result<bool> {
+    die_with_parent()?;
+    pin_thread(cores)?;
+    let (program, arguments) = command.split_first().context("no program was named")?;
+    Err(std::process::Command::new(program).args(arguments).exec())
+        .with_context(|| format!("cannot run {}", program.display()))
+}
+
+/// Threads that it starts inherit the choice.
+pub fn pin_thread(cores: &[usize]) -> io::Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    Ok(sched_setaffinity(None, &set)?)
+}
+
+pub fn allowed_cores() -> io::Result<Vec<usize>> {
+    let set = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect())
+}
+
+/// Children inherit the limit.
+pub fn raise_file_limit() -> io::Result<()> {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    Ok(setrlimit(Resource::Nofile, limit)?)
+}
+
+/// User and system time, of a process that is running or not yet reaped.
+pub fn cpu_seconds(pid: Pid) -> f64 {
+    let stat = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero())).unwrap_or_default();
+    let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+    fields.skip(11).take(2).filter_map(|ticks| ticks.parse::<f64>().ok()).sum::<f64>()
+        / rustix::param::clock_ticks_per_second() as f64
+}
+
+/// The most memory that a running process has had resident.
+pub fn peak_memory_bytes(pid: Pid) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero())).unwrap_or_default();
+    let kilobytes =
+        status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse().ok());
+    kilobytes.unwrap_or(0_u64) * 1024
+}

@@ -1,0 +1,212 @@
+//! The course of a run on one machine.
+
+use std::{collections::BTreeMap, num::NonZero, rc::Rc, sync::Arc, thread, time::Duration};
+
+use anyhow::{Result, bail};
+use futures_util::future::try_join_all;
+use swarmpost_history::{Record, record::Cost};
+use swarmpost_node::files::{NETWORK_FILE, write_text};
+use tokio::{
+    io::AsyncWriteExt,
+    task::{spawn_blocking, spawn_local},
+    time::sleep,
+};
+
+use super::{Context, Node, Operator, privacy::Secrets};
+use crate::{
+    checker::{Checker, Fact, Feed, Stage},
+    faults::Injector,
+    files::remove_tree,
+    process,
+    workers::Share,
+};
+
+const SERVING_LIMIT: Duration = Duration::from_secs(180);
+/// A worker may hold a database's three files and several sockets, and a process may open 20,000.
+const WORKERS_PER_PROCESS_MAX: usize = 1500;
+/// Each process has one thread, so more are started while there are cores for them.
+const WORKERS_PER_PROCESS_MIN: usize = 50;
+
+struct Machine {
+    context: Rc<Context>,
+    feed: Feed,
+    operator: Rc<Operator>,
+    nodes: Rc<BTreeMap<usize, Rc<Node>>>,
+}
+
+/// Returns whether the run passed.
+pub async fn run(context: Rc<Context>, resumed: bool, keep: bool) -> Result<bool> {
+    let checker = if context.is_checker() { Some(Checker::start(context.clone()).await?) } else { None };
+    let machine = Machine::prepare(context.clone())?;
+    context.clock.wait_until(0.0).await;
+    machine.start(resumed).await?;
+    // Workers' histories and outboxes died with their processes, so a resumed machine brings back only its nodes.
+    // They come first, so that the checker knows of their processes before this one passes a stage.
+    let ((), measure_from) = tokio::try_join!(biased; machine.run_workers(!resumed), machine.play(resumed))?;
+
+    let passed = match checker {
+        Some(checker) => {
+            machine.say("checking the history");
+            let report = checker.judge(&machine.operator, measure_from).await?;
+            println!("{report}");
+            // The other machines hear the verdict with their next tally.
+            sleep(Duration::from_secs(if context.is_alone() { 0 } else { 2 })).await;
+            report.passed
+        }
+        None => machine.feed.wait_for(|tally| tally.verdict).await?,
+    };
+    if passed && !keep {
+        machine.nodes.values().try_for_each(|node| node.folder.delete_data())?;
+        remove_tree(&context.brief.out.join("workers"))?;
+    }
+    Ok(passed)
+}
+
+impl Machine {
+    fn prepare(context: Rc<Context>) -> Result<Self> {
+        let feed = Feed::start(&context, 0);
+        let local = (0..context.places.len()).filter(|&node| context.places[node].0 == context.brief.index);
+        let nodes: BTreeMap<_, _> =
+            local.map(|node| (node, Node::new(node, context.clone(), feed.clone()))).collect();
+        let network_file = context.brief.out.join(NETWORK_FILE);
+        remove_tree(&network_file)?;
+        write_text(&network_file, &context.genesis.to_toml())?;
+        nodes.values().try_for_each(|node| node.folder.provision(&context, node.index))?;
+        let operator = Operator::new(context.operator.clone(), &context.genesis);
+        Ok(Self { context, feed, operator, nodes: Rc::new(nodes) })
+    }
+
+    async fn start(&self, resumed: bool) -> Result<()> {
+        let context = &self.context;
+        self.nodes.range(..context.plan.fleet.founders).try_for_each(|(_, node)| node.launch())?;
+        if context.is_checker() || !self.nodes.is_empty() {
+            let period = Duration::from_millis(if context.is_checker() { 200 } else { 1000 });
+            self.operator.clone().follow(context.clock, period, context.is_checker());
+        }
+        if resumed {
+            self.feed.note(format!(
+                "machine {} started again at {:.0} s",
+                context.brief.index,
+                context.clock.now()
+            ));
+        }
+        if context.is_checker() {
+            self.say(&format!("starting {} nodes", context.plan.fleet.founders));
+            let absent = self.operator.wait_until_serving(SERVING_LIMIT).await?;
+            if absent > 0 {
+                self.feed.note(format!("{absent} nodes were not ready when the backlogs began to load"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes this machine's nodes through every stage. Returns the start of the measured time.
+    async fn play(&self, resumed: bool) -> Result<f64> {
+        let (context, feed) = (&self.context, &self.feed);
+        let since = if resumed { context.clock.now() } else { f64::MIN };
+        feed.pass(Stage::Serving).await?;
+        self.say("the network serves; loading the backlogs");
+        let measure_from = context.measure_from(feed.pass(Stage::Loaded).await?);
+        let measure_to = measure_from + context.plan.duration;
+        let (from, to) = (context.brief.start + measure_from, context.brief.start + measure_to);
+        self.say(&format!(
+            "measuring from {measure_from:.1} s to {measure_to:.1} s ({from:.0} to {to:.0} since 1970)"
+        ));
+        self.nodes.values().try_for_each(|node| node.fail_hops())?;
+
+        let faults = Injector::run(
+            context.clone(),
+            feed.clone(),
+            self.operator.clone(),
+            self.nodes.clone(),
+            measure_from,
+            since,
+        );
+        let measure = async {
+            context.clock.wait_until(measure_from).await;
+            let before = self.cost();
+            context.clock.wait_until(measure_to).await;
+            let after = self.cost();
+            feed.record(&Record::Cost(Cost {
+                cpu_seconds: after.cpu_seconds - before.cpu_seconds,
+                live_bytes: after.live_bytes - before.live_bytes,
+                copy_bytes: after.copy_bytes - before.copy_bytes,
+                ..after
+            }));
+        };
+        tokio::join!(faults, measure);
+
+        for (stage, doing) in [
+            (Stage::CaughtUp, "letting catch-ups end"),
+            (Stage::Flushed, "emptying the outboxes"),
+            (Stage::Drained, "draining every mailbox"),
+        ] {
+            self.say(doing);
+            feed.pass(stage).await?;
+        }
+        try_join_all(self.nodes.values().map(|node| node.shut_down())).await?;
+        self.search_for_leaks().await?;
+        feed.pass(Stage::Finished).await?;
+        Ok(measure_from)
+    }
+
+    async fn run_workers(&self, wanted: bool) -> Result<()> {
+        let context = &self.context;
+        let workers =
+            context.brief.machines.workers_of(context.brief.index, context.plan.population.workers.len());
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        let spread = workers.len().div_ceil(WORKERS_PER_PROCESS_MIN).min((cores * 3).div_ceil(4));
+        let count = if wanted { spread.max(workers.len().div_ceil(WORKERS_PER_PROCESS_MAX)) } else { 0 };
+        self.feed.tell(Fact::Processes(count));
+        let supervise = async |process: usize| {
+            let workers = workers.iter().copied().skip(process - 1).step_by(count).collect();
+            let share = serde_json::to_vec(&Share { brief: context.brief.clone(), process, workers })?;
+            let mut child = process::own_subcommand("workers").spawn()?;
+            let mut input = child.stdin.take().expect("it is piped");
+            spawn_local(async move { input.write_all(&share).await });
+            let status = child.wait().await?;
+            if !status.success() {
+                if context.is_alone() {
+                    bail!("a worker process failed ({status})");
+                }
+                self.feed.problem(format!(
+                    "a worker process on machine {} failed ({status})",
+                    context.brief.index
+                ));
+                self.feed.tell(Fact::Died(process));
+            }
+            Ok(())
+        };
+        try_join_all((1..=count).map(supervise)).await.map(drop)
+    }
+
+    fn cost(&self) -> Cost {
+        self.nodes.values().map(|node| node.cost()).fold(Cost::default(), |total, cost| Cost {
+            nodes: total.nodes + cost.nodes,
+            cpu_seconds: total.cpu_seconds + cost.cpu_seconds,
+            peak_memory_bytes: total.peak_memory_bytes + cost.peak_memory_bytes,
+            live_bytes: total.live_bytes + cost.live_bytes,
+            copy_bytes: total.copy_bytes + cost.copy_bytes,
+        })
+    }
+
+    async fn search_for_leaks(&self) -> Result<()> {
+        if self.nodes.is_empty() {
+            return Ok(());
+        }
+        let secrets = Arc::new(Secrets::new(&self.context.plan)?);
+        let searches = self.nodes.values().map(|node| {
+            let (secrets, folder, role) =
+                (secrets.clone(), node.folder.clone(), self.context.plan.fleet.nodes[node.index].role);
+            spawn_blocking(move || secrets.search(folder.path(), role))
+        });
+        for leaks in try_join_all(searches).await? {
+            leaks?.into_iter().for_each(|leak| self.feed.problem(leak));
+        }
+        Ok(())
+    }
+
+    fn say(&self, text: &str) {
+        eprintln!("{:7.1} s  {text}", self.context.clock.now());
+    }
+}

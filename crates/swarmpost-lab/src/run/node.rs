@@ -1,0 +1,278 @@
+//! One node on this machine: its process, the faults that hold it, and what it has used.
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    fs,
+    path::PathBuf,
+    process::{ExitStatus, Stdio},
+    rc::Rc,
+    time::Duration,
+};
+
+use anyhow::{Context as _, Result};
+use rustix::process::{Pid, Signal, kill_process};
+use swarmpost_history::record::Cost;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    process::Child,
+    sync::{mpsc, watch},
+    task::spawn_local,
+    time::{sleep, timeout},
+};
+
+use super::{Context, NodeFolder};
+use crate::{
+    checker::Feed,
+    node::{Conditions, EXIT_FAILED, EXIT_RETIRED, Partition, Setting, Sighting},
+    process,
+};
+
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node that ends by itself is started again after this, as its service manager would.
+const RESTART_WAIT: Duration = Duration::from_secs(1);
+
+/// What one fault does to a node until it is undone.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Hold {
+    Stopped,
+    Paused,
+    Partitioned(Partition),
+    DiskFull,
+    SlowDisk(Duration),
+    ClockOffset(f64),
+}
+
+pub struct Node {
+    pub index: usize,
+    pub folder: NodeFolder,
+    context: Rc<Context>,
+    feed: Feed,
+    state: RefCell<State>,
+    running: watch::Sender<Option<Process>>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Whether it should be running when nothing holds it.
+    wanted: bool,
+    /// By the strike that placed each.
+    holds: BTreeMap<usize, Hold>,
+    hops_fail: bool,
+    /// Whether the lab has told the running process to end.
+    ending: bool,
+    /// Whether a fault has given it good reason to refuse to go on.
+    may_fail: bool,
+    has_crashed: bool,
+    sighting: Sighting,
+    /// Of earlier processes, apart from the peak memory.
+    cost: Cost,
+}
+
+#[derive(Clone)]
+struct Process {
+    pid: Pid,
+    input: mpsc::UnboundedSender<String>,
+}
+
+impl Node {
+    pub fn new(index: usize, context: Rc<Context>, feed: Feed) -> Rc<Self> {
+        let folder = NodeFolder::new(&context, index);
+        Rc::new(Self {
+            index,
+            folder,
+            context,
+            feed,
+            state: RefCell::default(),
+            running: watch::Sender::default(),
+        })
+    }
+
+    pub fn launch(self: &Rc<Self>) -> Result<()> {
+        self.state.borrow_mut().wanted = !self.folder.is_gone();
+        self.reconcile()
+    }
+
+    pub fn fail_hops(self: &Rc<Self>) -> Result<()> {
+        self.state.borrow_mut().hops_fail = true;
+        self.reconcile()
+    }
+
+    /// [`Hold::Stopped`] only keeps the node from starting: [`Node::stop`] stops it.
+    pub fn hold(self: &Rc<Self>, strike: usize, hold: Hold) -> Result<()> {
+        self.state.borrow_mut().holds.insert(strike, hold);
+        self.reconcile()
+    }
+
+    pub fn release(self: &Rc<Self>, strike: usize) -> Result<()> {
+        self.state.borrow_mut().holds.remove(&strike);
+        self.reconcile()
+    }
+
+    pub fn excuse_failure(&self) {
+        self.state.borrow_mut().may_fail = true;
+    }
+
+    /// Sends `signal` and waits for the process to end.
+    pub async fn stop(&self, signal: Signal) -> Result<()> {
+        self.note_peak_memory();
+        self.state.borrow_mut().ending = true;
+        self.signal(signal);
+        self.signal(Signal::CONT);
+        let mut running = self.running.subscribe();
+        if timeout(STOP_TIMEOUT, running.wait_for(Option::is_none)).await.is_err() {
+            self.signal(Signal::KILL);
+            running.wait_for(Option::is_none).await?;
+            anyhow::bail!("{} did not stop within {} s", self.name(), STOP_TIMEOUT.as_secs());
+        }
+        Ok(())
+    }
+
+    pub async fn shut_down(&self) -> Result<()> {
+        self.state.borrow_mut().wanted = false;
+        self.stop(Signal::KILL).await
+    }
+
+    /// What the running process last said of itself.
+    pub fn sighting(&self) -> Sighting {
+        self.state.borrow().sighting.clone()
+    }
+
+    pub fn cost(&self) -> Cost {
+        self.note_peak_memory();
+        let State { cost, sighting, .. } = &*self.state.borrow();
+        Cost {
+            nodes: u64::from(cost.peak_memory_bytes > 0),
+            cpu_seconds: cost.cpu_seconds + self.pid().map_or(0.0, process::cpu_seconds),
+            peak_memory_bytes: cost.peak_memory_bytes,
+            live_bytes: cost.live_bytes + sighting.sent.live,
+            copy_bytes: cost.copy_bytes + sighting.sent.copy,
+        }
+    }
+
+    fn name(&self) -> &str {
+        self.context.node_name(self.index)
+    }
+
+    fn pid(&self) -> Option<Pid> {
+        self.running.borrow().as_ref().map(|process| process.pid)
+    }
+
+    /// The number cannot be another process's, because it is forgotten in the same step as the child is reaped.
+    fn signal(&self, signal: Signal) {
+        self.pid().inspect(|&pid| _ = kill_process(pid, signal));
+    }
+
+    fn note_peak_memory(&self) {
+        let peak = &mut self.state.borrow_mut().cost.peak_memory_bytes;
+        *peak = self.pid().map_or(0, process::peak_memory_bytes).max(*peak);
+    }
+
+    fn is_held(&self, hold: &Hold) -> bool {
+        self.state.borrow().holds.values().any(|held| held == hold)
+    }
+
+    /// Makes the process match the holds.
+    fn reconcile(self: &Rc<Self>) -> Result<()> {
+        let (running, paused) = (self.running.borrow().clone(), self.is_held(&Hold::Paused));
+        if let Some(process) = running {
+            let _ = process.input.send(serde_json::to_string(&self.conditions())?);
+            self.signal(if paused && !self.state.borrow().ending { Signal::STOP } else { Signal::CONT });
+        } else if self.state.borrow().wanted && !paused && !self.is_held(&Hold::Stopped) {
+            self.spawn().with_context(|| format!("cannot start {}", self.name()))?;
+        }
+        Ok(())
+    }
+
+    fn conditions(&self) -> Conditions {
+        let state = self.state.borrow();
+        let hop_failure = if state.hops_fail { self.context.plan.scenario.fleet.hop_failure } else { 0.0 };
+        let mut conditions = Conditions { hop_failure, ..Conditions::default() };
+        for hold in state.holds.values() {
+            match hold {
+                Hold::Stopped | Hold::Paused => {}
+                Hold::Partitioned(partition) => conditions.partitions.push(partition.clone()),
+                Hold::DiskFull => conditions.disk_full = true,
+                Hold::SlowDisk(delay) => conditions.sync_delay = conditions.sync_delay.max(*delay),
+                Hold::ClockOffset(seconds) => conditions.clock_offset_ms = (seconds * 1000.0) as i64,
+            }
+        }
+        conditions
+    }
+
+    fn spawn(self: &Rc<Self>) -> Result<()> {
+        let log = fs::File::options().create(true).append(true).open(self.folder.log())?;
+        let mut child = process::own_subcommand("node")
+            .arg(self.folder.path())
+            .stdout(Stdio::piped())
+            .stderr(log)
+            .spawn()?;
+        let pid = child.id().and_then(|id| Pid::from_raw(id as i32)).context("it has no process ID")?;
+        let (input, mut lines) = mpsc::unbounded_channel::<String>();
+        input.send(serde_json::to_string(&Setting::new(
+            &self.context.plan,
+            self.index,
+            self.conditions(),
+        ))?)?;
+        let mut stdin = child.stdin.take().expect("it is piped");
+        spawn_local(async move {
+            while let Some(line) = lines.recv().await
+                && stdin.write_all((line + "\n").as_bytes()).await.is_ok()
+            {}
+        });
+        self.state.borrow_mut().ending = false;
+        self.running.send_replace(Some(Process { pid, input }));
+        spawn_local(self.clone().watch(child));
+        Ok(())
+    }
+
+    async fn watch(self: Rc<Self>, mut child: Child) {
+        let mut lines = BufReader::new(child.stdout.take().expect("it is piped")).lines();
+        while let Ok(Some(line)) = lines.next_line().await {
+            serde_json::from_str(&line)
+                .into_iter()
+                .for_each(|sighting| self.state.borrow_mut().sighting = sighting);
+        }
+        let cost = self.cost();
+        // The output closes as the process dies. It is reaped before anyone may touch its files or its port.
+        let status = child.wait().await;
+        self.running.send_replace(None);
+        let ending = {
+            let mut state = self.state.borrow_mut();
+            (state.cost, state.sighting) = (cost, Sighting::default());
+            state.ending
+        };
+        if let Err(error) = async { self.follow_exit(status?, ending).await }.await {
+            self.feed.problem(format!("{error:#}"));
+        }
+    }
+
+    async fn follow_exit(self: &Rc<Self>, status: ExitStatus, ending: bool) -> Result<()> {
+        let name = self.name();
+        if status.code() == Some(EXIT_RETIRED.into()) {
+            self.state.borrow_mut().wanted = false;
+            return Ok(self.folder.mark_gone()?);
+        }
+        if ending && status.code().is_none_or(|code| code == 0) {
+            return Ok(());
+        }
+        let excused = status.code() == Some(EXIT_FAILED.into())
+            && (self.state.borrow().may_fail || self.is_held(&Hold::DiskFull));
+        let text = format!("{name} ended by itself ({status}): {}", last_line(self.folder.log()));
+        if excused {
+            self.feed.note(text);
+        } else if !std::mem::replace(&mut self.state.borrow_mut().has_crashed, true) {
+            self.feed.problem(text);
+        }
+        sleep(RESTART_WAIT).await;
+        self.reconcile()
+    }
+}
+
+/// The log's last words, leaving out the hint that follows a panic.
+fn last_line(log: PathBuf) -> String {
+    let log = fs::read(log).unwrap_or_default();
+    let log = String::from_utf8_lossy(&log);
+    let line = log.lines().rfind(|line| !line.is_empty() && !line.starts_with("note: run with"));
+    line.unwrap_or("its log is empty").chars().take(300).collect()
+}

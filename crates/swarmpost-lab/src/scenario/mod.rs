@@ -1,0 +1,175 @@
+//! A scenario file, read and checked. `docs/lab.md` explains each key.
+
+mod fault;
+mod link;
+mod validate;
+mod values;
+
+use anyhow::Result;
+use serde::Deserialize;
+
+pub use fault::{Fault, FaultAction, Target};
+pub use link::LinkSpec;
+pub use values::{Count, Receive, Size, Span};
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub name: String,
+    #[serde(default)]
+    pub seed: u64,
+    #[serde(default)]
+    pub warmup: Span,
+    pub duration: Span,
+    pub fleet: FleetSpec,
+    #[serde(default)]
+    pub workers: Vec<Class>,
+    #[serde(default)]
+    pub traffic: Traffic,
+    #[serde(default)]
+    pub groups: Vec<GroupSpec>,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+}
+
+impl Scenario {
+    pub fn parse(text: &str) -> Result<Self> {
+        let scenario: Self = toml::from_str(text)?;
+        scenario.validate()?;
+        Ok(scenario)
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FleetSpec {
+    pub nodes: usize,
+    hosts: Option<usize>,
+    #[serde(default = "five")]
+    pub directory_nodes: usize,
+    pub shards: Option<u32>,
+    #[serde(default)]
+    pub rtt: Span,
+    #[serde(default)]
+    pub hop_failure: f64,
+    pub retention: Option<Span>,
+    pub replace_after: Option<Span>,
+}
+
+impl FleetSpec {
+    /// The hosts that hold a node at the start.
+    pub fn hosts(&self) -> usize {
+        self.hosts.unwrap_or(self.nodes).min(self.nodes)
+    }
+
+    pub fn relay_hosts(&self) -> usize {
+        (self.hosts() / 10).max(swarmpost_base::limits::RELAY_HOSTS_MIN)
+    }
+}
+
+/// One `[[workers]]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Class {
+    pub name: String,
+    pub count: usize,
+    #[serde(default, deserialize_with = "LinkSpec::read")]
+    pub link: LinkSpec,
+    #[serde(default = "yes")]
+    pub udp: bool,
+    #[serde(default)]
+    pub sends_per_second: f64,
+    pub sizes: Option<Vec<WeightedSize>>,
+    #[serde(default = "unit")]
+    pub popularity: f64,
+    #[serde(default)]
+    pub receive: Receive,
+    pub online: Option<OnlineSpec>,
+    pub wake_at: Option<Span>,
+    #[serde(default)]
+    pub backlog: usize,
+    #[serde(default)]
+    pub clock_skew: Span,
+    #[serde(default)]
+    pub resend: f64,
+    pub crash_every: Option<Span>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OnlineSpec {
+    #[serde(rename = "for")]
+    pub length: Span,
+    pub away: Span,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WeightedSize {
+    pub bytes: Size,
+    #[serde(default = "unit")]
+    pub weight: f64,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Traffic {
+    pub recipient_zipf: f64,
+    pub sender_zipf: f64,
+    pub sizes: Vec<WeightedSize>,
+    pub bursts: Vec<Burst>,
+}
+
+impl Default for Traffic {
+    fn default() -> Self {
+        let sizes = vec![WeightedSize { bytes: text_size(), weight: 1.0 }];
+        Self { recipient_zipf: 0.0, sender_zipf: 0.0, sizes, bursts: Vec::new() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Burst {
+    pub at: Span,
+    #[serde(rename = "for")]
+    pub length: Span,
+    pub times: f64,
+}
+
+/// One `[[groups]]` table.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GroupSpec {
+    #[serde(default = "one")]
+    pub count: usize,
+    pub members: usize,
+    #[serde(default)]
+    pub posts_per_second: f64,
+    #[serde(default = "text_size")]
+    pub bytes: Size,
+    #[serde(default)]
+    pub backlog: usize,
+}
+
+fn yes() -> bool {
+    true
+}
+
+fn one() -> usize {
+    1
+}
+
+fn five() -> usize {
+    5
+}
+
+fn unit() -> f64 {
+    1.0
+}
+
+fn text_size() -> Size {
+    Size { low: 40, high: 400 }
+}
+
+#[cfg(test)]
+pub mod tests;

@@ -1,0 +1,176 @@
+//! Refuses scenarios that parse but cannot be run, before any process starts.
+
+use anyhow::{Context, Result, ensure};
+use swarmpost_base::limits::SWARM_MEMBERS_MIN;
+
+use super::{Class, Count, Fault, FaultAction, LinkSpec, Scenario, Span, WeightedSize};
+
+const NODES_MAX: usize = 20_000;
+const WORKERS_MAX: usize = 1_000_000;
+const RATE_MAX: f64 = 1e6;
+const RUN_SECONDS_MAX: f64 = 7.0 * 86_400.0;
+/// Anything that repeats faster would flood the schedule.
+const PERIOD_SECONDS_MIN: f64 = 0.01;
+
+impl Scenario {
+    pub(super) fn validate(&self) -> Result<()> {
+        wait("warmup", self.warmup)?;
+        period("duration", self.duration)?;
+        self.validate_fleet().context("in [fleet]")?;
+        self.validate_traffic().context("in [traffic]")?;
+        for (place, class) in self.workers.iter().enumerate() {
+            ensure!(
+                self.workers[..place].iter().all(|other| other.name != class.name),
+                "two classes of worker are named {:?}",
+                class.name
+            );
+            class.validate().with_context(|| format!("in the workers named {:?}", class.name))?;
+        }
+        let workers: usize = self.workers.iter().map(|class| class.count).sum();
+        ensure!(workers <= WORKERS_MAX, "there may be at most {WORKERS_MAX} workers");
+        ensure!(
+            self.workers.iter().all(|class| class.sends_per_second == 0.0)
+                || self.workers.iter().any(|class| class.count > 0 && class.popularity > 0.0),
+            "workers send, but nobody has a `popularity` above 0"
+        );
+        for group in &self.groups {
+            ensure!(group.count <= WORKERS_MAX, "there may be at most {WORKERS_MAX} groups");
+            ensure!(
+                (1..=workers).contains(&group.members),
+                "a group's `members` must be from 1 to {workers}"
+            );
+            within("posts_per_second", group.posts_per_second, RATE_MAX)?;
+        }
+        for (place, fault) in self.faults.iter().enumerate() {
+            fault.validate().with_context(|| format!("in fault {} ({})", place + 1, fault.action))?;
+        }
+        Ok(())
+    }
+
+    fn validate_fleet(&self) -> Result<()> {
+        let fleet = &self.fleet;
+        let least = fleet.relay_hosts() + SWARM_MEMBERS_MIN;
+        ensure!(fleet.hosts() >= least, "`nodes` and `hosts` must be at least {least}");
+        ensure!(fleet.nodes <= NODES_MAX, "`nodes` may be at most {NODES_MAX}");
+        ensure!((3..=7).contains(&fleet.directory_nodes), "`directory_nodes` must be from 3 to 7");
+        ensure!(fleet.shards != Some(0), "`shards` must be above 0");
+        wait("rtt", fleet.rtt)?;
+        within("hop_failure", fleet.hop_failure, 1.0)?;
+        for (key, span) in [("retention", fleet.retention), ("replace_after", fleet.replace_after)] {
+            ensure!(span.is_none_or(|span| span.low > 0.0 && span.high < 1e10), "`{key}` is out of range");
+        }
+        Ok(())
+    }
+
+    fn validate_traffic(&self) -> Result<()> {
+        within("recipient_zipf", self.traffic.recipient_zipf, 10.0)?;
+        within("sender_zipf", self.traffic.sender_zipf, 10.0)?;
+        sizes(&self.traffic.sizes)?;
+        self.traffic.bursts.iter().try_for_each(|burst| {
+            wait("at", burst.at)?;
+            wait("for", burst.length)?;
+            within("times", burst.times, 1000.0)
+        })
+    }
+}
+
+impl Class {
+    fn validate(&self) -> Result<()> {
+        ensure!(self.count <= WORKERS_MAX, "`count` may be at most {WORKERS_MAX}");
+        within("sends_per_second", self.sends_per_second, RATE_MAX)?;
+        within("popularity", self.popularity, 1e9)?;
+        within("resend", self.resend, 1.0)?;
+        self.sizes.as_deref().map_or(Ok(()), sizes)?;
+        self.wake_at.map_or(Ok(()), |at| wait("wake_at", at))?;
+        self.crash_every.map_or(Ok(()), |every| period("crash_every", every))?;
+        if let Some(online) = self.online {
+            period("online.for", online.length)?;
+            wait("online.away", online.away)?;
+        }
+        self.link.validate()
+    }
+}
+
+impl LinkSpec {
+    fn validate(&self) -> Result<()> {
+        wait("rtt", self.rtt)?;
+        wait("jitter", self.jitter)?;
+        for (key, kbit) in [("up_kbit", self.up_kbit), ("down_kbit", self.down_kbit)] {
+            ensure!(
+                kbit == 0.0 || (0.1..=1e9).contains(&kbit),
+                "`{key}` must be 0 (unlimited) or at least 0.1"
+            );
+        }
+        within("loss", self.loss, 1.0)?;
+        if let Some(bursts) = self.loss_bursts {
+            period("loss_bursts.every", bursts.every)?;
+            wait("loss_bursts.for", bursts.length)?;
+            within("loss_bursts.loss", bursts.loss, 1.0)?;
+        }
+        if let Some(changes) = self.rate_changes {
+            period("rate_changes.every", changes.every)?;
+            ensure!(
+                0.001 <= changes.low && changes.low <= changes.high && changes.high <= 1000.0,
+                "`rate_changes` needs 0.001 <= low <= high <= 1000"
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Fault {
+    fn validate(&self) -> Result<()> {
+        use FaultAction::{Clock, Join, Leave, Partition, Rollback, SlowDisk};
+        wait("at", self.at)?;
+        self.every.map_or(Ok(()), |every| period("every", every))?;
+        for (key, span) in
+            [("until", self.until), ("for", self.length), ("age", self.age), ("delay", self.delay)]
+        {
+            span.map_or(Ok(()), |span| wait(key, span))?;
+        }
+        for (key, given, owner) in [
+            ("one_way", self.one_way, Partition),
+            ("age", self.age.is_some(), Rollback),
+            ("delay", self.delay.is_some(), SlowDisk),
+            ("by", self.by.is_some(), Clock),
+        ] {
+            ensure!(!given || self.action == owner, "`{key}` belongs to the action {owner}");
+        }
+        ensure!(self.action != Clock || self.by.is_some(), "`by` is missing");
+        ensure!(
+            self.length.is_none() || !matches!(self.action, Join | Leave),
+            "it cannot be undone by `for`"
+        );
+        if self.action == Join {
+            ensure!(self.target.is_none(), "it takes no `target`");
+            ensure!(
+                matches!(self.count, Count::Exactly(..=NODES_MAX)),
+                "`count` must be from 0 to {NODES_MAX}"
+            );
+        } else {
+            ensure!(self.target.is_some(), "`target` is missing");
+        }
+        Ok(())
+    }
+}
+
+fn sizes(sizes: &[WeightedSize]) -> Result<()> {
+    sizes.iter().try_for_each(|size| within("weight", size.weight, 1e12))?;
+    ensure!(sizes.iter().any(|size| size.weight > 0.0), "`sizes` needs an entry with a `weight` above 0");
+    Ok(())
+}
+
+fn within(key: &str, value: f64, most: f64) -> Result<()> {
+    ensure!((0.0..=most).contains(&value), "`{key}` must be from 0 to {most}");
+    Ok(())
+}
+
+fn wait(key: &str, span: Span) -> Result<()> {
+    ensure!(span.low >= 0.0 && span.high <= RUN_SECONDS_MAX, "`{key}` must be from 0s to 7d");
+    Ok(())
+}
+
+fn period(key: &str, span: Span) -> Result<()> {
+    ensure!(span.low >= PERIOD_SECONDS_MIN, "`{key}` must be at least 10ms");
+    wait(key, span)
+}

@@ -1,0 +1,170 @@
+//! A worker process: its share of a scenario's workers, each a real client behind its own link.
+
+mod backlog;
+mod device;
+mod witness;
+mod worker;
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    io,
+    net::{IpAddr, Ipv4Addr},
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use serde::{Deserialize, Serialize};
+use swarmpost_base::NodeId;
+use swarmpost_history::{Record, Spread, record::Lateness};
+use swarmpost_map::{Invite, WorkerMap};
+use tokio::{task::spawn_local, time::sleep};
+
+use crate::{
+    checker::{Fact, Feed, Stage},
+    first_map::first_map,
+    plan::{Mailbox, PlannedSend},
+    run::{Brief, Context},
+};
+use witness::Witness;
+use worker::Worker;
+
+/// An acknowledged message must be visible this long after.
+const VISIBLE_SECONDS: f64 = 5.0;
+const DRAINS_AT_ONCE: usize = 64;
+
+/// What a worker process reads on its standard input.
+#[derive(Serialize, Deserialize)]
+pub struct Share {
+    pub brief: Brief,
+    pub process: usize,
+    pub workers: Vec<usize>,
+}
+
+/// What the clients of one process have in common.
+struct Site {
+    context: Context,
+    feed: Feed,
+    invite: Invite,
+    /// The map that every client has cached at the start.
+    map: WorkerMap,
+    map_memo: swarmpost_client::MapMemo,
+    /// How late each step of the schedule was taken.
+    lateness: RefCell<Vec<f64>>,
+}
+
+/// Each worker's own source address, when the network is on this machine.
+pub fn loopback_address(worker: usize) -> Ipv4Addr {
+    Ipv4Addr::from_bits(Ipv4Addr::new(127, 1, 0, 1).to_bits() + worker as u32)
+}
+
+pub async fn main() -> Result<()> {
+    crate::process::die_with_parent()?;
+    let share: Share = serde_json::from_reader(io::stdin().lock())?;
+    let context = Context::new(share.brief)?;
+    let (feed, invite) = (Feed::start(&context, share.process), context.genesis.invite(&context.operator));
+    feed.pass(Stage::Serving).await?;
+    let map = first_map(&invite).await?;
+    let site = Rc::new(Site {
+        context,
+        feed,
+        invite,
+        map,
+        map_memo: Default::default(),
+        lateness: RefCell::default(),
+    });
+    let (context, feed, population) = (&site.context, &site.feed, &site.context.plan.population);
+
+    let owns = |worker: usize| share.workers.binary_search(&worker).is_ok();
+    let mailboxes: Vec<_> = population
+        .mailboxes()
+        .filter(|&mailbox| match mailbox {
+            Mailbox::Worker(worker) => owns(worker),
+            Mailbox::Group(group) => owns(group % population.workers.len()),
+        })
+        .collect();
+    backlog::load(&site, share.process, &mailboxes).await?;
+    let mut posts = BTreeMap::<usize, Vec<PlannedSend>>::new();
+    for (writer, post) in (0..population.groups.len()).flat_map(|group| context.plan.posts(group)) {
+        posts.entry(writer).or_default().push(post);
+    }
+    let open =
+        |&worker: &usize| Worker::open(site.clone(), worker, posts.remove(&worker).unwrap_or_default());
+    let workers = share.workers.iter().map(open).collect::<Result<Vec<_>>>()?;
+
+    let zero = context.measure_from(feed.pass(Stage::Loaded).await?);
+    spawn_local(tell_guards(feed.clone(), workers.iter().map(Worker::witness).collect()));
+    let (caught_up, flushed) = (Countdown::new(workers.len()), Countdown::new(workers.len()));
+    let lives =
+        workers.into_iter().map(|worker| spawn_local(worker.live(zero, caught_up.clone(), flushed.clone())));
+    let lives = async { try_join_all(lives.map(|life| async { life.await? })).await };
+    let stages = async {
+        caught_up.reached().await;
+        feed.pass(Stage::CaughtUp).await?;
+        caught_up.release();
+        flushed.reached().await;
+        context
+            .clock
+            .wait_until(feed.pass(Stage::Flushed).await? + VISIBLE_SECONDS + context.clock_error() * 2.0)
+            .await;
+        flushed.release();
+        anyhow::Ok(())
+    };
+    let (workers, ()) = tokio::try_join!(lives, stages)?;
+
+    stream::iter(workers).map(Worker::drain).buffer_unordered(DRAINS_AT_ONCE).try_collect::<()>().await?;
+    let afresh = stream::iter(mailboxes).map(|mailbox| device::read_afresh(&site, mailbox));
+    afresh.buffer_unordered(DRAINS_AT_ONCE).try_collect::<()>().await?;
+    if let Some(late) = Spread::of(site.lateness.take()) {
+        feed.record(&Record::Lateness(Lateness { p50: late.p50, p99: late.p99, max: late.max }));
+    }
+    feed.pass(Stage::Finished).await.map(drop)
+}
+
+impl Site {
+    fn source_address(&self, worker: usize) -> IpAddr {
+        let here = self.context.brief.machines.address(self.context.brief.index);
+        if here.is_loopback() { loopback_address(worker).into() } else { Ipv4Addr::UNSPECIFIED.into() }
+    }
+}
+
+async fn tell_guards(feed: Feed, witnesses: Vec<Arc<Witness>>) {
+    loop {
+        let mut users = BTreeMap::<NodeId, u32>::new();
+        witnesses
+            .iter()
+            .filter_map(|witness| witness.guard())
+            .for_each(|guard| *users.entry(guard).or_default() += 1);
+        feed.tell(Fact::Guards(users.into_iter().collect()));
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// Lets a process wait for all its workers, and then for the other processes, before they go on.
+#[derive(Clone)]
+struct Countdown {
+    missing: tokio::sync::watch::Sender<usize>,
+    released: tokio::sync::watch::Sender<bool>,
+}
+
+impl Countdown {
+    fn new(count: usize) -> Self {
+        Self { missing: tokio::sync::watch::Sender::new(count), released: Default::default() }
+    }
+
+    async fn arrive_and_wait(&self) {
+        self.missing.send_modify(|missing| *missing -= 1);
+        let _ = self.released.subscribe().wait_for(|released| *released).await;
+    }
+
+    async fn reached(&self) {
+        let _ = self.missing.subscribe().wait_for(|missing| *missing == 0).await;
+    }
+
+    fn release(&self) {
+        self.released.send_replace(true);
+    }
+}
