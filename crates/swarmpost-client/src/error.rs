@@ -27,6 +27,9 @@ pub enum Error {
     /// The store was written by a later release.
     #[error("the local store is of version {0}, which needs a newer Swarmpost")]
     StoreVersion(u32),
+    /// A name, contact or group was not as asked.
+    #[error(transparent)]
+    Input(#[from] crate::social::InputError),
     /// The message cannot be sent.
     #[error(transparent)]
     Seal(#[from] SealError),

@@ -25,7 +25,7 @@ mod error;
 mod event;
 mod home;
 mod options;
-mod social;
+pub mod social;
 mod store;
 
 pub use client::Client;

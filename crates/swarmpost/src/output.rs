@@ -40,7 +40,8 @@ impl Output {
         self.notice("note", &json!({ "message": text.to_string() }), text);
     }
 
-    fn render(self, kind: &str, fields: &impl Serialize, text: impl Display) -> String {
+    /// The line that [`Output::result`] would print.
+    pub fn render(self, kind: &str, fields: &impl Serialize, text: impl Display) -> String {
         #[derive(Serialize)]
         struct Line<'a, T> {
             v: u32,

@@ -1,29 +1,120 @@
-//! Contacts, groups, requests and blocking.
+//! Contacts, groups, requests and blocking: whom mail is from and to, as a person thinks of it.
+//!
+//! It all runs inside the store's transactions, as methods of [`Tx`], and knows nothing of the network.
+//! `docs/protocol/groups.md` explains how groups change their keys.
+
+mod admin;
+mod contacts;
+mod epochs;
+mod error;
+mod listing;
+mod notices;
+mod progress;
+#[cfg(test)]
+mod tests;
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey};
-use swarmpost_envelope::Opened;
+use swarmpost_envelope::{Address, Destination, Kind, Message, Opened};
 
-use crate::{Result, Tx};
+pub use admin::{GROUP_MEMBERS_MAX, GROUPS_MAX};
+pub use contacts::{Membership, NAME_CHARACTERS_MAX};
+pub use error::InputError;
+pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, parse_key};
+pub use progress::Progress;
+
+use crate::{Draft, Result, Row, Tx};
 
 /// This module's tables.
-pub(crate) const SCHEMA: &str = "";
+pub(crate) const SCHEMA: &str = include_str!("schema.sql");
+
+impl Tx<'_> {
+    /// Queues a message for the person or group that [`Tx::resolve`] found.
+    ///
+    /// A `label` fixes the message's ID, so that posting under it again changes nothing.
+    pub fn post(&self, conversation: &PublicKey, message: Message, label: Option<&str>) -> Result<Row> {
+        let id = label.map(|label| self.identity().message_id(conversation, label));
+        let message = match label {
+            Some(label) => message.with_label(label),
+            None => message,
+        };
+        let mut about = self.about(conversation)?.unwrap_or_default();
+        if !about.written_to {
+            about.written_to = true;
+            self.put_about(conversation, &about)?;
+        }
+        if about.group.is_none() {
+            return self.queue(&Draft { id, ..Draft::to(Address(*conversation), message) });
+        }
+        self.active_group(conversation)?;
+        let keys = self.newest_epoch(conversation)?;
+        let (mailbox, to) = (keys.mailbox(), Destination::Group(keys));
+        let draft = Draft { to, conversation: *conversation, message, id, gated: true };
+        let row = self.queue(&draft)?;
+        let entry = self.entry(row)?;
+        if LineState::of(&entry.state).is_unsent() {
+            self.execute("INSERT OR IGNORE INTO unechoed VALUES (?, ?)", (row.0, conversation.0))?;
+            // A cancelled post that is queued again may date from an earlier epoch.
+            if entry.mailbox != mailbox {
+                self.reseal(row, &draft.to)?;
+            }
+        }
+        Ok(row)
+    }
+}
 
 /// What becomes of a message that has arrived.
 pub(crate) enum Admission {
     /// It is stored and shown.
     Keep { conversation: PublicKey },
     /// It is passed over.
-    #[allow(dead_code)]
     Discard,
 }
 
 /// Judges each new and authentic head, in the mailbox's order, inside the transaction that moves the cursor.
-pub(crate) fn admit(tx: &Tx, mailbox: &MailboxId, _id: MessageId, opened: &Opened) -> Result<Admission> {
-    let own = *mailbox == tx.identity().mailbox();
-    Ok(Admission::Keep { conversation: if own { opened.from.0 } else { mailbox.0 } })
+///
+/// Whatever a sender wrote, this fails only if the store does: an error here would stop the cursor for good.
+pub(crate) fn admit(tx: &Tx, mailbox: &MailboxId, id: MessageId, opened: &Opened) -> Result<Admission> {
+    if *mailbox == tx.identity().mailbox() {
+        return admit_personal(tx, opened);
+    }
+    // A mailbox that an integrator reads by its keys alone is a conversation of its own.
+    let Some(epoch) = tx.epoch_of(mailbox)? else { return Ok(Admission::Keep { conversation: mailbox.0 }) };
+    if !epoch.is_open() {
+        return Ok(Admission::Discard);
+    }
+    if opened.message.kind == Kind::GROUP {
+        tx.hear_in_group(&epoch, id, opened)?;
+    }
+    if opened.from == tx.identity().address()
+        && let Some(row) = tx.find(&epoch.group, id, true)?
+    {
+        tx.execute("DELETE FROM unechoed WHERE row = ?", [row.0])?;
+        return Ok(Admission::Discard);
+    }
+    let blocked = tx.about(&opened.from.0)?.is_some_and(|about| about.blocked);
+    let shown = opened.message.kind == Kind::CHAT && !blocked;
+    Ok(if shown { Admission::Keep { conversation: epoch.group } } else { Admission::Discard })
 }
 
-/// Hears that `count` messages expired unread.
-pub(crate) fn missed(_tx: &Tx, _mailbox: &MailboxId, _count: u64) -> Result<()> {
-    Ok(())
+fn admit_personal(tx: &Tx, opened: &Opened) -> Result<Admission> {
+    let conversation = opened.from.0;
+    match (opened.message.kind, tx.about(&conversation)?) {
+        (Kind::GROUP, _) => tx.hear_in_person(opened).map(|()| Admission::Discard),
+        (Kind::CHAT, Some(about)) if !about.blocked => Ok(Admission::Keep { conversation }),
+        (Kind::CHAT, None) => {
+            tx.put_about(&conversation, &contacts::About::default())?;
+            Ok(Admission::Keep { conversation })
+        }
+        _ => Ok(Admission::Discard),
+    }
+}
+
+/// Hears that messages expired unread. Group notices may have been among them.
+pub(crate) fn missed(tx: &Tx, mailbox: &MailboxId, _count: u64) -> Result<()> {
+    if *mailbox == tx.identity().mailbox() {
+        return tx.active_groups()?.iter().try_for_each(|(key, _)| tx.ask_for_keys(key));
+    }
+    let Some(epoch) = tx.epoch_of(mailbox)? else { return Ok(()) };
+    tx.forget_saved_posts(&epoch)?;
+    tx.ask_for_keys(&epoch.group)
 }

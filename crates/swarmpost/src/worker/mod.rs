@@ -1,15 +1,157 @@
 //! Sending and reading mail.
 
+mod account;
+mod doctor;
+mod fetch;
+mod files;
+mod link;
+mod people;
+mod send;
+mod session;
+mod status;
+mod words;
+
 use std::path::PathBuf;
 
-use clap::Subcommand;
+use clap::{Subcommand, ValueEnum};
+use serde_json::json;
+use swarmpost_client::{Error, Receive, Row};
 
-use crate::output::Output;
+use self::{link::Patience, session::Session};
+use crate::{exit::Exit, output::Output};
 
 /// Top-level commands.
 #[derive(Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Make an identity, and join the network that an invite names
+    #[command(after_help = "Example:\n  swarmpost init --invite invite.txt")]
+    Init(account::Join),
+    /// Print your address
+    Address {
+        /// Draw it as a QR code too
+        #[arg(long)]
+        qr: bool,
+    },
+    /// Queue a message, and try to send it
+    #[command(after_help = send::EXAMPLES)]
+    Send(send::Send),
+    /// Fetch new messages, and print them
+    Fetch(fetch::Fetch),
+    /// Connect, send and fetch all that waits, and hang up
+    Sync(Patience),
+    /// Serve the chat page on this machine
+    Ui {
+        /// The port on 127.0.0.1 [default: any free one]
+        #[arg(long, default_value_t = 0, hide_default_value = true)]
+        port: u16,
+    },
+    /// Show the outbox, the last sync and data used, without connecting
+    Status,
+    /// List conversations, or show one
+    History(people::History),
+    /// Name, list and block people
+    #[command(subcommand)]
+    Contact(people::ContactCommand),
+    /// Create, change and leave groups
+    #[command(subcommand)]
+    Group(people::GroupCommand),
+    /// List the messages that are not saved yet
+    Outbox,
+    /// Take a message out of the outbox
+    Cancel {
+        /// Its number, from `outbox`
+        row: i64,
+    },
+    /// Write a message's file to a folder, fetching it first if it is still in the swarm
+    Save(files::Save),
+    /// Fetch photos and files only on request
+    LowData { mode: Switch },
+    /// Delete from the swarm what this device has fetched, to free your quota
+    Drop(Patience),
+    /// Print the 24 words that restore your identity
+    Phrase,
+    /// Bring an identity back from its recovery phrase, read from the terminal or standard input
+    Restore(account::Join),
+    /// Set or change the passphrase on your key and mail, read from the terminal or standard input
+    Passphrase {
+        /// Remove it instead
+        #[arg(long)]
+        remove: bool,
+    },
+    /// Replace your invite with a newer one for the same network
+    Rejoin {
+        /// The invite, or a file that holds it
+        #[arg(long, value_name = "FILE_OR_TEXT")]
+        invite: String,
+    },
+    /// Check the key, the store, the clock and the link
+    Doctor(Patience),
+    /// Set a damaged store aside, and start a new one with the same key
+    Repair {
+        /// An invite, if the stored one is damaged too
+        #[arg(long, value_name = "FILE_OR_TEXT")]
+        invite: Option<String>,
+    },
+}
 
-pub fn run(command: Command, _home: Option<PathBuf>, _output: Output) -> anyhow::Result<()> {
-    match command {}
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum Switch {
+    On,
+    Off,
+}
+
+pub fn run(command: Command, home: Option<PathBuf>, output: Output) -> anyhow::Result<()> {
+    let folder = home.or_else(|| Some(std::env::home_dir()?.join(".swarmpost")));
+    let folder = folder.ok_or_else(|| Exit::BadInput.because("this user has no home folder; give --home"))?;
+    crate::block_on(dispatch(command, &Session { folder, output })).map_err(with_exit_code)
+}
+
+async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
+    match command {
+        Command::Init(join) => account::init(session, join),
+        Command::Address { qr } => account::address(session, qr),
+        Command::Send(send) => send::send(session, send).await,
+        Command::Fetch(fetch) => fetch::fetch(session, fetch).await,
+        Command::Sync(patience) => link::sync(session, patience).await,
+        Command::Ui { port } => ui(session, port).await,
+        Command::Status => status::status(session),
+        Command::History(history) => people::history(session, history),
+        Command::Contact(command) => people::contact(session, command),
+        Command::Group(command) => people::group(session, command).await,
+        Command::Outbox => send::outbox(session),
+        Command::Cancel { row } => send::cancel(session, Row(row)),
+        Command::Save(save) => files::save(session, save).await,
+        Command::LowData { mode } => status::low_data(session, mode == Switch::On),
+        Command::Drop(patience) => link::drop_fetched(session, patience).await,
+        Command::Phrase => account::phrase(session),
+        Command::Restore(join) => account::restore(session, join),
+        Command::Passphrase { remove } => account::passphrase(session, remove),
+        Command::Rejoin { invite } => account::rejoin(session, &invite).await,
+        Command::Doctor(patience) => doctor::doctor(session, patience).await,
+        Command::Repair { invite } => account::repair(session, invite.as_deref()),
+    }
+}
+
+async fn ui(session: &Session, port: u16) -> anyhow::Result<()> {
+    let client = session.online(Receive::Push)?;
+    let server = swarmpost_ui::Server::bind(port).await;
+    let server = server.map_err(|error| anyhow::anyhow!("cannot listen on port {port}: {error}"))?;
+    let url = server.url();
+    let serving = async {
+        session.output.result("ui", &json!({ "url": url }), &url)?;
+        session.output.note("Open that link in a browser, and keep it to yourself. Ctrl-C stops the page.");
+        Ok(server.serve(client.clone()).await?)
+    };
+    link::until_interrupted(&client, serving).await.map(drop)
+}
+
+fn with_exit_code(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(
+            Error::Input(_) | Error::Seal(_) | Error::NoMessage | Error::NoHome(_) | Error::HomeExists(_),
+        ) => Exit::BadInput.because(error),
+        Some(Error::BadPass) => Exit::Refused.because(format!("{error}, and give it to `swarmpost rejoin`")),
+        Some(Error::Declined(_)) => Exit::Refused.because(error),
+        _ => error,
+    }
 }

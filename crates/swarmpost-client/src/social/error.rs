@@ -1,0 +1,49 @@
+//! What a person can get wrong about names, contacts and groups.
+
+use swarmpost_envelope::AddressError;
+
+use super::{GROUP_MEMBERS_MAX, GROUPS_MAX, NAME_CHARACTERS_MAX};
+
+/// Why a request about a contact or group was turned down. Nothing was changed.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InputError {
+    /// It looks like an address, and is not a good one.
+    #[error(transparent)]
+    Address(#[from] AddressError),
+    /// It is neither an address nor a known name.
+    #[error("no contact or group is called \"{0}\", and an address starts with sp1")]
+    UnknownName(String),
+    /// Empty, too long, more than a line, or like an address.
+    #[error("a name is one line of 1 to {NAME_CHARACTERS_MAX} characters, and is not an address")]
+    BadName,
+    /// Contacts and groups share one set of names.
+    #[error("a contact or group is already called \"{0}\"")]
+    NameTaken(String),
+    /// A group was named where a person is needed.
+    #[error("that is a group, not a person")]
+    NotAPerson,
+    /// A person was named where a group is needed.
+    #[error("that is a person, not a group")]
+    NotAGroup,
+    /// The worker left the group or was removed, or it was closed.
+    #[error("you are no longer in that group")]
+    NotInGroup,
+    /// Only the admin changes a group.
+    #[error("only the group's admin can do that")]
+    NotAdmin,
+    /// The person to be removed is not there.
+    #[error("that person is not in the group")]
+    NotAMember,
+    /// The admin cannot be replaced.
+    #[error("the admin cannot be removed; leaving closes the group for everyone")]
+    AdminStays,
+    /// A restored admin would lock out the members that their device no longer knows of.
+    #[error("this device was restored and lacks the group's member list; sync, or create a new group")]
+    MembersUnknown,
+    /// Past [`GROUPS_MAX`].
+    #[error("a device can be in {GROUPS_MAX} groups; leave one first")]
+    TooManyGroups,
+    /// Past [`GROUP_MEMBERS_MAX`].
+    #[error("a group can have {GROUP_MEMBERS_MAX} members")]
+    TooManyMembers,
+}

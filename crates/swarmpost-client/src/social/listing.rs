@@ -1,0 +1,266 @@
+//! Conversations and messages as the command line and the chat page show them. The field names are their JSON.
+
+use std::cmp::Reverse;
+
+use data_encoding::HEXLOWER;
+use serde::Serialize;
+use swarmpost_base::{PublicKey, WallTime};
+use swarmpost_envelope::Address;
+
+use super::contacts::About;
+use super::notices::LISTED_MAX;
+use super::{InputError, Membership};
+use crate::{Entry, Result, Row, State, Tx};
+
+/// Counting further would make the list slow, and tell nobody anything.
+const UNREAD_MAX: u32 = 100;
+const PREVIEW_CHARACTERS: usize = 100;
+
+/// A person or a group.
+#[derive(Clone, Debug, Serialize)]
+pub struct Conversation {
+    /// Its key, for [`parse_key`].
+    pub key: String,
+    /// Absent for a person who is not a contact.
+    pub name: Option<String>,
+    /// Absent for a group.
+    pub address: Option<String>,
+    /// Whether a stranger started it, and the worker has neither answered nor added them.
+    pub request: bool,
+    /// Whether the person is blocked.
+    pub blocked: bool,
+    /// Messages after [`Tx::mark_read`], up to 100.
+    pub unread: u32,
+    /// The latest message, with only the start of its text.
+    pub last: Option<Line>,
+    /// Present for a group.
+    pub group: Option<GroupSummary>,
+}
+
+/// A group, as this device knows it.
+#[derive(Clone, Debug, Serialize)]
+pub struct GroupSummary {
+    /// The admin's address.
+    pub admin: String,
+    /// Whether this worker is still in it.
+    pub state: Membership,
+    /// How many are in it.
+    pub member_count: u32,
+    /// The addresses of up to 200 of them.
+    pub members: Vec<String>,
+}
+
+/// One message.
+#[derive(Clone, Debug, Serialize)]
+pub struct Line {
+    /// Its number on this device.
+    pub row: Row,
+    /// The sender's label for it, or else its ID in hexadecimal. Two senders may use the same label.
+    pub id: String,
+    /// The sender's address.
+    pub from: String,
+    /// The sender's name, if they are a contact.
+    pub from_name: Option<String>,
+    /// For an outgoing message to a person, their address.
+    pub to: Option<String>,
+    /// That person's name, if they are a contact.
+    pub to_name: Option<String>,
+    /// For a post, the group's name.
+    pub group: Option<String>,
+    /// See [`Conversation::request`].
+    pub request: bool,
+    /// As the sender wrote it: escape it before showing it.
+    pub text: String,
+    /// By the sender's clock.
+    pub written_at: WallTime,
+    /// How far it has come.
+    pub state: LineState,
+    /// Why it was refused.
+    pub reason: Option<String>,
+    /// Its file; or its text, if that is long and not here yet.
+    pub file: Option<File>,
+}
+
+/// [`State`], in the words that workers see.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LineState {
+    /// Somebody else's.
+    Received,
+    /// On this device, or on its way.
+    Queued,
+    /// See [`State::Unknown`].
+    Unknown,
+    /// See [`State::Refused`].
+    Refused,
+    /// See [`State::Saved`].
+    Saved,
+    /// See [`State::Cancelled`].
+    Cancelled,
+    /// See [`State::Failed`].
+    Failed,
+}
+
+/// An attachment.
+#[derive(Clone, Debug, Serialize)]
+pub struct File {
+    /// Safe to join to a folder: it is never a path, hidden, or empty.
+    pub name: String,
+    /// The size of the whole message.
+    pub bytes: u64,
+    /// About how much of it is here.
+    pub received_bytes: u64,
+    /// Whether it can be opened.
+    pub state: FileState,
+    /// When the swarm drops it, if it is waiting.
+    pub expires_at: Option<WallTime>,
+}
+
+/// Where an attachment is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FileState {
+    /// On this device.
+    Here,
+    /// On its way.
+    Fetching,
+    /// In the swarm, until [`Tx::request_attachment`].
+    Waiting,
+    /// Expired, or not what its head announced.
+    Lost,
+}
+
+impl LineState {
+    pub(super) fn of(state: &State) -> Self {
+        match state {
+            State::Queued | State::Sending => Self::Queued,
+            State::Unknown => Self::Unknown,
+            State::Refused(_) => Self::Refused,
+            State::Saved => Self::Saved,
+            State::Cancelled => Self::Cancelled,
+            State::Failed => Self::Failed,
+            State::Delivered | State::Downloading | State::Held { .. } | State::Lost => Self::Received,
+        }
+    }
+
+    /// Whether the message is in the outbox.
+    pub fn is_unsent(self) -> bool {
+        matches!(self, Self::Queued | Self::Unknown | Self::Refused)
+    }
+}
+
+/// Reads a [`Conversation::key`].
+pub fn parse_key(text: &str) -> Result<PublicKey> {
+    let bytes = HEXLOWER.decode(text.as_bytes()).ok().and_then(|bytes| bytes.try_into().ok());
+    Ok(PublicKey(bytes.ok_or_else(|| InputError::UnknownName(text.to_owned()))?))
+}
+
+impl Tx<'_> {
+    /// Every contact and group, and every stranger who has written or is blocked. The latest comes first.
+    pub fn conversations(&self) -> Result<Vec<Conversation>> {
+        let mut all = self.rows("SELECT key, read_up_to, sealed FROM conversations", [], |found| {
+            self.conversation(PublicKey(found.get(0)?), found.get(1)?, self.unseal(found.get(2)?)?)
+        })?;
+        all.retain(|one| one.name.is_some() || one.blocked || one.last.is_some());
+        all.sort_by_cached_key(|one| {
+            (Reverse(one.last.as_ref().map(|last| last.row)), one.name.as_deref().map(str::to_lowercase))
+        });
+        Ok(all)
+    }
+
+    fn conversation(&self, key: PublicKey, read_up_to: i64, about: About) -> Result<Conversation> {
+        let unread = self.value(
+            "SELECT count(*) FROM (SELECT 1 FROM messages WHERE conversation = ? AND row > ? AND NOT outgoing LIMIT ?)",
+            (key.0, read_up_to, UNREAD_MAX),
+        )?;
+        let last = self.history(&key, None, 1)?.pop().map(|mut entry| {
+            entry.message.text = entry.message.text.chars().take(PREVIEW_CHARACTERS).collect();
+            self.line_of_head(entry)
+        });
+        let group = match about.group {
+            Some(group) => Some(GroupSummary {
+                admin: group.admin.to_string(),
+                state: group.membership,
+                member_count: group.member_count,
+                members: self.members(&key, LISTED_MAX)?.iter().map(Address::to_string).collect(),
+            }),
+            None => None,
+        };
+        Ok(Conversation {
+            key: HEXLOWER.encode(&key.0),
+            address: group.is_none().then(|| Address(key).to_string()),
+            request: self.is_request(&key, &about)?,
+            name: about.name,
+            blocked: about.blocked,
+            unread,
+            last: last.transpose()?,
+            group,
+        })
+    }
+
+    /// A message with its names filled in, and all of its text if that is on the device.
+    pub fn line(&self, entry: Entry) -> Result<Line> {
+        let (long_text, has_file) = (entry.text_bytes > 0, entry.message.file_name.is_some());
+        let mut line = self.line_of_head(entry)?;
+        if long_text && line.file.as_ref().is_some_and(|file| file.state == FileState::Here) {
+            line.text = self.content(line.row)?.text;
+            line.file = line.file.filter(|_| has_file);
+        }
+        Ok(line)
+    }
+
+    /// The name of a contact.
+    pub fn name_of(&self, person: &Address) -> Result<Option<String>> {
+        Ok(self.about(&person.0)?.and_then(|about| about.name))
+    }
+
+    fn line_of_head(&self, entry: Entry) -> Result<Line> {
+        let about = self.about(&entry.conversation)?.unwrap_or_default();
+        let request = !entry.outgoing && self.is_request(&entry.conversation, &about)?;
+        let to_person = entry.outgoing && entry.conversation == entry.mailbox.0;
+        Ok(Line {
+            file: File::of(&entry),
+            row: entry.row,
+            id: entry.message.label.unwrap_or_else(|| HEXLOWER.encode(&entry.id.0)),
+            from: entry.from.to_string(),
+            from_name: self.name_of(&entry.from)?,
+            to: to_person.then(|| Address(entry.conversation).to_string()),
+            to_name: about.name.clone().filter(|_| to_person),
+            group: about.group.and(about.name),
+            request,
+            text: entry.message.text,
+            written_at: entry.stamp.written_at,
+            state: LineState::of(&entry.state),
+            reason: if let State::Refused(refusal) = entry.state { Some(refusal.to_string()) } else { None },
+        })
+    }
+}
+
+impl File {
+    fn of(entry: &Entry) -> Option<Self> {
+        let name = entry.message.file_name.as_deref().or((entry.parts > 0).then_some("long message"))?;
+        let (state, expires_at) = match entry.state {
+            State::Downloading => (FileState::Fetching, None),
+            State::Held { expires_at } => (FileState::Waiting, Some(expires_at)),
+            State::Lost | State::Failed => (FileState::Lost, None),
+            _ => (FileState::Here, None),
+        };
+        let received_bytes = match state {
+            FileState::Here => entry.bytes,
+            _ => entry.bytes * u64::from(entry.parts_done) / u64::from(entry.parts.max(1)),
+        };
+        Some(Self { name: safe_file_name(name), bytes: entry.bytes, received_bytes, state, expires_at })
+    }
+}
+
+/// Also drops the marks that reverse text, which can pass `gpj.exe` off as `exe.jpg`.
+pub(super) fn safe_file_name(name: &str) -> String {
+    let last = name.rsplit(['/', '\\']).next().unwrap_or_default();
+    let last = last.replace(
+        |c: char| c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}'),
+        "",
+    );
+    let options = sanitize_filename::Options { windows: true, truncate: true, replacement: "_" };
+    let safe = sanitize_filename::sanitize_with_options(last.trim_start_matches(['.', '-', ' ']), options);
+    if safe.is_empty() { "file".to_owned() } else { safe }
+}

@@ -1,0 +1,162 @@
+//! The messages by which groups change, and what a device does on hearing each.
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MessageId, PublicKey, codec};
+use swarmpost_envelope::{Address, Destination, GroupId, GroupKeys, Kind, Message, Opened};
+
+use super::contacts::{About, Group};
+use super::epochs::Epoch;
+use super::{GROUPS_MAX, Membership};
+use crate::{Draft, Error, Result, Tx};
+
+const VERSION: u8 = 1;
+/// The most addresses in one notice, so that it fits a head.
+pub(super) const LISTED_MAX: usize = 200;
+/// Anyone can send a `Welcome`, and each costs a stream and whatever is posted there.
+const STRANGERS_GROUPS_MAX: usize = 8;
+/// The conversation that holds outgoing notices. It is of small order, so it is nobody's address.
+const NOTICES: PublicKey = PublicKey([0; 32]);
+
+/// New variants go at the end.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Notice {
+    /// `joining` tells an invitation from a change of keys, which must not bring back someone who has just left.
+    Welcome {
+        nonce: [u8; 16],
+        name: String,
+        keys: GroupKeys,
+        joining: bool,
+    },
+    Members {
+        count: u32,
+        listed: Vec<Address>,
+    },
+    Close {
+        removed: Vec<Address>,
+    },
+    Leave {
+        group: PublicKey,
+    },
+    Ask {
+        group: PublicKey,
+        epoch: u32,
+    },
+    Out {
+        group: PublicKey,
+        closed: bool,
+    },
+}
+
+impl Tx<'_> {
+    /// How many notices of changes to groups are in the outbox, and how many of those are refused.
+    pub fn unsent_notices(&self) -> Result<(u64, u64)> {
+        let sql = "SELECT count(*) FROM outbox JOIN messages USING (row) WHERE conversation = ?";
+        let refused = format!("{sql} AND refusal NOT NULL AND NOT doubted AND attempts_open = 0");
+        Ok((self.value::<u32>(sql, [NOTICES.0])?.into(), self.value::<u32>(&refused, [NOTICES.0])?.into()))
+    }
+
+    pub(super) fn notify(&self, to: Destination, notice: &Notice) -> Result<()> {
+        let data = codec::encode_versioned(VERSION, notice).into();
+        let message = Message { kind: Kind::GROUP, data, ..Message::default() };
+        self.queue(&Draft { conversation: NOTICES, ..Draft::new(to, message) }).map(drop)
+    }
+
+    /// Acts on a notice in this worker's own mailbox. One that is malformed or out of place is ignored.
+    pub(super) fn hear_in_person(&self, opened: &Opened) -> Result<()> {
+        let (me, from) = (self.identity().address(), opened.from);
+        let heard = match codec::decode_versioned(VERSION, &opened.message.data) {
+            Ok(Notice::Welcome { nonce, name, keys, joining }) => {
+                self.hear_welcome(from, nonce, &name, &keys, joining)
+            }
+            Ok(Notice::Leave { group }) => self.remove_members(&group, &[from]),
+            Ok(Notice::Ask { group: key, epoch }) => match self.group(&key)? {
+                Some(group) if group.admin == me => self.answer(&key, group, &from, epoch),
+                _ => Ok(()),
+            },
+            Ok(Notice::Out { group: key, closed }) => self.active_group(&key).and_then(|group| {
+                let membership = if closed { Membership::Closed } else { Membership::Removed };
+                if group.admin == from { self.end_membership(&key, group, membership) } else { Ok(()) }
+            }),
+            _ => Ok(()),
+        };
+        match heard {
+            Err(Error::Input(_)) => Ok(()),
+            heard => heard,
+        }
+    }
+
+    fn hear_welcome(
+        &self,
+        admin: Address,
+        nonce: [u8; 16],
+        name: &str,
+        keys: &GroupKeys,
+        joining: bool,
+    ) -> Result<()> {
+        let key = GroupId::new(&admin, &nonce).conversation();
+        if self.epoch_of(&keys.mailbox())?.is_some_and(|epoch| epoch.group != key) || keys.epoch() == u32::MAX
+        {
+            return Ok(());
+        }
+        match self.group(&key)? {
+            Some(Group { membership: Membership::Active, .. }) => {}
+            Some(Group { membership: Membership::Closed, .. }) => return Ok(()),
+            Some(_) if !joining => return Ok(()),
+            _ if !self.may_join(&admin)? => return Ok(()),
+            Some(group) => self.put_group(&key, Group { membership: Membership::Active, ..group })?,
+            None => {
+                let group = Some(Group { admin, nonce, membership: Membership::Active, member_count: 1 });
+                self.put_about(
+                    &key,
+                    &About { name: Some(self.name_like(name)?), group, ..About::default() },
+                )?;
+            }
+        }
+        self.learn_epoch(&key, keys)
+    }
+
+    fn may_join(&self, admin: &Address) -> Result<bool> {
+        let groups = self.active_groups()?;
+        let mut from_strangers = 0;
+        for (_, group) in &groups {
+            from_strangers += usize::from(self.is_stranger(&group.admin)?);
+        }
+        let blocked = self.about(&admin.0)?.is_some_and(|about| about.blocked);
+        let crowded = self.is_stranger(admin)? && from_strangers >= STRANGERS_GROUPS_MAX;
+        Ok(!blocked && !crowded && groups.len() < GROUPS_MAX)
+    }
+
+    /// Acts on a notice in an open epoch's mailbox. Only the admin's count.
+    pub(super) fn hear_in_group(&self, epoch: &Epoch, id: MessageId, opened: &Opened) -> Result<()> {
+        let key = &epoch.group;
+        let Some(group) = self.group(key)?.filter(|group| group.admin == opened.from) else { return Ok(()) };
+        match codec::decode_versioned(VERSION, &opened.message.data) {
+            // The device that wrote a list may have a newer one by the time that it comes back.
+            Ok(Notice::Members { count, listed }) if self.find(&NOTICES, id, true)?.is_none() => {
+                self.execute("DELETE FROM members WHERE conversation = ?", [key.0])?;
+                listed.iter().try_for_each(|member| self.list_member(key, member, epoch.number))?;
+                self.put_group(key, Group { member_count: count, ..group })
+            }
+            Ok(Notice::Close { removed }) => {
+                self.close_epoch(epoch)?;
+                let added_again = self.newest_epoch(key)?.epoch() > epoch.number;
+                if removed.contains(&group.admin) {
+                    self.end_membership(key, group, Membership::Closed)
+                } else if removed.contains(&self.identity().address()) && !added_again {
+                    self.end_membership(key, group, Membership::Removed)
+                } else {
+                    Ok(())
+                }
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Asks the admin, who may be this worker, for whatever came after the epoch that is being read.
+    pub(super) fn ask_for_keys(&self, key: &PublicKey) -> Result<()> {
+        let epochs = self.epochs(key)?;
+        let reached = epochs.iter().find(|epoch| epoch.is_open()).or(epochs.last());
+        let (Some(group), Some(epoch)) = (self.group(key)?, reached) else { return Ok(()) };
+        self.notify(Destination::Person(group.admin), &Notice::Ask { group: *key, epoch: epoch.number })
+    }
+}

@@ -1,0 +1,103 @@
+//! What is left to do, and which attachments need a person's attention.
+
+use serde::Serialize;
+use swarmpost_base::{WallTime, limits::PART_BYTES_MAX};
+
+use crate::{Entry, Result, Row, State, Tx};
+
+/// What a text message usually takes on the link. Only progress bars use it.
+const MESSAGE_BYTES_USUAL: u64 = 400;
+
+/// [`crate::Summary`], as the command line and the chat page show it. The field names are their JSON.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Progress {
+    /// In the outbox, and neither refused nor unknown.
+    pub queued: u64,
+    /// In the outbox, and refused.
+    pub refused: u64,
+    /// In the outbox, with an attempt unanswered.
+    pub unknown: u64,
+    /// Received, and not yet printed by `fetch`.
+    pub new: u64,
+    /// Still in the swarms, at the last page.
+    pub messages_left: u64,
+    /// What is left of the attachments being fetched.
+    pub file_bytes_left: u64,
+    /// An estimate of all that is left to fetch.
+    pub fetch_bytes_left: u64,
+    /// An estimate of all that is left to send.
+    pub send_bytes_left: u64,
+    /// Attachments that low-data mode has left in the swarm.
+    pub files_waiting: u64,
+    /// When the first of them expires.
+    pub files_expire_at: Option<WallTime>,
+    /// Messages that expired before they were fetched.
+    pub expired: u64,
+    /// When the worker's own mailbox was last read to its end.
+    pub last_sync: Option<WallTime>,
+    /// Data used, upward.
+    pub bytes_sent: u64,
+    /// Data used, downward.
+    pub bytes_received: u64,
+    /// Whether attachments are fetched only on request.
+    pub low_data: bool,
+}
+
+impl Tx<'_> {
+    /// Counts what is queued, waiting and used.
+    pub fn progress(&self) -> Result<Progress> {
+        let all = self.summary()?;
+        Ok(Progress {
+            queued: all.outbox - all.refused - all.unknown,
+            refused: all.refused,
+            unknown: all.unknown,
+            new: all.new,
+            messages_left: all.waiting,
+            file_bytes_left: all.download_bytes,
+            fetch_bytes_left: all
+                .waiting
+                .saturating_mul(MESSAGE_BYTES_USUAL)
+                .saturating_add(all.download_bytes),
+            send_bytes_left: all.outbox * MESSAGE_BYTES_USUAL + all.upload_parts * PART_BYTES_MAX as u64,
+            files_waiting: all.held,
+            files_expire_at: all.held_expires_at,
+            expired: all.expired,
+            last_sync: all.last_sync,
+            bytes_sent: all.usage.sent_bytes,
+            bytes_received: all.usage.received_bytes,
+            low_data: all.low_data,
+        })
+    }
+
+    /// Opens every message, contact and key, which finds damage that [`Tx::check_integrity`] cannot see.
+    pub fn check_records(&self) -> Result<()> {
+        for row in self.column("SELECT row FROM messages", [])? {
+            self.entry(Row(row))?;
+        }
+        for (group, _) in self.active_groups()? {
+            self.keys_from(&group, 0)?;
+        }
+        self.conversations()?;
+        self.invite()?;
+        self.summary().map(drop)
+    }
+
+    /// The first `limit` messages that [`Tx::new_messages`] leaves out because their attachment is held or lost.
+    pub fn unnoted_files(&self, limit: u32) -> Result<Vec<Entry>> {
+        let rows = self.column(
+            "SELECT row FROM (
+                 SELECT row, 0 AS lost FROM downloads WHERE NOT wanted
+                 UNION ALL SELECT row, 1 FROM messages WHERE phase = 3 AND NOT outgoing
+                 EXCEPT SELECT row, lost FROM noted
+             ) ORDER BY row LIMIT ?",
+            [limit],
+        )?;
+        rows.into_iter().map(|row| self.entry(Row(row))).collect()
+    }
+
+    /// Takes a message out of [`Tx::unnoted_files`], until its attachment is lost.
+    pub fn note_file(&self, entry: &Entry) -> Result<()> {
+        self.execute("INSERT OR IGNORE INTO noted VALUES (?, ?)", (entry.row.0, entry.state == State::Lost))
+            .map(drop)
+    }
+}

@@ -1,0 +1,349 @@
+//! Real stores and real envelopes, joined by mailboxes that are plain lists, so that each test chooses its own races.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use rand::{RngExt, SeedableRng};
+use swarmpost_base::{MailboxId, PublicKey, Random, WallTime, codec};
+use swarmpost_envelope::{Address, Destination, GroupKeys, Identity, Kind, MailboxKeys, Message};
+use swarmpost_map::testing::TestNetwork;
+use swarmpost_wire::mail::{Item, Page};
+
+use super::notices::Notice;
+use super::{InputError, Membership, listing::safe_file_name};
+use crate::{Draft, Error, Result, Store, Tx};
+
+/// Each mailbox's items, and how many of them have expired.
+#[derive(Default)]
+struct Swarm(RefCell<BTreeMap<MailboxId, (Vec<Item>, usize)>>);
+
+impl Swarm {
+    fn device(&self, seed: u8) -> Device<'_> {
+        let mut random = Random::seed_from_u64(u64::from(seed) << 32 | self.0.borrow().len() as u64);
+        let invite = TestNetwork::new(4, 1, 5, 1).invite;
+        let store = Store::in_memory(Identity::from_seed([seed; 32]), &invite, &mut random).unwrap();
+        Device { address: store.identity().address(), store, swarm: self }
+    }
+
+    fn expire_everything(&self) {
+        self.0.borrow_mut().values_mut().for_each(|(items, expired)| *expired = items.len());
+    }
+
+    /// The texts that anyone holding `keys` could open.
+    fn readable_with(&self, keys: &GroupKeys) -> Vec<String> {
+        let (mailboxes, keys) = (self.0.borrow(), MailboxKeys::Group(keys.clone()));
+        let opened = mailboxes
+            .values()
+            .flat_map(|(items, _)| items)
+            .flat_map(|item| swarmpost_envelope::open(&keys, item));
+        opened.filter(|opened| opened.message.kind == Kind::CHAT).map(|opened| opened.message.text).collect()
+    }
+}
+
+struct Device<'a> {
+    store: Store,
+    address: Address,
+    swarm: &'a Swarm,
+}
+
+impl Device<'_> {
+    fn attempt<T>(&self, work: impl FnOnce(&Tx) -> Result<T>) -> Result<T> {
+        Ok(self.store.write(WallTime(0), work)?.0)
+    }
+
+    fn run<T>(&self, work: impl FnOnce(&Tx) -> Result<T>) -> T {
+        self.attempt(work).unwrap()
+    }
+
+    fn refusal<T>(&self, work: impl FnOnce(&Tx) -> Result<T>) -> InputError {
+        let Err(Error::Input(error)) = self.attempt(work) else { panic!("it was not turned down") };
+        error
+    }
+
+    fn post(&self, to: &PublicKey, text: &str) {
+        self.run(|tx| tx.post(to, Message::text(text), None));
+    }
+
+    fn texts(&self, conversation: &PublicKey) -> Vec<String> {
+        let entries = self.run(|tx| tx.history(conversation, None, 1000));
+        entries.into_iter().map(|entry| entry.message.text).collect()
+    }
+
+    fn membership(&self, group: &PublicKey) -> Option<Membership> {
+        self.run(|tx| tx.group(group)).map(|group| group.membership)
+    }
+
+    /// Reads each mailbox once. Returns whether there was anything new.
+    fn fetch(&self) -> bool {
+        let mut news = false;
+        for mailbox in self.run(|tx| tx.mailboxes()) {
+            let (name, after) = (mailbox.keys.mailbox(), mailbox.cursor);
+            let (items, expired) = self.swarm.0.borrow().get(&name).cloned().unwrap_or_default();
+            let first = expired.max(after as usize);
+            let (items, expired, stored_at) = (items[first..].to_vec(), first as u64 - after, WallTime(0));
+            let heads = items.iter().map(|item| swarmpost_envelope::open(&mailbox.keys, item).ok()).collect();
+            let page =
+                Page { after, expired, items, remaining: 0, end: true, stored_at, expires_in_seconds: 0 };
+            news |= page.next() > after;
+            self.run(|tx| tx.store_page(&name, &page, heads));
+        }
+        news
+    }
+
+    /// Sends what the engine would once the mailboxes had been read. Returns whether there was anything.
+    fn send(&self) -> bool {
+        self.run(|tx| {
+            let reading: Vec<_> = tx.mailboxes()?.iter().map(|mailbox| mailbox.keys.mailbox()).collect();
+            let mut sent = false;
+            for mailbox in tx.outbox_mailboxes()? {
+                let queued = tx.ready_heads(&mailbox, 1000)?.into_iter();
+                for (place, _) in queued.take_while(|(_, gated)| !gated || reading.contains(&mailbox)) {
+                    let parcel = tx.head_parcel(&mailbox, place)?.unwrap();
+                    self.swarm.0.borrow_mut().entry(mailbox).or_default().0.push(parcel.item.clone());
+                    tx.mark_saved(&parcel)?;
+                    sent = true;
+                }
+            }
+            Ok(sent)
+        })
+    }
+
+    fn sync(&self) {
+        while self.fetch() || self.send() {}
+    }
+}
+
+fn sync_all(devices: &[&Device]) {
+    (0..3).for_each(|_| devices.iter().for_each(|device| device.sync()));
+}
+
+/// An admin and two members, all in step.
+fn team(swarm: &Swarm) -> (PublicKey, [Device<'_>; 3]) {
+    let [admin, bob, carol] = [1, 2, 3].map(|seed| swarm.device(seed));
+    let group = admin.run(|tx| tx.create_group("team"));
+    admin.run(|tx| tx.add_members(&group, &[bob.address, carol.address]));
+    sync_all(&[&admin, &bob, &carol]);
+    (group, [admin, bob, carol])
+}
+
+#[test]
+fn a_stranger_is_a_request_until_added_and_silent_while_blocked() {
+    let swarm = Swarm::default();
+    let [alice, bob] = [1, 2].map(|seed| swarm.device(seed));
+    let say = |text| {
+        alice.post(&bob.address.0, text);
+        sync_all(&[&alice, &bob]);
+        bob.run(|tx| tx.conversations()).remove(0)
+    };
+    assert!(say("one").request);
+    bob.run(|tx| tx.add_contact("Alice", &alice.address));
+    let conversation = say("two");
+    assert_eq!((conversation.request, conversation.unread), (false, 2));
+    bob.run(|tx| tx.set_blocked(&alice.address, true));
+    say("three");
+    bob.run(|tx| tx.set_blocked(&alice.address, false));
+    say("four");
+    assert_eq!(bob.texts(&bob.run(|tx| tx.resolve(" aLICE "))), ["one", "two", "four"]);
+}
+
+#[test]
+fn an_invitation_never_takes_over_a_name() {
+    let swarm = Swarm::default();
+    let [stranger, bob, boss] = [1, 2, 3].map(|seed| swarm.device(seed));
+    bob.run(|tx| tx.add_contact("Boss", &boss.address));
+    stranger.run(|tx| tx.add_members(&tx.create_group("boss")?, &[bob.address]));
+    sync_all(&[&stranger, &bob]);
+    assert_eq!(bob.run(|tx| tx.resolve("boss")), boss.address.0);
+    assert_eq!(bob.refusal(|tx| tx.resolve_person("boss-2")), InputError::NotAPerson);
+    assert_eq!(
+        bob.refusal(|tx| tx.add_contact("BOSS", &stranger.address)),
+        InputError::NameTaken("BOSS".into())
+    );
+}
+
+#[test]
+fn strangers_can_add_a_device_to_only_a_few_groups() {
+    let swarm = Swarm::default();
+    let [stranger, bob] = [1, 2].map(|seed| swarm.device(seed));
+    for number in 0..12 {
+        stranger.run(|tx| tx.add_members(&tx.create_group(&format!("spam {number}"))?, &[bob.address]));
+    }
+    sync_all(&[&stranger, &bob]);
+    assert_eq!(bob.run(|tx| tx.conversations()).iter().filter(|one| one.request).count(), 8);
+}
+
+#[test]
+fn a_removed_member_reads_nothing_new_and_is_not_heard() {
+    let swarm = Swarm::default();
+    let (group, [admin, bob, carol]) = team(&swarm);
+    let carols_keys = carol.run(|tx| tx.newest_epoch(&group));
+    admin.post(&group, "before");
+    bob.post(&group, "written offline");
+    admin.run(|tx| tx.remove_members(&group, &[carol.address]));
+    admin.post(&group, "after");
+    admin.sync();
+    // Carol's software ignores the removal.
+    carol.run(|tx| {
+        tx.queue(&Draft::new(Destination::Group(carols_keys.clone()), Message::text("still here")))
+    });
+    carol.send();
+    sync_all(&[&bob, &admin, &carol]);
+
+    assert_eq!(swarm.readable_with(&carols_keys), ["before", "still here"]);
+    assert_eq!(admin.texts(&group), ["before", "after", "written offline"]);
+    assert_eq!(bob.texts(&group), ["written offline", "before", "after"]);
+    assert_eq!(carol.texts(&group), ["before"]);
+    assert_eq!(carol.membership(&group), Some(Membership::Removed));
+    assert_eq!(carol.refusal(|tx| tx.post(&group, Message::text("x"), None)), InputError::NotInGroup);
+}
+
+#[test]
+fn a_post_saved_after_the_close_is_sent_again_and_shown_once() {
+    let swarm = Swarm::default();
+    let (group, [admin, bob, carol]) = team(&swarm);
+    bob.post(&group, "in time");
+    bob.send();
+    admin.run(|tx| tx.remove_members(&group, &[carol.address]));
+    admin.sync();
+    bob.post(&group, "too late");
+    bob.send();
+    sync_all(&[&bob, &admin]);
+    assert_eq!(admin.texts(&group), ["in time", "too late"]);
+}
+
+#[test]
+fn a_member_who_missed_several_changes_reads_them_in_order() {
+    let swarm = Swarm::default();
+    let (group, [admin, bob, carol]) = team(&swarm);
+    let mut expected = Vec::new();
+    for round in 0..4 {
+        admin.run(|tx| tx.remove_members(&group, &[carol.address]));
+        expected.push(format!("round {round}"));
+        admin.post(&group, &expected[round]);
+        admin.run(|tx| tx.add_members(&group, &[carol.address]));
+        admin.sync();
+    }
+    sync_all(&[&bob, &carol]);
+    assert_eq!(bob.texts(&group), expected);
+    assert_eq!(bob.run(|tx| tx.mailboxes()).len(), 2);
+    assert_eq!(carol.membership(&group), Some(Membership::Active));
+}
+
+#[test]
+fn a_member_whose_notices_expired_gets_them_again_and_a_removed_one_does_not() {
+    let swarm = Swarm::default();
+    let (group, [admin, bob, carol]) = team(&swarm);
+    admin.run(|tx| tx.remove_members(&group, &[carol.address]));
+    admin.sync();
+    swarm.expire_everything();
+    admin.post(&group, "weeks later");
+    sync_all(&[&admin, &bob, &carol]);
+    assert_eq!(bob.texts(&group), ["weeks later"]);
+    assert_eq!((carol.texts(&group).len(), carol.membership(&group)), (0, Some(Membership::Removed)));
+}
+
+#[test]
+fn leaving_changes_the_keys_and_the_admin_leaving_closes_the_group() {
+    let swarm = Swarm::default();
+    let (group, [admin, bob, carol]) = team(&swarm);
+    carol.run(|tx| tx.leave_group(&group));
+    sync_all(&[&carol, &admin, &bob]);
+    bob.post(&group, "two of us");
+    sync_all(&[&bob, &admin, &carol]);
+    assert!(swarm.readable_with(&carol.run(|tx| tx.newest_epoch(&group))).is_empty());
+    assert_eq!(admin.texts(&group), ["two of us"]);
+    assert_eq!(bob.run(|tx| tx.members(&group, 10)).len(), 2);
+
+    admin.run(|tx| tx.leave_group(&group));
+    sync_all(&[&admin, &bob]);
+    assert_eq!(bob.membership(&group), Some(Membership::Closed));
+}
+
+#[test]
+fn only_the_admin_changes_a_group() {
+    let swarm = Swarm::default();
+    let (group, [admin, bob, carol]) = team(&swarm);
+    assert_eq!(bob.refusal(|tx| tx.remove_members(&group, &[carol.address])), InputError::NotAdmin);
+    bob.run(|tx| {
+        tx.notify(
+            Destination::Group(tx.newest_epoch(&group)?),
+            &Notice::Close { removed: vec![carol.address] },
+        )?;
+        let (nonce, keys) =
+            (tx.active_group(&group)?.nonce, tx.random(|random| GroupKeys::generate(1, random)));
+        tx.notify(
+            Destination::Person(carol.address),
+            &Notice::Welcome { nonce, name: "team".into(), keys, joining: true },
+        )
+    });
+    bob.sync();
+    admin.post(&group, "unchanged");
+    sync_all(&[&admin, &carol]);
+    assert_eq!(carol.texts(&group), ["unchanged"]);
+    assert_eq!(carol.run(|tx| tx.newest_epoch(&tx.resolve("team")?)).epoch(), 0);
+}
+
+#[test]
+fn a_restored_admin_finds_the_group_and_can_still_change_it() {
+    let swarm = Swarm::default();
+    let (group, [_lost, bob, carol]) = team(&swarm);
+    let restored = swarm.device(1);
+    restored.sync();
+    restored.run(|tx| tx.remove_members(&tx.resolve("team")?, &[carol.address]));
+    restored.post(&group, "back");
+    sync_all(&[&restored, &bob, &carol]);
+    assert_eq!((bob.texts(&group), carol.texts(&group)), (vec!["back".to_owned()], vec![]));
+}
+
+#[test]
+fn whatever_the_order_of_links_those_who_stay_see_every_post_once() {
+    for seed in 0..20 {
+        let (swarm, mut random) = (Swarm::default(), Random::seed_from_u64(seed));
+        let (group, devices) = team(&swarm);
+        let [admin, bob, carol] = &devices;
+        let mut written = Vec::new();
+        for step in 0..60 {
+            let device = [admin, bob][random.random_range(0..2)];
+            match random.random_range(0..6) {
+                0 => drop(admin.attempt(|tx| tx.remove_members(&group, &[carol.address]))),
+                1 => admin.run(|tx| tx.add_members(&group, &[carol.address])),
+                2 => drop(device.send()),
+                3 => drop(device.fetch()),
+                _ => {
+                    written.push(format!("{step:02}"));
+                    device.post(&group, &written[written.len() - 1]);
+                }
+            }
+        }
+        sync_all(&[admin, bob, carol]);
+        for device in [admin, bob] {
+            let mut seen = device.texts(&group);
+            seen.sort();
+            assert_eq!(seen, written, "seed {seed}");
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 64, rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn a_file_name_stays_in_its_folder(name in r"([./\\ \x00\x1b:a-]|\.\./|\u{202e}|é){0,300}") {
+        let safe = safe_file_name(&name);
+        let parts: Vec<_> = std::path::Path::new(&safe).components().collect();
+        prop_assert!(matches!(parts[..], [std::path::Component::Normal(_)]), "{safe:?}");
+        prop_assert!(!safe.starts_with(['.', '-']) && !safe.contains(['\\', '\0', '\x1b', '\u{202e}']), "{safe:?}");
+    }
+
+    #[test]
+    fn a_malformed_notice_does_not_hold_up_later_mail(variant in 0..6u8, bytes in prop::collection::vec(any::<u8>(), 0..100)) {
+        let swarm = Swarm::default();
+        let [stranger, bob] = [1, 2].map(|seed| swarm.device(seed));
+        let data = [codec::encode(&(1u8, variant)), bytes].concat().into();
+        stranger.run(|tx| tx.queue(&Draft::to(bob.address, Message { kind: Kind::GROUP, data, ..Message::default() })));
+        stranger.post(&bob.address.0, "after");
+        sync_all(&[&stranger, &bob]);
+        prop_assert_eq!(bob.texts(&stranger.address.0), ["after"]);
+    }
+}

@@ -1,0 +1,110 @@
+// What the page asks of the program that serves it. Paths are relative, because the page's own holds the secret.
+
+/**
+ * @typedef {object} Attachment
+ * @property {string} name
+ * @property {number} bytes
+ * @property {number} received_bytes
+ * @property {"here" | "fetching" | "waiting" | "lost"} state
+ * @property {number | null} expires_at In milliseconds since 1970, like every time here.
+ *
+ * @typedef {object} Entry One message.
+ * @property {number} row
+ * @property {string} from
+ * @property {string | null} from_name
+ * @property {string} text
+ * @property {number} written_at
+ * @property {"received" | "queued" | "unknown" | "refused" | "saved" | "cancelled" | "failed"} state
+ * @property {string | null} reason
+ * @property {Attachment | null} file
+ *
+ * @typedef {object} Group
+ * @property {string} admin
+ * @property {"active" | "left" | "removed" | "closed"} state
+ * @property {number} member_count
+ * @property {string[]} members
+ *
+ * @typedef {object} Conversation
+ * @property {string} key
+ * @property {string | null} name
+ * @property {string | null} address
+ * @property {boolean} request
+ * @property {boolean} blocked
+ * @property {number} unread
+ * @property {Entry | null} last
+ * @property {Group | null} group
+ *
+ * @typedef {object} Progress
+ * @property {boolean} low_data
+ * @property {number} queued
+ * @property {number} refused
+ * @property {number} unknown
+ * @property {number} fetch_bytes_left
+ * @property {number} files_waiting
+ * @property {number | null} files_expire_at
+ * @property {number} expired
+ * @property {number} messages_left
+ * @property {number} file_bytes_left
+ * @property {number} bytes_sent
+ * @property {number} bytes_received
+ *
+ * @typedef {object} State
+ * @property {number} change
+ * @property {string} address
+ * @property {boolean} online
+ * @property {Progress} progress
+ * @property {Conversation[]} conversations
+ */
+
+/**
+ * @param {string} path
+ * @param {RequestInit} [options]
+ */
+async function ask(path, options) {
+  const response = await fetch(`api/${path}`, options).catch(() => {
+    throw new Error("Swarmpost has stopped. Run “swarmpost ui” again, and open the link that it prints.");
+  });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+/**
+ * Waits until something has changed since `change`.
+ * @param {number | undefined} change
+ * @returns {Promise<State>}
+ */
+export function nextState(change) {
+  return ask(change === undefined ? "state" : `state?after=${change}`);
+}
+
+/**
+ * @param {string} key
+ * @param {{limit: number, before?: number}} view
+ * @returns {Promise<Entry[]>} Oldest first.
+ */
+export function history(key, { limit, before }) {
+  return ask(`conversations/${key}?limit=${limit}${before ? `&before=${before}` : ""}`);
+}
+
+/**
+ * @param {string} key
+ * @param {string} text
+ * @param {File | undefined} file
+ */
+export function post(key, text, file) {
+  const body = new FormData();
+  // As a blob, because a form's strings have their line breaks rewritten.
+  body.set("text", new Blob([text]));
+  if (file) body.set("file", file);
+  return ask(`conversations/${key}`, { method: "POST", body });
+}
+
+/**
+ * @param {string} action
+ * @param {Record<string, unknown>} fields
+ * @returns {Promise<string | null>} The conversation that it made, if any.
+ */
+export function act(action, fields) {
+  const headers = { "Content-Type": "application/json" };
+  return ask("actions", { method: "POST", headers, body: JSON.stringify({ action, ...fields }) });
+}

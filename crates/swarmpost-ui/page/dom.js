@@ -1,0 +1,69 @@
+// Building the page. Strings only ever become text nodes, so other people's words cannot become markup.
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {string} id
+ * @returns {HTMLElementTagNameMap[Tag]}
+ */
+export function find(tag, id) {
+  const element = document.querySelector(`${tag}#${id}`);
+  if (!element) throw new Error(`the page has no ${tag}#${id}`);
+  return /** @type {HTMLElementTagNameMap[Tag]} */ (element);
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Partial<HTMLElementTagNameMap[Tag]>} properties
+ * @param {(Node | string | false | null)[]} children
+ * @returns {HTMLElementTagNameMap[Tag]}
+ */
+export function make(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children.filter((child) => child !== false && child !== null));
+  return element;
+}
+
+/** @type {WeakMap<Element, string>} */
+const drawnFrom = new WeakMap();
+
+/**
+ * Makes `list` show `items`, and leaves unchanged ones alone, so that focus, selection and photos stay put.
+ * @template Item
+ * @param {HTMLElement} list
+ * @param {Item[]} items
+ * @param {(item: Item) => HTMLElement} draw
+ */
+export function showAll(list, items, draw) {
+  const stale = new Map([...list.children].map((child) => [drawnFrom.get(child), child]));
+  const wanted = items.map((item) => {
+    const source = JSON.stringify(item);
+    const element = stale.get(source) ?? draw(item);
+    stale.delete(source);
+    drawnFrom.set(element, source);
+    return element;
+  });
+  stale.forEach((element) => element.remove());
+  wanted.forEach((element, place) => {
+    if (list.children[place] !== element) list.insertBefore(element, list.children[place] ?? null);
+  });
+}
+
+/**
+ * Makes an event handler that shows why `work` failed.
+ * @param {() => unknown} work
+ * @returns {(event?: Event) => Promise<void>}
+ */
+export function attempt(work) {
+  return async (event) => {
+    if (event?.type === "submit") event.preventDefault();
+    try {
+      await work();
+    } catch (error) {
+      const problem = find("p", "problem");
+      problem.textContent = error instanceof Error ? error.message : String(error);
+      problem.showPopover();
+    }
+  };
+}

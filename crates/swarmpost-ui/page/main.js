@@ -1,0 +1,47 @@
+// Follows the program's state, and redraws on each change. The open conversation is named in the URL's fragment.
+
+import { nextState } from "./api.js";
+import { showConversations } from "./conversations.js";
+import { showDialogs } from "./dialogs.js";
+import { attempt, find } from "./dom.js";
+import { showLink, showStatus } from "./status.js";
+import { showThread } from "./thread.js";
+
+/** A catch-up changes the state far more often than anyone can read it. */
+const REDRAW_MILLISECONDS = 150;
+const RETRY_MILLISECONDS = 2000;
+
+/** @type {import("./api.js").State | undefined} */
+let state;
+
+const draw = attempt(async () => {
+  if (!state) return;
+  const key = location.hash.slice(1);
+  const open = state.conversations.find((conversation) => conversation.key === key);
+  const unread = state.conversations.filter((conversation) => conversation.unread > 0).length;
+  document.title = unread ? `(${unread}) Swarmpost` : "Swarmpost";
+  showConversations(state.conversations, key);
+  showStatus(state);
+  showDialogs(state, open);
+  await showThread(open);
+});
+
+window.onhashchange = document.onvisibilitychange = find("input", "search").oninput = draw;
+
+document.onkeydown = (event) => {
+  if (event.key !== "Escape" || document.querySelector("dialog[open], :popover-open")) return;
+  location.hash = "";
+  draw().then(() => find("input", "search").focus());
+};
+
+for (;;) {
+  let pause = REDRAW_MILLISECONDS;
+  try {
+    state = await nextState(state?.change);
+    await draw();
+  } catch (error) {
+    showLink(false, error instanceof Error ? error.message : String(error));
+    pause = RETRY_MILLISECONDS;
+  }
+  await new Promise((resolve) => setTimeout(resolve, pause));
+}

@@ -1,0 +1,65 @@
+// One message, with its file and its state.
+
+import { act } from "./api.js";
+import { attempt, make } from "./dom.js";
+import { nameOr, size, time } from "./format.js";
+
+/** @import { Attachment, Entry } from "./api.js" */
+
+const PHOTO = /\.(jpe?g|png|gif|webp)$/i;
+const STATES = {
+  received: "",
+  queued: "Queued",
+  unknown: "Not confirmed yet, trying again",
+  refused: "Refused",
+  saved: "✓ Saved",
+  cancelled: "Cancelled",
+  failed: "Damaged on this device: send it again",
+};
+
+/**
+ * @param {Entry} entry
+ * @param {boolean} inGroup
+ */
+export function drawMessage({ row, from, from_name, text, written_at, state, reason, file }, inGroup) {
+  const mine = state !== "received";
+  const label = state === "refused" ? `Refused: ${reason}. Trying again` : STATES[state];
+  const unsent = state === "queued" || state === "unknown" || state === "refused";
+  return make(
+    "li",
+    { className: `message ${state}${mine ? " mine" : ""}` },
+    inGroup && !mine && make("p", { className: "sender", title: from }, make("bdi", {}, nameOr(from_name, from))),
+    file && drawFile(row, file),
+    text !== "" && make("p", { className: "text", dir: "auto" }, text),
+    make(
+      "p",
+      { className: "meta" },
+      time(written_at),
+      mine && make("span", { className: state === "refused" ? "danger" : "" }, ` · ${label}`),
+      unsent && make("button", { onclick: attempt(() => act("cancel", { row })) }, "Cancel"),
+    ),
+  );
+}
+
+/**
+ * @param {number} row
+ * @param {Attachment} file
+ */
+function drawFile(row, { name, bytes, received_bytes, state, expires_at }) {
+  const title = [make("bdi", {}, name), ` (${size(bytes)})`];
+  const box = make("div", { className: "file" });
+  const href = `api/files/${row}`;
+  if (state === "here") {
+    const photo = PHOTO.test(name) && make("img", { src: href, alt: name, loading: "lazy" });
+    if (photo) photo.onerror = () => photo.remove();
+    box.append(make("a", { href, download: name }, photo, ...title));
+  } else if (state === "fetching") {
+    box.append(...title, make("progress", { value: received_bytes / bytes, ariaLabel: "Fetching" }));
+  } else if (state === "waiting") {
+    box.append(...title, make("button", { onclick: attempt(() => act("download", { row })) }, "Fetch"));
+    if (expires_at) box.append(make("p", { className: "warning" }, `Expires ${time(expires_at)}`));
+  } else {
+    box.append(...title, make("p", { className: "warning" }, "No longer available. Ask for it to be sent again."));
+  }
+  return box;
+}

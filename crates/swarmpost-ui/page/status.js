@@ -1,0 +1,42 @@
+// The bar along the bottom: the link, catching up, the outbox, expired mail and data used.
+
+import { find } from "./dom.js";
+import { count, size, time } from "./format.js";
+
+/** @import { State } from "./api.js" */
+
+/** The most that was left to fetch during this catch-up. */
+let backlogBytes = 0;
+
+/** @param {State} state */
+export function showStatus({ online, progress }) {
+  const { queued, unknown, refused, expired, messages_left, file_bytes_left, files_waiting, files_expire_at } = progress;
+  showLink(online, online ? "Connected" : "Offline: messages wait on this device");
+
+  const leftBytes = progress.fetch_bytes_left;
+  backlogBytes = leftBytes && Math.max(backlogBytes, leftBytes);
+  find("span", "catch-up").hidden = !leftBytes;
+  find("progress", "progress").value = leftBytes && 1 - leftBytes / backlogBytes;
+  const left = [messages_left && count(messages_left, "message"), file_bytes_left && `${size(file_bytes_left)} of files`];
+  find("span", "progress-text").textContent = `Catching up: ${left.filter(Boolean).join(" and ")} to go`;
+
+  const outbox = [queued && `${queued} queued`, unknown && `${unknown} unconfirmed`, refused && `${refused} refused`];
+  find("span", "outbox").textContent = outbox.filter(Boolean).join(", ");
+  find("span", "expired").textContent = expired ? `${count(expired, "message")} expired before you fetched them` : "";
+  find("span", "waiting").textContent = files_expire_at
+    ? `${count(files_waiting, "file")} not fetched; the first expires ${time(files_expire_at)}`
+    : "";
+  find("span", "used").textContent =
+    `${progress.low_data ? "Low-data mode · " : ""}${size(progress.bytes_sent)} sent, ${size(progress.bytes_received)} received`;
+}
+
+/**
+ * @param {boolean} online
+ * @param {string} text
+ */
+export function showLink(online, text) {
+  const link = find("span", "link");
+  link.className = online ? "online" : "";
+  // A screen reader speaks on every write, changed or not.
+  if (link.textContent !== text) link.textContent = text;
+}

@@ -1,0 +1,211 @@
+//! What the page asks for, and does. `page/api.js` is the other end.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::extract::{DefaultBodyLimit, Multipart, Path, Query, State, multipart::MultipartError};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use qrcode::{QrCode, render::svg};
+use serde::{Deserialize, Serialize};
+use swarmpost_base::limits::MESSAGE_BYTES_MAX;
+use swarmpost_client::social::{Conversation, Line, Progress, parse_key};
+use swarmpost_client::{Client, Error, Message, Row, Tx};
+use swarmpost_envelope::Kind;
+use tokio::sync::watch;
+
+/// How long a request for the state waits for a change.
+const CHANGE_WAIT: Duration = Duration::from_secs(25);
+const HISTORY_MESSAGES_MAX: u32 = 200;
+/// A longer text would freeze the page.
+const TEXT_BYTES_MAX: usize = 64 * 1024;
+/// Room for a form's boundaries and headers.
+const FORM_OVERHEAD_BYTES: usize = 64 * 1024;
+/// What may be shown in the page. Nothing that can hold a script is here, SVG least of all.
+const PHOTO_TYPES: [&str; 4] = ["image/jpeg", "image/png", "image/gif", "image/webp"];
+
+struct App {
+    client: Client,
+    /// Counts the client's changes, so that a page can say which it has seen.
+    change: watch::Receiver<u64>,
+}
+
+type Shared = State<Arc<App>>;
+
+/// The routes, and the task that must run beside them.
+pub(crate) fn routes(client: Client) -> (Router, impl Future<Output = ()>) {
+    let ((counter, change), mut changes) = (watch::channel(0), client.changes());
+    let counting = async move {
+        while changes.changed().await.is_ok() {
+            counter.send_modify(|count| *count += 1);
+        }
+    };
+    let router = Router::new()
+        .route("/address.svg", get(address_code))
+        .route("/api/state", get(state))
+        .route("/api/conversations/{key}", get(history).post(send))
+        .route("/api/actions", post(act))
+        .route("/api/files/{row}", get(file))
+        .layer(DefaultBodyLimit::max(MESSAGE_BYTES_MAX + FORM_OVERHEAD_BYTES))
+        .with_state(Arc::new(App { client, change }));
+    (router, counting)
+}
+
+#[derive(Deserialize)]
+struct Seen {
+    after: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct PageState {
+    change: u64,
+    address: String,
+    online: bool,
+    progress: Progress,
+    conversations: Vec<Conversation>,
+}
+
+async fn state(State(app): Shared, Query(seen): Query<Seen>) -> Result<Json<PageState>, Failure> {
+    let mut change = app.change.clone();
+    // With no change in time the answer is the same state again, which shows the page that the server is alive.
+    let _ = tokio::time::timeout(CHANGE_WAIT, change.wait_for(|change| Some(*change) != seen.after)).await;
+    let (change, address, online) =
+        (*change.borrow(), app.client.address().to_string(), app.client.link().is_some());
+    app.client.read(|tx| {
+        Ok(Json(PageState {
+            change,
+            address,
+            online,
+            progress: tx.progress()?,
+            conversations: tx.conversations()?,
+        }))
+    })
+}
+
+#[derive(Deserialize)]
+struct View {
+    limit: u32,
+    before: Option<Row>,
+}
+
+async fn history(
+    State(app): Shared,
+    Path(key): Path<String>,
+    Query(view): Query<View>,
+) -> Result<Json<Vec<Line>>, Failure> {
+    let key = parse_key(&key)?;
+    let entries =
+        app.client.read(|tx| tx.history(&key, view.before, view.limit.min(HISTORY_MESSAGES_MAX)))?;
+    let lines = entries.into_iter().map(|entry| {
+        let mut line = app.client.read(|tx| tx.line(entry))?;
+        if line.text.len() > TEXT_BYTES_MAX {
+            let start = &line.text[..line.text.floor_char_boundary(TEXT_BYTES_MAX)];
+            line.text = format!("{start}…\n(Cut short. “swarmpost history” shows it all.)");
+        }
+        Ok(line)
+    });
+    lines.collect::<Result<_, _>>().map(Json)
+}
+
+async fn send(
+    State(app): Shared,
+    Path(key): Path<String>,
+    mut form: Multipart,
+) -> Result<Json<Row>, Failure> {
+    let mut message = Message::default();
+    while let Some(field) = form.next_field().await? {
+        if field.name() == Some("file") {
+            message.file_name = Some(field.file_name().unwrap_or("file").to_owned());
+            message.data = field.bytes().await?;
+        } else {
+            message.text = field.text().await?;
+        }
+    }
+    Ok(Json(app.client.write(|tx| tx.post(&parse_key(&key)?, message, None))?))
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "action", rename_all = "snake_case")]
+enum Action {
+    AddContact { name: String, address: String },
+    Block { address: String, blocked: bool },
+    CreateGroup { name: String },
+    AddMember { key: String, member: String },
+    RemoveMember { key: String, member: String },
+    LeaveGroup { key: String },
+    MarkRead { key: String, row: Row },
+    Cancel { row: Row },
+    Download { row: Row },
+    LowData { on: bool },
+}
+
+/// Answers with the conversation that the action made, if any.
+async fn act(State(app): Shared, Json(action): Json<Action>) -> Result<Json<Option<String>>, Failure> {
+    let made = app.client.write(|tx| perform(tx, action))?;
+    Ok(Json(made.map(|key| data_encoding::HEXLOWER.encode(&key.0))))
+}
+
+fn perform(tx: &Tx, action: Action) -> Result<Option<swarmpost_base::PublicKey>, Error> {
+    match action {
+        Action::AddContact { name, address } => {
+            let address = tx.resolve_person(&address)?;
+            return tx.add_contact(&name, &address).map(|()| Some(address.0));
+        }
+        Action::CreateGroup { name } => return tx.create_group(&name).map(Some),
+        Action::Block { address, blocked } => tx.set_blocked(&tx.resolve_person(&address)?, blocked)?,
+        Action::AddMember { key, member } => {
+            tx.add_members(&parse_key(&key)?, &[tx.resolve_person(&member)?])?
+        }
+        Action::RemoveMember { key, member } => {
+            tx.remove_members(&parse_key(&key)?, &[tx.resolve_person(&member)?])?
+        }
+        Action::LeaveGroup { key } => tx.leave_group(&parse_key(&key)?)?,
+        Action::MarkRead { key, row } => tx.mark_read(&parse_key(&key)?, row)?,
+        Action::Cancel { row } if tx.entry(row)?.message.kind != Kind::CHAT => return Err(Error::NoMessage),
+        Action::Cancel { row } => drop(tx.cancel(row)?),
+        Action::Download { row } => tx.request_attachment(row)?,
+        Action::LowData { on } => tx.set_low_data(on)?,
+    }
+    Ok(None)
+}
+
+/// A file's type is judged by its bytes, and opening its link always saves it, so it can never become a page here.
+async fn file(State(app): Shared, Path(row): Path<Row>) -> Result<Response, Failure> {
+    let data = app.client.read(|tx| tx.content(row))?.data;
+    let photo = infer::get(&data).map(|kind| kind.mime_type()).filter(|kind| PHOTO_TYPES.contains(kind));
+    let kind = photo.unwrap_or("application/octet-stream");
+    Ok(([(header::CONTENT_TYPE, kind), (header::CONTENT_DISPOSITION, "attachment")], data).into_response())
+}
+
+async fn address_code(State(app): Shared) -> Response {
+    let code =
+        QrCode::new(app.client.address().to_string().to_uppercase()).expect("an address fits a QR code");
+    ([(header::CONTENT_TYPE, "image/svg+xml")], code.render::<svg::Color>().build()).into_response()
+}
+
+/// Why a request failed, in words that the page shows as they are.
+struct Failure(StatusCode, String);
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let status = match error {
+            Error::Input(_) | Error::Seal(_) | Error::OutboxFull => StatusCode::BAD_REQUEST,
+            Error::NoMessage | Error::Incomplete => StatusCode::NOT_FOUND,
+            _ => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        Self(status, error.to_string())
+    }
+}
+
+impl From<MultipartError> for Failure {
+    fn from(error: MultipartError) -> Self {
+        Self(error.status(), error.body_text())
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        (self.0, self.1).into_response()
+    }
+}

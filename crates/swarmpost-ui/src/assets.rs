@@ -1,0 +1,26 @@
+//! The page's files.
+
+use axum::{Router, http::header, routing::get};
+
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+
+const FILES: [(&str, &str, &str); 12] = [
+    ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
+    ("/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
+    ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
+    ("/api.js", SCRIPT, include_str!("../page/api.js")),
+    ("/conversations.js", SCRIPT, include_str!("../page/conversations.js")),
+    ("/dialogs.js", SCRIPT, include_str!("../page/dialogs.js")),
+    ("/dom.js", SCRIPT, include_str!("../page/dom.js")),
+    ("/format.js", SCRIPT, include_str!("../page/format.js")),
+    ("/main.js", SCRIPT, include_str!("../page/main.js")),
+    ("/message.js", SCRIPT, include_str!("../page/message.js")),
+    ("/status.js", SCRIPT, include_str!("../page/status.js")),
+    ("/thread.js", SCRIPT, include_str!("../page/thread.js")),
+];
+
+pub(crate) fn routes() -> Router {
+    FILES.into_iter().fold(Router::new(), |router, (path, kind, contents)| {
+        router.route(path, get(move || async move { ([(header::CONTENT_TYPE, kind)], contents) }))
+    })
+}

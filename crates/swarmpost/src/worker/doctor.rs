@@ -1,0 +1,159 @@
+//! `doctor`: each thing that can keep mail from moving, with what to do about it.
+
+use std::{fs, os::unix::fs::PermissionsExt, path::Path, time::Instant};
+
+use serde_json::json;
+use swarmpost_base::WallTime;
+use swarmpost_client::{Client, Error, Options};
+use tokio::time::timeout;
+
+use super::words::{count, time};
+use super::{account, link::Patience, session::Session};
+use crate::{exit::Exit, output::Output};
+
+/// The start of 2025. A clock before this has been reset.
+const EARLIEST: WallTime = WallTime(1_735_689_600_000);
+/// Room for the largest message, in the store and written out.
+const FREE_BYTES_MIN: u64 = 100_000_000;
+
+enum Finding {
+    Ok(String),
+    /// Worth knowing, though mail moves.
+    Note(String),
+    Problem(String),
+}
+
+struct Report {
+    output: Output,
+    problems: u64,
+}
+
+impl Report {
+    /// Returns whether later checks can build on this one.
+    fn add(&mut self, check: &str, finding: Finding) -> anyhow::Result<bool> {
+        let (verdict, detail) = match &finding {
+            Finding::Ok(detail) => ("ok", detail),
+            Finding::Note(detail) => ("note", detail),
+            Finding::Problem(detail) => ("problem", detail),
+        };
+        let passed = !matches!(finding, Finding::Problem(_));
+        self.problems += u64::from(!passed);
+        let fields = json!({ "check": check, "verdict": verdict, "detail": detail });
+        self.output.result("check", &fields, format!("{verdict:8}{check:12}{detail}")).map(|()| passed)
+    }
+}
+
+pub async fn doctor(session: &Session, patience: Patience) -> anyhow::Result<()> {
+    let (home, mut report) = (session.unlock()?, Report { output: session.output, problems: 0 });
+    report.add("key", permissions(home.path())?)?;
+    report.add("disk", free_space(home.path())?)?;
+    let store = match account::check_store(&home) {
+        Ok(()) => Finding::Ok("every record passes its check".into()),
+        Err(error) => Finding::Problem(error.to_string()),
+    };
+    if report.add("store", store)? {
+        let client = Client::open(&home, Options::default())?;
+        report.add("clock", clock(&client)?)?;
+        if report.add("link", link(&client, patience).await)? {
+            report.add("mailbox", mailbox(&client, patience).await)?;
+        }
+        report.add("outbox", outbox(&client)?)?;
+        client.close().await;
+    }
+    match report.problems {
+        0 => Ok(()),
+        problems => Err(Exit::Unhealthy.because(format!("found {}", count(problems, "problem")))),
+    }
+}
+
+fn permissions(folder: &Path) -> anyhow::Result<Finding> {
+    for entry in fs::read_dir(folder)? {
+        let (facts, path) = entry.and_then(|entry| Ok((entry.metadata()?, entry.path())))?;
+        let is_ours = path.file_name().is_some_and(|name| {
+            ["key", "mail.db"].iter().any(|ours| name.to_string_lossy().starts_with(ours))
+        });
+        if is_ours && facts.permissions().mode() & 0o077 != 0 {
+            return Ok(Finding::Problem(format!("others may read it; run: chmod go= {}", path.display())));
+        }
+    }
+    Ok(Finding::Ok("only you can read your key and mail".into()))
+}
+
+fn free_space(folder: &Path) -> anyhow::Result<Finding> {
+    let disk = rustix::fs::statvfs(folder)?;
+    let free = disk.f_bavail.saturating_mul(disk.f_frsize);
+    let text = format!("{} free", indicatif::DecimalBytes(free));
+    Ok(if free < FREE_BYTES_MIN {
+        Finding::Problem(format!("only {text}; make room"))
+    } else {
+        Finding::Ok(text)
+    })
+}
+
+fn clock(client: &Client) -> anyhow::Result<Finding> {
+    let (now, last_sync) = client.read(|tx| Ok::<_, Error>((tx.wall(), tx.summary()?.last_sync)))?;
+    Ok(match now < last_sync.unwrap_or_default().max(EARLIEST) {
+        true => {
+            Finding::Note(format!("it has gone back to {}; mail works, but shows wrong times", time(now)))
+        }
+        false => Finding::Ok(format!("{}; mail does not depend on it", time(now))),
+    })
+}
+
+async fn link(client: &Client, patience: Patience) -> Finding {
+    match timeout(patience.timeout, client.connected()).await {
+        Err(_) => Finding::Problem(
+            "no relay answers by UDP or TCP; check the connection, or ask for a newer invite".into(),
+        ),
+        Ok(Err(error)) => Finding::Problem(error.to_string()),
+        Ok(Ok(link)) => {
+            let text = format!(
+                "guard {} answers in {} ms, with map {}",
+                link.guard,
+                link.rtt.as_millis(),
+                link.map_version
+            );
+            match link.tcp {
+                true => {
+                    Finding::Note(format!("{text}; UDP seems blocked, and TCP is slower on a lossy link"))
+                }
+                false => Finding::Ok(text),
+            }
+        }
+    }
+}
+
+/// Ends at the first page, so that a check does not cost a whole backlog.
+async fn mailbox(client: &Client, patience: Patience) -> Finding {
+    let (started, mut events, own) = (Instant::now(), client.events(), client.identity().mailbox());
+    let first_page = async {
+        while !matches!(events.recv().await, Ok(swarmpost_client::Event::Page(page)) if page.mailbox == own) {
+        }
+    };
+    let answer = async {
+        tokio::select! {
+            fetched = client.fetch() => fetched,
+            () = first_page => Ok(()),
+        }
+    };
+    match timeout(patience.timeout, answer).await {
+        Ok(Ok(())) => Finding::Ok(format!(
+            "your swarm answers in {} ms, through three hops",
+            started.elapsed().as_millis()
+        )),
+        Ok(Err(error)) => Finding::Problem(error.to_string()),
+        Err(_) => {
+            Finding::Problem("the link works, but your swarm does not answer; tell the operator".into())
+        }
+    }
+}
+
+fn outbox(client: &Client) -> anyhow::Result<Finding> {
+    let summary = client.read(|tx| tx.summary())?;
+    Ok(match summary.refused {
+        0 => Finding::Ok(format!("{} waiting, and none refused", summary.outbox)),
+        refused => {
+            Finding::Problem(format!("{} refused; `swarmpost outbox` says why", count(refused, "message")))
+        }
+    })
+}

@@ -1,0 +1,118 @@
+//! Writing attachments out of the store.
+
+use std::fs::{self, DirBuilder};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use clap::Args;
+use serde_json::json;
+use swarmpost_client::{Row, State, social::FileState};
+
+use super::link::{self, Patience};
+use super::{session::Session, words};
+use crate::exit::Exit;
+
+/// Leaves room for a number within the usual limit of 255 bytes.
+const STEM_BYTES_MAX: usize = 200;
+const EXTENSION_BYTES_MAX: usize = 32;
+
+#[derive(Args)]
+pub struct Save {
+    /// The message's number, from `fetch` or `history`
+    row: i64,
+    /// Where to write it [default: downloads in your --home]
+    #[arg(long, value_name = "FOLDER")]
+    downloads: Option<PathBuf>,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+pub fn default_folder(session: &Session) -> PathBuf {
+    session.folder.join("downloads")
+}
+
+pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
+    let (client, row) = (session.offline()?, Row(save.row));
+    let entry = client.read(|tx| tx.entry(row))?;
+    if entry.parts == 0 && entry.message.file_name.is_none() {
+        return Err(Exit::BadInput.because(format!("#{row} has no file")));
+    }
+    if matches!(entry.state, State::Held { .. } | State::Downloading) {
+        client.write(|tx| tx.request_attachment(row))?;
+        client.set_online(true);
+        let arrival = link::until(&client, |tx| Ok(tx.entry(row)?.state != State::Downloading));
+        save.patience.run(&client, link::progress_bar(session.output), arrival).await?;
+    }
+    let line = client.read(|tx| tx.line(tx.entry(row)?))?;
+    match &line.file {
+        None => session.output.result("message", &line, words::message(&line, None))?,
+        Some(file) if file.state != FileState::Here => {
+            bail!("the file is no longer available; ask for it again")
+        }
+        Some(file) => {
+            let folder = save.downloads.unwrap_or_else(|| default_folder(session));
+            let path = write_new(&folder, &file.name, &client.read(|tx| tx.content(row))?.data)?;
+            session.output.result(
+                "file",
+                &json!({ "row": row, "path": path.to_string_lossy() }),
+                path.display(),
+            )?;
+        }
+    }
+    client.write(|tx| tx.mark_shown(row))?;
+    Ok(())
+}
+
+/// Writes `data` under a safe `name`, or under that name and a number. It replaces nothing, and follows no link.
+pub fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<PathBuf> {
+    let write = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.write_all(data)?;
+        let mut number = 1;
+        loop {
+            let path = folder.join(numbered(name, number));
+            let is_same = |facts: fs::Metadata| facts.is_file() && facts.len() == data.len() as u64;
+            match file.persist_noclobber(&path) {
+                Ok(_) => return Ok(path),
+                Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => return Err(failure.error),
+                Err(_) if is_same(path.symlink_metadata()?) && fs::read(&path)? == data => return Ok(path),
+                Err(failure) => (file, number) = (failure.file, number + 1),
+            }
+        }
+    };
+    write().with_context(|| format!("cannot write to {}", folder.display()))
+}
+
+fn numbered(name: &str, number: u64) -> String {
+    let dot = name.rfind('.').filter(|dot| name.len() - dot <= EXTENSION_BYTES_MAX);
+    let (stem, extension) = name.split_at(dot.unwrap_or(name.len()));
+    let stem = &stem[..stem.floor_char_boundary(STEM_BYTES_MAX)];
+    if number == 1 { format!("{stem}{extension}") } else { format!("{stem}-{number}{extension}") }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_replaces_nothing_and_follows_no_link() {
+        let folder = tempfile::tempdir().unwrap();
+        let at = |name| folder.path().join(name);
+        std::os::unix::fs::symlink(at("elsewhere"), at("a.jpg")).unwrap();
+        assert_eq!(write_new(folder.path(), "a.jpg", b"one").unwrap(), at("a-2.jpg"));
+        assert_eq!(write_new(folder.path(), "a.jpg", b"two").unwrap(), at("a-3.jpg"));
+        assert_eq!(write_new(folder.path(), "a.jpg", b"one").unwrap(), at("a-2.jpg"));
+        assert!(!at("elsewhere").exists());
+    }
+
+    #[test]
+    fn the_longest_name_can_be_written_twice() {
+        let (folder, name) = (tempfile::tempdir().unwrap(), format!("{}.jpg", "é".repeat(125)));
+        for data in [b"one", b"two"] {
+            assert_eq!(fs::read(write_new(folder.path(), &name, data).unwrap()).unwrap(), data);
+        }
+    }
+}

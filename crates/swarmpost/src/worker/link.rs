@@ -1,0 +1,153 @@
+//! Waiting on the network: how long to wait, what to show meanwhile, and how to hang up.
+
+use std::time::Duration;
+
+use clap::Args;
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+use swarmpost_client::{Client, Error, Receive, Tx, social::Progress};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::Instant;
+
+use super::{session::Session, status, words::count};
+use crate::{exit::Exit, output::Output};
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(Args, Clone, Copy)]
+pub struct Patience {
+    /// Give up after this long without progress: seconds, or a time such as 5m
+    #[arg(long, default_value = "60s", value_parser = parse_wait, value_name = "TIME")]
+    pub timeout: Duration,
+}
+
+pub fn parse_wait(text: &str) -> Result<Duration, String> {
+    let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    let wait = seconds.or_else(|| humantime::parse_duration(text).ok());
+    wait.ok_or_else(|| "give seconds, or a time such as 90s or 5m".to_owned())
+}
+
+/// Runs `work`, then hangs up. Gives `None` if a signal came first, so that even then the data used is recorded.
+pub async fn until_interrupted<T>(
+    client: &Client,
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<Option<T>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let result = tokio::select! {
+        result = work => result.map(Some),
+        _ = interrupt.recv() => Ok(None),
+        _ = terminate.recv() => Ok(None),
+    };
+    client.clone().close().await;
+    result
+}
+
+impl Patience {
+    /// Runs `work` for as long as mail is moving, then hangs up. Without a `bar`, it shows nothing.
+    pub async fn run<T>(
+        self,
+        client: &Client,
+        bar: Option<ProgressBar>,
+        work: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        let bar = bar.unwrap_or_else(ProgressBar::hidden);
+        let watched = async {
+            tokio::select! {
+                result = work => result,
+                stalled = self.watch(client, &bar) => stalled,
+            }
+        };
+        let result = until_interrupted(client, watched).await;
+        bar.finish_and_clear();
+        result?.ok_or_else(|| anyhow::anyhow!("interrupted; what was done so far is kept"))
+    }
+
+    /// Moves the bar, and ends only with an error.
+    async fn watch<T>(self, client: &Client, bar: &ProgressBar) -> anyhow::Result<T> {
+        let (mut last, mut moved_at) = (None, Instant::now());
+        while moved_at.elapsed() < self.timeout {
+            let progress = client.read(|tx| tx.progress())?;
+            let left = progress.fetch_bytes_left.saturating_add(progress.send_bytes_left);
+            if last.is_some_and(|last| last != (left, progress.new)) {
+                moved_at = Instant::now();
+            }
+            bar.inc(last.map_or(0, |(before, _): (u64, _)| before.saturating_sub(left)));
+            bar.set_length(bar.position().saturating_add(left).max(1));
+            bar.set_message(if client.link().is_some() {
+                describe(&progress)
+            } else {
+                "connecting".to_owned()
+            });
+            last = Some((left, progress.new));
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        let who = if client.link().is_some() { "the swarm" } else { "the relays" };
+        let wait = humantime::format_duration(self.timeout);
+        Err(Exit::Unreachable.because(format!(
+            "no answer from {who} for {wait}; nothing is lost, and `swarmpost doctor` may say why"
+        )))
+    }
+}
+
+/// A bar on standard error, if that is a terminal and a person is reading it.
+pub fn progress_bar(output: Output) -> Option<ProgressBar> {
+    let style =
+        ProgressStyle::with_template("{bar:24} {percent:>3}%  {wide_msg}").expect("the template is valid");
+    (!output.is_json()).then(|| ProgressBar::new(1).with_style(style.progress_chars("#>-")))
+}
+
+fn describe(progress: &Progress) -> String {
+    let (messages, files) =
+        (count(progress.messages_left, "message"), indicatif::DecimalBytes(progress.file_bytes_left));
+    format!("{} to send; {messages} and {files} of files to fetch", progress.queued + progress.unknown)
+}
+
+pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
+    let (client, output) = (session.offline()?, session.output);
+    let before = client.read(|tx| tx.progress())?;
+    client.set_online(true);
+    patience.run(&client, progress_bar(output), async { Ok(client.sync().await?) }).await?;
+    let after = client.read(|tx| tx.progress())?;
+    status::warn(&client, output, before.expired)?;
+
+    let outbox = |progress: &Progress| progress.queued + progress.refused + progress.unknown;
+    let (sent, received) =
+        (outbox(&before).saturating_sub(outbox(&after)), after.new.saturating_sub(before.new));
+    let bytes =
+        (after.bytes_sent + after.bytes_received).saturating_sub(before.bytes_sent + before.bytes_received);
+    let fields = json!({ "sent": sent, "received": received, "outbox": outbox(&after), "new": after.new, "bytes": bytes });
+    let next = if after.new > 0 { " `swarmpost fetch` prints them." } else { "" };
+    let text = format!("Sent {sent} and received {received}, in {}.{next}", indicatif::DecimalBytes(bytes));
+    output.result("sync", &fields, text)?;
+    let exit = if after.unknown > 0 { Exit::Unknown } else { Exit::Refused };
+    match after.refused + after.unknown {
+        0 => Ok(()),
+        left => {
+            Err(exit.because(format!("{} not saved; `swarmpost outbox` says why", count(left, "message"))))
+        }
+    }
+}
+
+pub async fn drop_fetched(session: &Session, patience: Patience) -> anyhow::Result<()> {
+    let client = session.online(Receive::Manual)?;
+    patience.run(&client, None, async { Ok(client.drop_fetched().await?) }).await?;
+    session.output.result(
+        "dropped",
+        &json!({}),
+        "The swarm has dropped what you had fetched. It is still on this device.",
+    )
+}
+
+/// Waits until `done` holds for the store.
+pub async fn until(client: &Client, done: impl Fn(&Tx) -> Result<bool, Error>) -> anyhow::Result<()> {
+    let mut changes = client.changes();
+    while !client.read(&done)? {
+        changes.changed().await?;
+    }
+    Ok(())
+}
+
+/// Waits until nothing is left in the outbox but what is refused.
+pub async fn outbox_settled(client: &Client) -> anyhow::Result<()> {
+    until(client, |tx| tx.summary().map(|summary| summary.outbox == summary.refused)).await
+}

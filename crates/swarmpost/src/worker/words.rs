@@ -1,0 +1,57 @@
+//! Messages, times and names, for a person to read.
+
+use indicatif::DecimalBytes;
+use jiff::{Timestamp, tz::TimeZone};
+use swarmpost_base::WallTime;
+use swarmpost_client::social::{FileState, Line, LineState};
+
+/// A heading, and under it the text. That is indented, so that nothing in it can pass for another message's heading.
+pub fn message(line: &Line, path: Option<&str>) -> String {
+    let mut heading = format!("#{}  {}  ", line.row, time(line.written_at));
+    if line.state == LineState::Received {
+        heading += line.from_name.as_ref().unwrap_or(&line.from);
+        heading.extend(line.group.as_ref().map(|group| format!(" in {group}")));
+        heading += if line.request { "  (request)" } else { "" };
+    } else {
+        let to = line.group.as_ref().or(line.to_name.as_ref()).or(line.to.as_ref());
+        heading += &format!("you to {}  ({})", to.map_or("a group", String::as_str), state(line));
+    }
+    let file = line.file.as_ref().map(|file| {
+        let place = match (file.state, path, file.expires_at) {
+            (_, Some(path), _) => path.to_owned(),
+            (FileState::Lost, ..) => "no longer available".to_owned(),
+            (FileState::Waiting, _, Some(at)) => {
+                format!("`swarmpost save {}` fetches it until {}", line.row, time(at))
+            }
+            _ => format!("`swarmpost save {}`", line.row),
+        };
+        format!("\n  + {} ({}): {place}", file.name, DecimalBytes(file.bytes))
+    });
+    heading.extend(line.text.lines().map(|text| format!("\n    {text}")).chain(file));
+    heading
+}
+
+pub fn state(line: &Line) -> String {
+    match line.state {
+        LineState::Received => "received",
+        LineState::Queued => "queued",
+        LineState::Unknown => "unknown: no answer yet",
+        LineState::Refused => return format!("refused: {}", line.reason.as_deref().unwrap_or_default()),
+        LineState::Saved => "saved",
+        LineState::Cancelled => "cancelled",
+        LineState::Failed => "damaged on this device",
+    }
+    .to_owned()
+}
+
+/// In the device's time zone. A sender's clock may say anything.
+pub fn time(at: WallTime) -> String {
+    let stamp = i64::try_from(at.0).ok().and_then(|at| Timestamp::from_millisecond(at).ok());
+    stamp.map_or("no date".to_owned(), |stamp| {
+        stamp.to_zoned(TimeZone::system()).strftime("%Y-%m-%d %H:%M").to_string()
+    })
+}
+
+pub fn count(number: u64, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
