@@ -1,5 +1,6 @@
 //! Running nodes and local networks.
 
+mod demo;
 mod local;
 mod node;
 
@@ -10,6 +11,8 @@ use crate::output::Output;
 /// Top-level commands.
 #[derive(Subcommand)]
 pub enum Command {
+    /// Watch a message survive two crashes, on a throwaway network
+    Demo,
     /// Run a whole network on this machine
     #[command(subcommand)]
     Local(local::Command),
@@ -35,6 +38,7 @@ pub enum NodeCommand {
 
 pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
     match command {
+        Command::Demo => crate::block_on(demo::run(output)),
         Command::Local(command) => local::run(command, output),
         Command::Config(ConfigCommand::Check(folder)) => node::check(&folder, output),
     }

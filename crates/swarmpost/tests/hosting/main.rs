@@ -1,0 +1,8 @@
+//! Real networks of the shipped binary: the five promises, and the commands that run nodes.
+
+mod commands;
+mod fleet;
+mod nodes;
+mod promises;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_swarmpost");

@@ -1,0 +1,109 @@
+# Prometheus alert rules. They expect nodes to be scraped under the job name `swarmpost`.
+groups:
+  - name: swarmpost
+    rules:
+      - alert: SwarmpostNodeDown
+        expr: >-
+          up{job="swarmpost"} == 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has not answered for 10 minutes"
+          runbook: docs/runbooks.md#swarmpostnodedown
+
+      - alert: SwarmpostNodeNotReady
+        expr: >-
+          swarmpost_ready == 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} is running but cannot serve"
+          runbook: docs/runbooks.md#swarmpostnodenotready
+
+      - alert: SwarmpostSendsRefused
+        expr: >-
+          sum(rate(swarmpost_member_refused_no_quorum_total[2m])) > 0
+        for: 3m
+        labels:
+          severity: critical
+        annotations:
+          summary: "A swarm has fewer than three members, and is refusing mail"
+          runbook: docs/runbooks.md#swarmpostsendsrefused
+
+      - alert: SwarmpostShardWaiting
+        expr: >-
+          swarmpost_copies_waiting > 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} holds shards that cannot go on"
+          runbook: docs/runbooks.md#swarmpostshardwaiting
+
+      - alert: SwarmpostDiskLow
+        expr: >-
+          swarmpost_data_free_bytes < 2e9
+          or predict_linear(swarmpost_data_free_bytes[6h], 24 * 3600) < 0
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has under 2 GB free, or will be full within a day"
+          runbook: docs/runbooks.md#swarmpostdisklow
+
+      - alert: SwarmpostDiskFull
+        expr: >-
+          swarmpost_disk_full > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} cannot write"
+          runbook: docs/runbooks.md#swarmpostdiskfull
+
+      - alert: SwarmpostDiskFailing
+        expr: >-
+          increase(swarmpost_disk_failures_total[1h]) > 0
+          or increase(swarmpost_entries_repaired_total[1h]) > 0
+          or swarmpost_damaged_entries > 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has failed writes or damaged records"
+          runbook: docs/runbooks.md#swarmpostdiskfailing
+
+      - alert: SwarmpostClockWrong
+        expr: >-
+          abs(swarmpost_wall_clock_seconds - timestamp(swarmpost_wall_clock_seconds)) > 120
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} and Prometheus disagree about the time"
+          runbook: docs/runbooks.md#swarmpostclockwrong
+
+      - alert: SwarmpostDirectoryDown
+        expr: >-
+          max(swarmpost_directory_leader) == 0
+          or quantile(0.5, swarmpost_directory_silent_seconds) > 120
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The directory has no leader, or most nodes cannot reach it"
+          runbook: docs/runbooks.md#swarmpostdirectorydown
+
+      - alert: SwarmpostNodeOverloaded
+        expr: >-
+          rate(swarmpost_busy_microseconds_total[5m]) / 1e6 > 0.5
+          or rate(swarmpost_member_refused_busy_total[5m]) > 1
+          or rate(swarmpost_guard_onions_pushed_back_total[5m]) > 10
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} is near its limit, or is pushing requests back"
+          runbook: docs/runbooks.md#swarmpostnodeoverloaded
