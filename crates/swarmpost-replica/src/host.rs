@@ -1,19 +1,56 @@
-//! All the groups of one node.
-#![allow(unused_variables)]
+//! All the groups of one node: events in, frames and jobs out.
 
-use std::{collections::BTreeSet, io, sync::Arc};
+mod background;
+mod lifecycle;
+mod queries;
+mod vacancy;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use swarmpost_base::{Moment, NodeId, Now, Random, WallTime};
+use rand::RngExt;
+use swarmpost_base::{Moment, NodeId, Now, Random};
 use swarmpost_disk::Disk;
-use swarmpost_log::{Entry, Log, Snapshot};
-use swarmpost_service::Event;
-use swarmpost_wire::report::ShardReport;
+use swarmpost_service::{Action, Event, Job, JobId};
+use swarmpost_wire::peer::PeerFrame;
 
-use crate::{Freshness, GroupId, Io, Lead, Plan, ProposeError, ReadError, ReadIndex, Settings};
+use crate::group::Group;
+use crate::node::{Node, Totals};
+use crate::peers::{Arrival, Peers, TICK};
+use crate::tombstone::{self, Tombstone};
+use crate::watermark::Watermarks;
+use crate::wire::{self, Body};
+use crate::{GroupId, Io, Plan, ProposeError, Settings};
+
+/// A node that is asked to stop gives its handovers this long.
+const STOP_MAX: Duration = Duration::from_secs(3);
 
 /// All the groups of one node.
-pub struct Replicas {}
+pub struct Replicas {
+    node: Node,
+    data: Arc<dyn Disk>,
+    groups: BTreeMap<GroupId, Group>,
+    /// Copies that are on the disk but not running.
+    parked: BTreeMap<GroupId, lifecycle::Parked>,
+    tombstones: BTreeMap<GroupId, Tombstone>,
+    foundings: BTreeMap<GroupId, (Vec<NodeId>, Bytes)>,
+    arriving: BTreeMap<GroupId, vacancy::Arriving>,
+    /// What this node calls itself in groups of which it has no copy.
+    empty_nonce: u64,
+    plans: BTreeMap<GroupId, Plan>,
+    declined: BTreeSet<GroupId>,
+    jobs: BTreeMap<JobId, GroupId>,
+    /// The groups that the next flush must look at.
+    dirty: BTreeSet<GroupId>,
+    changed: BTreeSet<GroupId>,
+    tick_due: Moment,
+    /// No group campaigns before this.
+    campaign_due: Moment,
+    stop_deadline: Option<Moment>,
+    copier: background::Copier,
+    scrub: background::Scrub,
+}
 
 impl Replicas {
     /// Finds the copies in the `groups` folder of `data`. They open in jobs, and each then counts as changed.
@@ -21,134 +58,252 @@ impl Replicas {
         settings: Settings,
         data: Arc<dyn Disk>,
         runtime: Arc<dyn Disk>,
-        random: Random,
+        mut random: Random,
     ) -> io::Result<Self> {
-        todo!()
+        let found = tombstone::numbered(&data, lifecycle::FOLDER)?;
+        let parked: BTreeMap<_, _> =
+            found.into_iter().map(|group| (group, lifecycle::Parked::unopened())).collect();
+        let watermarks = Watermarks::open(&runtime, |group| parked.contains_key(&group))?;
+        let (peers, empty_nonce) = (Peers::new(random.random()), random.random());
+        let (lost, totals) = (BTreeSet::new(), Totals::default());
+        Ok(Self {
+            node: Node { settings, now: Moment::default(), random, peers, lost, watermarks, totals },
+            tombstones: Tombstone::read_all(&data)?,
+            data,
+            groups: BTreeMap::new(),
+            parked,
+            foundings: BTreeMap::new(),
+            arriving: BTreeMap::new(),
+            empty_nonce,
+            plans: BTreeMap::new(),
+            declined: BTreeSet::new(),
+            jobs: BTreeMap::new(),
+            dirty: BTreeSet::new(),
+            changed: BTreeSet::new(),
+            tick_due: Moment::default(),
+            campaign_due: Moment(u64::MAX),
+            stop_deadline: None,
+            copier: background::Copier::default(),
+            scrub: background::Scrub::default(),
+        })
     }
-    /// Takes replica frames and its own jobs' ends. Any other event is handed back, after `PeerUp`, `PeerDown` and `Stop` are noted.
+
+    /// Takes replica frames and its own jobs' ends. Any other event is handed back, after `PeerUp`, `PeerDown` and `Stop`
+    /// are noted.
     pub fn handle(&mut self, now: Now, event: Event) -> Option<Event> {
-        todo!()
+        self.node.now = now.moment;
+        match event {
+            Event::Peer(from, PeerFrame::Replica(frame)) => {
+                self.receive(from, &frame);
+                return None;
+            }
+            Event::JobDone(job, result) if self.jobs.contains_key(&job) => {
+                let group = self.jobs.remove(&job)?;
+                self.job_done(group, result);
+                return None;
+            }
+            Event::PeerUp(peer) => self.node.peers.greet(peer),
+            Event::PeerDown(peer) if self.node.peers.closed(peer) => self.peer_lost(peer),
+            Event::Stop => {
+                self.node.peers.stopping = true;
+                self.stop_deadline.get_or_insert(now.moment + STOP_MAX);
+                self.each_group(|group, _| group.review());
+            }
+            _ => {}
+        }
+        Some(event)
     }
+
     /// Runs timers, writes, starts fsyncs and sends. Returns when to call it again, which is now if a group has changed.
     pub fn flush(&mut self, io: &mut Io<'_>) -> Moment {
-        todo!()
+        let now = io.now.moment;
+        self.node.now = now;
+        self.node.peers.take_silent(now).into_iter().for_each(|peer| self.peer_lost(peer));
+        if now >= self.tick_due {
+            self.tick();
+        }
+        if now >= self.campaign_due {
+            let due = self.groups.values().filter_map(|group| Some((group.id, group.campaign_due()?)));
+            self.dirty.extend(due.clone().filter(|(_, due)| *due <= now).map(|(id, _)| id));
+            self.campaign_due =
+                due.map(|(_, due)| due).filter(|due| *due > now).min().unwrap_or(Moment(u64::MAX));
+        }
+        self.found_groups();
+        for id in std::mem::take(&mut self.dirty) {
+            self.flush_group(id, io);
+        }
+        self.start_parked_jobs(io);
+        let copies_due = self.copier.pump(&mut self.node, &mut self.groups);
+        self.node.totals.frames_sent += self.node.peers.send(io.now, io.out);
+        if self.changed.is_empty() {
+            self.tick_due.min(self.campaign_due).min(self.node.peers.due()).min(copies_due)
+        } else {
+            now
+        }
     }
+
     /// The groups whose commit index, lead, read index, snapshot, members or presence may have changed since the last call.
     pub fn take_changed(&mut self) -> BTreeSet<GroupId> {
-        todo!()
+        for id in &self.changed {
+            if let Some(group) = self.groups.get_mut(id) {
+                group.shown = Some(group.summary(&self.node));
+            }
+        }
+        std::mem::take(&mut self.changed)
     }
 
-    /// Creates a group whose log begins with `snapshot` at index 1, unless this node has a copy or a tombstone.
-    pub fn found(&mut self, group: GroupId, voters: &[NodeId], snapshot: Bytes) {
-        todo!()
-    }
-    /// Says where a group should be. It may come before the copy does.
-    pub fn set_plan(&mut self, group: GroupId, plan: Plan) {
-        todo!()
-    }
-    /// Names the nodes that have been declared lost.
-    pub fn set_lost(&mut self, lost: BTreeSet<NodeId>) {
-        todo!()
-    }
-    /// Sets the pace of all copies to new members, together.
-    pub fn set_copy_pace(&mut self, bytes_per_second: u64) {
-        todo!()
-    }
-    /// The operator's override: for the next election, the best log among the live voters is good enough.
-    pub fn accept_loss(&mut self, group: GroupId) {
-        todo!()
-    }
-    /// While `decline` is set, this node leads the group only if no other will.
-    pub fn decline_lead(&mut self, group: GroupId, decline: bool) {
-        todo!()
-    }
-    /// After [`Event::Stop`]: whether every leadership has been handed over, or the attempt given up.
-    pub fn is_stopped(&self) -> bool {
-        todo!()
-    }
-
-    /// Who can take a proposal.
-    pub fn lead(&self, now: Now, group: GroupId) -> Lead {
-        todo!()
-    }
     /// Appends an entry, and returns its index.
     pub fn propose(&mut self, now: Now, group: GroupId, data: Bytes) -> Result<u64, ProposeError> {
-        todo!()
+        self.node.now = now.moment;
+        self.with_group(group, |group, node| group.propose(node, data))
+            .unwrap_or(Err(ProposeError::NotLeading))
     }
-    /// The last index that is committed and fsynced here, or `None` without a working copy.
-    pub fn committed(&self, group: GroupId) -> Option<u64> {
-        todo!()
-    }
-    /// The last index, committed or not.
-    pub fn last_index(&self, group: GroupId) -> Option<u64> {
-        todo!()
-    }
-    /// The term of the entry or snapshot at `index`.
-    pub fn term(&self, group: GroupId, index: u64) -> Option<u64> {
-        todo!()
-    }
-    /// Entries from `first` to `last`, committed or not: at least one, and then up to `bytes_max`.
-    pub fn entries(
-        &mut self,
-        group: GroupId,
-        first: u64,
-        last: u64,
-        bytes_max: usize,
-    ) -> Result<Vec<Entry>, ReadError> {
-        todo!()
-    }
-    /// What stands for the log up to its index. An owner that has applied less starts again from it.
-    pub fn snapshot(&self, group: GroupId) -> Option<&Snapshot> {
-        todo!()
-    }
+
     /// Replaces the log up to the committed `index` with `snapshot`, which is fsynced before any file goes.
+    ///
+    /// If that cannot be done now, as on a full disk, [`Replicas::snapshot`] stays as it was.
     pub fn compact(&mut self, group: GroupId, index: u64, snapshot: Bytes) {
-        todo!()
-    }
-    /// The log itself, for reading parts of entries. Damage found through it is repaired too.
-    pub fn log(&self, group: GroupId) -> Option<&Log> {
-        todo!()
+        if snapshot.len() <= crate::SNAPSHOT_BYTES_MAX {
+            self.with_group(group, |group, _| group.compact(index, snapshot));
+        }
     }
 
-    /// Whether an owner that has applied up to `applied` may say "that is the end". It asks for a read index when one is due.
-    pub fn freshness(&mut self, now: Now, group: GroupId, applied: u64) -> Freshness {
-        todo!()
-    }
-    /// As [`Replicas::freshness`], but only a read index asked for at or after `since` will do.
-    pub fn freshness_since(&mut self, now: Now, group: GroupId, applied: u64, since: Moment) -> Freshness {
-        todo!()
-    }
-    /// The newest read index.
-    pub fn read_index(&self, group: GroupId) -> Option<ReadIndex> {
-        todo!()
+    /// Says where a group should be. It may come before the copy does.
+    pub fn set_plan(&mut self, group: GroupId, plan: Plan) {
+        if self.plans.get(&group) != Some(&plan) {
+            self.plans.insert(group, plan.clone());
+            self.with_group(group, |group, _| {
+                group.plan = plan;
+                group.review();
+            });
+        }
     }
 
-    /// The voters, of both halves while the configuration is joint.
-    pub fn voters(&self, group: GroupId) -> Vec<NodeId> {
-        todo!()
+    /// Names the nodes that have been declared lost.
+    pub fn set_lost(&mut self, lost: BTreeSet<NodeId>) {
+        self.node.lost = lost;
     }
-    /// What a live peer's wall clock, or this node's, reads about now.
-    pub fn clock(&self, now: Now, node: NodeId) -> Option<WallTime> {
-        todo!()
+
+    /// Sets the pace of all copies to new members, together.
+    pub fn set_copy_pace(&mut self, bytes_per_second: u64) {
+        self.copier.bytes_per_second = bytes_per_second.max(1);
     }
-    /// Whether enough live voters have disk space to commit new entries.
-    pub fn has_room(&self, now: Now, group: GroupId) -> bool {
-        todo!()
+
+    /// The operator's override: until the group is sound again, the best log among the live voters is good enough.
+    ///
+    /// Every node that still has a copy should be told.
+    pub fn accept_loss(&mut self, group: GroupId) {
+        self.with_group(group, Group::accept_loss);
     }
-    /// Whether this node's copy counts in full.
-    pub fn is_current(&self, group: GroupId) -> bool {
-        todo!()
+
+    /// While `decline` is set, this node leads the group only if no other will.
+    pub fn decline_lead(&mut self, group: GroupId, decline: bool) {
+        if if decline { self.declined.insert(group) } else { self.declined.remove(&group) } {
+            self.with_group(group, |group, node| group.decline_lead(node, decline));
+        }
     }
-    /// Whether a copy that was found on disk has yet to open.
-    pub fn is_opening(&self) -> bool {
-        todo!()
+
+    /// After [`Event::Stop`]: whether every leadership has been handed over, or the attempt given up.
+    pub fn is_stopped(&self) -> bool {
+        self.stop_deadline.is_some_and(|deadline| {
+            self.node.now >= deadline || !self.groups.values().any(|group| group.is_handing_over(&self.node))
+        })
     }
-    /// Every copy, tombstones aside. `requests_total` is left at zero.
-    pub fn reports(&self, now: Now) -> Vec<ShardReport> {
-        todo!()
+
+    fn receive(&mut self, from: NodeId, frame: &[u8]) {
+        let (header, notes) = match wire::decode(frame) {
+            Ok(_) if from == self.node.settings.me || from.0 == 0 => return,
+            Ok(decoded) => decoded,
+            Err(error) => return tracing::debug!(%from, %error, "dropped a replica frame"),
+        };
+        match self.node.peers.heard(self.node.now, from, header) {
+            Arrival::Known => {}
+            Arrival::Late => return,
+            arrival => {
+                if arrival == Arrival::Restarted {
+                    self.peer_lost(from);
+                }
+                self.each_group(|group, node| group.peer_returned(node, from));
+            }
+        }
+        for note in notes {
+            let id = note.group;
+            match (self.groups.get_mut(&id), note.body) {
+                (_, Body::SnapshotPart(part)) => self.receive_snapshot_part(from, id, part),
+                (Some(group), body) => {
+                    group.receive(&mut self.node, from, wire::Note { body, ..note });
+                    self.touch(id);
+                }
+                (None, body) => self.answer_without_copy(from, id, body),
+            }
+        }
     }
-    /// Running totals and levels, by name.
-    pub fn metrics(&self) -> Vec<(String, u64)> {
-        todo!()
+
+    fn peer_lost(&mut self, peer: NodeId) {
+        self.each_group(|group, node| group.peer_lost(node, peer));
+    }
+
+    fn tick(&mut self) {
+        // Ticks keep their phase, whatever the lateness of this one.
+        let period = TICK.as_micros() as u64;
+        self.tick_due = Moment((self.node.now.0 / period + 1) * period);
+        self.node.peers.disk_full =
+            self.data.free_bytes().is_ok_and(|free| free < self.node.settings.reserve_bytes);
+        let mut wanted = BTreeSet::new();
+        for group in self.groups.values_mut() {
+            if group.tick(&mut self.node) {
+                self.dirty.insert(group.id);
+            }
+            if group.shown != Some(group.summary(&self.node)) {
+                self.changed.insert(group.id);
+            }
+            self.campaign_due = self.campaign_due.min(group.campaign_due().unwrap_or(self.campaign_due));
+            wanted.extend(group.membership.members());
+        }
+        self.node.peers.tick(self.node.now, &wanted);
+        self.dirty.extend(self.scrub.step(&mut self.node, &mut self.groups));
+        self.forget_stalled_snapshots();
+    }
+
+    fn flush_group(&mut self, id: GroupId, io: &mut Io<'_>) {
+        let Some(group) = self.groups.get_mut(&id) else { return };
+        group.flush(&mut self.node);
+        if group.end.is_some() {
+            return self.park(id);
+        }
+        if group.shown != Some(group.summary(&self.node)) {
+            self.changed.insert(id);
+        }
+        if group.is_copying() {
+            self.copier.groups.insert(id);
+        }
+        self.campaign_due = self.campaign_due.min(group.campaign_due().unwrap_or(self.campaign_due));
+        if let Some(job) = group.begin_sync(&mut self.node) {
+            self.start_job(io, id, job);
+        }
+    }
+
+    fn start_job(&mut self, io: &mut Io<'_>, group: GroupId, job: Job) {
+        io.last_job.0 += 1;
+        self.jobs.insert(*io.last_job, group);
+        io.out.push(Action::Job(*io.last_job, job));
+    }
+
+    fn touch(&mut self, group: GroupId) {
+        self.dirty.insert(group);
+        self.changed.insert(group);
+    }
+
+    fn with_group<T>(&mut self, id: GroupId, call: impl FnOnce(&mut Group, &mut Node) -> T) -> Option<T> {
+        let result = call(self.groups.get_mut(&id)?, &mut self.node);
+        self.dirty.insert(id);
+        Some(result)
+    }
+
+    fn each_group(&mut self, call: impl Fn(&mut Group, &mut Node)) {
+        for group in self.groups.values_mut().filter(|group| group.end.is_none()) {
+            call(group, &mut self.node);
+            self.dirty.insert(group.id);
+        }
     }
 }

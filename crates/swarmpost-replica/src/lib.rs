@@ -8,7 +8,18 @@
 //! calls [`Replicas::flush`].
 
 mod api;
+mod group;
 mod host;
+mod membership;
+mod node;
+mod peers;
+mod rule;
+mod store;
+#[cfg(test)]
+mod tests;
+mod tombstone;
+mod watermark;
+mod wire;
 
 pub use api::*;
 pub use host::Replicas;
@@ -16,3 +27,7 @@ pub use swarmpost_log::{Entry, Snapshot};
 
 /// The [`Entry::kind`] of what the owner proposed. It skips entries of any other kind.
 pub const KIND_DATA: u8 = 0;
+/// An empty entry: a leader's first, or one appended for a suspect.
+const KIND_BARRIER: u8 = 1;
+/// A whole new configuration.
+const KIND_MEMBERSHIP: u8 = 2;

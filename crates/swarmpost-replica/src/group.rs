@@ -1,0 +1,331 @@
+//! One node's copy of one group: the Raft library, and the rules that are wrapped around it.
+
+mod copy;
+mod election;
+mod follow;
+mod handover;
+mod lead;
+mod leave;
+mod library;
+mod persist;
+mod read;
+mod reconcile;
+mod repair;
+
+use std::time::Duration;
+
+use raft::Raft;
+use rand::RngExt;
+use swarmpost_base::{Moment, NodeId};
+use swarmpost_log::Log;
+use swarmpost_wire::peer::Channel;
+use swarmpost_wire::report::{CopyHealth, ShardReport};
+
+use crate::membership::Membership;
+use crate::node::Node;
+use crate::rule::{self, Standing};
+use crate::store::Store;
+use crate::tombstone::Tombstone;
+use crate::wire::{Body, Note, Position};
+use crate::{GroupId, Lead, Plan};
+
+pub use copy::Allowance;
+pub use persist::Recorded;
+
+/// One node's copy of one group.
+pub struct Group {
+    pub id: GroupId,
+    me: NodeId,
+    raft: Raft<Store>,
+    standing: Standing,
+    /// The configuration in force: committed, and fsynced as such.
+    pub membership: Membership,
+    pub plan: Plan,
+    /// Whether the owner would rather not lead.
+    owner_declines_lead: bool,
+    /// The operator's override, until the group is sound again.
+    accepting_loss: bool,
+    /// Whether it has passed the lead on since the node was asked to stop.
+    has_handed_over: bool,
+    disk: persist::Writes,
+    leadership: Option<lead::Leadership>,
+    election: election::Election,
+    /// When the leader last spoke of this group, or was lost.
+    leader_heard_at: Moment,
+    /// The commit index at the last two ticks, the older first. Whoever holds the older has caught up.
+    commit_marks: [u64; 2],
+    reads: read::Reads,
+    departure: leave::Departure,
+    /// Set when the copy cannot go on as it is.
+    pub end: Option<End>,
+    /// What the owner last saw.
+    pub shown: Option<Summary>,
+}
+
+/// Why a copy stops.
+pub enum End {
+    /// The disk failed. The copy is opened again, as a suspect.
+    Failed(String),
+    /// Going on could break a promise.
+    Halted(String),
+    /// The group has moved away, and no longer needs this copy.
+    Left(Tombstone),
+}
+
+/// Everything whose change the owner is told of.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Summary {
+    committed: u64,
+    lead: Lead,
+    standing: Standing,
+    config_index: u64,
+    reads: u64,
+}
+
+impl Group {
+    /// Takes up a log that has just been opened, or created. It is current only if a watermark proves that.
+    pub fn new(node: &mut Node, id: GroupId, log: Log, recorded: Recorded, plan: Plan) -> Self {
+        let is_proven = node
+            .watermarks
+            .take_inherited(id)
+            .is_some_and(|mark| mark.is_met_by(&log, recorded.membership.index));
+        let standing = match (is_proven, recorded.refilling) {
+            (true, _) => Standing::Current,
+            (false, true) => Standing::Refilling(node.random.random()),
+            (false, false) => Standing::Suspect(node.random.random()),
+        };
+        let membership = recorded.membership.clone();
+        let mut group = Self {
+            id,
+            me: node.settings.me,
+            standing,
+            membership: membership.clone(),
+            plan,
+            owner_declines_lead: false,
+            accepting_loss: false,
+            has_handed_over: false,
+            disk: persist::Writes::new(&log, recorded),
+            raft: library::start(node.settings.me, Store::new(log)),
+            leadership: None,
+            election: election::Election::default(),
+            leader_heard_at: node.now,
+            commit_marks: [0; 2],
+            reads: read::Reads::new(node.random.random()),
+            departure: leave::Departure::default(),
+            end: None,
+            shown: None,
+        };
+        group.configure(node, membership);
+        group.advance_watermark(node);
+        group.find_changes();
+        group.lose_leader(node);
+        group.ask_where(node);
+        group
+    }
+
+    /// Takes one note from `from`.
+    pub fn receive(&mut self, node: &mut Node, from: NodeId, note: Note) {
+        if self.end.is_some() {
+            return;
+        }
+        self.observe_member(from, &note);
+        match note.body {
+            Body::Append(append) => self.on_append(node, from, append),
+            Body::Heartbeat(heartbeat) => self.on_heartbeat(node, from, heartbeat),
+            Body::Commit(commit) => self.learn_commit(commit),
+            Body::Resigned { term } => self.on_resigned(node, from, term),
+            Body::TakeOver { term, commit } => self.on_take_over(from, term, commit),
+            Body::Canvass(canvass) => self.on_canvass(node, from, note.standing, canvass),
+            Body::Ballot(ballot) => self.on_ballot(node, from, note.standing, ballot),
+            Body::AskRead { id } => self.on_ask_read(node, from, id),
+            Body::ReadAt { id, commit } => self.on_read_at(id, commit),
+            Body::AskWhere => self.on_ask_where(node, from),
+            Body::Where(whereabouts) => self.on_where(node, from, whereabouts),
+            Body::Fetch(position) => self.on_fetch(node, from, position),
+            Body::Fetched { index, entry } => self.on_fetched(node, entry.at(index)),
+            Body::Appended { term, .. }
+            | Body::Rejected { term, .. }
+            | Body::Following { term, .. }
+            | Body::Missing { term }
+            | Body::SnapshotReceived { term, .. } => {
+                self.on_reply(node, from, note.standing, term, note.body)
+            }
+            // The host puts snapshots together.
+            Body::SnapshotPart(_) => {}
+        }
+    }
+
+    /// Ends a batch: sends what is due, and writes.
+    pub fn flush(&mut self, node: &mut Node) {
+        if self.end.is_some() {
+            return;
+        }
+        self.campaign_if_due(node);
+        self.send_read_requests(node);
+        if self.leadership.is_some() {
+            self.reconcile(node);
+            self.write(node);
+            self.replicate(node);
+            self.continue_handover(node);
+        } else {
+            self.write(node);
+        }
+    }
+
+    /// Routine work. It says whether the group needs a flush.
+    pub fn tick(&mut self, node: &mut Node) -> bool {
+        let needs_flush = self.leadership.as_ref().is_some_and(|leadership| !leadership.is_settled)
+            || self.disk.is_behind();
+        if self.leadership.is_some() {
+            self.tick_leader(node);
+        } else {
+            self.tick_follower(node);
+        }
+        self.tick_departure(node);
+        self.tick_disk(node);
+        self.fetch_damaged(node);
+        let needed_from = self.first_needed_by_members().min(self.commit_marks[1] + 1);
+        self.raft.mut_store().forget_before(needed_from);
+        self.commit_marks = [self.commit_marks[1], self.committed()];
+        self.reads.tick(node.now) || needs_flush || self.end.is_some() || self.wants_change(node)
+    }
+
+    /// `peer` has closed its connection, fallen silent or restarted.
+    pub fn peer_lost(&mut self, node: &mut Node, peer: NodeId) {
+        if self.leader() == Some(peer) {
+            self.lose_leader(node);
+        }
+        self.candidate_lost(node, peer);
+        self.member_lost(peer);
+        self.judge_campaign(node);
+    }
+
+    /// `peer` is live again.
+    pub fn peer_returned(&mut self, node: &mut Node, peer: NodeId) {
+        if self.leadership.is_some() {
+            self.send_heartbeat(node, peer);
+        } else if self.leader().is_none() && self.membership.votes(peer) {
+            self.voter_returned(node);
+        }
+    }
+
+    /// Who can take a proposal.
+    pub fn lead(&self, node: &Node, now: Moment) -> Lead {
+        if let Some(leadership) = &self.leadership {
+            return self.lead_here(node, now, leadership);
+        }
+        match self.leader() {
+            Some(leader) if node.is_live(now, leader) => Lead::At(leader),
+            _ if self.is_election_hopeless(node, now) => Lead::NoQuorum,
+            _ => Lead::Soon,
+        }
+    }
+
+    pub fn summary(&self, node: &Node) -> Summary {
+        Summary {
+            committed: self.committed(),
+            lead: self.lead(node, node.now),
+            standing: self.standing,
+            config_index: self.membership.index,
+            reads: self.reads.changes,
+        }
+    }
+
+    pub fn report(&self, node: &Node, now: Moment) -> ShardReport {
+        let health = if self.disk.is_refusing {
+            CopyHealth::Waiting("the disk is full".into())
+        } else if self.membership.contains(self.me) && self.lead(node, now) == Lead::NoQuorum {
+            CopyHealth::Waiting(self.why_no_quorum(node, now))
+        } else if self.is_current() {
+            CopyHealth::Current
+        } else {
+            CopyHealth::CatchingUp
+        };
+        ShardReport {
+            shard: self.id,
+            leads_in_term: self.leadership.as_ref().map(|_| self.raft.term),
+            config_index: self.membership.index,
+            voters: self.membership.all_voters().collect(),
+            learners: self.membership.only_learners().collect(),
+            joint: self.membership.is_joint(),
+            health,
+            bytes: self.log().size_bytes(),
+            requests_total: 0,
+        }
+    }
+
+    fn why_no_quorum(&self, node: &Node, now: Moment) -> String {
+        let is_away = |voter: &NodeId| !node.is_live(now, *voter) && !node.lost.contains(voter);
+        let away: Vec<_> =
+            self.membership.all_voters().filter(is_away).map(|voter| voter.to_string()).collect();
+        if away.is_empty() {
+            "too many disks are lost or behind; if they cannot be restored, the operator must accept the loss"
+                .into()
+        } else {
+            format!(
+                "too few voters are current; waiting for {} to return or be declared lost",
+                away.join(", ")
+            )
+        }
+    }
+
+    pub fn has_room(&self, node: &Node, now: Moment) -> bool {
+        !self.disk.is_refusing && rule::is_majority(&self.membership, |voter| node.has_room(now, voter))
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.standing == Standing::Current
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.leadership.is_some()
+    }
+
+    /// The last index that is committed, and fsynced here.
+    pub fn committed(&self) -> u64 {
+        self.raft.raft_log.committed.min(self.raft.raft_log.persisted).max(self.log().snapshot().index)
+    }
+
+    pub fn last_index(&self) -> u64 {
+        self.raft.raft_log.last_index()
+    }
+
+    pub fn term_at(&self, index: u64) -> Option<u64> {
+        self.raft.raft_log.term(index).ok().filter(|term| *term != 0)
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.raft.store().log
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        (self.raft.leader_id != raft::INVALID_ID).then_some(NodeId(self.raft.leader_id as u32))
+    }
+
+    /// The entry at `index`, or a position that names nothing if that has been compacted.
+    fn position(&self, index: u64) -> Position {
+        Position { index, term: self.term_at(index).unwrap_or(0) }
+    }
+
+    fn commit_position(&self) -> Position {
+        self.position(self.raft.raft_log.committed)
+    }
+
+    fn round_trip(&self, node: &Node) -> Duration {
+        node.peers.round_trip(self.membership.all_voters())
+    }
+
+    fn others(&self) -> Vec<NodeId> {
+        self.membership.members().filter(|member| *member != self.me).collect()
+    }
+
+    pub fn send(&self, node: &mut Node, to: NodeId, body: Body) {
+        self.send_on(node, to, Channel::Live, body);
+    }
+
+    fn send_on(&self, node: &mut Node, to: NodeId, channel: Channel, body: Body) {
+        let note =
+            Note { group: self.id, standing: self.standing, declines_lead: self.declines_lead(node), body };
+        node.peers.queue(to, channel, note);
+    }
+}

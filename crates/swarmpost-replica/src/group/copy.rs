@@ -1,0 +1,247 @@
+//! Sending a member what has left the leader's memory: a snapshot if need be, and then the log.
+//!
+//! The library's own sending to that member is paused meanwhile. A copy resumes from whatever the member has fsynced,
+//! whichever of the two restarts.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use swarmpost_base::{Moment, NodeId};
+use swarmpost_wire::peer::Channel;
+
+use super::Group;
+use super::library::APPEND_BYTES_MAX;
+use crate::node::Node;
+use crate::rule::Standing;
+use crate::wire::{Append, Body, Position, SnapshotPart};
+
+/// The most unacknowledged bytes in all copies to one node.
+const WINDOW_BYTES: usize = 4 * 1024 * 1024;
+const SNAPSHOT_PART_BYTES: usize = 1024 * 1024;
+/// Frames of a copy may be lost without notice, so one that makes no progress for this long looks for its place again.
+const STALL: Duration = Duration::from_secs(3);
+
+/// One member's copy.
+pub struct Copying {
+    /// The first entry that has not been sent.
+    next: u64,
+    stage: Stage,
+    /// The last index and the size of each unacknowledged frame.
+    in_flight: VecDeque<(u64, usize)>,
+    deadline: Moment,
+    /// Whether anything has gone on the connection for copies, which the rest must not overtake.
+    has_begun: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// Asking whether the member holds the entry before `next`.
+    Probing,
+    Snapshot {
+        index: u64,
+        received: u64,
+    },
+    Streaming,
+}
+
+/// What a node's copies may still send.
+#[derive(Default)]
+pub struct Allowance {
+    /// For new members. It may be overdrawn by one frame.
+    pub paced_bytes: i64,
+    pub in_flight: BTreeMap<NodeId, usize>,
+}
+
+impl Copying {
+    pub fn next(&self) -> u64 {
+        self.next
+    }
+
+    fn enter(&mut self, stage: Stage) {
+        self.stage = stage;
+        self.in_flight.clear();
+    }
+}
+
+impl Group {
+    fn copies(&self) -> impl Iterator<Item = (NodeId, &Copying)> {
+        let members = self.leadership.iter().flat_map(|leadership| &leadership.members);
+        members.filter_map(|(id, member)| Some((*id, member.copy.as_ref()?)))
+    }
+
+    fn copy_mut(&mut self, id: NodeId) -> Option<&mut Copying> {
+        self.member_mut(id)?.copy.as_mut()
+    }
+
+    pub fn is_copying(&self) -> bool {
+        self.copies().next().is_some()
+    }
+
+    pub fn count_in_flight(&self, allowance: &mut Allowance) {
+        for (id, copy) in self.copies() {
+            *allowance.in_flight.entry(id).or_default() +=
+                copy.in_flight.iter().map(|(_, bytes)| bytes).sum::<usize>();
+        }
+    }
+
+    /// Says whether `id` is being sent a copy.
+    pub(super) fn start_copy_if_behind(&mut self, node: &Node, id: NodeId) -> bool {
+        let Some(next) = self.progress(id).map(|progress| progress.next_idx) else { return false };
+        if self.member(id).is_some_and(|member| member.copy.is_none() && member.standing.is_some())
+            && next < self.raft.store().first_recent()
+        {
+            self.start_copy(node, id, next);
+        }
+        self.member(id).is_some_and(|member| member.copy.is_some())
+    }
+
+    pub(super) fn copy_from_scratch(&mut self, node: &Node, id: NodeId) {
+        if !self.copy_mut(id).is_some_and(|copy| matches!(copy.stage, Stage::Snapshot { .. })) {
+            self.start_copy(node, id, 0);
+        }
+    }
+
+    fn start_copy(&mut self, node: &Node, id: NodeId, next: u64) {
+        let stage = if self.matched(id) + 1 == next { Stage::Streaming } else { Stage::Probing };
+        if let Some(progress) = self.progress_mut(id) {
+            progress.become_snapshot(u64::MAX);
+        }
+        if let Some(member) = self.member_mut(id) {
+            member.copy = Some(Copying {
+                next,
+                stage,
+                in_flight: VecDeque::new(),
+                deadline: node.now + STALL,
+                has_begun: false,
+            });
+        }
+    }
+
+    pub(super) fn copy_acknowledged(&mut self, node: &mut Node, id: NodeId, index: u64) {
+        let first_recent = self.raft.store().first_recent();
+        let Some(copy) = self.copy_mut(id) else { return };
+        match copy.stage {
+            Stage::Probing if index + 1 >= copy.next => copy.enter(Stage::Streaming),
+            Stage::Snapshot { index: snapshot, .. } if index >= snapshot => copy.enter(Stage::Streaming),
+            Stage::Streaming => {}
+            _ => return,
+        }
+        while copy.in_flight.pop_front_if(|(last, _)| *last <= index).is_some() {
+            copy.deadline = node.now + STALL;
+        }
+        copy.next = copy.next.max(index + 1);
+        if index + 1 >= first_recent {
+            self.member_mut(id).map(|member| member.copy.take());
+            self.progress_mut(id).map(raft::Progress::become_replicate);
+            self.review();
+        }
+    }
+
+    /// Says whether the rejection was a copy's business.
+    pub(super) fn copy_rejected(&mut self, id: NodeId, index: u64, hint: Position) -> bool {
+        let (may_match, _) = self.raft.raft_log.find_conflict_by_term(hint.index, hint.term);
+        let Some(copy) = self.copy_mut(id) else { return false };
+        if copy.stage == Stage::Streaming || (copy.stage == Stage::Probing && index + 1 == copy.next) {
+            copy.next = index.min(may_match + 1);
+            copy.enter(Stage::Probing);
+        }
+        true
+    }
+
+    pub(super) fn snapshot_acknowledged(&mut self, id: NodeId, index: u64, received: u64) {
+        if let Some(copy) = self
+            .copy_mut(id)
+            .filter(|copy| matches!(copy.stage, Stage::Snapshot { index: sent, .. } if sent == index))
+        {
+            copy.enter(Stage::Snapshot { index, received });
+        }
+    }
+
+    /// Sends as much of each copy as the pace and the windows allow. It says whether the pace held anything back.
+    pub fn pump_copies(&mut self, node: &mut Node, allowance: &mut Allowance) -> bool {
+        let mut is_held_back = false;
+        for id in self.copies().map(|(id, _)| id).collect::<Vec<_>>() {
+            let Some(standing) = self.answering(node, node.now, id) else { continue };
+            // A voter that was only away is needed for the quorum, and has missed little.
+            let is_paced = !self.membership.votes(id) || matches!(standing, Standing::Refilling(_));
+            self.reorient_copy(node, id);
+            while allowance.in_flight.get(&id).is_none_or(|bytes| *bytes < WINDOW_BYTES) {
+                if is_paced && allowance.paced_bytes <= 0 {
+                    is_held_back = true;
+                    break;
+                }
+                let Some(bytes) = self.send_copy_frame(node, id, is_paced) else { break };
+                *allowance.in_flight.entry(id).or_default() += bytes;
+                allowance.paced_bytes -= if is_paced { bytes as i64 } else { 0 };
+                node.totals.copied_bytes += bytes as u64;
+            }
+        }
+        is_held_back
+    }
+
+    /// Starts again from what the member has, after a stall or a compaction.
+    fn reorient_copy(&mut self, node: &Node, id: NodeId) {
+        let (snapshot, matched) = (self.log().snapshot().index, self.matched(id));
+        let Some(copy) = self.copy_mut(id) else { return };
+        if node.now >= copy.deadline && !copy.in_flight.is_empty() {
+            copy.in_flight.clear();
+            if copy.stage == Stage::Streaming {
+                (copy.stage, copy.next) = (Stage::Probing, matched + 1);
+            }
+        }
+        if copy.next <= snapshot && !matches!(copy.stage, Stage::Snapshot { index, .. } if index == snapshot)
+        {
+            copy.enter(Stage::Snapshot { index: snapshot, received: 0 });
+        }
+    }
+
+    /// Sends the next frame, if one is due, and returns its size.
+    fn send_copy_frame(&mut self, node: &mut Node, id: NodeId, is_paced: bool) -> Option<usize> {
+        let copy = self.member(id)?.copy.as_ref()?;
+        let (term, commit, first_recent) =
+            (self.raft.term, self.raft.raft_log.committed, self.raft.store().first_recent());
+        let append =
+            |entries| Body::Append(Append { term, previous: self.position(copy.next - 1), commit, entries });
+        let (body, last, is_short) = match copy.stage {
+            Stage::Streaming if copy.next < first_recent => {
+                let entries = self.raft.store().read(copy.next, first_recent - 1, APPEND_BYTES_MAX).ok()?;
+                let last = entries.last()?.index;
+                (
+                    append(entries.into_iter().map(Into::into).collect()),
+                    last,
+                    last + 1 == first_recent && !is_paced,
+                )
+            }
+            _ if !copy.in_flight.is_empty() => return None,
+            Stage::Streaming | Stage::Probing => (append(Vec::new()), copy.next - 1, true),
+            Stage::Snapshot { index, received } => {
+                (Body::SnapshotPart(self.snapshot_part(received)), index, false)
+            }
+        };
+        // A voter that has missed one frame's worth should not wait for a second connection to open.
+        let channel = if is_short && !copy.has_begun { Channel::Live } else { Channel::Copy };
+        let bytes = body.size_hint();
+        self.send_on(node, id, channel, body);
+        let copy = self.copy_mut(id)?;
+        if copy.in_flight.is_empty() {
+            copy.deadline = node.now + STALL;
+        }
+        copy.in_flight.push_back((last, bytes));
+        copy.has_begun |= channel == Channel::Copy;
+        copy.next = if copy.stage == Stage::Streaming { last + 1 } else { copy.next };
+        Some(bytes)
+    }
+
+    fn snapshot_part(&self, offset: u64) -> SnapshotPart {
+        let snapshot = self.log().snapshot();
+        let start = snapshot.data.len().min(offset as usize);
+        SnapshotPart {
+            term: self.raft.term,
+            position: Position { index: snapshot.index, term: snapshot.term },
+            membership: self.membership.clone(),
+            total_bytes: snapshot.data.len() as u64,
+            offset: start as u64,
+            bytes: snapshot.data.slice(start..snapshot.data.len().min(start + SNAPSHOT_PART_BYTES)),
+        }
+    }
+}

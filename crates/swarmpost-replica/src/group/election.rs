@@ -1,0 +1,353 @@
+//! Campaigning and voting.
+//!
+//! Voters take turns in a fixed order instead of drawing timeouts, so the first campaign usually wins. Votes are held
+//! back from the library until they meet the rule for suspects.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
+use rand::RngExt;
+use swarmpost_base::{Moment, NodeId};
+
+use super::Group;
+use super::library::message;
+use crate::node::Node;
+use crate::rule::{self, Answer, Standing};
+use crate::wire::{Ballot, Body, Canvass, Position};
+
+/// The first voter waits this long, so that the others have noticed the loss of the leader too.
+const FIRST_TURN: Duration = Duration::from_millis(5);
+/// Each voter's turn lasts this long, and two round trips.
+const TURN: Duration = Duration::from_millis(60);
+/// How long a candidate waits for votes, each of which takes an fsync. It grows with failures, up to four times.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// After this many failed campaigns, the next ones come no oftener than [`SLOW_RETRY`].
+const QUICK_RETRIES: u32 = 4;
+const SLOW_RETRY: Duration = Duration::from_secs(1);
+/// A group that has had no leader for this long is not expected to have one soon.
+const LEADERLESS_MAX: Duration = Duration::from_secs(5);
+
+/// A copy's part in finding a leader.
+#[derive(Default)]
+pub struct Election {
+    /// When to campaign next, and so when the votes of the present campaign expire.
+    due: Option<Moment>,
+    campaign: Option<Campaign>,
+    failures: u32,
+    /// The candidate that has this node's vote, and is being left the time to win.
+    backed: Option<NodeId>,
+    /// The term whose leader has invited this node to take over.
+    invited_in: Option<u64>,
+    /// The round of the request that the library is answering.
+    pub answering_round: u64,
+}
+
+struct Campaign {
+    trial: bool,
+    term: u64,
+    round: u64,
+    granted: BTreeMap<NodeId, Standing>,
+    refused: BTreeSet<NodeId>,
+}
+
+impl Election {
+    /// There is a leader.
+    pub fn end(&mut self) {
+        (self.due, self.failures, self.backed) = (None, 0, None);
+    }
+
+    /// Who voted for this node.
+    pub fn take_supporters(&mut self) -> BTreeMap<NodeId, Standing> {
+        self.campaign.take().map(|campaign| campaign.granted).unwrap_or_default()
+    }
+}
+
+impl Group {
+    pub fn campaign_due(&self) -> Option<Moment> {
+        self.election.due
+    }
+
+    fn turn(&self, node: &Node) -> Duration {
+        TURN + 2 * self.round_trip(node)
+    }
+
+    /// The order in which voters campaign. It differs between groups, so that a lost node's work is spread.
+    fn precedence(&self, voter: NodeId) -> (bool, u32) {
+        let shuffled = (voter.0 ^ self.id.0.wrapping_mul(0x9e37_79b9))
+            .wrapping_mul(0x85eb_ca6b)
+            .rotate_left(13)
+            .wrapping_mul(0xc2b2_ae35);
+        (self.plan.preferred != Some(voter), shuffled)
+    }
+
+    fn wait_for_turn(&self, node: &Node) -> Duration {
+        let goes_first = |voter: &NodeId| {
+            let is_willing = node.peers.live(node.now, *voter).is_some_and(|header| !header.stopping);
+            is_willing && (self.declines_lead(node) || self.precedence(*voter) < self.precedence(self.me))
+        };
+        FIRST_TURN + self.turn(node) * self.membership.all_voters().filter(goes_first).count() as u32
+    }
+
+    pub(super) fn await_turn(&mut self, node: &Node) {
+        self.election.due = Some(node.now + self.wait_for_turn(node));
+    }
+
+    /// A voter that was missing may be the one that an election needs.
+    pub(super) fn voter_returned(&mut self, node: &Node) {
+        if self.raft.state != StateRole::Candidate && self.election.backed.is_none() {
+            self.election.due = self.election.due.min(Some(node.now + self.wait_for_turn(node)));
+        }
+    }
+
+    /// Stops waiting for a candidate that is gone, or has given up.
+    pub(super) fn candidate_lost(&mut self, node: &Node, candidate: NodeId) {
+        if self.election.backed.take_if(|backed| *backed == candidate).is_some() {
+            self.await_turn(node);
+        }
+    }
+
+    pub(super) fn is_election_hopeless(&self, node: &Node, now: Moment) -> bool {
+        now - self.leader_heard_at >= LEADERLESS_MAX
+            || !rule::is_majority(&self.membership, |voter| node.is_live(now, voter))
+    }
+
+    pub(super) fn on_take_over(&mut self, from: NodeId, term: u64, commit: Position) {
+        if term == self.raft.term && self.leader() == Some(from) {
+            self.learn_commit(commit);
+            self.election.invited_in = Some(term);
+        }
+    }
+
+    pub(super) fn campaign_if_due(&mut self, node: &mut Node) {
+        if self.election.invited_in == Some(self.raft.term) && self.may_campaign(node) {
+            node.totals.campaigns += 1;
+            self.leader_heard_at = node.now;
+            return self.call(node, |raft| raft.campaign(raft::CAMPAIGN_ELECTION));
+        }
+        if self.election.due.is_none_or(|due| node.now < due) {
+            return;
+        }
+        self.election.backed = None;
+        self.expire_votes(node);
+        self.drop_lost_majority(node);
+        let jitter = self.turn(node).mul_f64(node.random.random());
+        let everyone = self.turn(node) * self.membership.all_voters().count() as u32;
+        let pause = if self.election.failures < QUICK_RETRIES { everyone } else { everyone.max(SLOW_RETRY) };
+        self.election.due = Some(node.now + pause + jitter);
+        self.election.failures = self.election.failures.saturating_add(1);
+        if self.may_campaign(node)
+            && rule::is_majority(&self.membership, |voter| node.is_live(node.now, voter))
+        {
+            node.totals.campaigns += 1;
+            self.call(node, |raft| raft.campaign(raft::CAMPAIGN_PRE_ELECTION));
+        } else if !self.is_all_synced() && self.election.failures < QUICK_RETRIES {
+            self.election.due = Some(node.now + jitter);
+        }
+    }
+
+    /// A vote that is kept for long may come from a disk that has gone bad since.
+    fn expire_votes(&mut self, node: &mut Node) {
+        if self.election.campaign.is_some() {
+            self.stand_down(node);
+        }
+    }
+
+    fn may_campaign(&self, node: &Node) -> bool {
+        self.membership.votes(self.me)
+            && self.last_index() >= self.membership.index
+            && self.is_all_synced()
+            && !node.peers.stopping
+            && (self.accepting_loss || !self.is_older_than_map())
+    }
+
+    /// Holding the map's configuration is enough: all who knew that it was committed may be gone.
+    fn is_older_than_map(&self) -> bool {
+        let known = self.disk.changes.back().unwrap_or(&self.membership).index;
+        known.max(self.raft.raft_log.committed) < self.plan.config_index
+    }
+
+    /// Keeps the count of votes, and the timer, in step with the library.
+    pub(super) fn track_campaign(&mut self, node: &mut Node) {
+        let trial = self.raft.state == StateRole::PreCandidate;
+        if !trial && self.raft.state != StateRole::Candidate {
+            let gave_up = self.election.campaign.take().is_some_and(|campaign| !campaign.trial);
+            if self.leader().is_none() && (gave_up || self.election.due.is_none()) {
+                self.leader_heard_at = if gave_up { self.leader_heard_at } else { node.now };
+                self.election.due = Some(node.now + self.turn(node) + self.wait_for_turn(node));
+            }
+            return;
+        }
+        let term = self.raft.term + u64::from(trial);
+        if self
+            .election
+            .campaign
+            .as_ref()
+            .is_none_or(|campaign| (campaign.trial, campaign.term) != (trial, term))
+        {
+            let granted = BTreeMap::from([(self.me, self.standing)]);
+            self.election.campaign = Some(Campaign {
+                trial,
+                term,
+                round: node.random.random(),
+                granted,
+                refused: BTreeSet::new(),
+            });
+            if !trial {
+                self.election.due = Some(node.now + self.patience(node));
+            }
+        }
+    }
+
+    fn patience(&self, node: &Node) -> Duration {
+        PATIENCE * self.election.failures.clamp(1, 4) + self.turn(node)
+    }
+
+    /// Requests leave before the candidate's own vote is fsynced. It is that vote's counting that waits.
+    pub(super) fn canvass(&mut self, node: &mut Node, to: NodeId, term: u64) {
+        if let Some(Campaign { trial, round, .. }) = self.election.campaign {
+            let (last, commit) = (self.position(self.last_index()), self.commit_position());
+            self.send(
+                node,
+                to,
+                Body::Canvass(Canvass {
+                    trial,
+                    term,
+                    round,
+                    last,
+                    commit,
+                    config_index: self.membership.index,
+                }),
+            );
+        }
+    }
+
+    pub(super) fn on_canvass(&mut self, node: &mut Node, from: NodeId, standing: Standing, canvass: Canvass) {
+        let Canvass { trial, term, round, last, commit, config_index } = canvass;
+        self.learn_commit(commit);
+        if self.leader() == Some(from) && term > self.raft.term {
+            self.lose_leader(node);
+        }
+        if trial && term > self.raft.term {
+            self.candidate_lost(node, from);
+        }
+        if config_index < self.membership.index && !self.membership.contains(from) {
+            self.tell_whereabouts(from);
+        }
+        if trial && self.leader().is_some() {
+            // One member's bad link must not depose a leader that the others can hear.
+            return self.send_heartbeat(node, from);
+        }
+        if self.must_refuse(standing, &canvass) {
+            let ballot =
+                Ballot { trial, term: self.raft.term, round, granted: false, commit: self.commit_position() };
+            return self.cast(node, from, ballot);
+        }
+        self.election.answering_round = round;
+        let kind = if trial { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
+        self.step(node, Message { index: last.index, log_term: last.term, ..message(kind, from, term) });
+        if trial
+            && self.raft.state == StateRole::PreCandidate
+            && self.raft.raft_log.is_up_to_date(last.index, last.term)
+            && self.precedence(from) < self.precedence(self.me)
+        {
+            self.stand_down(node);
+        }
+    }
+
+    fn must_refuse(&self, standing: Standing, canvass: &Canvass) -> bool {
+        // A suspect may have led in this term already, and forgotten. Then its old voters would elect it again.
+        let may_be_reusing_term = standing != Standing::Current && canvass.term <= self.raft.term;
+        // A copy that is being filled knows of a committed configuration that its own log does not reach yet.
+        let lacks_configuration = canvass.last.index < self.membership.index && !self.accepting_loss;
+        may_be_reusing_term || lacks_configuration
+    }
+
+    /// Sends a ballot, and leaves a candidate that it favours the time to win.
+    pub(super) fn cast(&mut self, node: &mut Node, to: NodeId, ballot: Ballot) {
+        if ballot.granted && self.raft.state != StateRole::Candidate {
+            let grace = if ballot.trial { self.turn(node) } else { self.patience(node) };
+            self.election.due = self.election.due.max(Some(node.now + grace + self.wait_for_turn(node)));
+            self.election.backed = if ballot.trial { self.election.backed } else { Some(to) };
+        }
+        if ballot.trial {
+            self.send(node, to, Body::Ballot(ballot));
+        } else {
+            self.send_once_synced(to, Body::Ballot(ballot));
+        }
+    }
+
+    pub(super) fn on_ballot(&mut self, node: &mut Node, from: NodeId, standing: Standing, ballot: Ballot) {
+        self.learn_commit(ballot.commit);
+        if !ballot.granted && ballot.term > self.raft.term {
+            return self.call(node, |raft| raft.become_follower(ballot.term, raft::INVALID_ID));
+        }
+        let Some(campaign) =
+            self.election.campaign.as_mut().filter(|campaign| campaign.round == ballot.round)
+        else {
+            return;
+        };
+        if ballot.granted {
+            campaign.granted.insert(from, standing);
+        } else {
+            campaign.refused.insert(from);
+        }
+        self.judge_campaign(node);
+    }
+
+    /// Shows the library the votes once they suffice, or gives up once no more can come.
+    pub(super) fn judge_campaign(&mut self, node: &mut Node) {
+        let Some(campaign) = self.election.campaign.as_ref().filter(|_| self.is_all_synced()) else { return };
+        let has_answered = |voter| campaign.granted.contains_key(&voter) || campaign.refused.contains(&voter);
+        let all_answered =
+            self.membership.all_voters().all(|voter| has_answered(voter) || !node.is_live(node.now, voter));
+        let overridden = self.accepting_loss
+            && all_answered
+            && campaign.refused.is_empty()
+            && rule::is_majority(&self.membership, |voter| campaign.granted.contains_key(&voter));
+        let answer = |voter| match campaign.granted.get(&voter) {
+            Some(standing) => Answer::Yes(*standing),
+            None if node.lost.contains(&voter) && !campaign.refused.contains(&voter) => Answer::Bad,
+            None => Answer::Silent,
+        };
+        if overridden || rule::suffices(&self.membership, answer) {
+            let kind = if campaign.trial {
+                MessageType::MsgRequestPreVoteResponse
+            } else {
+                MessageType::MsgRequestVoteResponse
+            };
+            let votes: Vec<_> =
+                campaign.granted.keys().map(|voter| message(kind, *voter, campaign.term)).collect();
+            let state = self.raft.state;
+            for vote in votes {
+                if self.raft.state == state {
+                    self.step(node, vote);
+                }
+            }
+        } else if all_answered && !campaign.trial {
+            self.stand_down(node);
+        }
+    }
+
+    pub fn accept_loss(&mut self, node: &mut Node) {
+        tracing::warn!(group = %self.id, "the operator accepts that entries may be lost");
+        self.accepting_loss = true;
+        self.advance_commit(node);
+    }
+
+    /// Under the override, voters that are declared lost are struck out if the rest could never be a majority.
+    fn drop_lost_majority(&mut self, node: &Node) {
+        let remains = |voter: NodeId| !node.lost.contains(&voter) || node.is_live(node.now, voter);
+        if self.accepting_loss
+            && self.membership.votes(self.me)
+            && self.is_all_synced()
+            && !rule::is_majority(&self.membership, remains)
+        {
+            let membership = &mut self.disk.record().membership;
+            membership.voters = membership.all_voters().filter(|voter| remains(*voter)).collect();
+            membership.learners = membership.only_learners().collect();
+            membership.outgoing.clear();
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Following a leader.
+
+use std::time::Duration;
+
+use raft::eraftpb::{Message, MessageType};
+use swarmpost_base::NodeId;
+use swarmpost_log::Snapshot;
+
+use super::library::{message, read_context};
+use super::{End, Group};
+use crate::membership::Membership;
+use crate::node::Node;
+use crate::store;
+use crate::wire::{Append, Body, Heartbeat, Position};
+
+/// A leader whose node is live but that has said nothing of this group for this long is given up.
+const LEADER_SILENCE: Duration = Duration::from_secs(12);
+
+impl Group {
+    pub(super) fn on_append(&mut self, node: &mut Node, from: NodeId, append: Append) {
+        let committed = self.raft.raft_log.committed;
+        let is_settled = |position: &Position| position.index <= committed;
+        if append.term >= self.raft.term
+            && append.positions().take_while(is_settled).any(|position| self.contradicts(position))
+        {
+            return self.halt_as_diverged();
+        }
+        if !self.disk.takes_appends() {
+            return;
+        }
+        let Append { term, previous, commit, entries } = append;
+        let entries = entries
+            .into_iter()
+            .zip(previous.index + 1..)
+            .map(|(entry, index)| store::to_library(entry.at(index)));
+        let append = Message {
+            index: previous.index,
+            log_term: previous.term,
+            commit,
+            entries: entries.collect(),
+            ..message(MessageType::MsgAppend, from, term)
+        };
+        self.step(node, append);
+        self.heard_leader(node, from, term);
+    }
+
+    pub(super) fn on_heartbeat(&mut self, node: &mut Node, from: NodeId, heartbeat: Heartbeat) {
+        let Heartbeat { term, commit, read_round, cleared, sound, .. } = heartbeat;
+        if term >= self.raft.term && self.contradicts(commit) {
+            return self.halt_as_diverged();
+        }
+        // The library is given no commit index: it would take one on trust, and panic if the log were shorter.
+        self.learn_commit(commit);
+        self.step(
+            node,
+            Message { context: read_context(read_round), ..message(MessageType::MsgHeartbeat, from, term) },
+        );
+        if self.heard_leader(node, from, term) {
+            self.accepting_loss &= !sound;
+            if cleared.is_some() && cleared == self.standing.nonce() {
+                self.pass_barrier(node);
+            }
+        }
+    }
+
+    /// Takes a whole snapshot from the leader of `term`.
+    pub fn on_snapshot(
+        &mut self,
+        node: &mut Node,
+        from: NodeId,
+        term: u64,
+        snapshot: Snapshot,
+        membership: Membership,
+    ) {
+        if term < self.raft.term || (term == self.raft.term && self.is_leader()) {
+            return;
+        }
+        self.call(node, |raft| raft.become_follower(term, from.0.into()));
+        self.heard_leader(node, from, term);
+        let position = Position { index: snapshot.index, term: snapshot.term };
+        if self.contradicts(position) {
+            return self.halt_as_diverged();
+        }
+        self.learn_commit(position);
+        if position.index > self.raft.raft_log.committed {
+            let result = self.reset_to(snapshot, membership);
+            if !self.survive(result) {
+                return;
+            }
+            node.totals.snapshots_installed += 1;
+        }
+        let commit = self.raft.raft_log.committed;
+        self.send_once_synced(from, Body::Appended { term, index: position.index, commit });
+    }
+
+    /// Commits up to `commit` if this log holds that very entry, whoever told of it.
+    pub(super) fn learn_commit(&mut self, commit: Position) {
+        if !self.is_leader() && self.term_at(commit.index) == Some(commit.term) {
+            self.raft.raft_log.commit_to(commit.index);
+        }
+    }
+
+    /// Whether a leader's entry differs from one that is committed here. That takes more than two bad disks.
+    fn contradicts(&self, position: Position) -> bool {
+        position.index <= self.raft.raft_log.committed
+            && position.term != 0
+            && self.term_at(position.index).is_some_and(|term| term != position.term)
+    }
+
+    fn halt_as_diverged(&mut self) {
+        let reason =
+            "this copy holds committed entries that its group has lost; delete its folder to refill it";
+        self.end = Some(End::Halted(reason.into()));
+    }
+
+    /// Notes a word from the leader, and says whether `from` is the leader.
+    fn heard_leader(&mut self, node: &Node, from: NodeId, term: u64) -> bool {
+        let is_leader = term == self.raft.term && self.leader() == Some(from);
+        if is_leader {
+            self.leader_heard_at = node.now;
+            self.election.end();
+            self.reads.follow(from);
+        }
+        is_leader
+    }
+
+    pub(super) fn on_resigned(&mut self, node: &mut Node, from: NodeId, term: u64) {
+        if self.leader() == Some(from) && term >= self.raft.term {
+            self.lose_leader(node);
+        }
+    }
+
+    pub(super) fn lose_leader(&mut self, node: &mut Node) {
+        self.raft.leader_id = raft::INVALID_ID;
+        self.leader_heard_at = node.now;
+        self.await_turn(node);
+    }
+
+    /// Tells the leader, unasked, how this copy stands.
+    pub(super) fn report_to_leader(&self, node: &mut Node) {
+        if let Some(leader) = self.leader().filter(|leader| *leader != self.me) {
+            let (term, commit) = (self.raft.term, self.raft.raft_log.committed);
+            self.send(node, leader, Body::Following { term, commit, read_round: None });
+        }
+    }
+
+    pub(super) fn tick_follower(&mut self, node: &mut Node) {
+        if self.leader().is_some_and(|leader| {
+            node.now - self.leader_heard_at >= LEADER_SILENCE || !node.is_live(node.now, leader)
+        }) {
+            self.lose_leader(node);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Passing the lead on: to the preferred leader, or away from a node that is stopping, leaving or unwell.
+
+use std::time::Duration;
+
+use swarmpost_base::{Moment, NodeId};
+
+use super::Group;
+use crate::node::Node;
+use crate::rule::Standing;
+use crate::wire::Body;
+
+/// A handover that takes longer than this, and four round trips, is given up.
+const HANDOVER_MAX: Duration = Duration::from_secs(2);
+/// The pause after one that was given up. Proposals are refused during a handover, so it must not be tried over and over.
+const HANDOVER_RETRY: Duration = Duration::from_secs(10);
+
+/// A handover under way. The leader takes no proposal, commits what it has, and then invites its heir.
+pub struct Handover {
+    heir: NodeId,
+    deadline: Moment,
+    pub is_invited: bool,
+}
+
+impl Group {
+    pub fn decline_lead(&mut self, node: &mut Node, decline: bool) {
+        if std::mem::replace(&mut self.owner_declines_lead, decline) != decline {
+            self.report_to_leader(node);
+            self.review();
+        }
+    }
+
+    pub(super) fn declines_lead(&self, node: &Node) -> bool {
+        self.owner_declines_lead || node.now < self.disk.slow_until
+    }
+
+    /// Whether a handover is under way, or its outcome has yet to be heard.
+    pub fn is_handing_over(&self, node: &Node) -> bool {
+        match &self.leadership {
+            Some(leadership) => leadership.handover.is_some() || self.choose_heir(node).is_some(),
+            None => {
+                self.leader().is_none() && self.has_handed_over && !self.is_election_hopeless(node, node.now)
+            }
+        }
+    }
+
+    /// Whether `id` is current, and within about half a second of the commit index.
+    pub(super) fn is_caught_up(&self, node: &Node, id: NodeId) -> bool {
+        self.answering(node, node.now, id) == Some(Standing::Current)
+            && self
+                .member(id)
+                .is_none_or(|member| member.copy.is_none() && self.matched(id) >= self.commit_marks[0])
+    }
+
+    /// Who should lead instead of this node, if anyone.
+    pub(super) fn choose_heir(&self, node: &Node) -> Option<NodeId> {
+        let leadership = self.leadership.as_ref()?;
+        let must_go = node.peers.stopping || !self.membership.voters.contains(&self.me);
+        let should_go = must_go || node.peers.disk_full || self.declines_lead(node);
+        let is_outranked = self.plan.preferred.is_some_and(|preferred| preferred != self.me);
+        let may_try = leadership.handover.is_none() && node.now >= leadership.next_handover_at;
+        if !(should_go || is_outranked) || !may_try || !self.is_sound(node, &self.membership) {
+            return None;
+        }
+        let is_willing = |id: NodeId| {
+            node.has_room(node.now, id) && self.member(id).is_some_and(|member| !member.declines_lead)
+        };
+        let heirs = self.membership.voters.iter().copied().filter(|id| {
+            node.peers.live(node.now, *id).is_some_and(|header| !header.stopping)
+                && self.is_caught_up(node, *id)
+                && (must_go || is_willing(*id))
+                && (should_go || self.plan.preferred == Some(*id))
+        });
+        heirs.max_by_key(|id| {
+            (
+                is_willing(*id),
+                self.plan.preferred == Some(*id),
+                self.matched(*id),
+                id.0.wrapping_add(self.id.0) % 7,
+            )
+        })
+    }
+
+    pub(super) fn begin_handover(&mut self, node: &mut Node, heir: NodeId) {
+        let deadline = node.now + HANDOVER_MAX + 4 * self.round_trip(node);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.handover = Some(Handover { heir, deadline, is_invited: false });
+        }
+    }
+
+    pub(super) fn continue_handover(&mut self, node: &mut Node) {
+        let Some(&Handover { heir, deadline, is_invited }) =
+            self.leadership.as_ref().and_then(|leadership| leadership.handover.as_ref())
+        else {
+            return;
+        };
+        let last = self.last_index();
+        // Waiting for its own fsync lets the old leader answer every proposal that it took.
+        let is_disk_unwell = self.disk.is_refusing || node.now < self.disk.slow_until;
+        let committed = if is_disk_unwell { self.raft.raft_log.committed } else { self.committed() };
+        let is_drained = committed == last && self.matched(heir) == last;
+        let is_heir_gone = self.answering(node, node.now, heir).is_none();
+        let Some(leadership) = &mut self.leadership else { return };
+        if is_heir_gone || node.now >= deadline {
+            leadership.handover = None;
+            leadership.next_handover_at = if is_heir_gone { node.now } else { node.now + HANDOVER_RETRY };
+        } else if is_drained && !is_invited {
+            leadership.handover = Some(Handover { heir, deadline, is_invited: true });
+            node.totals.handovers += 1;
+            self.has_handed_over = node.peers.stopping;
+            self.send(node, heir, Body::TakeOver { term: self.raft.term, commit: self.commit_position() });
+        }
+    }
+}

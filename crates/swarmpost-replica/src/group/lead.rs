@@ -1,0 +1,470 @@
+//! Leading: proposals, replication, barriers, and the commit index.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use raft::eraftpb::{Message, MessageType};
+use swarmpost_base::{Moment, NodeId};
+use swarmpost_log::Entry;
+
+use super::library::{message, read_context, read_round};
+use super::{Group, copy::Copying, handover::Handover, read::ReadRounds};
+use crate::membership::Membership;
+use crate::node::Node;
+use crate::peers::SILENCE;
+use crate::rule::{self, Answer, Standing};
+use crate::wire::{Append, Body, Heartbeat, Note};
+use crate::{ENTRY_BYTES_MAX, KIND_BARRIER, KIND_DATA, Lead, ProposeError, store};
+
+/// How often an idle group's members hear of it. Pulses between nodes do the rest.
+const IDLE_HEARTBEAT: Duration = Duration::from_secs(5);
+/// A leader that has had no quorum for this long resigns, so that members who can reach each other may elect one.
+const QUORUMLESS_MAX: Duration = Duration::from_secs(2);
+/// Proposals are refused while this much is waiting to be committed and fsynced.
+const UNCOMMITTED_BYTES_MAX: usize = 8 * 1024 * 1024;
+/// What an entry counts for in that, besides its data.
+const ENTRY_OVERHEAD_BYTES: usize = 128;
+
+/// What only a leader keeps.
+pub struct Leadership {
+    /// This term's first entry, which is also the leader's own barrier.
+    pub start: u64,
+    pub members: BTreeMap<NodeId, Member>,
+    /// The index and size of each proposal that is not yet committed here.
+    uncommitted: VecDeque<(u64, usize)>,
+    uncommitted_bytes: usize,
+    quorum_at: Moment,
+    heartbeat_due: Moment,
+    /// Whether the last tick found nothing left to do.
+    pub is_settled: bool,
+    /// Whether to look again at where the group should be.
+    pub review_due: bool,
+    pub handover: Option<Handover>,
+    pub next_handover_at: Moment,
+    pub rounds: ReadRounds,
+}
+
+/// What a leader knows of another member, besides the library's progress.
+#[derive(Default)]
+pub struct Member {
+    /// What it last said in this term, unless it has been lost since.
+    pub standing: Option<Standing>,
+    /// Its last nonce, and the barrier appended on hearing that.
+    barrier: Option<(u64, u64)>,
+    is_told_cleared: bool,
+    told_commit: u64,
+    /// When it was sent a heartbeat that it has not answered.
+    asked_at: Option<Moment>,
+    pub answering_at: Moment,
+    pub declines_lead: bool,
+    pub copy: Option<Copying>,
+}
+
+impl Group {
+    pub(super) fn begin_leading(&mut self, node: &mut Node) {
+        tracing::debug!(group = %self.id, term = self.raft.term, "leading");
+        node.totals.elections_won += 1;
+        // Otherwise the library would wait for changes to be applied in its own way, and announce every commit.
+        self.raft.pending_conf_index = 0;
+        self.leadership = Some(Leadership {
+            start: self.last_index(),
+            members: BTreeMap::new(),
+            uncommitted: VecDeque::new(),
+            uncommitted_bytes: 0,
+            quorum_at: node.now,
+            heartbeat_due: node.now,
+            is_settled: false,
+            review_due: true,
+            handover: None,
+            next_handover_at: node.now,
+            rounds: ReadRounds::default(),
+        });
+        self.commit_marks = [self.last_index(); 2];
+        self.track_members(node, &self.membership.clone());
+        let start = self.last_index();
+        for (voter, standing) in self.election.take_supporters() {
+            if let Some(member) = self.member_mut(voter) {
+                // The first entry was appended after this vote was heard, so it serves as the voter's barrier.
+                (member.standing, member.barrier) =
+                    (Some(standing), standing.nonce().map(|nonce| (nonce, start)));
+            }
+        }
+        self.election.end();
+        self.reads.follow(self.me);
+    }
+
+    pub(super) fn end_leading(&mut self, node: &mut Node) {
+        // After a handover the others hear from the new leader. Telling them first would start a rival campaign.
+        let heir = self
+            .leadership
+            .take()
+            .and_then(|leadership| leadership.handover)
+            .filter(|handover| handover.is_invited);
+        if heir.is_none() {
+            self.announce_resignation(node);
+        }
+    }
+
+    pub fn announce_resignation(&self, node: &mut Node) {
+        for member in self.others() {
+            self.send(node, member, Body::Resigned { term: self.raft.term });
+        }
+    }
+
+    /// Starts and stops tracking members, after the configuration has changed from `before`.
+    pub(super) fn track_members(&mut self, node: &mut Node, before: &Membership) {
+        let others = self.others();
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.review_due = true;
+        leadership.members.retain(|id, _| others.contains(id));
+        for id in others {
+            let answering_at = node.peers.heard_at(id).unwrap_or(node.now);
+            leadership.members.entry(id).or_insert_with(|| Member { answering_at, ..Member::default() });
+        }
+        for id in before.members().chain(self.membership.members()).collect::<std::collections::BTreeSet<_>>()
+        {
+            match (before.contains(id), self.membership.contains(id)) {
+                (true, false) => self.tell_whereabouts(id),
+                (false, true) => self.send_heartbeat(node, id),
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn member(&self, id: NodeId) -> Option<&Member> {
+        self.leadership.as_ref()?.members.get(&id)
+    }
+
+    pub(super) fn member_mut(&mut self, id: NodeId) -> Option<&mut Member> {
+        self.leadership.as_mut()?.members.get_mut(&id)
+    }
+
+    /// How `id` stands, if it is live and answering for this group.
+    pub(super) fn answering(&self, node: &Node, now: Moment, id: NodeId) -> Option<Standing> {
+        if id == self.me {
+            return Some(self.standing);
+        }
+        let member = self
+            .member(id)
+            .filter(|member| member.asked_at.is_none_or(|asked_at| now - asked_at < SILENCE))?;
+        member.standing.filter(|_| node.is_live(now, id))
+    }
+
+    /// Whether the answering members for which `counts` holds are a quorum.
+    fn is_quorum(&self, node: &Node, now: Moment, counts: impl Fn(NodeId) -> bool) -> bool {
+        let answer = |id| match self.answering(node, now, id) {
+            Some(standing) if counts(id) => Answer::Yes(standing),
+            Some(Standing::Refilling(_)) => Answer::Bad,
+            None if node.lost.contains(&id) => Answer::Bad,
+            _ => Answer::Silent,
+        };
+        rule::suffices(&self.membership, answer)
+            || (self.accepting_loss
+                && rule::is_majority(&self.membership, |id| matches!(answer(id), Answer::Yes(_))))
+    }
+
+    /// Whether a majority of current members is answering, so that an election would succeed too.
+    pub(super) fn is_sound(&self, node: &Node, membership: &Membership) -> bool {
+        rule::is_majority(membership, |id| self.answering(node, node.now, id) == Some(Standing::Current))
+    }
+
+    pub(super) fn lead_here(&self, node: &Node, now: Moment, leadership: &Leadership) -> Lead {
+        let has_enough_voters =
+            self.membership.halves().all(|voters| voters.len() >= node.settings.voters_min);
+        let is_starting = self.committed() < leadership.start;
+        if !has_enough_voters || !self.is_quorum(node, now, |_| true) {
+            Lead::NoQuorum
+        } else if is_starting
+            || leadership.handover.is_some()
+            || !self.is_quorum(node, now, |id| self.member(id).is_none_or(|member| member.copy.is_none()))
+        {
+            Lead::Soon
+        } else {
+            Lead::Here { term: self.raft.term, start: leadership.start }
+        }
+    }
+
+    pub fn propose(&mut self, node: &Node, data: Bytes) -> Result<u64, ProposeError> {
+        if !(1..=ENTRY_BYTES_MAX).contains(&data.len()) {
+            return Err(ProposeError::BadSize);
+        }
+        let (is_leading, committed, index) =
+            (matches!(self.lead(node, node.now), Lead::Here { .. }), self.committed(), self.last_index() + 1);
+        let leadership = self
+            .leadership
+            .as_mut()
+            .filter(|_| is_leading && self.end.is_none())
+            .ok_or(ProposeError::NotLeading)?;
+        if self.disk.is_refusing {
+            return Err(ProposeError::DiskFull);
+        }
+        while let Some((_, bytes)) = leadership.uncommitted.pop_front_if(|(index, _)| *index <= committed) {
+            leadership.uncommitted_bytes -= bytes;
+        }
+        if leadership.uncommitted_bytes >= UNCOMMITTED_BYTES_MAX {
+            return Err(ProposeError::Busy);
+        }
+        leadership.uncommitted.push_back((index, data.len() + ENTRY_OVERHEAD_BYTES));
+        leadership.uncommitted_bytes += data.len() + ENTRY_OVERHEAD_BYTES;
+        Ok(self.append(KIND_DATA, data))
+    }
+
+    /// Appends an entry, to be sent and written at the next flush.
+    pub(super) fn append(&mut self, kind: u8, data: Bytes) -> u64 {
+        let is_appended =
+            self.raft.append_entry(&mut [store::to_library(Entry { index: 0, term: 0, kind, data })]);
+        debug_assert!(is_appended, "the library is given no limit");
+        self.last_index()
+    }
+
+    /// Sends each member the entries and the commit index that it lacks. The leader's own fsync runs meanwhile.
+    pub(super) fn replicate(&mut self, node: &mut Node) {
+        let (last, committed) = (self.last_index(), self.raft.raft_log.committed);
+        for id in self.others() {
+            if !node.is_live(node.now, id) || self.start_copy_if_behind(node, id) {
+                continue;
+            }
+            while let Some(next) = self
+                .progress(id)
+                .filter(|progress| !progress.is_paused() && progress.next_idx <= last)
+                .map(|progress| progress.next_idx)
+            {
+                self.call(node, |raft| raft.send_append(id.0.into()));
+                if self.progress(id).is_none_or(|progress| progress.next_idx == next) {
+                    break;
+                }
+            }
+            let sent = self.progress(id).map_or(0, |progress| progress.next_idx - 1);
+            let commit = self.position(committed.min(sent));
+            if let Some(member) = self.member_mut(id).filter(|member| member.told_commit < commit.index) {
+                member.told_commit = commit.index;
+                self.send(node, id, Body::Commit(commit));
+            }
+        }
+    }
+
+    pub(super) fn send_append(&mut self, node: &mut Node, to: NodeId, append: Append) {
+        let commit = append.commit.min(append.previous.index + append.entries.len() as u64);
+        if let Some(member) = self.member_mut(to) {
+            member.told_commit = commit;
+        }
+        if self.disk.durable.term < append.term {
+            // Only a sole voter leads before its term is fsynced.
+            self.send_once_synced(to, Body::Append(append));
+        } else if node.is_live(node.now, to) {
+            self.send(node, to, Body::Append(append));
+        }
+    }
+
+    pub(super) fn send_heartbeat(&mut self, node: &mut Node, to: NodeId) {
+        let (held, sound) =
+            (self.matched(to).min(self.raft.raft_log.committed), self.is_sound(node, &self.membership));
+        let Some(member) = self.member_mut(to) else { return };
+        member.asked_at.get_or_insert(node.now);
+        let cleared = member.barrier.filter(|(_, barrier)| held >= *barrier).map(|(nonce, _)| nonce);
+        member.is_told_cleared = cleared.is_some();
+        let heartbeat = Heartbeat {
+            term: self.raft.term,
+            commit: self.position(held),
+            config_index: self.membership.index,
+            read_round: self
+                .raft
+                .read_only
+                .last_pending_request_ctx()
+                .and_then(|context| read_round(&context)),
+            cleared,
+            sound,
+        };
+        self.send(node, to, Body::Heartbeat(heartbeat));
+    }
+
+    /// Any note shows whether its sender may have forgotten something since it last answered.
+    pub(super) fn observe_member(&mut self, from: NodeId, note: &Note) {
+        if let Some(member) = self.member_mut(from) {
+            member.declines_lead = note.declines_lead;
+            member.standing.take_if(|known| *known != note.standing && note.standing != Standing::Current);
+        }
+    }
+
+    pub(super) fn on_reply(
+        &mut self,
+        node: &mut Node,
+        from: NodeId,
+        standing: Standing,
+        term: u64,
+        reply: Body,
+    ) {
+        if term > self.raft.term {
+            return self.call(node, |raft| raft.become_follower(term, raft::INVALID_ID));
+        }
+        let (last, is_this_term) = (self.last_index(), term == self.raft.term);
+        let Some(member) = self.member_mut(from).filter(|_| is_this_term) else { return };
+        let has_news = member.standing.replace(standing) != Some(standing);
+        (member.asked_at, member.answering_at) = (None, node.now);
+        if let Some(nonce) =
+            standing.nonce().filter(|nonce| member.barrier.is_none_or(|(known, _)| known != *nonce))
+        {
+            self.raise_barrier(from, nonce);
+        }
+        match reply {
+            Body::Appended { index, commit, .. } if index <= last => {
+                self.step(
+                    node,
+                    Message { index, commit, ..message(MessageType::MsgAppendResponse, from, term) },
+                );
+                self.copy_acknowledged(node, from, index);
+            }
+            Body::Rejected { index, hint, .. } if index <= last && hint.index <= last => {
+                if hint.index < self.matched(from) {
+                    // The library would never go back behind what the member once acknowledged.
+                    self.forget_progress(from);
+                }
+                if !self.copy_rejected(from, index, hint) {
+                    let rejection = message(MessageType::MsgAppendResponse, from, term);
+                    self.step(
+                        node,
+                        Message {
+                            reject: true,
+                            index,
+                            reject_hint: hint.index,
+                            log_term: hint.term,
+                            ..rejection
+                        },
+                    );
+                }
+            }
+            Body::Following { commit, read_round, .. } => {
+                let context = read_context(read_round.filter(|_| confirms_reads(standing)));
+                self.step(
+                    node,
+                    Message { commit, context, ..message(MessageType::MsgHeartbeatResponse, from, term) },
+                );
+                self.answer_confirmed_reads(node);
+            }
+            Body::Missing { .. } => self.copy_from_scratch(node, from),
+            Body::SnapshotReceived { index, bytes, .. } => self.snapshot_acknowledged(from, index, bytes),
+            _ => {}
+        }
+        if let Some(leadership) = &mut self.leadership {
+            leadership.review_due |= has_news;
+        }
+        self.advance_commit(node);
+    }
+
+    /// A member that may have forgotten something starts from nothing, and must fetch an entry that is newer than its doubt.
+    fn raise_barrier(&mut self, id: NodeId, nonce: u64) {
+        self.forget_progress(id);
+        let barrier = self.append(KIND_BARRIER, Bytes::new());
+        if let Some(member) = self.member_mut(id) {
+            (member.barrier, member.is_told_cleared) = (Some((nonce, barrier)), false);
+        }
+    }
+
+    fn forget_progress(&mut self, id: NodeId) {
+        if let Some(progress) = self.progress_mut(id) {
+            (progress.matched, progress.committed_index) = (0, 0);
+        }
+        self.probe_from_end(id);
+    }
+
+    fn probe_from_end(&mut self, id: NodeId) {
+        let last = self.last_index();
+        if let Some(member) = self.member_mut(id) {
+            (member.copy, member.told_commit) = (None, 0);
+        }
+        if let Some(progress) = self.progress_mut(id) {
+            progress.become_probe();
+            progress.next_idx = last + 1;
+        }
+    }
+
+    pub(super) fn member_lost(&mut self, id: NodeId) {
+        if let Some(member) = self.member_mut(id) {
+            member.standing = None;
+            self.probe_from_end(id);
+        }
+    }
+
+    /// Commits the longest part of the log whose holders meet the rule for suspects, and clears those past their barrier.
+    pub(super) fn advance_commit(&mut self, node: &mut Node) {
+        let Some(start) = self.leadership.as_ref().map(|leadership| leadership.start) else { return };
+        let mut best = self.raft.raft_log.committed;
+        for index in self.membership.all_voters().map(|voter| self.matched(voter)) {
+            if index > best && self.is_quorum(node, node.now, |id| self.matched(id) >= index) {
+                best = index;
+            }
+        }
+        let term = self.raft.term;
+        self.raft.raft_log.maybe_commit(best, term);
+        if self.committed() >= start {
+            self.pass_barrier(node);
+        }
+        let committed = self.raft.raft_log.committed;
+        let passed: Vec<_> = self
+            .leadership
+            .iter()
+            .flat_map(|leadership| &leadership.members)
+            .filter_map(|(id, member)| {
+                let (_, barrier) = member
+                    .barrier
+                    .filter(|_| !member.is_told_cleared && member.standing != Some(Standing::Current))?;
+                (barrier <= self.matched(*id).min(committed)).then_some(*id)
+            })
+            .collect();
+        passed.into_iter().for_each(|id| self.send_heartbeat(node, id));
+    }
+
+    pub(super) fn tick_leader(&mut self, node: &mut Node) {
+        let (now, last, committed) = (node.now, self.last_index(), self.raft.raft_log.committed);
+        let has_quorum = self.is_quorum(node, now, |_| true);
+        self.accepting_loss = self.accepting_loss && !self.is_sound(node, &self.membership);
+        let is_confirming_reads = self.raft.pending_read_count() > 0;
+        let Some(leadership) = &mut self.leadership else { return };
+        if has_quorum {
+            leadership.quorum_at = now;
+        } else if now - leadership.quorum_at >= QUORUMLESS_MAX {
+            tracing::debug!(group = %self.id, "resigning without a quorum");
+            self.stand_down(node);
+            return self.leader_heard_at = Moment::default();
+        }
+        let all_are_due = now >= leadership.heartbeat_due || is_confirming_reads;
+        if all_are_due {
+            leadership.heartbeat_due = now + IDLE_HEARTBEAT;
+        }
+        let mut is_settled = leadership.handover.is_none() && leadership.rounds.is_empty();
+        for id in self.others().into_iter().filter(|id| node.is_live(now, *id)).collect::<Vec<_>>() {
+            let is_answering = self.answering(node, now, id).is_some();
+            let has_everything = self
+                .progress(id)
+                .is_some_and(|progress| progress.matched == last && progress.committed_index >= committed);
+            let Some(member) = self.member_mut(id) else { continue };
+            member.answering_at = if is_answering { now } else { member.answering_at };
+            let is_at_rest =
+                has_everything && member.standing == Some(Standing::Current) && member.asked_at.is_none();
+            is_settled &= is_at_rest;
+            if all_are_due || !is_at_rest {
+                self.send_heartbeat(node, id);
+            }
+        }
+        if let Some(leadership) = &mut self.leadership {
+            leadership.is_settled = is_settled;
+        }
+        self.advance_commit(node);
+    }
+
+    /// The first entry that a member which is keeping up has yet to be sent, or may need again.
+    pub(super) fn first_needed_by_members(&self) -> u64 {
+        let first_recent = self.raft.store().first_recent();
+        let members = self.leadership.iter().flat_map(|leadership| &leadership.members);
+        let needs = members
+            .filter(|(_, member)| member.standing.is_some())
+            .map(|(id, member)| member.copy.as_ref().map_or(self.matched(*id) + 1, Copying::next));
+        needs.filter(|index| *index >= first_recent).min().unwrap_or(u64::MAX)
+    }
+}
+
+/// A suspect may have forgotten that it voted for a newer leader.
+fn confirms_reads(standing: Standing) -> bool {
+    standing == Standing::Current
+}

@@ -1,0 +1,105 @@
+//! Finding out that the group has moved on, and when this copy is no longer needed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use swarmpost_base::{Moment, NodeId};
+
+use super::{End, Group};
+use crate::membership::Membership;
+use crate::node::Node;
+use crate::rule;
+use crate::tombstone::Tombstone;
+use crate::wire::{Body, Position, Whereabouts};
+
+/// How often a copy that has no leader, or has been left out, asks where the group is.
+const ASK_PERIOD: Duration = Duration::from_millis(900);
+
+/// What others have said about where the group is.
+#[derive(Default)]
+pub struct Departure {
+    /// The newest configuration that anyone has told of, and a committed entry that came with it.
+    newest: Option<(Membership, Position)>,
+    /// For each node, the newest configuration that it holds and has fsynced as committed.
+    holders: BTreeMap<NodeId, u64>,
+    asked_at: Moment,
+}
+
+impl Group {
+    pub(super) fn ask_where(&mut self, node: &mut Node) {
+        self.departure.asked_at = node.now;
+        let known = self.newest_membership().members().chain(self.plan.holders.iter().copied());
+        for id in known.filter(|id| *id != self.me).collect::<BTreeSet<_>>() {
+            self.send(node, id, Body::AskWhere);
+        }
+    }
+
+    pub(super) fn on_ask_where(&mut self, node: &mut Node, from: NodeId) {
+        self.tell_whereabouts(from);
+        self.send_heartbeat(node, from);
+    }
+
+    pub(super) fn tell_whereabouts(&mut self, to: NodeId) {
+        let (membership, commit) = (self.membership.clone(), self.commit_position());
+        let holds = self.committed() >= membership.index;
+        self.send_once_synced(to, Body::Where(Whereabouts { membership, commit, holds }));
+    }
+
+    pub(super) fn on_where(
+        &mut self,
+        node: &mut Node,
+        from: NodeId,
+        Whereabouts { membership, commit, holds }: Whereabouts,
+    ) {
+        self.learn_commit(commit);
+        if holds {
+            self.departure.holders.insert(from, membership.index);
+        }
+        if membership.index > self.newest_membership().index {
+            let is_left_out = !membership.contains(self.me);
+            self.departure.newest = Some((membership, commit));
+            if is_left_out {
+                self.ask_where(node);
+            }
+        }
+        self.leave_if_safe();
+    }
+
+    fn newest_membership(&self) -> &Membership {
+        let heard = self.departure.newest.as_ref().map(|(membership, _)| membership);
+        heard.filter(|heard| heard.index > self.membership.index).unwrap_or(&self.membership)
+    }
+
+    fn leave_if_safe(&mut self) {
+        let newest = self.newest_membership();
+        let may_be_rejoining = self.disk.changes.back().unwrap_or(&self.disk.recorded.membership).index
+            > newest.index
+            || !self.raft.raft_log.unstable_entries().is_empty();
+        let is_left_out = !newest.contains(self.me) && !newest.is_joint();
+        if is_left_out
+            && !(may_be_rejoining && self.leader().is_some())
+            && self.new_voters_can_go_on_alone(newest)
+        {
+            let heard = self.departure.newest.as_ref().map(|(_, commit)| *commit).unwrap_or_default();
+            let commit = std::cmp::max_by_key(heard, self.commit_position(), |commit| commit.index);
+            self.end = Some(End::Left(Tombstone { membership: newest.clone(), commit }));
+        }
+    }
+
+    /// The wait before deleting. New voters that have not heard that the joint configuration ended need the old ones' votes.
+    fn new_voters_can_go_on_alone(&self, newest: &Membership) -> bool {
+        rule::is_majority(newest, |voter| {
+            self.departure.holders.get(&voter).is_some_and(|index| *index >= newest.index)
+        })
+    }
+
+    pub(super) fn tick_departure(&mut self, node: &mut Node) {
+        let is_adrift = self.leader().is_none() && node.now - self.leader_heard_at >= ASK_PERIOD;
+        let is_off_the_map =
+            self.plan.config_index > self.membership.index && !self.plan.holders.contains(&self.me);
+        let is_left_out = !self.newest_membership().contains(self.me);
+        if (is_adrift || is_off_the_map || is_left_out) && node.now - self.departure.asked_at >= ASK_PERIOD {
+            self.ask_where(node);
+        }
+    }
+}

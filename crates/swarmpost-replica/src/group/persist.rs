@@ -1,0 +1,402 @@
+//! Writing, fsyncing, and holding back whatever would claim more than the disk has.
+
+use std::collections::VecDeque;
+use std::{io, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{Moment, NodeId, codec};
+use swarmpost_log::{Entry, Error, HardState, Job, Log, Snapshot, Ticket};
+
+use super::{End, Group};
+use crate::membership::Membership;
+use crate::node::Node;
+use crate::rule::Standing;
+use crate::watermark::Watermark;
+use crate::wire::{Body, Position};
+use crate::{KIND_MEMBERSHIP, ReadError, store};
+
+const VERSION: u8 = 1;
+/// A log that has been quiet for this long closes its files.
+const QUIET: Duration = Duration::from_secs(1);
+/// An fsync that takes this long makes the node give up the lead, for [`SLOW_DISK_REST`].
+const SLOW_SYNC: Duration = Duration::from_secs(2);
+const SLOW_DISK_REST: Duration = Duration::from_secs(30);
+/// The most that may wait for one fsync. Past this a follower ignores appends, and the leader sends them again.
+const UNSYNCED_WRITES_MAX: usize = 16 * 1024;
+const SCAN_BYTES: usize = 1024 * 1024;
+
+/// What is stored beside the term, the vote and the commit index.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Recorded {
+    /// The newest configuration that is known to be committed.
+    pub membership: Membership,
+    /// Whether the copy began empty, and has not been current since.
+    pub refilling: bool,
+}
+
+impl Recorded {
+    pub fn encode(&self) -> Bytes {
+        codec::encode_versioned(VERSION, self).into()
+    }
+
+    pub fn of(log: &Log) -> Result<Self, codec::DecodeError> {
+        let recorded: Self = codec::decode_versioned(VERSION, &log.hard_state().extra)?;
+        recorded.membership.is_valid().then_some(recorded).ok_or(codec::DecodeError::Malformed)
+    }
+}
+
+/// What has been written, and how much of it is durable.
+pub struct Writes {
+    pub recorded: Recorded,
+    /// Whether `recorded` has yet to be written.
+    must_record: bool,
+    /// Configurations in the log that are newer than the recorded one.
+    pub changes: VecDeque<Membership>,
+    /// How far the log has been searched for those. Only a damaged entry stops this short of the end.
+    scanned: u64,
+    unsynced: VecDeque<Write>,
+    pub durable: Watermark,
+    /// Notes that wait for the next write, and so for everything before it.
+    held: Vec<(NodeId, Body)>,
+    /// Whether the last write was refused for lack of space.
+    pub is_refusing: bool,
+    sync_started_at: Option<Moment>,
+    busy_at: Moment,
+    pub slow_until: Moment,
+}
+
+struct Write {
+    ticket: Ticket,
+    mark: Watermark,
+    recorded: Option<Recorded>,
+    held: Vec<(NodeId, Body)>,
+}
+
+impl Writes {
+    pub fn new(log: &Log, recorded: Recorded) -> Self {
+        Self {
+            durable: mark_of(log, &recorded),
+            recorded,
+            must_record: false,
+            changes: VecDeque::new(),
+            scanned: log.hard_state().commit.clamp(log.snapshot().index, log.last_index()),
+            unsynced: VecDeque::new(),
+            held: Vec::new(),
+            is_refusing: false,
+            sync_started_at: None,
+            busy_at: Moment::default(),
+            slow_until: Moment::default(),
+        }
+    }
+
+    /// Whether something has yet to be written.
+    pub fn is_behind(&self) -> bool {
+        self.is_refusing || self.must_record || !self.held.is_empty()
+    }
+
+    pub fn takes_appends(&self) -> bool {
+        !self.is_refusing && self.unsynced.len() < UNSYNCED_WRITES_MAX
+    }
+
+    /// Changes what is recorded, with the next write.
+    pub fn record(&mut self) -> &mut Recorded {
+        self.must_record = true;
+        &mut self.recorded
+    }
+}
+
+fn mark_of(log: &Log, recorded: &Recorded) -> Watermark {
+    let last = Position { index: log.last_index(), term: log.term(log.last_index()).unwrap_or(0) };
+    Watermark {
+        term: log.hard_state().term,
+        vote: log.hard_state().vote,
+        last,
+        config_index: recorded.membership.index,
+    }
+}
+
+impl Group {
+    /// Makes sure that a log which was created a moment ago is fsynced before anything relies on it.
+    pub fn created(mut self, node: &mut Node) -> Self {
+        self.disk.record();
+        self.write(node);
+        self
+    }
+
+    /// Sends `body` once everything that this copy has taken in so far is fsynced.
+    pub(super) fn send_once_synced(&mut self, to: NodeId, body: Body) {
+        hold(&mut self.disk.held, to, body);
+    }
+
+    /// Whether the disk has everything, and no committed configuration is waiting to come into force.
+    pub(super) fn is_all_synced(&self) -> bool {
+        let log = &self.raft.raft_log;
+        self.disk.unsynced.is_empty()
+            && !self.disk.must_record
+            && (self.disk.durable.term, self.disk.durable.vote) == (self.raft.term, self.raft.vote)
+            && log.persisted == log.last_index()
+            && self.disk.scanned == log.last_index()
+            && self.disk.changes.front().is_none_or(|change| change.index > log.committed)
+    }
+
+    /// Writes what the library has taken in, and whatever follows from it.
+    pub(super) fn write(&mut self, node: &mut Node) {
+        let result = self.write_entries().and_then(|()| {
+            self.find_changes();
+            self.record_committed_changes();
+            self.write_entries()
+        });
+        self.disk.is_refusing = matches!(result, Err(Error::Full));
+        match result {
+            Ok(()) => {}
+            Err(Error::Full) => {
+                node.peers.disk_full = true;
+                return self.disk.held.clear();
+            }
+            Err(error) => return self.end = Some(End::Failed(error.to_string())),
+        }
+        let commit = self.recordable_commit();
+        if commit > self.log().hard_state().commit {
+            self.raft.mut_store().log.set_commit(commit);
+            self.disk.busy_at = node.now;
+        }
+        for (to, body) in std::mem::take(&mut self.disk.held) {
+            self.send_after_fsync(node, to, body);
+        }
+    }
+
+    /// A power cut before the fsync would leave the receiver counting a copy, or a vote, that does not exist.
+    fn send_after_fsync(&mut self, node: &mut Node, to: NodeId, body: Body) {
+        match self.disk.unsynced.back_mut() {
+            Some(write) => hold(&mut write.held, to, body),
+            None => self.send(node, to, body),
+        }
+    }
+
+    fn write_entries(&mut self) -> swarmpost_log::Result<()> {
+        let unstable = self.raft.raft_log.unstable_entries();
+        let stored = self.log().hard_state();
+        if unstable.is_empty()
+            && !self.disk.must_record
+            && (stored.term, stored.vote) == (self.raft.term, self.raft.vote)
+        {
+            return Ok(());
+        }
+        let entries: Vec<Entry> = unstable.iter().cloned().map(store::from_library).collect();
+        let last = entries.last().map(|entry| (entry.index, entry.term));
+        if let Some(first) = entries.first() {
+            self.disk.changes.retain(|change| change.index < first.index);
+            self.disk.scanned = self.disk.scanned.min(first.index - 1);
+        }
+        let state = self.hard_state();
+        let ticket = self.raft.mut_store().append(entries, state)?;
+        if let Some((index, term)) = last {
+            self.raft.raft_log.stable_entries(index, term);
+        }
+        self.await_sync(ticket);
+        Ok(())
+    }
+
+    fn hard_state(&self) -> HardState {
+        let extra = if self.disk.must_record {
+            self.disk.recorded.encode()
+        } else {
+            self.log().hard_state().extra.clone()
+        };
+        HardState { term: self.raft.term, vote: self.raft.vote, commit: self.recordable_commit(), extra }
+    }
+
+    /// A start searches for configurations only past the stored commit index, so that must not pass an unrecorded one.
+    fn recordable_commit(&self) -> u64 {
+        let unrecorded = self.disk.changes.front().map_or(u64::MAX, |change| change.index);
+        self.raft.raft_log.committed.min(self.disk.scanned).min(unrecorded - 1)
+    }
+
+    fn await_sync(&mut self, ticket: Ticket) {
+        let recorded = std::mem::take(&mut self.disk.must_record).then(|| self.disk.recorded.clone());
+        let mark = mark_of(self.log(), &self.disk.recorded);
+        self.disk.unsynced.push_back(Write { ticket, mark, recorded, held: Vec::new() });
+    }
+
+    /// Searches new entries for configurations.
+    pub(super) fn find_changes(&mut self) {
+        self.disk.scanned = self.disk.scanned.max(self.log().snapshot().index);
+        let last = self.log().last_index().min(self.raft.raft_log.unstable.offset - 1);
+        while self.disk.scanned < last {
+            let Ok(entries) = self.raft.store().read(self.disk.scanned + 1, last, SCAN_BYTES) else { break };
+            self.disk.scanned += entries.len() as u64;
+            // A snapshot brings today's configuration, so older ones in the log that follows it are skipped.
+            let newer = entries.iter().filter(|entry| {
+                entry.kind == KIND_MEMBERSHIP && entry.index > self.disk.recorded.membership.index
+            });
+            self.disk.changes.extend(newer.filter_map(|entry| Membership::decode(entry.index, &entry.data)));
+        }
+        // A leader proposes a change only once the one before is committed. Without this, a copy that had lost its
+        // commit index could campaign under a configuration two steps old.
+        if let Some(earlier) = self.disk.changes.iter().nth_back(1) {
+            self.raft.raft_log.commit_to(earlier.index);
+        }
+    }
+
+    /// A committed configuration is written down now, and comes into force once that is fsynced.
+    fn record_committed_changes(&mut self) {
+        let committed = self.raft.raft_log.committed;
+        while let Some(change) = self.disk.changes.pop_front_if(|change| change.index <= committed) {
+            self.disk.record().membership = change;
+        }
+    }
+
+    /// Replaces the log with a leader's snapshot.
+    pub(super) fn reset_to(
+        &mut self,
+        snapshot: Snapshot,
+        membership: Membership,
+    ) -> swarmpost_log::Result<()> {
+        let mut recorded = self.disk.recorded.clone();
+        if membership.index > recorded.membership.index {
+            recorded.membership = membership;
+        }
+        let mut restored = raft::eraftpb::Snapshot::default();
+        (restored.mut_metadata().index, restored.mut_metadata().term) = (snapshot.index, snapshot.term);
+        let (index, state) = (snapshot.index, HardState { extra: recorded.encode(), ..self.hard_state() });
+        let ticket = self.raft.mut_store().reset(snapshot, state)?;
+        self.raft.raft_log.restore(restored);
+        self.raft.raft_log.stable_snap(index);
+        *self.disk.record() = recorded;
+        self.disk.changes.clear();
+        self.disk.scanned = index;
+        self.await_sync(ticket);
+        Ok(())
+    }
+
+    /// The next fsync, which covers everything written since the last began.
+    pub fn begin_sync(&mut self, node: &mut Node) -> Option<Job> {
+        let job = self.raft.mut_store().log.begin_sync()?;
+        self.disk.sync_started_at = Some(node.now);
+        node.totals.syncs += 1;
+        Some(job)
+    }
+
+    pub fn end_sync(&mut self, node: &mut Node, result: io::Result<Bytes>) {
+        (self.disk.sync_started_at, self.disk.busy_at) = (None, node.now);
+        let cause = result.as_ref().err().map(|error| format!("an fsync failed: {error}"));
+        let synced = match self.raft.mut_store().log.end_sync(result) {
+            Ok(ticket) => ticket,
+            Err(error) => return self.end = Some(End::Failed(cause.unwrap_or_else(|| error.to_string()))),
+        };
+        let (mut recorded, mut held) = (None, Vec::new());
+        while let Some(write) = self.disk.unsynced.pop_front_if(|write| write.ticket <= synced) {
+            self.disk.durable = write.mark;
+            recorded = write.recorded.or(recorded);
+            write.held.into_iter().for_each(|(to, body)| hold(&mut held, to, body));
+        }
+        let has_refilled = matches!(self.standing, Standing::Refilling(_))
+            && recorded.as_ref().is_some_and(|recorded| !recorded.refilling);
+        if has_refilled {
+            self.become_current(node);
+        } else if self.is_current() {
+            self.advance_watermark(node);
+        }
+        if self.end.is_some() {
+            return;
+        }
+        held.into_iter().for_each(|(to, body)| self.send(node, to, body));
+        let last = self.disk.durable.last;
+        self.call(node, |raft| raft.on_persist_entries(last.index, last.term));
+        if let Some(recorded) = recorded.filter(|recorded| recorded.membership != self.membership) {
+            self.configure(node, recorded.membership);
+        }
+        self.advance_commit(node);
+        self.judge_campaign(node);
+    }
+
+    /// Written only while the copy is current. Otherwise a bad disk would pass on its second start.
+    pub(super) fn advance_watermark(&mut self, node: &mut Node) {
+        let result = if self.is_current() {
+            node.watermarks.write(self.id, &self.disk.durable)
+        } else {
+            node.watermarks.erase(self.id)
+        };
+        if let Err(error) = result {
+            self.end = Some(End::Failed(format!("the watermark could not be written: {error}")));
+        }
+    }
+
+    /// The copy holds a committed barrier that was appended after it became suspect.
+    pub(super) fn pass_barrier(&mut self, node: &mut Node) {
+        match self.standing {
+            Standing::Current => {}
+            Standing::Suspect(_) => self.become_current(node),
+            // It must not call itself a bad disk again after a power cut, so it first records that it has refilled.
+            Standing::Refilling(_) if self.disk.recorded.refilling => self.disk.record().refilling = false,
+            Standing::Refilling(_) => {}
+        }
+    }
+
+    fn become_current(&mut self, node: &mut Node) {
+        self.standing = Standing::Current;
+        self.advance_watermark(node);
+        self.report_to_leader(node);
+    }
+
+    pub(super) fn tick_disk(&mut self, node: &mut Node) {
+        match self.disk.sync_started_at {
+            Some(started_at) if node.now - started_at >= SLOW_SYNC => {
+                self.disk.slow_until = node.now + SLOW_DISK_REST
+            }
+            None if node.now - self.disk.busy_at >= QUIET => self.raft.mut_store().log.settle(),
+            _ => {}
+        }
+        node.peers.disk_full |= self.disk.is_refusing;
+    }
+
+    pub fn entries(&self, first: u64, last: u64, bytes_max: usize) -> Result<Vec<Entry>, ReadError> {
+        let unstable = &self.raft.raft_log.unstable;
+        if first > last.min(self.last_index()) {
+            return Err(ReadError::Absent);
+        }
+        if first >= unstable.offset {
+            return Ok(vec![store::from_library(
+                unstable.entries[(first - unstable.offset) as usize].clone(),
+            )]);
+        }
+        self.raft.store().read(first, last.min(unstable.offset - 1), bytes_max).map_err(|error| match error {
+            Error::Compacted => ReadError::Compacted,
+            Error::Damaged(_) => ReadError::Damaged,
+            _ => ReadError::Absent,
+        })
+    }
+
+    pub fn compact(&mut self, index: u64, data: Bytes) {
+        let commit = self.recordable_commit().min(self.committed());
+        let Some(term) = self.term_at(index).filter(|_| (self.log().first_index()..=commit).contains(&index))
+        else {
+            return;
+        };
+        let log = &mut self.raft.mut_store().log;
+        log.set_commit(commit);
+        let result = log.compact(Snapshot { index, term, data });
+        self.survive(result);
+    }
+
+    /// Whether a change to the log was made. A full disk leaves the log as it was; any other failure ends the copy.
+    pub(super) fn survive<T>(&mut self, result: swarmpost_log::Result<T>) -> bool {
+        match &result {
+            Ok(_) | Err(Error::Full | Error::Invalid(_)) => {}
+            Err(error) => self.end = Some(End::Failed(error.to_string())),
+        }
+        result.is_ok()
+    }
+}
+
+/// Adds a note to a list, where one acknowledgment stands for all that came just before it.
+fn hold(held: &mut Vec<(NodeId, Body)>, to: NodeId, body: Body) {
+    if let Body::Appended { term, index, .. } = body {
+        held.pop_if(|(last_to, last)| {
+            *last_to == to
+                && matches!(*last, Body::Appended { term: t, index: i, .. } if t == term && i <= index)
+        });
+    }
+    held.push((to, body));
+}

@@ -1,0 +1,118 @@
+//! Bringing the members in line with the plan, one change at a time.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use swarmpost_base::NodeId;
+
+use super::Group;
+use crate::KIND_MEMBERSHIP;
+use crate::membership::Membership;
+use crate::node::Node;
+
+/// A voter that has been away for this long becomes a learner, if enough voters remain.
+const ABSENCE: Duration = Duration::from_secs(60);
+
+impl Group {
+    /// Has a leader look again, at the next flush, at who should lead and who should vote.
+    pub fn review(&mut self) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.review_due = true;
+        }
+    }
+
+    pub(super) fn wants_change(&mut self, node: &Node) -> bool {
+        let wants =
+            self.is_leader() && (self.next_membership(node).is_some() || self.choose_heir(node).is_some());
+        if wants {
+            self.review();
+        }
+        wants
+    }
+
+    pub(super) fn reconcile(&mut self, node: &mut Node) {
+        if !self.leadership.as_mut().is_some_and(|leadership| std::mem::take(&mut leadership.review_due)) {
+            return;
+        }
+        if let Some(heir) = self.choose_heir(node) {
+            self.begin_handover(node, heir);
+        } else if let Some(next) = self.next_membership(node) {
+            tracing::debug!(group = %self.id, ?next, "changing members");
+            self.append(KIND_MEMBERSHIP, next.encode());
+        }
+    }
+
+    /// Whether every earlier change, by any leader, is committed and in force.
+    fn may_change_members(&self) -> bool {
+        let unwritten = self.raft.raft_log.unstable_entries();
+        self.leadership
+            .as_ref()
+            .is_some_and(|leadership| self.committed() >= leadership.start && leadership.handover.is_none())
+            && self.disk.changes.is_empty()
+            && self.disk.recorded.membership == self.membership
+            && unwritten.iter().all(|entry| entry.entry_type == raft::eraftpb::EntryType::EntryNormal)
+    }
+
+    fn next_membership(&self, node: &Node) -> Option<Membership> {
+        let present = &self.membership;
+        let is_in_place = !present.is_joint()
+            && present.learners.is_empty()
+            && (self.plan.target.is_empty()
+                || (self.plan.target.len() == present.voters.len()
+                    && self.plan.target.iter().all(|id| present.voters.contains(id))))
+            && !present.voters.iter().any(|id| self.is_absent(node, *id));
+        if is_in_place || !self.may_change_members() || node.peers.stopping {
+            return None;
+        }
+        let index = self.last_index() + 1;
+        if present.is_joint() {
+            // A leader that is on its way out first passes the lead to a voter that stays.
+            let leaving = Membership { index, outgoing: BTreeSet::new(), ..present.clone() };
+            return present.voters.contains(&self.me).then_some(leaving);
+        }
+        let target: BTreeSet<_> = if self.plan.target.is_empty() {
+            present.members().collect()
+        } else {
+            self.plan.target.iter().copied().collect()
+        };
+        let learners = &target - &present.voters;
+        let next = if learners == present.learners {
+            // Even one voter changes by joint consensus: single steps lose entries when a disk goes back in time.
+            let voters = self.choose_voters(node, &target);
+            (voters != present.voters).then(|| Membership {
+                index,
+                learners: &target - &voters,
+                voters,
+                outgoing: present.voters.clone(),
+            })?
+        } else {
+            Membership { index, learners, ..present.clone() }
+        };
+        (next.is_valid() && (!next.is_joint() || self.is_sound(node, &next))).then_some(next)
+    }
+
+    fn is_absent(&self, node: &Node, id: NodeId) -> bool {
+        let has_been_away = self.member(id).is_some_and(|member| node.now - member.answering_at >= ABSENCE);
+        (has_been_away || node.lost.contains(&id)) && self.answering(node, node.now, id).is_none()
+    }
+
+    fn choose_voters(&self, node: &Node, target: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let Membership { voters, learners, .. } = &self.membership;
+        let voters_min = node.settings.voters_min;
+        let (absent, present): (BTreeSet<_>, BTreeSet<_>) =
+            voters.iter().partition(|id| self.is_absent(node, **id));
+        let (ready, unready): (BTreeSet<_>, BTreeSet<_>) =
+            learners.iter().partition(|id| self.is_caught_up(node, **id));
+        let wanted = &(&present & target) | &ready;
+        // A move is made in one step, once all who are coming have arrived.
+        let awaits_learner =
+            !present.is_subset(target) && unready.iter().any(|id| node.is_live(node.now, *id));
+        if wanted.len() >= voters_min && !awaits_learner {
+            return wanted;
+        }
+        let mut absent = Vec::from_iter(absent);
+        absent.sort_by_key(|id| (node.lost.contains(id), !target.contains(id)));
+        let missing = voters_min.saturating_sub(present.len());
+        present.into_iter().chain(ready.into_iter().chain(absent).take(missing)).collect()
+    }
+}

@@ -1,0 +1,97 @@
+//! Work that all groups share at a set pace: copies to other members, and the scrub.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use swarmpost_base::{Moment, ShardId};
+
+use crate::GroupId;
+use crate::group::{Allowance, Group};
+use crate::node::Node;
+
+/// Unused pace is saved up for no longer than this.
+const BURST: Duration = Duration::from_millis(100);
+/// The scrub reads this much at each tick: 1 MiB a second.
+const SCRUB_STEP_BYTES: u64 = 256 * 1024;
+/// The most logs that it looks at in one tick.
+const SCRUB_STEP_GROUPS: usize = 8;
+/// The first pass starts this long after the node does.
+const FIRST_SCRUB: Duration = Duration::from_secs(10);
+/// Later passes start no oftener than this.
+const SCRUB_PERIOD: Duration = Duration::from_secs(60);
+
+/// Paces all of a node's copies together.
+pub struct Copier {
+    pub bytes_per_second: u64,
+    /// The groups that may be sending one.
+    pub groups: BTreeSet<GroupId>,
+    allowance: Allowance,
+    refilled_at: Moment,
+}
+
+impl Default for Copier {
+    fn default() -> Self {
+        Self {
+            bytes_per_second: 32 << 20,
+            groups: BTreeSet::new(),
+            allowance: Allowance::default(),
+            refilled_at: Moment::default(),
+        }
+    }
+}
+
+impl Copier {
+    /// Sends what may be sent, lowest group first so that groups finish one by one. Returns when the pace allows more.
+    pub fn pump(&mut self, node: &mut Node, groups: &mut BTreeMap<GroupId, Group>) -> Moment {
+        self.groups.retain(|id| groups.get(id).is_some_and(Group::is_copying));
+        if self.groups.is_empty() {
+            return Moment(u64::MAX);
+        }
+        let bytes_in = |time: Duration| (time.as_secs_f64() * self.bytes_per_second as f64) as i64;
+        let earned = bytes_in(node.now - self.refilled_at);
+        if earned > 0 {
+            self.allowance.paced_bytes =
+                self.allowance.paced_bytes.saturating_add(earned).min(bytes_in(BURST).max(1));
+            self.refilled_at = node.now;
+        }
+        self.allowance.in_flight.clear();
+        self.groups.iter().for_each(|id| groups[id].count_in_flight(&mut self.allowance));
+        let mut is_held_back = false;
+        for id in &self.groups {
+            is_held_back |=
+                groups.get_mut(id).is_some_and(|group| group.pump_copies(node, &mut self.allowance));
+        }
+        let debt = Duration::from_secs_f64(
+            self.allowance.paced_bytes.min(0).unsigned_abs() as f64 / self.bytes_per_second as f64,
+        );
+        if is_held_back { node.now + debt + BURST / 20 } else { Moment(u64::MAX) }
+    }
+}
+
+/// Reads every log through, over and over, so that damage is found before a reader meets it.
+#[derive(Default)]
+pub struct Scrub {
+    next_pass_at: Option<Moment>,
+    /// Where the pass has got to, while one is under way.
+    at: Option<GroupId>,
+}
+
+impl Scrub {
+    /// Does one tick's reading, and returns the groups that it read.
+    pub fn step(&mut self, node: &mut Node, groups: &mut BTreeMap<GroupId, Group>) -> Vec<GroupId> {
+        if self.at.is_none() && node.now >= *self.next_pass_at.get_or_insert(node.now + FIRST_SCRUB) {
+            (self.at, self.next_pass_at) = (Some(ShardId(0)), Some(node.now + SCRUB_PERIOD));
+        }
+        let (mut read, mut bytes) = (Vec::new(), 0);
+        while let Some(at) = self.at.filter(|_| bytes < SCRUB_STEP_BYTES && read.len() < SCRUB_STEP_GROUPS) {
+            self.at = groups.range_mut(at..).next().map(|(id, group)| {
+                let scrubbed = group.scrub(SCRUB_STEP_BYTES - bytes);
+                bytes += scrubbed.bytes;
+                read.push(*id);
+                ShardId(id.0 + u32::from(scrubbed.finished))
+            });
+        }
+        node.totals.scrubbed_bytes += bytes;
+        read
+    }
+}

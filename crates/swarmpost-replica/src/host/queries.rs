@@ -1,0 +1,154 @@
+//! What the owner can ask about its groups.
+
+use swarmpost_base::{Moment, NodeId, Now, WallTime};
+use swarmpost_log::{Entry, Log, Snapshot};
+use swarmpost_wire::report::{CopyHealth, ShardReport};
+
+use super::Replicas;
+use super::lifecycle::Parked;
+use crate::group::Group;
+use crate::{Freshness, GroupId, Lead, ReadError, ReadIndex};
+
+impl Replicas {
+    fn working(&self, group: GroupId) -> Option<&Group> {
+        self.groups.get(&group).filter(|group| group.end.is_none())
+    }
+
+    /// Who can take a proposal.
+    pub fn lead(&self, now: Now, group: GroupId) -> Lead {
+        self.working(group).map_or(Lead::Absent, |group| group.lead(&self.node, now.moment))
+    }
+
+    /// The last index that is committed and fsynced here, or `None` without a working copy.
+    ///
+    /// Just after a start it may be lower than before, since no fsync is spent on it alone.
+    pub fn committed(&self, group: GroupId) -> Option<u64> {
+        self.working(group).map(Group::committed)
+    }
+
+    /// The last index, committed or not.
+    pub fn last_index(&self, group: GroupId) -> Option<u64> {
+        self.working(group).map(Group::last_index)
+    }
+
+    /// The term of the entry or snapshot at `index`.
+    pub fn term(&self, group: GroupId, index: u64) -> Option<u64> {
+        self.working(group)?.term_at(index)
+    }
+
+    /// Entries from `first` to `last`, committed or not: at least one, and then up to `bytes_max`.
+    pub fn entries(
+        &mut self,
+        group: GroupId,
+        first: u64,
+        last: u64,
+        bytes_max: usize,
+    ) -> Result<Vec<Entry>, ReadError> {
+        self.working(group).ok_or(ReadError::Absent)?.entries(first, last, bytes_max)
+    }
+
+    /// What stands for the log up to its index. An owner that has applied less starts again from it.
+    pub fn snapshot(&self, group: GroupId) -> Option<&Snapshot> {
+        self.log(group).map(Log::snapshot)
+    }
+
+    /// The log itself, for reading parts of entries. Damage found through it is repaired too.
+    pub fn log(&self, group: GroupId) -> Option<&Log> {
+        self.working(group).map(Group::log)
+    }
+
+    /// Whether an owner that has applied up to `applied` may say "that is the end". It asks for a read index when one is due.
+    pub fn freshness(&mut self, now: Now, group: GroupId, applied: u64) -> Freshness {
+        self.freshness_since(now, group, applied, Moment::default())
+    }
+
+    /// As [`Replicas::freshness`], but only a read index asked for at or after `since` will do.
+    pub fn freshness_since(&mut self, now: Now, group: GroupId, applied: u64, since: Moment) -> Freshness {
+        self.node.now = now.moment;
+        let Some(copy) = self.groups.get_mut(&group).filter(|copy| copy.end.is_none()) else {
+            return Freshness::Unavailable;
+        };
+        let freshness = copy.freshness(&self.node, applied, since);
+        if copy.must_ask_read() {
+            self.dirty.insert(group);
+        }
+        freshness
+    }
+
+    /// The newest read index.
+    pub fn read_index(&self, group: GroupId) -> Option<ReadIndex> {
+        self.working(group)?.read_index()
+    }
+
+    /// The voters, of both halves while the configuration is joint.
+    pub fn voters(&self, group: GroupId) -> Vec<NodeId> {
+        self.working(group).map(|group| group.membership.all_voters().collect()).unwrap_or_default()
+    }
+
+    /// What a live peer's wall clock, or this node's, reads about now.
+    pub fn clock(&self, now: Now, node: NodeId) -> Option<WallTime> {
+        if node == self.node.settings.me { Some(now.wall) } else { self.node.peers.clock(now.moment, node) }
+    }
+
+    /// Whether enough live voters have disk space to commit new entries.
+    pub fn has_room(&self, now: Now, group: GroupId) -> bool {
+        self.working(group).is_some_and(|group| group.has_room(&self.node, now.moment))
+    }
+
+    /// Whether this node's copy counts in full.
+    pub fn is_current(&self, group: GroupId) -> bool {
+        self.working(group).is_some_and(Group::is_current)
+    }
+
+    /// Whether a copy that was found on disk has yet to open.
+    pub fn is_opening(&self) -> bool {
+        self.parked.values().any(Parked::is_opening)
+    }
+
+    /// Every copy, tombstones aside. `requests_total` is left at zero.
+    pub fn reports(&self, now: Now) -> Vec<ShardReport> {
+        let stopped = self.parked.iter().map(|(shard, parked)| ShardReport {
+            shard: *shard,
+            leads_in_term: None,
+            config_index: 0,
+            voters: Vec::new(),
+            learners: Vec::new(),
+            joint: false,
+            health: parked.reason.clone().map_or(CopyHealth::CatchingUp, CopyHealth::Waiting),
+            bytes: 0,
+            requests_total: 0,
+        });
+        let mut reports: Vec<_> =
+            self.groups.values().map(|group| group.report(&self.node, now.moment)).chain(stopped).collect();
+        reports.sort_by_key(|report| report.shard);
+        reports
+    }
+
+    /// Running totals and levels, by name.
+    pub fn metrics(&self) -> Vec<(String, u64)> {
+        let totals = &self.node.totals;
+        let count =
+            |test: fn(&Group) -> bool| self.groups.values().filter(|group| test(group)).count() as u64;
+        let metrics = [
+            ("groups", self.groups.len() as u64),
+            ("groups_led", count(Group::is_leader)),
+            ("groups_suspect", count(|group| !group.is_current())),
+            ("groups_copying", count(Group::is_copying)),
+            ("groups_stopped", self.parked.len() as u64),
+            ("damaged_entries", self.groups.values().map(|group| group.log().damaged().len() as u64).sum()),
+            ("disk_full", self.node.peers.disk_full.into()),
+            ("campaigns_total", totals.campaigns),
+            ("elections_won_total", totals.elections_won),
+            ("handovers_total", totals.handovers),
+            ("syncs_total", totals.syncs),
+            ("frames_sent_total", totals.frames_sent),
+            ("copied_bytes_total", totals.copied_bytes),
+            ("snapshots_installed_total", totals.snapshots_installed),
+            ("entries_repaired_total", totals.entries_repaired),
+            ("scrubbed_bytes_total", totals.scrubbed_bytes),
+            ("disk_failures_total", totals.disk_failures),
+            ("copies_deleted_total", totals.copies_deleted),
+        ];
+        metrics.into_iter().map(|(name, value)| (format!("replica_{name}"), value)).collect()
+    }
+}

@@ -1,0 +1,214 @@
+//! Which other nodes are alive, judged once for all groups, and the frames that go to each.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use swarmpost_base::{Moment, NodeId, Now, WallTime, codec};
+use swarmpost_service::Action;
+use swarmpost_wire::peer::{Channel, PeerFrame};
+
+use crate::wire::{Header, Note};
+
+/// The period of all routine work. A peer that is sent nothing else gets a pulse this often.
+pub const TICK: Duration = Duration::from_millis(250);
+/// A peer that is quiet for this long is not live. It allows for a pulse that TCP has to send twice more.
+pub const SILENCE: Duration = Duration::from_millis(1200);
+/// How often a peer that is not live is tried.
+const RETRY: Duration = Duration::from_secs(1);
+/// A frame is closed once it is this large.
+const FRAME_BYTES: usize = 1024 * 1024;
+
+/// Everyone that this node is exchanging notes with.
+pub struct Peers {
+    boot: u64,
+    peers: BTreeMap<NodeId, Peer>,
+    /// No live peer can fall silent before this.
+    due: Moment,
+    pub stopping: bool,
+    pub disk_full: bool,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// Its last header, while it is live.
+    header: Option<Header>,
+    /// When that arrived, or when the peer was first wanted.
+    heard_at: Moment,
+    round_trip: Option<Duration>,
+    /// Whether it shares a group with this node.
+    wanted: bool,
+    sent_at: Option<Moment>,
+    pulse_due: bool,
+    live_notes: Vec<Note>,
+    copy_notes: Vec<Note>,
+}
+
+/// What a frame's header meant.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Arrival {
+    /// Nothing new.
+    Known,
+    /// The sender was not live until now.
+    Returned,
+    /// The sender has restarted unnoticed.
+    Restarted,
+    /// A copy from a process that may be gone.
+    Late,
+}
+
+impl Peers {
+    pub fn new(boot: u64) -> Self {
+        Self { boot, peers: BTreeMap::new(), due: Moment(u64::MAX), stopping: false, disk_full: false }
+    }
+
+    pub fn heard(&mut self, now: Moment, from: NodeId, header: Header) -> Arrival {
+        let peer = self.peers.entry(from).or_default();
+        let arrival = match peer.header {
+            Some(last) if last.boot == header.boot => Arrival::Known,
+            _ if header.is_copy => Arrival::Late,
+            Some(_) => Arrival::Restarted,
+            None => Arrival::Returned,
+        };
+        if header.is_copy {
+            return arrival;
+        }
+        (peer.header, peer.heard_at) = (Some(header), now);
+        peer.pulse_due |= arrival != Arrival::Known;
+        if header.echo != 0 {
+            let sample = (now - Moment(header.echo)).min(SILENCE / 2);
+            peer.round_trip = Some(peer.round_trip.map_or(sample, |mean| (mean * 7 + sample) / 8));
+        }
+        self.due = self.due.min(now + SILENCE);
+        arrival
+    }
+
+    /// Notes a closed connection, and says whether the peer was live.
+    pub fn closed(&mut self, node: NodeId) -> bool {
+        self.peers.get_mut(&node).is_some_and(|peer| peer.header.take().is_some())
+    }
+
+    /// Sends a pulse at once, if the peer expects any.
+    pub fn greet(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.pulse_due |= peer.wanted;
+        }
+    }
+
+    /// The peers that have just fallen silent.
+    pub fn take_silent(&mut self, now: Moment) -> Vec<NodeId> {
+        let mut silent = Vec::new();
+        if now >= self.due {
+            self.due = Moment(u64::MAX);
+            for (node, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.header.is_some()) {
+                if now - peer.heard_at >= SILENCE {
+                    peer.header = None;
+                    silent.push(*node);
+                } else {
+                    self.due = self.due.min(peer.heard_at + SILENCE);
+                }
+            }
+        }
+        silent
+    }
+
+    pub fn due(&self) -> Moment {
+        self.due
+    }
+
+    /// Adds a node that shares a group with this one, and greets it if it is new.
+    pub fn want(&mut self, now: Moment, node: NodeId) {
+        let peer = self.peers.entry(node).or_insert_with(|| Peer { heard_at: now, ..Peer::default() });
+        peer.pulse_due |= !peer.wanted;
+        peer.wanted = true;
+    }
+
+    /// Schedules pulses, and forgets peers that are of no more interest.
+    pub fn tick(&mut self, now: Moment, wanted: &BTreeSet<NodeId>) {
+        self.peers.retain(|node, peer| {
+            peer.wanted = wanted.contains(node);
+            let (expects, period) = match peer.header {
+                Some(header) => (peer.wanted || header.wants_pulses, TICK / 2),
+                None => (peer.wanted, RETRY),
+            };
+            peer.pulse_due |= expects && peer.sent_at.is_none_or(|sent_at| now - sent_at >= period);
+            peer.wanted || peer.header.is_some() || !peer.live_notes.is_empty()
+        });
+    }
+
+    /// The peer's last header, if it is live.
+    pub fn live(&self, now: Moment, node: NodeId) -> Option<&Header> {
+        self.peers.get(&node).filter(|peer| now - peer.heard_at < SILENCE)?.header.as_ref()
+    }
+
+    pub fn heard_at(&self, node: NodeId) -> Option<Moment> {
+        self.peers.get(&node).map(|peer| peer.heard_at)
+    }
+
+    pub fn clock(&self, now: Moment, node: NodeId) -> Option<WallTime> {
+        Some(self.live(now, node)?.wall + (now - self.heard_at(node)?))
+    }
+
+    /// The longest round trip to any of `nodes` that is live.
+    pub fn round_trip(&self, nodes: impl Iterator<Item = NodeId>) -> Duration {
+        let live = nodes.filter_map(|node| self.peers.get(&node)).filter(|peer| peer.header.is_some());
+        live.filter_map(|peer| peer.round_trip).max().unwrap_or_default()
+    }
+
+    pub fn queue(&mut self, to: NodeId, channel: Channel, note: Note) {
+        let peer = self.peers.entry(to).or_default();
+        match channel {
+            Channel::Live => peer.live_notes.push(note),
+            Channel::Copy => peer.copy_notes.push(note),
+        }
+    }
+
+    /// Sends each peer its notes for all groups together, and returns the number of frames.
+    pub fn send(&mut self, now: Now, out: &mut Vec<Action>) -> u64 {
+        let before = out.len();
+        for (to, peer) in &mut self.peers {
+            let header = Header {
+                boot: self.boot,
+                wall: now.wall,
+                sent: now.moment.0,
+                echo: peer.header.map_or(0, |theirs| (Moment(theirs.sent) + (now.moment - peer.heard_at)).0),
+                is_copy: false,
+                wants_pulses: peer.wanted,
+                stopping: self.stopping,
+                disk_full: self.disk_full,
+            };
+            if peer.pulse_due || !peer.live_notes.is_empty() {
+                (peer.pulse_due, peer.sent_at) = (false, Some(now.moment));
+                send_frames(*to, Channel::Live, header, &mut peer.live_notes, out);
+            }
+            if !peer.copy_notes.is_empty() {
+                send_frames(
+                    *to,
+                    Channel::Copy,
+                    Header { is_copy: true, ..header },
+                    &mut peer.copy_notes,
+                    out,
+                );
+            }
+        }
+        (out.len() - before) as u64
+    }
+}
+
+fn send_frames(to: NodeId, channel: Channel, header: Header, notes: &mut Vec<Note>, out: &mut Vec<Action>) {
+    let mut rest = notes.as_slice();
+    loop {
+        let (mut count, mut size) = (0, 64);
+        while count < rest.len() && size < FRAME_BYTES {
+            size += rest[count].body.size_hint();
+            count += 1;
+        }
+        let mut bytes = Vec::with_capacity(size);
+        header.encode_onto(&mut bytes);
+        rest[..count].iter().for_each(|note| codec::encode_onto(note, &mut bytes));
+        out.push(Action::Send(to, channel, PeerFrame::Replica(bytes.into())));
+        rest = &rest[count..];
+        if rest.is_empty() {
+            return notes.clear();
+        }
+    }
+}

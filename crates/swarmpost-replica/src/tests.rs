@@ -1,0 +1,4 @@
+//! Groups on a simulated network. They are inside the crate so that a test can hold back one kind of note.
+
+mod basics;
+mod cluster;

@@ -1,0 +1,501 @@
+//! Nodes on a simulated network, clock and disks, with the safety checks that every test gets.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng};
+use swarmpost_base::{Moment, NodeId, Now, Random, ShardId, WallTime, codec};
+use swarmpost_disk::MemoryDisk;
+use swarmpost_service::{Action, Event, Job, JobId};
+use swarmpost_wire::peer::{Channel, PeerFrame};
+use swarmpost_wire::report::ShardReport;
+
+use crate::wire::{self, Note};
+use crate::{Entry, Freshness, GroupId, Io, KIND_DATA, Lead, Plan, ProposeError, Replicas, Settings};
+
+/// The group of tests that have only one.
+pub const GROUP: GroupId = ShardId(0);
+
+pub const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+pub const fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+pub fn ids(numbers: impl IntoIterator<Item = u32>) -> Vec<NodeId> {
+    numbers.into_iter().map(NodeId).collect()
+}
+
+/// Says whether a note from one node to another is lost.
+type Filter = Box<dyn FnMut(u32, u32, &Note) -> bool>;
+
+pub struct Cluster {
+    pub now: Moment,
+    pub random: Random,
+    pub machines: BTreeMap<u32, Machine>,
+    pub one_way: Duration,
+    /// The chance that a frame is lost, that it is repeated, and that it is held back for up to three seconds.
+    pub mishap_chance: f64,
+    /// Pairs, from and to, between which nothing passes.
+    pub cut: BTreeSet<(u32, u32)>,
+    pub plans: BTreeMap<GroupId, Plan>,
+    pub lost: BTreeSet<NodeId>,
+    /// Every entry that any node has been told is committed.
+    pub ledger: BTreeMap<(GroupId, u64), Entry>,
+    /// When each proposal was acknowledged.
+    pub acknowledged: Vec<(Moment, GroupId, u64)>,
+    /// Whether each acknowledgment is checked against the disks. It cannot be once a disk has been tampered with.
+    pub counts_copies: bool,
+    pub sent_bytes: BTreeMap<Channel, u64>,
+    pub sent_notes: u64,
+    voters_min: usize,
+    filter: Option<Filter>,
+    leaders: BTreeMap<(GroupId, u64), u32>,
+    queue: BTreeMap<(Moment, u64), (u32, u64, Pending)>,
+    serial: u64,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub data: MemoryDisk,
+    pub runtime: MemoryDisk,
+    pub replicas: Option<Replicas>,
+    pub sync_time: Duration,
+    pub clock_error: Duration,
+    pub applied: BTreeMap<GroupId, u64>,
+    /// What has come while the process is suspended.
+    paused: Option<Vec<Pending>>,
+    /// The term of each proposal that awaits its commit.
+    proposed: BTreeMap<(GroupId, u64), u64>,
+    /// Counts processes, so that nothing meant for one reaches the next.
+    life: u64,
+    wake: Moment,
+    last_job: u64,
+}
+
+enum Pending {
+    Event(Event),
+    Job(JobId, Job),
+}
+
+impl Cluster {
+    /// `nodes` running machines with nothing on them, numbered from 1.
+    pub fn empty(seed: u64, nodes: u32, voters_min: usize) -> Self {
+        let mut cluster = Self {
+            now: Moment(1_000_000_000),
+            random: Random::seed_from_u64(seed),
+            machines: (1..=nodes)
+                .map(|id| (id, Machine { sync_time: ms(1), ..Machine::default() }))
+                .collect(),
+            one_way: Duration::from_micros(500),
+            mishap_chance: 0.0,
+            cut: BTreeSet::new(),
+            plans: BTreeMap::new(),
+            lost: BTreeSet::new(),
+            ledger: BTreeMap::new(),
+            acknowledged: Vec::new(),
+            counts_copies: voters_min >= 5,
+            sent_bytes: BTreeMap::new(),
+            sent_notes: 0,
+            voters_min,
+            filter: None,
+            leaders: BTreeMap::new(),
+            queue: BTreeMap::new(),
+            serial: 0,
+        };
+        cluster.start(1..=nodes);
+        cluster
+    }
+
+    /// One settled group on the first `voters` of `nodes` machines, led by node 1.
+    pub fn new(voters: u32, nodes: u32) -> Self {
+        let mut cluster = Self::empty(1, nodes, voters.min(5) as usize);
+        cluster.found(GROUP, 1..=voters);
+        cluster.plan(GROUP, 1..=voters, Some(1));
+        cluster.run(secs(2));
+        assert_eq!(cluster.leader(GROUP), Some(1));
+        cluster
+    }
+
+    pub fn found(&mut self, group: GroupId, voters: impl IntoIterator<Item = u32>) {
+        let voters = ids(voters);
+        for voter in &voters {
+            self.act(voter.0, |replicas, _| replicas.found(group, &voters, Bytes::new()));
+        }
+    }
+
+    pub fn plan(&mut self, group: GroupId, target: impl IntoIterator<Item = u32>, preferred: Option<u32>) {
+        let plan = self.plans.entry(group).or_default();
+        (plan.target, plan.preferred) = (ids(target), preferred.map(NodeId));
+        self.publish();
+    }
+
+    pub fn declare_lost(&mut self, nodes: impl IntoIterator<Item = u32>) {
+        self.lost.extend(ids(nodes));
+        self.publish();
+    }
+
+    /// Gives every running node the plans and the lost nodes.
+    pub fn publish(&mut self) {
+        let (plans, lost) = (self.plans.clone(), self.lost.clone());
+        for id in self.running() {
+            self.act(id, |replicas, _| {
+                plans.iter().for_each(|(group, plan)| replicas.set_plan(*group, plan.clone()));
+                replicas.set_lost(lost.clone());
+            });
+        }
+    }
+
+    pub fn machine(&mut self, id: u32) -> &mut Machine {
+        self.machines.get_mut(&id).unwrap()
+    }
+
+    pub fn node(&self, id: u32) -> &Replicas {
+        self.machines[&id].replicas.as_ref().unwrap()
+    }
+
+    pub fn running(&self) -> Vec<u32> {
+        self.machines
+            .iter()
+            .filter(|(_, machine)| machine.replicas.is_some() && machine.paused.is_none())
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
+    pub fn time(&self, id: u32) -> Now {
+        Now { moment: self.now, wall: WallTime(self.now.0 / 1000) + self.machines[&id].clock_error }
+    }
+
+    /// Calls a running node, which then flushes before time moves on.
+    pub fn act<T>(&mut self, id: u32, call: impl FnOnce(&mut Replicas, Now) -> T) -> T {
+        let now = self.time(id);
+        self.machine(id).wake = now.moment;
+        call(self.machine(id).replicas.as_mut().unwrap(), now)
+    }
+
+    pub fn start(&mut self, nodes: impl IntoIterator<Item = u32>) {
+        for id in nodes {
+            let settings = Settings {
+                voters_min: self.voters_min,
+                reserve_bytes: 4096,
+                segment_bytes: 64 * 1024,
+                ..Settings::new(NodeId(id))
+            };
+            let random = Random::seed_from_u64(self.random.random());
+            let machine = self.machine(id);
+            assert!(machine.replicas.is_none());
+            machine.life += 1;
+            machine.replicas = Some(
+                Replicas::open(settings, machine.data.shared(), machine.runtime.shared(), random).unwrap(),
+            );
+            self.tell_others(id, Event::PeerUp);
+        }
+        self.publish();
+    }
+
+    /// Ends processes. Their page caches and watermarks live on.
+    pub fn kill(&mut self, nodes: impl IntoIterator<Item = u32>) {
+        for id in nodes {
+            let machine = self.machine(id);
+            (machine.replicas, machine.paused) = (None, None);
+            machine.applied.clear();
+            machine.proposed.clear();
+            self.tell_others(id, Event::PeerDown);
+        }
+    }
+
+    pub fn power_off(&mut self, nodes: impl IntoIterator<Item = u32>) {
+        for id in nodes {
+            self.kill([id]);
+            self.machines[&id].data.torn_power_cut(&mut self.random);
+            self.machines[&id].runtime.wipe();
+        }
+    }
+
+    pub fn backup(&self, id: u32) -> MemoryDisk {
+        self.machines[&id].data.copy()
+    }
+
+    /// Ends a process and puts an older disk under it. The watermark is left, as when only a folder is restored.
+    pub fn roll_back(&mut self, id: u32, backup: &MemoryDisk) {
+        self.kill([id]);
+        self.counts_copies = false;
+        self.machine(id).data.restore(backup);
+    }
+
+    pub fn wipe(&mut self, nodes: impl IntoIterator<Item = u32>) {
+        nodes.into_iter().for_each(|id| self.roll_back(id, &MemoryDisk::new()));
+    }
+
+    pub fn pause(&mut self, id: u32) {
+        self.machine(id).paused.get_or_insert_default();
+    }
+
+    pub fn resume(&mut self, id: u32) {
+        let life = self.machines[&id].life;
+        for pending in self.machine(id).paused.take().unwrap_or_default() {
+            self.enqueue(Duration::ZERO, id, life, pending);
+        }
+    }
+
+    /// Cuts `nodes` off from all others, both ways.
+    pub fn isolate(&mut self, nodes: &[u32]) {
+        for outside in self.machines.keys().filter(|id| !nodes.contains(id)) {
+            self.cut.extend(nodes.iter().flat_map(|inside| [(*inside, *outside), (*outside, *inside)]));
+        }
+    }
+
+    /// Loses the notes that `filter` picks, until the next call or [`Cluster::heal`].
+    pub fn lose(&mut self, filter: impl FnMut(u32, u32, &Note) -> bool + 'static) {
+        self.filter = Some(Box::new(filter));
+    }
+
+    pub fn heal(&mut self) {
+        (self.filter, self.mishap_chance) = (None, 0.0);
+        self.cut.clear();
+    }
+
+    pub fn deliver(&mut self, from: u32, to: u32, frame: Bytes) {
+        self.enqueue(
+            Duration::ZERO,
+            to,
+            self.machines[&to].life,
+            Pending::Event(Event::Peer(NodeId(from), PeerFrame::Replica(frame))),
+        );
+    }
+
+    pub fn lead(&self, id: u32) -> Lead {
+        self.node(id).lead(self.time(id), GROUP)
+    }
+
+    /// The running node that would take a proposal, of the latest term if there are two.
+    pub fn leader(&self, group: GroupId) -> Option<u32> {
+        let term_of = |id: u32| match self.node(id).lead(self.time(id), group) {
+            Lead::Here { term, .. } => Some((term, id)),
+            _ => None,
+        };
+        self.running().into_iter().filter_map(term_of).max().map(|(_, id)| id)
+    }
+
+    pub fn report(&self, id: u32, group: GroupId) -> Option<ShardReport> {
+        self.node(id).reports(self.time(id)).into_iter().find(|report| report.shard == group)
+    }
+
+    pub fn metric(&self, id: u32, name: &str) -> u64 {
+        self.node(id).metrics().into_iter().find(|(found, _)| *found == format!("replica_{name}")).unwrap().1
+    }
+
+    /// Proposes an entry of about `bytes` that no other test entry equals.
+    pub fn propose_at(&mut self, id: u32, group: GroupId, bytes: usize) -> Result<u64, ProposeError> {
+        self.serial += 1;
+        let mut data = format!("<entry {}>", self.serial).into_bytes();
+        data.resize(bytes.max(data.len()), b'.');
+        let index = self.act(id, |replicas, now| replicas.propose(now, group, data.into()))?;
+        let term = self.node(id).term(group, index).unwrap();
+        self.machine(id).proposed.insert((group, index), term);
+        Ok(index)
+    }
+
+    /// Has `count` entries of `bytes` each acknowledged, and returns the last one's index.
+    pub fn save_many(&mut self, group: GroupId, count: usize, bytes: usize) -> u64 {
+        self.until("a leader", secs(10), |cluster| cluster.leader(group).is_some());
+        let leader = self.leader(group).unwrap();
+        let index = (0..count).map(|_| self.propose_at(leader, group, bytes).unwrap()).last().unwrap();
+        self.until("an acknowledgment", secs(10), |cluster| cluster.is_acknowledged(group, index));
+        index
+    }
+
+    pub fn save(&mut self) -> u64 {
+        self.save_many(GROUP, 1, 0)
+    }
+
+    pub fn is_acknowledged(&self, group: GroupId, index: u64) -> bool {
+        self.acknowledged.iter().rev().any(|(_, saved_in, saved_at)| (*saved_in, *saved_at) == (group, index))
+    }
+
+    /// Whether `id` has applied everything that was ever committed in `group`.
+    pub fn has_everything(&self, id: u32, group: GroupId) -> bool {
+        let last =
+            self.ledger.range((group, 0)..(group, u64::MAX)).next_back().map_or(0, |((_, index), _)| *index);
+        self.machines[&id].applied.get(&group).is_some_and(|applied| *applied >= last)
+    }
+
+    /// Asks as a reader would, and checks that a fresh answer misses nothing acknowledged over two seconds ago.
+    pub fn read(&mut self, id: u32, group: GroupId) -> Freshness {
+        let applied = self.machines[&id].applied.get(&group).copied().unwrap_or(0);
+        let freshness = self.act(id, |replicas, now| replicas.freshness(now, group, applied));
+        let mut old = self
+            .acknowledged
+            .iter()
+            .filter(|(at, saved_in, _)| *saved_in == group && self.now - *at > secs(2));
+        assert!(
+            freshness != Freshness::Fresh || old.all(|(_, _, index)| *index <= applied),
+            "node {id} gave a stale read"
+        );
+        freshness
+    }
+
+    /// Runs until `is_done`, and returns how long that took.
+    #[track_caller]
+    pub fn until(
+        &mut self,
+        awaited: &str,
+        limit: Duration,
+        mut is_done: impl FnMut(&mut Self) -> bool,
+    ) -> Duration {
+        let start = self.now;
+        while !is_done(self) {
+            if self.now - start > limit {
+                let states: Vec<_> = self
+                    .running()
+                    .into_iter()
+                    .map(|id| format!("{id}: {:?}", self.node(id).reports(self.time(id))))
+                    .collect();
+                panic!("waited {limit:?} for {awaited}\n{}", states.join("\n"));
+            }
+            self.run(ms(1).max((self.now - start) / 50));
+        }
+        self.now - start
+    }
+
+    pub fn run(&mut self, time: Duration) {
+        let end = self.now + time;
+        loop {
+            let awake = self
+                .machines
+                .iter()
+                .filter(|(_, machine)| machine.replicas.is_some() && machine.paused.is_none());
+            let (wake, id) =
+                awake.map(|(id, machine)| (machine.wake, *id)).min().unwrap_or((Moment(u64::MAX), 0));
+            let next_event = self.queue.first_key_value().map_or(Moment(u64::MAX), |((at, _), _)| *at);
+            self.now = self.now.max(wake.min(next_event).min(end));
+            if next_event <= self.now {
+                let (id, life, pending) = self.queue.pop_first().unwrap().1;
+                self.dispatch(id, life, pending);
+            } else if wake <= self.now {
+                self.flush(id);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn dispatch(&mut self, id: u32, life: u64, pending: Pending) {
+        let machine = self.machine(id);
+        if machine.life != life || machine.replicas.is_none() {
+            return;
+        }
+        let event = match (&mut machine.paused, pending) {
+            (Some(backlog), pending) => return backlog.push(pending),
+            (None, Pending::Event(event)) => event,
+            (None, Pending::Job(job, work)) => Event::JobDone(job, work()),
+        };
+        self.act(id, |replicas, now| replicas.handle(now, event));
+    }
+
+    fn flush(&mut self, id: u32) {
+        for group in self.machine(id).replicas.as_mut().unwrap().take_changed() {
+            self.apply(id, group);
+        }
+        let (now, mut out) = (self.time(id), Vec::new());
+        let machine = self.machine(id);
+        let mut last_job = JobId(machine.last_job);
+        machine.wake =
+            machine.replicas.as_mut().unwrap().flush(&mut Io { now, last_job: &mut last_job, out: &mut out });
+        machine.last_job = last_job.0;
+        let (life, sync_time) = (machine.life, machine.sync_time);
+        for action in out {
+            match action {
+                Action::Job(job, work) => self.enqueue(sync_time, id, life, Pending::Job(job, work)),
+                Action::Send(to, channel, PeerFrame::Replica(frame)) => {
+                    self.transmit(id, to.0, channel, &frame)
+                }
+                _ => unreachable!("replicas only send frames and start jobs"),
+            }
+        }
+    }
+
+    /// Does what an owner does with a group that has changed, checking all that it is told.
+    fn apply(&mut self, id: u32, group: GroupId) {
+        if let Lead::Here { term, .. } = self.node(id).lead(self.time(id), group) {
+            assert_eq!(*self.leaders.entry((group, term)).or_insert(id), id, "two leaders in term {term}");
+        }
+        let Some(committed) = self.node(id).committed(group) else {
+            self.machine(id).applied.remove(&group);
+            return;
+        };
+        let snapshot = self.node(id).snapshot(group).unwrap().index;
+        let mut applied =
+            self.machines[&id].applied.get(&group).map_or(snapshot, |applied| snapshot.max(*applied));
+        while let Ok(entries) =
+            self.machine(id).replicas.as_mut().unwrap().entries(group, applied + 1, committed, 1 << 20)
+        {
+            for entry in entries {
+                applied += 1;
+                let known = self.ledger.entry((group, applied)).or_insert_with(|| entry.clone());
+                assert_eq!(*known, entry, "node {id} replaced a committed entry of {group}");
+                if self.machine(id).proposed.remove(&(group, applied)) == Some(entry.term) {
+                    self.acknowledge(group, &entry);
+                }
+            }
+        }
+        self.machine(id).applied.insert(group, applied);
+    }
+
+    fn acknowledge(&mut self, group: GroupId, entry: &Entry) {
+        assert_eq!(entry.kind, KIND_DATA);
+        self.acknowledged.push((self.now, group, entry.index));
+        if self.counts_copies && entry.data.len() < 32 {
+            let holds =
+                |bytes: &[u8]| bytes.windows(entry.data.len()).rev().any(|window| window == entry.data);
+            let copies = self
+                .machines
+                .values()
+                .filter(|machine| machine.data.any_durable(|_, bytes| holds(bytes)))
+                .count();
+            assert!(copies >= 3, "an entry was acknowledged with {copies} fsynced copies");
+        }
+    }
+
+    fn transmit(&mut self, from: u32, to: u32, channel: Channel, frame: &[u8]) {
+        let (header, notes) = wire::decode(frame).unwrap();
+        *self.sent_bytes.entry(channel).or_default() += frame.len() as u64;
+        self.sent_notes += notes.len() as u64;
+        if self.cut.contains(&(from, to)) || self.random.random_bool(self.mishap_chance) {
+            return;
+        }
+        let mut passed = Vec::new();
+        header.encode_onto(&mut passed);
+        for note in
+            notes.iter().filter(|note| !self.filter.as_mut().is_some_and(|filter| filter(from, to, note)))
+        {
+            codec::encode_onto(note, &mut passed);
+        }
+        let passed = Bytes::from(passed);
+        for _ in 0..=u8::from(self.random.random_bool(self.mishap_chance)) {
+            let held = if self.random.random_bool(self.mishap_chance) {
+                ms(self.random.random_range(0..3000))
+            } else {
+                ms(0)
+            };
+            let event = Event::Peer(NodeId(from), PeerFrame::Replica(passed.clone()));
+            self.enqueue(self.one_way + held, to, self.machines[&to].life, Pending::Event(event));
+        }
+    }
+
+    fn tell_others(&mut self, id: u32, event: fn(NodeId) -> Event) {
+        let others =
+            self.machines.iter().filter(|(other, _)| **other != id && !self.cut.contains(&(id, **other)));
+        for (other, life) in others.map(|(other, machine)| (*other, machine.life)).collect::<Vec<_>>() {
+            self.enqueue(self.one_way, other, life, Pending::Event(event(NodeId(id))));
+        }
+    }
+
+    fn enqueue(&mut self, after: Duration, id: u32, life: u64, pending: Pending) {
+        self.serial += 1;
+        self.queue.insert((self.now + after, self.serial), (id, life, pending));
+    }
+}

@@ -1,0 +1,280 @@
+//! What replicas say to each other. The format is in `docs/protocol/replication.md`.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::WallTime;
+use swarmpost_base::codec::{self, DecodeError};
+
+use crate::membership::Membership;
+use crate::rule::Standing;
+use crate::{
+    ENTRY_BYTES_MAX, GROUPS_MAX, GroupId, KIND_BARRIER, KIND_DATA, KIND_MEMBERSHIP, SNAPSHOT_BYTES_MAX,
+};
+
+const VERSION: u8 = 1;
+/// Terms and indexes stay below this, so that adding to one never overflows.
+const NUMBER_LIMIT: u64 = 1 << 62;
+
+/// Opens every frame. A frame with no notes is a pulse.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// Drawn when the sender's process starts.
+    pub boot: u64,
+    pub wall: WallTime,
+    /// The sender's timer clock, in microseconds.
+    pub sent: u64,
+    /// The receiver's last `sent`, plus the time since it arrived; or zero.
+    pub echo: u64,
+    /// Whether it came on the connection for copies, where it may be late.
+    pub is_copy: bool,
+    pub wants_pulses: bool,
+    pub stopping: bool,
+    pub disk_full: bool,
+}
+
+/// One message about one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    pub group: GroupId,
+    pub standing: Standing,
+    /// Whether the sender would rather not lead this group.
+    pub declines_lead: bool,
+    pub body: Body,
+}
+
+/// Names an entry, and with it the whole log up to there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub index: u64,
+    pub term: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    Append(Append),
+    /// The log is fsynced, and matches the leader's, up to `index`.
+    Appended {
+        term: u64,
+        index: u64,
+        commit: u64,
+    },
+    /// The log does not hold the entry at `index`. It may match at `hint`.
+    Rejected {
+        term: u64,
+        index: u64,
+        hint: Position,
+    },
+    Heartbeat(Heartbeat),
+    /// Answers a heartbeat.
+    Following {
+        term: u64,
+        commit: u64,
+        read_round: Option<u64>,
+    },
+    /// Needs no answer.
+    Commit(Position),
+    Canvass(Canvass),
+    Ballot(Ballot),
+    /// Invites the receiver to campaign at once.
+    TakeOver {
+        term: u64,
+        commit: Position,
+    },
+    /// The sender does not lead, in this term or an earlier one.
+    Resigned {
+        term: u64,
+    },
+    AskRead {
+        id: u64,
+    },
+    ReadAt {
+        id: u64,
+        commit: Position,
+    },
+    /// The sender has no copy, and would take one.
+    Missing {
+        term: u64,
+    },
+    SnapshotPart(SnapshotPart),
+    /// The sender has this many bytes of the snapshot at `index`.
+    SnapshotReceived {
+        term: u64,
+        index: u64,
+        bytes: u64,
+    },
+    /// The sender has no leader, or may have been removed.
+    AskWhere,
+    Where(Whereabouts),
+    /// Asks for an entry that is damaged at the sender.
+    Fetch(Position),
+    Fetched {
+        index: u64,
+        entry: WireEntry,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Append {
+    pub term: u64,
+    pub previous: Position,
+    pub commit: u64,
+    pub entries: Vec<WireEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WireEntry {
+    pub term: u64,
+    pub kind: u8,
+    pub data: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub term: u64,
+    /// With its term, so that a copy that has gone back in time cannot commit the wrong entry.
+    pub commit: Position,
+    pub config_index: u64,
+    pub read_round: Option<u64>,
+    /// The receiver's nonce, once it holds its barrier and that is committed.
+    pub cleared: Option<u64>,
+    /// Whether a majority of current members follows the sender.
+    pub sound: bool,
+}
+
+/// Asks for a vote, or with `trial` whether one would be given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Canvass {
+    pub trial: bool,
+    pub term: u64,
+    /// Drawn for each campaign and echoed, so that no vote outlives the campaign that asked for it.
+    pub round: u64,
+    pub last: Position,
+    pub commit: Position,
+    pub config_index: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    pub trial: bool,
+    pub term: u64,
+    pub round: u64,
+    pub granted: bool,
+    pub commit: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotPart {
+    pub term: u64,
+    pub position: Position,
+    /// Today's, which may be far newer than the snapshot.
+    pub membership: Membership,
+    pub total_bytes: u64,
+    pub offset: u64,
+    pub bytes: Bytes,
+}
+
+/// What a copy or a tombstone has fsynced about where the group is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Whereabouts {
+    pub membership: Membership,
+    pub commit: Position,
+    /// Whether the sender's log reaches that configuration.
+    pub holds: bool,
+}
+
+impl Header {
+    /// The start of a frame.
+    pub fn encode_onto(&self, bytes: &mut Vec<u8>) {
+        codec::encode_onto(&(VERSION, self), bytes);
+    }
+}
+
+/// Reads a frame. Every note in the result is safe to show to the Raft library.
+pub fn decode(bytes: &[u8]) -> Result<(Header, Vec<Note>), DecodeError> {
+    let (found, rest) = codec::decode_prefix::<u8>(bytes)?;
+    if found != VERSION {
+        return Err(DecodeError::Version { found, supported: VERSION });
+    }
+    let (header, mut rest) = codec::decode_prefix(rest)?;
+    let mut notes = Vec::new();
+    while !rest.is_empty() {
+        let note: Note;
+        (note, rest) = codec::decode_prefix(rest)?;
+        if note.group.0 >= GROUPS_MAX || !note.body.is_valid() {
+            return Err(DecodeError::Malformed);
+        }
+        notes.push(note);
+    }
+    Ok((header, notes))
+}
+
+impl Body {
+    fn is_valid(&self) -> bool {
+        let in_range = |numbers: &[u64]| numbers.iter().all(|number| (1..NUMBER_LIMIT).contains(number));
+        match self {
+            Self::Append(append) => {
+                in_range(&[append.term, append.previous.index, append.previous.term]) && append.is_in_order()
+            }
+            Self::Rejected { term, hint, .. } => in_range(&[*term]) && hint.index < NUMBER_LIMIT,
+            Self::Appended { term, .. }
+            | Self::Following { term, .. }
+            | Self::Heartbeat(Heartbeat { term, .. })
+            | Self::Canvass(Canvass { term, .. })
+            | Self::Ballot(Ballot { term, .. }) => in_range(&[*term]),
+            Self::SnapshotPart(part) => {
+                in_range(&[part.term, part.position.index, part.position.term])
+                    && part.position.term <= part.term
+                    && part.membership.is_valid()
+                    && part.total_bytes <= SNAPSHOT_BYTES_MAX as u64
+                    && part.offset.saturating_add(part.bytes.len() as u64) <= part.total_bytes
+            }
+            Self::Where(whereabouts) => whereabouts.membership.is_valid(),
+            Self::Fetched { index, entry } => entry.is_valid(*index),
+            _ => true,
+        }
+    }
+
+    /// About how much room it takes in a frame.
+    pub fn size_hint(&self) -> usize {
+        64 + match self {
+            Self::Append(append) => append.entries.iter().map(|entry| 16 + entry.data.len()).sum(),
+            Self::SnapshotPart(part) => 256 + part.bytes.len(),
+            Self::Fetched { entry, .. } => entry.data.len(),
+            _ => 0,
+        }
+    }
+}
+
+impl Append {
+    /// The position of the entry before the first, and then of each entry.
+    pub fn positions(&self) -> impl Iterator<Item = Position> {
+        let terms = [self.previous.term].into_iter().chain(self.entries.iter().map(|entry| entry.term));
+        terms.zip(self.previous.index..).map(|(term, index)| Position { index, term })
+    }
+
+    fn is_in_order(&self) -> bool {
+        self.positions().map(|position| position.term).chain([self.term]).is_sorted()
+            && self.entries.iter().zip(self.previous.index + 1..).all(|(entry, index)| entry.is_valid(index))
+    }
+}
+
+impl WireEntry {
+    pub fn at(self, index: u64) -> swarmpost_log::Entry {
+        swarmpost_log::Entry { index, term: self.term, kind: self.kind, data: self.data }
+    }
+
+    fn is_valid(&self, index: u64) -> bool {
+        match self.kind {
+            KIND_DATA => (1..=ENTRY_BYTES_MAX).contains(&self.data.len()),
+            KIND_BARRIER => self.data.is_empty(),
+            KIND_MEMBERSHIP => Membership::decode(index, &self.data).is_some(),
+            _ => false,
+        }
+    }
+}
+
+impl From<swarmpost_log::Entry> for WireEntry {
+    fn from(entry: swarmpost_log::Entry) -> Self {
+        Self { term: entry.term, kind: entry.kind, data: entry.data }
+    }
+}
