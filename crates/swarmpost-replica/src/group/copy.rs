@@ -104,7 +104,8 @@ impl Group {
     fn start_copy(&mut self, node: &Node, id: NodeId, next: u64) {
         let stage = if self.matched(id) + 1 == next { Stage::Streaming } else { Stage::Probing };
         if let Some(progress) = self.progress_mut(id) {
-            progress.become_snapshot(u64::MAX);
+            // The library waits for a snapshot that no member will ever reach.
+progress.become_snapshot(u64::MAX - 1);
         }
         if let Some(member) = self.member_mut(id) {
             member.copy = Some(Copying {
