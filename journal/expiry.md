@@ -10,8 +10,10 @@ cursors must survive the deletion of every entry that mentioned their mailbox. T
 | A time in each message's entry | Every send would need three clocks. With only three voters heard, the third-lowest is the highest, so one fast clock could keep mail, and every segment after it, for years. |
 | A stamp entry that covers the log before it | Chosen. A send never waits for a clock. When the voters disagree the stamp waits, which only lengthens life. A later, earlier-dated stamp corrects one that was too late. |
 
-A stamp each minute would be 20,000 for each shard over 14 days, all in memory. There are 1,024 at most, and the price is that mail
-goes up to about 22 minutes late.
+A stamp each minute would be 20,000 for each shard over 14 days, all in memory. The first version wrote one only every 1,024th of
+the retention, 20 minutes. Two tests that jump the clocks showed the flaw: mail that is still unstamped when a swarm stops gets a fresh
+14 days when it comes back. Stamps are now written within a minute and merged in memory. The price is that mail goes up to about 22
+minutes late.
 
 ## Parts
 Parts live a day longer, and a head is refused if its parts are a day old. With late stamps that is not enough: a head's stamp can

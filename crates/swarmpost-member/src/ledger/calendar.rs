@@ -11,9 +11,11 @@ use swarmpost_base::WallTime;
 
 use crate::record::{Lanes, Rules};
 
-/// Stamps in one retention period. It bounds the calendar's size, and how late mail expires.
+/// Stamps closer than this fraction of the retention are merged. It bounds the calendar, and how late mail expires.
 const STAMPS_PER_RETENTION: u32 = 1024;
 const STAMP_GAP_MIN: Duration = Duration::from_millis(250);
+/// New mail is stamped soon all the same: if the swarm then stops for days, those days count.
+const STAMP_WAIT_MAX: Duration = Duration::from_secs(30);
 /// One expiry covers no more entries than this, or else one stamp, so that a backlog goes in short steps.
 const EXPIRY_ENTRIES_MAX: u64 = 50_000;
 
@@ -41,9 +43,12 @@ impl Calendar {
         self.unstamped_heads.extend(oldest_part.map(|part| (index, part)));
     }
 
-    pub fn note_stamp(&mut self, through: u64, at: WallTime) {
+    pub fn note_stamp(&mut self, through: u64, at: WallTime, rules: Option<&Rules>) {
         let covered = self.unstamped_heads.partition_point(|&(head, _)| head <= through);
-        let oldest_part = self.unstamped_heads.drain(..covered).map(|(_, part)| part).min();
+        let before_last = self.stamps.iter().nth_back(1);
+        let crowded = before_last.zip(rules).is_some_and(|(stamp, rules)| at - stamp.at < stamp_gap(rules));
+        let merged = self.stamps.pop_back_if(|_| crowded).and_then(|stamp| stamp.oldest_part);
+        let oldest_part = self.unstamped_heads.drain(..covered).map(|(_, part)| part).chain(merged).min();
         // What was stored earlier was also stored by `at`, which heals a stamp that was too late.
         for earlier in self.stamps.iter_mut().rev().take_while(|stamp| stamp.at > at) {
             earlier.at = at;
@@ -68,7 +73,8 @@ impl Calendar {
 
     /// Whether a stamp is worth an entry at `now`.
     pub fn wants_stamp(&self, rules: &Rules, now: WallTime) -> bool {
-        let far_from = |last: &Stamp| (now - last.at).max(last.at - now) >= stamp_gap(rules);
+        let far_from =
+            |last: &Stamp| (now - last.at).max(last.at - now) >= stamp_gap(rules).min(STAMP_WAIT_MAX);
         self.unstamped.is_some() && self.stamps.back().is_none_or(far_from)
     }
 
@@ -104,7 +110,7 @@ impl Calendar {
     }
 }
 
-/// The least time between two stamps.
+/// How finely the calendar tells time.
 pub fn stamp_gap(rules: &Rules) -> Duration {
     (rules.retention / STAMPS_PER_RETENTION).max(STAMP_GAP_MIN)
 }
@@ -135,7 +141,7 @@ mod tests {
         let mut calendar = Calendar::default();
         calendar.note_item(5, None);
         assert_eq!(expirable(&calendar, day(99)), (0, 0), "unstamped mail never expires");
-        calendar.note_stamp(5, day(1));
+        calendar.note_stamp(5, day(1), Some(&RULES));
         assert_eq!(expirable(&calendar, WallTime(day(15).0 - 1)), (0, 0));
         assert_eq!(expirable(&calendar, day(15)), (5, 0));
         assert_eq!(expirable(&calendar, day(16)), (5, 5));
@@ -145,10 +151,10 @@ mod tests {
     fn a_part_outlives_a_head_that_was_stamped_long_after_it() {
         let mut calendar = Calendar::default();
         calendar.note_item(5, None);
-        calendar.note_stamp(6, day(1));
+        calendar.note_stamp(6, day(1), Some(&RULES));
         calendar.note_item(9, Some(5));
         assert_eq!(expirable(&calendar, day(20)), (6, 4));
-        calendar.note_stamp(9, day(10));
+        calendar.note_stamp(9, day(10), Some(&RULES));
         assert_eq!(expirable(&calendar, day(20)), (6, 4));
         assert_eq!(expirable(&calendar, day(24)), (9, 6));
     }
@@ -157,10 +163,10 @@ mod tests {
     fn a_later_stamp_corrects_one_from_the_future() {
         let mut calendar = Calendar::default();
         calendar.note_item(5, None);
-        calendar.note_stamp(5, day(9000));
+        calendar.note_stamp(5, day(9000), Some(&RULES));
         calendar.note_item(7, None);
         assert!(calendar.wants_stamp(&RULES, day(2)));
-        calendar.note_stamp(7, day(2));
+        calendar.note_stamp(7, day(2), Some(&RULES));
         assert_eq!(expirable(&calendar, day(16)).0, 7);
     }
 
@@ -169,8 +175,22 @@ mod tests {
         let mut calendar = Calendar::default();
         calendar.note_item(5, None);
         calendar.note_item(6, None);
-        calendar.note_stamp(5, day(1));
+        calendar.note_stamp(5, day(1), Some(&RULES));
         assert_eq!((calendar.stored_by(5), calendar.stored_by(6)), (Some(day(1)), None));
         assert!(!calendar.wants_stamp(&RULES, day(1)) && calendar.wants_stamp(&RULES, day(2)));
+    }
+
+    #[test]
+    fn a_stamp_each_minute_keeps_the_calendar_small_and_none_of_them_early() {
+        let mut calendar = Calendar::default();
+        let minute = |number| WallTime(number * 60_000);
+        for number in 1..=14 * 24 * 60 {
+            calendar.note_item(number, None);
+            calendar.note_stamp(number, minute(number), Some(&RULES));
+        }
+        assert!(calendar.stamps.len() <= 2 * STAMPS_PER_RETENTION as usize);
+        let is_close =
+            |number| (minute(number)..minute(number + 20)).contains(&calendar.stored_by(number).unwrap());
+        assert!((1..=14 * 24 * 60).all(is_close));
     }
 }

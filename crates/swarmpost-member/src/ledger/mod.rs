@@ -248,7 +248,9 @@ impl Ledger {
                 recipient = Some(mail.mailbox);
             }
             Record::Confirm => {}
-            Record::Stamp { through, at } => self.header.calendar.note_stamp(through, at),
+            Record::Stamp { through, at } => {
+                self.header.calendar.note_stamp(through, at, self.header.rules.as_ref())
+            }
             Record::Expire(through) => self.expire(through)?,
             Record::Drop { mailbox, through } => {
                 let mailbox = *self.places.get(&mailbox).ok_or(Fault::OutOfSequence)?;

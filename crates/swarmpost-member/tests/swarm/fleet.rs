@@ -299,7 +299,7 @@ impl Fleet {
         let until = self.now + 120 * SECOND;
         while !done(self) {
             let copies = || self.nodes.keys().map(|&id| (id, self.copy(id))).collect::<Vec<_>>();
-            assert!(self.now < until, "gave up waiting until {what}: {:#?}", copies());
+            assert!(self.now < until, "gave up waiting until {what}: {:?}", copies());
             self.step(until);
         }
     }
