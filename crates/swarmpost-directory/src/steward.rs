@@ -23,6 +23,8 @@ const FOUNDING_GRACE: Duration = Duration::from_secs(30);
 /// How long a node stays after the map stops naming it, for requests that were made on the map before.
 const DRAIN: Duration = Duration::from_secs(3);
 
+const NAMED_MAX: usize = 8;
+
 /// The timers behind the decisions. A new leader starts them again.
 #[derive(Default)]
 pub(crate) struct Steward {
@@ -242,8 +244,11 @@ pub(crate) fn founding_orders(roster: &Roster, fleet: &Fleet, node: NodeId) -> V
 /// What founding is waiting for, in words for the operator.
 pub(crate) fn founding_waits_for(roster: &Roster, fleet: &Fleet) -> Option<String> {
     let some = |nodes: Vec<NodeId>| {
-        let named: Vec<_> = nodes.iter().take(8).map(NodeId::to_string).collect();
-        format!("{} nodes ({}{})", nodes.len(), named.join(", "), if nodes.len() > 8 { ", ..." } else { "" })
+        let named: Vec<_> = nodes.iter().take(NAMED_MAX).map(NodeId::to_string).collect();
+        match nodes.len() - named.len() {
+            0 => named.join(", "),
+            more => format!("{} and {more} more", named.join(", ")),
+        }
     };
     if roster.founded {
         None

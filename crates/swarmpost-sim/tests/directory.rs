@@ -1,0 +1,304 @@
+//! The directory and the agents, with real members, on simulated time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use swarmpost_base::{NodeId, ShardId, codec};
+use swarmpost_directory::admin::{Request, Status};
+use swarmpost_map::{Network, NodeRole, NodeState, Policy, WorkerMap};
+use swarmpost_sim::{Layout, World};
+use swarmpost_wire::peer::PeerFrame;
+use swarmpost_wire::report::{Control, Order};
+
+const REPLACE_AFTER: Duration = Duration::from_secs(20);
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn layout(storage: usize, shards: u32) -> Layout {
+    Layout {
+        storage,
+        shards,
+        policy: Policy { replace_after: REPLACE_AFTER, ..Policy::default() },
+        ..Layout::default()
+    }
+}
+
+fn settle(world: &mut World) -> Status {
+    world.wait_for_status("the network to settle", 2 * MINUTE, |status| status.serving && status.settled);
+    world.status()
+}
+
+fn state(status: &Status, node: NodeId) -> Option<NodeState> {
+    status.node(node).map(|node| node.state)
+}
+
+fn count<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, usize> {
+    let mut counts = BTreeMap::new();
+    keys.for_each(|key| *counts.entry(key).or_default() += 1);
+    counts
+}
+
+fn assert_even(network: &Network) {
+    let map = &network.map;
+    let shares = count(map.shards.iter().map(|placement| placement.swarm));
+    let led = count(map.shards.iter().map(|placement| placement.leader));
+    for (swarm, members) in &map.swarms {
+        assert!((5..=7).contains(&members.len()), "{swarm} has {members:?}");
+        assert!(shares[swarm] * map.swarms.len() * 4 <= map.shards.len() * 5, "{shares:?}");
+        let leads: BTreeSet<_> = members.iter().map(|member| led.get(member).copied().unwrap_or(0)).collect();
+        assert!(leads.last().unwrap() - leads.first().unwrap() <= 1, "{swarm} leads {leads:?}");
+    }
+    for (shard, plan) in (0..).map(ShardId).zip(&network.roster.shards) {
+        assert_eq!((&plan.holders[..], &plan.target[..]), (map.members(shard), map.members(shard)));
+    }
+}
+
+#[test]
+fn a_new_network_is_ready_within_two_seconds() {
+    let world = World::new(1, layout(18, 36));
+    assert!(world.time() < Duration::from_secs(2), "{:?}", world.time());
+    assert_even(world.network());
+}
+
+#[test]
+fn founding_goes_ahead_without_a_node_that_never_starts_and_takes_it_in_later() {
+    let mut world = World::unstarted(2, layout(6, 4));
+    let late = NodeId(13);
+    (1..late.0).for_each(|node| world.start(NodeId(node)));
+    world.run(Duration::from_secs(5));
+    assert_eq!(world.status().founding_waits_for.as_deref(), Some("n13 to start"));
+    assert_eq!(settle(&mut world).swarms[0].members.len(), 5);
+    world.start(late);
+    world.wait_for_status("the late node", MINUTE, |status| status.node(late).unwrap().shards_held == 4);
+    world.heal();
+}
+
+#[test]
+fn no_order_to_found_follows_the_founding_even_to_an_empty_node() {
+    let mut world = World::new(3, layout(5, 4));
+    world.filter_frames(|_, _, frame| {
+        if let PeerFrame::Control(bytes) = frame
+            && let Ok(Control::Noted(orders)) = codec::decode(bytes)
+        {
+            assert!(!orders.iter().any(|order| matches!(order, Order::Found { .. })));
+        }
+        true
+    });
+    let mailbox = world.mailbox();
+    world.save_many(&mailbox, 3);
+    for node in [1, 8, 9].map(NodeId) {
+        world.wipe(node);
+        world.power_cut(node);
+        world.start(node);
+    }
+    settle(&mut world);
+    world.run(Duration::from_secs(10));
+    world.heal();
+}
+
+#[test]
+fn reports_and_restarts_leave_the_workers_map_alone() {
+    let mut world = World::new(4, layout(12, 8));
+    let version = world.network().map.version;
+    for node in [1, 4, 8, 2, 15].map(NodeId) {
+        world.kill(node);
+        world.run(REPLACE_AFTER / 2);
+        world.start(node);
+        world.run(Duration::from_secs(5));
+    }
+    world.run(MINUTE);
+    assert_eq!(world.network().map.version, version);
+}
+
+#[test]
+fn a_member_is_replaced_only_after_replace_after_and_rejoins_if_it_returns() {
+    let mut world = World::new(5, layout(11, 8));
+    let mailbox = world.mailbox();
+    world.save_many(&mailbox, 3);
+    let victim = world.network().map.swarms.values().find(|members| members.len() == 5).unwrap()[0];
+    world.power_cut(victim);
+    world.run(REPLACE_AFTER - Duration::from_secs(3));
+    assert_eq!(state(&world.status(), victim), Some(NodeState::Active));
+    world.wait_for_status("the loss", MINUTE, |status| state(status, victim) == Some(NodeState::Lost));
+    assert_eq!(settle(&mut world).node(victim).unwrap().shards_held, 0);
+    assert!(world.network().map.onion_key(victim).is_none());
+    world.start(victim);
+    world.wait_for_status("the return", MINUTE, |status| status.node(victim).unwrap().shards_held > 0);
+    world.heal();
+    assert_even(world.network());
+}
+
+#[test]
+fn a_directory_that_loses_sight_of_the_fleet_replaces_nobody() {
+    let mut world = World::new(6, layout(18, 6));
+    let unseen: Vec<_> = world.nodes(NodeRole::Storage).into_iter().step_by(2).collect();
+    let before = world.network().map.clone();
+    world.partition(&world.nodes(NodeRole::Directory), &unseen);
+    world.run(4 * REPLACE_AFTER);
+    let status = world.status();
+    assert!(status.suspects_itself && status.nodes.iter().all(|node| node.state == NodeState::Active));
+    world.heal();
+    assert_eq!(world.network().map, before);
+}
+
+#[test]
+fn joins_form_swarms_and_retirements_dissolve_them_with_few_copies() {
+    let mut world = World::new(7, layout(12, 24));
+    let mailboxes: Vec<_> = (0..24).map(|shard| world.mailbox_in(ShardId(shard))).collect();
+    mailboxes.iter().for_each(|mailbox| drop(world.save_many(mailbox, 2)));
+    let copies = |network: &Network| -> BTreeSet<(usize, NodeId)> {
+        let plans = network.roster.shards.iter().enumerate();
+        plans.flat_map(|(shard, plan)| plan.target.iter().map(move |&node| (shard, node))).collect()
+    };
+    let change = |world: &mut World, swarms: usize| {
+        let (before, mut ordered) = (copies(world.network()), BTreeSet::new());
+        world.wait_for("the new swarms", 2 * MINUTE, |world| {
+            let Network { map, roster, .. } = &**world.network();
+            ordered.extend(copies(world.network()));
+            map.swarms.len() == swarms && roster.shards.iter().all(|plan| plan.holders == plan.target)
+        });
+        settle(world);
+        world.run(Duration::from_secs(1));
+        assert_even(world.network());
+        let after = copies(world.network());
+        assert!(
+            ordered.iter().all(|copy| before.contains(copy) || after.contains(copy)),
+            "a copy was wasted"
+        );
+    };
+    for _ in 0..12 {
+        world.join(NodeRole::Storage);
+    }
+    change(&mut world, 4);
+    let leaving: Vec<_> = world.nodes(NodeRole::Storage).into_iter().step_by(2).collect();
+    world.admin(Request::Retire(leaving.clone())).unwrap();
+    change(&mut world, 2);
+    world
+        .wait_for("the retired to exit", MINUTE, |world| !leaving.iter().any(|&node| world.is_running(node)));
+    world.heal();
+}
+
+#[test]
+fn the_smallest_network_spares_nobody_and_a_live_node_is_not_lost() {
+    let mut world = World::new(8, layout(5, 2));
+    for node in [1, 4, 8].map(NodeId) {
+        assert!(world.admin(Request::Retire(vec![node])).unwrap_err().contains("admit a replacement"));
+        assert!(world.admin(Request::DeclareLost(vec![node])).unwrap_err().contains("retire it instead"));
+    }
+    assert!(world.status().nodes.iter().all(|node| node.state == NodeState::Active));
+}
+
+#[test]
+fn the_whole_directory_is_replaced_and_an_old_worker_follows_the_keys() {
+    let mut world = World::new(9, layout(5, 2));
+    let first = world.network().clone();
+    let mut worker = WorkerMap::new(first.signers().clone());
+    worker.apply(&first.update_for_worker(0)).unwrap();
+    let sleeper = NodeId(8);
+    world.kill(sleeper);
+    world.kill(NodeId(1));
+    for old in (1..=3).map(NodeId) {
+        let new = world.join(NodeRole::Directory);
+        world.wait_for_status("the new signer", MINUTE, |status| status.signers.contains(&new));
+        world.retire(old);
+        world.wait_for_status("the old one to leave", MINUTE, |status| status.node(old).is_none());
+    }
+    world.start(sleeper);
+    world.wait_for_status("the sleeper", MINUTE, |status| status.node(sleeper).unwrap().ready);
+    let last = world.network().clone();
+    assert!(last.signers().keys.iter().all(|key| !first.signers().keys.contains(key)));
+    assert_eq!(worker.apply(&last.update_for_worker(worker.version())), Ok(true));
+}
+
+#[test]
+fn with_the_directory_down_a_wiped_node_gets_the_map_from_its_peers() {
+    let mut world = World::new(10, layout(6, 4));
+    let mailbox = world.mailbox();
+    let saved = world.save_many(&mailbox, 3);
+    let victim = NodeId(8);
+    world.run(Duration::from_secs(3));
+    world.wipe(victim);
+    world.power_cut(victim);
+    let relay = world.join(NodeRole::Relay);
+    world.wait_for("the new relay", REPLACE_AFTER / 2, |world| {
+        world.network().map.relays.contains_key(&relay)
+    });
+    world.nodes(NodeRole::Directory).into_iter().for_each(|node| world.kill(node));
+    world.start(victim);
+    assert_eq!(world.read(victim, &mailbox).ids, saved);
+    let metrics = world.report(victim).metrics;
+    assert!(metrics.contains(&("map_version".to_owned(), world.network().version)), "{metrics:?}");
+}
+
+#[test]
+fn the_directory_survives_a_power_cut_after_many_versions() {
+    let mut world = World::new(11, layout(5, 2));
+    world.kill(NodeId(3));
+    for quota in 1..=300 {
+        let mailbox_bytes_max = Some(quota * 1_000_000);
+        let change = Request::SetPolicy {
+            mailbox_bytes_max,
+            retention: None,
+            replace_after: None,
+            copy_bytes_per_second: None,
+        };
+        world.admin(change).unwrap();
+    }
+    world.nodes(NodeRole::Directory).into_iter().for_each(|node| world.power_cut(node));
+    world.heal();
+    world.kill(NodeId(1));
+    assert_eq!(world.status().policy.mailbox_bytes_max, 300_000_000);
+    let relay = world.join(NodeRole::Relay);
+    world.wait_for("the new relay", MINUTE, |world| world.network().map.relays.contains_key(&relay));
+}
+
+#[test]
+fn a_directory_node_that_never_boots_again_can_be_declared_lost_without_a_leader() {
+    let mut world = World::new(12, Layout { directory: 5, ..layout(5, 2) });
+    let directory = world.nodes(NodeRole::Directory);
+    directory.iter().for_each(|&node| world.power_cut(node));
+    directory[1..].iter().for_each(|&node| world.start(node));
+    world.admin(Request::DeclareLost(vec![directory[0]])).unwrap();
+    assert_eq!(state(&world.status(), directory[0]), Some(NodeState::Lost));
+}
+
+#[test]
+fn a_relay_that_was_retired_while_off_learns_of_it_and_exits() {
+    let mut world = World::new(13, Layout { relays: 5, ..layout(5, 2) });
+    let relay = NodeId(4);
+    world.kill(relay);
+    world.retire(relay);
+    world.wait_for_status("the relay to leave", MINUTE, |status| status.node(relay).is_none());
+    assert!(!world.network().map.relays.contains_key(&relay));
+    world.start(relay);
+    world.wait_for("the relay to exit", MINUTE, |world| !world.is_running(relay));
+}
+
+#[test]
+fn wrong_clocks_are_measured_against_the_fleet_even_if_one_is_the_leaders() {
+    let mut world = World::new(14, layout(5, 2));
+    let leader = world.status().leader;
+    world.set_clock_error(leader, 86_400_000);
+    world.set_clock_error(NodeId(9), -600_000);
+    world.run(Duration::from_secs(5));
+    let errors = world
+        .status()
+        .nodes
+        .into_iter()
+        .map(|node| (node.node, (node.clock_error_ms as f64 / 1e3).round() as i64));
+    assert_eq!(
+        errors.filter(|(_, seconds)| *seconds != 0).collect::<Vec<_>>(),
+        [(leader, 86_400), (NodeId(9), -600)]
+    );
+}
+
+#[test]
+fn onion_keys_rotate_and_are_published() {
+    let mut world = World::new(15, layout(5, 2));
+    let before = world.network().map.onion_keys.clone();
+    for _ in 0..15 {
+        world.leap(Duration::from_hours(24));
+        world.run(Duration::from_secs(5));
+    }
+    assert!(world.network().map.onion_keys.iter().all(|(node, keys)| *keys != before[node]));
+    assert!(world.status().nodes.iter().all(|node| node.state == NodeState::Active));
+}
