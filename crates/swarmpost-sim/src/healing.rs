@@ -11,6 +11,7 @@ use swarmpost_wire::report::{CopyHealth, ShardReport};
 use crate::{Mailbox, World};
 
 const HEALING_TIME_MAX: Duration = Duration::from_secs(120);
+const VISIBLE_WITHIN: Duration = Duration::from_secs(5);
 const LOOK_GAP: Duration = Duration::from_millis(100);
 
 impl World {
@@ -64,13 +65,14 @@ impl World {
             .collect();
         for mailbox in mailboxes {
             self.save_many(&mailbox, 1);
-            for member in self.members(&mailbox) {
-                self.read(member, &mailbox);
-            }
-            let (member, last) = (self.members(&mailbox)[0], self.time());
+            self.read_everywhere(&mailbox);
             // The newest may take a moment to show.
-            self.run_until(Duration::from_secs(5), |world| {
-                world.ledger.check_complete(mailbox.id, last).is_ok() || !world.read(member, &mailbox).end
+            self.run_until(VISIBLE_WITHIN, |world| {
+                let is_complete = world.ledger.check_complete(mailbox.id, world.time()).is_ok();
+                if !is_complete {
+                    world.read_everywhere(&mailbox);
+                }
+                is_complete
             });
             let verdict = self.ledger.check_complete(mailbox.id, self.time());
             self.check(verdict);

@@ -1,6 +1,6 @@
 //! Sending and fetching in one call each, for tests that read as stories.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, RngExt};
 use swarmpost_base::{MailboxId, MessageId, NodeId, ShardId, SigningKey, padding::padded_len};
@@ -198,6 +198,24 @@ impl World {
             let fetched = world.fetch(member, mailbox, mailbox.cursor(0), None);
             if fetched.end { Ok(fetched) } else { Err(format!("{:?}", fetched.refusal)) }
         })
+    }
+
+    /// Reads the whole mailbox through every member of its swarm, which the planner may change meanwhile.
+    pub fn read_everywhere(&mut self, mailbox: &Mailbox) -> Vec<Fetched> {
+        let mut done = BTreeMap::new();
+        self.keep_trying("every member to serve a whole mailbox", |world| {
+            while let Some(member) =
+                world.members(mailbox).into_iter().find(|member| !done.contains_key(member))
+            {
+                let fetched = world.fetch(member, mailbox, mailbox.cursor(0), None);
+                if !fetched.end {
+                    return Err(format!("{:?} from {member}", fetched.refusal));
+                }
+                done.insert(member, fetched);
+            }
+            Ok(())
+        });
+        done.into_values().collect()
     }
 
     fn keep_trying<T: Default>(

@@ -136,7 +136,8 @@ impl World {
                 self.transmit(id, peer, Packet { connection, frame: None });
                 continue;
             }
-            if self.random.random_bool(0.5) {
+            // Nothing is left to retransmit what a partition holds back.
+            if self.random.random_bool(0.5) || self.pipe(id, peer).blocked {
                 self.wires.silenced.insert((id, connection));
             }
             self.after(UNACKNOWLEDGED_MAX, move |world| world.close(peer, id, connection));

@@ -179,10 +179,9 @@ fn outlive_retention(world: &mut World, traffic: &mut Traffic) {
     }
     traffic.hang_up(world);
     for (mailbox, count) in traffic.mailboxes.iter().zip(counts) {
-        let member = world.members(mailbox)[0];
         world.wait_for("old mail to expire", EXPIRY_TIME_MAX, |world| {
             world.run(Duration::from_millis(500));
-            world.read(member, mailbox).expired >= count
+            world.read_everywhere(mailbox).iter().all(|fetched| fetched.expired >= count)
         });
     }
     world.heal();
