@@ -24,7 +24,8 @@ pub struct LocalNode {
 }
 
 impl LocalNode {
-    pub(crate) fn open(folder: &Path, program: &Path) -> anyhow::Result<Self> {
+    /// The node in `folder`, which will run as `program node run --dir FOLDER`.
+    pub fn open(folder: &Path, program: &Path) -> anyhow::Result<Self> {
         Ok(Self { config: Config::load(folder)?, program: program.to_owned(), child: None })
     }
 
