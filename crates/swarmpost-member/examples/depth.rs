@@ -101,7 +101,7 @@ struct Worker {
 impl Worker {
     fn new(key: OnionKey) -> Self {
         let mut random = system_random();
-        let middle = Keyring::open(MemoryDisk::new().shared(), &mut random).expect("memory takes any write");
+        let middle = new_middle(&mut random);
         let owners = (0..MAILBOXES).map(|seed| SigningKey::from_seed([seed; 32])).collect();
         Self { member: Hop { node: ME, key }, middle, owners, random }
     }
@@ -128,6 +128,10 @@ impl Worker {
         let owner = &self.owners[self.random.random_range(0..self.owners.len())];
         let mailbox = MailboxId(owner.public());
         let request = Request { mailbox, op: op(&mailbox) };
+        // A middle that has seen few onions mistakes none for a replay.
+        if self.random.random_ratio(1, 1000) {
+            self.middle = new_middle(&mut self.random);
+        }
         let path = OnionPath { middle: Hop { node: MIDDLE, key: self.middle.newest() }, member: self.member };
         let owner = request.op.is_owner_only().then_some(owner);
         let (onion, reader) =
@@ -138,6 +142,10 @@ impl Worker {
             .expect("it is ours");
         (Forward::Open { header: peeled.header, payload: peeled.payload }, peeled.circuit, reader)
     }
+}
+
+fn new_middle(random: &mut Random) -> Keyring {
+    Keyring::open(MemoryDisk::new().shared(), random).expect("memory takes any write")
 }
 
 /// The least driver that a member needs.
@@ -158,7 +166,7 @@ impl Node {
     fn open(folder: &Path) -> Result<Self, Box<dyn Error>> {
         let (started, mut random) = (Instant::now(), system_random());
         let disks = Disks {
-            keys: MemoryDisk::new().shared(),
+            keys: Arc::new(RealDisk::new(folder.join("keys"))?),
             data: Arc::new(RealDisk::new(folder.join("data"))?),
             runtime: Arc::new(RealDisk::new(folder.join("runtime"))?),
         };
@@ -240,6 +248,10 @@ impl Node {
                     if last {
                         self.circuits.remove(&circuit);
                     }
+                }
+                // A rare onion is mistaken for a replay, and a worker would send it again.
+                Action::Send(MIDDLE, _, PeerFrame::Back(circuit, Back::Reset)) => {
+                    drop(self.circuits.remove(&circuit))
                 }
                 _ => panic!("a member on its own only runs jobs and answers"),
             }

@@ -11,7 +11,7 @@ use swarmpost_wire::mail::{Refusal, Request};
 
 use crate::index::Index;
 use crate::keeper::Keeper;
-use crate::leader::{Asker, Desk, Leader, refused};
+use crate::leader::{Asker, Chores, Desk, Leader, refused};
 use crate::ledger::{Fault, Ledger, stamp_gap};
 use crate::peer::Outcome;
 use crate::record::Rules;
@@ -38,6 +38,9 @@ pub struct Shards {
     /// Shards that may have proposed something since the last flush.
     proposing: BTreeSet<ShardId>,
     next_round: Moment,
+    /// Shards whose chores were put off, and when to look at them again.
+    unfinished: BTreeSet<ShardId>,
+    next_retry: Option<Moment>,
 }
 
 impl Shards {
@@ -52,6 +55,8 @@ impl Shards {
             due: BTreeSet::new(),
             proposing: BTreeSet::new(),
             next_round: now,
+            unfinished: BTreeSet::new(),
+            next_retry: None,
         }
     }
 
@@ -59,6 +64,9 @@ impl Shards {
     pub fn advance(&mut self, cx: &Context<'_>) -> Vec<(ShardId, BTreeSet<MailboxId>)> {
         if cx.now.moment >= self.next_round {
             self.start_round(cx);
+        }
+        if self.next_retry.take_if(|at| *at <= cx.now.moment).is_some() {
+            self.due.append(&mut self.unfinished);
         }
         let mut due = mem::take(&mut self.due);
         due.append(&mut self.replicas.take_changed());
@@ -123,11 +131,15 @@ impl Shards {
         if mem::replace(&mut shard.declined, decline) != decline {
             self.replicas.decline_lead(id, decline);
         }
-        if cx.now.moment >= shard.next_chores {
-            // A refusal needs no handling: the chore is still due next time.
-            let expiring = self.desk(cx, id).is_some_and(|mut desk| desk.do_chores() == Ok(true));
-            if let Some(shard) = self.held.get_mut(&id).filter(|_| !expiring) {
+        if matches!(lead, Lead::Here { .. }) && shard.ledger.as_ref().is_some_and(Ledger::has_mail) {
+            let is_due = cx.now.moment >= shard.next_chores;
+            if is_due {
                 shard.next_chores = cx.now.moment + CHORES_INTERVAL_MIN;
+            }
+            // A refused proposal needs no handling but another try.
+            if !(is_due && self.desk(cx, id).is_some_and(|mut desk| desk.do_chores() == Ok(Chores::Done))) {
+                self.unfinished.insert(id);
+                self.next_retry.get_or_insert(cx.now.moment + CHORES_INTERVAL_MIN);
             }
         }
     }
@@ -231,7 +243,7 @@ impl Shards {
         if !self.due.iter().all(paused) || !self.outcomes.is_empty() {
             return now;
         }
-        self.next_round
+        self.next_retry.map_or(self.next_round, |at| at.min(self.next_round))
     }
 }
 

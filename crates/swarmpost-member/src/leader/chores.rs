@@ -6,16 +6,26 @@ use super::Desk;
 use crate::clocks::SwarmTime;
 use crate::record::Record;
 
+#[derive(PartialEq, Eq)]
+pub enum Chores {
+    /// Nothing more is due.
+    Done,
+    /// Something may still be, or it was too early to tell.
+    Unfinished,
+}
+
 impl Desk<'_> {
-    /// Proposes what is due. Returns whether mail began to expire, in which case more may be due at once.
-    pub fn do_chores(&mut self) -> Result<bool, Refusal> {
+    /// Proposes what is due.
+    pub fn do_chores(&mut self) -> Result<Chores, Refusal> {
         let calendar = self.ledger.calendar();
-        if calendar.is_empty() || self.leader.draft.last_chore > self.ledger.applied() {
-            return Ok(false);
+        if self.leader.draft.last_chore > self.ledger.applied() {
+            return Ok(Chores::Unfinished);
         }
         self.adopt_rules()?;
         let rules = self.rules();
-        let Some(time) = SwarmTime::of(self.replicas, self.now, self.shard) else { return Ok(false) };
+        let Some(time) = SwarmTime::of(self.replicas, self.now, self.shard) else {
+            return Ok(Chores::Unfinished);
+        };
         if let Some(at) = time.at_most
             && calendar.wants_stamp(&rules, at)
         {
@@ -24,9 +34,9 @@ impl Desk<'_> {
         let claimed = self.leader.draft.claimed_parts().map(|(_, parts)| parts.first_index).min();
         let through = calendar.expirable(&rules, time.at_least, self.ledger.expired(), claimed);
         if through == self.ledger.expired() {
-            return Ok(false);
+            return Ok(Chores::Done);
         }
         self.propose(&Record::Expire(through))?;
-        Ok(true)
+        Ok(Chores::Unfinished)
     }
 }

@@ -10,6 +10,7 @@ use swarmpost_base::{Moment, NodeId, Now, ShardId};
 use swarmpost_replica::{ProposeError, Replicas};
 use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply, Request};
 
+pub use self::chores::Chores;
 use self::draft::Draft;
 use crate::ledger::{Fault, Ledger};
 use crate::peer::{Outcome, Ticket};

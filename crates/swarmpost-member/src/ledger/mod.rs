@@ -159,6 +159,11 @@ impl Ledger {
         self.header.expired.main.min(self.header.expired.bulk)
     }
 
+    /// Whether anything is left to stamp or expire.
+    pub fn has_mail(&self) -> bool {
+        !self.header.calendar.is_empty()
+    }
+
     pub fn calendar(&self) -> &Calendar {
         &self.header.calendar
     }
