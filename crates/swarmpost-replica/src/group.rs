@@ -56,6 +56,8 @@ pub struct Group {
     commit_marks: [u64; 2],
     reads: read::Reads,
     departure: leave::Departure,
+    /// When a peer may next be asked for a snapshot to stand in for damaged entries.
+    snapshot_fetch_due: Moment,
     /// Set when the copy cannot go on as it is.
     pub end: Option<End>,
     /// What the owner last saw.
@@ -112,6 +114,7 @@ impl Group {
             commit_marks: [0; 2],
             reads: read::Reads::new(node.random.random()),
             departure: leave::Departure::default(),
+            snapshot_fetch_due: node.now,
             end: None,
             shown: None,
         };
@@ -143,6 +146,8 @@ impl Group {
             Body::Where(whereabouts) => self.on_where(node, from, whereabouts),
             Body::Fetch(position) => self.on_fetch(node, from, position),
             Body::Fetched { index, entry } => self.on_fetched(node, entry.at(index)),
+            Body::Compacted => self.on_compacted(node, from),
+            Body::FetchSnapshot { offset } => self.on_fetch_snapshot(node, from, offset),
             Body::Appended { term, .. }
             | Body::Rejected { term, .. }
             | Body::Following { term, .. }
@@ -151,7 +156,7 @@ impl Group {
                 self.on_reply(node, from, note.standing, term, note.body)
             }
             // The host puts snapshots together.
-            Body::SnapshotPart(_) => {}
+            Body::SnapshotPart(_) | Body::FetchedSnapshot(_) => {}
         }
     }
 
@@ -187,7 +192,8 @@ impl Group {
         let needed_from = self.first_needed_by_members().min(self.commit_marks[1] + 1);
         self.raft.mut_store().forget_before(needed_from);
         self.commit_marks = [self.commit_marks[1], self.committed()];
-        self.reads.tick(node.now) || needs_flush || self.end.is_some() || self.wants_change(node)
+        let (must_ask_read, wants_change) = (self.reads.tick(node.now), self.wants_change(node));
+        needs_flush || must_ask_read || wants_change || self.end.is_some()
     }
 
     /// `peer` has closed its connection, fallen silent or restarted.
@@ -258,7 +264,15 @@ impl Group {
         let is_away = |voter: &NodeId| !node.is_live(now, *voter) && !node.lost.contains(voter);
         let away: Vec<_> =
             self.membership.all_voters().filter(is_away).map(|voter| voter.to_string()).collect();
-        if away.is_empty() {
+        if away.is_empty()
+            && !self.has_room(node, now)
+            && self
+                .membership
+                .all_voters()
+                .any(|voter| node.is_live(now, voter) && !node.has_room(now, voter))
+        {
+            "too many voters' disks are full to elect a leader".into()
+        } else if away.is_empty() {
             "too many disks are lost or behind; if they cannot be restored, the operator must accept the loss"
                 .into()
         } else {

@@ -35,7 +35,8 @@ pub struct Replicas {
     parked: BTreeMap<GroupId, lifecycle::Parked>,
     tombstones: BTreeMap<GroupId, Tombstone>,
     foundings: BTreeMap<GroupId, (Vec<NodeId>, Bytes)>,
-    arriving: BTreeMap<GroupId, vacancy::Arriving>,
+    /// By sender too, since two members' snapshots of one index need not be the same bytes.
+    arriving: BTreeMap<(GroupId, NodeId), vacancy::Arriving>,
     /// What this node calls itself in groups of which it has no copy.
     empty_nonce: u64,
     plans: BTreeMap<GroupId, Plan>,
@@ -230,6 +231,7 @@ impl Replicas {
             let id = note.group;
             match (self.groups.get_mut(&id), note.body) {
                 (_, Body::SnapshotPart(part)) => self.receive_snapshot_part(from, id, part),
+                (_, Body::FetchedSnapshot(part)) => self.receive_fetched_snapshot(from, id, part),
                 (Some(group), body) => {
                     group.receive(&mut self.node, from, wire::Note { body, ..note });
                     self.touch(id);

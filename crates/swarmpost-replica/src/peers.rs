@@ -26,6 +26,8 @@ pub struct Peers {
     due: Moment,
     pub stopping: bool,
     pub disk_full: bool,
+    /// When peers were first told that the disk is full.
+    full_since: Option<Moment>,
 }
 
 #[derive(Default)]
@@ -58,7 +60,14 @@ pub enum Arrival {
 
 impl Peers {
     pub fn new(boot: u64) -> Self {
-        Self { boot, peers: BTreeMap::new(), due: Moment(u64::MAX), stopping: false, disk_full: false }
+        Self {
+            boot,
+            peers: BTreeMap::new(),
+            due: Moment(u64::MAX),
+            stopping: false,
+            disk_full: false,
+            full_since: None,
+        }
     }
 
     pub fn heard(&mut self, now: Moment, from: NodeId, header: Header) -> Arrival {
@@ -109,6 +118,10 @@ impl Peers {
             }
         }
         silent
+    }
+
+    pub fn full_since(&self) -> Option<Moment> {
+        self.full_since
     }
 
     pub fn due(&self) -> Moment {
@@ -165,6 +178,10 @@ impl Peers {
     /// Sends each peer its notes for all groups together, and returns the number of frames.
     pub fn send(&mut self, now: Now, out: &mut Vec<Action>) -> u64 {
         let before = out.len();
+        if self.disk_full != self.full_since.is_some() {
+            self.full_since = self.disk_full.then_some(now.moment);
+            self.peers.values_mut().for_each(|peer| peer.pulse_due |= peer.header.is_some());
+        }
         for (to, peer) in &mut self.peers {
             let header = Header {
                 boot: self.boot,

@@ -2,3 +2,9 @@
 
 mod basics;
 mod cluster;
+mod disks;
+mod frames;
+mod moves;
+mod random;
+mod reads;
+mod suspects;

@@ -111,6 +111,13 @@ pub enum Body {
         index: u64,
         entry: WireEntry,
     },
+    /// The sender has compacted the entry that it was asked for.
+    Compacted,
+    /// Asks for a snapshot to stand in for a damaged entry, from this offset.
+    FetchSnapshot {
+        offset: u64,
+    },
+    FetchedSnapshot(SnapshotPart),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -221,7 +228,7 @@ impl Body {
             | Self::Heartbeat(Heartbeat { term, .. })
             | Self::Canvass(Canvass { term, .. })
             | Self::Ballot(Ballot { term, .. }) => in_range(&[*term]),
-            Self::SnapshotPart(part) => {
+            Self::SnapshotPart(part) | Self::FetchedSnapshot(part) => {
                 in_range(&[part.term, part.position.index, part.position.term])
                     && part.position.term <= part.term
                     && part.membership.is_valid()
@@ -238,7 +245,7 @@ impl Body {
     pub fn size_hint(&self) -> usize {
         64 + match self {
             Self::Append(append) => append.entries.iter().map(|entry| 16 + entry.data.len()).sum(),
-            Self::SnapshotPart(part) => 256 + part.bytes.len(),
+            Self::SnapshotPart(part) | Self::FetchedSnapshot(part) => 256 + part.bytes.len(),
             Self::Fetched { entry, .. } => entry.data.len(),
             _ => 0,
         }

@@ -105,7 +105,7 @@ impl Group {
         let stage = if self.matched(id) + 1 == next { Stage::Streaming } else { Stage::Probing };
         if let Some(progress) = self.progress_mut(id) {
             // The library waits for a snapshot that no member will ever reach.
-progress.become_snapshot(u64::MAX - 1);
+            progress.become_snapshot(u64::MAX - 1);
         }
         if let Some(member) = self.member_mut(id) {
             member.copy = Some(Copying {
@@ -233,7 +233,7 @@ progress.become_snapshot(u64::MAX - 1);
         Some(bytes)
     }
 
-    fn snapshot_part(&self, offset: u64) -> SnapshotPart {
+    pub(super) fn snapshot_part(&self, offset: u64) -> SnapshotPart {
         let snapshot = self.log().snapshot();
         let start = snapshot.data.len().min(offset as usize);
         SnapshotPart {

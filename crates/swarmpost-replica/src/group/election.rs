@@ -333,8 +333,8 @@ impl Group {
     pub fn accept_loss(&mut self, node: &mut Node) {
         tracing::warn!(group = %self.id, "the operator accepts that entries may be lost");
         self.accepting_loss = true;
-// If there is a sound leader after all, its answer ends the override.
-self.ask_where(node);
+        // If there is a sound leader after all, its answer ends the override.
+        self.ask_where(node);
         self.advance_commit(node);
     }
 

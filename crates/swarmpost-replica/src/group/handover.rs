@@ -6,7 +6,8 @@ use swarmpost_base::{Moment, NodeId};
 
 use super::Group;
 use crate::node::Node;
-use crate::rule::Standing;
+use crate::peers::TICK;
+use crate::rule::{self, Standing};
 use crate::wire::Body;
 
 /// A handover that takes longer than this, and four round trips, is given up.
@@ -55,10 +56,18 @@ impl Group {
     pub(super) fn choose_heir(&self, node: &Node) -> Option<NodeId> {
         let leadership = self.leadership.as_ref()?;
         let must_go = node.peers.stopping || !self.membership.voters.contains(&self.me);
-        let should_go = must_go || node.peers.disk_full || self.declines_lead(node);
+        // Disks often fill together, so the others are first given a tick to say so.
+        let is_full =
+            node.peers.full_since().is_some_and(|since| node.now - since > TICK + self.round_trip(node));
+        let should_go = must_go || is_full || self.declines_lead(node);
         let is_outranked = self.plan.preferred.is_some_and(|preferred| preferred != self.me);
         let may_try = leadership.handover.is_none() && node.now >= leadership.next_handover_at;
-        if !(should_go || is_outranked) || !may_try || !self.is_sound(node, &self.membership) {
+        // A voter with a full disk cannot record a vote. Without enough that can, leaving would end reads as well.
+        let can_elect = || rule::is_majority(&self.membership, |voter| node.has_room(node.now, voter));
+        if !(must_go || ((should_go || is_outranked) && can_elect()))
+            || !may_try
+            || !self.is_sound(node, &self.membership)
+        {
             return None;
         }
         let is_willing = |id: NodeId| {

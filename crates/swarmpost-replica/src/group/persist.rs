@@ -239,6 +239,18 @@ impl Group {
         }
     }
 
+    /// Ends a search that damage has stopped short of `index`, by taking the configuration of a peer that is past it.
+    pub(super) fn skip_unscanned(&mut self, node: &mut Node, index: u64, membership: Membership) {
+        if self.disk.scanned < index {
+            self.disk.scanned = index;
+            self.disk.changes.retain(|change| change.index > membership.index);
+            if membership.index > self.disk.recorded.membership.index {
+                self.disk.record().membership = membership;
+            }
+            self.write(node);
+        }
+    }
+
     /// A committed configuration is written down now, and comes into force once that is fsynced.
     fn record_committed_changes(&mut self) {
         let committed = self.raft.raft_log.committed;
@@ -369,6 +381,9 @@ impl Group {
     }
 
     pub fn compact(&mut self, index: u64, data: Bytes) {
+        if self.disk.must_record {
+            return;
+        }
         let commit = self.recordable_commit().min(self.committed());
         let Some(term) = self.term_at(index).filter(|_| (self.log().first_index()..=commit).contains(&index))
         else {

@@ -1,15 +1,21 @@
 //! Finding damaged entries, and fetching them again from peers.
 
+use std::time::Duration;
+
 use rand::seq::IndexedRandom;
 use swarmpost_base::NodeId;
-use swarmpost_log::{Entry, Scrubbed};
+use swarmpost_log::{Entry, Scrubbed, Snapshot};
+use swarmpost_wire::peer::Channel;
 
 use super::Group;
+use crate::ReadError;
+use crate::membership::Membership;
 use crate::node::Node;
 use crate::wire::{Body, Position};
 
 /// The most entries that one group asks for at each tick.
 const FETCHES_MAX: usize = 64;
+const SNAPSHOT_FETCH_RETRY: Duration = Duration::from_secs(3);
 
 impl Group {
     pub fn scrub(&mut self, bytes_max: u64) -> Scrubbed {
@@ -31,9 +37,40 @@ impl Group {
 
     /// Any copy may answer, even a suspect: an index and a term name one entry everywhere.
     pub(super) fn on_fetch(&mut self, node: &mut Node, from: NodeId, Position { index, term }: Position) {
-        let found = self.entries(index, index, 0).ok().and_then(|mut entries| entries.pop());
-        if let Some(entry) = found.filter(|entry| entry.term == term) {
-            self.send(node, from, Body::Fetched { index, entry: entry.into() });
+        match self.entries(index, index, 0).map(|mut entries| entries.pop()) {
+            Ok(Some(entry)) if entry.term == term => {
+                self.send(node, from, Body::Fetched { index, entry: entry.into() })
+            }
+            Err(ReadError::Compacted) => self.send(node, from, Body::Compacted),
+            _ => {}
+        }
+    }
+
+    pub(super) fn on_compacted(&mut self, node: &mut Node, from: NodeId) {
+        if node.now >= self.snapshot_fetch_due && !self.log().damaged().is_empty() {
+            self.fetch_snapshot(node, from, 0);
+        }
+    }
+
+    pub fn fetch_snapshot(&mut self, node: &mut Node, from: NodeId, offset: u64) {
+        self.snapshot_fetch_due = node.now + SNAPSHOT_FETCH_RETRY;
+        self.send(node, from, Body::FetchSnapshot { offset });
+    }
+
+    pub(super) fn on_fetch_snapshot(&mut self, node: &mut Node, from: NodeId, offset: u64) {
+        self.send_on(node, from, Channel::Copy, Body::FetchedSnapshot(self.snapshot_part(offset)));
+    }
+
+    /// Compacts the log as far as a peer has, since a damaged entry that all peers have compacted can never be fetched.
+    pub fn on_fetched_snapshot(&mut self, node: &mut Node, snapshot: Snapshot, membership: Membership) {
+        self.learn_commit(Position { index: snapshot.index, term: snapshot.term });
+        let covers_damage = self.log().damaged().first().is_some_and(|index| *index <= snapshot.index);
+        if covers_damage
+            && snapshot.index <= self.committed()
+            && self.term_at(snapshot.index) == Some(snapshot.term)
+        {
+            self.skip_unscanned(node, snapshot.index, membership);
+            self.compact(snapshot.index, snapshot.data);
         }
     }
 

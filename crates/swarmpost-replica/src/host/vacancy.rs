@@ -18,8 +18,7 @@ const ARRIVAL_MAX: Duration = Duration::from_secs(30);
 
 /// The first parts of a snapshot.
 pub struct Arriving {
-    /// Two members' snapshots of one index need not be the same bytes.
-    source: (NodeId, Position),
+    position: Position,
     bytes: Vec<u8>,
     extended_at: Moment,
 }
@@ -67,9 +66,8 @@ impl Replicas {
     }
 
     pub(super) fn receive_snapshot_part(&mut self, from: NodeId, id: GroupId, part: SnapshotPart) {
-        let SnapshotPart { term, position, membership, total_bytes, offset, bytes } = part;
         let is_meant_for_me =
-            membership.contains(self.node.settings.me) && !self.is_buried(id, membership.index);
+            part.membership.contains(self.node.settings.me) && !self.is_buried(id, part.membership.index);
         if let Some(parked) = self.parked.get_mut(&id) {
             if is_meant_for_me && matches!(parked.state, State::Unreadable) {
                 *parked = Parked::new(State::Undeleted);
@@ -79,35 +77,51 @@ impl Replicas {
         if !is_meant_for_me {
             return;
         }
-        let known = self.arriving.remove(&id).filter(|arriving| arriving.source == (from, position));
-        let mut data = known.map(|arriving| arriving.bytes).unwrap_or_default();
-        if offset == data.len() as u64 {
-            data.extend_from_slice(&bytes);
-        }
-        if data.len() as u64 != total_bytes {
-            let received = Body::SnapshotReceived { term, index: position.index, bytes: data.len() as u64 };
-            self.arriving
-                .insert(id, Arriving { source: (from, position), bytes: data, extended_at: self.node.now });
-            return match self.groups.get(&id) {
-                Some(group) => group.send(&mut self.node, from, received),
-                None => self.send_without_copy(from, id, received),
-            };
-        }
-        let snapshot = Snapshot { index: position.index, term: position.term, data: data.into() };
-        if !self.groups.contains_key(&id)
-            && self.create(
-                id,
-                term,
-                snapshot.clone(),
-                Recorded { membership: membership.clone(), refilling: true },
-            )
-        {
+        let snapshot = match self.put_together(from, id, &part) {
+            Ok(snapshot) => snapshot,
+            Err(bytes) => {
+                let received = Body::SnapshotReceived { term: part.term, index: part.position.index, bytes };
+                return match self.groups.get(&id) {
+                    Some(group) => group.send(&mut self.node, from, received),
+                    None => self.send_without_copy(from, id, received),
+                };
+            }
+        };
+        let recorded = Recorded { membership: part.membership.clone(), refilling: true };
+        if !self.groups.contains_key(&id) && self.create(id, part.term, snapshot.clone(), recorded) {
             self.node.totals.snapshots_installed += 1;
         }
         if let Some(group) = self.groups.get_mut(&id).filter(|group| group.end.is_none()) {
-            group.on_snapshot(&mut self.node, from, term, snapshot, membership);
+            group.on_snapshot(&mut self.node, from, part.term, snapshot, part.membership);
             self.touch(id);
         }
+    }
+
+    pub(super) fn receive_fetched_snapshot(&mut self, from: NodeId, id: GroupId, part: SnapshotPart) {
+        let snapshot = self.put_together(from, id, &part);
+        if let Some(group) = self.groups.get_mut(&id).filter(|group| group.end.is_none()) {
+            match snapshot {
+                Ok(snapshot) => group.on_fetched_snapshot(&mut self.node, snapshot, part.membership),
+                Err(offset) => group.fetch_snapshot(&mut self.node, from, offset),
+            }
+            self.touch(id);
+        }
+    }
+
+    /// The whole snapshot if `part` was its last, or else how many of its bytes are here.
+    fn put_together(&mut self, from: NodeId, id: GroupId, part: &SnapshotPart) -> Result<Snapshot, u64> {
+        let known = self.arriving.remove(&(id, from)).filter(|arriving| arriving.position == part.position);
+        let mut bytes = known.map(|arriving| arriving.bytes).unwrap_or_default();
+        if part.offset == bytes.len() as u64 {
+            bytes.extend_from_slice(&part.bytes);
+        }
+        let length = bytes.len() as u64;
+        if length == part.total_bytes {
+            return Ok(Snapshot { index: part.position.index, term: part.position.term, data: bytes.into() });
+        }
+        self.arriving
+            .insert((id, from), Arriving { position: part.position, bytes, extended_at: self.node.now });
+        Err(length)
     }
 
     pub(super) fn forget_stalled_snapshots(&mut self) {

@@ -43,10 +43,6 @@ fn slow(one_way: Duration, sync_time: Duration) -> Cluster {
     cluster
 }
 
-fn total(cluster: &Cluster, metric: &str) -> u64 {
-    cluster.running().into_iter().map(|id| cluster.metric(id, metric)).sum()
-}
-
 #[test]
 fn groups_of_every_size_elect_at_once_and_replicate() {
     for voters in [1, 3, 5, 6, 7] {
@@ -150,14 +146,14 @@ fn a_stopping_leader_hands_over_within_a_tenth_of_a_second_and_answers_all_that_
 fn far_members_and_slow_disks_keep_one_leader_and_replace_it_in_one_election() {
     for (one_way, sync_time) in [(ms(80), ms(1)), (ms(1), ms(500)), (ms(80), ms(500))] {
         let mut cluster = slow(one_way, sync_time);
-        let campaigns = total(&cluster, "campaigns_total");
+        let campaigns = cluster.total("campaigns_total");
         gap(&mut cluster, secs(15), |_, _| {});
-        assert_eq!(total(&cluster, "campaigns_total"), campaigns);
-        let won = total(&cluster, "elections_won_total") - cluster.metric(1, "elections_won_total");
+        assert_eq!(cluster.total("campaigns_total"), campaigns);
+        let won = cluster.total("elections_won_total") - cluster.metric(1, "elections_won_total");
         assert!(
             gap(&mut cluster, secs(10), |cluster, step| cluster.kill((step == 400).then_some(1))) < secs(4)
         );
-        assert_eq!(total(&cluster, "elections_won_total"), won + 1);
+        assert_eq!(cluster.total("elections_won_total"), won + 1);
     }
 }
 
@@ -210,14 +206,14 @@ fn idle_groups_fall_quiet_and_all_wake_when_their_leaders_node_is_lost() {
     cluster.run(secs(5));
     assert!(groups().all(|group| cluster.leader(group) == Some(1 + group.0 % 5)));
     let (frames, syncs, notes) =
-        (total(&cluster, "frames_sent_total"), total(&cluster, "syncs_total"), cluster.sent_notes);
+        (cluster.total("frames_sent_total"), cluster.total("syncs_total"), cluster.sent_notes);
     cluster.run(secs(20));
     assert!(
-        total(&cluster, "frames_sent_total") - frames <= 20 * 5 * 4 * 5,
+        cluster.total("frames_sent_total") - frames <= 20 * 5 * 4 * 5,
         "five frames a second for each pair"
     );
     assert!(cluster.sent_notes - notes <= 240 * 8 * 4, "one heartbeat in five seconds");
-    assert_eq!((total(&cluster, "syncs_total"), cluster.sent_bytes.get(&Channel::Copy)), (syncs, None));
+    assert_eq!((cluster.total("syncs_total"), cluster.sent_bytes.get(&Channel::Copy)), (syncs, None));
     cluster.pause(3);
     cluster.until("new leaders", secs(2), |cluster| groups().all(|group| cluster.leader(group).is_some()));
 }

@@ -1,7 +1,7 @@
 //! Nodes on a simulated network, clock and disks, with the safety checks that every test gets.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
@@ -9,9 +9,9 @@ use swarmpost_base::{Moment, NodeId, Now, Random, ShardId, WallTime, codec};
 use swarmpost_disk::MemoryDisk;
 use swarmpost_service::{Action, Event, Job, JobId};
 use swarmpost_wire::peer::{Channel, PeerFrame};
-use swarmpost_wire::report::ShardReport;
+use swarmpost_wire::report::{CopyHealth, ShardReport};
 
-use crate::wire::{self, Note};
+use crate::wire::{self, Header, Note};
 use crate::{Entry, Freshness, GroupId, Io, KIND_DATA, Lead, Plan, ProposeError, Replicas, Settings};
 
 /// The group of tests that have only one.
@@ -49,6 +49,8 @@ pub struct Cluster {
     pub acknowledged: Vec<(Moment, GroupId, u64)>,
     /// Whether each acknowledgment is checked against the disks. It cannot be once a disk has been tampered with.
     pub counts_copies: bool,
+    /// Whether committed entries are read and checked at all.
+    pub applies: bool,
     pub sent_bytes: BTreeMap<Channel, u64>,
     pub sent_notes: u64,
     voters_min: usize,
@@ -72,6 +74,7 @@ pub struct Machine {
     proposed: BTreeMap<(GroupId, u64), u64>,
     /// Counts processes, so that nothing meant for one reaches the next.
     life: u64,
+    header: Header,
     wake: Moment,
     last_job: u64,
 }
@@ -98,6 +101,7 @@ impl Cluster {
             ledger: BTreeMap::new(),
             acknowledged: Vec::new(),
             counts_copies: voters_min >= 5,
+            applies: true,
             sent_bytes: BTreeMap::new(),
             sent_notes: 0,
             voters_min,
@@ -267,6 +271,54 @@ impl Cluster {
         );
     }
 
+    /// Loses the notes that `picks`, and keeps them with their senders and receivers.
+    pub fn hold(&mut self, picks: fn(&Note) -> bool) -> Rc<RefCell<Vec<(u32, u32, Note)>>> {
+        let held = Rc::new(RefCell::new(Vec::new()));
+        let list = held.clone();
+        self.lose(move |from, to, note| {
+            list.borrow_mut().extend(picks(note).then(|| (from, to, note.clone())));
+            picks(note)
+        });
+        held
+    }
+
+    /// Delivers a note as if the sender's latest process had sent it now.
+    pub fn deliver_note(&mut self, from: u32, to: u32, note: &Note) {
+        let mut frame = Vec::new();
+        self.machines[&from].header.encode_onto(&mut frame);
+        codec::encode_onto(note, &mut frame);
+        self.deliver(from, to, frame.into());
+    }
+
+    /// Does what the directory does with a leader's report.
+    pub fn report_to_map(&mut self, group: GroupId) {
+        let Some(report) = self.leader(group).and_then(|leader| self.report(leader, group)) else { return };
+        let plan = self.plans.entry(group).or_default();
+        if report.config_index > plan.config_index {
+            (plan.config_index, plan.holders) =
+                (report.config_index, [report.voters, report.learners].concat());
+            self.publish();
+        }
+    }
+
+    /// Whether `voters` are the only members, each current and whole, and no other running node has a copy.
+    pub fn is_settled(&self, group: GroupId, voters: &[NodeId]) -> bool {
+        let is_in_place = |id: u32| match self.report(id, group) {
+            Some(report) => {
+                (report.voters == voters && report.learners.is_empty() && !report.joint)
+                    && (report.health == CopyHealth::Current && self.has_everything(id, group))
+                    && voters.contains(&NodeId(id))
+            }
+            None => !voters.contains(&NodeId(id)),
+        };
+        self.leader(group).is_some() && self.running().into_iter().all(is_in_place)
+    }
+
+    /// A metric, summed over the running nodes.
+    pub fn total(&self, metric: &str) -> u64 {
+        self.running().into_iter().map(|id| self.metric(id, metric)).sum()
+    }
+
     pub fn lead(&self, id: u32) -> Lead {
         self.node(id).lead(self.time(id), GROUP)
     }
@@ -349,16 +401,32 @@ impl Cluster {
         let start = self.now;
         while !is_done(self) {
             if self.now - start > limit {
-                let states: Vec<_> = self
-                    .running()
-                    .into_iter()
-                    .map(|id| format!("{id}: {:?}", self.node(id).reports(self.time(id))))
-                    .collect();
-                panic!("waited {limit:?} for {awaited}\n{}", states.join("\n"));
+                panic!("waited {limit:?} for {awaited}\n{}", self.describe());
             }
             self.run(ms(1).max((self.now - start) / 50));
         }
         self.now - start
+    }
+
+    fn describe(&self) -> String {
+        let mut lines = Vec::new();
+        for (id, node) in self.running().into_iter().map(|id| (id, self.node(id))) {
+            for ShardReport { shard, config_index, voters, learners, joint, health, .. } in
+                node.reports(self.time(id))
+            {
+                let indexes = [
+                    self.machines[&id].applied.get(&shard).copied(),
+                    node.committed(shard),
+                    node.last_index(shard),
+                ];
+                let (indexes, lead) =
+                    (indexes.map(Option::unwrap_or_default), node.lead(self.time(id), shard));
+                let damaged = node.log(shard).map(|log| log.damaged()).unwrap_or_default();
+                lines.push(format!("{shard} {id}: {lead:?} {indexes:?} damaged {damaged:?} {config_index} {voters:?} {learners:?} joint {joint} {health:?}"));
+            }
+        }
+        lines.sort();
+        lines.join("\n")
     }
 
     pub fn run(&mut self, time: Duration) {
@@ -398,7 +466,9 @@ impl Cluster {
 
     fn flush(&mut self, id: u32) {
         for group in self.machine(id).replicas.as_mut().unwrap().take_changed() {
-            self.apply(id, group);
+            if self.applies {
+                self.apply(id, group);
+            }
         }
         let (now, mut out) = (self.time(id), Vec::new());
         let machine = self.machine(id);
@@ -461,7 +531,10 @@ impl Cluster {
     }
 
     fn transmit(&mut self, from: u32, to: u32, channel: Channel, frame: &[u8]) {
-        let (header, notes) = wire::decode(frame).unwrap();
+        let Ok((header, notes)) = wire::decode(frame) else {
+            return assert!(!self.applies, "a node sent a bad frame");
+        };
+        self.machine(from).header = Header { is_copy: false, echo: 0, ..header };
         *self.sent_bytes.entry(channel).or_default() += frame.len() as u64;
         self.sent_notes += notes.len() as u64;
         if self.cut.contains(&(from, to)) || self.random.random_bool(self.mishap_chance) {

@@ -1,0 +1,188 @@
+//! Full, failing, slow and damaged disks cost availability at most.
+
+use swarmpost_disk::Disk;
+
+use super::cluster::{Cluster, GROUP, ms, secs};
+use crate::{Freshness, Lead, ReadError};
+
+fn fill(cluster: &mut Cluster, id: u32) {
+    let disk = &cluster.machines[&id].data;
+    disk.set_capacity(Some(disk.used_bytes()));
+}
+
+/// Flips a bit in the data of the entry at `index`.
+fn damage(cluster: &Cluster, id: u32, index: u64) {
+    let (disk, data) = (&cluster.machines[&id].data, &cluster.ledger[&(GROUP, index)].data);
+    let place = |(path, _): (String, u64)| {
+        let offset =
+            disk.shared().read(&path).unwrap()?.windows(data.len()).position(|window| window == data)?;
+        Some((path, offset as u64))
+    };
+    let (path, offset) = disk.files().into_iter().find_map(place).unwrap();
+    disk.flip_bit(&path, offset);
+}
+
+fn entry(cluster: &mut Cluster, id: u32, index: u64) -> Result<bool, ReadError> {
+    let entries = cluster.act(id, |replicas, _| replicas.entries(GROUP, index, index, 0))?;
+    Ok(entries[0] == cluster.ledger[&(GROUP, index)])
+}
+
+#[test]
+fn three_full_disks_stop_proposals_but_not_reads_and_room_brings_them_back() {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.save();
+    cluster.run(ms(10));
+    [1, 2].into_iter().for_each(|id| fill(&mut cluster, id));
+    cluster.run(secs(1));
+    assert!(cluster.leader(GROUP).is_some_and(|leader| leader > 2), "a leader with a full disk hands over");
+    cluster.save();
+    let leader = cluster.leader(GROUP).unwrap();
+    fill(&mut cluster, leader);
+    let unwritten = cluster.propose_at(leader, GROUP, 0).unwrap();
+    cluster.run(secs(10));
+    assert!(!cluster.ledger.contains_key(&(GROUP, unwritten)));
+    assert!((1..=5).all(|id| !cluster.node(id).has_room(cluster.time(id), GROUP)));
+    cluster.until("reads", secs(1), |cluster| (3..=5).all(|id| cluster.read(id, GROUP) == Freshness::Fresh));
+    cluster.machines.values().for_each(|machine| machine.data.set_capacity(None));
+    cluster.until("node 1", secs(5), |cluster| {
+        cluster.leader(GROUP) == Some(1) && cluster.node(1).has_room(cluster.time(1), GROUP)
+    });
+    cluster.save();
+}
+
+#[test]
+fn a_leader_whose_write_is_refused_lets_the_others_save_the_entry_and_hands_over() {
+    let mut cluster = Cluster::new(5, 5);
+    fill(&mut cluster, 1);
+    let index = cluster.propose_at(1, GROUP, 0).unwrap();
+    cluster
+        .until("another leader", ms(600), |cluster| cluster.leader(GROUP).is_some_and(|leader| leader != 1));
+    assert!(cluster.ledger.contains_key(&(GROUP, index)));
+}
+
+#[test]
+fn a_failed_fsync_is_never_acknowledged_and_makes_the_copy_a_suspect() {
+    for failing in [1, 3] {
+        let mut cluster = Cluster::new(5, 5);
+        cluster.kill([4, 5]);
+        cluster.machine(failing).data.fail_syncs(1);
+        let index = cluster.propose_at(1, GROUP, 0).unwrap();
+        cluster.run(ms(10));
+        assert_eq!(cluster.lead(failing), Lead::Absent);
+        cluster.kill([failing]);
+        cluster.start([failing]);
+        cluster.run(secs(10));
+        assert!(!cluster.ledger.contains_key(&(GROUP, index)) && !cluster.node(failing).is_current(GROUP));
+        cluster.start([4]);
+        cluster.save();
+        cluster.until("the barrier", secs(1), |cluster| cluster.node(failing).is_current(GROUP));
+    }
+}
+
+#[test]
+fn a_copy_whose_fsyncs_fail_for_a_while_comes_back_by_itself() {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.machine(1).data.fail_syncs(3);
+    cluster.propose_at(1, GROUP, 0).unwrap();
+    cluster.run(ms(100));
+    cluster.save();
+    cluster.until("node 1", secs(10), |cluster| cluster.leader(GROUP) == Some(1));
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_hands_over() {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.machine(1).sync_time = secs(600);
+    cluster.propose_at(1, GROUP, 0).unwrap();
+    cluster
+        .until("another leader", secs(3), |cluster| cluster.leader(GROUP).is_some_and(|leader| leader != 1));
+    cluster.save();
+}
+
+#[test]
+fn a_damaged_entry_is_never_served_and_is_fetched_again_from_a_peer() {
+    let mut cluster = Cluster::new(5, 5);
+    let index = cluster.save_many(GROUP, 100, 2048) - 50;
+    cluster.run(secs(2));
+    (1..=4).for_each(|id| damage(&cluster, id, index));
+    assert_eq!(entry(&mut cluster, 1, index), Err(ReadError::Damaged));
+    cluster.until("the repair", secs(5), |cluster| entry(cluster, 1, index) == Ok(true));
+    assert!(cluster.node(1).is_current(GROUP));
+}
+
+#[test]
+fn a_damaged_entry_that_every_peer_has_compacted_is_replaced_by_their_snapshot() {
+    let mut cluster = Cluster::new(5, 5);
+    let last = cluster.save_many(GROUP, 100, 2048);
+    cluster.run(secs(2));
+    let state = bytes::Bytes::from(vec![7; 2_500_000]);
+    (2..=5).for_each(|id| cluster.act(id, |replicas, _| replicas.compact(GROUP, last - 10, state.clone())));
+    damage(&cluster, 1, last - 50);
+    cluster
+        .until("the snapshot", secs(1), |cluster| entry(cluster, 1, last - 50) == Err(ReadError::Compacted));
+    assert_eq!(cluster.node(1).snapshot(GROUP).unwrap().data, state);
+    assert_eq!(entry(&mut cluster, 1, last), Ok(true));
+}
+
+#[test]
+fn a_leader_among_three_full_disks_stays_so_that_reads_go_on() {
+    let mut cluster = Cluster::new(5, 5);
+    (1..=3).for_each(|id| fill(&mut cluster, id));
+    cluster.run(secs(10));
+    cluster.until("reads", secs(1), |cluster| (1..=5).all(|id| cluster.read(id, GROUP) == Freshness::Fresh));
+}
+
+#[test]
+fn the_scrub_repairs_damage_before_a_reader_meets_it() {
+    let mut cluster = Cluster::new(5, 5);
+    let index = cluster.save_many(GROUP, 1000, 2048) - 50;
+    cluster.run(secs(2));
+    damage(&cluster, 3, index);
+    cluster.until("the repair", secs(15), |cluster| cluster.metric(3, "entries_repaired_total") == 1);
+    assert_eq!(entry(&mut cluster, 3, index), Ok(true));
+}
+
+#[test]
+fn a_leader_repairs_its_own_damage_to_finish_a_copy() {
+    let mut cluster = Cluster::new(5, 6);
+    let index = cluster.save_many(GROUP, 100, 2048) - 50;
+    cluster.run(secs(2));
+    damage(&cluster, 1, index);
+    cluster.plan(GROUP, 1..=6, Some(1));
+    cluster.until("the copy", secs(3), |cluster| cluster.has_everything(6, GROUP));
+}
+
+#[test]
+fn damage_that_cuts_an_acknowledged_tail_removes_the_watermark() {
+    let mut cluster = Cluster::new(5, 5);
+    let index = cluster.save();
+    cluster.run(ms(10));
+    cluster.kill([2]);
+    damage(&cluster, 2, index);
+    cluster.isolate(&[2]);
+    cluster.start([2]);
+    cluster.run(ms(10));
+    assert!(cluster.node(2).last_index(GROUP) < Some(index) && !cluster.node(2).is_current(GROUP));
+    cluster.heal();
+    cluster.until("node 2", secs(2), |cluster| {
+        entry(cluster, 2, index) == Ok(true) && cluster.node(2).is_current(GROUP)
+    });
+}
+
+#[test]
+fn an_unreadable_log_is_kept_until_a_leader_offers_a_new_one() {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.save();
+    cluster.power_off([2]);
+    let base = cluster.machines[&2].data.open("groups/0/base").unwrap();
+    base.write_at(&vec![0xff; base.size().unwrap() as usize], 0).unwrap();
+    let files = cluster.machines[&2].data.files();
+    cluster.isolate(&[2]);
+    cluster.start([2]);
+    cluster.run(secs(5));
+    assert_eq!((cluster.lead(2), cluster.machines[&2].data.files()), (Lead::Absent, files));
+    cluster.heal();
+    cluster.until("node 2", secs(6), |cluster| {
+        cluster.has_everything(2, GROUP) && cluster.node(2).is_current(GROUP)
+    });
+}
