@@ -29,6 +29,7 @@ impl World {
     /// Asks the process to stop. It exits once it has handed its work over.
     pub fn stop(&mut self, node: NodeId) {
         self.note(format_args!("stop {node}"));
+        self.process(node).into_iter().for_each(|process| process.restarts = false);
         self.deliver(node, Event::Stop, None);
     }
 

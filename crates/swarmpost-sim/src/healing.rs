@@ -36,6 +36,8 @@ impl World {
             (node.extra_disk_delay, node.clock_error_ms) = (Duration::ZERO, 0);
             self.set_paused(id, false);
             self.start(id);
+            // It may have been asked to stop, and not be done yet.
+            self.process(id).into_iter().for_each(|process| process.restarts = true);
         }
     }
 
@@ -43,8 +45,6 @@ impl World {
     pub fn settle(&mut self) {
         let deadline = self.elapsed + HEALING_TIME_MAX;
         while self.failure.is_none() {
-            // One that was asked to stop may have only just done so.
-            self.all_nodes().into_iter().for_each(|node| self.start(node));
             let verdict =
                 self.check_copies().and_then(|()| self.check_status()).and_then(|()| self.check_copies());
             match verdict {

@@ -56,6 +56,8 @@ pub(crate) struct Process {
     next_step: Option<Duration>,
     idle_steps: u32,
     pub paused: bool,
+    /// Whether it is started again as soon as it has stopped.
+    pub restarts: bool,
     pub jobs: BTreeMap<JobId, Job>,
     pub peers: Option<Arc<Peers>>,
     pub connections: BTreeMap<NodeId, Connection>,
@@ -174,6 +176,7 @@ impl World {
                     next_step: None,
                     idle_steps: 0,
                     paused: false,
+                    restarts: false,
                     jobs: BTreeMap::new(),
                     peers: None,
                     connections: BTreeMap::new(),
@@ -344,8 +347,10 @@ impl World {
 
     fn exit(&mut self, id: NodeId, exit: Exit) {
         self.note(format_args!("{id} exits: {exit:?}"));
+        let restarts = self.process(id).is_some_and(|process| process.restarts);
         self.end_process(id, true);
         match exit {
+            Exit::Stopped if restarts => self.start(id),
             Exit::Stopped => {}
             Exit::Retired => self.node_mut(id).gone = true,
             Exit::Failed(_) if self.node(id).disk_may_fail => self.after(RESTART_DELAY, move |world| {

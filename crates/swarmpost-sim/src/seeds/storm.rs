@@ -154,7 +154,6 @@ impl Storm {
         for node in self.destroyed.drain(..) {
             world.wait_for("a destroyed node to be declared lost", Duration::from_secs(60), |world| {
                 world.run(Duration::from_millis(200));
-                world.all_nodes().into_iter().for_each(|node| world.start(node));
                 let is_kept = world
                     .network
                     .roster
