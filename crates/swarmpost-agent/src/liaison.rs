@@ -78,7 +78,10 @@ impl Liaison {
         self.contacts.retain(|contact| !contacts.contains(contact));
         contacts.append(&mut self.contacts);
         (self.directory, self.contacts) = (nodes, contacts);
-        self.leader = self.leader.filter(|leader| self.directory.contains(leader));
+        if self.leader.take_if(|leader| !self.directory.contains(leader)).is_some() {
+            (self.answer_due, self.report_due) = (None, now);
+            self.adrift_since.get_or_insert(now);
+        }
         self.interval = report::report_interval(&network.roster.policy);
         self.stir(now);
     }
