@@ -55,7 +55,7 @@ groups:
 
       - alert: SwarmpostDiskFull
         expr: >-
-          swarmpost_disk_full > 0
+          swarmpost_replica_disk_full > 0
         for: 1m
         labels:
           severity: critical
@@ -65,9 +65,9 @@ groups:
 
       - alert: SwarmpostDiskFailing
         expr: >-
-          increase(swarmpost_disk_failures_total[1h]) > 0
-          or increase(swarmpost_entries_repaired_total[1h]) > 0
-          or swarmpost_damaged_entries > 0
+          increase(swarmpost_replica_disk_failures_total[1h]) > 0
+          or increase(swarmpost_replica_entries_repaired_total[1h]) > 0
+          or swarmpost_replica_damaged_entries > 0
         for: 1m
         labels:
           severity: warning

@@ -97,7 +97,8 @@ async fn tell_story(network: &mut LocalNetwork, output: Output) -> anyhow::Resul
     )?;
     bob.close().await;
 
-    output.note("5. What each hop of Alice's onion could see, and what a search of its disk and log finds:");
+    let heading = "5. What each hop of Alice's onion could see, and what a search of its disk and log finds:";
+    output.result("demo_path", &json!({ "hops": hops }), heading)?;
     show_hops(network, hops, mailbox.as_bytes(), sender.as_bytes(), output)
 }
 
