@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swarmpost_base::NodeId;
+use swarmpost_base::{NodeId, codec::encoded_len};
 use swarmpost_service::{Event, LinkAction, LinkEvent};
 use swarmpost_wire::link::{Down, Hello, LinkId, Notice, StreamId};
 
@@ -11,6 +11,8 @@ use crate::{Exchange, Worker, World, copies::Witness};
 
 /// How long either end of a dead link takes to give it up.
 const SILENCE_MAX: Duration = Duration::from_secs(20);
+/// What an acknowledgment, a hello or a cancellation takes on a slow link.
+const CONTROL_BYTES: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Links {
@@ -53,6 +55,9 @@ impl World {
             link,
             Link { owner, guard, dead_since: None, received_bytes: 0, busy_until: BTreeMap::new() },
         );
+        if let Some(worker) = self.radio_user(link) {
+            self.keep_alive(worker, link);
+        }
         self.send_up(link, LinkEvent::Opened(hello));
         link
     }
@@ -65,28 +70,56 @@ impl World {
             LinkEvent::Opened(_) | LinkEvent::Closed => None,
         };
         let is_last = matches!(event, LinkEvent::Closed);
-        self.cross(link, (true, stream), is_last, move |world, _, guard| {
+        let (worker, mut bytes) = (self.radio_user(link), CONTROL_BYTES);
+        match (worker, &event) {
+            (Some(worker), LinkEvent::Onion(stream, onion)) => {
+                let radio = self.radio(worker);
+                radio.bulk.extend(onion.bulk.then_some((link, *stream)));
+                (radio.traffic.onions, bytes) = (radio.traffic.onions + 1, encoded_len(onion));
+            }
+            (Some(worker), LinkEvent::Cancelled(stream)) => self.withdraw(worker, link, true, *stream),
+            _ => {}
+        }
+        self.cross(link, (true, stream), bytes, is_last, move |world, _, guard| {
             if is_last {
                 world.links.open.remove(&link);
             }
             if let LinkEvent::Onion(stream, _) = event
                 && world.is_awake(guard)
             {
-                world.cross(link, (false, Some(stream)), false, move |world, owner, _| {
+                world.cross(link, (false, Some(stream)), CONTROL_BYTES, false, move |world, owner, _| {
                     world.reach_owner(owner, link, Arrival::Delivered(stream), None);
                 });
             }
-            world.deliver(guard, Event::Link(link, event), None);
+            let is_kept = match (worker, &event) {
+                (Some(worker), LinkEvent::Onion(_, onion)) => {
+                    world.radio(worker).keeps_onion.as_mut().is_none_or(|keeps| keeps(guard, onion))
+                }
+                (Some(worker), LinkEvent::Cancelled(stream)) => {
+                    world.withdraw(worker, link, false, *stream);
+                    true
+                }
+                _ => true,
+            };
+            if is_kept {
+                world.deliver(guard, Event::Link(link, event), None);
+            }
         });
     }
 
     pub(crate) fn guard_acts(&mut self, link: LinkId, action: LinkAction, witness: Option<Witness>) {
         match action {
-            LinkAction::Notice(notice) => self.cross(link, (false, None), false, move |world, owner, _| {
-                world.reach_owner(owner, link, Arrival::Notice(notice), None);
-            }),
-            LinkAction::Down(stream, frame) => {
-                self.cross(link, (false, Some(stream)), false, move |world, owner, guard| {
+            LinkAction::Notice(notice) => {
+                self.cross(link, (false, None), encoded_len(&notice), false, move |world, owner, _| {
+                    world.reach_owner(owner, link, Arrival::Notice(notice), None);
+                })
+            }
+            LinkAction::Down(stream, frame) => self.cross(
+                link,
+                (false, Some(stream)),
+                encoded_len(&frame),
+                false,
+                move |world, owner, guard| {
                     if let Down::Reply { sealed, .. } = &frame {
                         world
                             .links
@@ -100,11 +133,10 @@ impl World {
                         );
                     }
                     world.reach_owner(owner, link, Arrival::Down(stream, frame), witness);
-                })
-            }
-            LinkAction::Close => {
-                self.cross(link, (false, None), false, move |world, _, _| world.break_link(link))
-            }
+                },
+            ),
+            LinkAction::Close => self
+                .cross(link, (false, None), CONTROL_BYTES, false, move |world, _, _| world.break_link(link)),
         }
     }
 
@@ -141,6 +173,18 @@ impl World {
         Some((link.dead_since.map_or(Duration::ZERO, |since| self.elapsed - since), link.received_bytes))
     }
 
+    /// The far end of a link that can still carry frames.
+    pub(crate) fn guard_of(&self, link: LinkId) -> Option<NodeId> {
+        self.links.open.get(&link).filter(|link| link.dead_since.is_none()).map(|link| link.guard)
+    }
+
+    fn radio_user(&self, link: LinkId) -> Option<Worker> {
+        match self.links.open.get(&link)?.owner {
+            Owner::Worker(worker) if self.devices[worker.0].radio.is_some() => Some(worker),
+            _ => None,
+        }
+    }
+
     pub(crate) fn open_links(&self) -> Vec<LinkId> {
         self.links.open.keys().copied().collect()
     }
@@ -149,9 +193,18 @@ impl World {
         &mut self,
         id: LinkId,
         lane: (bool, Option<StreamId>),
+        bytes: usize,
         is_last: bool,
         arrive: impl FnOnce(&mut Self, Owner, NodeId) + 'static,
     ) {
+        let arrive = move |world: &mut Self| {
+            if let Some(&Link { owner, guard, dead_since: None, .. }) = world.links.open.get(&id) {
+                arrive(world, owner, guard);
+            }
+        };
+        if let Some(worker) = self.radio_user(id) {
+            return self.radio_send(worker, id, lane, bytes, Box::new(arrive));
+        }
         let (now, delay) = (self.elapsed, self.draw(self.layout.link_delay.clone()));
         let Some(link) = self.links.open.get_mut(&id) else { return };
         // Nothing overtakes the hello, and a clean close overtakes nothing.
@@ -160,11 +213,7 @@ impl World {
         let arrival = before.map(|(_, until)| *until).fold(now + delay, Duration::max);
         link.busy_until.retain(|_, until| *until >= now);
         link.busy_until.insert(lane, arrival);
-        self.after(arrival - now, move |world| {
-            if let Some(&Link { owner, guard, dead_since: None, .. }) = world.links.open.get(&id) {
-                arrive(world, owner, guard);
-            }
-        });
+        self.after(arrival - now, arrive);
     }
 
     fn reach_owner(&mut self, owner: Owner, link: LinkId, arrival: Arrival, witness: Option<Witness>) {

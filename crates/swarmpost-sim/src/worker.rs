@@ -11,7 +11,7 @@ use swarmpost_map::Pass;
 use swarmpost_wire::link::LinkId;
 
 use crate::ledger::{Reading, Verdict};
-use crate::{World, copies::Witness};
+use crate::{World, copies::Witness, radio::Radio};
 
 const STEP_DELAY: Duration = Duration::from_micros(30);
 
@@ -28,6 +28,10 @@ pub(crate) struct Device {
     /// For each of the engine's links, the world's name for it once the handshake is done.
     pub links: BTreeMap<LinkId, Option<LinkId>>,
     pub crashes: u64,
+    /// Without one, the link is quick and loses nothing.
+    pub radio: Option<Radio>,
+    /// What its wall clock is ahead of 1970 by when the world begins.
+    clock: Duration,
     events: Vec<Event>,
     letters: BTreeMap<MessageId, Letter>,
     delivered: BTreeSet<MessageId>,
@@ -62,6 +66,8 @@ impl World {
             next_step: None,
             links: BTreeMap::new(),
             crashes: 0,
+            radio: None,
+            clock: Duration::ZERO,
             events: Vec::new(),
             letters: BTreeMap::new(),
             delivered: BTreeSet::new(),
@@ -78,7 +84,7 @@ impl World {
 
     /// Lends the worker's engine, with its clocks, and then lets it act. No time passes.
     pub fn with_engine<T>(&mut self, worker: Worker, act: impl FnOnce(&mut Engine, Now) -> T) -> T {
-        let now = Now { moment: Moment(0) + self.time(), wall: self.wall() };
+        let now = self.device_now(worker);
         self.schedule_worker(worker, STEP_DELAY);
         act(self.devices[worker.0].engine.as_mut().expect("a crash ends with a new engine"), now)
     }
@@ -125,6 +131,11 @@ impl World {
     pub fn set_receive(&mut self, worker: Worker, receive: Receive) {
         self.devices[worker.0].receive = receive;
         self.with_engine(worker, |engine, _| engine.set_receive(receive));
+    }
+
+    /// Sets the device's wall clock. Until then it says 1970, which must make no difference.
+    pub fn set_device_clock(&mut self, worker: Worker, wall: WallTime) {
+        self.devices[worker.0].clock = (wall - WallTime(0)).saturating_sub(self.time());
     }
 
     /// Kills the worker's process, and starts another on what it had committed.
@@ -184,6 +195,13 @@ impl World {
         }
     }
 
+    fn device_now(&self, worker: Worker) -> Now {
+        Now {
+            moment: Moment(0) + self.time(),
+            wall: WallTime(0) + self.devices[worker.0].clock + self.time(),
+        }
+    }
+
     fn may_have_expired(&self, letter: &Letter) -> bool {
         letter.queued + self.ledger.retention <= self.time()
     }
@@ -200,8 +218,7 @@ impl World {
     fn step_worker(&mut self, worker: Worker, witness: Option<Witness>) {
         let _span = tracing::info_span!("at", s = self.elapsed.as_secs_f64(), ?worker).entered();
         let (mut outputs, statuses) = (Vec::new(), self.link_statuses(worker));
-        // Its wall clock says 1970, which must make no difference.
-        let now = Now { moment: Moment(0) + self.time(), wall: WallTime(0) + self.time() };
+        let now = self.device_now(worker);
         let device = &mut self.devices[worker.0];
         let Some(engine) = &mut device.engine else { return };
         statuses.into_iter().for_each(|(link, status)| engine.handle(now.moment, link, status));

@@ -14,9 +14,9 @@ impl World {
     pub(crate) fn worker_acts(&mut self, worker: Worker, output: Output) {
         let links = &mut self.devices[worker.0].links;
         let (open, event) = match output {
-            Output::Dial { link, guard, hello, .. } => {
+            Output::Dial { link, guard, hello, persist } => {
                 links.insert(link, None);
-                return self.dial_guard(worker, link, self.node_at(guard), hello);
+                return self.dial_guard(worker, link, self.node_at(guard), hello, persist);
             }
             Output::Open { link, stream, onion } => {
                 (links.get(&link).copied(), LinkEvent::Onion(stream, onion))
@@ -33,10 +33,11 @@ impl World {
     /// What the transport would say of each of the worker's links.
     pub(crate) fn link_statuses(&self, worker: Worker) -> Vec<(LinkId, Input)> {
         let status = |(own, link): (&LinkId, &Option<LinkId>)| {
-            let (silent_for, received_bytes) = self.link_health((*link)?)?;
+            let (silent_for, received_bytes) =
+                self.radio_health(worker, (*link)?).or(self.link_health((*link)?))?;
             Some((
                 *own,
-                Input::Status { rtt: self.link_round_trip(), silent_for, received_bytes, tcp: false },
+                Input::Status { rtt: self.link_round_trip(worker), silent_for, received_bytes, tcp: false },
             ))
         };
         self.devices[worker.0].links.iter().filter_map(status).collect()
@@ -62,20 +63,27 @@ impl World {
         self.tell_worker(worker, own, input, witness);
     }
 
-    fn link_round_trip(&self) -> Duration {
-        self.layout.link_delay.start + self.layout.link_delay.end
+    fn link_round_trip(&self, worker: Worker) -> Duration {
+        let plain = self.layout.link_delay.start + self.layout.link_delay.end;
+        self.devices[worker.0].radio.as_ref().map_or(plain, |radio| radio.profile.rtt)
     }
 
-    fn dial_guard(&mut self, worker: Worker, own: LinkId, guard: NodeId, hello: Hello) {
-        let (rtt, crashes) = (self.link_round_trip(), self.devices[worker.0].crashes);
-        self.after(if self.is_awake(guard) { rtt } else { CONNECT_WAIT }, move |world| {
+    fn dial_guard(&mut self, worker: Worker, own: LinkId, guard: NodeId, hello: Hello, persist: bool) {
+        let (rtt, crashes) = (self.link_round_trip(worker), self.devices[worker.0].crashes);
+        let done = move |world: &mut Self, connected: bool| {
             let device = &world.devices[worker.0];
             if device.crashes != crashes || !device.links.contains_key(&own) {
                 return;
             }
-            let link = world.is_awake(guard).then(|| world.open_link(Owner::Worker(worker), guard, hello));
+            let link = (connected && world.is_awake(guard))
+                .then(|| world.open_link(Owner::Worker(worker), guard, hello));
             world.devices[worker.0].links.insert(own, link);
             world.tell_worker(worker, own, link.map_or(Input::Closed, |_| Input::Up { rtt }), None);
-        });
+        };
+        match self.devices[worker.0].radio {
+            Some(_) => self.radio_dial(worker, guard, persist, done),
+            None => self
+                .after(if self.is_awake(guard) { rtt } else { CONNECT_WAIT }, move |world| done(world, true)),
+        }
     }
 }

@@ -1,0 +1,283 @@
+//! A worker's slow and lossy link, packet by packet, for tests that are about the link.
+//!
+//! All of a worker's connections share it, in the real transport's order of streams. A lost packet takes its time on
+//! the link again, and delays its frame by a round trip. There is no congestion control.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::RngExt;
+use swarmpost_base::NodeId;
+use swarmpost_wire::link::{LinkId, Onion, StreamId};
+
+use crate::{Worker, World};
+
+const PACKET_BYTES: usize = 1360;
+const HEADER_BYTES: usize = 60;
+/// Frames up to this size go before all others.
+const SMALL_BYTES: usize = 2048;
+const KEEP_ALIVE: Duration = Duration::from_secs(25);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// When a handshake's first packet is sent, in seconds. It is given up at the last.
+const HANDSHAKE_TRIES: [u64; 6] = [0, 1, 3, 7, 15, 30];
+const HANDSHAKE_PACKETS: i32 = 4;
+/// The real dialler's: three by QUIC and one by TCP.
+const PERSISTENT_DIAL_ATTEMPTS: u32 = 4;
+
+/// The nature of a link.
+#[derive(Clone, Copy, Debug)]
+pub struct Profile {
+    /// The round trip.
+    pub rtt: Duration,
+    /// The rate toward the guard.
+    pub up_kbit: u32,
+    /// The rate toward the worker.
+    pub down_kbit: u32,
+    /// The share of packets lost each way.
+    pub loss: f64,
+}
+
+impl Profile {
+    /// A good cellular link.
+    pub const MOBILE: Self =
+        Self { rtt: Duration::from_millis(120), up_kbit: 1000, down_kbit: 4000, loss: 0.005 };
+    /// A geostationary satellite.
+    pub const GEO: Self = Self { rtt: Duration::from_millis(650), up_kbit: 256, down_kbit: 512, loss: 0.01 };
+    /// A 2G link.
+    pub const EDGE: Self = Self { rtt: Duration::from_millis(500), up_kbit: 60, down_kbit: 120, loss: 0.03 };
+    /// The worst that is supported.
+    pub const AWFUL: Self = Self { rtt: Duration::from_millis(1500), up_kbit: 20, down_kbit: 40, loss: 0.1 };
+}
+
+/// What a worker has put on its link.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    /// Connection attempts.
+    pub attempts: u32,
+    /// Onions.
+    pub onions: u32,
+    /// Bytes toward the guard, with headers and lost packets.
+    pub up_bytes: u64,
+    /// Bytes toward the worker, likewise.
+    pub down_bytes: u64,
+}
+
+type Arrive = Box<dyn FnOnce(&mut World)>;
+type OnionFilter = Box<dyn FnMut(NodeId, &Onion) -> bool>;
+
+pub(crate) struct Radio {
+    pub profile: Profile,
+    pub traffic: Traffic,
+    pub bulk: BTreeSet<(LinkId, StreamId)>,
+    pub keeps_onion: Option<OnionFilter>,
+    is_dark: bool,
+    /// Down, then up.
+    directions: [Direction; 2],
+    /// When each link last brought a packet, and how many bytes it has brought.
+    heard: BTreeMap<LinkId, (Duration, u64)>,
+}
+
+#[derive(Default)]
+struct Direction {
+    frames: Vec<Frame>,
+    is_sending: bool,
+    /// When each stream's last frame arrives.
+    arrivals: BTreeMap<(LinkId, Option<StreamId>), Duration>,
+}
+
+struct Frame {
+    link: LinkId,
+    stream: Option<StreamId>,
+    class: u8,
+    bytes_left: usize,
+    not_before: Duration,
+    arrive: Arrive,
+}
+
+impl World {
+    /// Puts a worker that has no link open on a link of this nature, or changes the nature of the one it is on.
+    pub fn set_profile(&mut self, worker: Worker, profile: Profile) {
+        let new = || Radio {
+            profile,
+            traffic: Traffic::default(),
+            bulk: BTreeSet::new(),
+            keeps_onion: None,
+            is_dark: false,
+            directions: Default::default(),
+            heard: BTreeMap::new(),
+        };
+        self.devices[worker.0].radio.get_or_insert_with(new).profile = profile;
+    }
+
+    /// Drops all of a worker's packets, or stops doing so. Neither end is told.
+    pub fn set_dark(&mut self, worker: Worker, is_dark: bool) {
+        self.note(format_args!("{worker:?} dark: {is_dark}"));
+        self.radio(worker).is_dark = is_dark;
+    }
+
+    /// Breaks a worker's connections, and tells both ends.
+    pub fn cut_links(&mut self, worker: Worker) {
+        let links: Vec<_> = self.devices[worker.0].links.values().flatten().copied().collect();
+        links.into_iter().for_each(|link| self.break_link(link));
+    }
+
+    /// Has guards take, and then ignore, each of this worker's onions for which `keeps` is false.
+    pub fn filter_onions(&mut self, worker: Worker, keeps: impl FnMut(NodeId, &Onion) -> bool + 'static) {
+        self.radio(worker).keeps_onion = Some(Box::new(keeps));
+    }
+
+    /// What a worker has put on its link since [`World::set_profile`].
+    pub fn traffic(&mut self, worker: Worker) -> Traffic {
+        self.radio(worker).traffic
+    }
+
+    pub(crate) fn radio(&mut self, worker: Worker) -> &mut Radio {
+        self.devices[worker.0].radio.as_mut().expect("the worker has been given a profile")
+    }
+
+    /// Runs a handshake, and tells `done` whether it succeeded.
+    pub(crate) fn radio_dial(
+        &mut self,
+        worker: Worker,
+        guard: NodeId,
+        persist: bool,
+        done: impl FnOnce(&mut Self, bool) + 'static,
+    ) {
+        self.radio(worker).traffic.attempts += if persist { PERSISTENT_DIAL_ATTEMPTS } else { 1 };
+        self.try_handshake(worker, guard, 0, Box::new(done));
+    }
+
+    #[expect(clippy::type_complexity, reason = "it is one callback")]
+    fn try_handshake(
+        &mut self,
+        worker: Worker,
+        guard: NodeId,
+        number: usize,
+        done: Box<dyn FnOnce(&mut Self, bool)>,
+    ) {
+        let Some(next) = HANDSHAKE_TRIES.get(number + 1) else { return done(self, false) };
+        let Profile { rtt, loss, .. } = self.radio(worker).profile;
+        if !self.radio(worker).is_dark
+            && self.is_awake(guard)
+            && self.random.random_bool((1.0 - loss).powi(HANDSHAKE_PACKETS))
+        {
+            return self.after(rtt, move |world| done(world, true));
+        }
+        let wait = Duration::from_secs(next - HANDSHAKE_TRIES[number]);
+        self.after(wait, move |world| world.try_handshake(worker, guard, number + 1, done));
+    }
+
+    /// Sends a link's keep-alives, and times it out.
+    pub(crate) fn keep_alive(&mut self, worker: Worker, link: LinkId) {
+        let (now, is_clear) = (self.elapsed, self.is_clear(worker, link));
+        let (heard_at, _) = self.radio(worker).heard.entry(link).or_insert((now, 0));
+        if is_clear {
+            *heard_at = now;
+        }
+        if now - *heard_at >= IDLE_TIMEOUT {
+            self.break_link(link);
+        } else if self.guard_of(link).is_some() {
+            self.after(KEEP_ALIVE, move |world| world.keep_alive(worker, link));
+        }
+    }
+
+    /// How long a link has been silent, and how many bytes it has brought.
+    pub(crate) fn radio_health(&self, worker: Worker, link: LinkId) -> Option<(Duration, u64)> {
+        let (heard_at, bytes) = self.devices[worker.0].radio.as_ref()?.heard.get(&link)?;
+        Some((self.elapsed - *heard_at, *bytes))
+    }
+
+    /// Queues a frame, and runs `arrive` when all of it has crossed.
+    pub(crate) fn radio_send(
+        &mut self,
+        worker: Worker,
+        link: LinkId,
+        (up, stream): (bool, Option<StreamId>),
+        bytes: usize,
+        arrive: Arrive,
+    ) {
+        let radio = self.radio(worker);
+        let class = match stream {
+            _ if bytes <= SMALL_BYTES => 0,
+            Some(stream) if radio.bulk.contains(&(link, stream)) => 3,
+            Some(_) => 1,
+            None => 2,
+        };
+        let direction = &mut radio.directions[usize::from(up)];
+        let ahead = direction.frames.iter().filter(|frame| (frame.link, frame.stream) == (link, stream));
+        let class = ahead.map(|frame| frame.class).fold(class, u8::max);
+        direction.frames.push(Frame {
+            link,
+            stream,
+            class,
+            bytes_left: bytes,
+            not_before: Duration::ZERO,
+            arrive,
+        });
+        if !std::mem::replace(&mut direction.is_sending, true) {
+            self.send_packet(worker, up);
+        }
+    }
+
+    /// Drops what is queued in one direction for a stream that has been given up.
+    pub(crate) fn withdraw(&mut self, worker: Worker, link: LinkId, up: bool, stream: StreamId) {
+        let frames = &mut self.radio(worker).directions[usize::from(up)].frames;
+        frames.retain(|frame| (frame.link, frame.stream) != (link, Some(stream)));
+    }
+
+    fn is_clear(&self, worker: Worker, link: LinkId) -> bool {
+        let is_dark = self.devices[worker.0].radio.as_ref().is_some_and(|radio| radio.is_dark);
+        !is_dark && self.guard_of(link).is_some_and(|guard| self.is_awake(guard))
+    }
+
+    fn send_packet(&mut self, worker: Worker, up: bool) {
+        let mut direction = std::mem::take(&mut self.radio(worker).directions[usize::from(up)]);
+        let (now, Profile { rtt, up_kbit, down_kbit, loss }) = (self.elapsed, self.radio(worker).profile);
+        direction.frames.retain(|frame| self.guard_of(frame.link).is_some());
+        let clear =
+            direction.frames.iter().enumerate().filter(|(_, frame)| self.is_clear(worker, frame.link));
+        let next = clear.min_by_key(|(_, frame)| (frame.class, frame.stream)).map(|(place, _)| place);
+        let mut busy_for = rtt;
+        if let Some(place) = next {
+            let frame = &mut direction.frames[place];
+            let (link, payload) = (frame.link, frame.bytes_left.min(PACKET_BYTES));
+            let bytes = (payload + HEADER_BYTES) as u64;
+            busy_for = Duration::from_micros(bytes * 8000 / u64::from(if up { up_kbit } else { down_kbit }));
+            let traffic = &mut self.radio(worker).traffic;
+            *(if up { &mut traffic.up_bytes } else { &mut traffic.down_bytes }) += bytes;
+            if self.random.random_bool(loss) {
+                frame.not_before = now + busy_for + rtt.mul_f64(1.65);
+            } else {
+                // A packet going up is heard of by its acknowledgment.
+                let (delay, brought) = if up { (rtt, 0) } else { (rtt / 2, bytes) };
+                self.after(busy_for + delay, move |world| {
+                    let now = world.elapsed;
+                    world
+                        .radio(worker)
+                        .heard
+                        .entry(link)
+                        .and_modify(|heard| *heard = (now, heard.1 + brought));
+                });
+                frame.bytes_left -= payload;
+                if frame.bytes_left == 0 {
+                    let Frame { stream, not_before, arrive, .. } = direction.frames.remove(place);
+                    direction.arrivals.retain(|_, at| *at >= now);
+                    // Nothing overtakes the hello, or an earlier frame of its own stream.
+                    let before =
+                        [(link, stream), (link, None)].map(|lane| direction.arrivals.get(&lane).copied());
+                    let at = before
+                        .into_iter()
+                        .flatten()
+                        .fold(not_before.max(now + busy_for + rtt / 2), Duration::max);
+                    direction.arrivals.insert((link, stream), at);
+                    self.after(at - now, arrive);
+                }
+            }
+        }
+        direction.is_sending = next.is_some() || !direction.frames.is_empty();
+        if direction.is_sending {
+            self.after(busy_for, move |world| world.send_packet(worker, up));
+        }
+        self.radio(worker).directions[usize::from(up)] = direction;
+    }
+}

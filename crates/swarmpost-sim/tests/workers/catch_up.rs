@@ -1,0 +1,131 @@
+//! Coming back to a backlog.
+
+use swarmpost_map::NodeRole;
+
+use super::*;
+
+/// The stored size of [`text`], with its ID.
+const TEXT_BYTES: u64 = 384 + 20;
+
+fn backlog(world: &mut World, to: Worker, texts: usize, photos: usize) -> Vec<MessageId> {
+    let from = writer(world);
+    let mut ids: Vec<_> = (0..photos).map(|_| file(world, from, to, 200_000).0).collect();
+    ids.extend((0..texts).map(|_| text(world, from, to)));
+    await_outbox(world, from, 5 * MINUTE);
+    ids
+}
+
+fn sorted(mut ids: Vec<MessageId>) -> Vec<MessageId> {
+    ids.sort();
+    ids
+}
+
+#[test]
+fn w2_a_restored_key_killed_again_and_again_gets_each_message_once_for_one_mailbox_of_bytes() {
+    let mut world = world(2, 6, 5);
+    let lost = writer(&mut world);
+    let sent = backlog(&mut world, lost, 2000, 10);
+    let restored = world.add_worker_as(world.engine(lost).store().identity().clone());
+    world.set_profile(restored, Profile::GEO);
+    let mut kills = 0;
+    while delivered(&world, restored).len() < sent.len() {
+        let life = world.random().random_range(4 * SECOND..9 * SECOND);
+        world.run(life);
+        world.crash_worker(restored);
+        kills += 1;
+        assert!(kills < 30, "no progress");
+    }
+    assert_eq!(sorted(delivered(&world, restored)), sorted(sent));
+    // Headers and lost packets take 5.5%, and each kill repeats what was in flight and half a part.
+    let share = world.traffic(restored).down_bytes as f64 / (2000 * TEXT_BYTES + 10 * 200_000) as f64;
+    assert!(kills >= 6 && share < 1.25, "{share} mailboxes in {kills} lives");
+}
+
+#[test]
+fn w8_a_long_backlog_survives_a_cut_every_minute_and_a_new_send_does_not_wait_for_it() {
+    let mut world = world(8, 6, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile::EDGE), writer(&mut world));
+    world.set_online(alice, false);
+    let sent = backlog(&mut world, alice, 10_000, 0);
+    world.set_online(alice, true);
+    // The link needs 290 s for it.
+    for _ in 0..6 {
+        world.run(30 * SECOND);
+        let id = text(&mut world, alice, bob);
+        let took = wait(&mut world, "a send", 4 * SECOND, |world| is_saved(world, alice, id));
+        world.run(30 * SECOND - took);
+        world.cut_links(alice);
+    }
+    assert_eq!(delivered(&world, alice), sent);
+    // The client holds one page at a time, so its memory does not grow with the backlog.
+    let pages = world
+        .events(alice)
+        .iter()
+        .filter_map(|event| if let Event::Page(page) = event { Some(page) } else { None });
+    let sizes: Vec<_> = pages.map(|page| page.messages.len()).collect();
+    assert!(sizes.iter().all(|&size| size < 100) && sizes.iter().sum::<usize>() == sent.len());
+}
+
+#[test]
+fn text_comes_first_and_the_link_stays_full_while_a_member_and_a_middle_die() {
+    let mut world = world(30, 8, 5);
+    let alice = worker_on(&mut world, Profile::GEO);
+    world.set_online(alice, false);
+    let sent = backlog(&mut world, alice, 500, 40);
+    let start = world.time();
+    world.set_online(alice, true);
+    wait(&mut world, "the text", 6 * SECOND, |world| delivered(world, alice).len() >= 500);
+    assert_eq!(delivered(&world, alice)[..500], sent[40..]);
+    for hop in [2, 1, 2] {
+        world.run(25 * SECOND);
+        let hops = world
+            .events(alice)
+            .iter()
+            .filter_map(|event| if let Event::Path { hops, .. } = event { Some(hops) } else { None });
+        let victim = hops.rev().nth(2).unwrap()[hop];
+        world.power_cut(victim);
+    }
+    wait(&mut world, "the photos", 2 * MINUTE, |world| delivered(world, alice).len() == sent.len());
+    let floor = (40 * 200_000 + 500 * 200) as f64 / 64_000.0 + 1.8;
+    let share = (world.time() - start).as_secs_f64() / floor;
+    assert!(share < 1.15, "{share} times the floor");
+}
+
+#[test]
+fn a_slow_download_is_never_taken_for_a_lost_one() {
+    let mut world = world(31, 6, 5);
+    let alice = worker_on(&mut world, Profile::AWFUL);
+    world.set_online(alice, false);
+    let sent = backlog(&mut world, alice, 300, 5);
+    let before = world.traffic(alice).down_bytes;
+    world.set_online(alice, true);
+    wait(&mut world, "all of it", 6 * MINUTE, |world| delivered(world, alice).len() == sent.len());
+    // Headers and lost packets take 16%.
+    let share = (world.traffic(alice).down_bytes - before) as f64 / (300 * TEXT_BYTES + 5 * 200_000) as f64;
+    assert!(share < 1.22, "{share}");
+}
+
+#[test]
+fn push_carries_on_when_the_member_that_serves_it_hangs() {
+    let mut world = world(32, 6, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+    let serving = |event: &Event| if let Event::Path { hops, .. } = event { Some(hops[2]) } else { None };
+    let member = world.events(alice).iter().rev().find_map(serving).unwrap();
+    assert!(world.nodes(NodeRole::Storage).contains(&member));
+    world.set_paused(member, true);
+    let id = text(&mut world, bob, alice);
+    wait(&mut world, "the message", 30 * SECOND, |world| delivered(world, alice) == [id]);
+}
+
+#[test]
+fn an_idle_hour_takes_few_onions_with_push_and_one_for_each_poll() {
+    let mut world = world(33, 4, 5);
+    let [pushed, polling] = [(); 2].map(|()| worker_on(&mut world, Profile { loss: 0.0, ..Profile::GEO }));
+    world.set_receive(polling, Receive::Poll(30 * SECOND));
+    let before = [pushed, polling].map(|worker| world.traffic(worker));
+    world.run(60 * MINUTE);
+    let after = [pushed, polling].map(|worker| world.traffic(worker));
+    assert!(after[0].onions - before[0].onions <= 6, "{before:?} {after:?}");
+    assert!((119..=123).contains(&(after[1].onions - before[1].onions)), "{before:?} {after:?}");
+    assert_eq!(after.map(|traffic| traffic.attempts), before.map(|traffic| traffic.attempts));
+}

@@ -1,0 +1,183 @@
+//! Sending.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use swarmpost_base::{WallTime, limits::MESSAGE_BYTES_MAX};
+use swarmpost_client::Refusal;
+use swarmpost_map::NodeRole;
+use swarmpost_wire::peer::{Back, Forward, PeerFrame};
+
+use super::*;
+
+#[test]
+fn w1_a_message_whose_first_attempt_is_lost_still_comes_before_the_next() {
+    let mut world = world(1, 6, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile::GEO), worker_on(&mut world, Profile::MOBILE));
+    let mut is_first = true;
+    world.filter_onions(alice, move |_, _| !std::mem::take(&mut is_first));
+    let first = text(&mut world, alice, bob);
+    world.run(Duration::from_millis(100));
+    let second = text(&mut world, alice, bob);
+    wait(&mut world, "both", 10 * SECOND, |world| delivered(world, bob).len() == 2);
+    assert_eq!(delivered(&world, bob), [first, second]);
+}
+
+#[test]
+fn w3_a_wrong_device_clock_changes_nothing() {
+    let (minutes, days) = (7 * 60_000, 40 * 86_400_000);
+    let run = |error_ms: i64| {
+        let mut world = world(3, 4, 5);
+        let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), worker_on(&mut world, Profile::MOBILE));
+        world.set_online(bob, false);
+        let mut sent = Vec::new();
+        for sign in [1, -1, 1] {
+            let wall = WallTime(world.wall().0.saturating_add_signed(sign * error_ms));
+            [alice, bob].into_iter().for_each(|worker| world.set_device_clock(worker, wall));
+            sent.push(text(&mut world, alice, bob));
+            await_outbox(&mut world, alice, 10 * SECOND);
+        }
+        world.leap(Duration::from_hours(13 * 24));
+        world.set_online(bob, true);
+        wait(&mut world, "all three", MINUTE, |world| delivered(world, bob).len() == 3);
+        assert_eq!(delivered(&world, bob), sent);
+    };
+    [minutes, days, -days, -i64::MAX].into_iter().for_each(run);
+}
+
+#[test]
+fn w6_mail_queued_offline_arrives_through_five_lossy_seconds_a_minute() {
+    let mut world = world(6, 6, 10);
+    let alice = worker_on(&mut world, Profile::EDGE);
+    let readers: Vec<_> = (0..5).map(|_| world.add_worker()).collect();
+    world.set_online(alice, false);
+    let sent: Vec<_> = (0..50).map(|number| text(&mut world, alice, readers[number % 5])).collect();
+    world.crash_worker(alice);
+    world.set_profile(alice, Profile { loss: 0.2, ..Profile::EDGE });
+    world.set_dark(alice, true);
+    world.set_online(alice, true);
+    for minute in 0.. {
+        if sent.iter().all(|&id| is_saved(&world, alice, id)) {
+            break;
+        }
+        assert!(minute < 20, "still not sent");
+        world.run(55 * SECOND);
+        world.set_dark(alice, false);
+        world.run(5 * SECOND);
+        world.set_dark(alice, true);
+    }
+    world.run(5 * SECOND);
+    for (number, &reader) in readers.iter().enumerate() {
+        assert_eq!(
+            delivered(&world, reader),
+            sent.iter().copied().skip(number).step_by(5).collect::<Vec<_>>()
+        );
+    }
+}
+
+#[test]
+fn w9_the_largest_attachment_gets_past_relays_that_hang_without_repeating_finished_parts() {
+    let mut world = world(9, 20, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), world.add_worker());
+    let guards = world.engine(alice).guards().to_vec();
+    let middle = world.nodes(NodeRole::Relay).into_iter().find(|relay| !guards.contains(relay)).unwrap();
+    let hung = [guards[0], middle];
+    world.filter_onions(alice, move |guard, _| !hung.contains(&guard));
+    world.filter_frames(move |_, to, frame| {
+        !(hung.contains(&to) && matches!(frame, PeerFrame::Forward(_, Forward::Open { .. })))
+    });
+
+    let (id, message) = file(&mut world, alice, bob, MESSAGE_BYTES_MAX);
+    let took = wait(&mut world, "the upload", 10 * MINUTE, |world| is_saved(world, alice, id));
+    // Headers take 4.4%, padding 6.3% and lost packets 0.5%.
+    let share = world.traffic(alice).up_bytes as f64 / MESSAGE_BYTES_MAX as f64;
+    assert!(share < 1.2 && took < 270 * SECOND, "{share} of its size in {took:?}");
+    wait(&mut world, "the download", 2 * MINUTE, |world| delivered(world, bob) == [id]);
+    let received = world.engine(bob).store().read(world.wall(), |tx| tx.content(tx.new_messages(1)?[0].row));
+    assert!(received.unwrap() == message);
+}
+
+#[test]
+fn a_large_body_is_not_sent_again_when_only_its_acknowledgment_was_lost() {
+    let mut world = world(20, 6, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile::GEO), writer(&mut world));
+    let (before, is_deaf) = (world.traffic(alice).up_bytes, Rc::new(Cell::new(true)));
+    let deaf = is_deaf.clone();
+    world.filter_frames(move |_, _, frame| {
+        !(deaf.get() && matches!(frame, PeerFrame::Back(_, Back::Reply { .. })))
+    });
+    let (id, _) = file(&mut world, alice, bob, 60_000);
+    world.run(6 * SECOND);
+    is_deaf.set(false);
+    wait(&mut world, "the send", MINUTE, |world| is_saved(world, alice, id));
+    let spent = world.traffic(alice).up_bytes - before;
+    assert!(spent < 80_000, "{spent} bytes");
+}
+
+#[test]
+fn a_slow_upload_is_never_taken_for_a_lost_one() {
+    let mut world = world(21, 6, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile::AWFUL), writer(&mut world));
+    let before = world.traffic(alice);
+    let (photo, _) = file(&mut world, alice, bob, 300_000);
+    world.run(20 * SECOND);
+    let note = text(&mut world, alice, bob);
+    wait(&mut world, "the text to overtake", 12 * SECOND, |world| is_saved(world, alice, note));
+    wait(&mut world, "the photo", 3 * MINUTE, |world| is_saved(world, alice, photo));
+    let after = world.traffic(alice);
+    assert!(
+        after.up_bytes - before.up_bytes < 390_000 && after.attempts == before.attempts,
+        "{before:?} {after:?}"
+    );
+}
+
+#[test]
+fn without_a_quorum_a_send_is_refused_and_goes_by_itself_once_there_is_one() {
+    let mut world = World::new(22, Layout::default());
+    let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+    let down = world.nodes(NodeRole::Storage)[..3].to_vec();
+    down.iter().for_each(|&node| world.kill(node));
+    world.run(10 * SECOND);
+    let (before, id) = (world.traffic(alice).onions, text(&mut world, alice, bob));
+    world.run(5 * MINUTE);
+    assert_eq!(outcomes(&world, alice, id), [State::Refused(Refusal::NoQuorum)]);
+    let onions = world.traffic(alice).onions - before;
+    assert!(onions < 120, "{onions} onions in five minutes, for the send and the subscription");
+    down.iter().for_each(|&node| world.start(node));
+    wait(&mut world, "the send", 70 * SECOND, |world| is_saved(world, alice, id));
+}
+
+#[test]
+fn a_send_in_flight_at_a_crash_is_unknown_however_often_it_is_refused_later() {
+    let mut world = World::new(23, Layout::default());
+    let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+    world.nodes(NodeRole::Storage)[..3].iter().for_each(|&node| world.kill(node));
+    world.run(10 * SECOND);
+    let id = text(&mut world, alice, bob);
+    world.run(Duration::from_millis(50));
+    world.crash_worker(alice);
+    world.run(MINUTE);
+    assert_eq!(outcomes(&world, alice, id), [State::Unknown]);
+}
+
+#[test]
+fn a_swarm_that_is_down_holds_up_no_mail_for_the_others() {
+    let mut world = world(24, 4, 10);
+    let alice = worker_on(&mut world, Profile::MOBILE);
+    let others: Vec<_> = (0..80).map(|_| writer(&mut world)).collect();
+    let map = world.network().map.clone();
+    let members =
+        |world: &World, worker| map.members(map.shard_of(&world.address(worker).mailbox())).to_vec();
+    let down: BTreeSet<_> = members(&world, others[0]).into_iter().collect();
+    down.iter().for_each(|&node| world.kill(node));
+    let (cut_off, reachable): (Vec<_>, Vec<_>) =
+        others.iter().partition(|&&other| down.contains(&members(&world, other)[0]));
+    for other in cut_off {
+        text(&mut world, alice, other);
+        file(&mut world, alice, other, 10_000);
+    }
+    world.run(20 * SECOND);
+    let ids = [text(&mut world, alice, reachable[0]), file(&mut world, alice, reachable[1], 50_000).0];
+    wait(&mut world, "both", 5 * SECOND, |world| ids.iter().all(|&id| is_saved(world, alice, id)));
+}

@@ -1,0 +1,148 @@
+//! Finding a guard, and keeping it.
+
+use std::collections::BTreeSet;
+
+use swarmpost_base::{NodeId, limits::ONION_KEY_PERIOD};
+use swarmpost_map::NodeRole;
+
+use super::*;
+
+fn guards(world: &World, worker: Worker) -> BTreeSet<NodeId> {
+    world.engine(worker).guards().iter().copied().collect()
+}
+
+fn guard(world: &World, worker: Worker) -> NodeId {
+    world.engine(worker).link().expect("it has a link").guard
+}
+
+#[test]
+fn w4_a_worker_returns_unaided_after_its_guards_half_the_fleet_and_every_onion_key_are_gone() {
+    let mut world = world(4, 8, 10);
+    let (alice, bob) = (worker_on(&mut world, Profile::GEO), writer(&mut world));
+    let kept = text(&mut world, bob, alice);
+    wait(&mut world, "a first message", 10 * SECOND, |world| delivered(world, alice) == [kept]);
+    [alice, bob].into_iter().for_each(|worker| world.set_online(worker, false));
+    let (old_guards, old_keys) = (guards(&world, alice), world.network().map.onion_keys.clone());
+
+    let other_relay = world.nodes(NodeRole::Relay).into_iter().find(|relay| !old_guards.contains(relay));
+    let storage = world.nodes(NodeRole::Storage);
+    let leaving: Vec<_> =
+        old_guards.iter().copied().chain(other_relay).chain(storage.into_iter().step_by(2)).collect();
+    for role in [[NodeRole::Relay; 4].as_slice(), &[NodeRole::Storage; 5]].concat() {
+        world.join(role);
+    }
+    world.run(MINUTE);
+    leaving.iter().for_each(|&node| world.retire(node));
+    wait(&mut world, "them to leave", 20 * MINUTE, |world| {
+        leaving.iter().all(|&node| !world.is_running(node))
+    });
+    leaving.iter().for_each(|&node| world.destroy(node));
+    for _ in 0..3 {
+        world.leap(ONION_KEY_PERIOD);
+        world.run(2 * MINUTE);
+    }
+    let map = &world.network().map;
+    assert!(
+        old_keys
+            .iter()
+            .all(|(node, old)| map.onion_key(*node).is_none_or(|new| new.serial >= old[0].serial + 2))
+    );
+
+    let id = text(&mut world, alice, bob);
+    world.set_online(alice, true);
+    wait(&mut world, "the send", 30 * SECOND, |world| is_saved(world, alice, id));
+    assert!(guards(&world, alice).is_disjoint(&old_guards));
+    assert_eq!(world.engine(alice).store().read(world.wall(), |tx| tx.new_messages(9)).unwrap()[0].id, kept);
+}
+
+#[test]
+fn w5_without_the_directory_old_workers_carry_on_and_a_new_one_starts_from_any_relay() {
+    let mut world = world(5, 6, 5);
+    let alice = worker_on(&mut world, Profile::MOBILE);
+    world.nodes(NodeRole::Directory).into_iter().for_each(|node| world.power_cut(node));
+    world.run(MINUTE);
+    let relays = world.nodes(NodeRole::Relay);
+    for &only in &relays {
+        let others: Vec<_> = relays.iter().copied().filter(|&relay| relay != only).collect();
+        others.iter().for_each(|&relay| world.set_paused(relay, true));
+        let newcomer = world.add_worker();
+        world.set_profile(newcomer, Profile::MOBILE);
+        wait(&mut world, "a map", MINUTE, |world| world.engine(newcomer).map().version() > 0);
+        others.iter().for_each(|&relay| world.set_paused(relay, false));
+        let (there, back) = (text(&mut world, newcomer, alice), text(&mut world, alice, newcomer));
+        wait(&mut world, "both", MINUTE, |world| {
+            delivered(world, alice).contains(&there) && delivered(world, newcomer) == [back]
+        });
+    }
+}
+
+#[test]
+fn w7_an_hour_without_a_link_costs_few_attempts_and_no_guard() {
+    for extra in [0, 20, 40] {
+        let mut world = world(7 + u64::from(extra), 10, 5);
+        let (alice, bob) = (worker_on(&mut world, Profile::GEO), writer(&mut world));
+        let (before, attempts) = (guards(&world, alice), world.traffic(alice).attempts);
+        world.set_dark(alice, true);
+        let id = text(&mut world, alice, bob);
+        world.run(60 * MINUTE + extra * SECOND);
+        world.set_dark(alice, false);
+        wait(&mut world, "the send", 90 * SECOND, |world| is_saved(world, alice, id));
+        world.run(MINUTE);
+        let attempts = world.traffic(alice).attempts - attempts;
+        assert!(attempts <= 100, "{attempts} attempts");
+        assert_eq!(guards(&world, alice), before);
+    }
+}
+
+#[test]
+fn w10_a_paused_guard_is_left_within_a_few_round_trips_when_a_request_is_waiting() {
+    let mut world = world(10, 6, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile::GEO), world.add_worker());
+    let (paused, before) = (guard(&world, alice), guards(&world, alice));
+    world.set_paused(paused, true);
+    let id = text(&mut world, alice, bob);
+    wait(&mut world, "the send", 8 * Profile::GEO.rtt, |world| is_saved(world, alice, id));
+    world.run(2 * MINUTE);
+    world.set_paused(paused, false);
+    world.run(10 * SECOND);
+    assert_eq!((delivered(&world, bob), guards(&world, alice)), (vec![id], before));
+}
+
+#[test]
+fn w10_a_paused_guard_is_left_within_a_minute_when_idle() {
+    let mut world = world(11, 6, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile::GEO), writer(&mut world));
+    world.run(25 * SECOND);
+    let paused = guard(&world, alice);
+    world.set_paused(paused, true);
+    let id = text(&mut world, bob, alice);
+    wait(&mut world, "the message", MINUTE, |world| delivered(world, alice) == [id]);
+    assert_ne!(guard(&world, alice), paused);
+}
+
+#[test]
+fn a_worker_whose_guards_are_all_down_takes_one_new_guard() {
+    let mut world = world(40, 10, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+    let before = guards(&world, alice);
+    before.iter().for_each(|&guard| world.power_cut(guard));
+    let id = text(&mut world, alice, bob);
+    wait(&mut world, "the send", 20 * SECOND, |world| is_saved(world, alice, id));
+    assert_eq!(guards(&world, alice).intersection(&before).count(), 2);
+}
+
+#[test]
+fn a_guard_is_never_a_middle_and_middles_are_used_evenly() {
+    let mut world = world(41, 8, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+    for _ in 0..200 {
+        text(&mut world, alice, bob);
+        await_outbox(&mut world, alice, 10 * SECOND);
+    }
+    for relay in world.nodes(NodeRole::Relay) {
+        let through = |event: &&Event| matches!(event, Event::Path { hops, .. } if hops[1] == relay);
+        let count = world.events(alice).iter().filter(through).count();
+        let expected = if guards(&world, alice).contains(&relay) { 0..1 } else { 20..60 };
+        assert!(expected.contains(&count), "{relay} was the middle {count} times");
+    }
+}
