@@ -34,6 +34,7 @@ pub(crate) struct Device {
     clock: Duration,
     events: Vec<Event>,
     letters: BTreeMap<MessageId, Letter>,
+    last_texts: BTreeMap<MailboxId, MessageId>,
     delivered: BTreeSet<MessageId>,
 }
 
@@ -70,6 +71,7 @@ impl World {
             clock: Duration::ZERO,
             events: Vec::new(),
             letters: BTreeMap::new(),
+            last_texts: BTreeMap::new(),
             delivered: BTreeSet::new(),
         });
         let worker = Worker(self.devices.len() - 1);
@@ -104,12 +106,9 @@ impl World {
         let (id, queued, mailbox) = (MessageId(self.random.random()), self.time(), to.mailbox());
         let parts = message.data.len() / PART_BYTES_MAX;
         self.ledger.attempt(mailbox, id, parts + 1, None, queued);
-        let letters = &mut self.devices[worker.0].letters;
-        let texts = letters
-            .iter()
-            .filter(|(_, letter)| letter.to == mailbox && letter.is_text && letter.queued < queued);
-        let follows = texts.max_by_key(|(_, letter)| letter.queued).map(|(id, _)| *id);
+        let Device { letters, last_texts, .. } = &mut self.devices[worker.0];
         let is_text = message.data.is_empty() && message.text.len() < 4_000;
+        let follows = if is_text { last_texts.insert(mailbox, id) } else { None };
         letters.insert(
             id,
             Letter { to: mailbox, queued, follows, is_text, was_unknown: false, is_saved: false },

@@ -205,9 +205,13 @@ impl Network {
             .count()
     }
 
-    /// Sends an onion. If there is no path for it, this counts as a failure and gives `None`.
+    /// Sends an onion. If it must wait its turn, or has no path, this sets when it is next due and gives `None`.
     pub(super) fn ask(&mut self, now: Moment, ask: Ask, retry: &mut Retry) -> Option<StreamId> {
         let (link, map) = self.links.active.as_ref().zip(self.atlas.map())?;
+        let swarm = map.placement(map.shard_of(&ask.request.mailbox)).swarm;
+        if !self.budget.admits(now, swarm, retry, &mut self.random) {
+            return None;
+        }
         let trip = Trip {
             map,
             guard: node_of(&self.atlas, link),

@@ -88,12 +88,14 @@ impl Reader {
 
     /// Whether a mailbox has been read to its end on the present link. If not, it soon will be.
     pub(super) fn freshen(&mut self, network: &Network, now: Moment, mailbox: &MailboxId) -> bool {
-        let Some(reading) = self.readings.get_mut(mailbox) else { return false };
-        let fresh = reading.finished_at(network).is_some();
-        if !fresh && reading.open.is_none() {
-            reading.wanted_since.get_or_insert(now);
+        // The word to start reading a mailbox may be waiting in any of the others.
+        let is_read = self.readings.contains_key(mailbox);
+        for (_, reading) in self.readings.iter_mut().filter(|(name, _)| !is_read || *name == mailbox) {
+            if reading.finished_at(network).is_none() && reading.open.is_none() {
+                reading.wanted_since.get_or_insert(now);
+            }
         }
-        fresh
+        self.readings.get(mailbox).is_some_and(|reading| reading.finished_at(network).is_some())
     }
 
     /// Starts afresh from the store, which may be behind what has been heard.

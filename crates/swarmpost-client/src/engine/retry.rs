@@ -1,11 +1,12 @@
 //! The one retry policy: how long to wait for an answer, and when to try again after a failure.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 use rand::RngExt;
 use swarmpost_base::limits::SWARM_MEMBERS_MAX;
-use swarmpost_base::{Moment, NodeId, Random};
+use swarmpost_base::{Moment, NodeId, Random, SwarmId};
 use swarmpost_wire::mail::Refusal;
 
 /// Failures in a row that are retried at once, while the budget lasts.
@@ -18,6 +19,8 @@ const BACKOFF_WITHOUT_BUDGET: Duration = Duration::from_secs(1);
 /// Back-off doubles up to here. Beyond, it is a quarter of the time spent failing.
 const BACKOFF_DOUBLES_TO: Duration = Duration::from_secs(3);
 const BACKOFF_MAX: Duration = Duration::from_secs(60);
+/// However much work waits for a swarm that keeps failing, it is tried only this often.
+const TROUBLED_SWARM_GAP: Duration = Duration::from_millis(500);
 /// A full mailbox or disk will not have emptied sooner.
 const FULL_WAIT: Duration = Duration::from_secs(2);
 
@@ -71,6 +74,8 @@ pub(super) struct Retry {
     silences: u32,
     first_failure_at: Moment,
     due_at: Moment,
+    /// Where the last attempt went.
+    swarm: Option<SwarmId>,
     /// Members that have failed in this round.
     tried: Vec<NodeId>,
     /// Nodes that a member named as serving the shard.
@@ -80,6 +85,15 @@ pub(super) struct Retry {
 impl Retry {
     pub(super) fn failures(&self) -> u32 {
         self.failures
+    }
+
+    /// Whether the failures are past what chance explains.
+    pub(super) fn is_persistent(&self) -> bool {
+        self.failures > QUICK_RETRIES
+    }
+
+    pub(super) fn hurry(&mut self, now: Moment) {
+        self.due_at = self.due_at.min(now);
     }
 
     pub(super) fn silences(&self) -> u32 {
@@ -113,10 +127,33 @@ impl Retry {
 #[derive(Default)]
 pub(super) struct Budget {
     debt: u32,
+    /// When each swarm that keeps failing may be tried next.
+    troubled: BTreeMap<SwarmId, Moment>,
 }
 
 impl Budget {
+    /// Whether an attempt on `swarm` may go now. If not, the work is put off. New work is never held back.
+    pub(super) fn admits(
+        &mut self,
+        now: Moment,
+        swarm: SwarmId,
+        retry: &mut Retry,
+        random: &mut Random,
+    ) -> bool {
+        retry.swarm = Some(swarm);
+        let Some(next) = self.troubled.get_mut(&swarm).filter(|_| retry.is_persistent()) else { return true };
+        if *next > now {
+            retry.due_at = *next + random.random_range(Duration::ZERO..2 * TROUBLED_SWARM_GAP);
+            return false;
+        }
+        *next = now + TROUBLED_SWARM_GAP;
+        true
+    }
+
     pub(super) fn succeed(&mut self, retry: &mut Retry) {
+        if let Some(swarm) = retry.swarm {
+            self.troubled.remove(&swarm);
+        }
         self.debt = self.debt.saturating_sub(1);
         *retry = Retry::default();
     }
@@ -143,8 +180,11 @@ impl Budget {
         }
         retry.failures += 1;
         retry.silences += u32::from(*failure == Failure::Silence);
+        if let Some(swarm) = retry.swarm.filter(|_| retry.is_persistent()) {
+            self.troubled.entry(swarm).or_insert(now);
+        }
         let in_budget = self.debt + RETRY_COST <= DEBT_MAX;
-        if least.is_zero() && retry.failures <= QUICK_RETRIES && in_budget {
+        if least.is_zero() && !retry.is_persistent() && in_budget {
             self.debt += RETRY_COST;
             retry.due_at = now;
             return;

@@ -28,8 +28,6 @@ const JOBS_MAX: usize = 4096;
 const ATTEMPTS_OPEN: usize = 2;
 /// Past this, asking whether a body was saved is cheaper than sending it again.
 const PROBE_ABOVE_BYTES: usize = 12 * 1024;
-/// Failures in a row after which trouble in finding the swarm is shown as a refusal.
-const FAILURES_TO_SHOW: u32 = 4;
 
 pub(super) struct Sender {
     jobs: BTreeMap<u64, Job>,
@@ -204,8 +202,9 @@ impl Sender {
             job.attempts.remove(0).abandon(tx, network)?;
         }
         let in_doubt = parcels.iter().filter(|parcel| parcel.tried || !job.attempts.is_empty());
-        let probe = !job.just_probed
-            && in_doubt.map(|parcel| parcel.item.body.len()).sum::<usize>() > PROBE_ABOVE_BYTES;
+        let bytes: usize = in_doubt.map(|parcel| parcel.item.body.len()).sum();
+        let worth_asking = if job.retry.is_persistent() { PROBE_ABOVE_BYTES / 4 } else { PROBE_ABOVE_BYTES };
+        let probe = !job.just_probed && bytes > worth_asking;
         let op = match probe {
             true => Op::Probe(parcels.iter().map(|parcel| parcel.item.item_id()).collect()),
             false => Op::Send(parcels.iter().map(|parcel| parcel.item.clone()).collect()),
@@ -277,6 +276,9 @@ impl Sender {
         }
         if unsaved.is_empty() {
             network.succeed(&mut job.retry);
+            // The swarm takes this mailbox's mail, so its other jobs need not sit out their back-off.
+            let mailbox = job.mailbox;
+            self.jobs.values_mut().filter(|job| job.mailbox == mailbox).for_each(|job| job.retry.hurry(now));
             return self.end_job(tx, network, id);
         }
         if !attempt.probe {
@@ -290,7 +292,7 @@ impl Sender {
         if !attempt.late {
             network.fail(now, &mut job.retry, &failure, report.hops);
         }
-        let persistent = job.retry.failures() >= FAILURES_TO_SHOW;
+        let persistent = job.retry.is_persistent();
         let mailbox = job.mailbox;
         match failure {
             Failure::Declined(Refusal::PartsMissing) => {
