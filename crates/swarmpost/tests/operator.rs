@@ -1,0 +1,327 @@
+//! The operator's commands, against real node processes.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use swarmpost_base::SigningKey;
+use swarmpost_directory::admin::{AdminError, Request};
+use swarmpost_local::{LocalNode, Operator};
+use swarmpost_map::Invite;
+use swarmpost_net::{Dialer, GuardEvent};
+use swarmpost_wire::link::{Hello, LinkId, Notice};
+use tempfile::TempDir;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_swarmpost");
+
+/// A network set up by hand, as the operator's guide describes. Node `n` has the folder and the host `hN`.
+struct Site {
+    nodes: Vec<LocalNode>,
+    folder: TempDir,
+    first_address: SocketAddr,
+}
+
+struct Ran {
+    code: i32,
+    out: String,
+    errors: String,
+}
+
+impl Site {
+    fn empty() -> Self {
+        let ip = Ipv4Addr::new(127, rand::random_range(128..255), rand::random(), rand::random_range(1..255));
+        let ip = if cfg!(target_os = "linux") { ip } else { Ipv4Addr::LOCALHOST };
+        let first_address = (ip, rand::random_range(20_000..28_000)).into();
+        Self { nodes: Vec::new(), folder: tempfile::tempdir().unwrap(), first_address }
+    }
+
+    /// The directory is n1 to n3, the relays are n4 to n7, and storage follows.
+    fn up(storage: usize) -> Self {
+        let mut site = Self::empty();
+        let cards = [site.add("directory", 3), site.add("relay", 4), site.add("storage", storage)].concat();
+        std::fs::write(site.path("cards"), cards).unwrap();
+        site.ok("network init cards --expect-nodes 12");
+        site.start_from(1);
+        site.settle();
+        site
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn run(&self, words: &str) -> Ran {
+        let output =
+            Command::new(PROGRAM).args(words.split_whitespace()).current_dir(&self.folder).output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        Ran { code: output.status.code().unwrap(), out: text(output.stdout), errors: text(output.stderr) }
+    }
+
+    #[track_caller]
+    fn ok(&self, words: &str) -> String {
+        let Ran { code, out, errors } = self.run(words);
+        assert_eq!(code, 0, "{words}: {out}{errors}");
+        out
+    }
+
+    #[track_caller]
+    fn fails(&self, words: &str, expected: i32, naming: &str) {
+        let Ran { code, out, errors } = self.run(words);
+        assert!(
+            code == expected && format!("{out}{errors}").contains(naming),
+            "{words}: exit {code}: {out}{errors}"
+        );
+    }
+
+    #[track_caller]
+    fn json(&self, words: &str) -> Vec<Value> {
+        self.ok(&format!("--json {words}")).lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    /// Repeats a command until its output has `wanted`.
+    #[track_caller]
+    fn until(&self, words: &str, wanted: &str) {
+        let start = Instant::now();
+        while let Ran { out, errors, .. } = self.run(words)
+            && !format!("{out}{errors}").contains(wanted)
+        {
+            assert!(
+                start.elapsed() < Duration::from_secs(60),
+                "{words} never said {wanted:?}: {out}{errors}"
+            );
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+
+    #[track_caller]
+    fn settle(&self) {
+        // A nearly full disk under the tests is a finding, but not this network's fault.
+        let Ran { out, errors, .. } = self.run("--json network status --wait 90s");
+        let status: Value = serde_json::from_str(&out).expect(&errors);
+        assert!(status["ready"] == true && status["settled"] == true, "{status}");
+    }
+
+    /// Runs `node init` for more nodes, and returns their cards.
+    fn add(&mut self, role: &str, count: usize) -> String {
+        let mut cards = String::new();
+        for _ in 0..count {
+            let number = self.nodes.len() + 1;
+            let address = SocketAddr::new(self.first_address.ip(), self.first_address.port() + number as u16);
+            cards += &self
+                .ok(&format!("node init --dir h{number} --role {role} --host h{number} --address {address}"));
+            self.nodes.push(LocalNode::open(&self.path(&format!("h{number}")), Path::new(PROGRAM)).unwrap());
+        }
+        cards
+    }
+
+    fn start_from(&mut self, first: usize) {
+        for number in first..=self.nodes.len() {
+            std::fs::copy(self.path("network.toml"), self.path(&format!("h{number}/network.toml"))).unwrap();
+            self.node(number).start().unwrap();
+        }
+    }
+
+    fn node(&mut self, number: usize) -> &mut LocalNode {
+        &mut self.nodes[number - 1]
+    }
+
+    #[track_caller]
+    fn wait_for_exit(&mut self, number: usize) {
+        let start = Instant::now();
+        while self.node(number).process().unwrap().is_some() {
+            assert!(start.elapsed() < Duration::from_secs(30), "n{number} is still running");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        for node in &mut self.nodes {
+            node.switch_off().ok();
+        }
+    }
+}
+
+fn block_on<T>(work: impl Future<Output = T>) -> T {
+    tokio::runtime::Runtime::new().unwrap().block_on(work)
+}
+
+/// Whether the invite's first relay lets its holder in.
+fn is_let_in(invite: &str) -> bool {
+    let Invite { relays, pass, .. } = invite.parse().unwrap();
+    block_on(async {
+        let (sender, mut events) = tokio::sync::mpsc::channel(8);
+        let _link = Dialer::default().dial(LinkId(0), relays[0], Hello { pass, map_version: 0 }, sender);
+        loop {
+            match events.recv().await.unwrap().1 {
+                GuardEvent::Notice(Notice::Welcome { .. }) => return true,
+                GuardEvent::Notice(Notice::BadPass) => return false,
+                GuardEvent::Up { .. } => {}
+                other => panic!("{other:?}"),
+            }
+        }
+    })
+}
+
+#[test]
+fn bad_input_to_network_init_is_named_and_writes_nothing() {
+    let mut site = Site::empty();
+    let cards = site.add("directory", 3);
+    std::fs::write(site.path("cut"), &cards[..cards.len() - 9]).unwrap();
+    site.fails("network init cut", 2, "card 3: the card is damaged");
+    site.fails("network init h1 h2", 2, "3 to 7 directory nodes");
+    site.fails("network init h1 h2 h3 missing", 2, "missing");
+    site.fails("network init h1 h2 h3 --retention 0s", 2, "retention");
+    site.fails("network status", 2, "does not hold a network");
+    assert!(!site.path("operator.key").exists());
+
+    site.ok(&format!("network init {}", cards.to_uppercase()));
+    let key = std::fs::read(site.path("operator.key")).unwrap();
+    site.fails("network init h1 h2 h3", 2, "already holds a network");
+    assert_eq!(std::fs::read(site.path("operator.key")).unwrap(), key);
+    site.fails("network status --timeout 1s", 5, "not answering");
+}
+
+#[test]
+fn a_network_starts_from_its_directory_and_takes_only_admitted_nodes() {
+    let mut site = Site::empty();
+    site.add("directory", 3);
+    site.ok("network init h1 h2 h3");
+    site.add("relay", 4);
+    site.add("storage", 5);
+    site.start_from(1);
+    site.until("network status", "waiting for storage nodes on 5 hosts; 0 so far");
+    site.fails("network invite", 6, "no relay");
+
+    let stranger = SigningKey::from_seed([9; 32]);
+    let mut stranger = Operator::new(stranger, Operator::open(site.folder.path()).unwrap().genesis);
+    for request in [Request::Status, Request::Network { from_version: 0 }, Request::RevokePass(1)] {
+        let answer = block_on(stranger.ask(&request));
+        assert!(matches!(answer, Err(AdminError::Refused(why)) if why.contains("operator's key")));
+    }
+
+    let admit = "network admit h4 h5 h6 h7 h8 h9 h10 h11 h12";
+    assert_eq!(site.json(admit), site.json(admit), "admitting again changes nothing");
+    site.settle();
+    assert_eq!(site.json("check")[0]["passed"], 1);
+
+    site.ok("node init --dir mixed --role storage --host h4 --address 127.0.0.1:9");
+    site.fails("network admit mixed", 3, "relay host for good");
+    assert_eq!(site.json("node list").len(), 12);
+    assert_eq!(site.json("network set --replace-after 5m")[0]["replace_after_seconds"], 300);
+    site.fails("network set --mailbox-bytes 0", 3, "above zero");
+}
+
+#[test]
+fn a_revoked_pass_shuts_out_its_invite_and_no_other() {
+    let site = Site::up(5);
+    let first = site.ok("network invite");
+    let second = site.ok("network pass rotate");
+    site.fails("network pass revoke 2", 3, "rotate it first");
+    let eventually = |invite: &str, wanted| (0..100).any(|_| is_let_in(invite) == wanted);
+    assert!(eventually(&second, true) && is_let_in(&first));
+    site.ok("network pass revoke 1");
+    assert!(eventually(&first, false) && is_let_in(&second));
+    assert_eq!(site.ok("network pass list"), "pass 2 (in new invites)\n");
+    assert_eq!(site.ok("network invite"), second);
+}
+
+#[test]
+fn a_fleet_grows_and_shrinks_and_retired_nodes_switch_themselves_off() {
+    let mut site = Site::up(5);
+    site.fails("node retire n8", 3, "admit a replacement first");
+    let cards = site.add("storage", 7) + &site.add("relay", 1);
+    site.ok(&format!("network admit {cards}"));
+    site.start_from(13);
+    site.until("network status", "in 2 swarms");
+    site.settle();
+    assert!(site.json("swarm list").iter().all(|swarm| swarm["shards"] == 12));
+    assert_eq!(site.json("check")[0]["passed"], 2);
+
+    let said = site.ok("node retire n4 n8 n9 n10 n11 --host h12");
+    assert_eq!(said.matches("may be switched off").count(), 6);
+    [4, 8, 9, 10, 11, 12].into_iter().for_each(|node| site.wait_for_exit(node));
+    site.fails("node show n8", 2, "no node n8");
+    site.fails("network admit h8", 3, "has been retired");
+    assert_eq!(site.json("check")[0]["passed"], 1);
+}
+
+#[test]
+fn status_and_ok_to_stop_follow_a_swarm_down_and_back() {
+    let mut site = Site::up(5);
+    site.ok("node ok-to-stop n8 n9");
+    site.fails("node ok-to-stop n8 n9 n10", 6, "without a majority");
+    site.fails("node ok-to-stop n1 n2", 6, "directory");
+    site.fails("node ok-to-stop n4 n5", 6, "relay");
+    site.fails("network accept-loss swarm1 --yes", 3, "no loss to accept");
+
+    [4, 8, 9].into_iter().for_each(|node| site.node(node).kill().unwrap());
+    site.until("network status", "no member to spare: swarm1");
+    site.until("node ok-to-stop n10", "do not stop n10");
+    assert!(site.ok("check").contains("relays that let no worker in: n4"));
+
+    site.node(10).kill().unwrap();
+    site.until("network status", "swarm1 refuses mail for 24 of 24 shards: no copy reported by n8, n9, n10");
+    site.fails("check --timeout 5s", 6, "swarm1: send");
+    site.until("network accept-loss swarm1", "add --yes");
+
+    [4, 8, 9, 10].into_iter().for_each(|node| site.node(node).start().unwrap());
+    site.settle();
+    assert!(site.ok("swarm show 1").contains("2 to spare"));
+}
+
+#[test]
+fn a_swarm_that_lost_power_and_one_node_serves_once_that_node_is_declared_lost() {
+    let mut site = Site::up(5);
+    site.ok("check");
+    (8..=12).for_each(|node| site.node(node).switch_off().unwrap());
+    (9..=12).for_each(|node| site.node(node).start().unwrap());
+    site.until("network status", "refuses mail for 24 of 24 shards");
+    site.ok("node declare-lost n8");
+    site.until("check", "1 of 1 swarm");
+    site.until("network status", "lost and not yet replaced: n8");
+
+    site.add("storage", 1);
+    site.ok("network admit h13");
+    site.start_from(13);
+    site.ok("node retire n8");
+    assert_eq!(site.json("node show n13")[0]["shards"], 24);
+}
+
+#[test]
+fn a_swarm_past_two_bad_disks_serves_again_only_when_the_operator_accepts_the_loss() {
+    let mut site = Site::up(5);
+    site.ok("check");
+    (8..=10).for_each(|node| site.node(node).switch_off().unwrap());
+    site.add("storage", 3);
+    site.ok("network admit h13 h14 h15");
+    site.until("node declare-lost n8 n9 n10", "Declared lost");
+    site.start_from(13);
+    site.until("network accept-loss swarm1", "in 24 shards");
+    site.fails("check --timeout 5s", 6, "swarm1: send");
+    site.ok("network accept-loss swarm1 --yes");
+    site.until("check", "1 of 1 swarm");
+}
+
+#[test]
+fn every_directory_node_is_replaced_and_the_network_file_keeps_up() {
+    let mut site = Site::up(5);
+    site.node(1).switch_off().unwrap();
+    for old in 1..=3 {
+        site.add("directory", 1);
+        let new = site.nodes.len();
+        site.ok(&format!("network admit h{new}"));
+        site.start_from(new);
+        site.until(&format!("node show n{new}"), "signs maps");
+        site.ok(&format!("node retire n{old}"));
+        site.wait_for_exit(old);
+    }
+    site.add("relay", 1);
+    site.ok("network admit h16");
+    site.start_from(16);
+    site.settle();
+    site.ok("check");
+}
