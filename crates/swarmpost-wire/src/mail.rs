@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, HEAD_BYTES_MAX, PART_BYTES_MAX, PARTS_MAX};
 use swarmpost_base::padding::padded_len;
-use swarmpost_base::{MailboxId, MessageId, NodeId, WallTime};
+use swarmpost_base::{MailboxId, MessageId, NodeId, WallTime, codec};
 
 /// One onion's request. It names one mailbox.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +146,8 @@ pub struct PartRange {
     pub first: u16,
     /// How many.
     pub count: u16,
+    /// How much of the first part the reader already has. Its body is sent from there on.
+    pub skip_bytes: u16,
 }
 
 impl PartRange {
@@ -216,6 +218,19 @@ pub enum Reply {
     Dropped,
     /// The request was not carried out, or the stream cannot go on. For a send it means certainly not stored.
     Declined(Refusal),
+}
+
+impl Reply {
+    /// If `encoded` is the start of a [`Reply::Part`] with a body: which part it is, and its body so far.
+    pub fn part_so_far(encoded: &[u8]) -> Option<(MessageId, u16, &[u8])> {
+        const PART_VARIANT: u32 = 3;
+        match codec::decode_prefix::<(u32, MessageId, u16, Option<usize>)>(encoded) {
+            Ok(((PART_VARIANT, id, index, Some(len)), rest)) => {
+                Some((id, index, &rest[..len.min(rest.len())]))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// The two outcomes besides saved.
@@ -295,4 +310,20 @@ pub enum Refusal {
     /// The recipient has never had mail, and its shard holds as many mailboxes as it may.
     #[error("the swarm takes no new mailboxes")]
     TooManyMailboxes,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_part_that_is_cut_short_gives_its_name_and_what_came() {
+        let id = MessageId([7; 16]);
+        let part = |body| codec::encode(&Reply::Part { id, index: 300, body });
+        let whole = part(Some(Bytes::from_static(b"abcdef")));
+        assert_eq!(Reply::part_so_far(&whole[..whole.len() - 2]), Some((id, 300, &b"abcd"[..])));
+        assert_eq!(Reply::part_so_far(&whole[..10]), None);
+        assert_eq!(Reply::part_so_far(&part(None)), None);
+        assert_eq!(Reply::part_so_far(&codec::encode(&Reply::Probed(vec![true; 99]))), None);
+    }
 }

@@ -199,7 +199,7 @@ impl Job {
                 Some(range) if range.id == part.id && range.first + range.count == part.index => {
                     range.count += 1
                 }
-                _ => ranges.push(PartRange { id: part.id, first: part.index, count: 1 }),
+                _ => ranges.push(PartRange { id: part.id, first: part.index, count: 1, skip_bytes: 0 }),
             }
         }
         let ask = Ask {

@@ -151,14 +151,14 @@ fn next_part(ranges: &mut VecDeque<PartRange>, source: &mut Source<'_>) -> Resul
             if item.item_id() != wanted {
                 return Err(Fault::Mismatch.into());
             }
-            Some(item.body)
+            Some(item.body.slice(item.body.len().min(range.skip_bytes.into())..))
         }
         None => match source.freshness_since_asked() {
             Freshness::Fresh => None,
             freshness => return source.await_freshness(freshness),
         },
     };
-    (range.first, range.count) = (index + 1, range.count - 1);
+    *range = PartRange { id, first: index + 1, count: range.count - 1, skip_bytes: 0 };
     ranges.pop_front_if(|range| range.count == 0);
     let part = Reply::Part { id, index, body };
     Ok(if ranges.is_empty() { Next::Last(part) } else { Next::More(part) })

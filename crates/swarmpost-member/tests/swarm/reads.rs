@@ -3,11 +3,11 @@
 use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, REPLY_FRAME_BYTES_MAX};
 use swarmpost_base::{NodeId, padding::padded_len};
 use swarmpost_service::Event;
-use swarmpost_wire::mail::{Cursor, Fetch, Item, Lane, Op, Refusal, Reply};
+use swarmpost_wire::mail::{Cursor, Fetch, Item, Lane, Op, PartRange, Refusal, Reply};
 use swarmpost_wire::peer::{CircuitId, Forward};
 
 use crate::fleet::{Fleet, MIDDLE, SECOND};
-use crate::worker::{Mail, Owner, head, pages, part, text, texts};
+use crate::worker::{Mail, Owner, head, id, pages, part, text, texts};
 
 const LEADER: NodeId = NodeId(1);
 const FOLLOWER: NodeId = NodeId(2);
@@ -59,6 +59,20 @@ fn the_bulk_lane_has_its_own_order_and_cursor() {
     let bulk = Fetch { lane: Lane::Bulk, cursor: Cursor::new(&ada.mailbox(), Lane::Bulk, 1), ..ada.fetch(0) };
     assert_eq!(fleet.pages(FOLLOWER, &ada, bulk).unwrap()[0].items, [part(1, 0)]);
     assert_eq!(fleet.pages(FOLLOWER, &ada, Fetch { lane: Lane::Main, ..bulk }), Err(Refusal::ForeignCursor));
+}
+
+#[test]
+fn a_part_resumes_where_the_link_was_cut() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    fleet.store(LEADER, &ada, &[part(1, 0), part(1, 1)]);
+    let range = |count, skip_bytes| PartRange { id: id(1), first: 0, count, skip_bytes };
+    let circuit = fleet.begin(FOLLOWER, &ada, Op::Parts(vec![range(2, 4001), range(1, u16::MAX)]));
+    let from = |index, start: usize| Reply::Part {
+        id: id(1),
+        index,
+        body: Some(part(1, index).body.slice(start..)),
+    };
+    assert_eq!(fleet.replies(circuit), [from(0, 4001), from(1, 0), from(0, 4096)]);
 }
 
 #[test]

@@ -220,8 +220,11 @@ impl Fleet {
     /// For each of a message's first `count` parts, whether it is served, and then with the right bytes.
     #[track_caller]
     pub fn has_parts(&mut self, member: NodeId, owner: &Owner, number: u32, count: u16) -> Vec<bool> {
-        let circuit =
-            self.begin(member, owner, Op::Parts(vec![PartRange { id: id(number), first: 0, count }]));
+        let circuit = self.begin(
+            member,
+            owner,
+            Op::Parts(vec![PartRange { id: id(number), first: 0, count, skip_bytes: 0 }]),
+        );
         let served = |(reply, wanted)| match reply {
             Reply::Part { id: of, index, body } if (of, index) == (id(number), wanted) => {
                 body.inspect(|body| assert_eq!(*body, part(number, index).body)).is_some()
