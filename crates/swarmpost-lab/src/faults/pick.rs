@@ -19,6 +19,9 @@ use crate::{
     scenario::{FaultAction, Target},
 };
 
+/// Places in the plan.
+type Nodes = Vec<usize>;
+
 /// How the fleet stands at the moment of a pick.
 pub struct View<'a> {
     pub network: &'a Network,
@@ -102,7 +105,7 @@ impl Ledger {
         target: Target,
         view: &View<'_>,
         random: &mut Random,
-    ) -> Result<(Vec<Vec<usize>>, Option<Vec<usize>>)> {
+    ) -> Result<(Vec<Nodes>, Option<Nodes>)> {
         let (fleet, network) = (&plan.fleet, view.network);
         let service = (0..fleet.nodes.len()).filter(|&node| fleet.nodes[node].role != NodeRole::Directory);
         let alone = |node| vec![node];

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, num::NonZero, rc::Rc, sync::Arc, thread, time::
 
 use anyhow::{Result, bail};
 use futures_util::future::try_join_all;
+use swarmpost_base::codec;
 use swarmpost_history::{Record, record::Cost};
 use swarmpost_node::files::{NETWORK_FILE, write_text};
 use tokio::{
@@ -160,7 +161,7 @@ impl Machine {
         self.feed.tell(Fact::Processes(count));
         let supervise = async |process: usize| {
             let workers = workers.iter().copied().skip(process - 1).step_by(count).collect();
-            let share = serde_json::to_vec(&Share { brief: context.brief.clone(), process, workers })?;
+            let share = codec::encode(&Share { brief: context.brief.clone(), process, workers });
             let mut child = process::own_subcommand("workers").spawn()?;
             let mut input = child.stdin.take().expect("it is piped");
             spawn_local(async move { input.write_all(&share).await });

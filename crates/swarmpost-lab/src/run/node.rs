@@ -258,7 +258,7 @@ impl Node {
         }
         let excused = status.code() == Some(EXIT_FAILED.into())
             && (self.state.borrow().may_fail || self.is_held(&Hold::DiskFull));
-        let text = format!("{name} ended by itself ({status}): {}", last_line(self.folder.log()));
+        let text = format!("{name} ended by itself ({status}): {}", last_words(self.folder.log()));
         if excused {
             self.feed.note(text);
         } else if !std::mem::replace(&mut self.state.borrow_mut().has_crashed, true) {
@@ -269,10 +269,14 @@ impl Node {
     }
 }
 
-/// The log's last words, leaving out the hint that follows a panic.
-fn last_line(log: PathBuf) -> String {
+/// The log's last line, or its last panic's place and message.
+fn last_words(log: PathBuf) -> String {
     let log = fs::read(log).unwrap_or_default();
     let log = String::from_utf8_lossy(&log);
-    let line = log.lines().rfind(|line| !line.is_empty() && !line.starts_with("note: run with"));
-    line.unwrap_or("its log is empty").chars().take(300).collect()
+    let last_run = log.rsplit(" started ").next().unwrap_or_default();
+    let words = match last_run.rsplit_once("panicked at ") {
+        Some((_, panic)) => Vec::from_iter(panic.lines().take(2)).join(" "),
+        None => last_run.lines().last().unwrap_or("its log is empty").into(),
+    };
+    words.chars().take(300).collect()
 }

@@ -8,7 +8,7 @@ mod worker;
 use std::{
     cell::RefCell,
     collections::BTreeMap,
-    io,
+    io::{self, Read},
     net::{IpAddr, Ipv4Addr},
     rc::Rc,
     sync::Arc,
@@ -18,7 +18,7 @@ use std::{
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
-use swarmpost_base::NodeId;
+use swarmpost_base::{NodeId, codec};
 use swarmpost_history::{Record, Spread, record::Lateness};
 use swarmpost_map::{Invite, WorkerMap};
 use tokio::{task::spawn_local, time::sleep};
@@ -36,7 +36,7 @@ use worker::Worker;
 const VISIBLE_SECONDS: f64 = 5.0;
 const DRAINS_AT_ONCE: usize = 64;
 
-/// What a worker process reads on its standard input.
+/// What a worker process reads on its standard input. It is not JSON, which may change a float's last bit.
 #[derive(Serialize, Deserialize)]
 pub struct Share {
     pub brief: Brief,
@@ -63,7 +63,9 @@ pub fn loopback_address(worker: usize) -> Ipv4Addr {
 
 pub async fn main() -> Result<()> {
     crate::process::die_with_parent()?;
-    let share: Share = serde_json::from_reader(io::stdin().lock())?;
+    let mut input = Vec::new();
+    io::stdin().read_to_end(&mut input)?;
+    let share: Share = codec::decode(&input)?;
     let context = Context::new(share.brief)?;
     let (feed, invite) = (Feed::start(&context, share.process), context.genesis.invite(&context.operator));
     feed.pass(Stage::Serving).await?;
