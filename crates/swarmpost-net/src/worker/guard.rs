@@ -254,17 +254,15 @@ impl Session {
                 self.wire.outbox.forget(id);
                 match self.streams.remove(&id) {
                     Some(Stream::Arriving(deframer)) => self.partial_bytes -= deframer.held_bytes(),
-                    Some(Stream::Answering(_)) => news.push(LinkEvent::Cancelled(StreamId(id))),
-                    Some(Stream::Ending) | None => {}
+                    Some(_) => news.push(LinkEvent::Cancelled(StreamId(id))),
+                    None => {}
                 }
             }
-            MuxEvent::Taken(id, bytes) if matches!(self.streams.get(&id), Some(Stream::Answering(_))) => {
-                news.push(LinkEvent::Drained(StreamId(id), bytes));
-            }
+            MuxEvent::Taken(id, bytes) => news.push(LinkEvent::Drained(StreamId(id), bytes)),
             MuxEvent::Delivered(id) if matches!(self.streams.get(&id), Some(Stream::Ending)) => {
                 self.streams.remove(&id);
             }
-            MuxEvent::Data(..) | MuxEvent::End(_) | MuxEvent::Taken(..) | MuxEvent::Delivered(_) => {}
+            MuxEvent::Data(..) | MuxEvent::End(_) | MuxEvent::Delivered(_) => {}
         }
         Ok(())
     }

@@ -14,7 +14,7 @@ use crate::next;
 
 pub const PASS: Pass = Pass([1; 16]);
 
-/// Returns the cancellations and closes that it sees.
+/// Returns the cancellations and closes that it sees, and the `Drained` that accounts for each stream's last byte.
 pub fn serve(links: WorkerLinks, mut events: mpsc::Receiver<Event>) -> mpsc::Receiver<LinkEvent> {
     let (endings, ended) = mpsc::channel(1024);
     tokio::spawn(async move {
@@ -33,19 +33,23 @@ pub fn serve(links: WorkerLinks, mut events: mpsc::Receiver<Event>) -> mpsc::Rec
                     owed.insert((link, stream), (bytes as usize, CIRCUIT_WINDOW_BYTES.into()));
                 }
                 LinkEvent::Drained(stream, bytes) => {
-                    owed.entry((link, stream)).and_modify(|(_, credit)| *credit += i64::from(bytes));
+                    let (left, credit) = owed.get_mut(&(link, stream)).unwrap();
+                    *credit += i64::from(bytes);
+                    if (*left, *credit) == (0, CIRCUIT_WINDOW_BYTES.into()) {
+                        owed.remove(&(link, stream));
+                        endings.try_send(LinkEvent::Drained(stream, bytes)).ok();
+                    }
                 }
                 ending => drop(endings.try_send(ending)),
             }
-            owed.retain(|&(link, stream), (left, credit)| {
+            for (&(link, stream), (left, credit)) in &mut owed {
                 while *left > 0 && *credit > 0 {
                     let len = REPLY_FRAME_BYTES_MAX.min(*left);
                     (*left, *credit) = (*left - len, *credit - len as i64);
                     let reply = Down::Reply { route: 0, sealed: vec![9; len].into(), last: *left == 0 };
                     links.act(link, LinkAction::Down(stream, reply));
                 }
-                *left > 0
-            });
+            }
         }
     });
     ended

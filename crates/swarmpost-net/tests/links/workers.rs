@@ -50,9 +50,9 @@ fn start(udp_allowed: bool) -> (Dialer, Contact, mpsc::Receiver<LinkEvent>) {
 }
 
 #[tokio::test]
-async fn more_onions_than_streams_are_all_answered() {
+async fn more_onions_than_streams_are_all_answered_and_every_byte_is_reported_drained() {
     for udp in [true, false] {
-        let (dialer, guard, _) = start(udp);
+        let (dialer, guard, mut endings) = start(udp);
         let mut worker = Worker::dial(&dialer, guard, PASS);
         let count = 8 * STREAMS_MAX;
         for number in 0..count {
@@ -60,6 +60,7 @@ async fn more_onions_than_streams_are_all_answered() {
         }
         for number in 0..count {
             assert_eq!(worker.answer(number).await, 1 + number * 50);
+            assert!(matches!(next(&mut endings).await, LinkEvent::Drained(..)));
         }
         assert_eq!(worker.link.status().is_tcp, !udp);
     }
@@ -78,6 +79,7 @@ async fn the_guard_hears_of_a_cancelled_stream_and_then_of_a_dropped_link() {
         let after = worker.ask(128, 2_000_000, true);
         assert_eq!(worker.answer(after).await, 2_000_000);
         assert!(matches!(next(&mut endings).await, LinkEvent::Cancelled(_)));
+        assert!(matches!(next(&mut endings).await, LinkEvent::Drained(..)));
         drop(worker);
         assert!(matches!(next(&mut endings).await, LinkEvent::Closed));
     }
