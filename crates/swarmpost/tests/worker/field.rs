@@ -1,0 +1,165 @@
+//! Life in the field: little data, lost devices, full mailboxes, and finding out what is wrong.
+
+use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
+
+use swarmpost_map::Policy;
+
+use crate::harness::*;
+
+#[test]
+fn low_data_mode_fetches_a_file_only_on_request_and_warns_before_it_expires() {
+    let world = World::with_policy(Policy { retention: Duration::from_hours(48), ..Policy::default() });
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    let (photo, data) = world.file("pump.jpg", 1_000_000);
+    bob.ok(&["low-data", "on"]);
+    alice.ok(&["send", &bob.address, "the pump", "--file", &photo, "--wait"]);
+
+    let ran = bob.run(&["--json", "fetch"]);
+    let preview = ran.lines().remove(0);
+    assert_eq!(
+        [&preview["type"], &preview["text"], &preview["file"]["state"]],
+        ["preview", "the pump", "waiting"]
+    );
+    assert!(ran.stderr.contains(r#""type":"expiring""#), "{ran:?}");
+    assert!(bob.fetch().is_empty());
+    assert!(bob.status()["bytes_received"].as_u64() < Some(100_000));
+    assert_eq!(bob.json(&["history", "--waiting"]).len(), 1);
+
+    assert!(contents(&bob.json(&["save", &preview["row"].to_string()])[0]) == data);
+    assert_eq!(bob.status()["files_waiting"], 0);
+}
+
+#[test]
+fn mail_that_expired_unread_is_counted() {
+    let world = World::with_policy(Policy { retention: Duration::from_secs(2), ..Policy::default() });
+    let alice = world.worker("alice");
+    // A fetch before the expiry would take the message, so each look is through a new recipient.
+    let mut waiting: Vec<_> = (0..12).map(|number| world.worker(&format!("bob{number}"))).collect();
+    waiting.iter().for_each(|bob| alice.send(&bob.address, "too late"));
+    let (bob, ran) = loop {
+        std::thread::sleep(Duration::from_secs(5));
+        let bob = waiting.pop().expect("nothing expired in a minute");
+        let ran = bob.run(&["fetch"]);
+        if ran.stdout.is_empty() {
+            break (bob, ran);
+        }
+    };
+    assert!(ran.code == 0 && ran.stderr.contains("1 message expired"), "{ran:?}");
+    assert_eq!(bob.status()["expired"], 1);
+}
+
+#[test]
+fn dropping_fetched_mail_frees_a_full_mailbox() {
+    let world = World::with_policy(Policy { mailbox_bytes_max: 30_000_000, ..Policy::default() });
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    let (file, _) = world.file("survey.bin", 16_000_000);
+    alice.ok(&["send", &bob.address, "first", "--file", &file, "--wait"]);
+    alice.fails(
+        &["send", &bob.address, "second", "--file", &file, "--wait", "--timeout", "10"],
+        3,
+        "mailbox is full",
+    );
+    alice.fails(&["doctor"], 6, "1 problem");
+
+    assert_eq!(bob.fetch(), ["first"]);
+    bob.ok(&["drop"]);
+    assert_eq!(alice.json(&["sync"])[0]["sent"], 1);
+    assert_eq!(bob.fetch(), ["second"]);
+    assert_eq!(bob.status()["expired"], 0);
+}
+
+#[test]
+fn a_phrase_restores_the_address_its_mail_and_its_groups() {
+    let world = World::running();
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    alice.send(&bob.address, "before the loss");
+    alice.ok(&["group", "create", "team", &bob.address, "--wait"]);
+    alice.send("team", "to the team");
+    bob.fetch();
+    bob.ok(&["send", &alice.address, "report", "--id", "7", "--wait"]);
+    let phrase = bob.ok(&["phrase"]);
+
+    let (restored, restore) = (world.newcomer("restored"), ["restore", "--invite", &world.invite_file()]);
+    let ran = restored.run_with_input(&restore, &format!("xyzzy {}", phrase.split_once(' ').unwrap().1));
+    assert!(ran.code == 2 && ran.stderr.contains("word 1") && !restored.home.exists(), "{ran:?}");
+    let ran = restored.run_with_input(&restore, &phrase.to_uppercase().replace(' ', " \r\n"));
+    assert_eq!(ran.stdout.trim(), bob.address);
+    assert_eq!(restored.fetch(), ["before the loss", "to the team"]);
+    restored.ok(&["send", &alice.address, "report", "--id", "7", "--wait"]);
+    assert_eq!(alice.fetch(), ["report"]);
+}
+
+#[test]
+fn a_passphrase_guards_the_key_and_the_store() {
+    let world = World::running();
+    let (alice, mut bob) = (world.worker("alice"), world.worker("bob"));
+    assert_eq!(bob.run_with_input(&["passphrase"], "correct horse\n").code, 0);
+    bob.fails(&["history"], 1, "SWARMPOST_PASSPHRASE_FILE");
+    bob.passphrase_file = Some(world.path("passphrase"));
+    fs::write(world.path("passphrase"), "wrong horse").unwrap();
+    bob.fails(&["phrase"], 1, "passphrase is wrong");
+
+    fs::write(world.path("passphrase"), "\u{feff}correct horse\r\n").unwrap();
+    fs::write(world.path("SECRET.txt"), "SECRET".repeat(5000)).unwrap();
+    alice.ok(&["send", &bob.address, "SECRET", "--file", &world.path("SECRET.txt"), "--wait"]);
+    bob.ok(&["contact", "add", "SECRET", &alice.address]);
+    assert_eq!(bob.fetch(), ["SECRET"]);
+    for path in fs::read_dir(&bob.home).unwrap().map(|entry| entry.unwrap().path()) {
+        assert!(
+            !fs::read(&path).unwrap().windows(6).any(|bytes| bytes.eq_ignore_ascii_case(b"SECRET")),
+            "{path:?}"
+        );
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+    }
+
+    bob.ok(&["passphrase", "--remove"]);
+    bob.passphrase_file = None;
+    assert_eq!(texts(&bob.json(&["history", "SECRET"])), ["SECRET"]);
+}
+
+#[test]
+fn doctor_names_what_is_wrong_and_repair_brings_the_mail_back() {
+    let mut world = World::running();
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    let problems = |timeout| {
+        let ran = bob.run(&["--json", "doctor", "--timeout", timeout]);
+        let found = ran.lines().into_iter().filter(|line| line["verdict"] == "problem");
+        (ran.code, found.map(|line| line["check"].as_str().unwrap().to_owned()).collect::<Vec<_>>().join(" "))
+    };
+    alice.send(&bob.address, "kept");
+    assert_eq!(problems("60"), (0, "".into()));
+    assert_eq!(bob.json(&["repair"])[0]["rebuilt"], false);
+    assert_eq!(bob.fetch(), ["kept"]);
+
+    fs::write(bob.home.join("mail.db"), [0xab; 5000]).unwrap();
+    bob.fails(&["status"], 1, "swarmpost repair");
+    assert_eq!(problems("60"), (6, "store".into()));
+    bob.ok(&["repair"]);
+    assert_eq!(bob.fetch(), ["kept"]);
+
+    fs::set_permissions(bob.home.join("key"), fs::Permissions::from_mode(0o644)).unwrap();
+    world.network.down().unwrap();
+    assert_eq!(problems("1"), (6, "key link".into()));
+}
+
+#[test]
+fn a_revoked_invite_is_replaced_only_by_one_for_the_same_network() {
+    let (world, elsewhere) = (World::running(), World::running());
+    let (alice, network) = (world.worker("alice"), world.path("network"));
+    alice.send(&alice.address, "before");
+    let invite = alice.json(&["network", "--dir", &network, "pass", "rotate"]).remove(0);
+    alice.ok(&[
+        "network",
+        "--dir",
+        &network,
+        "pass",
+        "revoke",
+        &(invite["epoch"].as_u64().unwrap() - 1).to_string(),
+    ]);
+    eventually(|| alice.run(&["sync"]).stderr.contains("swarmpost rejoin"));
+
+    alice.fails(&["rejoin", "--invite", &elsewhere.invite_file()], 2, "another network");
+    alice.ok(&["rejoin", "--invite", invite["invite"].as_str().unwrap()]);
+    alice.send(&alice.address, "after");
+    assert_eq!(alice.fetch(), ["before", "after"]);
+}

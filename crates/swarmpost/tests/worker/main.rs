@@ -1,0 +1,7 @@
+//! A worker's flows, through the shipped binary and a real local network.
+
+mod field;
+mod harness;
+mod input;
+mod mail;
+mod people;
