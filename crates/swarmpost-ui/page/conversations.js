@@ -19,8 +19,15 @@ export function showConversations(conversations, openKey) {
   const wanted = search.value.trim().toLowerCase();
   const matching = conversations.filter(({ name, address }) => (name ?? address)?.toLowerCase().includes(wanted));
   const focused = list.querySelector("a:focus")?.getAttribute("href");
-  showAll(list, matching.map((conversation) => ({ ...conversation, open: conversation.key === openKey })), draw);
-  if (focused) links().find((link) => link.hash === focused)?.focus();
+  showAll(
+    list,
+    matching.map((conversation) => ({ ...conversation, open: conversation.key === openKey })),
+    draw,
+  );
+  if (focused)
+    links()
+      .find((link) => link.hash === focused)
+      ?.focus();
 }
 
 /** @param {Conversation & {open: boolean}} conversation */
@@ -36,7 +43,11 @@ function draw({ key, name, address, request, blocked, unread, last, group, open 
       ...tags.map((tag) => !!tag && make("span", { className: tag === "group" ? "tag" : "tag warning" }, tag)),
     ),
     make("span", { className: "when" }, last && time(last.written_at)),
-    make("span", { className: "preview", dir: "auto" }, last ? last.text || (last.file?.name ?? "") : "No messages yet"),
+    make(
+      "span",
+      { className: "preview", dir: "auto" },
+      last ? last.text || (last.file?.name ?? "") : "No messages yet",
+    ),
     unread > 0 && make("span", { className: "unread", title: "Unread" }, unread < UNREAD_MAX ? `${unread}` : "99+"),
   );
   return make("li", {}, link);

@@ -10,14 +10,18 @@ let backlogBytes = 0;
 
 /** @param {State} state */
 export function showStatus({ online, progress }) {
-  const { queued, unknown, refused, expired, messages_left, file_bytes_left, files_waiting, files_expire_at } = progress;
+  const { queued, unknown, refused, expired, messages_left, file_bytes_left, files_waiting, files_expire_at } =
+    progress;
   showLink(online, online ? "Connected" : "Offline: messages wait on this device");
 
   const leftBytes = progress.fetch_bytes_left;
   backlogBytes = leftBytes && Math.max(backlogBytes, leftBytes);
   find("span", "catch-up").hidden = !leftBytes;
   find("progress", "progress").value = leftBytes && 1 - leftBytes / backlogBytes;
-  const left = [messages_left && count(messages_left, "message"), file_bytes_left && `${size(file_bytes_left)} of files`];
+  const left = [
+    messages_left && count(messages_left, "message"),
+    file_bytes_left && `${size(file_bytes_left)} of files`,
+  ];
   find("span", "progress-text").textContent = `Catching up: ${left.filter(Boolean).join(" and ")} to go`;
 
   const outbox = [queued && `${queued} queued`, unknown && `${unknown} unconfirmed`, refused && `${refused} refused`];

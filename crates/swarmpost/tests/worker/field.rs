@@ -154,7 +154,7 @@ fn a_revoked_invite_is_replaced_only_by_one_for_the_same_network() {
         &network,
         "pass",
         "revoke",
-        &(invite["epoch"].as_u64().unwrap() - 1).to_string(),
+        &(invite["pass"].as_u64().unwrap() - 1).to_string(),
     ]);
     eventually(|| alice.run(&["sync"]).stderr.contains("swarmpost rejoin"));
 

@@ -1,0 +1,275 @@
+// One worker's day with the chat page, in a real browser and on a real network. Each step builds on the last.
+// With SCREENSHOTS set to a folder, it also saves pictures there.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+
+import { World, launchBrowser, run } from "./world.js";
+
+const browser = await launchBrowser();
+const world = new World();
+after(() => browser.close().finally(() => world.end()));
+world.up();
+const [me, amina, jonas, stranger] = ["me", "amina", "jonas", "stranger"].map((name) => world.worker(name));
+const url = await world.serve(me.home);
+
+const page = await browser.newPage({ viewport: { width: 1100, height: 760 } });
+/** @type {string[]} */
+const troubles = [];
+page.on("pageerror", (error) => troubles.push(error.message));
+page.on("request", (request) => request.url().startsWith(url) || troubles.push(`loaded ${request.url()}`));
+await page.goto(url);
+
+/** @param {string} name */
+const button = (name) => page.getByRole("button", { name, exact: true });
+/** @param {string} text */
+const message = (text) => page.locator(".message", { hasText: text });
+/** @param {string} text */
+const footer = (text) => page.locator("footer").getByText(text);
+/** @param {string} name */
+const open = (name) => page.locator("#conversations .name", { hasText: name }).click();
+/** @param {ReturnType<World["worker"]>} worker */
+const fetched = (worker) => worker.run("fetch").map((line) => line.text);
+
+/** @param {string} text */
+async function write(text) {
+  await page.getByRole("textbox", { name: "Message" }).fill(text);
+  await page.keyboard.press("Enter");
+}
+
+/** @param {string} name */
+async function screenshot(name) {
+  if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
+}
+
+async function drawPhoto() {
+  const canvas = await browser.newPage({ viewport: { width: 360, height: 170 } });
+  await canvas.setContent(`<body style="margin:0;background:linear-gradient(#8cc4e6,#f6e3b9)"><svg width=360 height=170>
+    <circle cx=290 cy=45 r=20 fill=#fff6d0 /><path d="M0 115Q70 60 150 108T360 92V170H0" fill=#c2a06b />
+    <path d="M0 140Q180 112 360 136V170H0" fill=#a98450 /><path d="M120 142V78M120 92H148V104M120 78L82 62"
+    fill=none stroke=#35504a stroke-width=8 stroke-linecap=round /><path d="M148 110V142" stroke=#4aa3df stroke-width=5 /></svg>`);
+  const path = join(world.folder, "pump.png");
+  // Bytes after a PNG's end are ignored, and make it large enough to travel in parts.
+  writeFileSync(path, Buffer.concat([await canvas.screenshot(), Buffer.alloc(120_000)]));
+  await canvas.close();
+  return path;
+}
+const photo = await drawPhoto();
+
+test("a contact is added, a typo is caught, and a message is saved", async () => {
+  await button("+ Contact").click();
+  await page.keyboard.type("Amina");
+  await page.keyboard.press("Tab");
+  await page.keyboard.type(amina.address.slice(0, -1));
+  await button("Add").click();
+  await page.getByRole("alert").getByText("copy it again").waitFor();
+  await screenshot("typo");
+  await page.locator("#contact-address").fill(amina.address.toUpperCase());
+  await button("Add").click();
+  await page.getByRole("heading", { name: "Amina" }).waitFor();
+
+  await write("Back in range.\nDid the parts arrive?");
+  await message("Back in range").getByText("Saved").waitFor();
+  assert.deepEqual(fetched(amina), ["Back in range.\nDid the parts arrive?"]);
+  amina.run("send", me.address, "They came on Monday's truck.", "--wait");
+  await message("Monday's truck").waitFor();
+});
+
+test("a stranger is a request, whose markup stays text, and can be blocked", async () => {
+  const markup = '<img src=x onerror="document.title=1"><b>bold</b>';
+  const disguised = join(world.folder, "<i>.png");
+  writeFileSync(disguised, '<svg xmlns="http://www.w3.org/2000/svg"><script>document.title=1</script></svg>');
+  stranger.run("send", me.address, markup, "--file", disguised, "--wait");
+  await open("request");
+  assert.equal(await message("bold").locator(".text").textContent(), markup);
+  assert.equal(await page.locator("#messages :is(b, i), nav :is(b, img)").count(), 0);
+  const { headers } = await fetch(url + (await message("bold").getByRole("link").getAttribute("href")));
+  assert.deepEqual(
+    [headers.get("content-type"), headers.get("content-disposition")],
+    ["application/octet-stream", "attachment"],
+  );
+  await screenshot("request");
+  await button("Block").click();
+  await page.getByText("You blocked this sender.").waitFor();
+  stranger.run("send", me.address, "again", "--wait");
+  assert.ok(!fetched(me).includes("again"));
+});
+
+test("a group is made, and shows photos and right-to-left text", async () => {
+  me.run("contact", "add", "Jonas", jonas.address);
+  await button("+ Group").click();
+  await page.keyboard.type("Well team\n");
+  await page.getByRole("heading", { name: "Well team" }).waitFor();
+  await button("Details").click();
+  for (const name of ["Amina", "Jonas"]) {
+    await page.getByLabel("Add a member").fill(name);
+    await button("Add member").click();
+    await page.locator("#details li", { hasText: name }).waitFor();
+  }
+  await screenshot("members");
+  await page.keyboard.press("Escape");
+  await write("How is the pump at the north well?");
+  await message("north well").getByText("Saved").waitFor();
+  me.run("sync");
+
+  assert.deepEqual([fetched(amina), fetched(jonas)].flat(), Array(2).fill("How is the pump at the north well?"));
+  jonas.run("send", "Well team", "Running again since this morning.", "--file", photo, "--wait");
+  await page.waitForFunction(() => [...document.images].some((image) => image.naturalWidth === 360));
+  amina.run("send", "Well team", "ممتاز! سأحضر الفلاتر يوم الخميس.", "--wait");
+  assert.equal(
+    await message("ممتاز")
+      .locator(".text")
+      .evaluate((text) => getComputedStyle(text).direction),
+    "rtl",
+  );
+});
+
+test("a file goes out whole, and in low-data mode comes in only on request", async () => {
+  await open("Jonas");
+  await page.locator("#file").setInputFiles(photo);
+  await write("For your report");
+  await message("For your report").getByText("Saved").waitFor();
+  assert.deepEqual(readFileSync(jonas.run("fetch").at(-1).path), readFileSync(photo));
+
+  await button("Me").click();
+  await page.getByLabel("Low-data mode").click();
+  await footer("Low-data mode").waitFor();
+  await screenshot("me");
+  await page.keyboard.press("Escape");
+  const survey = join(world.folder, "survey.csv");
+  writeFileSync(survey, "depth,flow\n".repeat(30_000));
+  jonas.run("send", me.address, "And the readings.", "--file", survey, "--wait");
+  await message("readings").getByText("Expires").waitFor();
+  await footer("1 file not fetched").waitFor();
+  await screenshot("low-data");
+  await button("Fetch").click();
+  const [download] = await Promise.all([page.waitForEvent("download"), message("readings").getByRole("link").click()]);
+  assert.equal(download.suggestedFilename(), "survey.csv");
+  assert.deepEqual(readFileSync(await download.path()), readFileSync(survey));
+});
+
+test("offline, the page still opens, and a message waits and then goes by itself", async () => {
+  world.down();
+  await page.reload();
+  await footer("Offline").waitFor({ timeout: 90_000 });
+  await open("Well team");
+  await write("Good. I leave for the south wells tomorrow, back in three days.");
+  await message("south wells").getByText("Queued").waitFor();
+  await screenshot("chat");
+  world.up();
+  await message("south wells").getByText("Saved").waitFor({ timeout: 120_000 });
+});
+
+test("it works from the keyboard, and on a phone", async () => {
+  await page.keyboard.press("Escape");
+  await page.locator("#search:focus").waitFor();
+  await page.keyboard.type("ami");
+  await page.keyboard.press("ArrowDown");
+  await page.keyboard.press("Enter");
+  await page.locator("#text:focus").waitFor();
+  await page.keyboard.type("By keyboard\n");
+  await message("By keyboard").getByText("Saved").waitFor();
+  await page.locator("#search").fill("");
+
+  await page.setViewportSize({ width: 360, height: 700 });
+  await page.emulateMedia({ colorScheme: "dark" });
+  assert.ok(await page.locator("nav").isHidden());
+  await page.getByRole("link", { name: "Back to conversations" }).click();
+  await page.locator("nav").waitFor();
+  await screenshot("phone-list");
+  await open("Well team");
+  await message("ممتاز").waitFor();
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
+  await screenshot("phone-thread");
+  await page.setViewportSize({ width: 1100, height: 760 });
+  await page.emulateMedia({ colorScheme: "light" });
+});
+
+test("earlier messages come a page at a time, and back again", async () => {
+  await open("Amina");
+  const key = new URL(page.url()).hash.slice(1);
+  for (let number = 1; number <= 260; number++) {
+    const body = new FormData();
+    body.set("text", `Reading ${number}.`);
+    await fetch(`${url}api/conversations/${key}`, { method: "POST", body });
+  }
+  await message("Reading 260.").getByText("Saved").waitFor();
+  for (const number of [161, 111, 61, 11]) {
+    await button("Show earlier messages").click();
+    await message(`Reading ${number}.`).waitFor();
+  }
+  assert.equal(await page.locator(".message").count(), 200);
+  await button("Jump to the latest").click();
+  await message("Reading 260.").waitFor();
+});
+
+test("a catch-up shows its progress", async () => {
+  const returning = world.worker("returning");
+  const large = join(world.folder, "large.bin");
+  writeFileSync(large, Buffer.alloc(25_000_000));
+  for (let count = 0; count < 4; count++) amina.run("send", returning.address, "--file", large, "--wait");
+  const other = await browser.newPage();
+  await other.goto(await world.serve(returning.home));
+  await other.getByText(/Catching up: .* of files to go/).waitFor();
+  await other.locator("#catch-up").waitFor({ state: "hidden", timeout: 120_000 });
+  await other.locator("#used", { hasText: /10\d\.\d MB received/ }).waitFor();
+  await other.close();
+});
+
+test("a refusal shows its reason, and the message can be cancelled", async () => {
+  run("network", "--dir", world.network, "set", "--mailbox-bytes", "30000000");
+  const [full, large] = [world.worker("full"), join(world.folder, "large.bin")];
+  amina.run("send", full.address, "--file", large, "--wait");
+  me.run("contact", "add", "Depot", full.address);
+  await open("Depot");
+  await page.locator("#file").setInputFiles(large);
+  await write("The whole survey");
+  await message("The whole survey").getByText("Refused: the recipient's mailbox is full").waitFor();
+  await screenshot("refused");
+  await button("Cancel").click();
+  await message("The whole survey").getByText("Cancelled").waitFor();
+});
+
+test("mail that expired unread is counted", async () => {
+  const absent = Array.from({ length: 12 }, (_, number) => world.worker(`absent${number}`));
+  run("network", "--dir", world.network, "set", "--retention", "2s");
+  absent.forEach((worker) => amina.run("send", worker.address, "too late", "--wait"));
+  // A fetch before the expiry would take the message, so each look is through a new recipient.
+  for (const worker of absent) {
+    await setTimeout(10_000);
+    if (fetched(worker).length > 0) continue;
+    const other = await browser.newPage();
+    await other.goto(await world.serve(worker.home));
+    return other.getByText("1 message expired").waitFor();
+  }
+  assert.fail("nothing expired");
+});
+
+test("another site in the same browser gets nothing, even with the link", async () => {
+  const site = createServer((_, response) => response.end("<!doctype html>")).listen(0, "127.0.0.1");
+  await once(site, "listening");
+  const other = await browser.newPage();
+  await other.goto(`http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (site.address()).port}/`);
+  const key = me.run("contact", "list").find((contact) => contact.name === "Jonas").key;
+  const outcomes = await other.evaluate(
+    async ([link, key]) => {
+      const body = new FormData();
+      body.set("text", "forged");
+      const image = Object.assign(new Image(), { src: `${link}address.svg` });
+      const post = fetch(`${link}api/conversations/${key}`, { method: "POST", body, mode: "no-cors" });
+      return (await Promise.allSettled([fetch(`${link}api/state`), image.decode(), post])).map(({ status }) => status);
+    },
+    [url, key],
+  );
+  site.close();
+  assert.deepEqual(outcomes.slice(0, 2), ["rejected", "rejected"]);
+  assert.ok(!me.run("history", "Jonas").some((line) => line.text === "forged"));
+  assert.equal((await fetch(new URL("/api/state", url))).status, 403);
+});
+
+test("the page threw no error, and loaded nothing from elsewhere", () => assert.deepEqual(troubles, []));

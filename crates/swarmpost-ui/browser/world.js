@@ -1,0 +1,73 @@
+// A real network, workers who run the real binary, and a browser.
+
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { delimiter, join, resolve } from "node:path";
+import { createInterface } from "node:readline";
+import { chromium } from "playwright-core";
+
+export const PROGRAM = resolve(process.env.SWARMPOST ?? join(import.meta.dirname, "../../../target/debug/swarmpost"));
+
+export class World {
+  folder = mkdtempSync(join(tmpdir(), "swarmpost-page-"));
+  network = join(this.folder, "network");
+  /** @type {import("node:child_process").ChildProcess[]} */
+  #servers = [];
+
+  up() {
+    run("local", "up", "--dir", this.network, "--nodes", "9");
+  }
+
+  down() {
+    run("local", "down", "--dir", this.network);
+  }
+
+  /** @param {string} name */
+  worker(name) {
+    const home = join(this.folder, name);
+    /** @param {string[]} args */
+    const command = (...args) => run("--home", home, ...args);
+    /** @type {string} */
+    const address = command("init", "--invite", join(this.network, "invite"))[0].address;
+    return { home, address, run: command };
+  }
+
+  /**
+   * Starts `swarmpost ui`, and returns its link.
+   * @param {string} home
+   * @returns {Promise<string>}
+   */
+  async serve(home) {
+    const server = spawn(PROGRAM, ["--json", "--home", home, "ui"], { stdio: ["ignore", "pipe", "ignore"] });
+    this.#servers.push(server);
+    const [line] = await once(createInterface(server.stdout), "line");
+    return JSON.parse(line).url;
+  }
+
+  end() {
+    this.#servers.forEach((server) => server.kill());
+    this.down();
+    rmSync(this.folder, { recursive: true, maxRetries: 5 });
+  }
+}
+
+/**
+ * Runs a command, and returns its results.
+ * @param {string[]} args
+ */
+export function run(...args) {
+  const output = execFileSync(PROGRAM, ["--json", ...args], { encoding: "utf8", stdio: "pipe", maxBuffer: Infinity });
+  return output
+    .split("\n")
+    .filter(Boolean)
+    .map((line) => JSON.parse(line));
+}
+
+export function launchBrowser() {
+  const onPath = process.env.PATH?.split(delimiter).map((folder) => join(folder, "chromium"));
+  const executablePath = process.env.CHROMIUM ?? onPath?.find((path) => existsSync(path));
+  if (!executablePath) throw new Error("install chromium, or set CHROMIUM to a browser's path");
+  return chromium.launch({ executablePath, args: ["--disable-quic", "--disable-gpu"] });
+}
