@@ -4,7 +4,7 @@
  * @typedef {object} Attachment
  * @property {string} name
  * @property {number} bytes
- * @property {number} received_bytes
+ * @property {number} done_bytes
  * @property {"here" | "fetching" | "waiting" | "lost"} state
  * @property {number | null} expires_at In milliseconds since 1970, like every time here.
  *

@@ -62,6 +62,8 @@ export function attempt(work) {
       await work();
     } catch (error) {
       const problem = find("p", "problem");
+      // Outside an open dialog, it would be hidden from a screen reader.
+      (document.querySelector("dialog[open]") ?? document.body).append(problem);
       problem.textContent = error instanceof Error ? error.message : String(error);
       problem.showPopover();
     }

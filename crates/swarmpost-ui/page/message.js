@@ -30,6 +30,7 @@ export function drawMessage({ row, from, from_name, text, written_at, state, rea
     { className: `message ${state}${mine ? " mine" : ""}` },
     inGroup && !mine && make("p", { className: "sender", title: from }, make("bdi", {}, nameOr(from_name, from))),
     file && drawFile(row, file),
+    unsent && !!file?.done_bytes && make("progress", { value: file.done_bytes / file.bytes, ariaLabel: "Sending" }),
     text !== "" && make("p", { className: "text", dir: "auto" }, text),
     make(
       "p",
@@ -45,7 +46,7 @@ export function drawMessage({ row, from, from_name, text, written_at, state, rea
  * @param {number} row
  * @param {Attachment} file
  */
-function drawFile(row, { name, bytes, received_bytes, state, expires_at }) {
+function drawFile(row, { name, bytes, done_bytes, state, expires_at }) {
   const title = [make("bdi", {}, name), ` (${size(bytes)})`];
   const box = make("div", { className: "file" });
   const href = `api/files/${row}`;
@@ -54,7 +55,7 @@ function drawFile(row, { name, bytes, received_bytes, state, expires_at }) {
     if (photo) photo.onerror = () => photo.remove();
     box.append(make("a", { href, download: name }, photo, ...title));
   } else if (state === "fetching") {
-    box.append(...title, make("progress", { value: received_bytes / bytes, ariaLabel: "Fetching" }));
+    box.append(...title, make("progress", { value: done_bytes / bytes, ariaLabel: "Fetching" }));
   } else if (state === "waiting") {
     box.append(...title, make("button", { onclick: attempt(() => act("download", { row })) }, "Fetch"));
     if (expires_at) box.append(make("p", { className: "warning" }, `Expires ${time(expires_at)}`));

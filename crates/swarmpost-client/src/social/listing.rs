@@ -108,8 +108,8 @@ pub struct File {
     pub name: String,
     /// The size of the whole message.
     pub bytes: u64,
-    /// About how much of it is here.
-    pub received_bytes: u64,
+    /// About how much of it has been saved, or received.
+    pub done_bytes: u64,
     /// Whether it can be opened.
     pub state: FileState,
     /// When the swarm drops it, if it is waiting.
@@ -245,11 +245,11 @@ impl File {
             State::Lost | State::Failed => (FileState::Lost, None),
             _ => (FileState::Here, None),
         };
-        let received_bytes = match state {
-            FileState::Here => entry.bytes,
+        let done_bytes = match entry.state {
+            State::Saved | State::Delivered => entry.bytes,
             _ => entry.bytes * u64::from(entry.parts_done) / u64::from(entry.parts.max(1)),
         };
-        Some(Self { name: safe_file_name(name), bytes: entry.bytes, received_bytes, state, expires_at })
+        Some(Self { name: safe_file_name(name), bytes: entry.bytes, done_bytes, state, expires_at })
     }
 }
 

@@ -89,8 +89,11 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
     }
     let line = look()?;
     let outcome = words::state(&line);
-    let later =
-        if line.state.is_unsent() { ". It stays in the outbox, and goes when you next connect" } else { "" };
+    let later = if line.state.is_unsent() {
+        ". It stays in the outbox, and is tried whenever you connect"
+    } else {
+        ""
+    };
     session.output.result("sent", &line, format!("#{row} {outcome}{later}"))?;
     match line.state {
         LineState::Saved => Ok(()),

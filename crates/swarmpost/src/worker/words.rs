@@ -23,6 +23,7 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
             (FileState::Waiting, _, Some(at)) => {
                 format!("`swarmpost save {}` fetches it until {}", line.row, time(at))
             }
+            _ if line.state != LineState::Received => "attached".to_owned(),
             _ => format!("`swarmpost save {}`", line.row),
         };
         format!("\n  + {} ({}): {place}", file.name, DecimalBytes(file.bytes))
