@@ -166,6 +166,8 @@ pub struct Ballot {
     pub term: u64,
     pub round: u64,
     pub granted: bool,
+    /// Whether the voter left a damaged tail out of account, and so counts as a bad disk.
+    pub damaged: bool,
     pub commit: Position,
 }
 

@@ -29,6 +29,9 @@ const SLOW_RETRY: Duration = Duration::from_secs(1);
 /// A group that has had no leader for this long is not expected to have one soon.
 const LEADERLESS_MAX: Duration = Duration::from_secs(5);
 
+/// Every peer has been asked for a damaged entry several times by now.
+const REPAIR_WAIT: Duration = Duration::from_secs(3);
+
 /// A copy's part in finding a leader.
 #[derive(Default)]
 pub struct Election {
@@ -40,8 +43,8 @@ pub struct Election {
     backed: Option<NodeId>,
     /// The term whose leader has invited this node to take over.
     invited_in: Option<u64>,
-    /// The round of the request that the library is answering.
-    pub answering_round: u64,
+    /// The round of the request that the library is answering, and whether a damaged tail is being overlooked.
+    pub answering: (u64, bool),
 }
 
 struct Campaign {
@@ -240,11 +243,19 @@ impl Group {
             return self.send_heartbeat(node, from);
         }
         if self.must_refuse(standing, &canvass) {
-            let ballot =
-                Ballot { trial, term: self.raft.term, round, granted: false, commit: self.commit_position() };
+            let ballot = Ballot {
+                trial,
+                term: self.raft.term,
+                round,
+                granted: false,
+                damaged: false,
+                commit: self.commit_position(),
+            };
             return self.cast(node, from, ballot);
         }
-        self.election.answering_round = round;
+        let overlooks_tail = self.would_win_but_for_damage(node, last);
+        let last = if overlooks_tail { self.position(self.last_index()) } else { last };
+        self.election.answering = (round, overlooks_tail);
         let kind = if trial { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
         self.step(node, Message { index: last.index, log_term: last.term, ..message(kind, from, term) });
         if trial
@@ -254,6 +265,17 @@ impl Group {
         {
             self.stand_down(node);
         }
+    }
+
+    /// A copy whose tail is damaged cannot lead, and if no peer has that tail, it would refuse all who can.
+    ///
+    /// So after a while it votes as a disk that had lost the tail would, and is counted as such. Nothing is cut.
+    fn would_win_but_for_damage(&self, node: &Node, last: Position) -> bool {
+        let whole = self.position(self.disk.scanned.max(self.raft.raft_log.committed));
+        self.disk.scanned < self.log().last_index()
+            && node.now - self.leader_heard_at >= REPAIR_WAIT
+            && (last.term, last.index) >= (whole.term, whole.index)
+            && !self.raft.raft_log.is_up_to_date(last.index, last.term)
     }
 
     fn must_refuse(&self, standing: Standing, canvass: &Canvass) -> bool {
@@ -289,7 +311,9 @@ impl Group {
             return;
         };
         if ballot.granted {
-            campaign.granted.insert(from, standing);
+            campaign
+                .granted
+                .insert(from, if ballot.damaged { Standing::Refilling(ballot.round) } else { standing });
         } else {
             campaign.refused.insert(from);
         }

@@ -89,8 +89,8 @@ impl Group {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => self.canvass(node, to, term),
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
                 let trial = message.msg_type == MessageType::MsgRequestPreVoteResponse;
-                let (round, commit) = (self.election.answering_round, self.commit_position());
-                self.cast(node, to, Ballot { trial, term, round, granted: !message.reject, commit });
+                let ((round, damaged), commit) = (self.election.answering, self.commit_position());
+                self.cast(node, to, Ballot { trial, term, round, granted: !message.reject, damaged, commit });
             }
             _ => {}
         }

@@ -54,7 +54,7 @@ pub struct Writes {
     /// Configurations in the log that are newer than the recorded one.
     pub changes: VecDeque<Membership>,
     /// How far the log has been searched for those. Only a damaged entry stops this short of the end.
-    scanned: u64,
+    pub scanned: u64,
     unsynced: VecDeque<Write>,
     pub durable: Watermark,
     /// Notes that wait for the next write, and so for everything before it.

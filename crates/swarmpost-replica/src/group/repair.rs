@@ -28,6 +28,17 @@ impl Group {
         if damaged.is_empty() {
             return;
         }
+        if let Some(index) = damaged
+            .iter()
+            .find(|index| (self.raft.raft_log.committed + 1..=self.disk.scanned).contains(index))
+        {
+            // It may be the only copy of that entry, so it could never bring the others up to date.
+            self.disk.scanned = index - 1;
+            self.disk.changes.retain(|change| change.index < *index);
+            if self.leader().is_none_or(|leader| leader == self.me) {
+                self.stand_down(node);
+            }
+        }
         let live: Vec<_> = self.others().into_iter().filter(|id| node.is_live(node.now, *id)).collect();
         let Some(peer) = live.choose(&mut node.random).copied() else { return };
         for index in damaged.sample(&mut node.random, FETCHES_MAX).copied().collect::<Vec<_>>() {

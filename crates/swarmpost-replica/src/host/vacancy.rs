@@ -49,9 +49,14 @@ impl Replicas {
             // A tombstone never votes.
             _ if self.is_buried(id, config_index) => Body::Where(self.tombstones[&id].whereabouts()),
             // An empty member need not remember its vote: it is counted as one of the bad disks.
-            Body::Canvass(Canvass { trial, term, round, .. }) => {
-                Body::Ballot(Ballot { trial, term, round, granted: true, commit: Position::default() })
-            }
+            Body::Canvass(Canvass { trial, term, round, .. }) => Body::Ballot(Ballot {
+                trial,
+                term,
+                round,
+                granted: true,
+                damaged: false,
+                commit: Position::default(),
+            }),
             Body::Heartbeat(Heartbeat { term, .. }) | Body::Append(Append { term, .. }) => {
                 Body::Missing { term }
             }

@@ -12,7 +12,9 @@ fn fill(cluster: &mut Cluster, id: u32) {
 
 /// Flips a bit in the data of the entry at `index`.
 fn damage(cluster: &Cluster, id: u32, index: u64) {
-    let (disk, data) = (&cluster.machines[&id].data, &cluster.ledger[&(GROUP, index)].data);
+    let copies =
+        cluster.running().into_iter().filter_map(|holder| cluster.node(holder).log(GROUP)?.entry(index).ok());
+    let (disk, data) = (&cluster.machines[&id].data, copies.last().unwrap().data);
     let place = |(path, _): (String, u64)| {
         let offset =
             disk.shared().read(&path).unwrap()?.windows(data.len()).position(|window| window == data)?;
@@ -166,6 +168,30 @@ fn damage_that_cuts_an_acknowledged_tail_removes_the_watermark() {
     cluster.heal();
     cluster.until("node 2", secs(2), |cluster| {
         entry(cluster, 2, index) == Ok(true) && cluster.node(2).is_current(GROUP)
+    });
+}
+
+#[test]
+fn a_damaged_tail_that_no_peer_has_does_not_block_an_election_among_suspects() {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.save();
+    cluster.isolate(&[1]);
+    let index = cluster.propose_at(1, GROUP, 0).unwrap();
+    cluster.run(ms(10));
+    cluster.propose_at(1, GROUP, 0).unwrap();
+    cluster.run(ms(10));
+    damage(&cluster, 1, index);
+    cluster.power_off(1..=5);
+    cluster.heal();
+    cluster.start(1..=5);
+    cluster.run(secs(1));
+    assert_eq!(
+        (entry(&mut cluster, 1, index), cluster.node(1).last_index(GROUP)),
+        (Err(ReadError::Damaged), Some(index + 1))
+    );
+    cluster.save();
+    cluster.until("node 1", secs(1), |cluster| {
+        cluster.has_everything(1, GROUP) && cluster.node(1).is_current(GROUP)
     });
 }
 
