@@ -269,12 +269,12 @@ impl Group {
 
     /// A copy whose tail is damaged cannot lead, and if no peer has that tail, it would refuse all who can.
     ///
-    /// So after a while it votes as a disk that had lost the tail would, and is counted as such. Nothing is cut.
+    /// So after a while it votes as a disk that had lost all past its commit index would, and is counted as such. Nothing is cut.
     fn would_win_but_for_damage(&self, node: &Node, last: Position) -> bool {
-        let whole = self.position(self.disk.scanned.max(self.raft.raft_log.committed));
+        let commit = self.commit_position();
         self.disk.scanned < self.log().last_index()
             && node.now - self.leader_heard_at >= REPAIR_WAIT
-            && (last.term, last.index) >= (whole.term, whole.index)
+            && (last.term, last.index) >= (commit.term, commit.index)
             && !self.raft.raft_log.is_up_to_date(last.index, last.term)
     }
 

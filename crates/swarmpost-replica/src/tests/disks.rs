@@ -12,9 +12,9 @@ fn fill(cluster: &mut Cluster, id: u32) {
 
 /// Flips a bit in the data of the entry at `index`.
 fn damage(cluster: &Cluster, id: u32, index: u64) {
-    let copies =
+    let mut copies =
         cluster.running().into_iter().filter_map(|holder| cluster.node(holder).log(GROUP)?.entry(index).ok());
-    let (disk, data) = (&cluster.machines[&id].data, copies.last().unwrap().data);
+    let (disk, data) = (&cluster.machines[&id].data, copies.next_back().unwrap().data);
     let place = |(path, _): (String, u64)| {
         let offset =
             disk.shared().read(&path).unwrap()?.windows(data.len()).position(|window| window == data)?;
@@ -176,6 +176,7 @@ fn a_damaged_tail_that_no_peer_has_does_not_block_an_election_among_suspects() {
     let mut cluster = Cluster::new(5, 5);
     cluster.save();
     cluster.isolate(&[1]);
+    cluster.propose_at(1, GROUP, 0).unwrap();
     let index = cluster.propose_at(1, GROUP, 0).unwrap();
     cluster.run(ms(10));
     cluster.propose_at(1, GROUP, 0).unwrap();
