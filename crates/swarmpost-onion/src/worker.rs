@@ -152,6 +152,11 @@ impl ReplyReader {
         self.take_whole_replies()
     }
 
+    /// The start of the reply that the next frames will complete.
+    pub fn unfinished(&self) -> &[u8] {
+        codec::decode_prefix::<usize>(&self.pending).map_or(&[], |(_, rest)| rest)
+    }
+
     /// Whether the member itself ended the stream.
     pub fn ended(&self) -> bool {
         self.ended

@@ -51,6 +51,8 @@ struct Wanted {
     row: Row,
     id: MessageId,
     index: u16,
+    /// How much of it was here when it was last asked for.
+    skip_bytes: u16,
 }
 
 impl Downloads {
@@ -78,7 +80,7 @@ impl Downloads {
                 job.parts.clear();
                 job.stream.take().into_iter().for_each(|stream| network.close(stream));
             } else if job.stream.is_none() && job.retry.due_at() <= now {
-                job.ask(network, now, id);
+                job.ask(tx, network, now, id)?;
             }
         }
         self.jobs.retain(|_, job| !job.parts.is_empty());
@@ -89,7 +91,7 @@ impl Downloads {
             match self.next_job(tx)? {
                 Some(mut job) => {
                     self.jobs_made += 1;
-                    job.ask(network, now, self.jobs_made);
+                    job.ask(tx, network, now, self.jobs_made)?;
                     self.jobs.insert(self.jobs_made, job);
                 }
                 None => self.stale = false,
@@ -118,7 +120,7 @@ impl Downloads {
                 for (index, part_bytes) in lack.parts.into_iter().filter(|&(index, _)| !is_taken(row, index))
                 {
                     (mailbox, bytes) = (Some(lack.mailbox), bytes + part_bytes);
-                    parts.push_back(Wanted { row, id: lack.id, index });
+                    parts.push_back(Wanted { row, id: lack.id, index, skip_bytes: 0 });
                     if bytes >= self.job_bytes || parts.len() == BATCH_ITEMS_MAX {
                         break 'full;
                     }
@@ -151,7 +153,8 @@ impl Downloads {
             (News::Reply { reply: Reply::Part { id: message, index, body }, .. }, Some(next))
                 if (message, index) == (next.id, next.index) =>
             {
-                tx.store_part(next.row, index, body.as_deref())?;
+                let body = body.map(|rest| next.resume(tx, &rest)).transpose()?;
+                tx.store_part(next.row, index, body.as_deref(), next.skip_bytes > 0)?;
                 network.succeed(&mut job.retry);
                 job.parts.pop_front();
                 if job.parts.is_empty() {
@@ -161,7 +164,10 @@ impl Downloads {
                 return Ok(());
             }
             (News::Reply { reply: Reply::Declined(refusal), .. }, _) => Failure::Declined(refusal),
-            (News::Reply { .. }, _) => Failure::Unsettled,
+            (News::Scrap { id, index, body }, Some(next)) if (id, index) == (next.id, next.index) => {
+                return tx.store_scrap(next.row, index, &next.resume(tx, &body)?);
+            }
+            (News::Reply { .. } | News::Scrap { .. }, _) => Failure::Unsettled,
             (News::Late, _) => Failure::Silence,
             (News::Ended { failure, .. }, _) => failure,
         };
@@ -192,14 +198,16 @@ impl Job {
         rows.into_iter().try_fold(true, |all, row| Ok(all && tx.is_wanted(row)?))
     }
 
-    fn ask(&mut self, network: &mut Network, now: Moment, id: u64) {
+    fn ask(&mut self, tx: &Tx, network: &mut Network, now: Moment, id: u64) -> Result<()> {
         let mut ranges: Vec<PartRange> = Vec::new();
-        for part in &self.parts {
+        for part in &mut self.parts {
+            part.skip_bytes = tx.scrap(part.row, part.index)?.len().min(PART_BYTES_MAX) as u16;
+            let Wanted { id, index, skip_bytes, .. } = *part;
             match ranges.last_mut() {
-                Some(range) if range.id == part.id && range.first + range.count == part.index => {
+                Some(range) if (range.id, range.first + range.count, 0) == (id, index, skip_bytes) => {
                     range.count += 1
                 }
-                _ => ranges.push(PartRange { id: part.id, first: part.index, count: 1, skip_bytes: 0 }),
+                _ => ranges.push(PartRange { id, first: index, count: 1, skip_bytes }),
             }
         }
         let ask = Ask {
@@ -212,5 +220,16 @@ impl Job {
             spare: true,
         };
         self.stream = network.ask(now, ask, &mut self.retry);
+        Ok(())
+    }
+}
+
+impl Wanted {
+    /// What was here of the part, followed by `rest`.
+    fn resume(&self, tx: &Tx, rest: &[u8]) -> Result<Vec<u8>> {
+        let mut body = if self.skip_bytes > 0 { tx.scrap(self.row, self.index)? } else { Vec::new() };
+        body.truncate(self.skip_bytes.into());
+        body.extend_from_slice(rest);
+        Ok(body)
     }
 }

@@ -59,7 +59,7 @@ impl Dropper {
             News::Spare => return,
             News::Reply { reply: Reply::Dropped, .. } => None,
             News::Reply { reply: Reply::Declined(refusal), .. } => Some(Failure::Declined(refusal)),
-            News::Reply { .. } => Some(Failure::Unsettled),
+            News::Reply { .. } | News::Scrap { .. } => Some(Failure::Unsettled),
             News::Late => Some(Failure::Silence),
             News::Ended { failure, .. } => Some(failure),
         };

@@ -191,7 +191,7 @@ impl Reader {
                 Failure::Unsettled
             }
             News::Reply { reply: Reply::Declined(refusal), .. } => Failure::Declined(refusal),
-            News::Reply { .. } => Failure::Unsettled,
+            News::Reply { .. } | News::Scrap { .. } => Failure::Unsettled,
             News::Late => Failure::Silence,
             News::Ended { failure, .. } => failure,
         };

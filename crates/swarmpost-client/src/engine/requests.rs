@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use swarmpost_base::{MailboxId, Moment, NodeId};
+use swarmpost_base::{MailboxId, MessageId, Moment, NodeId};
 use swarmpost_onion::{MiddleFailure, ReadError, ReplyReader};
 use swarmpost_wire::link::{Breakage, Down, StreamId};
 use swarmpost_wire::mail::Reply;
@@ -57,6 +57,8 @@ pub(super) enum News {
     Spare,
     /// `alone` says that no other route has been tried.
     Reply { reply: Reply, alone: bool },
+    /// The start of a part, whose rest is on its way.
+    Scrap { id: MessageId, index: u16, body: Vec<u8> },
     /// The timer has run out. An answer may still come.
     Late,
     /// The stream is over, and its owner had not closed it. `harmless` says that no member can have seen the request.
@@ -230,6 +232,9 @@ impl Requests {
         (flight.stage, flight.clock, flight.overtaken) = (Stage::Flowing, now, 0);
         self.reports
             .extend(replies.into_iter().map(|reply| flight.report(stream, News::Reply { reply, alone })));
+        if let Some((id, index, body)) = Reply::part_so_far(flight.request.reader.unfinished()) {
+            self.reports.push_back(flight.report(stream, News::Scrap { id, index, body: body.to_vec() }));
+        }
         if last {
             self.end(stream, Failure::Unsettled, false);
         }

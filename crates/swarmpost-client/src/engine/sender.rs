@@ -47,6 +47,8 @@ struct Job {
     retry: Retry,
     routes: u32,
     just_probed: bool,
+    /// Whether the swarm has turned it down for want of room or members.
+    refused: bool,
 }
 
 struct Attempt {
@@ -152,6 +154,7 @@ impl Sender {
             retry: Retry::default(),
             routes: 0,
             just_probed: false,
+            refused: false,
         };
         self.jobs.insert(self.jobs_made, job);
         self.jobs_made
@@ -169,7 +172,7 @@ impl Sender {
         let mut taken = BTreeSet::new();
         for job in self.jobs.values().filter(|job| job.mailbox == *mailbox) {
             let Some((place, indexes)) = &job.parts else { continue };
-            if job.retry.due_at() > now {
+            if job.refused || job.retry.due_at() > now {
                 return Ok(None);
             }
             taken.extend(indexes.iter().map(|&index| (*place, index)));
@@ -236,6 +239,22 @@ impl Sender {
         job.attempts.into_iter().try_for_each(|attempt| attempt.abandon(tx, network))
     }
 
+    /// While a mailbox's parts are refused, one part alone keeps trying, since every try is paid for by the byte.
+    fn narrow(&mut self, tx: &Tx, network: &mut Network, id: u64) -> Result<()> {
+        let mailbox = self.jobs[&id].mailbox;
+        let is_taken =
+            self.jobs.iter().any(|(&other, job)| other != id && job.mailbox == mailbox && job.refused);
+        match self.jobs.get_mut(&id) {
+            Some(Job { parts: Some(_), .. }) if is_taken => return self.end_job(tx, network, id),
+            Some(Job { parts: Some((_, indexes)), refused, .. }) => {
+                indexes.truncate(1);
+                *refused = true;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     pub(super) fn hear(
         &mut self,
         tx: &Tx,
@@ -253,6 +272,7 @@ impl Sender {
                 job.routes += 1;
                 return tx.count_route(&job.attempts[place].parcels, job.routes);
             }
+            News::Scrap { .. } => (Vec::new(), Some(Failure::Unsettled), false),
             News::Late => {
                 job.attempts[place].late = true;
                 network.fail(now, &mut job.retry, &Failure::Silence, report.hops);
@@ -300,7 +320,10 @@ impl Sender {
                 tx.upload_again(&unsaved[0])
             }
             Failure::Declined(Refusal::Elsewhere(_) | Refusal::Damaged) if !persistent => Ok(()),
-            Failure::Declined(refusal) => tx.mark_refused(&mailbox, &unsaved, &refusal),
+            Failure::Declined(refusal) => {
+                tx.mark_refused(&mailbox, &unsaved, &refusal)?;
+                self.narrow(tx, network, id)
+            }
             Failure::Member if persistent => tx.mark_refused(&mailbox, &unsaved, &Refusal::NoQuorum),
             _ => Ok(()),
         }

@@ -1,4 +1,4 @@
-//! Parts on their way in. Each is checked and stored as it arrives, so a cut link repeats at most one.
+//! Parts on their way in. Each is stored as it arrives, so a cut link repeats only the frame that was in flight.
 
 use swarmpost_base::{MailboxId, MessageId};
 
@@ -44,8 +44,21 @@ impl Tx<'_> {
         Ok(Some(Lack { mailbox: record.mailbox, id: record.id, parts }))
     }
 
-    /// Stores one part, and delivers the message with its last. A part that is gone or wrong loses the message.
-    pub(crate) fn store_part(&self, row: Row, index: u16, body: Option<&[u8]>) -> Result<()> {
+    /// What has arrived of a part that is not yet whole.
+    pub(crate) fn scrap(&self, row: Row, index: u16) -> Result<Vec<u8>> {
+        let sql = "SELECT body FROM scraps WHERE row = ? AND part = ?";
+        Ok(self.column(sql, (row.0, index))?.pop().unwrap_or_default())
+    }
+
+    pub(crate) fn store_scrap(&self, row: Row, index: u16, body: &[u8]) -> Result<()> {
+        let sql = "INSERT OR REPLACE INTO scraps SELECT row, ?, ? FROM downloads WHERE row = ?";
+        self.execute(sql, (index, body, row.0)).map(drop)
+    }
+
+    /// Stores one part, and delivers the message with its last. A part that is gone or wrong loses the message,
+    /// unless it was `resumed` from a scrap, which may be what is wrong: then it is fetched again.
+    pub(crate) fn store_part(&self, row: Row, index: u16, body: Option<&[u8]>, resumed: bool) -> Result<()> {
+        self.execute("DELETE FROM scraps WHERE row = ? AND part = ?", (row.0, index))?;
         if !self.value::<bool>("SELECT EXISTS (SELECT 1 FROM downloads WHERE row = ?)", [row.0])? {
             return Ok(());
         }
@@ -55,7 +68,10 @@ impl Tx<'_> {
             .manifest
             .zip(body)
             .filter(|(manifest, body)| manifest.open_part(index, body).is_ok());
-        let Some((manifest, body)) = checked else { return self.lose(row) };
+        let Some((manifest, body)) = checked else {
+            self.changes.borrow_mut().downloads = true;
+            return if resumed { Ok(()) } else { self.lose(row) };
+        };
         if self.execute("INSERT OR IGNORE INTO parts VALUES (?, ?, ?)", (row.0, index, body))? > 0 {
             self.execute(
                 "UPDATE downloads SET bytes_left = bytes_left - ? WHERE row = ?",
@@ -93,6 +109,7 @@ impl Tx<'_> {
     fn lose(&self, row: Row) -> Result<()> {
         self.execute("DELETE FROM downloads WHERE row = ?", [row.0])?;
         self.execute("DELETE FROM parts WHERE row = ?", [row.0])?;
+        self.execute("DELETE FROM scraps WHERE row = ?", [row.0])?;
         self.set_phase(row, Phase::Failed)
     }
 }

@@ -192,13 +192,11 @@ impl Tx<'_> {
             return Ok(());
         }
         if let ItemKind::Part { index } = parcel.item.kind {
-            self.execute(
-                "UPDATE outbox SET refusal = NULL WHERE place = ? AND refusal NOT NULL",
-                [parcel.place],
-            )?;
-            return self
-                .execute("DELETE FROM uploads WHERE row = ? AND part = ?", (parcel.row.0, index))
-                .map(drop);
+            self.execute("DELETE FROM uploads WHERE row = ? AND part = ?", (parcel.row.0, index))?;
+            // A short last part may fit where the others did not.
+            let sql = "UPDATE outbox SET refusal = NULL WHERE place = ? AND refusal NOT NULL
+                       AND NOT EXISTS (SELECT 1 FROM uploads WHERE row = outbox.row AND tried)";
+            return self.execute(sql, [parcel.place]).map(drop);
         }
         self.announce(parcel.row, State::Saved)?;
         self.leave_outbox(parcel.row)?;

@@ -175,6 +175,7 @@ impl Tx<'_> {
         self.changes.borrow_mut().downloads |=
             self.execute("DELETE FROM downloads WHERE row = ?", [row.0])? > 0;
         self.execute("DELETE FROM parts WHERE row = ?", [row.0])?;
+        self.execute("DELETE FROM scraps WHERE row = ?", [row.0])?;
         self.execute("DELETE FROM messages WHERE row = ?", [row.0]).map(drop)
     }
 

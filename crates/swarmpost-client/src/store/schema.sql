@@ -38,6 +38,9 @@ CREATE INDEX messages_new ON messages (row) WHERE new;
 -- Parts as they travel, sealed end to end.
 CREATE TABLE parts (row INTEGER NOT NULL, part INTEGER NOT NULL, body BLOB NOT NULL, UNIQUE (row, part));
 
+-- The start of a part that is still arriving, so that a cut link need not repeat it.
+CREATE TABLE scraps (row INTEGER NOT NULL, part INTEGER NOT NULL, body BLOB NOT NULL, UNIQUE (row, part));
+
 CREATE TABLE outbox (
     -- The order of sending.
     place INTEGER PRIMARY KEY AUTOINCREMENT,

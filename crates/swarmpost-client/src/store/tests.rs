@@ -169,7 +169,7 @@ fn an_attachment_is_delivered_with_its_last_part_and_holds_up_no_text() {
     assert_eq!((device.shown(), device.state(Row(1))), (vec!["2".into()], State::Downloading));
     assert_eq!(device.with(|tx| tx.fetched_up_to(&device.mailbox())), 0);
     for index in [2, 0, 0, 1] {
-        device.with(|tx| tx.store_part(Row(1), index, Some(&parts[usize::from(index)].body)));
+        device.with(|tx| tx.store_part(Row(1), index, Some(&parts[usize::from(index)].body), false));
     }
     assert_eq!(device.shown(), ["photo", "2"]);
     assert_eq!(device.with(|tx| tx.content(Row(1))), photo());
@@ -181,10 +181,20 @@ fn an_attachment_with_a_missing_or_wrong_part_is_lost_and_never_shown() {
     for body in [None, Some(&[0; 32 * 1024][..])] {
         let device = Device::new();
         device.receive(0, &[device.letter(1, &photo()).pop().unwrap()]);
-        device.with(|tx| tx.store_part(Row(1), 0, body));
+        device.with(|tx| tx.store_part(Row(1), 0, body, false));
         assert_eq!((device.state(Row(1)), device.shown().len()), (State::Lost, 0));
         assert!(device.with(|tx| tx.downloads_done()));
     }
+}
+
+#[test]
+fn a_resumed_part_that_fails_its_check_is_fetched_again_whole() {
+    let device = Device::new();
+    device.receive(0, &[device.letter(1, &photo()).pop().unwrap()]);
+    device.with(|tx| tx.store_scrap(Row(1), 0, &[0; 100]));
+    assert_eq!(device.with(|tx| tx.scrap(Row(1), 0)).len(), 100);
+    device.with(|tx| tx.store_part(Row(1), 0, Some(&[0; 32 * 1024]), true));
+    assert_eq!((device.state(Row(1)), device.with(|tx| tx.scrap(Row(1), 0))), (State::Downloading, vec![]));
 }
 
 #[test]
