@@ -71,24 +71,26 @@ enum MuxEvent {
 struct Wire {
     mux: Box<dyn Mux>,
     outbox: Outbox,
+    /// Held back until the events that came before it have been handled.
+    failure: Option<io::Error>,
 }
 
 impl Wire {
     fn new(mux: impl Mux + 'static) -> Self {
-        Self { mux: Box::new(mux), outbox: Outbox::default() }
+        Self { mux: Box::new(mux), outbox: Outbox::default(), failure: None }
     }
 
     /// Cancel safe.
     async fn next_events(&mut self) -> io::Result<Vec<MuxEvent>> {
         poll_fn(|cx| {
             let mut events = Vec::new();
-            let advanced = self.mux.advance(cx, &mut self.outbox, &mut events);
-            // A failed connection fails again next time, after what came before has been handled.
+            if self.failure.is_none() {
+                self.failure = self.mux.advance(cx, &mut self.outbox, &mut events).err();
+            }
             if !events.is_empty() {
                 return Poll::Ready(Ok(events));
             }
-            advanced?;
-            Poll::Pending
+            self.failure.take().map_or(Poll::Pending, |failure| Poll::Ready(Err(failure)))
         })
         .await
     }
