@@ -1,56 +1,85 @@
 //! Looking inside the disks, to count the fsynced copies behind an acknowledgment.
 
-use std::collections::BTreeSet;
-use std::{rc::Rc, time::Duration};
+use std::collections::BTreeMap;
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use memchr::memmem::Finder;
-use swarmpost_base::MessageId;
+use swarmpost_base::{MailboxId, MessageId, ShardId};
 use swarmpost_disk::MemoryDisk;
 use swarmpost_log::{Config, Log};
-use swarmpost_map::NodeRole;
+use swarmpost_map::{Network, NodeRole};
 
 use crate::World;
+
+/// What was acknowledged a moment ago is among this many newest entries, so those are searched on every node first.
+const RECENT_ENTRIES: usize = 512;
 
 /// Every storage node's disk at the moment when a member sent a reply. It travels beside the sealed frame.
 #[derive(Clone)]
 pub(crate) struct Witness {
     pub time: Duration,
-    pub disks: Rc<[Vec<MemoryDisk>]>,
+    pub network: Arc<Network>,
+    pub disks: Rc<[Vec<Rc<Image>>]>,
 }
+
+/// A disk as a power cut would have left it.
+pub(crate) struct Image {
+    disk: MemoryDisk,
+    logs: RefCell<BTreeMap<ShardId, Option<Opened>>>,
+}
+
+/// A log, with the entries read so far, newest first.
+type Opened = (Log, Vec<Bytes>);
 
 impl World {
     pub(crate) fn witness(&mut self) -> Witness {
         let storage = self.nodes.iter_mut().filter(|node| node.card.role == NodeRole::Storage);
         let disks = storage.map(|node| {
-            let image = node.image.get_or_insert_with(|| node.data.copy());
+            let image = node.image.get_or_insert_with(|| Image::of(&node.data));
             [image.clone()].into_iter().chain(node.spoiled_images.iter().cloned()).collect()
         });
-        Witness { disks: disks.collect(), time: self.time() }
+        Witness { disks: disks.collect(), network: self.network.clone(), time: self.time() }
     }
 }
 
 impl Witness {
     /// How many nodes, up to `enough`, would have had all `pieces` of a message after a power cut.
-    pub fn copies(&self, id: MessageId, pieces: usize, enough: usize) -> usize {
-        let holds = |images: &&Vec<MemoryDisk>| images.iter().any(|image| pieces_held(image, id) >= pieces);
-        self.disks.iter().filter(holds).take(enough).count()
+    pub fn copies(&self, mailbox: &MailboxId, id: MessageId, pieces: usize, enough: usize) -> usize {
+        let shard = self.network.map.shard_of(mailbox);
+        let within = |depth| {
+            let holds =
+                |images: &&Vec<Rc<Image>>| images.iter().any(|image| image.holds(shard, id, pieces, depth));
+            self.disks.iter().filter(holds).take(enough).count()
+        };
+        if within(RECENT_ENTRIES) == enough { enough } else { within(usize::MAX) }
     }
 }
 
-/// The bytes alone prove nothing, since they may be in a suffix that was cut, so the log is opened as a node would.
-pub(crate) fn pieces_held(image: &MemoryDisk, id: MessageId) -> usize {
-    let finder = Finder::new(&id.0);
-    let mut folders = BTreeSet::new();
-    image.any_durable(|path, bytes| {
-        folders.extend(finder.find(bytes).and(path.rsplit_once('/')).map(|(folder, _)| folder.to_owned()));
-        false
-    });
-    let count = |folder: String| {
-        let disk = image.copy();
+impl Image {
+    pub fn of(disk: &MemoryDisk) -> Rc<Self> {
+        let disk = disk.copy();
         disk.power_cut();
-        let log = Log::open(disk.shared(), &folder, Config::default()).ok()??;
-        let entries = (log.first_index()..=log.last_index()).filter_map(|index| log.entry(index).ok());
-        Some(entries.filter(|entry| finder.find(&entry.data).is_some()).count())
-    };
-    folders.into_iter().filter_map(count).sum()
+        Rc::new(Self { disk, logs: RefCell::default() })
+    }
+
+    /// Whether `pieces` of the newest `depth` entries name `id`. Finding the bytes in a file would prove nothing, since
+    /// they may be in a suffix that was cut, so the log is opened as a node would open it.
+    pub fn holds(&self, shard: ShardId, id: MessageId, pieces: usize, depth: usize) -> bool {
+        let mut logs = self.logs.borrow_mut();
+        let open =
+            || Log::open(self.disk.shared(), &format!("groups/{}", shard.0), Config::default()).ok()?;
+        let Some((log, entries)) = logs.entry(shard).or_insert_with(|| Some((open()?, Vec::new()))) else {
+            return false;
+        };
+        let finder = Finder::new(&id.0);
+        let newest_first = (log.first_index()..=log.last_index()).rev().take(depth).enumerate();
+        let mut naming = newest_first.filter(|&(place, index)| {
+            if place == entries.len() {
+                entries.push(log.entry(index).map(|entry| entry.data).unwrap_or_default());
+            }
+            finder.find(&entries[place]).is_some()
+        });
+        naming.nth(pieces - 1).is_some()
+    }
 }

@@ -9,7 +9,7 @@ use swarmpost_member::MemoryIndex;
 use swarmpost_service::Event;
 use swarmpost_wire::peer::PeerFrame;
 
-use crate::World;
+use crate::{World, copies::Image};
 
 /// A node's data folder at some earlier time.
 #[derive(Clone)]
@@ -152,7 +152,7 @@ impl World {
     /// The node's disk, which is about to lose something that it had synced.
     fn spoil(&mut self, id: NodeId) -> MemoryDisk {
         let node = self.node_mut(id);
-        node.spoiled_images.push(node.data.copy());
+        node.spoiled_images.push(Image::of(&node.data));
         node.image = None;
         node.data.clone()
     }

@@ -113,7 +113,7 @@ impl Ledger {
         if message.may_be_gone(witness.time, retention, account.dropped_through) {
             return Ok(());
         }
-        let copies = witness.copies(id, message.pieces, ACK_COPIES_MIN);
+        let copies = witness.copies(&mailbox, id, message.pieces, ACK_COPIES_MIN);
         ensure(copies >= ACK_COPIES_MIN, || {
             format!("saved: {id:?} was acknowledged with {copies} fsynced copies")
         })

@@ -7,7 +7,7 @@ use swarmpost_base::{MailboxId, MessageId, NodeId, ShardId, SigningKey, padding:
 use swarmpost_map::NodeRole;
 use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemKind, Lane, NotSaved, Op, Refusal, Reply, Request};
 
-use crate::{Exchange, World, copies};
+use crate::{Exchange, World, copies::Image};
 
 /// How long [`World::save`] and [`World::read`] keep trying.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -102,10 +102,11 @@ impl World {
 
     /// The nodes whose logs would hold `id` after a power cut now.
     pub fn holders(&self, id: MessageId) -> Vec<NodeId> {
-        self.nodes(NodeRole::Storage)
-            .into_iter()
-            .filter(|node| copies::pieces_held(self.disk(*node), id) > 0)
-            .collect()
+        let holds = |node: &NodeId| {
+            let image = Image::of(self.disk(*node));
+            (0..self.layout.shards).any(|shard| image.holds(ShardId(shard), id, 1, usize::MAX))
+        };
+        self.nodes(NodeRole::Storage).into_iter().filter(holds).collect()
     }
 
     /// Starts one attempt to send through `member`. No time passes.

@@ -1,7 +1,7 @@
 //! A machine, the process on it, and the driver that carries out what its service asks.
 
 use std::collections::BTreeMap;
-use std::{io, mem, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, mem, net::SocketAddr, rc::Rc, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng};
 use swarmpost_agent::Agent;
@@ -16,7 +16,7 @@ use swarmpost_service::{Action, Context, Disks, Event, Exit, Job, JobId, Peers, 
 use swarmpost_wire::peer::{Back, PeerFrame};
 use swarmpost_wire::report::RoleReport;
 
-use crate::{World, copies::Witness, network::Connection};
+use crate::{World, copies::Image, copies::Witness, network::Connection};
 
 /// How long a process takes to get round to an event, which is what makes batches.
 const STEP_DELAY: Duration = Duration::from_micros(30);
@@ -33,9 +33,9 @@ pub(crate) struct Node {
     pub runtime: MemoryDisk,
     pub index: Arc<MemoryIndex>,
     /// A copy of `data`, kept until something may have been synced.
-    pub image: Option<MemoryDisk>,
+    pub image: Option<Rc<Image>>,
     /// What `data` held before each fault that lost synced bytes. A copy that a fault took away had still been made.
-    pub spoiled_images: Vec<MemoryDisk>,
+    pub spoiled_images: Vec<Rc<Image>>,
     pub process: Option<Process>,
     pub starts: u64,
     pub powered: bool,

@@ -4,7 +4,10 @@ use swarmpost_base::PublicKey;
 use swarmpost_disk::MemoryDisk;
 use swarmpost_log::{Config, Entry, HardState, Log, Snapshot};
 
+use swarmpost_map::testing::TestNetwork;
+
 use super::*;
+use crate::copies::Image;
 
 const MAILBOX: MailboxId = MailboxId(PublicKey([1; 32]));
 const A: MessageId = MessageId([0xA; 16]);
@@ -15,7 +18,8 @@ const RETENTION_SECONDS: u64 = 100;
 fn disk(ids: &[MessageId], syncs: bool) -> MemoryDisk {
     let disk = MemoryDisk::new();
     let (snapshot, state) = (Snapshot::default(), HardState::default());
-    let mut log = Log::create(disk.shared(), "log", Config::default(), 0, snapshot, state.clone()).unwrap();
+    let mut log =
+        Log::create(disk.shared(), "groups/0", Config::default(), 0, snapshot, state.clone()).unwrap();
     for (id, term) in ids.iter().zip(1..) {
         log.append(&[Entry { index: 1, term, kind: 0, data: id.0.to_vec().into() }], state.clone()).unwrap();
     }
@@ -26,9 +30,10 @@ fn disk(ids: &[MessageId], syncs: bool) -> MemoryDisk {
 }
 
 fn acknowledge(ledger: &mut Ledger, id: MessageId, second: u64, third_disk: MemoryDisk) -> Verdict {
-    let disks = [disk(&[id], true), disk(&[id], true), third_disk].map(|disk| vec![disk]);
+    let disks = [disk(&[id], true), disk(&[id], true), third_disk].map(|disk| vec![Image::of(&disk)]);
+    let network = TestNetwork::new(4, 1, 5, 1).network;
     ledger.attempt(MAILBOX, id, 1, Some(7), Duration::from_secs(second));
-    ledger.saved(MAILBOX, id, &Witness { time: Duration::from_secs(second), disks: disks.into() })
+    ledger.saved(MAILBOX, id, &Witness { time: Duration::from_secs(second), network, disks: disks.into() })
 }
 
 /// A was saved at second 1, and B at second 2.

@@ -42,12 +42,16 @@ enum Fault {
     Retire,
     Destroy,
     ReplaceOther,
+    Ambush,
 }
 
 use Fault::*;
 
 /// Each seed suffers a few of these, so that rare pairs meet often. Those listed twice are twice as likely.
-const FAULTS: [Fault; 30] = [
+const FAULTS: [Fault; 33] = [
+    Ambush,
+    Ambush,
+    Ambush,
     Kill,
     Stop,
     PowerCut,
@@ -90,6 +94,7 @@ pub struct Storm {
     wrong_clocks: BTreeSet<NodeId>,
     leaving: BTreeSet<NodeId>,
     destroyed: Vec<NodeId>,
+    has_ambushed: bool,
     /// What ends each fault, and when.
     endings: Vec<(Duration, Ending)>,
     pub faults: u64,
@@ -111,6 +116,7 @@ impl Storm {
             wrong_clocks: BTreeSet::new(),
             leaving: BTreeSet::new(),
             destroyed: Vec::new(),
+            has_ambushed: false,
             endings: Vec::new(),
             faults: 0,
         }
@@ -122,6 +128,7 @@ impl Storm {
         let fault_share = world.random.random_range(0.1..0.5);
         self.bad_disks.retain(|_, stays| *stays);
         self.wrong_clocks.clear();
+        self.has_ambushed = false;
         for step in 0..world.random.random_range(40..90) {
             if self.kinds.contains(&RollBack) && step % 12 == 0 {
                 for node in world
@@ -134,7 +141,7 @@ impl Storm {
             }
             if world.random.random_bool(fault_share) {
                 let kind = world.pick(&self.kinds).expect("there are some");
-                self.faults += u64::from(self.strike(world, kind).is_some());
+                self.faults += u64::from(self.strike(world, traffic, kind).is_some());
             } else {
                 traffic.act(world);
             }
@@ -166,7 +173,7 @@ impl Storm {
     }
 
     /// Injects one fault, unless the promises would not cover it.
-    fn strike(&mut self, world: &mut World, kind: Fault) -> Option<()> {
+    fn strike(&mut self, world: &mut World, traffic: &mut Traffic, kind: Fault) -> Option<()> {
         let node = victim(world)?;
         let role = world.node(node).card.role;
         let other = victim(world)?;
@@ -278,6 +285,7 @@ impl Storm {
                 world.join(NodeRole::Storage);
             }
             Retire | Destroy => self.remove_storage(world, node, kind == Destroy)?,
+            Ambush => self.ambush(world, traffic)?,
             ReplaceOther => {
                 let role = world.pick(&[NodeRole::Relay, NodeRole::Directory])?;
                 let nodes = world.nodes(role);
@@ -291,6 +299,41 @@ impl Storm {
         if matches!(kind, Kill | Stop | PowerCut | RollBack | Wipe) {
             self.later(world, move |world| world.start(node));
         }
+        Some(())
+    }
+
+    /// Mail is saved on a bare majority. Then some of those lose it, or only their power, and join the others.
+    fn ambush(&mut self, world: &mut World, traffic: &mut Traffic) -> Option<()> {
+        // Each takes seconds, and uses up the bad disks.
+        (!std::mem::replace(&mut self.has_ambushed, true)).then_some(())?;
+        let mailbox = world.pick(&traffic.mailboxes)?;
+        let mut majority = world.members(&mailbox);
+        majority.shuffle(&mut world.random);
+        let minority = majority.split_off(majority.len() / 2 + 1);
+        let mut work = |world: &mut World| {
+            let gap = world.draw(Duration::from_millis(20)..Duration::from_millis(400));
+            for _ in 0..10 {
+                traffic.act(world);
+                world.run(gap);
+            }
+        };
+        let turncoats = majority.split_off(majority.len().checked_sub(world.random.random_range(1..=2))?);
+        let backups: Vec<_> = turncoats.iter().map(|node| world.backup(*node)).collect();
+        world.partition(&minority, &[&majority[..], &turncoats].concat());
+        work(world);
+        for (&node, backup) in turncoats.iter().zip(&backups) {
+            if world.random.random_bool(0.6) {
+                world.power_cut(node);
+            }
+            if self.count_bad_disk(world, node, false).is_some() {
+                if world.random.random_bool(0.7) { world.roll_back(node, backup) } else { world.wipe(node) }
+            }
+            world.start(node);
+        }
+        world.partition(&turncoats, &majority);
+        world.rejoin(&turncoats, &minority);
+        work(world);
+        self.later(world, move |world| world.rejoin(&majority, &[minority, turncoats].concat()));
         Some(())
     }
 

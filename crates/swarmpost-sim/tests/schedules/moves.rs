@@ -54,12 +54,21 @@ fn old_copies_stay_until_a_majority_of_the_new_voters_know_that_the_move_is_over
 
 #[test]
 fn tombstones_keep_rolled_back_disks_from_reviving_a_shard_that_has_moved() {
+    try_to_revive(0);
+    // Two tombstones that passed for empty disks would be no more bad disks than the rule allows.
+    try_to_revive(1);
+}
+
+/// The shard moves while `absent` old members are off. Then two others go back to before the move.
+fn try_to_revive(absent: usize) {
     let (mut world, mailbox, old) = swarm::<5>();
     let backups = old.map(|node| world.backup(node));
     let new = begin_move(&mut world, old);
     // With no newer map, only the tombstones know.
     stop_directory(&mut world);
-    world.wait_for("the move", seconds(60), |world| old.iter().all(|node| !has_files(world, *node)));
+    let (present, away) = old.split_at(old.len() - absent);
+    each(&mut world, away, World::kill);
+    world.wait_for("the move", seconds(60), |world| present.iter().all(|node| !has_files(world, *node)));
     let item = world.item(100);
     assert_eq!(world.send(new[0], &mailbox, &[item]), Sent::Saved);
 

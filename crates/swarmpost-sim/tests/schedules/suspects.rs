@@ -72,9 +72,13 @@ fn turn_back_to_an_old_leader<const N: usize>(loyal: usize, turning: usize) {
         "the schedule needs the old leader"
     );
     let rival = world.item(100);
-    let fetch = world.begin_fetch(old_leader, &mailbox, mailbox.cursor(0), None, false);
+    for _ in 0..2 {
+        assert!(
+            !world.fetch(old_leader, &mailbox, mailbox.cursor(0), None).end,
+            "a suspect confirmed a read"
+        );
+    }
     assert_ne!(world.send(old_leader, &mailbox, &[rival]), Sent::Saved, "the old leader counted a suspect");
-    assert!(!world.fetched(fetch).end, "a suspect confirmed a read");
     assert_waits(&mut world, &mailbox, old_side);
     world.heal();
     assert_eq!(world.read(old_leader, &mailbox).ids[1], item.id);
