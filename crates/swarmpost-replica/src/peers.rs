@@ -15,6 +15,8 @@ pub const TICK: Duration = Duration::from_millis(250);
 pub const SILENCE: Duration = Duration::from_millis(1200);
 /// How often a peer that is not live is tried.
 const RETRY: Duration = Duration::from_secs(1);
+/// A peer's clock is read only from frames that are certainly younger than this.
+const CLOCK_AGE_MAX: Duration = Duration::from_secs(1);
 /// A frame is closed once it is this large.
 const FRAME_BYTES: usize = 1024 * 1024;
 
@@ -37,6 +39,8 @@ struct Peer {
     /// When that arrived, or when the peer was first wanted.
     heard_at: Moment,
     round_trip: Option<Duration>,
+    /// Its wall clock, and when that reading arrived.
+    clock: Option<(WallTime, Moment)>,
     /// Whether it shares a group with this node.
     wanted: bool,
     sent_at: Option<Moment>,
@@ -83,8 +87,11 @@ impl Peers {
         }
         (peer.header, peer.heard_at) = (Some(header), now);
         peer.pulse_due |= arrival != Arrival::Known;
-        if header.echo != 0 {
-            let sample = (now - Moment(header.echo)).min(SILENCE / 2);
+        // The echo bounds the frame's age. One that has waited, as for a suspended process, carries an old time of day.
+        let sample = now - Moment(header.echo);
+        peer.clock.take_if(|_| arrival != Arrival::Known);
+        if (1..=now.0).contains(&header.echo) && sample < CLOCK_AGE_MAX {
+            peer.clock = Some((header.wall, now));
             peer.round_trip = Some(peer.round_trip.map_or(sample, |mean| (mean * 7 + sample) / 8));
         }
         self.due = self.due.min(now + SILENCE);
@@ -158,7 +165,8 @@ impl Peers {
     }
 
     pub fn clock(&self, now: Moment, node: NodeId) -> Option<WallTime> {
-        Some(self.live(now, node)?.wall + (now - self.heard_at(node)?))
+        let (wall, read_at) = self.live(now, node).and(self.peers.get(&node)?.clock)?;
+        Some(wall + (now - read_at))
     }
 
     /// The longest round trip to any of `nodes` that is live.

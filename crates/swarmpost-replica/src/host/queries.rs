@@ -85,7 +85,7 @@ impl Replicas {
         self.working(group).map(|group| group.membership.all_voters().collect()).unwrap_or_default()
     }
 
-    /// What a live peer's wall clock, or this node's, reads about now.
+    /// What a live peer's wall clock, or this node's, reads now. A peer's may be up to a second further on.
     pub fn clock(&self, now: Now, node: NodeId) -> Option<WallTime> {
         if node == self.node.settings.me { Some(now.wall) } else { self.node.peers.clock(now.moment, node) }
     }

@@ -252,3 +252,20 @@ fn each_node_knows_its_live_peers_clocks() {
     assert!(clock(2).unwrap().0.abs_diff(cluster.time(2).wall.0) <= 2);
     assert_eq!((clock(1), clock(3)), (Some(cluster.time(1).wall), None));
 }
+
+#[test]
+fn frames_that_waited_for_a_suspended_node_do_not_set_its_peers_clocks_back() {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.pause(1);
+    cluster.run(secs(1));
+    cluster.isolate(&[1]);
+    cluster.run(secs(60));
+    cluster.resume(1);
+    cluster.run(ms(1));
+    let now = cluster.time(1);
+    let clocks = (2..=5).filter_map(|id| cluster.node(1).clock(now, NodeId(id)));
+    assert_eq!(clocks.filter(|clock| now.wall - *clock > secs(1)).count(), 0);
+    cluster.heal();
+    cluster
+        .until("a reading", secs(2), |cluster| cluster.node(1).clock(cluster.time(1), NodeId(2)).is_some());
+}
