@@ -143,6 +143,18 @@ impl Ledger {
         Ok(())
     }
 
+    /// A member said at `now` that it has no such part of a message.
+    pub fn part_missing(&mut self, mailbox: MailboxId, id: MessageId, index: u16, now: Duration) -> Verdict {
+        let retention = self.retention;
+        let account = self.account(mailbox);
+        let is_owed = account.messages.get(&id).is_some_and(|message| {
+            usize::from(index) + 1 < message.pieces
+                && message.saved.is_some_and(|saved| saved + STALENESS_MAX < now)
+                && !message.may_be_gone(now, retention, account.dropped_through)
+        });
+        ensure(!is_owed, || format!("saved: part {index} of {id:?} went before its head"))
+    }
+
     /// Checks, once a mailbox has been read from start to end, that every saved message has been met or has expired.
     pub fn check_complete(&mut self, mailbox: MailboxId, now: Duration) -> Verdict {
         let retention = self.retention;

@@ -167,6 +167,9 @@ impl World {
             {
                 Err(format!("ordered: cursor {} was handed out, and is now called future", cursor.number))
             }
+            (_, Reply::Part { id, index, body: None }) => {
+                self.ledger.part_missing(mailbox, *id, *index, witness.time)
+            }
             (_, Reply::Declined(_)) => self.refuse_from(exchange, 0),
             _ => Ok(()),
         }

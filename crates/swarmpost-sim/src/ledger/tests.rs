@@ -105,3 +105,11 @@ fn a_refused_or_changed_message_is_caught() {
     assert_broken(page(&mut ledger, 1, 0, 0, &[A]), "was refused");
     assert_broken(page(&mut ledger, 1, 0, 0, &[B]), "changed");
 }
+
+#[test]
+fn a_part_that_goes_before_its_head_is_caught() {
+    let mut ledger = two_saved();
+    ledger.account(MAILBOX).messages.get_mut(&A).unwrap().pieces = 2;
+    ledger.part_missing(MAILBOX, A, 1, Duration::from_secs(9)).unwrap();
+    assert_broken(ledger.part_missing(MAILBOX, A, 0, Duration::from_secs(9)), "before its head");
+}

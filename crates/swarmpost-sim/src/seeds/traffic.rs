@@ -6,7 +6,7 @@ use rand::RngExt;
 use swarmpost_base::NodeId;
 use swarmpost_client::{Message, Receive};
 use swarmpost_map::NodeRole;
-use swarmpost_wire::mail::{Item, ItemKind, Op, Request};
+use swarmpost_wire::mail::{Item, ItemKind, Op, PartRange, Request};
 
 use crate::{Exchange, Mailbox, Worker, World};
 
@@ -14,6 +14,10 @@ pub struct Traffic {
     pub mailboxes: Vec<Mailbox>,
     /// Each batch that has been sent, with its mailbox.
     batches: Vec<(Mailbox, Vec<Item>)>,
+    /// The messages that have parts.
+    split: Vec<(Mailbox, PartRange)>,
+    /// Whether owners drop what they have read. Few do, since that excuses what would otherwise be a loss.
+    drops: bool,
     exchanges: Vec<Exchange>,
     workers: Vec<Worker>,
 }
@@ -23,7 +27,8 @@ impl Traffic {
         let mailboxes = (0..world.layout.shards.min(3)).map(|_| world.mailbox()).collect();
         let count = world.pick(&[0, 1, 2, 2]).unwrap_or_default();
         let workers = (0..count).map(|_| world.add_worker()).collect();
-        Self { workers, mailboxes, batches: Vec::new(), exchanges: Vec::new() }
+        let drops = world.random.random_bool(0.15);
+        Self { workers, mailboxes, drops, split: Vec::new(), batches: Vec::new(), exchanges: Vec::new() }
     }
 
     /// Starts one request.
@@ -60,6 +65,17 @@ impl Traffic {
                     (choose_member(world, &mailbox), Op::Probe(items.iter().map(Item::item_id).collect()));
                 world.ask(member, Request { mailbox: mailbox.id, op }, None)
             }
+            (4, _) if !self.split.is_empty() => {
+                let (mailbox, range) = world.pick(&self.split).expect("there are some");
+                let (member, op) = (choose_member(world, &mailbox), Op::Parts(vec![range]));
+                world.ask(member, Request { mailbox: mailbox.id, op }, Some(&mailbox.key))
+            }
+            (5, _) if self.drops => {
+                let (member, known) =
+                    (choose_member(world, &mailbox), world.ledger.account(mailbox.id).highest_number);
+                let op = Op::Drop(mailbox.cursor(world.random.random_range(0..=known)));
+                world.ask(member, Request { mailbox: mailbox.id, op }, Some(&mailbox.key))
+            }
             (4..10, _) => {
                 let (member, known) =
                     (choose_member(world, &mailbox), world.ledger.account(mailbox.id).highest_number);
@@ -77,6 +93,9 @@ impl Traffic {
             _ => {
                 let (member, items) = (choose_member(world, &mailbox), new_batch(world));
                 let exchange = world.begin_send(member, &mailbox, &items);
+                if let Some(&Item { id, kind: ItemKind::Head { parts: count @ 1.. }, .. }) = items.last() {
+                    self.split.push((mailbox.clone(), PartRange { id, first: 0, count, skip_bytes: 0 }));
+                }
                 self.batches.push((mailbox, items));
                 exchange
             }
