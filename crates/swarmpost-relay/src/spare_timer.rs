@@ -5,7 +5,7 @@ use std::time::Duration;
 const SAMPLES: usize = 256;
 const RELEARN_EVERY: usize = 16;
 /// Each hundredth below the top sends another hundredth of requests twice.
-const PERCENTILE: usize = 98;
+const PERCENTILE: usize = 99;
 const MARGIN: Duration = Duration::from_millis(15);
 const UNTRAINED: Duration = Duration::from_millis(600);
 

@@ -109,14 +109,14 @@ pub(super) struct Requests {
     flights: BTreeMap<StreamId, Flight>,
     pub reports: VecDeque<(Owner, Report)>,
     streams_made: u64,
-    write_timer: AnswerTimer,
-    read_timer: AnswerTimer,
+    /// For reads, and for writes, which also wait for replication.
+    timers: [AnswerTimer; 2],
 }
 
 impl Requests {
     /// How long to wait for a first answer.
     pub(super) fn wait(&self, class: Class, bytes: usize, silences: u32) -> Duration {
-        let timer = if class == Class::Write { &self.write_timer } else { &self.read_timer };
+        let timer = &self.timers[usize::from(class == Class::Write)];
         timer.wait(silences) * if bytes > SMALL_BYTES || class == Class::Bulk { 2 } else { 1 }
     }
 
@@ -177,6 +177,11 @@ impl Requests {
             Down::Reply { route, sealed, last } => (route, sealed, last),
             Down::Spare => {
                 flight.spares += 1;
+                // The guard, which has seen far more requests, waited longer than the worker did.
+                if flight.stage == Stage::Late && flight.request.bytes <= SMALL_BYTES {
+                    self.timers[usize::from(flight.request.class == Class::Write)]
+                        .observe(now - flight.clock);
+                }
                 if matches!(flight.stage, Stage::Unsent | Stage::Asked) {
                     (flight.stage, flight.clock, flight.overtaken) = (Stage::Asked, now, 0);
                 }
@@ -226,8 +231,7 @@ impl Requests {
         let timely =
             alone && *bytes <= SMALL_BYTES && sealed.len() <= SMALL_BYTES / 8 && link.busy_at <= *started;
         if timely && matches!(flight.stage, Stage::Asked | Stage::Late) {
-            let timer = if class == Class::Write { &mut self.write_timer } else { &mut self.read_timer };
-            timer.observe(now - flight.clock);
+            self.timers[usize::from(class == Class::Write)].observe(now - flight.clock);
         }
         (flight.stage, flight.clock, flight.overtaken) = (Stage::Flowing, now, 0);
         self.reports

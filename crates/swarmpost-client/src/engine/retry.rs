@@ -24,8 +24,9 @@ const TROUBLED_SWARM_GAP: Duration = Duration::from_millis(500);
 /// A full mailbox or disk will not have emptied sooner.
 const FULL_WAIT: Duration = Duration::from_secs(2);
 
-const ANSWER_GUESS: Duration = Duration::from_millis(300);
-const DEVIATION_GUESS: Duration = Duration::from_millis(100);
+/// Three round trips between hosts on one continent. A worker sends so little that the guess matters.
+const ANSWER_GUESS: Duration = Duration::from_millis(250);
+const DEVIATION_GUESS: Duration = Duration::from_millis(45);
 const ANSWER_WAIT_MIN: Duration = Duration::from_millis(400);
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(20);
 
