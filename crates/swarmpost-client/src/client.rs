@@ -105,10 +105,30 @@ impl Client {
         .await
     }
 
-    /// Does what [`Client::fetch`] does, and waits until all in the outbox is saved or refused.
+    /// Tries all in the outbox, and waits until each message is saved or has been refused anew.
+    ///
+    /// Like [`Client::fetch`], it needs a timeout.
+    pub async fn flush(&self) -> Result<()> {
+        self.write(|tx| tx.retry_refused())?;
+        self.outbox_settled().await
+    }
+
+    /// [`Client::fetch`] and [`Client::flush`] together, including whatever the fetched mail causes to be sent.
     pub async fn sync(&self) -> Result<()> {
+        self.write(|tx| tx.retry_refused())?;
         self.fetch().await?;
-        self.until(|| Ok(self.read(|tx| tx.outbox_settled())?.then_some(()))).await
+        self.outbox_settled().await
+    }
+
+    async fn outbox_settled(&self) -> Result<()> {
+        self.until(|| {
+            let settled = self.read(|tx| tx.outbox_settled())?;
+            if !settled {
+                self.lock().engine.check_health()?;
+            }
+            Ok(settled.then_some(()))
+        })
+        .await
     }
 
     /// Asks the swarm to drop what this device has fetched from its own mailbox, which frees its quota.

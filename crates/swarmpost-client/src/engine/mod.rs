@@ -272,8 +272,13 @@ impl Engine {
     /// Looks at the whole store again, after another process has changed it.
     pub(crate) fn reload(&mut self) {
         self.revision += 1;
-        self.work.sender.reload();
-        self.take_changes(Changes { mailboxes: true, downloads: true, invite: true, ..Changes::default() });
+        self.take_changes(Changes {
+            retry: true,
+            mailboxes: true,
+            downloads: true,
+            invite: true,
+            ..Changes::default()
+        });
     }
 
     /// A number that changes whenever the store or the link has.
@@ -324,6 +329,7 @@ impl Engine {
     fn take_changes(&mut self, changes: Changes) {
         self.events.extend(changes.events);
         changes.outbox.into_iter().for_each(|mailbox| self.work.sender.wake(mailbox));
+        self.work.sender.stale |= changes.retry;
         self.work.reader.stale |= changes.mailboxes;
         self.work.downloads.stale |= changes.downloads;
         self.work.network.invite_stale |= changes.invite;

@@ -36,7 +36,8 @@ pub(super) struct Sender {
     heads: Line,
     parts: Line,
     started: bool,
-    stale: bool,
+    /// Whether the whole outbox needs another look.
+    pub stale: bool,
 }
 
 struct Job {
@@ -75,10 +76,6 @@ impl Sender {
         self.parts.join(mailbox);
     }
 
-    pub(super) fn reload(&mut self) {
-        self.stale = true;
-    }
-
     pub(super) fn timers(&self) -> impl Iterator<Item = Moment> {
         self.jobs.values().filter(|job| !job.is_in_flight()).map(|job| job.retry.due_at())
     }
@@ -98,6 +95,11 @@ impl Sender {
         }
         if std::mem::take(&mut self.stale) {
             tx.outbox_mailboxes()?.into_iter().for_each(|mailbox| self.wake(mailbox));
+            for job in self.jobs.values_mut() {
+                if tx.is_retry_wanted(&job.mailbox)? {
+                    job.retry.hurry(now);
+                }
+            }
         }
         let is_due = |job: &Job| !job.is_in_flight() && job.retry.due_at() <= now;
         let due: Vec<_> = self

@@ -48,6 +48,13 @@ impl Tx<'_> {
         Ok(keys.into_iter().map(|key| MailboxId(PublicKey(key))).collect())
     }
 
+    /// Whether someone waits for another try of this mailbox's refused mail.
+    pub(crate) fn is_retry_wanted(&self, mailbox: &MailboxId) -> Result<bool> {
+        let sql =
+            "SELECT EXISTS (SELECT 1 FROM outbox WHERE mailbox = ? AND refusal NOT NULL AND NOT settled)";
+        self.value(sql, [mailbox.as_bytes()])
+    }
+
     pub(crate) fn is_in_outbox(&self, place: i64) -> Result<bool> {
         self.value("SELECT EXISTS (SELECT 1 FROM outbox WHERE place = ?)", [place])
     }
@@ -212,8 +219,9 @@ impl Tx<'_> {
     ) -> Result<()> {
         let Some(first) = parcels.first() else { return Ok(()) };
         let changed = self.column(
-            "UPDATE outbox SET refusal = ?1
-             WHERE mailbox = ?2 AND (parts > 0 OR ?3) AND place >= ?4 AND refusal IS NOT ?1 RETURNING row",
+            "UPDATE outbox SET refusal = ?1, settled = 1
+             WHERE mailbox = ?2 AND (parts > 0 OR ?3) AND place >= ?4 
+                 AND (refusal IS NOT ?1 OR NOT settled) RETURNING row",
             (codec::encode(refusal), mailbox.as_bytes(), first.is_head(), first.place),
         )?;
         let rows: BTreeSet<Row> =

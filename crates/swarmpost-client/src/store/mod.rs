@@ -161,6 +161,7 @@ pub(crate) struct Changes {
     pub events: Vec<Event>,
     /// Mailboxes whose part of the outbox changed.
     pub outbox: Vec<MailboxId>,
+    pub retry: bool,
     pub mailboxes: bool,
     pub downloads: bool,
     pub invite: bool,

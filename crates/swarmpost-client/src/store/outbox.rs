@@ -84,6 +84,13 @@ impl Tx<'_> {
         Ok(queued)
     }
 
+    /// Has refused mail tried again now, instead of after its back-off.
+    pub fn retry_refused(&self) -> Result<()> {
+        self.changes.borrow_mut().retry |=
+            self.execute("UPDATE outbox SET settled = 0 WHERE settled", [])? > 0;
+        Ok(())
+    }
+
     /// The messages in the outbox for one mailbox, in the order of sending.
     pub fn unsent(&self, mailbox: &MailboxId) -> Result<Vec<Row>> {
         let rows =

@@ -53,6 +53,8 @@ CREATE TABLE outbox (
     -- Set for good once the head may have been stored.
     doubted INTEGER NOT NULL DEFAULT 0,
     refusal BLOB,
+    -- Set by a refusal, and cleared by whoever wants another try at once.
+    settled INTEGER NOT NULL DEFAULT 0,
     head_routes INTEGER NOT NULL DEFAULT 0,
     part_routes INTEGER NOT NULL DEFAULT 0,
     sealed BLOB NOT NULL

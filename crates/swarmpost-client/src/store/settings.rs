@@ -84,9 +84,9 @@ impl Tx<'_> {
         })
     }
 
-    /// Whether all that is left in the outbox has been turned down.
+    /// Whether all that is left in the outbox has been turned down since [`Tx::retry_refused`].
     pub(crate) fn outbox_settled(&self) -> Result<bool> {
-        self.value("SELECT NOT EXISTS (SELECT 1 FROM outbox WHERE refusal IS NULL OR attempts_open > 0)", [])
+        self.value("SELECT NOT EXISTS (SELECT 1 FROM outbox WHERE refusal IS NULL OR NOT settled)", [])
     }
 
     pub(crate) fn downloads_done(&self) -> Result<bool> {
