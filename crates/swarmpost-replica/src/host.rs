@@ -18,7 +18,7 @@ use swarmpost_wire::peer::PeerFrame;
 use crate::group::Group;
 use crate::node::{Node, Totals};
 use crate::peers::{Arrival, Peers, TICK};
-use crate::tombstone::{self, Tombstone};
+use crate::tombstone::Tombstone;
 use crate::watermark::Watermarks;
 use crate::wire::{self, Body};
 use crate::{GroupId, Io, Plan, ProposeError, Settings};
@@ -61,14 +61,21 @@ impl Replicas {
         runtime: Arc<dyn Disk>,
         mut random: Random,
     ) -> io::Result<Self> {
-        let found = tombstone::numbered(&data, lifecycle::FOLDER)?;
-        let parked: BTreeMap<_, _> =
-            found.into_iter().map(|group| (group, lifecycle::Parked::unopened())).collect();
+        let parked = lifecycle::find_copies(&data)?;
         let watermarks = Watermarks::open(&runtime, |group| parked.contains_key(&group))?;
         let (peers, empty_nonce) = (Peers::new(random.random()), random.random());
         let (lost, totals) = (BTreeSet::new(), Totals::default());
         Ok(Self {
-            node: Node { settings, now: Moment::default(), random, peers, lost, watermarks, totals },
+            node: Node {
+                settings,
+                now: Moment::default(),
+                random,
+                peers,
+                lost,
+                plan_version: 0,
+                watermarks,
+                totals,
+            },
             tombstones: Tombstone::read_all(&data)?,
             data,
             groups: BTreeMap::new(),
@@ -178,6 +185,11 @@ impl Replicas {
                 group.review();
             });
         }
+    }
+
+    /// Says how new the plans are. A leader with older plans than those that moved a group here does not move it back.
+    pub fn set_plan_version(&mut self, version: u64) {
+        self.node.plan_version = version;
     }
 
     /// Names the nodes that have been declared lost.

@@ -17,6 +17,8 @@ const MEMBERS_MAX: usize = 64;
 pub struct Membership {
     /// The entry that made it.
     pub index: u64,
+    /// The newest version of the plans that a change has followed.
+    pub plan_version: u64,
     /// The voters, or the incoming half of a joint configuration.
     pub voters: BTreeSet<NodeId>,
     /// The other half. Empty unless the configuration is joint.
@@ -28,7 +30,7 @@ pub struct Membership {
 impl Membership {
     pub fn founding(voters: &[NodeId]) -> Self {
         let voters = voters.iter().copied().collect();
-        Self { index: 1, voters, outgoing: BTreeSet::new(), learners: BTreeSet::new() }
+        Self { index: 1, plan_version: 0, voters, outgoing: BTreeSet::new(), learners: BTreeSet::new() }
     }
 
     pub fn encode(&self) -> Bytes {

@@ -15,6 +15,7 @@ pub struct Node {
     pub random: Random,
     pub peers: Peers,
     pub lost: BTreeSet<NodeId>,
+    pub plan_version: u64,
     pub watermarks: Watermarks,
     pub totals: Totals,
 }

@@ -24,6 +24,8 @@ const SLOW_SYNC: Duration = Duration::from_secs(2);
 const SLOW_DISK_REST: Duration = Duration::from_secs(30);
 /// The most that may wait for one fsync. Past this a follower ignores appends, and the leader sends them again.
 const UNSYNCED_WRITES_MAX: usize = 16 * 1024;
+/// The most notes that wait for one write. Past this they are dropped, and asked for again.
+const HELD_NOTES_MAX: usize = 256;
 const SCAN_BYTES: usize = 1024 * 1024;
 
 /// What is stored beside the term, the vote and the commit index.
@@ -413,5 +415,7 @@ fn hold(held: &mut Vec<(NodeId, Body)>, to: NodeId, body: Body) {
                 && matches!(*last, Body::Appended { term: t, index: i, .. } if t == term && i <= index)
         });
     }
-    held.push((to, body));
+    if held.len() < HELD_NOTES_MAX {
+        held.push((to, body));
+    }
 }

@@ -55,11 +55,13 @@ impl Group {
 
     fn next_membership(&self, node: &Node) -> Option<Membership> {
         let present = &self.membership;
+        let planned =
+            if node.plan_version >= present.plan_version { self.plan.target.as_slice() } else { &[] };
         let is_in_place = !present.is_joint()
             && present.learners.is_empty()
-            && (self.plan.target.is_empty()
-                || (self.plan.target.len() == present.voters.len()
-                    && self.plan.target.iter().all(|id| present.voters.contains(id))))
+            && (planned.is_empty()
+                || (planned.len() == present.voters.len()
+                    && planned.iter().all(|id| present.voters.contains(id))))
             && !present.voters.iter().any(|id| self.is_absent(node, *id));
         if is_in_place || !self.may_change_members() || node.peers.stopping {
             return None;
@@ -70,23 +72,22 @@ impl Group {
             let leaving = Membership { index, outgoing: BTreeSet::new(), ..present.clone() };
             return present.voters.contains(&self.me).then_some(leaving);
         }
-        let target: BTreeSet<_> = if self.plan.target.is_empty() {
-            present.members().collect()
-        } else {
-            self.plan.target.iter().copied().collect()
-        };
+        let target: BTreeSet<_> =
+            if planned.is_empty() { present.members().collect() } else { planned.iter().copied().collect() };
+        let plan_version = present.plan_version.max(node.plan_version);
         let learners = &target - &present.voters;
         let next = if learners == present.learners {
             // Even one voter changes by joint consensus: single steps lose entries when a disk goes back in time.
             let voters = self.choose_voters(node, &target);
             (voters != present.voters).then(|| Membership {
                 index,
+                plan_version,
                 learners: &target - &voters,
                 voters,
                 outgoing: present.voters.clone(),
             })?
         } else {
-            Membership { index, learners, ..present.clone() }
+            Membership { index, plan_version, learners, ..present.clone() }
         };
         (next.is_valid() && (!next.is_joint() || self.is_sound(node, &next))).then_some(next)
     }
@@ -105,8 +106,8 @@ impl Group {
             learners.iter().partition(|id| self.is_caught_up(node, **id));
         let wanted = &(&present & target) | &ready;
         // A move is made in one step, once all who are coming have arrived.
-        let awaits_learner =
-            !present.is_subset(target) && unready.iter().any(|id| node.is_live(node.now, *id));
+        let is_coming = |id: &NodeId| node.has_room(node.now, *id) && !self.is_absent(node, *id);
+        let awaits_learner = !present.is_subset(target) && unready.iter().any(is_coming);
         if wanted.len() >= voters_min && !awaits_learner {
             return wanted;
         }

@@ -1,20 +1,22 @@
 //! How copies are founded, opened, opened again after a failure, and deleted.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::{io, time::Duration};
 
 use bytes::Bytes;
 use rand::RngExt;
 use swarmpost_base::{Moment, NodeId};
+use swarmpost_disk::Disk;
 use swarmpost_log::{Error, HardState, Log, Snapshot};
 use swarmpost_service::Job;
 
 use super::Replicas;
 use crate::group::{End, Group, Recorded};
 use crate::membership::Membership;
-use crate::{GROUPS_MAX, GroupId, Io};
+use crate::{GROUPS_MAX, GroupId, Io, tombstone};
 
-pub const FOLDER: &str = "groups";
+const FOLDER: &str = "groups";
 /// The pause before a disk that failed is tried again.
 const REST: Duration = Duration::from_secs(1);
 
@@ -40,10 +42,6 @@ pub enum State {
 }
 
 impl Parked {
-    pub fn unopened() -> Self {
-        Self::new(State::Unopened)
-    }
-
     pub fn new(state: State) -> Self {
         Self { state, due: Moment::default(), reason: None }
     }
@@ -234,6 +232,17 @@ impl Replicas {
             tracing::warn!(group = %id, %error, "could not erase a watermark");
         }
     }
+}
+
+/// The copies on a disk. One that was deleted may have left its empty folder.
+pub fn find_copies(disk: &Arc<dyn Disk>) -> io::Result<BTreeMap<GroupId, Parked>> {
+    let mut copies = BTreeMap::new();
+    for group in tombstone::numbered(disk, FOLDER)? {
+        if !disk.list(&folder(group))?.is_empty() {
+            copies.insert(group, Parked::new(State::Unopened));
+        }
+    }
+    Ok(copies)
 }
 
 fn folder(group: GroupId) -> String {

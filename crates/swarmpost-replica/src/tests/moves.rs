@@ -79,6 +79,29 @@ fn a_plan_that_changes_during_a_joint_configuration_waits_its_turn() {
 }
 
 #[test]
+fn a_new_leader_that_has_not_heard_of_the_move_does_not_undo_it() {
+    let mut cluster = Cluster::new(5, 10);
+    let plan = crate::Plan { target: ids(6..=10), ..crate::Plan::default() };
+    cluster.act(1, |replicas, _| {
+        replicas.set_plan_version(2);
+        replicas.set_plan(GROUP, plan);
+    });
+    cluster.run(secs(10));
+    assert!(cluster.is_settled(GROUP, &ids(6..=10)));
+    assert_eq!(changes(&cluster).len(), 3);
+}
+
+#[test]
+fn a_new_member_with_a_full_disk_does_not_hold_up_a_move() {
+    let mut cluster = Cluster::new(5, 11);
+    cluster.machine(11).data.set_capacity(Some(0));
+    cluster.plan(GROUP, 6..=11, None);
+    cluster.until("the move", secs(2), |cluster| cluster.node(6).voters(GROUP) == ids(6..=10));
+    cluster.machine(11).data.set_capacity(None);
+    settle_on(&mut cluster, 6..=11);
+}
+
+#[test]
 fn old_members_keep_their_copies_until_a_majority_of_the_new_know_that_the_move_is_over() {
     let mut cluster = Cluster::new(5, 10);
     cluster.one_way = ms(5);
