@@ -14,6 +14,7 @@ pub fn announce(cx: &Context<'_>, replicas: &mut Replicas) {
     let left =
         roster.shards.iter().flat_map(|plan| &plan.holders).filter(|node| !roster.nodes.contains_key(node));
     replicas.set_lost(lost.map(|(id, _)| id).chain(left).copied().collect());
+    replicas.set_plan_version(cx.network.version);
     replicas.set_copy_pace(roster.policy.copy_bytes_per_second);
     for ((shard, plan), placement) in (0..).map(ShardId).zip(&roster.shards).zip(&map.shards) {
         let plan = Plan {

@@ -84,8 +84,8 @@ pub struct Parts {
 /// The part of the operator's policy that shapes a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rules {
-    /// The map that they came from, so that a leader with an older one leaves them alone.
-    pub map_version: u64,
+    /// The version that they came from, so that a leader with an older one leaves them alone.
+    pub network_version: u64,
     pub retention: Duration,
     pub mailbox_bytes_max: u64,
     pub feature_level: u32,
@@ -95,7 +95,7 @@ impl Rules {
     pub fn of(network: &Network) -> Self {
         let policy = &network.roster.policy;
         Self {
-            map_version: network.map.version,
+            network_version: network.version,
             retention: policy.retention,
             mailbox_bytes_max: policy.mailbox_bytes_max,
             feature_level: policy.feature_level,
@@ -104,7 +104,8 @@ impl Rules {
 
     /// Whether these are newer than `other`, and say something else.
     pub fn supersede(&self, other: &Self) -> bool {
-        self.map_version > other.map_version && *other != Self { map_version: other.map_version, ..*self }
+        self.network_version > other.network_version
+            && *other != Self { network_version: other.network_version, ..*self }
     }
 
     /// How long a lane keeps an item. Parts get a day more, or less where that would dwarf a short retention.

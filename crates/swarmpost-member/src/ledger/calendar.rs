@@ -121,7 +121,7 @@ mod tests {
 
     const DAY: Duration = Duration::from_hours(24);
     const RULES: Rules = Rules {
-        map_version: 1,
+        network_version: 1,
         retention: Duration::from_hours(14 * 24),
         mailbox_bytes_max: 0,
         feature_level: 1,

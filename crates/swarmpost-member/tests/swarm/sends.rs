@@ -131,6 +131,19 @@ fn sends_under_way_count_against_the_quota() {
 }
 
 #[test]
+fn a_new_quota_takes_hold_and_a_leader_with_an_older_map_keeps_it() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    fleet.store(LEADER, &ada, &[text(1)]);
+    fleet.uninformed.extend(nodes([2, 3, 4, 5]));
+    fleet.change(|_, roster| roster.policy.mailbox_bytes_max = 256);
+    assert_eq!(fleet.send(LEADER, &ada, vec![text(2)]), refused_after(0, Refusal::MailboxFull));
+    fleet.run_for(SECOND);
+    fleet.kill(LEADER);
+    fleet.run_for(SECOND);
+    assert_eq!(fleet.send(FOLLOWER, &ada, vec![text(2)]), refused_after(0, Refusal::MailboxFull));
+}
+
+#[test]
 fn a_drop_frees_the_quota_and_spares_the_parts_of_remaining_heads() {
     let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
     fleet.change(|_, roster| roster.policy.mailbox_bytes_max = 3 * 4096 + 2 * 256);
