@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use swarmpost_base::{Moment, NodeId, Now, ShardId};
-use swarmpost_map::{NodeState, Roster, ShardPlan};
+use swarmpost_map::{Network, NodeState, Roster, ShardPlan};
 use swarmpost_wire::report::{NodeReport, ShardReport, report_interval};
 
 /// Long enough that a passing storm moves nothing.
@@ -76,18 +76,21 @@ impl Fleet {
     }
 
     /// Brings every judgment up to `now`.
-    pub fn advance(&mut self, now: Moment, roster: &Roster) {
+    pub fn advance(&mut self, now: Moment, network: &Network) {
+        let roster = &network.roster;
         let decay = (-(now - self.now).as_secs_f64() / LOAD_MEMORY.as_secs_f64()).exp();
         self.loads.iter_mut().for_each(|load| *load *= decay);
         self.now = now;
         self.patience = patience(roster);
         self.sightings.retain(|node, _| roster.nodes.contains_key(node));
-        self.doubt(roster);
+        self.doubt(network);
     }
 
     /// When a third of the fleet falls silent, the fault is more likely the directory's own link than theirs.
-    fn doubt(&mut self, roster: &Roster) {
-        let expected = roster.nodes.iter().filter(|(_, record)| record.state != NodeState::Lost);
+    /// A node that has never started, and so has no onion key, has not fallen silent.
+    fn doubt(&mut self, Network { map, roster, .. }: &Network) {
+        let expected = (roster.nodes.iter())
+            .filter(|(node, record)| record.state != NodeState::Lost && map.onion_keys.contains_key(node));
         let silent = expected.clone().filter(|(node, _)| !self.is_up(**node)).count();
         self.suspects_itself = silent > (expected.count() / 3).max(SILENT_NODES_BELIEVED);
         if self.suspects_itself {

@@ -14,6 +14,8 @@ mod state;
 mod status;
 mod steward;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod updates;
 
 use std::{io, sync::Arc};

@@ -52,6 +52,11 @@ pub(crate) fn answer(cx: &mut Context<'_>, call: CallId, answer: &Answer) {
 impl Office {
     pub fn take(cx: &mut Context<'_>, term: u64, state: &State) -> Self {
         tracing::info!(term, "leading the directory");
+        if state.network.version < cx.network.version {
+            tracing::error!(
+                "the directory's log is older than the signed map, so nothing will change: was it restored?"
+            );
+        }
         for &node in state.network.roster.nodes.keys() {
             cx.send(node, Control::Leading.frame());
         }
@@ -122,7 +127,7 @@ impl Office {
     }
 
     pub fn request(&mut self, cx: &mut Context<'_>, call: CallId, request: Request, state: &State) {
-        self.fleet.advance(cx.now.moment, &state.network.roster);
+        self.fleet.advance(cx.now.moment, &state.network);
         let reply = match request {
             Request::Status => {
                 let planning = self.steward.is_waiting_to_plan() || !self.requests.is_empty();
@@ -196,7 +201,7 @@ impl Office {
     /// Drafts the next version, and returns its entry if anything changed. Everything before must be applied and signed.
     pub fn draft(&mut self, cx: &mut Context<'_>, state: &State, voters: &[NodeId]) -> Option<Bytes> {
         (self.last_round, self.has_news) = (cx.now.moment, false);
-        self.fleet.advance(cx.now.moment, &state.network.roster);
+        self.fleet.advance(cx.now.moment, &state.network);
         let mut draft = state.draft();
         let mut responses = Vec::new();
         let listened = self.fleet.has_listened(&draft.roster);

@@ -77,7 +77,7 @@ impl Network {
 
     /// One signed update for [`crate::WorkerMap::apply`], from any older map version, or from 0 for none.
     ///
-    /// It takes a pass over the whole map, so a guard keeps the result for the next worker with the same version.
+    /// It takes a pass over every stamp, so a guard keeps the result for the next worker with the same version.
     pub fn update_for_worker(&self, from_version: u64) -> Bytes {
         let update = WorkerUpdate {
             from: from_version,

@@ -302,3 +302,29 @@ fn onion_keys_rotate_and_are_published() {
     assert!(world.network().map.onion_keys.iter().all(|(node, keys)| *keys != before[node]));
     assert!(world.status().nodes.iter().all(|node| node.state == NodeState::Active));
 }
+
+#[test]
+fn the_directory_forgets_nothing_when_two_of_its_disks_come_back_old_or_empty() {
+    for (seed, directory, wipe) in [(16, 3, true), (17, 3, false), (18, 5, true), (19, 5, false)] {
+        let mut world = World::new(seed, Layout { directory, ..layout(5, 2) });
+        let leader = world.status().leader;
+        let victims = [leader, NodeId(leader.0 % 3 + 1)];
+        let backups = victims.map(|node| world.backup(node));
+        let first = world.join(NodeRole::Relay);
+        world.wait_for("the first relay", MINUTE, |world| world.network().map.relays.contains_key(&first));
+        for (node, backup) in victims.into_iter().zip(&backups) {
+            world.power_cut(node);
+            if wipe {
+                world.wipe(node)
+            } else {
+                world.roll_back(node, backup)
+            }
+            world.start(node);
+        }
+        let second = world.join(NodeRole::Relay);
+        world.wait_for("both relays", MINUTE, |world| {
+            [first, second].iter().all(|relay| world.network().map.relays.contains_key(relay))
+        });
+        world.heal();
+    }
+}

@@ -228,3 +228,111 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use swarmpost_base::{NodeId, ShardId, SwarmId};
+    use swarmpost_directory::admin::{CopyStatus, Move, ShardStatus, SwarmStatus};
+    use swarmpost_map::Policy;
+    use swarmpost_wire::report::CopyHealth;
+
+    use super::*;
+
+    /// 1,800 storage nodes, then 200 relays, then 5 directory nodes.
+    fn full_fleet() -> Status {
+        let node = |number: u32| NodeStatus {
+            node: NodeId(number),
+            role: match number {
+                ..1800 => NodeRole::Storage,
+                1800..2000 => NodeRole::Relay,
+                _ => NodeRole::Directory,
+            },
+            state: NodeState::Active,
+            host: format!("host-{}", number / 10),
+            address: ([10, 0, 0, 1], 7400).into(),
+            swarm: (number < 1800).then_some(SwarmId(number / 6)),
+            up: true,
+            ready: true,
+            silent_for: Duration::ZERO,
+            release: Some("1.0.0".to_owned()),
+            clock_error_ms: 40,
+            free_bytes: Some(50_000_000_000),
+            stored_bytes: 27_000_000_000,
+            shards_held: 14,
+        };
+        let members = |swarm: u32| (swarm * 6..swarm * 6 + 6).map(NodeId);
+        let shard = |number: u32| ShardStatus {
+            shard: ShardId(number),
+            swarm: SwarmId(number % 300),
+            leader: members(number % 300).next(),
+            voters: members(number % 300).collect(),
+            copies: members(number % 300)
+                .map(|node| CopyStatus { node, health: Some(CopyHealth::Current) })
+                .collect(),
+            spare_voters: 2,
+            moving: None,
+            bytes: 2_000_000_000,
+            requests_per_second: 1.0,
+            hot: false,
+        };
+        Status {
+            version: 9,
+            leader: NodeId(2000),
+            founded: true,
+            founding_waits_for: None,
+            serving: true,
+            ready: true,
+            settled: true,
+            suspects_itself: false,
+            listening: false,
+            policy: Policy::default(),
+            pass_epochs: vec![1],
+            signers: (2000..2005).map(NodeId).collect(),
+            nodes: (0..2005).map(node).collect(),
+            swarms: (0..300)
+                .map(|swarm| SwarmStatus { swarm: SwarmId(swarm), members: members(swarm).collect() })
+                .collect(),
+            shards: (0..4096).map(shard).collect(),
+        }
+    }
+
+    fn found(status: &Status) -> Vec<(Verdict, String)> {
+        Findings::of(status).0.into_iter().map(|finding| (finding.verdict, finding.message)).collect()
+    }
+
+    #[test]
+    fn a_restart_is_healthy_and_a_wrong_clock_or_a_full_disk_is_not() {
+        let mut status = full_fleet();
+        assert_eq!(found(&status), []);
+        (status.nodes[1].up, status.nodes[1].silent_for) = (false, Duration::from_secs(12));
+        status.nodes[2].clock_error_ms = -600_000;
+        status.nodes[3].free_bytes = Some(6_000_000_000);
+        let expected = [
+            (Verdict::Degraded, "short of disk: n3 (6.00 GB free)"),
+            (Verdict::Degraded, "wrong clock: n2 (10m slow)"),
+            (Verdict::Healthy, "away: n1 (12s)"),
+        ];
+        assert_eq!(found(&status), expected.map(|(verdict, message)| (verdict, message.to_owned())));
+    }
+
+    #[test]
+    fn a_full_fleet_with_everything_wrong_fits_one_screen() {
+        let mut status = full_fleet();
+        for (index, node) in status.nodes.iter_mut().enumerate() {
+            node.state = [NodeState::Active, NodeState::Retiring, NodeState::Lost][index % 3];
+            (node.up, node.ready, node.swarm, node.free_bytes) = (index % 2 == 0, false, None, Some(0));
+            (node.clock_error_ms, node.release) = (90_000, Some(format!("1.0.{}", index % 50)));
+        }
+        for (index, shard) in status.shards.iter_mut().enumerate() {
+            (shard.spare_voters, shard.hot) = (-(index as i32 % 2), true);
+            shard.moving = Some(Move { to: SwarmId(0), started: index % 2 == 0, bytes_left: 1 });
+            shard.copies.iter_mut().for_each(|copy| copy.health = None);
+        }
+        let findings = found(&status);
+        assert_eq!(findings[0].0, Verdict::Failing);
+        assert!(
+            findings.len() <= 22 && findings.iter().all(|(_, message)| message.len() < 240),
+            "{findings:#?}"
+        );
+    }
+}

@@ -1,0 +1,229 @@
+//! One agent, with the test playing the directory and its peers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use swarmpost_agent::Agent;
+use swarmpost_base::{Moment, NodeId, Now, Random, ShardId, SigningKey, WallTime, codec};
+use swarmpost_disk::MemoryDisk;
+use swarmpost_map::testing::{TestNetwork, node_key, node_record};
+use swarmpost_map::{Genesis, NodeCard, NodeRole};
+use swarmpost_service::{Action, Context, Disks, Event, Exit, LinkAction, LinkEvent, Role, Service};
+use swarmpost_wire::link::{Hello, LinkId, Notice};
+use swarmpost_wire::peer::PeerFrame;
+use swarmpost_wire::report::{Control, Enrolment, Order, RoleReport, encode_call};
+
+const STORAGE: NodeId = NodeId(1);
+const RELAY: NodeId = NodeId(6);
+const DIRECTORY: NodeId = NodeId(20);
+
+#[derive(Default)]
+struct Recorder {
+    orders: Vec<Order>,
+}
+
+impl Role for Recorder {
+    fn handle(&mut self, cx: &mut Context<'_>, event: Event) {
+        if matches!(event, Event::Stop) {
+            cx.out.push(Action::Exit(Exit::Stopped));
+        }
+    }
+
+    fn flush(&mut self, _: &mut Context<'_>) -> Moment {
+        Moment(u64::MAX)
+    }
+
+    fn network_changed(&mut self, _: &mut Context<'_>) {}
+
+    fn obey(&mut self, _: &mut Context<'_>, order: Order) {
+        self.orders.push(order);
+    }
+
+    fn report(&self, _: Now) -> RoleReport {
+        RoleReport::default()
+    }
+}
+
+struct Rig {
+    test: TestNetwork,
+    me: NodeId,
+    keys: MemoryDisk,
+    data: MemoryDisk,
+    agent: Agent<Recorder>,
+    now: Moment,
+}
+
+fn open(test: &TestNetwork, me: NodeId, keys: &MemoryDisk, data: &MemoryDisk) -> Agent<Recorder> {
+    let card = |(&key, number)| {
+        let mut contact = node_record(NodeId(number), NodeRole::Directory).contact;
+        contact.key = key;
+        NodeCard { role: NodeRole::Directory, host: "h".into(), contact, public_address: None }
+    };
+    let cards = test.invite.signers.keys.iter().zip(DIRECTORY.0..).map(card).collect();
+    let genesis = Genesis::new(&SigningKey::from_seed([1; 32]), [0; 32], 1, cards).unwrap();
+    let disks = Disks { keys: keys.shared(), data: data.shared(), runtime: MemoryDisk::new().shared() };
+    Agent::open(node_key(me).public(), &genesis, disks, Random::seed_from_u64(1), |_| Ok(Recorder::default()))
+        .unwrap()
+}
+
+impl Rig {
+    /// A node that has just enrolled in a network that is not yet founded.
+    fn enrolled(me: NodeId) -> Self {
+        let mut test = TestNetwork::new(4, 1, 5, 1);
+        test.change(|_, roster| {
+            roster.founded = false;
+            roster
+                .nodes
+                .extend((20..23).map(NodeId).map(|node| (node, node_record(node, NodeRole::Directory))));
+        });
+        let (keys, data) = (MemoryDisk::new(), MemoryDisk::new());
+        let mut rig = Self { agent: open(&test, me, &keys, &data), test, me, keys, data, now: Moment(0) };
+        let [Action::Call(call, ..)] = rig.step(None)[..] else { panic!("a new node only calls") };
+        let answer = encode_call(&Enrolment::Update(rig.test.network.update_for_node(0)));
+        rig.step(Some(Event::Answered(call, Ok(answer))));
+        rig
+    }
+
+    /// Handles `event`, flushes, and runs jobs. The next wake-up must be in the future, or the node would spin.
+    fn step(&mut self, event: Option<Event>) -> Vec<Action> {
+        let (now, mut out, mut rest) = (Now { moment: self.now, wall: WallTime(0) }, Vec::new(), Vec::new());
+        event.into_iter().for_each(|event| self.agent.handle(now, event, &mut out));
+        assert!(self.agent.flush(now, &mut out) > self.now);
+        for action in out {
+            match action {
+                Action::Job(job, work) => rest.extend(self.step(Some(Event::JobDone(job, work())))),
+                action => rest.push(action),
+            }
+        }
+        rest
+    }
+
+    fn tell(&mut self, from: NodeId, control: Control) -> Vec<Action> {
+        self.step(Some(Event::Peer(from, control.frame())))
+    }
+
+    fn catch_up(&mut self) -> Vec<Action> {
+        self.tell(NodeId(2), Control::Update(self.test.network.update_for_node(self.agent.network().version)))
+    }
+
+    fn found(&mut self) {
+        self.test.change(|_, roster| roster.founded = true);
+        self.catch_up();
+    }
+
+    fn wait(&mut self, time: Duration) -> Vec<Action> {
+        let end = self.now + time;
+        let mut actions = Vec::new();
+        while self.now < end {
+            self.now = self.now + Duration::from_millis(100);
+            actions.extend(self.step(None));
+        }
+        actions
+    }
+
+    fn reboot(&mut self) {
+        self.keys.power_cut();
+        self.data.power_cut();
+        self.agent = open(&self.test, self.me, &self.keys, &self.data);
+        self.step(None);
+    }
+}
+
+fn controls(actions: &[Action]) -> Vec<(NodeId, Control)> {
+    let control = |action: &Action| match action {
+        Action::Send(to, _, PeerFrame::Control(bytes)) => Some((*to, codec::decode(bytes).unwrap())),
+        _ => None,
+    };
+    actions.iter().filter_map(control).collect()
+}
+
+#[test]
+fn an_order_to_found_is_obeyed_only_from_the_directory_and_never_after_the_founding() {
+    let mut rig = Rig::enrolled(STORAGE);
+    let order = Control::Noted(vec![Order::Found { shards: vec![ShardId(0)], voters: vec![STORAGE] }]);
+    rig.tell(NodeId(2), order.clone());
+    rig.tell(DIRECTORY, order.clone());
+    assert_eq!(rig.agent.role().unwrap().orders.len(), 1);
+    rig.found();
+    rig.data.wipe();
+    rig.reboot();
+    rig.tell(DIRECTORY, order);
+    assert_eq!(rig.agent.role().unwrap().orders, []);
+}
+
+#[test]
+fn a_relay_sends_workers_away_until_the_network_is_founded() {
+    let mut rig = Rig::enrolled(RELAY);
+    let hello = Hello { pass: rig.test.invite.pass, map_version: 0 };
+    let actions = rig.step(Some(Event::Link(LinkId(1), LinkEvent::Opened(hello))));
+    assert!(matches!(
+        actions[..],
+        [Action::Link(_, LinkAction::Notice(Notice::GoAway { .. })), Action::Link(_, LinkAction::Close)]
+    ));
+    assert!(rig.agent.role().is_none());
+    rig.found();
+    assert!(rig.agent.role().is_some());
+}
+
+#[test]
+fn a_restart_needs_no_directory_even_with_a_damaged_copy_of_the_map() {
+    let mut rig = Rig::enrolled(STORAGE);
+    rig.found();
+    let spare = rig.test.network.clone();
+    rig.test.change(|_, roster| roster.shards[0].config_index = 7);
+    rig.catch_up();
+    rig.wait(Duration::from_secs(3));
+    rig.reboot();
+    assert_eq!(rig.agent.network(), &rig.test.network);
+    rig.data.flip_bit("map", 100);
+    rig.reboot();
+    assert_eq!(rig.agent.network(), &spare);
+    assert!(rig.agent.role().is_some());
+}
+
+#[test]
+fn a_node_among_many_newer_peers_asks_one_at_a_time_and_takes_nothing_unsigned() {
+    let mut rig = Rig::enrolled(RELAY);
+    let held = rig.agent.network().clone();
+    let wants = |rig: &mut Rig| {
+        let actions: Vec<_> = (1..=5).flat_map(|peer| rig.tell(NodeId(peer), Control::Have(9))).collect();
+        controls(&actions).iter().filter(|(_, control)| *control == Control::Want(held.version)).count()
+    };
+    assert_eq!(wants(&mut rig), 1);
+    let forged = held.next(held.map.clone(), Default::default(), None);
+    rig.tell(NodeId(1), Control::Update(forged.update_for_node(held.version)));
+    assert!(Arc::ptr_eq(rig.agent.network(), &held));
+    rig.wait(Duration::from_secs(1));
+    assert_eq!(wants(&mut rig), 1);
+}
+
+#[test]
+fn a_silent_directory_is_tried_all_round_and_not_often() {
+    let mut rig = Rig::enrolled(STORAGE);
+    let sent = controls(&rig.wait(Duration::from_secs(600)));
+    let reported: Vec<_> = sent.iter().filter(|(_, control)| matches!(control, Control::Report(_))).collect();
+    assert!(reported.len() < 200, "{}", reported.len());
+    assert!((20..23).all(|node| reported.iter().any(|(to, _)| to.0 == node)));
+}
+
+#[test]
+fn reports_go_elsewhere_when_the_awaited_directory_node_leaves_the_roster() {
+    let mut rig = Rig::enrolled(STORAGE);
+    rig.tell(DIRECTORY, Control::Leading);
+    rig.test.change(|_, roster| drop(roster.nodes.remove(&DIRECTORY)));
+    let mut actions = rig.catch_up();
+    actions.extend(rig.wait(Duration::from_secs(3)));
+    assert!(
+        controls(&actions)
+            .iter()
+            .any(|(to, control)| *to != DIRECTORY && matches!(control, Control::Report(_)))
+    );
+}
+
+#[test]
+fn a_node_that_leaves_the_roster_stops_its_role_and_exits_as_retired() {
+    let mut rig = Rig::enrolled(STORAGE);
+    rig.test.change(|_, roster| drop(roster.nodes.remove(&STORAGE)));
+    assert!(rig.catch_up().iter().any(|action| matches!(action, Action::Exit(Exit::Retired))));
+}

@@ -1,0 +1,318 @@
+//! The leader's decisions, on made-up reports. Whole networks are tested in the simulator.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use swarmpost_base::{Moment, NodeId, Now, ShardId, SigningKey, WallTime, codec};
+use swarmpost_map::testing::{node_record, onion_key};
+use swarmpost_map::{Genesis, NodeCard, NodeRole, NodeState, OnionKey, PassRecord, ShardPlan};
+use swarmpost_wire::report::{CopyHealth, NodeReport, ShardReport};
+
+use crate::admin::{Request, Response};
+use crate::{fleet::Fleet, state::State, steward::Steward, survey};
+
+const SECOND: Duration = Duration::from_secs(1);
+const FIRST_STORAGE: u32 = 8;
+
+/// A leader, and a fleet whose shards change members only when told to.
+struct Bench {
+    state: State,
+    fleet: Fleet,
+    steward: Steward,
+    now: Moment,
+    silent: BTreeSet<NodeId>,
+    /// Each shard's true configuration.
+    configs: Vec<ShardReport>,
+    feature_level: fn(NodeId) -> u32,
+}
+
+fn card(number: u32, role: NodeRole) -> NodeCard {
+    let contact = node_record(NodeId(number), role).contact;
+    NodeCard { role, host: format!("h{number}"), contact, public_address: None }
+}
+
+impl Bench {
+    fn new(storage: u32, shards: u32) -> Self {
+        let role = |number| match number {
+            1..=3 => NodeRole::Directory,
+            4..FIRST_STORAGE => NodeRole::Relay,
+            _ => NodeRole::Storage,
+        };
+        let cards = (1..FIRST_STORAGE + storage).map(|number| card(number, role(number))).collect();
+        let genesis = Genesis::new(&SigningKey::from_seed([1; 32]), [0; 32], shards, cards).unwrap();
+        let state = State::genesis(&genesis).unwrap();
+        let fleet = Fleet::new(Moment(0), &state.network.roster, shards);
+        let (steward, now, silent, configs) = Default::default();
+        let mut bench = Self { state, fleet, steward, now, silent, configs, feature_level: |_| 1 };
+        bench.run(1);
+        let found = |(shard, plan): (u32, &ShardPlan)| ShardReport {
+            shard: ShardId(shard),
+            leads_in_term: None,
+            config_index: 1,
+            voters: plan.target.clone(),
+            learners: Vec::new(),
+            joint: false,
+            health: CopyHealth::Current,
+            bytes: 1000,
+            requests_total: 0,
+        };
+        bench.configs = (0..).zip(&bench.state.network.roster.shards).map(found).collect();
+        bench.run(1);
+        assert!(bench.state.network.roster.founded);
+        bench
+    }
+
+    fn report(&mut self, node: NodeId) {
+        let copy = |config: &ShardReport| {
+            let live: Vec<_> = config.voters.iter().filter(|voter| !self.silent.contains(voter)).collect();
+            let leads = live.len() > config.voters.len() / 2 && *live[0] == node;
+            ShardReport { leads_in_term: leads.then_some(1), ..config.clone() }
+        };
+        let report = NodeReport {
+            version: self.state.network.version,
+            release: String::new(),
+            feature_level: (self.feature_level)(node),
+            wall: WallTime(0),
+            free_bytes: 0,
+            onion_key: Some(OnionKey { serial: 0, key: onion_key(NodeId(0)).public() }),
+            ready: true,
+            shards: self.configs.iter().filter(|config| config.voters.contains(&node)).map(copy).collect(),
+        };
+        self.fleet.hear(Now { moment: self.now, wall: WallTime(0) }, node, report);
+    }
+
+    fn decide(&mut self, request: Option<Request>) -> Result<Response, String> {
+        self.fleet.advance(self.now, &self.state.network);
+        let mut draft = self.state.draft();
+        let response = request.map_or(Ok(Response::Done), |request| draft.grant(&request, &self.fleet));
+        self.steward.tend(
+            &mut draft,
+            &self.fleet,
+            self.state.network.signers(),
+            &self.state.ledger.directory,
+        );
+        if let Some(entry) = self.state.entry_for(draft) {
+            self.state.apply(&entry).unwrap();
+        }
+        response
+    }
+
+    fn run(&mut self, seconds: u32) {
+        for _ in 0..seconds {
+            self.now = self.now + SECOND;
+            let nodes: BTreeSet<_> = self.state.network.roster.nodes.keys().copied().collect();
+            for node in &nodes - &self.silent {
+                self.report(node);
+            }
+            self.decide(None).unwrap();
+        }
+    }
+
+    fn admit(&mut self, numbers: std::ops::Range<u32>) {
+        self.decide(Some(Request::Admit(numbers.map(|number| card(number, NodeRole::Storage)).collect())))
+            .unwrap();
+    }
+
+    fn replace_after(&mut self, seconds: u32) {
+        let replace_after = Some(SECOND * seconds);
+        let change = Request::SetPolicy {
+            replace_after,
+            retention: None,
+            mailbox_bytes_max: None,
+            copy_bytes_per_second: None,
+        };
+        self.decide(Some(change)).unwrap();
+    }
+
+    fn moving(&self) -> Vec<usize> {
+        let plans = &self.state.network.roster.shards;
+        (0..plans.len()).filter(|&shard| plans[shard].target != plans[shard].holders).collect()
+    }
+
+    fn finish_moves(&mut self) {
+        for shard in self.moving() {
+            self.configs[shard].voters = self.state.network.roster.shards[shard].target.clone();
+            self.configs[shard].config_index += 1;
+        }
+    }
+
+    fn lost(&self) -> usize {
+        self.state.network.roster.nodes.values().filter(|record| record.state == NodeState::Lost).count()
+    }
+}
+
+#[test]
+fn a_swarm_gives_four_shards_at_a_time_and_workers_hear_only_of_finished_moves() {
+    let mut bench = Bench::new(6, 24);
+    bench.admit(14..20);
+    for arrived in [0, 4, 8] {
+        bench.run(20);
+        let placements = &bench.state.network.map.shards;
+        assert_eq!(
+            (bench.moving().len(), placements.iter().filter(|place| place.swarm.0 == 2).count()),
+            (4, arrived)
+        );
+        bench.finish_moves();
+    }
+    bench.run(20);
+    assert_eq!(bench.moving(), []);
+}
+
+#[test]
+fn a_retiring_node_stays_until_a_majority_of_the_new_voters_have_the_final_configuration() {
+    let mut bench = Bench::new(6, 1);
+    let leaver = NodeId(FIRST_STORAGE);
+    bench.decide(Some(Request::Retire(vec![leaver]))).unwrap();
+    bench.run(3);
+    bench.finish_moves();
+    bench.configs[0].joint = true;
+    bench.configs[0].voters.push(leaver);
+    bench.run(10);
+    assert_eq!(bench.moving(), [0], "a joint configuration is not final");
+
+    bench.configs[0].joint = false;
+    bench.configs[0].voters.pop();
+    bench.configs[0].config_index += 1;
+    bench.silent.extend([11, 12, 13].map(NodeId));
+    bench.run(10);
+    assert!(bench.moving() == [0] && bench.state.network.roster.nodes.contains_key(&leaver));
+
+    bench.silent.pop_first();
+    bench.run(10);
+    assert!(bench.moving().is_empty() && !bench.state.network.roster.nodes.contains_key(&leaver));
+}
+
+#[test]
+fn only_the_operator_declares_a_third_holder_of_a_leaderless_shard_lost() {
+    let mut bench = Bench::new(15, 3);
+    bench.replace_after(10);
+    let members = bench.configs[0].voters[..3].to_vec();
+    bench.silent.extend(&members);
+    bench.run(60);
+    assert_eq!(bench.lost(), 2);
+    bench.decide(Some(Request::DeclareLost(members))).unwrap();
+    assert_eq!(bench.lost(), 3);
+}
+
+#[test]
+fn time_spent_in_self_doubt_counts_against_nobody() {
+    let mut bench = Bench::new(18, 3);
+    bench.replace_after(10);
+    bench.silent.extend((8..20).map(NodeId));
+    bench.run(60);
+    bench.silent = [NodeId(8)].into();
+    bench.run(8);
+    assert_eq!(bench.lost(), 0);
+    bench.run(3);
+    assert_eq!(bench.lost(), 1);
+}
+
+#[test]
+fn nodes_that_are_admitted_and_never_start_do_not_stop_a_repair() {
+    let mut bench = Bench::new(6, 1);
+    bench.replace_after(60);
+    bench.silent.extend((13..60).map(NodeId));
+    bench.run(10);
+    bench.admit(14..60);
+    bench.run(55);
+    assert_eq!(bench.lost(), 1);
+}
+
+#[test]
+fn a_passing_storm_moves_nothing_and_a_lasting_one_moves_the_neighbours() {
+    let mut bench = Bench::new(24, 48);
+    let storm = |bench: &mut Bench, seconds| {
+        for _ in 0..seconds {
+            bench.configs[0].requests_total += 300;
+            bench.run(1);
+        }
+    };
+    storm(&mut bench, 10);
+    assert_eq!(bench.moving(), []);
+    storm(&mut bench, 60);
+    let status = survey::status(NodeId(1), &bench.state.network, &bench.state.ledger, &bench.fleet, false);
+    let moving: Vec<_> = status.shards.iter().filter(|shard| shard.moving.is_some()).collect();
+    assert!(status.shards[0].hot && moving.len() == 9);
+    assert!(moving.iter().all(|shard| shard.swarm == status.shards[0].swarm && !shard.hot));
+}
+
+#[test]
+fn a_feature_turns_on_only_when_every_node_has_it_and_then_stays_on() {
+    let mut bench = Bench::new(5, 1);
+    let releases: [(fn(NodeId) -> u32, u32); 3] = [(|node| node.0.min(2), 1), (|_| 2, 2), (|_| 1, 2)];
+    for (feature_level, expected) in releases {
+        bench.feature_level = feature_level;
+        bench.run(1);
+        assert_eq!(bench.state.network.roster.policy.feature_level, expected);
+    }
+}
+
+#[test]
+fn a_relays_host_never_stores_even_after_the_relay_has_left() {
+    let mut bench = Bench::new(5, 1);
+    bench.decide(Some(Request::Admit(vec![card(13, NodeRole::Relay)]))).unwrap();
+    bench.decide(Some(Request::Retire(vec![NodeId(4)]))).unwrap();
+    bench.run(10);
+    assert!(!bench.state.network.roster.nodes.contains_key(&NodeId(4)));
+    let cards =
+        vec![card(14, NodeRole::Storage), NodeCard { host: "h4".into(), ..card(15, NodeRole::Storage) }];
+    assert!(bench.decide(Some(Request::Admit(cards))).unwrap_err().contains("relay host for good"));
+    assert_eq!(bench.state.ledger.nodes_admitted, 13, "a batch is admitted whole or not at all");
+}
+
+#[test]
+fn admitting_a_node_again_changes_its_addresses_and_nothing_else() {
+    let mut bench = Bench::new(5, 1);
+    let public = "192.0.2.1:443".parse().unwrap();
+    let moved = NodeCard { public_address: Some(public), ..card(4, NodeRole::Relay) };
+    assert_eq!(
+        bench.decide(Some(Request::Admit(vec![moved.clone()]))),
+        Ok(Response::Admitted(vec![NodeId(4)]))
+    );
+    assert_eq!(bench.state.network.map.relays[&NodeId(4)].contact.address, public);
+    let elsewhere = NodeCard { host: "h5".into(), ..moved };
+    assert!(bench.decide(Some(Request::Admit(vec![elsewhere]))).unwrap_err().contains("cannot change"));
+}
+
+#[test]
+fn a_cancelled_retirement_keeps_the_node() {
+    let mut bench = Bench::new(6, 2);
+    bench.decide(Some(Request::Retire(vec![NodeId(8)]))).unwrap();
+    bench.run(5);
+    assert_eq!(bench.moving().len(), 2);
+    bench.decide(Some(Request::CancelRetire(vec![NodeId(8)]))).unwrap();
+    bench.run(10);
+    assert!(bench.moving().is_empty() && bench.state.network.roster.nodes.contains_key(&NodeId(8)));
+}
+
+#[test]
+fn a_revoked_pass_never_returns() {
+    let mut bench = Bench::new(5, 1);
+    let pass = |epoch| Some(Request::AddPass(PassRecord::derive(&SigningKey::from_seed([1; 32]), epoch)));
+    bench.decide(pass(2)).unwrap();
+    bench.decide(Some(Request::RevokePass(1))).unwrap();
+    assert!(bench.decide(pass(1)).is_err() && bench.decide(pass(2)).is_ok());
+    assert_eq!(bench.state.network.roster.passes.len(), 1);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 64, ..ProptestConfig::default() })]
+
+    #[test]
+    fn any_request_that_decodes_is_granted_or_changes_nothing(
+        requests in prop::collection::vec((0..11u8, prop::collection::vec(0..16u8, 0..5)), 100),
+    ) {
+        let mut bench = Bench::new(6, 2);
+        for (variant, rest) in requests {
+            let Ok((request, _)) = codec::decode_prefix::<Request>(&[&[variant], &rest[..], &[0; 40]].concat()) else { continue };
+            let mut draft = bench.state.draft();
+            if draft.grant(&request, &bench.fleet).is_err() {
+                prop_assert!(bench.state.entry_for(draft).is_none());
+            }
+            bench.decide(Some(request)).ok();
+            bench.run(1);
+        }
+    }
+}
