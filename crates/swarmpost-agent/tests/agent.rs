@@ -211,7 +211,7 @@ fn a_silent_directory_is_tried_all_round_and_not_often() {
 fn reports_go_elsewhere_when_the_awaited_directory_node_leaves_the_roster() {
     let mut rig = Rig::enrolled(STORAGE);
     rig.tell(DIRECTORY, Control::Leading);
-    rig.test.change(|_, roster| drop(roster.nodes.remove(&DIRECTORY)));
+    rig.test.change(|_, roster| roster.nodes.retain(|node, _| *node != DIRECTORY));
     let mut actions = rig.catch_up();
     actions.extend(rig.wait(Duration::from_secs(3)));
     assert!(
@@ -224,6 +224,6 @@ fn reports_go_elsewhere_when_the_awaited_directory_node_leaves_the_roster() {
 #[test]
 fn a_node_that_leaves_the_roster_stops_its_role_and_exits_as_retired() {
     let mut rig = Rig::enrolled(STORAGE);
-    rig.test.change(|_, roster| drop(roster.nodes.remove(&STORAGE)));
+    rig.test.change(|_, roster| roster.nodes.retain(|node, _| *node != STORAGE));
     assert!(rig.catch_up().iter().any(|action| matches!(action, Action::Exit(Exit::Retired))));
 }

@@ -48,6 +48,8 @@ pub enum Request {
         /// See [`swarmpost_map::Policy::copy_bytes_per_second`].
         copy_bytes_per_second: Option<u64>,
     },
+    /// Lets a directory with too many bad disks elect a leader from whatever logs remain. Every node must hear it.
+    AcceptDirectoryLoss,
 }
 
 /// A good answer.

@@ -115,6 +115,16 @@ impl Fleet {
                 .all(|(node, record)| record.state == NodeState::Lost || self.sightings.contains_key(node))
     }
 
+    /// Whether a new leader can tell that the fleet holds nothing newer than `version`.
+    ///
+    /// One whose log was restored from a backup must first get the newest map from its peers. Otherwise it would sign a
+    /// second version with the same number, and nodes with the first could take no update.
+    pub fn has_nothing_newer(&self, version: u64, roster: &Roster) -> bool {
+        self.now - self.listening_since > self.patience
+            || self.sightings.len() > roster.nodes.len() / 2
+                && self.sightings.values().all(|sighting| sighting.report.version <= version)
+    }
+
     /// The last report, however old.
     pub fn last_sighting(&self, node: NodeId) -> Option<&Sighting> {
         self.sightings.get(&node)

@@ -10,7 +10,7 @@ use swarmpost_wire::report::{Control, NodeReport, Order, encode_call};
 
 use crate::admin::{Answer, Request, Response};
 use crate::fleet::Fleet;
-use crate::state::State;
+use crate::state::{GENESIS_VERSION, State};
 use crate::steward::{self, Steward};
 use crate::survey;
 use crate::updates::Updates;
@@ -52,11 +52,6 @@ pub(crate) fn answer(cx: &mut Context<'_>, call: CallId, answer: &Answer) {
 impl Office {
     pub fn take(cx: &mut Context<'_>, term: u64, state: &State) -> Self {
         tracing::info!(term, "leading the directory");
-        if state.network.version < cx.network.version {
-            tracing::error!(
-                "the directory's log is older than the signed map, so nothing will change: was it restored?"
-            );
-        }
         for &node in state.network.roster.nodes.keys() {
             cx.send(node, Control::Leading.frame());
         }
@@ -202,6 +197,11 @@ impl Office {
     pub fn draft(&mut self, cx: &mut Context<'_>, state: &State, voters: &[NodeId]) -> Option<Bytes> {
         (self.last_round, self.has_news) = (cx.now.moment, false);
         self.fleet.advance(cx.now.moment, &state.network);
+        if cx.network.version > GENESIS_VERSION
+            && !self.fleet.has_nothing_newer(cx.network.version, &cx.network.roster)
+        {
+            return None;
+        }
         let mut draft = state.draft();
         let mut responses = Vec::new();
         let listened = self.fleet.has_listened(&draft.roster);

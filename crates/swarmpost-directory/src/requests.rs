@@ -40,7 +40,10 @@ impl Draft {
                 policy.copy_bytes_per_second = copy_bytes_per_second.unwrap_or(policy.copy_bytes_per_second);
                 policy.check()?;
             }
-            Request::Status | Request::Network { .. } | Request::AcceptLoss(_) => {}
+            Request::Status
+            | Request::Network { .. }
+            | Request::AcceptLoss(_)
+            | Request::AcceptDirectoryLoss => {}
         }
         *self = draft;
         Ok(response)
@@ -84,7 +87,7 @@ impl Draft {
 
     /// A host that ever saw a worker's address must never hold mail, nor the other way round.
     fn host_for(&mut self, card: &NodeCard) -> Result<HostId, String> {
-        let id = HostId(self.ledger.hosts.len() as u32 + 1);
+        let id = HostId(self.ledger.hosts.values().map(|host| host.id.0).max().unwrap_or(0) + 1);
         let host = self.ledger.hosts.entry(card.host.clone()).or_insert(Host { id, role: None });
         match card.role {
             NodeRole::Directory => Ok(host.id),

@@ -144,6 +144,10 @@ impl Seat {
                 self.name_the_lost(cx);
                 Answer::Elsewhere(None)
             }
+            (Request::AcceptDirectoryLoss, None) if leader.is_none() => {
+                self.replicas.accept_loss(GROUP);
+                Answer::Elsewhere(None)
+            }
             (_, None) => Answer::Elsewhere(
                 leader.and_then(|leader| Some(cx.network.roster.nodes.get(&leader)?.contact)),
             ),
@@ -243,8 +247,16 @@ impl Seat {
 
     fn govern(&mut self, cx: &mut Context<'_>) -> Option<Moment> {
         let office = self.office.as_mut()?;
-        let idle = self.replicas.last_index(GROUP) == Some(self.applied)
-            && self.state.network.version == cx.network.version;
+        let applied_all = self.replicas.last_index(GROUP) == Some(self.applied);
+        if applied_all && let Some(entry) = self.state.entry_to_catch_up(cx.network) {
+            tracing::warn!(
+                from = self.state.network.version,
+                to = cx.network.version,
+                "the log is behind the signed map"
+            );
+            self.replicas.propose(cx.now, GROUP, entry).ok();
+        }
+        let idle = applied_all && self.state.network.version == cx.network.version;
         if idle
             && cx.now.moment >= office.next_round(&self.state)
             && let Some(entry) = office.draft(cx, &self.state, &self.replicas.voters(GROUP))

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{HostId, NodeId, PublicKey, codec};
-use swarmpost_map::{Genesis, Handover, Map, Network, NodeRole, Roster, Signers, UpdateError};
+use swarmpost_map::{Genesis, Handover, Map, Network, NodeRole, NodeState, Roster, Signers, UpdateError};
 
 use crate::planner::Layout;
 
@@ -97,6 +97,40 @@ impl State {
             let network = self.network.next(map, roster, handover).update_for_node(self.network.version);
             codec::encode_versioned(VERSION, &Record { network, ledger }).into()
         })
+    }
+
+    /// The entry that takes over `signed`, if that is newer than the whole log, as it can be after too many bad disks.
+    ///
+    /// The fleet already holds that version, so the next one must follow from it. What only the ledger held is made up.
+    pub fn entry_to_catch_up(&self, signed: &Network) -> Option<Bytes> {
+        if signed.version <= self.network.version {
+            return None;
+        }
+        let (Network { map, roster, .. }, mut ledger) = (signed, self.ledger.clone());
+        let gone = self.network.roster.nodes.iter().filter(|(node, _)| !roster.nodes.contains_key(node));
+        ledger.departed.extend(gone.map(|(_, record)| record.contact.key));
+        ledger
+            .leaving
+            .retain(|node| roster.nodes.get(node).is_some_and(|record| record.state != NodeState::Active));
+        let known_hosts: BTreeSet<_> = ledger.hosts.values().map(|host| host.id).collect();
+        for (&node, record) in &roster.nodes {
+            if !known_hosts.contains(&record.host) {
+                let host = ledger
+                    .hosts
+                    .entry(format!("recovered:{}", record.host))
+                    .or_insert(Host { id: record.host, role: None });
+                host.role = host.role.or(Some(record.role).filter(|role| *role != NodeRole::Directory));
+            }
+            ledger.leaving.extend((record.state == NodeState::Retiring).then_some(node));
+        }
+        ledger.nodes_admitted = ledger.nodes_admitted.max(signed.last_node().0);
+        ledger.public_addresses.extend(map.relays.iter().map(|(&node, relay)| (node, relay.contact.address)));
+        ledger.last_pass_epoch =
+            roster.passes.iter().map(|pass| pass.epoch).fold(ledger.last_pass_epoch, u32::max);
+        ledger.layout = Layout::nearest(signed, ledger.layout.swarms_formed);
+        ledger.next_signers = None;
+        let record = Record { network: signed.update_for_node(self.network.version), ledger: Some(ledger) };
+        Some(codec::encode_versioned(VERSION, &record).into())
     }
 
     pub fn snapshot(&self) -> Bytes {

@@ -241,8 +241,8 @@ fn a_passing_storm_moves_nothing_and_a_lasting_one_moves_the_neighbours() {
 #[test]
 fn a_feature_turns_on_only_when_every_node_has_it_and_then_stays_on() {
     let mut bench = Bench::new(5, 1);
-    let releases: [(fn(NodeId) -> u32, u32); 3] = [(|node| node.0.min(2), 1), (|_| 2, 2), (|_| 1, 2)];
-    for (feature_level, expected) in releases {
+    let releases: [fn(NodeId) -> u32; 3] = [|node| node.0.min(2), |_| 2, |_| 1];
+    for (feature_level, expected) in releases.into_iter().zip([1, 2, 2]) {
         bench.feature_level = feature_level;
         bench.run(1);
         assert_eq!(bench.state.network.roster.policy.feature_level, expected);

@@ -157,6 +157,10 @@ impl Changes {
         self.plans.record(&old.1.shards, &new.1.shards, version);
     }
 
+    pub fn last_node(&self) -> NodeId {
+        self.nodes.changed.last_key_value().map_or(NodeId(0), |(&node, _)| node)
+    }
+
     pub fn since(&self, from: u64) -> Self {
         Self {
             placements: self.placements.since(from),

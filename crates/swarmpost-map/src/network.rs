@@ -69,6 +69,11 @@ impl Network {
         self.roster.nodes.iter().find(|(_, record)| record.contact.key == key).map(|(&node, _)| node)
     }
 
+    /// The highest number that a node has been given, as far as removals are remembered.
+    pub fn last_node(&self) -> NodeId {
+        self.changes.last_node()
+    }
+
     /// An invite with today's keys and relays.
     pub fn invite(&self, pass: Pass) -> Invite {
         let relays = self.map.relays.values().map(|relay| (relay.host, relay.contact));

@@ -27,10 +27,10 @@ fn random_edit(map: &mut Map, roster: &mut Roster, random: &mut Random) {
     match random.random_range(0..7) {
         0 => rotate(map, node, random),
         1 => drop(map.onion_keys.remove(&node)),
-        2 => drop(map.relays.remove(&node)),
+        2 => _ = map.relays.remove(&node),
         3 => map.shards[random.random_range(0..4)].leader = NodeId(random.random_range(1..3)),
-        4 => drop(roster.nodes.remove(&node)),
-        5 => drop(roster.nodes.insert(node, node_record(node, NodeRole::Storage))),
+        4 => _ = roster.nodes.remove(&node),
+        5 => _ = roster.nodes.insert(node, node_record(node, NodeRole::Storage)),
         _ => roster.shards[0].config_index = random.random_range(0..2),
     }
 }

@@ -321,10 +321,44 @@ fn the_directory_forgets_nothing_when_two_of_its_disks_come_back_old_or_empty() 
             }
             world.start(node);
         }
+        if directory == 3 && wipe {
+            // Three voters vouch for one bad disk. Two that are plainly bad make them wait for the operator.
+            world.run(MINUTE);
+            assert!((1..=3).all(|node| !world.report(NodeId(node)).ready));
+            world.admin(Request::AcceptDirectoryLoss).unwrap();
+        }
         let second = world.join(NodeRole::Relay);
         world.wait_for("both relays", MINUTE, |world| {
             [first, second].iter().all(|relay| world.network().map.relays.contains_key(relay))
         });
         world.heal();
+    }
+}
+
+#[test]
+fn a_directory_restored_from_old_backups_goes_on_from_the_signed_map() {
+    for (seed, moves_end) in [(20, true), (21, false)] {
+        let mut world = World::new(seed, layout(6, 24));
+        let mailbox = world.mailbox();
+        world.save_many(&mailbox, 3);
+        let directory = world.nodes(NodeRole::Directory);
+        let backups: Vec<_> = directory.iter().map(|&node| world.backup(node)).collect();
+        let joined: Vec<_> = (0..7).map(|_| world.join(NodeRole::Storage)).collect();
+        world.retire(NodeId(8));
+        world.wait_for("a second swarm", MINUTE, |world| world.network().map.swarms.len() == 2);
+        if moves_end {
+            settle(&mut world);
+        }
+        for (&node, backup) in directory.iter().zip(&backups) {
+            world.power_cut(node);
+            world.roll_back(node, backup);
+            world.start(node);
+        }
+        let relay = world.join(NodeRole::Relay);
+        world.heal();
+        assert_even(world.network());
+        let status = world.status();
+        assert!(joined.iter().all(|&node| status.node(node).unwrap().shards_held > 0));
+        assert!(status.node(NodeId(8)).is_none() && status.node(relay).unwrap().role == NodeRole::Relay);
     }
 }

@@ -325,3 +325,28 @@ fn every_directory_node_is_replaced_and_the_network_file_keeps_up() {
     site.settle();
     site.ok("check");
 }
+
+#[test]
+fn a_directory_that_lost_every_disk_comes_back_from_one_old_backup() {
+    let mut site = Site::up(5);
+    site.fails("network accept-loss directory --yes", 3, "no loss to accept");
+    site.node(1).stop().unwrap();
+    std::fs::rename(site.path("h1/data"), site.path("backup")).unwrap();
+    site.node(1).start().unwrap();
+    site.add("storage", 1);
+    site.ok("network admit h13");
+    site.start_from(13);
+    site.until("node show n13", "holds 24");
+
+    for node in 1..=3 {
+        site.node(node).switch_off().unwrap();
+        std::fs::remove_dir_all(site.path(&format!("h{node}/data"))).unwrap();
+    }
+    std::fs::rename(site.path("backup"), site.path("h1/data")).unwrap();
+    (1..=3).for_each(|node| site.node(node).start().unwrap());
+    site.ok("check");
+    site.fails("network accept-loss directory", 3, "add --yes");
+    site.ok("network accept-loss directory --yes");
+    site.ok("node retire n8");
+    assert_eq!(site.json("node show n13")[0]["shards"], 24);
+}

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{HostId, NodeId, SwarmId};
+use swarmpost_map::Network;
 
 pub(crate) use shards::hot_load;
 
@@ -22,6 +23,21 @@ pub struct Layout {
     pub shards: Vec<SwarmId>,
     /// Swarm numbers are never reused.
     pub swarms_formed: u32,
+}
+
+impl Layout {
+    /// A layout for a network whose own has been lost: each swarm is the target of its first shard.
+    ///
+    /// In mid-move a node may be in two of them, which [`plan`] then puts right.
+    pub(crate) fn nearest(network: &Network, swarms_formed: u32) -> Self {
+        let mut layout = Self { swarms_formed, ..Self::default() };
+        for (placement, plan) in network.map.shards.iter().zip(&network.roster.shards) {
+            layout.swarms.entry(placement.swarm).or_insert_with(|| plan.target.clone());
+            layout.shards.push(placement.swarm);
+            layout.swarms_formed = layout.swarms_formed.max(placement.swarm.0);
+        }
+        layout
+    }
 }
 
 /// A storage node that is staying.

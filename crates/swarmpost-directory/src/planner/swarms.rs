@@ -76,8 +76,10 @@ struct Groups<'a> {
 impl<'a> Groups<'a> {
     fn new(old: &Layout, nodes: &'a BTreeMap<NodeId, Candidate>) -> Self {
         let mut swarms = old.swarms.clone();
-        swarms.values_mut().for_each(|members| members.retain(|member| nodes.contains_key(member)));
-        let placed: BTreeSet<_> = swarms.values().flatten().copied().collect();
+        let mut placed = BTreeSet::new();
+        for members in swarms.values_mut() {
+            members.retain(|member| nodes.contains_key(member) && placed.insert(*member));
+        }
         let (spares, spare_hosts, spare_count, donors) = Default::default();
         let mut groups =
             Self { nodes, swarms, formed: old.swarms_formed, spares, spare_hosts, spare_count, donors };

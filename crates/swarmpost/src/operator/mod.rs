@@ -2,6 +2,7 @@
 
 mod check;
 mod health;
+mod loss;
 mod nodes;
 mod passes;
 mod session;
@@ -57,10 +58,11 @@ pub enum NetworkCommand {
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         wait: Option<Duration>,
     },
-    /// Let a swarm with more than two bad disks serve again, at the risk of losing saved mail
+    /// Let a swarm, or the directory, with too many bad disks go on, at the risk of losing what it saved
     AcceptLoss {
-        #[arg(value_parser = words::swarm)]
-        swarm: SwarmId,
+        /// A swarm, such as swarm3, or the word directory
+        #[arg(value_parser = loss::group)]
+        group: loss::Group,
         /// Go ahead. Without this, it only says what may be lost
         #[arg(long)]
         yes: bool,
@@ -130,9 +132,7 @@ async fn run_network(folder: &Folder, command: NetworkCommand, output: Output) -
         NetworkCommand::Pass(command) => passes::run(folder.open()?, command, output).await,
         NetworkCommand::Set(settings) => setup::set(folder.open()?, settings, output).await,
         NetworkCommand::Status { wait } => health::status(folder.open()?, wait, output).await,
-        NetworkCommand::AcceptLoss { swarm, yes } => {
-            swarms::accept_loss(folder.open()?, swarm, yes, output).await
-        }
+        NetworkCommand::AcceptLoss { group, yes } => loss::accept(folder.open()?, group, yes, output).await,
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, json};
 use swarmpost_base::{NodeId, SwarmId};
-use swarmpost_directory::admin::{Request, ShardStatus, Status};
+use swarmpost_directory::admin::{ShardStatus, Status};
 use swarmpost_wire::report::CopyHealth;
 
 use super::{nodes, session::Session, words};
@@ -24,7 +24,7 @@ pub fn all(status: &Status) -> BTreeMap<SwarmId, Swarm<'_>> {
     swarms
 }
 
-fn find(status: &Status, swarm: SwarmId) -> anyhow::Result<Swarm<'_>> {
+pub fn find(status: &Status, swarm: SwarmId) -> anyhow::Result<Swarm<'_>> {
     let missing = || Exit::BadInput.because(format!("there is no {swarm}; see `swarmpost swarm list`"));
     all(status).remove(&swarm).ok_or_else(missing)
 }
@@ -135,37 +135,4 @@ fn shard_line(shard: &ShardStatus) -> String {
     format!("{:<10} {leader:<12} {bytes:>10} {load:>7.1}/s  {}", shard.shard, remarks.join("; "))
         .trim_end()
         .to_owned()
-}
-
-pub async fn accept_loss(
-    mut session: Session,
-    id: SwarmId,
-    confirmed: bool,
-    output: Output,
-) -> anyhow::Result<()> {
-    let status = session.status().await?;
-    let swarm = find(&status, id)?;
-    let shards: Vec<_> =
-        swarm.waiting().filter(|shard| shard.leader.is_none()).map(|shard| shard.shard).collect();
-    if shards.is_empty() {
-        return Err(
-            Exit::Refused.because(format!("every shard of {id} has a leader, so there is no loss to accept"))
-        );
-    }
-    let risk = format!(
-        "Saved mail in {} of {id} ({}; about {:.1}% of all mailboxes) is lost for good unless a running member holds it",
-        words::count(shards.len(), "shard"),
-        words::some(&shards),
-        100.0 * shards.len() as f64 / status.shards.len() as f64,
-    );
-    if !confirmed {
-        return Err(Exit::Refused.because(format!(
-            "{id} is waiting: {}.\nBring those nodes back if you can, or try `swarmpost node declare-lost`.\n\
-             {risk}. To accept that, add --yes.",
-            swarm.why_waiting()
-        )));
-    }
-    session.ask(Request::AcceptLoss(shards.clone())).await?;
-    let text = format!("Accepted. {risk}. Follow it with `swarmpost swarm show {id}`.");
-    output.result("loss_accepted", &json!({ "swarm": id, "shards": shards }), text)
 }
