@@ -14,6 +14,8 @@ use crate::{Entry, Result, Row, State, Tx};
 
 /// Counting further would make the list slow, and tell nobody anything.
 const UNREAD_MAX: u32 = 100;
+/// Anyone can make identities, and a flood of them must not make the list slow.
+const UNNAMED_MAX: u32 = 1000;
 const PREVIEW_CHARACTERS: usize = 100;
 
 /// A person or a group.
@@ -156,9 +158,14 @@ pub fn parse_key(text: &str) -> Result<PublicKey> {
 }
 
 impl Tx<'_> {
-    /// Every contact and group, and every stranger who has written or is blocked. The latest comes first.
+    /// Every contact and group, and the 1,000 other people who wrote or were written to last. The latest comes first.
     pub fn conversations(&self) -> Result<Vec<Conversation>> {
-        let mut all = self.rows("SELECT key, read_up_to, sealed FROM conversations", [], |found| {
+        let sql = "SELECT key, read_up_to, sealed FROM conversations WHERE name NOT NULL
+                   UNION ALL SELECT * FROM (
+                       SELECT key, read_up_to, sealed FROM conversations WHERE name IS NULL
+                       ORDER BY (SELECT max(row) FROM messages WHERE conversation = key) DESC LIMIT ?
+                   )";
+        let mut all = self.rows(sql, [UNNAMED_MAX], |found| {
             self.conversation(PublicKey(found.get(0)?), found.get(1)?, self.unseal(found.get(2)?)?)
         })?;
         all.retain(|one| one.name.is_some() || one.blocked || one.last.is_some());

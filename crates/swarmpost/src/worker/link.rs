@@ -13,11 +13,13 @@ use super::{session::Session, status, words::count};
 use crate::{exit::Exit, output::Output};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// More than retries and keep-alives bring in, so that a map on a slow link counts as progress and they do not.
+const PROGRESS_BYTES: u64 = 16 * 1024;
 
 #[derive(Args, Clone, Copy)]
 pub struct Patience {
     /// Give up after this long without progress: seconds, or a time such as 5m
-    #[arg(long, default_value = "60s", value_parser = parse_wait, value_name = "TIME")]
+    #[arg(long, default_value = "30s", value_parser = parse_wait, value_name = "TIME")]
     pub timeout: Duration,
 }
 
@@ -68,7 +70,8 @@ impl Patience {
         while moved_at.elapsed() < self.timeout {
             let progress = client.read(|tx| tx.progress())?;
             let left = progress.fetch_bytes_left.saturating_add(progress.send_bytes_left);
-            if last.is_some_and(|last| last != (left, progress.new)) {
+            let marks = (progress.new, progress.bytes_received / PROGRESS_BYTES);
+            if last.is_some_and(|last| last != (left, marks)) {
                 moved_at = Instant::now();
             }
             bar.inc(last.map_or(0, |(before, _): (u64, _)| before.saturating_sub(left)));
@@ -78,7 +81,7 @@ impl Patience {
             } else {
                 "connecting".to_owned()
             });
-            last = Some((left, progress.new));
+            last = Some((left, marks));
             tokio::time::sleep(LOOK_EVERY).await;
         }
         let who = if client.link().is_some() { "the swarm" } else { "the relays" };
