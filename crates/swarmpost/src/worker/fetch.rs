@@ -52,7 +52,7 @@ pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
     // What was queued offline goes on the same link, but only the fetch decides the exit code.
     let fetching = async {
         printer.print_while(client.fetch()).await?;
-        let _ = tokio::time::timeout(super::send::BRIEF_WAIT, link::outbox_settled(&client)).await;
+        let _ = tokio::time::timeout(super::send::BRIEF_WAIT, client.flush()).await;
         Ok(())
     };
     let fetched = fetch.patience.run(&client, None, fetching).await;

@@ -149,8 +149,3 @@ pub async fn until(client: &Client, done: impl Fn(&Tx) -> Result<bool, Error>) -
     }
     Ok(())
 }
-
-/// Waits until nothing is left in the outbox but what is refused.
-pub async fn outbox_settled(client: &Client) -> anyhow::Result<()> {
-    until(client, |tx| tx.summary().map(|summary| summary.outbox == summary.refused)).await
-}

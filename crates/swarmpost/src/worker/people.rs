@@ -7,7 +7,7 @@ use swarmpost_client::social::{Conversation, GROUP_MEMBERS_MAX, InputError, Memb
 use swarmpost_client::{Address, Client, Error, Row, Tx};
 
 use super::words::{self, count};
-use super::{link, send::Delivery, session::Session};
+use super::{send::Delivery, session::Session};
 use crate::{exit::Exit, output::Output};
 
 #[derive(Subcommand)]
@@ -150,9 +150,8 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
         }
     };
     let client = &client;
-    let announce = |limit| async move {
-        tokio::time::timeout(limit, link::outbox_settled(client)).await.unwrap_or(Ok(()))
-    };
+    let announce =
+        |limit| async move { Ok(tokio::time::timeout(limit, client.flush()).await.unwrap_or(Ok(()))?) };
     delivery.attempt(client, announce).await?;
     let (unsent, refused) = client.read(|tx| tx.unsent_notices())?;
     let later = if unsent > 0 { " The others are told when you next connect." } else { "" };

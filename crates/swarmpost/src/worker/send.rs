@@ -101,6 +101,9 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
             anyhow::bail!("the message was damaged on this device; send it under another --id")
         }
         _ if !send.delivery.wait => Ok(()),
+        LineState::Cancelled => {
+            anyhow::bail!("it was cancelled, by hand or because you are no longer in the group")
+        }
         LineState::Refused => Err(Exit::Refused.because(outcome)),
         _ => Err(Exit::Unknown.because("not confirmed in time; sending it again with the same --id is safe")),
     }
