@@ -9,6 +9,8 @@ use swarmpost_wire::link::LinkId;
 /// An idle link hears a keep-alive about every 25 s.
 const IDLE_SILENCE_MAX: Duration = Duration::from_secs(40);
 const STALL_SLACK: Duration = Duration::from_millis(700);
+/// The least silence in mid-stream that counts against a guard, since a busy member also pauses.
+const DRY_MIN: Duration = Duration::from_millis(1500);
 const MUTE_SLACK: Duration = Duration::from_secs(3);
 /// Requests in a row that a guard may take without a word, not even of a spare route.
 const MUTE_REQUESTS: u32 = 3;
@@ -17,12 +19,23 @@ const BUSY_BYTES: u64 = 1000;
 /// What a TCP upload is allowed for each byte, since nothing is heard meanwhile: that of a 16 kbit/s link.
 const TCP_BYTE_TIME: Duration = Duration::from_micros(500);
 
+/// What a link owes the worker.
+#[derive(Clone, Copy)]
+pub(super) struct Owed {
+    /// When the oldest onion that the guard lacks was queued, and the size of the largest.
+    pub unsent: Option<(Moment, usize)>,
+    /// Whether some reply has begun and not ended.
+    pub mid_stream: bool,
+}
+
 pub(super) struct Link {
     pub id: LinkId,
     pub contact: Contact,
     pub dialled_at: Moment,
     pub up_at: Moment,
     pub rtt: Duration,
+    /// The round trip without queues.
+    pub least_rtt: Duration,
     pub tcp: bool,
     /// The version of the relay's map, once it has said that the pass is good.
     pub welcome: Option<u64>,
@@ -47,6 +60,7 @@ impl Link {
             dialled_at: now,
             up_at: now,
             rtt: Duration::ZERO,
+            least_rtt: Duration::MAX,
             tcp: false,
             welcome: None,
             spoke: false,
@@ -57,6 +71,10 @@ impl Link {
             keeps_alive: false,
             unanswered: None,
         }
+    }
+
+    pub(super) fn note_rtt(&mut self, rtt: Duration) {
+        (self.rtt, self.least_rtt) = (rtt, self.least_rtt.min(rtt));
     }
 
     pub(super) fn note_word(&mut self, now: Moment) {
@@ -79,13 +97,14 @@ impl Link {
 
     /// When to start looking for another guard, unless this one is heard from first.
     ///
-    /// `unsent` is when the oldest onion that the guard lacks was queued, and the size of the largest.
     /// `patience` multiplies the waits, so that a link that is slower than it seems is not replaced for ever.
-    pub(super) fn suspect_at(&self, unsent: Option<(Moment, usize)>, patience: u32) -> Option<Moment> {
-        let stalled = unsent.map(|(since, bytes)| {
+    pub(super) fn suspect_at(&self, owed: Owed, patience: u32) -> Option<Moment> {
+        let stalled = owed.unsent.map(|(since, bytes)| {
             let upload = if self.tcp { TCP_BYTE_TIME * bytes as u32 } else { Duration::ZERO };
-            since.max(self.heard_at) + (3 * self.rtt + STALL_SLACK) * patience + upload
+            since.max(self.heard_at) + (self.rtt + 2 * self.least_rtt + STALL_SLACK) * patience + upload
         });
+        let dry = (owed.mid_stream && self.keeps_alive)
+            .then(|| self.heard_at + (self.rtt + self.least_rtt).max(DRY_MIN) * patience);
         let mute_since = match self.unanswered {
             _ if !self.spoke => Some(self.up_at),
             Some((since, requests)) if requests >= MUTE_REQUESTS => Some(since),
@@ -93,6 +112,6 @@ impl Link {
         };
         let mute = mute_since.map(|since| since.max(self.busy_at) + (4 * self.rtt + MUTE_SLACK) * patience);
         let idle = self.keeps_alive.then(|| self.heard_at + IDLE_SILENCE_MAX);
-        [stalled, mute, idle, self.leaving.then_some(self.up_at)].into_iter().flatten().min()
+        [stalled, dry, mute, idle, self.leaving.then_some(self.up_at)].into_iter().flatten().min()
     }
 }

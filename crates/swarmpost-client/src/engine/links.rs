@@ -16,11 +16,12 @@ use swarmpost_wire::link::{LinkId, Notice};
 use super::Output;
 use super::atlas::Atlas;
 use super::guards::Guards;
-use super::link::Link;
+use super::link::{Link, Owed};
 use crate::{Result, Tx};
 
 const HANDSHAKE: &str = "handshake";
 const HANDSHAKE_GUESS: Duration = Duration::from_millis(1500);
+const FAILOVER_SLACK: Duration = Duration::from_millis(300);
 const STAGGER_MAX: Duration = Duration::from_secs(8);
 /// Dials that follow one another closely, before the intervals grow.
 const EARLY_DIALS: u32 = 10;
@@ -135,7 +136,8 @@ impl Links {
     pub(super) fn on_up(&mut self, world: &mut World, id: LinkId, rtt: Duration) {
         let Some(place) = self.dials.iter().position(|link| link.id == id) else { return };
         let mut link = self.dials.remove(place);
-        (link.up_at, link.heard_at, link.rtt) = (world.now, world.now, rtt);
+        (link.up_at, link.heard_at) = (world.now, world.now);
+        link.note_rtt(rtt);
         // A handshake that sat through an outage says little about the next one.
         self.handshake = (world.now - link.dialled_at).min(3 * rtt + Duration::from_millis(100));
         if self.is_guard(world.atlas, &link) {
@@ -195,13 +197,13 @@ impl Links {
         }
     }
 
-    /// Starts, feeds or ends the race. `unsent` is as for [`Link::suspect_at`].
-    pub(super) fn advance(&mut self, world: &mut World, unsent: Option<(Moment, usize)>) {
+    /// Starts, feeds or ends the race.
+    pub(super) fn advance(&mut self, world: &mut World, owed: Owed) {
         if !self.online {
             return;
         }
         if let Some(link) = &self.active
-            && self.suspect_at(unsent).is_none_or(|at| at > world.now)
+            && self.suspect_at(owed).is_none_or(|at| at > world.now)
         {
             if link.spoke && world.now - link.up_at >= PROVEN_AFTER {
                 self.race = None;
@@ -209,7 +211,7 @@ impl Links {
             return self.close_contenders(world.out);
         }
         if self.scout.is_some() {
-            return self.judge_scout(world, unsent);
+            return self.judge_scout(world, owed);
         }
         let race = self.race.get_or_insert(Race::new(world.now, self.active.is_some().into()));
         if race.next_at <= world.now {
@@ -217,8 +219,8 @@ impl Links {
         }
     }
 
-    pub(super) fn next_timer(&self, now: Moment, unsent: Option<(Moment, usize)>) -> Option<Moment> {
-        let suspect_at = self.suspect_at(unsent);
+    pub(super) fn next_timer(&self, now: Moment, owed: Owed) -> Option<Moment> {
+        let suspect_at = self.suspect_at(owed);
         match (&self.active, &self.scout, &self.race) {
             (Some(link), _, race) if suspect_at.is_none_or(|at| at > now) => {
                 let proven_at = race.as_ref().map(|_| link.up_at + PROVEN_AFTER).filter(|&at| at > now);
@@ -229,18 +231,21 @@ impl Links {
         }
     }
 
-    fn suspect_at(&self, unsent: Option<(Moment, usize)>) -> Option<Moment> {
-        self.active.as_ref()?.suspect_at(unsent, 1 << self.fruitless.saturating_sub(1).min(3))
+    fn suspect_at(&self, owed: Owed) -> Option<Moment> {
+        self.active.as_ref()?.suspect_at(owed, 1 << self.fruitless.saturating_sub(1).min(3))
     }
 
     fn dial_next(&mut self, world: &mut World) {
         let stagger = (2 * self.handshake + Duration::from_secs(1)).min(STAGGER_MAX);
+        // A link that was working a moment ago says better what a handshake should take.
+        let failover =
+            self.active.as_ref().map(|link| (link.least_rtt * 3 / 2 + FAILOVER_SLACK).min(stagger));
         let guards = self.guard_contacts(world);
         let Some(race) = &mut self.race else { return };
         let number = race.dials;
         let early = number < EARLY_DIALS;
         let interval = if early {
-            stagger
+            failover.filter(|_| number == 0).unwrap_or(stagger)
         } else {
             ((world.now - race.started_at) / 3).clamp(stagger, DIAL_INTERVAL_MAX)
         };
@@ -294,7 +299,7 @@ impl Links {
         }
     }
 
-    fn judge_scout(&mut self, world: &mut World, unsent: Option<(Moment, usize)>) {
+    fn judge_scout(&mut self, world: &mut World, owed: Owed) {
         let Some((link, grace)) = self.scout.take() else { return };
         let current = link.welcome.is_some_and(|version| version <= world.atlas.verified.version());
         let usable = current && !link.leaving && node_of(world.atlas, &link).is_some();
@@ -302,7 +307,7 @@ impl Links {
             self.adopt(world, link);
         } else if world.now >= grace && world.now >= scout_silent_at(&link) {
             close(Some(link), world.out);
-            self.advance(world, unsent);
+            self.advance(world, owed);
         } else {
             self.scout = Some((link, grace));
         }

@@ -98,7 +98,8 @@ impl Network {
             }
             Input::Status { rtt, silent_for, received_bytes, tcp } => {
                 if let Some(link) = self.links.open_link(id) {
-                    (link.rtt, link.tcp) = (rtt, tcp);
+                    link.tcp = tcp;
+                    link.note_rtt(rtt);
                     link.note_status(now, silent_for, received_bytes);
                 }
             }
@@ -150,7 +151,7 @@ impl Network {
     fn follow_link(&mut self) {
         let active = self.links.active.as_ref().map(|link| link.id);
         if std::mem::replace(&mut self.carrier, active) != active {
-            if self.requests.unsent().is_some_and(|(_, bytes)| 2 * bytes >= self.batch_bytes) {
+            if self.requests.owed().unsent.is_some_and(|(_, bytes)| 2 * bytes >= self.batch_bytes) {
                 self.batch_bytes = (self.batch_bytes / 2).max(BATCH_BYTES_MIN);
             }
             self.requests.on_link_lost();
@@ -168,7 +169,7 @@ impl Network {
             }
         }
         let world = &mut World { now, atlas: &self.atlas, random: &mut self.random, out: &mut self.out };
-        self.links.advance(world, self.requests.unsent());
+        self.links.advance(world, self.requests.owed());
         self.follow_link();
         if let Some(link) = &mut self.links.active {
             self.requests.run_timers(now, link, &mut self.out);
@@ -179,7 +180,7 @@ impl Network {
 
     pub(super) fn next_timer(&self) -> Option<Moment> {
         let requests = self.links.active.as_ref().and_then(|link| self.requests.next_timer(link));
-        requests.into_iter().chain(self.links.next_timer(self.now, self.requests.unsent())).min()
+        requests.into_iter().chain(self.links.next_timer(self.now, self.requests.owed())).min()
     }
 
     /// The link on which requests can be made now.

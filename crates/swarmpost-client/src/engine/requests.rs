@@ -12,7 +12,7 @@ use swarmpost_wire::link::{Breakage, Down, StreamId};
 use swarmpost_wire::mail::Reply;
 
 use super::Output;
-use super::link::Link;
+use super::link::{Link, Owed};
 use super::retry::{AnswerTimer, Failure};
 
 /// Payloads past this take time of their own beyond the guard, and teach the timer nothing.
@@ -147,10 +147,13 @@ impl Requests {
         }
     }
 
-    /// When the oldest onion that the guard lacks was queued, and the size of the largest.
-    pub(super) fn unsent(&self) -> Option<(Moment, usize)> {
+    pub(super) fn owed(&self) -> Owed {
         let unsent = self.unsent_requests().map(|request| (request.started, request.bytes));
-        unsent.reduce(|(at, bytes), (other_at, other_bytes)| (at.min(other_at), bytes.max(other_bytes)))
+        Owed {
+            unsent: unsent
+                .reduce(|(at, bytes), (other_at, other_bytes)| (at.min(other_at), bytes.max(other_bytes))),
+            mid_stream: self.flights.values().any(|flight| flight.stage == Stage::Flowing),
+        }
     }
 
     pub(super) fn unsent_requests(&self) -> impl Iterator<Item = &Request> {
@@ -306,6 +309,10 @@ impl Flight {
             Stage::Late => Some(
                 self.clock.max(link.busy_at.min(self.clock + LATE_GRACE)) + wait + 3 * link.rtt + LATE_GRACE,
             ),
+            // Nobody waits on one part, and the others keep the link full meanwhile.
+            Stage::Asked if self.request.class == Class::Write && self.request.bulk => {
+                Some(self.clock + wait + 2 * link.rtt)
+            }
             Stage::Asked if self.request.class == Class::Write => Some(self.clock + wait + queued),
             _ if self.overtaken >= OVERTAKING_FRAMES => Some(self.clock),
             Stage::Asked => Some(self.clock.max(link.busy_at) + wait + 2 * queued),

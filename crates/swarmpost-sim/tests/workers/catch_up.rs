@@ -92,6 +92,22 @@ fn text_comes_first_and_the_link_stays_full_while_a_member_and_a_middle_die() {
 }
 
 #[test]
+fn a_guard_that_loses_power_in_mid_download_costs_a_few_round_trips() {
+    let mut world = world(34, 8, 5);
+    let alice = worker_on(&mut world, Profile::GEO);
+    world.set_online(alice, false);
+    let sent = backlog(&mut world, alice, 2000, 0);
+    world.set_online(alice, true);
+    world.run(5 * SECOND);
+    let guard = world.engine(alice).link().unwrap().guard;
+    world.power_cut(guard);
+    world.run(SECOND);
+    let before = delivered(&world, alice).len();
+    wait(&mut world, "more mail", 3 * SECOND, |world| delivered(world, alice).len() > before);
+    wait(&mut world, "the rest", 15 * SECOND, |world| delivered(world, alice) == sent);
+}
+
+#[test]
 fn a_slow_download_is_never_taken_for_a_lost_one() {
     let mut world = world(31, 6, 5);
     let alice = worker_on(&mut world, Profile::AWFUL);
