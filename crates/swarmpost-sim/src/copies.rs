@@ -37,7 +37,8 @@ impl World {
         let storage = self.nodes.iter_mut().filter(|node| node.card.role == NodeRole::Storage);
         let disks = storage.map(|node| {
             let image = node.image.get_or_insert_with(|| Image::of(&node.data));
-            [image.clone()].into_iter().chain(node.spoiled_images.iter().cloned()).collect()
+            let mended = (!node.flips.is_empty()).then(|| Image::without_flips(&node.data, &node.flips));
+            [image.clone()].into_iter().chain(mended).chain(node.spoiled_images.iter().cloned()).collect()
         });
         Witness { disks: disks.collect(), network: self.network.clone(), time: self.time() }
     }
@@ -61,6 +62,16 @@ impl Image {
         let disk = disk.copy();
         disk.power_cut();
         Rc::new(Self { disk, logs: RefCell::default() })
+    }
+
+    /// A flipped bit can cost a log later batches too, though they were fsynced. That is a bad disk, not a missing copy.
+    fn without_flips(disk: &MemoryDisk, flips: &[(String, u64)]) -> Rc<Self> {
+        let image = Self::of(disk);
+        for (path, offset) in flips.iter().filter(|(path, _)| image.disk.any_durable(|file, _| file == path))
+        {
+            image.disk.flip_bit(path, *offset);
+        }
+        image
     }
 
     /// Whether `pieces` of the newest `depth` entries name `id`. Finding the bytes in a file would prove nothing, since

@@ -100,6 +100,11 @@ impl World {
     pub fn flip_random_bit(&mut self, node: NodeId) {
         let place = self.spoil(node).flip_random_bit(&mut self.random);
         self.note(format_args!("flip a bit on {node}: {place:?}"));
+        let disk = self.disk(node);
+        let synced = place.filter(|(path, offset)| {
+            disk.any_durable(|file, bytes| file == path && *offset < bytes.len() as u64)
+        });
+        self.node_mut(node).flips.extend(synced);
     }
 
     /// Flips a bit in each file of the node where `bytes` are found, and says whether there was one.

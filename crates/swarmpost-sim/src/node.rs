@@ -36,6 +36,8 @@ pub(crate) struct Node {
     pub image: Option<Rc<Image>>,
     /// What `data` held before each fault that lost synced bytes. A copy that a fault took away had still been made.
     pub spoiled_images: Vec<Rc<Image>>,
+    /// The synced bytes in which a bit has been flipped.
+    pub flips: Vec<(String, u64)>,
     pub process: Option<Process>,
     pub starts: u64,
     pub powered: bool,
@@ -109,6 +111,7 @@ impl Node {
             index: Arc::default(),
             image: None,
             spoiled_images: Vec::new(),
+            flips: Vec::new(),
             process: None,
             starts: 0,
             powered: false,
