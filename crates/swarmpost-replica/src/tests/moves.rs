@@ -6,7 +6,8 @@ use swarmpost_wire::peer::Channel;
 
 use super::cluster::{Cluster, GROUP, ids, ms, secs};
 use crate::membership::Membership;
-use crate::wire::Body;
+use crate::rule::Standing;
+use crate::wire::{Append, Body, Canvass, Note, Position};
 use crate::{KIND_MEMBERSHIP, Lead};
 
 fn changes(cluster: &Cluster) -> Vec<Membership> {
@@ -18,6 +19,10 @@ fn settle_on(cluster: &mut Cluster, voters: impl IntoIterator<Item = u32>) {
     let voters = ids(voters);
     cluster.until("the move", secs(20), |cluster| cluster.is_settled(GROUP, &voters));
     cluster.save();
+}
+
+fn note(body: Body) -> Note {
+    Note { group: GROUP, standing: Standing::Current, declines_lead: false, body }
 }
 
 fn has_files(cluster: &Cluster, id: u32) -> bool {
@@ -201,6 +206,7 @@ fn a_new_member_starts_from_an_old_snapshot_with_todays_configuration() {
     for voters in [[1, 2, 3, 4, 6], [1, 2, 3, 4, 5]] {
         cluster.plan(GROUP, voters, Some(1));
         settle_on(&mut cluster, voters);
+        cluster.save_many(GROUP, 300, 2048);
     }
     cluster.run(secs(2));
     cluster.lose(|_, to, note| to == 7 && matches!(note.body, Body::Append(_)));
@@ -211,6 +217,7 @@ fn a_new_member_starts_from_an_old_snapshot_with_todays_configuration() {
         (index, &state)
     );
     cluster.heal();
+    cluster.act(1, |replicas, _| replicas.set_copy_pace(500_000));
     cluster.until("node 7's vote", secs(10), |cluster| {
         assert!(cluster.node(7).voters(GROUP).starts_with(&ids(1..=5)));
         cluster.node(7).voters(GROUP).len() == 6
@@ -232,6 +239,29 @@ fn a_refilling_voter_does_not_campaign_before_its_log_reaches_its_configuration(
     cluster.kill([1]);
     cluster.run(secs(10));
     assert_eq!(cluster.metric(6, "campaigns_total"), 0);
+
+    // Nor does it vote for a copy from before that configuration, although that copy's log is longer than its own.
+    let ballots = cluster.hold(|_| true);
+    let (last, commit) = (Position { index: 2, term: 2 }, Position::default());
+    let canvass = Canvass { trial: false, term: 99, round: 1, last, commit, config_index: 1 };
+    cluster.deliver_note(1, 6, &note(Body::Canvass(canvass)));
+    cluster.run(ms(10));
+    assert!(ballots.take().iter().any(
+        |(_, _, note)| matches!(note.body, Body::Ballot(ballot) if ballot.round == 1 && !ballot.granted)
+    ));
+}
+
+#[test]
+fn a_copy_that_holds_two_changes_knows_that_the_first_is_committed() {
+    let mut cluster = Cluster::new(5, 6);
+    let previous = Position { index: 2, term: 2 };
+    cluster.isolate(&[5]);
+    cluster.plan(GROUP, 1..=6, Some(1));
+    cluster.until("the changes", secs(5), |cluster| changes(cluster).len() == 3);
+    let entries = cluster.ledger.range((GROUP, 3)..).map(|(_, entry)| entry.clone().into()).collect();
+    cluster.deliver_note(1, 5, &note(Body::Append(Append { term: 2, previous, commit: 0, entries })));
+    cluster.run(ms(10));
+    assert_eq!(cluster.report(5, GROUP).unwrap().config_index, changes(&cluster)[1].index);
 }
 
 #[test]

@@ -233,6 +233,34 @@ fn votes_expire_with_the_campaign_that_asked_for_them() {
 }
 
 #[test]
+fn votes_for_a_candidates_earlier_life_do_not_elect_it() {
+    let mut cluster = Cluster::empty(1, 5, 5);
+    let held = cluster.hold(|note| matches!(note.body, Body::Ballot(_)));
+    cluster.plan(GROUP, 1..=5, Some(1));
+    cluster.found(GROUP, 1..=5);
+    let mut old_ballots = Vec::new();
+    for _trial_and_then_real in 0..2 {
+        cluster.until("four ballots", secs(1), |_| held.borrow().len() == 4);
+        let ballots = held.take();
+        ballots.iter().for_each(|(from, to, note)| cluster.deliver_note(*from, *to, note));
+        old_ballots.extend(ballots);
+    }
+    cluster.run(ms(1));
+    assert_eq!(cluster.metric(1, "elections_won_total"), 1);
+    cluster.lose(|_, _, _| true);
+    cluster.wipe([1]);
+    cluster.start([1]);
+    cluster.found(GROUP, 1..=5);
+    cluster
+        .until("a campaign for the same term", secs(1), |cluster| cluster.metric(1, "campaigns_total") == 1);
+    for (from, to, note) in old_ballots {
+        cluster.deliver_note(from, to, &note);
+        cluster.run(ms(2));
+    }
+    assert_eq!(cluster.metric(1, "elections_won_total"), 0);
+}
+
+#[test]
 fn an_old_disk_does_not_pass_the_watermark_on_its_second_start() {
     let mut cluster = Cluster::new(5, 5);
     let backup = cluster.backup(2);

@@ -1,0 +1,41 @@
+# Noticing a lost leader, and choosing the next
+
+## Problem
+Acknowledgments should resume 0.5 s after a leader is killed, 2 s after it is paused and 0.1 s after it stops, on a LAN. The same
+settings must be stable with 160 ms round trips and 500 ms fsyncs, and 240 idle shards must cost next to nothing. Raft's one random
+timeout cannot do all that: short enough for the first, it is shorter than one fsync in the second. Heartbeats for each shard every
+100 ms would be 19,200 messages a second in an idle swarm. Only the design below was built; the alternatives were reasoned about.
+
+## Liveness belongs to nodes
+A closed connection means a lost node at once. Silence takes 1.2 s, which leaves room for a pulse that TCP sends again. Pulses and
+heartbeat answers never wait for an fsync, so a slow disk does not look like a dead node. A false alarm costs one trial vote, which
+members that still hear the leader ignore. A heartbeat every five seconds remains, in case a note is lost with no other sign.
+
+An idle swarm with 240 shards sends at most five frames a second each way between two nodes, and makes no fsync
+(`idle_groups_fall_quiet_and_all_wake_when_their_leaders_node_is_lost`).
+
+## Turns instead of random timeouts
+When a node dies, all its followers learn it in the same millisecond, which is the worst case for short random timeouts. So live voters
+campaign in a fixed order for each shard, the preferred leader first, 60 ms and two round trips apart. A candidate gives up early only
+when every live voter has answered; otherwise it waits two seconds or more, since each vote is an fsync.
+
+Requests for votes leave before the candidate's own vote is fsynced, and the counting waits for that instead. With 500 ms fsyncs,
+waiting first would have let the next voters' turns come up, and split the vote.
+
+Simulated gaps, with a proposal every 5 ms:
+
+| round trip, fsync | killed | paused | stopped |
+|---|---|---|---|
+| 1 ms, 1 ms | 20 ms | 1.22 s | 10 ms |
+| 160 ms, 1 ms | 0.74 s | | |
+| 2 ms, 500 ms | 2.07 s | | |
+| 160 ms, 500 ms | 2.99 s | | |
+
+The three slow cases each took one election, after 15 s of load with no campaign.
+
+## What went wrong
+- A leader with a full disk handed over. With three of five full, nobody could record a vote, and old mail became unreadable. It now
+  leaves only if a majority has room. That first fix still failed: disks that fill together say so up to a tick apart. It now waits a tick.
+- Peers' clocks ride on frames. After a suspension, queued frames made every peer's clock look old, and the simulator found mail
+  that expired early. A reading now counts only if the frame's echo of our own timer proves it under a second old.
+- A short-circuiting `||` kept a leader with anything else to do from ever reviewing its plan.
