@@ -126,6 +126,9 @@ impl<R: Role> Agent<R> {
     fn pass_to_role(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
         if self.role.is_some() {
             self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.handle(cx, event)));
+        } else if let Event::Called { call, .. } = event {
+            // A directory node that has yet to enrol. An empty answer sends the caller on at once.
+            out.push(Action::Answer(call, Bytes::new()));
         } else if let Event::Link(link, LinkEvent::Opened(_)) = event {
             let notice = Notice::GoAway { retry_after_ms: STARTING_RETRY_MS };
             out.extend(

@@ -9,10 +9,10 @@ use swarmpost_base::{Moment, NodeId, Now, Random, ShardId, SigningKey, WallTime,
 use swarmpost_disk::MemoryDisk;
 use swarmpost_map::testing::{TestNetwork, node_key, node_record};
 use swarmpost_map::{Genesis, NodeCard, NodeRole};
-use swarmpost_service::{Action, Context, Disks, Event, Exit, LinkAction, LinkEvent, Role, Service};
+use swarmpost_service::{Action, CallId, Context, Disks, Event, Exit, LinkAction, LinkEvent, Role, Service};
 use swarmpost_wire::link::{Hello, LinkId, Notice};
 use swarmpost_wire::peer::PeerFrame;
-use swarmpost_wire::report::{Control, Enrolment, Order, RoleReport, encode_call};
+use swarmpost_wire::report::{Call, Control, Enrolment, Order, RoleReport, encode_call};
 
 const STORAGE: NodeId = NodeId(1);
 const RELAY: NodeId = NodeId(6);
@@ -226,4 +226,18 @@ fn a_node_that_leaves_the_roster_stops_its_role_and_exits_as_retired() {
     let mut rig = Rig::enrolled(STORAGE);
     rig.test.change(|_, roster| roster.nodes.retain(|node, _| *node != STORAGE));
     assert!(rig.catch_up().iter().any(|action| matches!(action, Action::Exit(Exit::Retired))));
+}
+
+#[test]
+fn a_directory_node_that_has_yet_to_enrol_keeps_no_caller_waiting() {
+    let mut rig = Rig::enrolled(DIRECTORY);
+    rig.keys.wipe();
+    rig.data.wipe();
+    rig.reboot();
+    let called = Event::Called {
+        call: CallId(7),
+        caller: node_key(STORAGE).public(),
+        request: encode_call(&Call::Enrol(0)),
+    };
+    assert!(matches!(rig.step(Some(called))[..], [Action::Answer(CallId(7), _)]));
 }
