@@ -6,18 +6,20 @@
 use std::any::Any;
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use quinn::Connection;
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
+
+use super::End;
+use super::window::{SMALL_EXTRA_PACKETS, Window};
 
 const INITIAL_PACKETS: u64 = 10;
 const PACKETS_MIN: u64 = 4;
 /// Covers delayed acknowledgments, and the time that a full packet takes on a slow link.
 const SPARE_PACKETS: u64 = 2;
-const SHORTCUT_PACKETS: u64 = 4;
+/// How much wider quinn's window is than the real one: room for small messages, and for what must be sent again.
+const SLACK_PACKETS: u64 = SMALL_EXTRA_PACKETS + 4;
 const WINDOW_BYTES_MAX: u64 = 1 << 20;
 /// Below this a round trip measures the two ends' scheduling more than the link.
 const BASE_RTT_MIN: Duration = Duration::from_millis(10);
@@ -27,6 +29,14 @@ const CRUISE_GAIN: f64 = 1.5;
 /// Used while more than [`HEAVY_LOSS`] of the bytes are lost, as they are behind a shallow queue or a policer.
 const LOSSY_GAIN: f64 = 1.15;
 const HEAVY_LOSS: f64 = 0.25;
+/// With data going both ways the two ends share one round trip, and whichever is greedier starves the other. So the
+/// queue is kept on the way down, where it is quicker and where a returning worker is waiting.
+const TWO_WAY_DOWN_GAIN: f64 = 2.2;
+const TWO_WAY_UP_GAIN: f64 = 1.3;
+/// Packets from the other end, within one round, that make the link count as two-way.
+const TWO_WAY_PACKETS: u64 = 2;
+/// The other end's queue slows this one, so in two-way rounds the best rates age this many times more slowly.
+const TWO_WAY_AGEING: u8 = 8;
 const PROBE_GAIN: f64 = 0.85;
 
 /// Busy rounds over which the best rate is remembered.
@@ -38,30 +48,22 @@ const PROBE_ROUNDS: u32 = 40;
 const STALE_AFTER: Duration = Duration::from_secs(20);
 const HISTORY_MAX: usize = 48;
 
-pub struct RateControllerFactory;
-
-impl ControllerFactory for RateControllerFactory {
+impl ControllerFactory for Window {
     fn build(self: Arc<Self>, now: Instant, packet_bytes: u16) -> Box<dyn Controller> {
-        Box::new(RateController::new(now, packet_bytes.into()))
-    }
-}
-
-/// Lets a small message leave at once through a full window, where it could otherwise wait most of a round trip.
-#[derive(Clone, Default)]
-pub struct Shortcut(Arc<AtomicBool>);
-
-impl Shortcut {
-    /// Widens the window of `connection` by [`SHORTCUT_PACKETS`] until a packet has been sent.
-    pub fn open(connection: &Connection) {
-        if let Ok(controller) = connection.congestion_state().into_any().downcast::<RateController>() {
-            controller.shortcut.0.store(true, Ordering::Relaxed);
-        }
+        let controller = RateController::new(self, now, packet_bytes.into());
+        controller.window.correct(0, true);
+        controller.publish();
+        Box::new(controller)
     }
 }
 
 #[derive(Clone)]
 struct RateController {
-    shortcut: Shortcut,
+    window: Arc<Window>,
+    /// Rounds for which the link still counts as busy in both directions.
+    two_way_rounds: u8,
+    /// Busy two-way rounds since the best rates last aged.
+    unaged_rounds: u8,
     packet_bytes: u64,
     phase: Phase,
     /// The least mean round trip of a round since the last probe. A mean, so that jitter counts as part of the link.
@@ -128,9 +130,11 @@ impl Round {
 }
 
 impl RateController {
-    fn new(now: Instant, packet_bytes: u64) -> Self {
+    fn new(window: Arc<Window>, now: Instant, packet_bytes: u64) -> Self {
         Self {
-            shortcut: Shortcut::default(),
+            window,
+            two_way_rounds: 0,
+            unaged_rounds: 0,
             packet_bytes,
             phase: Phase::Startup { flat_rounds: 0 },
             base_rtt: None,
@@ -143,6 +147,25 @@ impl RateController {
             newest_sent: None,
             idle: true,
         }
+    }
+
+    fn window_bytes(&self) -> u64 {
+        let (rate, spare, least) = match self.phase {
+            Phase::Startup { .. } => (STARTUP_GAIN * best(&self.rates), SPARE_PACKETS, INITIAL_PACKETS),
+            Phase::Drain { rate } => (PROBE_GAIN * rate, 1, PACKETS_MIN),
+            _ if self.loss > HEAVY_LOSS => (LOSSY_GAIN * best(&self.rates), SPARE_PACKETS, PACKETS_MIN),
+            _ if self.two_way_rounds > 0 => match self.window.end {
+                End::Guard => (TWO_WAY_DOWN_GAIN * best(&self.rates), SPARE_PACKETS, PACKETS_MIN),
+                End::Worker => (TWO_WAY_UP_GAIN * best(&self.rates), 1, PACKETS_MIN),
+            },
+            _ => (CRUISE_GAIN * best(&self.rates), SPARE_PACKETS, PACKETS_MIN),
+        };
+        let bytes = (rate * self.base_rtt.unwrap_or_default().as_secs_f64()) as u64;
+        (bytes + spare * self.packet_bytes).clamp(least * self.packet_bytes, WINDOW_BYTES_MAX)
+    }
+
+    fn publish(&self) {
+        self.window.resize(self.window_bytes(), self.packet_bytes);
     }
 
     fn remember(&mut self, now: Instant, sent: Instant) {
@@ -173,6 +196,8 @@ impl RateController {
         let rtt = (round.rtt_sum / round.rtt_count.max(1)).max(BASE_RTT_MIN);
         let base_rtt = self.base_rtt.map_or(rtt, |base| base.min(rtt));
         self.base_rtt = Some(base_rtt);
+        let two_way = self.window.take_received_bytes() > TWO_WAY_PACKETS * self.packet_bytes;
+        self.two_way_rounds = if two_way { 3 } else { self.two_way_rounds.saturating_sub(1) };
         match self.phase {
             Phase::Drain { .. } => self.phase = Phase::Measure,
             Phase::Measure => {
@@ -187,11 +212,17 @@ impl RateController {
     }
 
     fn end_busy_round(&mut self, round: &Round, base_rtt: Duration) {
+        let loss = round.lost_bytes as f64 / (round.lost_bytes + round.acked_bytes).max(1) as f64;
+        self.loss += (loss - self.loss) / 8.0;
+        if self.phase == Phase::Cruise && self.two_way_rounds > 0 {
+            self.unaged_rounds = (self.unaged_rounds + 1) % TWO_WAY_AGEING;
+            if self.unaged_rounds > 0 {
+                return;
+            }
+        }
         let (rate, best_before) = (self.rates[0], best(&self.rates[1..]));
         self.rates.rotate_right(1);
         self.rates[0] = 0.0;
-        let loss = round.lost_bytes as f64 / (round.lost_bytes + round.acked_bytes).max(1) as f64;
-        self.loss += (loss - self.loss) / 8.0;
         if let Phase::Startup { flat_rounds } = self.phase {
             let flat_rounds = if rate < best_before * 1.25 { flat_rounds + 1 } else { 0 };
             let queueing = round.rtt_least > base_rtt.mul_f64(1.4);
@@ -215,8 +246,8 @@ fn best(rates: &[f64]) -> f64 {
 }
 
 impl Controller for RateController {
-    fn on_sent(&mut self, now: Instant, _bytes: u64, _packet_number: u64) {
-        self.shortcut.0.store(false, Ordering::Relaxed);
+    fn on_sent(&mut self, now: Instant, bytes: u64, _packet_number: u64) {
+        self.window.note_sent(bytes);
         if self.idle {
             if self.history.back().is_some_and(|last| now - last.time > STALE_AFTER) {
                 self.rounds_until_probe = self.rounds_until_probe.min(PROBE_SOON_ROUNDS);
@@ -232,42 +263,40 @@ impl Controller for RateController {
         self.newest_sent = self.newest_sent.max(Some(sent));
     }
 
-    fn on_end_acks(&mut self, now: Instant, in_flight: u64, app_limited: bool, _largest: Option<u64>) {
-        let Some(sent) = self.newest_sent.take() else { return };
-        self.sample_rate(now, sent);
-        self.remember(now, sent);
-        self.idle = in_flight == 0;
-        self.round.rtt_sum += now - sent;
-        self.round.rtt_count += 1;
-        self.round.rtt_least = self.round.rtt_least.min(now - sent);
-        self.round.app_limited |= app_limited;
-        if sent >= self.round.start {
-            self.end_round(now);
+    fn on_end_acks(&mut self, now: Instant, in_flight: u64, all_sent: bool, _largest: Option<u64>) {
+        if let Some(sent) = self.newest_sent.take() {
+            self.sample_rate(now, sent);
+            self.remember(now, sent);
+            self.idle = in_flight == 0;
+            self.round.rtt_sum += now - sent;
+            self.round.rtt_count += 1;
+            self.round.rtt_least = self.round.rtt_least.min(now - sent);
+            self.round.app_limited |= !self.window.is_full();
+            if sent >= self.round.start {
+                self.end_round(now);
+            }
         }
+        self.window.correct(in_flight, all_sent);
+        self.publish();
     }
 
     fn on_congestion_event(&mut self, now: Instant, _sent: Instant, persistent: bool, lost_bytes: u64) {
         self.round.lost_bytes += lost_bytes;
         if persistent {
-            *self = Self { base_rtt: self.base_rtt, ..Self::new(now, self.packet_bytes) };
+            *self =
+                Self { base_rtt: self.base_rtt, ..Self::new(self.window.clone(), now, self.packet_bytes) };
         }
+        self.window.note_lost(lost_bytes);
+        self.publish();
     }
 
     fn on_mtu_update(&mut self, packet_bytes: u16) {
         self.packet_bytes = packet_bytes.into();
+        self.publish();
     }
 
     fn window(&self) -> u64 {
-        let (rate, spare, least) = match self.phase {
-            Phase::Startup { .. } => (STARTUP_GAIN * best(&self.rates), SPARE_PACKETS, INITIAL_PACKETS),
-            Phase::Drain { rate } => (PROBE_GAIN * rate, 1, PACKETS_MIN),
-            _ if self.loss > HEAVY_LOSS => (LOSSY_GAIN * best(&self.rates), SPARE_PACKETS, PACKETS_MIN),
-            _ => (CRUISE_GAIN * best(&self.rates), SPARE_PACKETS, PACKETS_MIN),
-        };
-        let bytes = (rate * self.base_rtt.unwrap_or_default().as_secs_f64()) as u64;
-        // quinn sends a packet only if it leaves the window short of full, hence the one byte.
-        (bytes + spare * self.packet_bytes).clamp(least * self.packet_bytes + 1, WINDOW_BYTES_MAX)
-            + u64::from(self.shortcut.0.load(Ordering::Relaxed)) * SHORTCUT_PACKETS * self.packet_bytes
+        self.window_bytes() + SLACK_PACKETS * self.packet_bytes
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
@@ -275,7 +304,7 @@ impl Controller for RateController {
     }
 
     fn initial_window(&self) -> u64 {
-        INITIAL_PACKETS * self.packet_bytes
+        (INITIAL_PACKETS + SLACK_PACKETS) * self.packet_bytes
     }
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {

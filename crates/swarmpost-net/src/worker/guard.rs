@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use quinn::{AsyncUdpSocket, Endpoint, Runtime, TokioRuntime};
+use quinn::{AsyncUdpSocket, Endpoint, Runtime, ServerConfig, TokioRuntime};
 use socket2::{Domain, Socket, Type};
 use swarmpost_base::SigningKey;
 use swarmpost_base::limits::PAYLOAD_BYTES_MAX;
@@ -16,7 +16,7 @@ use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::outbox::Class;
-use super::quic::{self, QuicMux};
+use super::quic;
 use super::tcp::TcpMux;
 use super::{CONTROL_STREAM, End, MuxEvent, Wire, ends_stream};
 use crate::frame::Deframer;
@@ -31,7 +31,6 @@ const EARLY_BYTES_MAX: usize = 64 * 1024;
 const PARTIAL_BYTES_MAX: usize = 2 << 20;
 /// Replies and notices that one link has not taken. Credit keeps a worker that reads at all below this.
 const UNSENT_BYTES_MAX: usize = 32 << 20;
-const SHORT_REPLY_BYTES_MAX: u32 = 512;
 /// How long a closing link may take to read its last notices.
 const LINGER: Duration = Duration::from_secs(10);
 const QUIC_GREETINGS_MAX: usize = 4096;
@@ -71,10 +70,10 @@ impl WorkerLinks {
         tcp_links_max: usize,
         events: mpsc::Sender<Event>,
     ) -> io::Result<Self> {
-        let endpoint = quic::guard_endpoint(key, socket)?;
+        let (endpoint, server) = quic::guard_endpoint(key, socket)?;
         let tcp_handles = Arc::new(Semaphore::new(tcp_links_max));
         let links = Self { events, endpoint, table: Arc::default(), tcp_handles };
-        tokio::spawn(links.clone().accept_quic());
+        tokio::spawn(links.clone().accept_quic(server));
         Ok(links)
     }
 
@@ -95,17 +94,15 @@ impl WorkerLinks {
         self.endpoint.close(0u32.into(), b"");
     }
 
-    async fn accept_quic(self) {
+    async fn accept_quic(self, server: ServerConfig) {
         let mut lobby = Lobby::new(QUIC_GREETINGS_MAX);
         while let Some(incoming) = self.endpoint.accept().await {
             // Under pressure a forged address must not cost a handshake, or an honest worker's place.
             if lobby.is_crowded() && !incoming.remote_address_validated() {
                 incoming.retry().ok();
-            } else if let Ok(connecting) = incoming.accept() {
+            } else if let Ok(connecting) = quic::accept(incoming, server.clone()) {
                 let links = self.clone();
-                lobby.enter(async move {
-                    links.greet(Wire::new(QuicMux::new(connecting.await?, End::Guard)), None).await
-                });
+                lobby.enter(async move { links.greet(Wire::new(connecting.await?), None).await });
             }
             // A handshake is costly, and workers who are already in come first.
             tokio::task::yield_now().await;
@@ -270,8 +267,6 @@ impl Session {
     fn send_down(&mut self, id: u64, down: &Down) {
         let Some(&Stream::Answering(class)) = self.streams.get(&id) else { return };
         let credit = if let Down::Reply { sealed, .. } = down { sealed.len() as u32 } else { 0 };
-        // The answer to an upload is a few bytes, and holds up the next upload: it need not wait behind a download.
-        let class = if credit <= SHORT_REPLY_BYTES_MAX { Class::Ordinary } else { class };
         self.wire.outbox.push(id, class, down, credit);
         if ends_stream(down) {
             self.wire.outbox.finish(id);

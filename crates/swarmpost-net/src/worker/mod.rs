@@ -12,6 +12,7 @@ mod quic;
 mod race;
 mod sockets;
 mod tcp;
+mod window;
 
 use std::future::poll_fn;
 use std::io;

@@ -11,7 +11,7 @@ use crate::frame;
 /// The first goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
-    /// An ordinary stream with little waiting: a text, an acknowledgment, a poll.
+    /// An onion's stream with little waiting: a text, an acknowledgment, a poll, a request for parts.
     Small,
     Ordinary,
     Notice,
@@ -36,15 +36,15 @@ struct Waiting {
 }
 
 impl Outbox {
-    /// Queues `message`. What waits on one stream shares the lowest class among it.
+    /// Queues `message`. The stream counts as small until enough waits on it.
     pub fn push(&mut self, stream: u64, class: Class, message: &impl Serialize, credit: u32) {
         let bytes = Bytes::from(frame::encode(message));
         self.bytes += bytes.len();
         let waiting = self.waiting(stream);
         waiting.bytes += bytes.len();
         waiting.messages.push_back((bytes, credit));
-        if class != Class::Ordinary || waiting.bytes > SMALL_BYTES_MAX {
-            waiting.class = waiting.class.max(class);
+        if class == Class::Notice || waiting.bytes > SMALL_BYTES_MAX {
+            waiting.class = class;
         }
     }
 

@@ -3,23 +3,23 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::pin::{Pin, pin};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use aws_lc_rs::hmac;
-use bytes::Bytes;
+use bytes::Buf;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{
-    AsyncUdpSocket, Connection, ConnectionError, Endpoint, EndpointConfig, ReadError, RecvStream, SendStream,
-    StoppedError, TokioRuntime, TransportConfig, VarInt,
+    AsyncUdpSocket, Connection, ConnectionError, Endpoint, EndpointConfig, Incoming, ReadError, RecvStream,
+    SendStream, ServerConfig, StoppedError, TokioRuntime, TransportConfig, VarInt,
 };
 use quinn_proto::RandomConnectionIdGenerator;
 use swarmpost_base::SigningKey;
 use swarmpost_map::Contact;
 
-use super::controller::{RateControllerFactory, Shortcut};
 use super::outbox::{Class, Outbox};
+use super::window::{SMALL_EXTRA_PACKETS, Window};
 use super::{End, KEEP_ALIVE_GAP, Mux, MuxEvent, SILENCE_MAX, STREAMS_MAX};
 use crate::tls::{self, Identity, Purpose};
 
@@ -27,27 +27,20 @@ const PACKET_BYTES: u16 = 1400;
 /// A guard tells its workers apart by this. A worker has a socket for each link, and needs none.
 const GUARD_CONNECTION_ID_BYTES: usize = 4;
 const RECEIVE_WINDOW_BYTES: u32 = 2 << 20;
-/// A lost packet holds the send buffer's tail for a round trip or two, so the buffer is this many congestion windows.
-const SEND_BUFFER_WINDOWS: u64 = 3;
-const SEND_BUFFER_BYTES_MAX: u64 = 1 << 20;
-/// What small messages may add to a full send buffer.
-const SMALL_HEADROOM_BYTES: u64 = 48 * 1024;
-/// Until the guard speaks, the worker's last handshake message may have been lost, and must find room to be sent again.
-const UNCONFIRMED_BUFFER_BYTES: u64 = 8 * 1024;
+/// A lost packet keeps all that follows it in the send buffer for a round trip or two.
+const SEND_BUFFER_BYTES: u64 = 2 << 20;
 /// The most that is read in one pass, so that one link cannot hold up the thread.
 const READ_BYTES_MAX: usize = 256 * 1024;
 const HANDSHAKES_QUEUED_MAX: usize = 8192;
 const HANDSHAKE_QUEUE_BYTES_MAX: u64 = 32 << 20;
 const CANCELLED: VarInt = VarInt::from_u32(0);
 
-static WORKER_TRANSPORT: LazyLock<Arc<TransportConfig>> = LazyLock::new(|| transport(End::Worker));
-
-fn transport(end: End) -> Arc<TransportConfig> {
+fn transport(end: End, window: &Arc<Window>) -> Arc<TransportConfig> {
     // quinn announces freed streams an eighth at a time, so the limit leaves room for that and for the control stream.
     let streams = if end == End::Guard { STREAMS_MAX + STREAMS_MAX / 4 } else { 0 };
     let mut config = TransportConfig::default();
     config
-        .congestion_controller_factory(Arc::new(RateControllerFactory))
+        .congestion_controller_factory(window.clone())
         .initial_mtu(PACKET_BYTES)
         .mtu_discovery_config(None)
         .max_idle_timeout(SILENCE_MAX.try_into().ok())
@@ -56,12 +49,16 @@ fn transport(end: End) -> Arc<TransportConfig> {
         .max_concurrent_uni_streams(VarInt::from_u32(0))
         .stream_receive_window(RECEIVE_WINDOW_BYTES.into())
         .receive_window(RECEIVE_WINDOW_BYTES.into())
+        .send_window(SEND_BUFFER_BYTES)
         .datagram_receive_buffer_size(None)
         .allow_spin(false);
     Arc::new(config)
 }
 
-pub fn guard_endpoint(key: &SigningKey, socket: Arc<dyn AsyncUdpSocket>) -> io::Result<Endpoint> {
+pub fn guard_endpoint(
+    key: &SigningKey,
+    socket: Arc<dyn AsyncUdpSocket>,
+) -> io::Result<(Endpoint, ServerConfig)> {
     // A key that outlives the process lets a restarted guard tell its old workers at once that their links are gone.
     let reset_key = blake3::derive_key("swarmpost 1 QUIC stateless reset", key.seed());
     let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_key)));
@@ -69,15 +66,28 @@ pub fn guard_endpoint(key: &SigningKey, socket: Arc<dyn AsyncUdpSocket>) -> io::
         .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(GUARD_CONNECTION_ID_BYTES)))
         .min_reset_interval(Duration::from_micros(100));
     let crypto = QuicServerConfig::try_from(Identity::new(key).server_config(Purpose::Worker));
-    let mut server = quinn::ServerConfig::with_crypto(Arc::new(crypto.map_err(io::Error::other)?));
+    let mut server = ServerConfig::with_crypto(Arc::new(crypto.map_err(io::Error::other)?));
     server
-        .transport_config(transport(End::Guard))
         .max_incoming(HANDSHAKES_QUEUED_MAX)
         .incoming_buffer_size(32 * 1024)
         .incoming_buffer_size_total(HANDSHAKE_QUEUE_BYTES_MAX);
     // Like a session ticket, an address token would link a worker's visits.
     server.validation_token.sent(0);
-    Endpoint::new_with_abstract_socket(config, Some(server), socket, Arc::new(TokioRuntime))
+    Ok((
+        Endpoint::new_with_abstract_socket(config, Some(server.clone()), socket, Arc::new(TokioRuntime))?,
+        server,
+    ))
+}
+
+/// Answers the worker's first flight at once, and returns the rest of the handshake.
+pub fn accept(
+    incoming: Incoming,
+    mut server: ServerConfig,
+) -> io::Result<impl Future<Output = io::Result<QuicMux>> + use<>> {
+    let window = Arc::new(Window::new(End::Guard));
+    server.transport_config(transport(End::Guard, &window));
+    let connecting = incoming.accept_with(Arc::new(server))?;
+    Ok(async move { Ok(QuicMux::new(connecting.await?, End::Guard, window)) })
 }
 
 pub async fn connect(socket: Arc<dyn AsyncUdpSocket>, guard: Contact) -> io::Result<QuicMux> {
@@ -86,9 +96,10 @@ pub async fn connect(socket: Arc<dyn AsyncUdpSocket>, guard: Contact) -> io::Res
     let endpoint = Endpoint::new_with_abstract_socket(config, None, socket, Arc::new(TokioRuntime))?;
     let crypto = QuicClientConfig::try_from(tls::client_config(Purpose::Worker, None, guard.key));
     let mut client = quinn::ClientConfig::new(Arc::new(crypto.map_err(io::Error::other)?));
-    client.transport_config(WORKER_TRANSPORT.clone());
+    let window = Arc::new(Window::new(End::Worker));
+    client.transport_config(transport(End::Worker, &window));
     let connecting = endpoint.connect_with(client, guard.address, &tls::UNUSED_NAME.to_string());
-    Ok(QuicMux::new(connecting.map_err(io::Error::other)?.await?, End::Worker))
+    Ok(QuicMux::new(connecting.map_err(io::Error::other)?.await?, End::Worker, window))
 }
 
 type Later<T> = Pin<Box<dyn Future<Output = T> + Send>>;
@@ -97,7 +108,7 @@ type Opened = Result<(SendStream, RecvStream), ConnectionError>;
 pub struct QuicMux {
     connection: Connection,
     end: End,
-    confirmed: bool,
+    window: Arc<Window>,
     streams: BTreeMap<u64, Stream>,
     /// The next stream: being accepted at the guard, being opened at the worker.
     next: Option<Later<Opened>>,
@@ -112,8 +123,8 @@ struct Stream {
 }
 
 impl QuicMux {
-    pub fn new(connection: Connection, end: End) -> Self {
-        Self { connection, end, confirmed: end == End::Guard, streams: BTreeMap::new(), next: None }
+    fn new(connection: Connection, end: End, window: Arc<Window>) -> Self {
+        Self { connection, end, window, streams: BTreeMap::new(), next: None }
     }
 
     fn poll_next_stream(&mut self, cx: &mut Context<'_>) -> io::Result<Option<Stream>> {
@@ -139,33 +150,29 @@ impl QuicMux {
         events: &mut Vec<MuxEvent>,
     ) -> io::Result<()> {
         let turns = outbox.turns();
-        if turns.is_empty() {
-            return Ok(());
-        }
-        let (buffer, headroom) = if self.confirmed {
-            let buffer = self.connection.stats().path.cwnd * SEND_BUFFER_WINDOWS;
-            (buffer.min(SEND_BUFFER_BYTES_MAX), SMALL_HEADROOM_BYTES)
-        } else {
-            (UNCONFIRMED_BUFFER_BYTES, 0)
-        };
-        // quinn's one send buffer serves all streams. It is widened for a moment so that small messages always get in.
         let (small, others) = turns.split_at(turns.partition_point(|(class, _)| *class == Class::Small));
-        if !small.is_empty() {
-            Shortcut::open(&self.connection);
-        }
-        for (turns, buffer) in [(small, buffer + headroom), (others, buffer)] {
-            self.connection.set_send_window(buffer);
+        let mut full = false;
+        for (turns, extra_packets) in [(small, SMALL_EXTRA_PACKETS), (others, 0)] {
+            let offered = self.window.room(extra_packets);
+            let mut room = offered;
             for &(class, id) in turns {
-                if self.end == End::Worker && !self.streams.contains_key(&id) {
+                if room > 0 && self.end == End::Worker && !self.streams.contains_key(&id) {
                     let Some(stream) = self.poll_next_stream(cx)? else { continue };
                     self.streams.insert(id, stream);
                 }
                 match self.streams.get_mut(&id) {
-                    Some(stream) => stream.write(cx, id, class, outbox, events),
+                    _ if room == 0 => {}
+                    Some(stream) => stream.write(cx, (class, id), &mut room, outbox, events),
                     None => outbox.forget(id),
                 }
+                if room == 0 {
+                    full = true;
+                    break;
+                }
             }
+            self.window.note_handed_over(offered - room);
         }
+        self.window.set_waiter(full.then_some(cx.waker()));
         Ok(())
     }
 }
@@ -192,7 +199,7 @@ impl Mux for QuicMux {
                 true
             }
         });
-        self.confirmed |= allowance < READ_BYTES_MAX;
+        self.window.note_received(READ_BYTES_MAX - allowance);
         failure.map_or(Ok(()), Err)
     }
 
@@ -211,8 +218,8 @@ impl Stream {
     fn write(
         &mut self,
         cx: &mut Context<'_>,
-        id: u64,
-        class: Class,
+        (class, id): (Class, u64),
+        room: &mut usize,
         outbox: &mut Outbox,
         events: &mut Vec<MuxEvent>,
     ) {
@@ -221,10 +228,12 @@ impl Stream {
         // Every error here is also seen by `poll`, which reports it.
         self.send.set_priority(-rank).ok();
         let finished = outbox.drain(id, events, |bytes| {
-            while !bytes.is_empty()
-                && let Poll::Ready(Ok(written)) = pin!(self.send.write_chunks(&mut [bytes.clone()])).poll(cx)
+            while let len @ 1.. = bytes.len().min(*room)
+                && let Poll::Ready(Ok(written)) =
+                    pin!(self.send.write_chunks(&mut [bytes.slice(..len)])).poll(cx)
             {
-                *bytes = if written.chunks == 1 { Bytes::new() } else { bytes.slice(written.bytes..) };
+                bytes.advance(written.bytes);
+                *room -= written.bytes;
             }
         });
         if finished {

@@ -158,3 +158,29 @@ async fn an_idle_hour_costs_under_20_kilobytes_and_a_poll_little_more_than_its_o
     println!("bytes: first request {cold}; added to a poll {added}; an idle hour {hour}");
     assert!(cold < 9000 && added < 250 && hour < 20_000);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_and_a_download_leave_each_other_most_of_the_link() {
+    for (name, profile) in [("mobile", MOBILE), ("geo", GEO), ("edge", EDGE)] {
+        // Returns how long the longer transfer took, as a multiple of its floor.
+        let both_ways = async |down_seconds: u64, up_seconds: u64, seed| {
+            let (start, (_link, mut worker)) = (Instant::now(), BadLink::start(profile, seed));
+            let down = worker.ask(256, (profile.down_kbit * 125 * down_seconds) as u32, true);
+            let up = (0..up_seconds).map(|_| worker.ask(profile.up_kbit as usize * 125, 128, true)).last();
+            if down_seconds > up_seconds {
+                worker.answer(down).await;
+            } else {
+                worker.answer(up.unwrap()).await;
+            }
+            times_floor(start, down_seconds.max(up_seconds), profile)
+        };
+        check_median(&format!("90 s down beside 45 s up, {name}"), 1.15, async |seed| {
+            both_ways(90, 45, seed).await
+        })
+        .await;
+        check_median(&format!("90 s up beside 45 s down, {name}"), 1.35, async |seed| {
+            both_ways(45, 90, seed).await
+        })
+        .await;
+    }
+}
