@@ -51,7 +51,9 @@ pub struct Counts {
     /// The wait, in seconds, of each request that succeeded in it.
     pub waits: Vec<f64>,
     pub pushed_back: u64,
-    /// Requests, at any time, that were neither done nor pushed back.
+    /// Requests, at any time, that a node dropped. A replay filter's false alarms make a few.
+    pub lost: u64,
+    /// Requests, at any time, that got a wrong answer or none.
     pub failed: u64,
     pub first_failure: Option<String>,
 }
@@ -169,6 +171,7 @@ impl Counts {
         self.unsent += other.unsent;
         self.waits.extend(other.waits);
         self.pushed_back += other.pushed_back;
+        self.lost += other.lost;
         self.failed += other.failed;
         self.first_failure = self.first_failure.take().or(other.first_failure);
     }
@@ -177,12 +180,12 @@ impl Counts {
 impl fmt::Display for Figures {
     /// Two lines of `name=value`, the main figures last.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Counts { offered, unsent, pushed_back, failed, .. } = self.counts;
+        let Counts { offered, unsent, pushed_back, lost, failed, .. } = self.counts;
         let micros_each = |seconds: f64| seconds * 1e6 / self.counts.waits.len() as f64;
         let total: f64 = self.cpu_seconds.iter().map(|(_, seconds)| seconds).sum();
         write!(
             f,
-            "offered_per_second={:.0} unsent={unsent} pushed_back={pushed_back} failed={failed}",
+            "offered_per_second={:.0} unsent={unsent} pushed_back={pushed_back} lost={lost} failed={failed}",
             offered as f64 / self.seconds
         )?;
         self.cpu_seconds

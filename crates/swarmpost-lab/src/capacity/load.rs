@@ -14,15 +14,12 @@ use rand::{RngExt, distr::weighted::WeightedIndex, seq::IndexedRandom};
 use swarmpost_base::{MailboxId, MessageId, NodeId, Random, SigningKey, system_random};
 use swarmpost_map::{Map, Pass};
 use swarmpost_net::{Dialer, GuardEvent, GuardLink};
-use swarmpost_onion::{Hop, Path, ReplyReader};
+use swarmpost_onion::{Hop, Path, ReadError, ReplyReader};
 use swarmpost_wire::{
     link::{Breakage, Down, Hello, LinkId, StreamId},
     mail::{Cursor, Fetch, Item, Lane, NotSaved, Op, Refusal, Reply, Request},
 };
-use tokio::{
-    sync::mpsc,
-    time::{sleep_until, timeout},
-};
+use tokio::{sync::mpsc, time::sleep_until};
 
 use super::bench::{Counts, MAILBOXES, Window, recipients};
 
@@ -59,6 +56,8 @@ enum Answer {
     Reply(Reply),
     /// Certainly not stored: try again after this many milliseconds.
     Busy(u32),
+    /// A relay or a member dropped it. A worker would send it again.
+    Lost,
     Failed(String),
 }
 
@@ -126,6 +125,7 @@ impl Target {
                     counts.waits.extend(window.is_open().then(|| asked.elapsed().as_secs_f64()));
                 }
                 Answer::Reply(reply) => counts.fail(|| format!("{reply:?}")),
+                Answer::Lost => counts.lost += 1,
                 Answer::Failed(why) => counts.fail(|| why),
                 Answer::Busy(wait_ms) => {
                     mailbox.maybe_stored.fetch_sub(u64::from(!self.items.is_empty()), Relaxed);
@@ -146,13 +146,10 @@ impl Target {
         for (index, mailbox) in self.mailboxes.iter().enumerate().skip(number).step_by(links) {
             let held = loop {
                 link.ask(index, mailbox.fetch(Some(1)), Instant::now())?;
-                match timeout(Duration::from_secs(30), link.answer())
-                    .await
-                    .context("reading back got no answer")??
-                    .2
-                {
+                match link.answer().await?.2 {
                     Answer::Reply(Reply::Page(page)) => break page.next() + page.remaining,
                     Answer::Busy(wait_ms) => tokio::time::sleep(Duration::from_millis(wait_ms.into())).await,
+                    Answer::Lost => {}
                     Answer::Reply(reply) => bail!("reading back failed: {reply:?}"),
                     Answer::Failed(why) => bail!("reading back failed: {why}"),
                 }
@@ -269,6 +266,7 @@ impl Link {
             let answer = match down {
                 Down::Spare => continue,
                 Down::Broken(Breakage::Busy { retry_after_ms }) => Answer::Busy(retry_after_ms),
+                Down::Broken(Breakage::Lost) => Answer::Lost,
                 Down::Broken(breakage) => Answer::Failed(format!("{breakage:?}")),
                 Down::Reply { route, sealed, .. } => {
                     match reader.read(route, &sealed).map(|replies| replies.into_iter().next()) {
@@ -281,6 +279,7 @@ impl Link {
                             },
                         )) => Answer::Busy(retry_after_ms),
                         Ok(Some(reply)) => Answer::Reply(reply),
+                        Err(ReadError::Middle(_)) => Answer::Lost,
                         Err(error) => Answer::Failed(error.to_string()),
                     }
                 }

@@ -4,7 +4,7 @@ mod bench;
 mod load;
 mod nats;
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
@@ -13,6 +13,7 @@ use swarmpost_envelope::{Destination, Identity, Message, Stamp};
 use swarmpost_local::{LocalNetwork, Plan};
 use swarmpost_map::NodeRole;
 use swarmpost_wire::mail::Item;
+use tokio::time::timeout;
 
 use crate::{first_map::first_map, process};
 use bench::{Bench, Figures};
@@ -21,7 +22,10 @@ use load::{Pace, STREAMS_MAX, Target};
 /// A guard takes 1,000 onions a second from one link, so the load needs many.
 const LINKS_MAX: usize = 128;
 const OPEN_LOOP_RATE_PER_LINK: f64 = 100.0;
+/// More lost requests than this fail a benchmark.
+const LOST_ONE_IN: u64 = 1000;
 const AUDIT_LINKS: usize = 32;
+const AUDIT_LIMIT: Duration = Duration::from_secs(60);
 /// Each size's name, and how many NATS is given in flight: its best of a sweep from 64 to 8,192.
 const VERSUS: [(&str, usize, usize); 2] = [("2k", 2048, 2048), ("11k", 11 * 1024, 512)];
 
@@ -94,7 +98,9 @@ pub async fn versus_nats(arguments: VersusArguments) -> Result<bool> {
 fn show(label: &str, figures: &Figures) -> bool {
     figures.counts.first_failure.iter().for_each(|why| eprintln!("{label}the first failure: {why}"));
     figures.to_string().lines().for_each(|line| println!("{label}{line}"));
-    figures.counts.failed == 0 && figures.per_second > 0.0
+    figures.counts.failed == 0
+        && figures.counts.lost * LOST_ONE_IN <= figures.counts.offered
+        && figures.per_second > 0.0
 }
 
 impl SwarmArguments {
@@ -133,7 +139,8 @@ impl SwarmArguments {
             .bench
             .measure(&servers, links, move |link, window| loaded.clone().load(link, pace, window))
             .await?;
-        try_join_all((0..AUDIT_LINKS).map(|link| target.clone().audit(link, AUDIT_LINKS))).await?;
+        let audit = try_join_all((0..AUDIT_LINKS).map(|link| target.clone().audit(link, AUDIT_LINKS)));
+        timeout(AUDIT_LIMIT, audit).await.context("the mailboxes could not be read back in time")??;
         Ok(figures)
     }
 }
