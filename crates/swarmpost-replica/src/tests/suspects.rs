@@ -240,7 +240,10 @@ fn votes_for_a_candidates_earlier_life_do_not_elect_it() {
     cluster.found(GROUP, 1..=5);
     let mut old_ballots = Vec::new();
     for _trial_and_then_real in 0..2 {
-        cluster.until("four ballots", secs(1), |_| held.borrow().len() == 4);
+        cluster.until("four ballots", secs(1), |_| {
+            held.borrow_mut().retain(|(_, to, _)| *to == 1);
+            held.borrow().len() == 4
+        });
         let ballots = held.take();
         ballots.iter().for_each(|(from, to, note)| cluster.deliver_note(*from, *to, note));
         old_ballots.extend(ballots);
