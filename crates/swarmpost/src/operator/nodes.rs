@@ -171,11 +171,14 @@ pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow
         let progress = (held.clone().count(), bytes_left);
         if shown.replace(progress) != Some(progress) {
             (since, explained) = (Instant::now(), false);
-            let text = format!(
-                "Retiring: {} to hand over, {} to copy.",
-                words::count(progress.0, "shard"),
-                words::bytes(bytes_left)
-            );
+            let text = match progress {
+                (0, _) => "Retiring: no shards to hand over; waiting for the map to change.".to_owned(),
+                (shards, _) => format!(
+                    "Retiring: {} to hand over, {} to copy.",
+                    words::count(shards, "shard"),
+                    words::bytes(bytes_left)
+                ),
+            };
             output.notice("progress", &json!({ "shards_left": progress.0, "bytes_left": bytes_left }), text);
         } else if since.elapsed() > STALL && !std::mem::replace(&mut explained, true) {
             let leaderless: Vec<_> =
