@@ -76,9 +76,10 @@ fn try_to_revive(absent: usize) {
     old.iter().zip(&backups).take(2).for_each(|(node, backup)| world.roll_back(*node, backup));
     world.partition(&old, &new);
     each(&mut world, &old, World::start);
-    assert!(!world.run_until(seconds(15), |world| {
-        old.iter().any(|node| world.copy(*node, SHARD).is_some_and(|copy| copy.leads_in_term.is_some()))
-    }));
+    let leads =
+        |world: &World, node| world.copy(node, SHARD).is_some_and(|copy| copy.leads_in_term.is_some());
+    let revives = world.run_until(seconds(15), |world| old.iter().any(|node| leads(world, *node)));
+    assert!(!revives, "the old members elected a leader");
     assert_waits(&mut world, &mailbox, &old[..2]);
     world.heal();
 }

@@ -116,25 +116,31 @@ fn a_suspect_that_has_forgotten_leading_never_leads_that_term_again() {
     world.run(seconds(1));
     each(&mut world, &others, World::start);
     world.wait_for("a leader", seconds(10), |world| world.leader(SHARD).is_some());
-    assert!(world.copy(world.leader(SHARD).unwrap(), SHARD).unwrap().leads_in_term > term);
+    let next_term = world.copy(world.leader(SHARD).unwrap(), SHARD).unwrap().leads_in_term;
+    assert!(next_term > term, "one term was led twice");
     world.heal();
 }
 
 #[test]
 fn votes_do_not_add_up_across_a_long_wait() {
-    let (mut world, mailbox, members @ [a, b, c, d, e]) = swarm();
-    each(&mut world, &members, World::power_cut);
-    each(&mut world, &members[1..], World::start);
-    world.run(seconds(1));
-    world.hold_jobs(e, true);
-    world.start(a);
-    world.run(seconds(1));
-    world.partition(&[b], &[a, c, d, e]);
-    world.run(seconds(10));
-    world.hold_jobs(e, false);
-    assert!(!world.run_until(seconds(10), |world| world.leader(SHARD).is_some()));
-    assert_waits(&mut world, &mailbox, &[a]);
-    world.heal();
+    // Any member may turn out to be the candidate, so each takes each part.
+    for (slow, cut) in (0..5).flat_map(|slow| (1..5).map(move |step| (slow, (slow + step) % 5))) {
+        let (mut world, _, members) = swarm::<5>();
+        let (slow, cut) = (members[slow], members[cut]);
+        each(&mut world, &members, World::power_cut);
+        world.partition(&members, &members);
+        each(&mut world, &members, World::start);
+        world.run(seconds(1));
+        world.hold_jobs(slow, true);
+        world.heal_network();
+        world.run(seconds(2));
+        world.partition(&[cut], &members);
+        world.run(seconds(10));
+        world.hold_jobs(slow, false);
+        let elects = world.run_until(seconds(10), |world| world.leader(SHARD).is_some());
+        assert!(!elects, "a vote from before the wait was counted");
+        world.heal();
+    }
 }
 
 /// All lose power, two of the three that hold a message lose it too, and `silent` others stay off.
