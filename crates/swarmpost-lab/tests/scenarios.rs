@@ -5,7 +5,6 @@ use std::{
     io::{BufRead, BufReader},
     path::{Path, PathBuf},
     process::{Child, Command, Output, Stdio},
-    sync::{Mutex, MutexGuard, PoisonError},
     thread::sleep,
     time::{Duration, Instant, UNIX_EPOCH},
 };
@@ -14,9 +13,10 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 /// Each run is dozens of processes, and one that is starved of CPU is invalid.
-fn take_turn() -> MutexGuard<'static, ()> {
-    static TURN: Mutex<()> = Mutex::new(());
-    TURN.lock().unwrap_or_else(PoisonError::into_inner)
+fn take_turn() -> fs::File {
+    let turn = fs::File::create(concat!(env!("CARGO_TARGET_TMPDIR"), "/lab-turn.lock")).unwrap();
+    turn.lock().unwrap();
+    turn
 }
 
 fn lab() -> Command {

@@ -97,8 +97,8 @@ impl Checker {
 
         let (map, population) = (&timeline.at(measure_from).map, &context.plan.population);
         let mut mailboxes = BTreeMap::<ShardId, Vec<String>>::new();
-        for id in population.mailboxes().map(|mailbox| population.mailbox_id(mailbox)) {
-            let (shard, mailbox) = (map.shard_of(&id), HEXLOWER.encode(id.as_bytes()));
+        for (_, id) in population.mailbox_ids() {
+            let (shard, mailbox) = (map.shard_of(id), HEXLOWER.encode(id.as_bytes()));
             mailboxes.entry(shard).or_default().push(mailbox.clone());
             records.push(Record::Placement { mailbox, swarm: map.placement(shard).swarm.to_string() });
         }
@@ -111,6 +111,8 @@ impl Checker {
             timeline.unreachable(&collector.outages, now).into_iter().map(window).map(Record::Unreachable),
         );
         records.extend(timeline.moving(now).into_iter().map(window).map(Record::Moving));
+
+        records.extend(timeline.remarks().into_iter().map(|text| Record::Note { text }));
 
         let name = |id: NodeId| {
             timeline.planned(id).map_or(format!("unplanned-{id}"), |node| context.node_name(node).into())

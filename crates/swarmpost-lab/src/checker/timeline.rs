@@ -6,7 +6,7 @@ use std::{
 };
 
 use swarmpost_base::{NodeId, PublicKey, ShardId, limits::ACK_COPIES_MIN};
-use swarmpost_map::Network;
+use swarmpost_map::{Network, NodeState};
 
 use super::protocol::Outage;
 
@@ -79,6 +79,38 @@ impl Timeline {
             };
             shards(network).filter(|&shard| !swarms(network, shard).into_iter().any(has_quorum)).collect()
         })
+    }
+
+    /// How retirements went, and how the swarms stood at the end.
+    pub fn remarks(&self) -> Vec<String> {
+        let (mut retiring, mut waits) = (BTreeMap::new(), Vec::new());
+        for (seen, network) in &self.versions {
+            let nodes = &network.roster.nodes;
+            for (&node, _) in nodes.iter().filter(|(_, record)| record.state == NodeState::Retiring) {
+                retiring.entry(node).or_insert(seen);
+            }
+            waits.extend(
+                retiring.extract_if(.., |node, _| !nodes.contains_key(node)).map(|(_, since)| seen - since),
+            );
+        }
+        let last = self.at(f64::INFINITY);
+        let mut shares = BTreeMap::new();
+        last.map.shards.iter().for_each(|placement| *shares.entry(placement.swarm).or_insert(0) += 1);
+        let sizes: BTreeSet<_> = shards(last).map(|shard| last.map.members(shard).len()).collect();
+        let mut remarks = vec![format!(
+            "at the end, {} swarms of {sizes:?} members; the largest share of shards is {:.2} times the mean; {} shards were moving",
+            shares.len(),
+            shares
+                .values()
+                .max()
+                .map_or(0.0, |most| (most * shares.len()) as f64 / last.map.shards.len() as f64),
+            shards(last).filter(|&shard| is_moving(last, shard)).count(),
+        )];
+        if !(waits.is_empty() && retiring.is_empty()) {
+            let slowest = waits.iter().copied().fold(0.0, f64::max);
+            remarks.push(format!("retirements took up to {slowest:.1} s; {} had not ended", retiring.len()));
+        }
+        remarks
     }
 
     /// The stretches for which `select` names each shard. Its answer may change only at `edges` and new versions.

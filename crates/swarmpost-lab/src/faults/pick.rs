@@ -263,8 +263,8 @@ fn busiest_shard(plan: &Plan, network: &Network, hottest: bool, random: &mut Ran
     let mut heat: BTreeMap<_, _> =
         shards(network).map(|shard| (map.placement(shard).swarm, (0.0, 0.0, shard))).collect();
     ensure!(!heat.is_empty(), "the directory has not given a map");
-    for mailbox in population.mailboxes() {
-        let (shard, traffic) = (map.shard_of(&population.mailbox_id(mailbox)), population.heat(mailbox));
+    for &(mailbox, id) in population.mailbox_ids() {
+        let (shard, traffic) = (map.shard_of(&id), population.heat(mailbox));
         heat.entry(map.placement(shard).swarm).and_modify(|(total, most, busiest)| {
             *total += traffic;
             if traffic > *most {

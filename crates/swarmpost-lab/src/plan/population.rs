@@ -1,5 +1,7 @@
 //! Who the workers and groups are, and when each worker is online.
 
+use std::sync::OnceLock;
+
 use rand::{
     RngExt,
     distr::weighted::WeightedIndex,
@@ -31,6 +33,7 @@ pub struct Population {
     pub(super) seed: Seed,
     pub(super) warmup: f64,
     pub(super) duration: f64,
+    ids: OnceLock<Vec<(Mailbox, MailboxId)>>,
 }
 
 pub struct PlannedWorker {
@@ -99,6 +102,7 @@ impl Population {
             seed,
             warmup,
             duration,
+            ids: OnceLock::new(),
         }
     }
 
@@ -127,6 +131,11 @@ impl Population {
 
     pub fn mailbox_id(&self, mailbox: Mailbox) -> MailboxId {
         self.destination(mailbox).mailbox()
+    }
+
+    /// Every mailbox with its key. A fleet's take seconds to derive, so they are kept.
+    pub fn mailbox_ids(&self) -> &[(Mailbox, MailboxId)] {
+        self.ids.get_or_init(|| self.mailboxes().map(|mailbox| (mailbox, self.mailbox_id(mailbox))).collect())
     }
 
     /// The spells that start before the run's end, in order.

@@ -107,6 +107,10 @@ impl Machine {
         let since = if resumed { context.clock.now() } else { f64::MIN };
         feed.pass(Stage::Serving).await?;
         self.say("the network serves; loading the backlogs");
+        if context.is_checker() || !self.nodes.is_empty() {
+            // Now, so that deriving them cannot delay a fault.
+            context.plan.population.mailbox_ids();
+        }
         let measure_from = context.measure_from(feed.pass(Stage::Loaded).await?);
         let measure_to = measure_from + context.plan.duration;
         let (from, to) = (context.brief.start + measure_from, context.brief.start + measure_to);

@@ -20,7 +20,7 @@ impl Secrets {
         let population = &plan.population;
         let octets = (0..population.workers.len()).map(|worker| loopback_address(worker).octets());
         let prefixes: BTreeSet<_> = octets.map(|[a, b, c, _]| format!("{a}.{b}.{c}.")).collect();
-        let keys = population.mailboxes().map(|mailbox| *population.mailbox_id(mailbox).as_bytes());
+        let keys = population.mailbox_ids().iter().map(|(_, id)| id.as_bytes());
         // Twelve bytes of a key are as telling as all of it.
         let forms = keys.flat_map(|key| [key[..12].to_vec(), HEXLOWER.encode(&key[..12]).into_bytes()]);
         Ok(Self { addresses: AhoCorasick::new(prefixes)?, mailboxes: AhoCorasick::new(forms)? })
