@@ -39,11 +39,33 @@ need them too; the emulator's jitter keeps packets in order, and did not. Reorde
 - I guessed that the rest was the standing queue, and three ways of shortening it changed nothing on `edge`. A trace showed that
   acknowledgments ride in full packets and arrive in bunches, so the request was waiting for the *window* at both ends. A small message
   may now exceed it by four packets. The trace also showed a rate of 10.7 kB/s on a 7.5 kB/s uplink, hence the bound on the rate.
-- quinn has one send buffer for all streams, and a lost packet holds its tail. It is sized at three windows, and widened for the
-  instant in which a small message is written.
 
 Gains from 1.25 to 1.5, and a start-up gain of 2 or 2.5, gave the same 90 s downloads to within 0.005 on `mobile`, `geo` and `edge`.
 The larger ones stay, because they leave more margin for a busy machine.
+
+## An upload stalled the download
+
+In the first run of `homecoming-short`, the slowest `edge` workers took 1.5 to 1.7 times their floor, and each had uploaded a photo
+meanwhile. One cause was that their small requests for parts were classed as bulk, behind the upload. The other showed in a new test:
+
+| times the floor, `geo` and `edge` | 90 s down beside 45 s up | 90 s up beside 45 s down |
+|---|---|---|
+| before | 1.15, **1.46** | 1.13, 1.38 |
+| unequal gains while data flows both ways (2.2 down, 1.3 up) | 1.10, 1.54 | 1.23, 1.50 |
+| the window kept outside quinn, with equal gains | 1.10, 1.21 | 1.11, 1.19 |
+| both | 1.08, 1.14 | 1.20, 1.19 |
+| both, with 1.8 down (kept) | 1.07, **1.12** | 1.20, 1.19 |
+
+I first blamed the two ends for fighting over one round trip, and the cure for that made `edge` worse. 1.5 is what the two transfers take
+one after the other, and that was the clue: while quinn has data that its window blocks, it sends no acknowledgments either. Each end
+could speak only when the other had spoken. This was also why acknowledgments came in bunches, above.
+
+quinn is now told of a window eight packets wider than the real one, and is handed only what the real one allows. That also removed two
+workarounds: a send buffer resized around each small message, and a cap on the first upload so that a lost handshake message found
+room. A first version freed a lost packet's place twice, once for its resending and once for new data, and a 25 s download on `edge`
+went from 1.08 to 1.15.
+
+Unequal gains are kept because returning workers mostly download. They cost a long upload on `geo` 8% while a download runs.
 
 ## What is left
 

@@ -31,7 +31,7 @@ const LOSSY_GAIN: f64 = 1.15;
 const HEAVY_LOSS: f64 = 0.25;
 /// With data going both ways the two ends share one round trip, and whichever is greedier starves the other. So the
 /// queue is kept on the way down, where it is quicker and where a returning worker is waiting.
-const TWO_WAY_DOWN_GAIN: f64 = 2.2;
+const TWO_WAY_DOWN_GAIN: f64 = 1.8;
 const TWO_WAY_UP_GAIN: f64 = 1.3;
 /// Packets from the other end, within one round, that make the link count as two-way.
 const TWO_WAY_PACKETS: u64 = 2;

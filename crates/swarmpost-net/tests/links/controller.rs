@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use swarmpost_wire::link::StreamId;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::bad_link::{AWFUL, BadLink, EDGE, GEO, MOBILE, Profile};
@@ -182,5 +183,24 @@ async fn an_upload_and_a_download_leave_each_other_most_of_the_link() {
             both_ways(45, 90, seed).await
         })
         .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_window_opens_again_after_outages_that_swallow_cancelled_streams() {
+    for seed in 0..SEEDS {
+        let (link, mut worker) = BadLink::start(GEO, seed);
+        for outage_seconds in [1, 3, 10] {
+            let doomed = [worker.ask(256, u32::MAX, true), worker.ask(140_000, 128, true)];
+            receive_for(&mut worker, 3).await;
+            link.0.lock().unwrap().profile.loss = 1.0;
+            receive_for(&mut worker, outage_seconds).await;
+            doomed.into_iter().for_each(|stream| worker.link.cancel(StreamId(stream as u64)));
+            link.0.lock().unwrap().profile = GEO;
+            let (start, stream) = (Instant::now(), worker.ask(64_000, 128_000, true));
+            assert_eq!(worker.answer(stream).await, 128_000);
+            // A keep-alive, after 25 s, must not be what gets it going.
+            assert!(start.elapsed() < Duration::from_secs(25), "{:?}", start.elapsed());
+        }
     }
 }
