@@ -1,0 +1,52 @@
+# How the lab makes its faults and spans machines
+
+## Power loss on a real file system
+
+The lab has to tell a `kill`, which keeps the page cache, from a `power-loss`, which does not, on ordinary files and
+without root. Three ways were considered; only the last was built.
+
+| way | why not |
+|---|---|
+| buffer writes in the node until it syncs | a plain kill would lose them too, while the watermark still vouched for the disk: a state that life cannot produce |
+| a FUSE file system or a device-mapper target | needs privileges that a test run should not, and a mount for each of hundreds of nodes |
+| write through, and keep what would undo each unsynced change | chosen |
+
+Names are kept as a shadow tree of hard links, updated at each folder sync, so a deleted file's bytes stay alive until the
+deletion is durable. Contents are an undo journal in the page cache, which outlives a kill, so a power loss after a kill
+and a restart still drops the first process's unsynced writes. It costs an extra `fstat` and `write` for each write, and is
+switched on only in scenarios that have a power loss.
+
+The index's library writes past the disk seam. Keeping its files would keep unsynced writes, so they are deleted whole. That
+makes recovery slower than in life, and never tests an index that is ahead of its log.
+
+## Partitions
+
+Dropping single frames would break the seam's promise that a connection has no gaps, and so would test a network that
+TCP never presents. A partition holds frames instead, and resets the connection after 15 s, the user timeout on the real
+sockets. It is kept wholly by the nodes inside it, both ways. That is what lets a machine apply it without telling any other.
+
+## No machine gives orders
+
+A coordinator that picks targets and tells machines what to kill would be simpler to keep consistent, but it is a remote
+control, and a partition would stop the faults just when they matter. Instead every pick is a seeded ranking over the plan and the
+signed map, so machines agree without speaking. The price is that, across machines, `leader` is the map's preferred
+leader and not the observed one.
+
+A fixed start time alone cannot end a run: the final drain must start five seconds after the last acknowledgment anywhere.
+So the checker returns a tally of which stages all processes have passed. One machine uses the same path, over loopback, so
+the many-machine code runs in every test.
+
+`unreachable` windows need every member's state, and a swarm's members are on different machines. Each machine reports
+its own nodes' outages, and the checker works the windows out at the end from those and the map's history.
+
+## What went wrong
+
+- Worker processes got the run's start time as a JSON float. In some runs its last bit changed on the way, their
+  fingerprint of the run differed, and the checker turned them away until the run timed out. The first two runs happened not to
+  hit it. They now get it in the binary codec.
+- `capacity` first treated any dropped request as a wrong answer. The replay filter has a false alarm for about one onion in 100,000, so a
+  read-back failed on a reset. Drops are now counted apart, and more than one in a thousand fails the benchmark.
+- Its read-back retried `Busy` for ever, and hung for ten minutes against a build whose relays leaked a stream for each
+  request. It now has a limit of a minute.
+- A scenario with a retention of 12 s and resends gave 244 violations. Those that were examined were the checker's: an ID that is resent after
+  it has expired stands at two positions, and an attachment can expire while it downloads.
