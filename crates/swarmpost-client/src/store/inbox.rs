@@ -103,7 +103,7 @@ impl Tx<'_> {
         let before_items = page.after.saturating_add(page.expired);
         if before_items > mailbox.cursor {
             mailbox.expired = mailbox.expired.saturating_add(before_items - mailbox.cursor);
-            social::missed(self, name, before_items - mailbox.cursor)?;
+            self.unless_rejected(|| social::missed(self, name, before_items - mailbox.cursor))?;
         }
         let expires_at = self.wall + Duration::from_secs(page.expires_in_seconds.into());
         for ((place, item), opened) in (1..).zip(&page.items).zip(heads) {
@@ -136,9 +136,8 @@ impl Tx<'_> {
             return Ok(());
         }
         self.count_sequence(mailbox, &opened)?;
-        let Admission::Keep { conversation } = social::admit(self, mailbox, id, &opened)? else {
-            return Ok(());
-        };
+        let admission = self.unless_rejected(|| social::admit(self, mailbox, id, &opened))?;
+        let Some(Admission::Keep { conversation }) = admission else { return Ok(()) };
         // A post may be stored in two of a group's mailboxes, one epoch after the other.
         if let Some(earlier) = self.find(&conversation, id, false)?
             && self.record(earlier).is_ok_and(|record| record.opened.from == opened.from)
@@ -163,6 +162,22 @@ impl Tx<'_> {
             ),
         )
         .map(drop)
+    }
+
+    /// Runs what a message calls for. If that fails for any reason but the store itself, it is undone and the page
+    /// goes on, since the same failure would otherwise block the mailbox for good.
+    pub(super) fn unless_rejected<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
+        self.execute("SAVEPOINT message", [])?;
+        let outcome = match work() {
+            Ok(value) => Some(value),
+            Err(error @ (Error::Store(_) | Error::Damaged(_))) => return Err(error),
+            Err(error) => {
+                tracing::warn!(%error, "passing over a message that cannot be acted on");
+                self.execute("ROLLBACK TO message", [])?;
+                None
+            }
+        };
+        self.execute("RELEASE message", []).map(|_| outcome)
     }
 
     /// The safeguard behind "once": whether this ID is new to this mailbox.

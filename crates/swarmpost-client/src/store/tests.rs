@@ -144,6 +144,17 @@ fn rubbish_is_counted_and_passed_over_without_claiming_its_id() {
 }
 
 #[test]
+fn what_a_message_calls_for_is_undone_if_it_fails_and_the_page_still_commits() {
+    let device = Device::new();
+    device.with(|tx| {
+        let outcome = tx.unless_rejected(|| tx.set_low_data(true).and(Err::<(), _>(Error::OutboxFull)))?;
+        assert_eq!(outcome, None);
+        device.page(tx, 0, 0, &[device.text(1)])
+    });
+    assert_eq!((device.cursor(), device.with(|tx| tx.low_data())), (1, false));
+}
+
+#[test]
 fn expired_mail_is_counted_exactly_once() {
     let device = Device::new();
     for _ in 0..2 {
