@@ -4,10 +4,10 @@ use std::time::Duration;
 
 const SAMPLES: usize = 256;
 const RELEARN_EVERY: usize = 16;
-/// Each hundredth below the top sends another hundredth of requests twice.
-const PERCENTILE: usize = 99;
+
 const MARGIN: Duration = Duration::from_millis(15);
-const UNTRAINED: Duration = Duration::from_millis(600);
+/// Short enough that the spare leaves before the worker gives up and sends again.
+const UNTRAINED: Duration = Duration::from_millis(300);
 
 /// Size is all that a guard knows of a request. It tells reads, which skip a round of replication, from sends and parts.
 const CLASS_BYTES_MAX: [usize; 2] = [256, 9 * 1024];
@@ -35,8 +35,11 @@ impl SpareTimer {
         }
         class.seen += 1;
         if class.seen.is_multiple_of(RELEARN_EVERY) {
-            let rank = class.recent.len() * PERCENTILE / 100;
-            class.learned = Some(*class.recent.clone().select_nth_unstable(rank).1 + MARGIN);
+            let mut sorted = class.recent.clone();
+            sorted.sort_unstable();
+            // About the 99th percentile of ordinary waits, but a few replies held up by an election cannot move it.
+            let (median, high) = (sorted[sorted.len() / 2], sorted[sorted.len() * 9 / 10]);
+            class.learned = Some(high + (high - median) + MARGIN);
         }
     }
 }

@@ -228,7 +228,7 @@ impl Network {
             self.budget.fail(now, retry, &Failure::Busy(Duration::from_secs(1)), &mut self.random);
             return None;
         };
-        let stream = self.requests.open(Request {
+        let request = Request {
             owner: ask.owner,
             mailbox: ask.request.mailbox,
             class: ask.class,
@@ -238,7 +238,8 @@ impl Network {
             reader,
             wait: self.requests.wait(ask.class, onion.payload.len(), retry.silences()),
             started: now,
-        });
+        };
+        let stream = self.requests.open(request, link, retry.failures() == 0);
         self.out.push(Output::Open { link: link.id, stream, onion });
         Some(stream)
     }

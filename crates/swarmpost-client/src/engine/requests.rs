@@ -1,6 +1,6 @@
 //! Onions in flight: their replies, and the timers that tell a lost request from a slow link.
 //!
-//! A timer starts only once the guard has the whole onion. A read is not late while the link is busy bringing data,
+//! A timer starts only once the guard has the whole onion, unless the onion is one packet on an idle link. A read is not late while the link is busy bringing data,
 //! unless that data is of streams that the guard would have served after it.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,8 +17,12 @@ use super::retry::{AnswerTimer, Failure};
 
 /// Payloads past this take time of their own beyond the guard, and teach the timer nothing.
 const SMALL_BYTES: usize = 8 * 1024;
+/// A payload that fits in one packet with its routes.
+const PACKET_PAYLOAD_BYTES: usize = 1024;
 /// Large frames of later streams that show an earlier one to be lost.
 const OVERTAKING_FRAMES: u8 = 3;
+/// A late read is given up and started again, which only adds to the queues when a crowd has just woken.
+const READ_WAIT_MIN: Duration = Duration::from_secs(1);
 /// How long a late request's answer is still welcome. A member answers a send within 4 s.
 const LATE_GRACE: Duration = Duration::from_secs(5);
 const MIDDLE_BUSY_WAIT: Duration = Duration::from_millis(50);
@@ -82,6 +86,8 @@ struct Flight {
     route: usize,
     spares: u32,
     stage: Stage,
+    /// Whether the guard is known to have the whole onion.
+    delivered: bool,
     /// The last sign of life.
     clock: Moment,
     overtaken: u8,
@@ -117,15 +123,27 @@ impl Requests {
     /// How long to wait for a first answer.
     pub(super) fn wait(&self, class: Class, bytes: usize, silences: u32) -> Duration {
         let timer = &self.timers[usize::from(class == Class::Write)];
-        timer.wait(silences) * if bytes > SMALL_BYTES || class == Class::Bulk { 2 } else { 1 }
+        match class {
+            // A late write stays open beside its retry, so one early retry costs only its bytes.
+            Class::Write => timer.wait(silences.saturating_sub(1)) * if bytes > SMALL_BYTES { 2 } else { 1 },
+            Class::Mail | Class::Bulk => timer.wait(silences).max(READ_WAIT_MIN * (1 << silences.min(3))),
+        }
     }
 
-    pub(super) fn open(&mut self, request: Request) -> StreamId {
+    pub(super) fn open(&mut self, request: Request, link: &Link, is_first_try: bool) -> StreamId {
         self.streams_made += 1;
-        let (stream, clock) = (StreamId(self.streams_made), request.started);
+        let (stream, now) = (StreamId(self.streams_made), request.started);
+        // A lone packet cannot be slow, only lost, and a transport that has sent little takes long to decide that.
+        let is_idle = link.spoke
+            && !link.tcp
+            && now > link.busy_at + link.rtt
+            && self.unsent_requests().next().is_none();
+        let is_lone =
+            is_idle && is_first_try && request.class == Class::Write && request.bytes <= PACKET_PAYLOAD_BYTES;
+        let (stage, clock) = if is_lone { (Stage::Asked, now + link.rtt) } else { (Stage::Unsent, now) };
         self.flights.insert(
             stream,
-            Flight { request, route: 0, spares: 0, stage: Stage::Unsent, clock, overtaken: 0 },
+            Flight { request, route: 0, spares: 0, stage, delivered: false, clock, overtaken: 0 },
         );
         stream
     }
@@ -157,13 +175,16 @@ impl Requests {
     }
 
     pub(super) fn unsent_requests(&self) -> impl Iterator<Item = &Request> {
-        self.flights.values().filter(|flight| flight.stage == Stage::Unsent).map(|flight| &flight.request)
+        self.flights.values().filter(|flight| !flight.delivered).map(|flight| &flight.request)
     }
 
     /// Returns the request, if this is news.
     pub(super) fn on_delivered(&mut self, now: Moment, link: &Link, stream: StreamId) -> Option<&Request> {
-        let flight = self.flights.get_mut(&stream).filter(|flight| flight.stage == Stage::Unsent)?;
-        (flight.stage, flight.clock) = (Stage::Asked, if link.tcp { now + 2 * link.rtt } else { now });
+        let flight = self.flights.get_mut(&stream).filter(|flight| !flight.delivered)?;
+        flight.delivered = true;
+        if flight.stage != Stage::Late {
+            (flight.stage, flight.clock) = (Stage::Asked, if link.tcp { now + 2 * link.rtt } else { now });
+        }
         Some(&flight.request)
     }
 
@@ -176,6 +197,7 @@ impl Requests {
         out: &mut Vec<Output>,
     ) -> Option<Answered> {
         let flight = self.flights.get_mut(&stream)?;
+        let was_delivered = std::mem::replace(&mut flight.delivered, true);
         let (route, sealed, last) = match down {
             Down::Reply { route, sealed, last } => (route, sealed, last),
             Down::Spare => {
@@ -233,7 +255,7 @@ impl Requests {
         );
         let timely =
             alone && *bytes <= SMALL_BYTES && sealed.len() <= SMALL_BYTES / 8 && link.busy_at <= *started;
-        if timely && matches!(flight.stage, Stage::Asked | Stage::Late) {
+        if timely && was_delivered && matches!(flight.stage, Stage::Asked | Stage::Late) {
             self.timers[usize::from(class == Class::Write)].observe(now - flight.clock);
         }
         (flight.stage, flight.clock, flight.overtaken) = (Stage::Flowing, now, 0);

@@ -27,7 +27,7 @@ const FULL_WAIT: Duration = Duration::from_secs(2);
 /// Three round trips between hosts on one continent. A worker sends so little that the guess matters.
 const ANSWER_GUESS: Duration = Duration::from_millis(250);
 const DEVIATION_GUESS: Duration = Duration::from_millis(45);
-const ANSWER_WAIT_MIN: Duration = Duration::from_millis(400);
+const ANSWER_WAIT_MIN: Duration = Duration::from_millis(350);
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// Why a request came to nothing.
@@ -217,10 +217,10 @@ impl AnswerTimer {
         self.mean = (7 * self.mean + took) / 8;
     }
 
-    /// The wait for a request whose earlier attempts met `silences`.
+    /// The wait, doubled for each of `silences`.
     pub(super) fn wait(&self, silences: u32) -> Duration {
-        let first = (self.mean + 4 * self.deviation).max(ANSWER_WAIT_MIN);
-        (first * (1 << silences.saturating_sub(1).min(6))).min(ANSWER_WAIT_MAX)
+        let first = (self.mean + 3 * self.deviation).max(ANSWER_WAIT_MIN);
+        (first * (1 << silences.min(6))).min(ANSWER_WAIT_MAX)
     }
 }
 
