@@ -22,6 +22,13 @@ An idle node link holds no buffer of ours: frames are decoded in rustls's buffer
 2,000 workers that dialled one guard in the same instant all had an answer within 0.9 s. With 8,000, on a busy machine, the median was
 3.4 s and the slowest took 28 s; the guard's socket dropped 4,093 packets. That tail was not investigated further.
 
+## Larger reads did not help
+
+rustls reads 4 KiB at a time, so I expected a 64 KiB read in front of it to save system calls. Between two links on one thread, a frame of
+11.5 kB cost 6.1 to 6.7 µs in batches of 16 without it, and 6.7 µs with it: the extra copy cancels the gain. It was dropped. Frames of
+200 kB cost 200 µs, and 104 µs once glibc was told not to return freed memory (`MALLOC_TRIM_THRESHOLD_`, `MALLOC_MMAP_THRESHOLD_`), so for
+large batches the allocator is the next thing to try.
+
 ## Simultaneous dials
 
 "The lower key's dial wins" is not enough. The loser's abandoned handshake can finish late, and looks just like a restarted peer whose
