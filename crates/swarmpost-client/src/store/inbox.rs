@@ -133,6 +133,16 @@ impl Tx<'_> {
         expires_at: WallTime,
     ) -> Result<()> {
         if !self.first_sight(mailbox, id)? {
+            // If its parts were lost the first time, they have been stored again with this head.
+            let sql = "SELECT row FROM messages WHERE id = ? AND NOT outgoing AND phase = ?";
+            for row in self.column(sql, (id.0, Phase::Failed as u8))?.into_iter().map(Row) {
+                let is_same =
+                    |record: &Record| record.mailbox == *mailbox && record.opened.manifest == opened.manifest;
+                if let Some(record) = self.record(row).ok().filter(is_same) {
+                    self.set_phase(row, Phase::UnderWay)?;
+                    self.await_parts(row, &record, number, expires_at)?;
+                }
+            }
             return Ok(());
         }
         self.count_sequence(mailbox, &opened)?;
@@ -146,15 +156,20 @@ impl Tx<'_> {
         }
         let record = Record { mailbox: *mailbox, id, opened, to: None, stored_at: self.wall };
         let row = self.insert_message(&conversation, &record)?;
+        self.await_parts(row, &record, number, expires_at)
+    }
+
+    /// Starts a message's download, or delivers it if it has no parts.
+    fn await_parts(&self, row: Row, record: &Record, number: u64, expires_at: WallTime) -> Result<()> {
         let Some(manifest) = record.opened.manifest else {
-            return self.deliver(row, &record, digest(&record.opened));
+            return self.deliver(row, record, digest(&record.opened));
         };
         self.changes.borrow_mut().downloads = true;
         self.execute(
             "INSERT INTO downloads VALUES (?, ?, ?, ?, ?, ?)",
             (
                 row.0,
-                mailbox.as_bytes(),
+                record.mailbox.as_bytes(),
                 number as i64,
                 !self.low_data()?,
                 manifest.sealed_bytes() as i64,

@@ -199,6 +199,16 @@ fn an_attachment_with_a_missing_or_wrong_part_is_lost_and_never_shown() {
 }
 
 #[test]
+fn a_lost_attachment_is_fetched_if_its_sender_stores_it_again() {
+    let device = Device::new();
+    let head = [device.letter(1, &photo()).pop().unwrap()];
+    device.receive(0, &head);
+    device.with(|tx| tx.store_part(Row(1), 0, None, false));
+    device.receive(1, &head);
+    assert_eq!(device.with(|tx| tx.wanted_downloads(Row(0), 9)), [Row(1)]);
+}
+
+#[test]
 fn a_resumed_part_that_fails_its_check_is_fetched_again_whole() {
     let device = Device::new();
     device.receive(0, &[device.letter(1, &photo()).pop().unwrap()]);
