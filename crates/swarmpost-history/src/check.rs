@@ -65,6 +65,7 @@ pub fn all(history: &History, run: &Run) -> BTreeMap<Promise, Verdict> {
             verdicts: &mut verdicts,
             by_position: BTreeMap::new(),
             position: HashMap::new(),
+            may_be_stored_anew: sent_past_expiry(mailbox, run),
         };
         checker.one_order();
         checker.nothing_expires_early();
@@ -88,6 +89,14 @@ struct MailboxChecker<'a> {
     by_position: BTreeMap<u64, Name>,
     /// Where each ID first stands.
     position: HashMap<Name, u64>,
+    may_be_stored_anew: HashSet<Name>,
+}
+
+/// The IDs that were still being sent when their first copy may have expired.
+fn sent_past_expiry(mailbox: &Mailbox, run: &Run) -> HashSet<Name> {
+    let expiry = |id| mailbox.messages[&id].start + run.retention;
+    let late = mailbox.sends.iter().filter(|send| expiry(send.id) <= send.end + run.clock_error);
+    late.map(|send| send.id).collect()
 }
 
 impl MailboxChecker<'_> {
@@ -116,7 +125,7 @@ impl MailboxChecker<'_> {
             }
         }
         for placed in &self.layout.placed {
-            let (reader, at) = (names.text(placed.page.client), placed.page.end);
+            let reader = names.text(placed.page.client);
             for (position, id, digest) in placed.positions() {
                 let (text, message) = (names.text(id), self.mailbox.messages.get(&id));
                 let as_sent = message.is_some_and(|message| message.digest == digest);
@@ -136,8 +145,7 @@ impl MailboxChecker<'_> {
 
                 // A resend may outlive the swarm's memory of its ID. The reader must then still deliver it once.
                 let first = *self.position.entry(id).or_insert(position);
-                let once =
-                    first == position || message.is_some_and(|message| self.may_have_expired(message, at));
+                let once = first == position || self.may_be_stored_anew.contains(&id);
                 self.require(
                     Promise::Once,
                     once,
@@ -241,7 +249,11 @@ impl MailboxChecker<'_> {
 
     /// For each acknowledgment in time order: its time, and the furthest position acknowledged by then, with its ID.
     fn furthest_acknowledged(&self, if_unseen: impl Fn(Name) -> Option<u64>) -> Vec<(f64, u64, Name)> {
-        let place = |id| self.position.get(&id).copied().or_else(|| if_unseen(id));
+        // Such an ID's position may be a later copy's, which its first acknowledgment says nothing about.
+        let place = |id| match self.position.get(&id) {
+            Some(_) if self.may_be_stored_anew.contains(&id) => None,
+            seen => seen.copied().or_else(|| if_unseen(id)),
+        };
         let mut acks: Vec<_> = self
             .mailbox
             .messages
@@ -316,8 +328,9 @@ impl MailboxChecker<'_> {
             self.require(Promise::Once, once, format_args!("{reader} stored {text} twice"));
         }
 
+        let mailbox = self.mailbox;
         let is_text =
-            |id| self.mailbox.messages.get(id).is_some_and(|message| message.bytes <= TEXT_BYTES_MAX);
+            |id: &Name| mailbox.messages.get(id).is_some_and(|message| message.bytes <= TEXT_BYTES_MAX);
         let texts: Vec<_> =
             delivered.iter().filter(|((_, position, id), _)| position.is_some() && is_text(id)).collect();
         for [first, second] in texts.array_windows().filter(|[first, second]| first.0.0 == second.0.0) {
@@ -330,6 +343,7 @@ impl MailboxChecker<'_> {
             );
         }
 
+        let last_seen = self.mailbox.pages.iter().map(|page| page.end).fold(f64::MIN, f64::max);
         let drained: HashSet<Name> =
             self.mailbox.pages.iter().filter(|page| page.last_drain).map(|page| page.client).collect();
         for placed in self.layout.placed.iter().filter(|placed| drained.contains(&placed.page.client)) {
@@ -342,10 +356,17 @@ impl MailboxChecker<'_> {
                         later.page.client == placed.page.client
                             && (later.after + 1..=later.expired_through()).contains(&self.position[&id])
                     });
+                // An attachment's parts may expire before its reader has them all.
+                let ran_out = !is_text(&id)
+                    && self
+                        .mailbox
+                        .messages
+                        .get(&id)
+                        .is_some_and(|message| self.may_have_expired(message, last_seen));
                 let (reader, text) = (names.text(placed.page.client), names.text(id));
                 self.require(
                     Promise::Saved,
-                    stored || excused,
+                    stored || excused || ran_out,
                     format_args!("{reader} fetched {text} but never stored it"),
                 );
             }

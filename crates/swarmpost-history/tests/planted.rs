@@ -127,3 +127,13 @@ fn unlinked_fails_on_a_relay_that_holds_mail_or_a_short_path() {
         sound_with(["n1", "n2"].map(|node| json!({"op": "node", "node": node, "host": "h"}))),
     );
 }
+
+#[test]
+fn a_second_position_is_excused_only_by_a_resend_after_expiry() {
+    let mut lines = history(&["x", "y", "x"]);
+    lines.retain(|line| line["client"] != "b" && line["op"] != "deliver" && line["op"] != "unreachable");
+    lines[0]["retention"] = json!(50);
+    assert_breaks(Promise::Once, lines.clone());
+    lines.push(send("x", 60.0, "acked"));
+    assert_eq!(report(lines).promises[&Promise::Once].violations, 0);
+}
