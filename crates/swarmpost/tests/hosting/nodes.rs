@@ -4,6 +4,7 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::process::Command;
 
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use swarmpost_map::NodeRole;
 
 use crate::PROGRAM;
@@ -64,34 +65,24 @@ async fn mail_flows_and_a_new_worker_starts_while_the_whole_directory_is_down() 
 async fn ten_thousand_abandoned_connections_cost_a_node_with_few_file_handles_nothing_lasting() {
     const HANDLES_MAX: usize = 256;
     let (mut fleet, bob) = (Fleet::create("info"), person(2));
-    let relays = fleet.network.nodes_with(NodeRole::Relay);
-    let targets = [relays[0], relays[1], fleet.network.nodes_with(NodeRole::Storage)[0]];
-    for node in targets {
+    // Every relay is under test, so every onion crosses two that are.
+    let mut targets = fleet.network.nodes_with(NodeRole::Relay);
+    targets.push(fleet.network.nodes_with(NodeRole::Storage)[0]);
+    for &node in &targets {
         let mut limited = Command::new("sh");
         limited.args(["-c", &format!("ulimit -n {HANDLES_MAX} && exec \"$0\" \"$@\""), PROGRAM]);
         fleet.network.node(node).start_by(limited).unwrap();
     }
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
     fleet.network.up().await.unwrap();
-    // With two relays left, every onion crosses both of those under test.
-    relays[2..].iter().for_each(|&relay| fleet.network.node(relay).kill().unwrap());
     save(&fleet.client(&person(1)), &letter(&bob, 0)).await;
 
+    let mut floods = Vec::new();
     for (number, node) in (1..).zip(targets) {
         let node = fleet.network.node(node);
         let (address, process) = (node.config().address, node.process().unwrap().unwrap());
-        let process = format!("/proc/{}", process.as_raw_nonzero());
-        let handles = || fs::read_dir(format!("{process}/fd")).unwrap().count();
-        let resident_pages = || -> usize {
-            fs::read_to_string(format!("{process}/statm"))
-                .unwrap()
-                .split(' ')
-                .nth(1)
-                .unwrap()
-                .parse()
-                .unwrap()
-        };
-        let (handles_before, pages_before) = (handles(), resident_pages());
-
+        let before = handles_and_pages(process);
         // More stay open at a time than the node has handles: silent, stuck in a TLS record, or talking nonsense.
         let mut open = VecDeque::new();
         for count in 0..10_000 {
@@ -105,15 +96,22 @@ async fn ten_thousand_abandoned_connections_cost_a_node_with_few_file_handles_no
             }
         }
         save(&fleet.client(&person(1)), &letter(&bob, number)).await;
-        assert!(handles() < HANDLES_MAX);
-
-        // The last of them are never closed from this side.
-        if number == 1 {
-            eventually("the node gives up on silent connections", || handles() <= handles_before + 4).await;
-        }
-        drop(open);
-        eventually("handles come back down", || handles() <= handles_before + 4).await;
-        assert!(resident_pages() < pages_before + 2048, "{pages_before} pages became {}", resident_pages());
+        assert!(handles_and_pages(process).0 < HANDLES_MAX);
+        floods.push((process, before, open));
+    }
+    // The last connections are still open on this side, so the nodes must give up on them.
+    for &(process, (handles, pages), _) in &floods {
+        eventually("handles come back down", || handles_and_pages(process).0 <= handles + 4).await;
+        assert!(handles_and_pages(process).1 < pages + 2048, "memory stays up from {pages} pages");
     }
     fleet.network.up().await.unwrap();
+}
+
+fn handles_and_pages(process: Pid) -> (usize, usize) {
+    let folder = format!("/proc/{}", process.as_raw_nonzero());
+    let memory = fs::read_to_string(format!("{folder}/statm")).unwrap();
+    (
+        fs::read_dir(format!("{folder}/fd")).unwrap().count(),
+        memory.split(' ').nth(1).unwrap().parse().unwrap(),
+    )
 }
