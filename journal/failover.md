@@ -33,6 +33,13 @@ Simulated gaps, with a proposal every 5 ms:
 
 The three slow cases each took one election, after 15 s of load with no campaign.
 
+## A handover need not drain
+At first a leader committed everything before inviting its heir. Only one that is stopping needs to: any other hears how its last
+entries fared from the new leader. So the invitation now follows the last append, and names the entry that the heir must have.
+In three paired lab runs of a join, the p99 wait of sends to a moving shard went from 417, 467 and 394 ms to 396, 418 and 392 ms.
+Each is the worst of about 75 sends on a busy machine, so the gain is small and uncertain. Other sends had a p99 of 253 and 266 ms in the
+two quieter runs: the ratio is 1.55, against a target of 1.5. What remains is the vote and the new term's first commit.
+
 ## What went wrong
 - A leader with a full disk handed over. With three of five full, nobody could record a vote, and old mail became unreadable. It now
   leaves only if a majority has room. That first fix still failed: disks that fill together say so up to a tick apart. It now waits a tick.

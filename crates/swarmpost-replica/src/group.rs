@@ -137,7 +137,7 @@ impl Group {
             Body::Heartbeat(heartbeat) => self.on_heartbeat(node, from, heartbeat),
             Body::Commit(commit) => self.learn_commit(commit),
             Body::Resigned { term } => self.on_resigned(node, from, term),
-            Body::TakeOver { term, commit } => self.on_take_over(from, term, commit),
+            Body::TakeOver { term, last, commit } => self.on_take_over(from, term, last, commit),
             Body::Canvass(canvass) => self.on_canvass(node, from, note.standing, canvass),
             Body::Ballot(ballot) => self.on_ballot(node, from, note.standing, ballot),
             Body::AskRead { id } => self.on_ask_read(node, from, id),

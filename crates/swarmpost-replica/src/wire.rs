@@ -75,9 +75,10 @@ pub enum Body {
     Commit(Position),
     Canvass(Canvass),
     Ballot(Ballot),
-    /// Invites the receiver to campaign at once.
+    /// Invites the receiver to campaign as soon as its log reaches `last`.
     TakeOver {
         term: u64,
+        last: u64,
         commit: Position,
     },
     /// The sender does not lead, in this term or an earlier one.

@@ -41,8 +41,8 @@ pub struct Election {
     failures: u32,
     /// The candidate that has this node's vote, and is being left the time to win.
     backed: Option<NodeId>,
-    /// The term whose leader has invited this node to take over.
-    invited_in: Option<u64>,
+    /// The last entry of a leader that has invited this node to take over.
+    invitation: Option<Position>,
     /// The round of the request that the library is answering, and whether a damaged tail is being overlooked.
     pub answering: (u64, bool),
 }
@@ -116,15 +116,17 @@ impl Group {
             || !rule::is_majority(&self.membership, |voter| node.is_live(now, voter))
     }
 
-    pub(super) fn on_take_over(&mut self, from: NodeId, term: u64, commit: Position) {
+    pub(super) fn on_take_over(&mut self, from: NodeId, term: u64, last: u64, commit: Position) {
         if term == self.raft.term && self.leader() == Some(from) {
             self.learn_commit(commit);
-            self.election.invited_in = Some(term);
+            self.election.invitation = Some(Position { index: last, term });
         }
     }
 
     pub(super) fn campaign_if_due(&mut self, node: &mut Node) {
-        if self.election.invited_in == Some(self.raft.term) && self.may_campaign(node) {
+        let is_ready =
+            |last: Position| last.term == self.raft.term && self.term_at(last.index) == Some(last.term);
+        if self.election.invitation.is_some_and(is_ready) && self.may_campaign(node) {
             node.totals.campaigns += 1;
             self.leader_heard_at = node.now;
             return self.call(node, |raft| raft.campaign(raft::CAMPAIGN_ELECTION));

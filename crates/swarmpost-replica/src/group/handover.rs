@@ -15,7 +15,7 @@ const HANDOVER_MAX: Duration = Duration::from_secs(2);
 /// The pause after one that was given up. Proposals are refused during a handover, so it must not be tried over and over.
 const HANDOVER_RETRY: Duration = Duration::from_secs(10);
 
-/// A handover under way. The leader takes no proposal, commits what it has, and then invites its heir.
+/// A handover under way. The leader takes no proposal, and invites its heir.
 pub struct Handover {
     heir: NodeId,
     deadline: Moment,
@@ -103,20 +103,27 @@ impl Group {
             return;
         };
         let last = self.last_index();
-        // Waiting for its own fsync lets the old leader answer every proposal that it took.
+        // Waiting for its own fsync lets a leader that is stopping answer every proposal that it took.
         let is_disk_unwell = self.disk.is_refusing || node.now < self.disk.slow_until;
         let committed = if is_disk_unwell { self.raft.raft_log.committed } else { self.committed() };
         let is_drained = committed == last && self.matched(heir) == last;
+        // One that is staying up hears how its last entries fared from the new leader, so it need not wait a round trip.
+        let is_sent =
+            !node.peers.stopping && self.progress(heir).is_some_and(|progress| progress.next_idx > last);
         let is_heir_gone = self.answering(node, node.now, heir).is_none();
         let Some(leadership) = &mut self.leadership else { return };
         if is_heir_gone || node.now >= deadline {
             leadership.handover = None;
             leadership.next_handover_at = if is_heir_gone { node.now } else { node.now + HANDOVER_RETRY };
-        } else if is_drained && !is_invited {
+        } else if (is_drained || is_sent) && !is_invited {
             leadership.handover = Some(Handover { heir, deadline, is_invited: true });
             node.totals.handovers += 1;
             self.has_handed_over = node.peers.stopping;
-            self.send(node, heir, Body::TakeOver { term: self.raft.term, commit: self.commit_position() });
+            self.send(
+                node,
+                heir,
+                Body::TakeOver { term: self.raft.term, last, commit: self.commit_position() },
+            );
         }
     }
 }

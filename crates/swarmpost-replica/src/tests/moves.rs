@@ -47,7 +47,7 @@ fn a_group_moves_to_another_swarm_under_load_and_every_proposal_is_answered() {
     cluster.run(ms(100));
     assert!(cluster.is_settled(GROUP, &ids(6..=10)) && cluster.leader(GROUP) == Some(8));
     assert_eq!(cluster.acknowledged.len(), taken, "the leader hands over before it leaves");
-    assert!(refused_ms < 60, "one handover, of about four round trips: {refused_ms} ms");
+    assert!(refused_ms < 35, "one handover, of under three round trips and their fsyncs: {refused_ms} ms");
     assert!((1..=5).all(|id| !has_files(&cluster, id)));
     assert_eq!(changes(&cluster).iter().map(Membership::is_joint).collect::<Vec<_>>(), [false, true, false]);
     assert!(cluster.sent_bytes[&Channel::Copy] < 5 * 1100 * 2048, "each new member is sent the log once");
