@@ -127,19 +127,7 @@ impl Machine {
             measure_from,
             since,
         );
-        let measure = async {
-            context.clock.wait_until(measure_from).await;
-            let before = self.cost();
-            context.clock.wait_until(measure_to).await;
-            let after = self.cost();
-            feed.record(&Record::Cost(Cost {
-                cpu_seconds: after.cpu_seconds - before.cpu_seconds,
-                live_bytes: after.live_bytes - before.live_bytes,
-                copy_bytes: after.copy_bytes - before.copy_bytes,
-                ..after
-            }));
-        };
-        tokio::join!(faults, measure);
+        tokio::join!(faults, self.measure_cost(measure_from, measure_to));
 
         for (stage, doing) in [
             (Stage::CaughtUp, "letting catch-ups end"),
@@ -185,14 +173,31 @@ impl Machine {
         try_join_all((1..=count).map(supervise)).await.map(drop)
     }
 
-    fn cost(&self) -> Cost {
-        self.nodes.values().map(|node| node.cost()).fold(Cost::default(), |total, cost| Cost {
-            nodes: total.nodes + cost.nodes,
-            cpu_seconds: total.cpu_seconds + cost.cpu_seconds,
-            peak_memory_bytes: total.peak_memory_bytes + cost.peak_memory_bytes,
-            live_bytes: total.live_bytes + cost.live_bytes,
-            copy_bytes: total.copy_bytes + cost.copy_bytes,
-        })
+    async fn measure_cost(&self, from: f64, to: f64) {
+        let context = &self.context;
+        context.clock.wait_until(from).await;
+        let before = Vec::from_iter(self.nodes.values().map(|node| node.cost()));
+        context.clock.wait_until(to).await;
+        let (mut total, mut cpu_by_role) = (Cost::default(), BTreeMap::<_, Vec<f64>>::new());
+        for (node, before) in self.nodes.values().zip(before) {
+            let after = node.cost();
+            let cpu_seconds = after.cpu_seconds - before.cpu_seconds;
+            total.nodes += after.nodes;
+            total.cpu_seconds += cpu_seconds;
+            total.peak_memory_bytes += after.peak_memory_bytes;
+            total.live_bytes += after.live_bytes - before.live_bytes;
+            total.copy_bytes += after.copy_bytes - before.copy_bytes;
+            cpu_by_role
+                .entry(context.plan.fleet.nodes[node.index].role.to_string())
+                .or_default()
+                .push(cpu_seconds);
+        }
+        self.feed.record(&Record::Cost(total));
+        // Hundreds of machines would bury the report in these.
+        for (role, seconds) in cpu_by_role.into_iter().filter(|_| context.is_alone()) {
+            let (sum, most) = (seconds.iter().sum::<f64>(), seconds.iter().copied().fold(0.0, f64::max));
+            self.feed.note(format!("CPU of {role} nodes: {sum:.1} s, of which the busiest used {most:.1} s"));
+        }
     }
 
     async fn search_for_leaks(&self) -> Result<()> {
