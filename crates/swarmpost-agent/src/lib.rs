@@ -39,6 +39,8 @@ pub struct Agent<R> {
     /// Whether the driver and the role have yet to hear of `network`.
     network_is_new: bool,
     me: Option<NodeId>,
+    /// Kept here, because a retired node winds down after it has left the roster.
+    my_role: Option<NodeRole>,
     peers: Option<Arc<Peers>>,
     build: Option<Build<R>>,
     role: Option<R>,
@@ -71,6 +73,7 @@ impl<R: Role> Agent<R> {
             network_is_new: network.version > 0,
             network: Arc::new(network),
             me: None,
+            my_role: None,
             peers: None,
             build: Some(Box::new(build)),
             role: None,
@@ -148,8 +151,16 @@ impl<R: Role> Agent<R> {
         }
     }
 
+    fn role_of(&self, node: NodeId) -> Option<NodeRole> {
+        self.network.roster.nodes.get(&node).map(|record| record.role)
+    }
+
     fn is_directory(&self, node: NodeId) -> bool {
-        self.network.roster.nodes.get(&node).is_some_and(|record| record.role == NodeRole::Directory)
+        self.role_of(node) == Some(NodeRole::Directory)
+    }
+
+    fn is_in_place(&self, from: NodeId, frame: &PeerFrame) -> bool {
+        self.role_of(from).zip(self.my_role).is_some_and(|(from, to)| peers::may_send(from, to, frame))
     }
 
     fn control(&mut self, now: Now, from: NodeId, control: Control, out: &mut Vec<Action>) {
@@ -206,7 +217,7 @@ impl<R: Role> Agent<R> {
             }
             return;
         };
-        self.me = Some(me);
+        (self.me, self.my_role) = (Some(me), self.role_of(me));
         let peers = Arc::new(peers::table(&self.network, me));
         if self.peers.as_ref() != Some(&peers) {
             out.push(Action::Peers(peers.clone()));
@@ -293,6 +304,9 @@ impl<R: Role> Service for Agent<R> {
                 if self.me.is_some_and(|me| self.is_directory(me)) {
                     self.pass_to_role(now, event, out);
                 }
+            }
+            Event::Peer(from, ref frame) if !self.is_in_place(from, frame) => {
+                tracing::debug!(%from, "ignoring a frame that its sender's role may not send");
             }
             Event::PeerUp(peer) => {
                 self.gossip.greet(peer, &self.network, out);

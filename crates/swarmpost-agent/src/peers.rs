@@ -1,10 +1,11 @@
-//! Whom a node talks to.
+//! Whom a node talks to, and about what.
 
 use std::collections::BTreeSet;
 
 use swarmpost_base::NodeId;
 use swarmpost_map::{Network, NodeRole};
 use swarmpost_service::Peers;
+use swarmpost_wire::peer::PeerFrame;
 
 /// A relay keeps a link to every node that workers can name. A storage node keeps one to all who share a shard with it.
 pub(crate) fn table(network: &Network, me: NodeId) -> Peers {
@@ -21,5 +22,19 @@ pub(crate) fn table(network: &Network, me: NodeId) -> Peers {
         me,
         admitted: roster.nodes.iter().map(|(&node, record)| (node, record.contact)).collect(),
         warm: wanted.into_iter().filter(|node| *node != me && roster.nodes.contains_key(node)).collect(),
+    }
+}
+
+/// Whether a node in role `from` has any business sending `frame` to one in role `to`.
+///
+/// Admission alone is not enough: a seized relay that could speak Raft could fetch a shard's log, or replace it.
+pub(crate) fn may_send(from: NodeRole, to: NodeRole, frame: &PeerFrame) -> bool {
+    use NodeRole::{Directory, Relay, Storage};
+    match frame {
+        PeerFrame::Ping | PeerFrame::Pong | PeerFrame::Control(_) => true,
+        PeerFrame::Forward(..) => matches!((from, to), (Relay, Relay | Storage)),
+        PeerFrame::Back(..) => matches!((from, to), (Relay | Storage, Relay)),
+        PeerFrame::Replica(_) => matches!((from, to), (Storage, Storage) | (Directory, Directory)),
+        PeerFrame::Member(_) => matches!((from, to), (Storage, Storage)),
     }
 }

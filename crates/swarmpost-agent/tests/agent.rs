@@ -11,7 +11,7 @@ use swarmpost_map::testing::{TestNetwork, node_key, node_record};
 use swarmpost_map::{Genesis, NodeCard, NodeRole};
 use swarmpost_service::{Action, CallId, Context, Disks, Event, Exit, LinkAction, LinkEvent, Role, Service};
 use swarmpost_wire::link::{Hello, LinkId, Notice};
-use swarmpost_wire::peer::PeerFrame;
+use swarmpost_wire::peer::{CircuitId, Forward, PeerFrame};
 use swarmpost_wire::report::{Call, Control, Enrolment, Order, RoleReport, encode_call};
 
 const STORAGE: NodeId = NodeId(1);
@@ -21,12 +21,15 @@ const DIRECTORY: NodeId = NodeId(20);
 #[derive(Default)]
 struct Recorder {
     orders: Vec<Order>,
+    frames: Vec<(NodeId, PeerFrame)>,
 }
 
 impl Role for Recorder {
     fn handle(&mut self, cx: &mut Context<'_>, event: Event) {
-        if matches!(event, Event::Stop) {
-            cx.out.push(Action::Exit(Exit::Stopped));
+        match event {
+            Event::Stop => cx.out.push(Action::Exit(Exit::Stopped)),
+            Event::Peer(from, frame) => self.frames.push((from, frame)),
+            _ => {}
         }
     }
 
@@ -240,4 +243,36 @@ fn a_directory_node_that_has_yet_to_enrol_keeps_no_caller_waiting() {
         request: encode_call(&Call::Enrol(0)),
     };
     assert!(matches!(rig.step(Some(called))[..], [Action::Answer(CallId(7), _)]));
+}
+
+#[test]
+fn only_a_node_of_the_same_role_may_speak_raft_and_only_a_relay_may_bring_an_onion() {
+    let (raft, member) = (PeerFrame::Replica("r".into()), PeerFrame::Member("m".into()));
+    let onion = PeerFrame::Forward(CircuitId(1), Forward::Close);
+    let (other_storage, other_relay, other_directory, stranger) =
+        (NodeId(2), NodeId(7), NodeId(21), NodeId(99));
+    let cases = [
+        (
+            STORAGE,
+            vec![
+                (other_storage, raft.clone()),
+                (other_storage, member.clone()),
+                (other_relay, onion.clone()),
+            ],
+        ),
+        (RELAY, vec![(other_relay, onion.clone())]),
+        (DIRECTORY, vec![(other_directory, raft.clone())]),
+    ];
+    for (me, heard) in cases {
+        let mut rig = Rig::enrolled(me);
+        rig.found();
+        for from in [other_storage, other_relay, other_directory, stranger] {
+            for frame in [&raft, &member, &onion] {
+                rig.step(Some(Event::Peer(from, frame.clone())));
+            }
+        }
+        let mut frames = rig.agent.role().unwrap().frames.clone();
+        frames.retain(|(_, frame)| !matches!(frame, PeerFrame::Control(_)));
+        assert_eq!(frames, heard);
+    }
 }

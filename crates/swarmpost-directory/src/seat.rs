@@ -88,10 +88,16 @@ impl Seat {
             }
             return;
         };
+        let role = cx.network.roster.nodes.get(&from).map(|record| record.role);
         match control {
-            Control::Report(report) => office.hear(cx, from, *report, &self.state, &mut self.updates),
+            Control::Report(mut report) => {
+                // Made-up loads from a seized relay would move shards.
+                report.shards.retain(|_| role == Some(NodeRole::Storage));
+                office.hear(cx, from, *report, &self.state, &mut self.updates);
+            }
             Control::Have(version) => office.holds_version(from, version),
-            Control::Endorse { version, map, handover } => {
+            // Anyone else could repeat a signer's number, and so spoil every set of signatures.
+            Control::Endorse { version, map, handover } if role == Some(NodeRole::Directory) => {
                 let map = map.filter(|_| version > cx.network.version).map(|map| (version, map));
                 let signed = office.collect(from, map, handover, &self.state);
                 if let Some(signed) = signed.filter(|signed| signed.version > cx.network.version) {
