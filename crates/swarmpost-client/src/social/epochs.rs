@@ -11,6 +11,8 @@ use crate::{Error, Result, Row, State, Tx};
 const WAITING: u8 = 0;
 const OPEN: u8 = 1;
 const CLOSED: u8 = 2;
+/// Each open epoch costs a stream, and an admin who skips numbers could open any number.
+pub(super) const OPEN_EPOCHS_MAX: usize = 8;
 
 pub(super) struct Epoch {
     pub group: PublicKey,
@@ -132,7 +134,9 @@ impl Tx<'_> {
                 }
             }
         }
-        Ok(())
+        let epochs = self.epochs(group)?;
+        let mut surplus = epochs.iter().rev().filter(|epoch| epoch.is_open()).skip(OPEN_EPOCHS_MAX);
+        surplus.try_for_each(|epoch| self.set_stage(epoch, CLOSED))
     }
 
     /// Seals for a new epoch every post that nobody has been shown, in the order written.

@@ -174,6 +174,22 @@ fn strangers_can_add_a_device_to_only_a_few_groups() {
 }
 
 #[test]
+fn an_admin_who_skips_epochs_makes_a_device_read_only_the_newest_few() {
+    let swarm = Swarm::default();
+    let [stranger, bob] = [1, 2].map(|seed| swarm.device(seed));
+    let mut random = Random::seed_from_u64(1);
+    let epochs: Vec<_> = (0..40).map(|number| GroupKeys::generate(2 * number, &mut random)).collect();
+    for keys in epochs.clone() {
+        let welcome = Notice::Welcome { nonce: [0; 16], name: "many".into(), keys, joining: true };
+        stranger.run(|tx| tx.notify(Destination::Person(bob.address), &welcome));
+    }
+    sync_all(&[&stranger, &bob]);
+    let reading: Vec<_> = bob.run(|tx| tx.mailboxes()).iter().map(|mailbox| mailbox.keys.mailbox()).collect();
+    assert_eq!(reading.len(), 1 + super::epochs::OPEN_EPOCHS_MAX);
+    assert!(reading.contains(&epochs[39].mailbox()));
+}
+
+#[test]
 fn a_removed_member_reads_nothing_new_and_is_not_heard() {
     let swarm = Swarm::default();
     let (group, [admin, bob, carol]) = team(&swarm);
