@@ -169,7 +169,8 @@ impl World {
 
     /// How long the link has been silent, and how many bytes it has brought.
     pub(crate) fn link_health(&self, link: LinkId) -> Option<(Duration, u64)> {
-        let link = self.links.open.get(&link)?;
+        // A paused guard sends no keep-alives, so there is nothing new to say.
+        let link = self.links.open.get(&link).filter(|link| self.is_awake(link.guard))?;
         Some((link.dead_since.map_or(Duration::ZERO, |since| self.elapsed - since), link.received_bytes))
     }
 

@@ -24,6 +24,8 @@ const TCP_BYTE_TIME: Duration = Duration::from_micros(500);
 pub(super) struct Owed {
     /// When the oldest onion that the guard lacks was queued, and the size of the largest.
     pub unsent: Option<(Moment, usize)>,
+    /// Whether it lacks more than one, so that a single lost packet cannot explain silence.
+    pub several: bool,
     /// Whether some reply has begun and not ended.
     pub mid_stream: bool,
 }
@@ -101,7 +103,8 @@ impl Link {
     pub(super) fn suspect_at(&self, owed: Owed, patience: u32) -> Option<Moment> {
         let stalled = owed.unsent.map(|(since, bytes)| {
             let upload = if self.tcp { TCP_BYTE_TIME * bytes as u32 } else { Duration::ZERO };
-            since.max(self.heard_at) + (self.rtt + 2 * self.least_rtt + STALL_SLACK) * patience + upload
+            let round_trips = self.rtt + self.least_rtt * if owed.several { 1 } else { 2 };
+            since.max(self.heard_at) + (round_trips + STALL_SLACK) * patience + upload
         });
         let dry = (owed.mid_stream && self.keeps_alive)
             .then(|| self.heard_at + (self.rtt + self.least_rtt).max(DRY_MIN) * patience);

@@ -170,6 +170,7 @@ impl Requests {
         Owed {
             unsent: unsent
                 .reduce(|(at, bytes), (other_at, other_bytes)| (at.min(other_at), bytes.max(other_bytes))),
+            several: self.unsent_requests().nth(1).is_some(),
             mid_stream: self.flights.values().any(|flight| flight.stage == Stage::Flowing),
         }
     }
