@@ -277,6 +277,7 @@ impl Replicas {
         self.node.peers.tick(self.node.now, &wanted);
         self.dirty.extend(self.scrub.step(&mut self.node, &mut self.groups));
         self.forget_stalled_snapshots();
+        self.discard_unwanted_wrecks();
     }
 
     fn flush_group(&mut self, id: GroupId, io: &mut Io<'_>) {

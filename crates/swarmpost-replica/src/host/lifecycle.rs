@@ -14,7 +14,7 @@ use swarmpost_service::Job;
 use super::Replicas;
 use crate::group::{End, Group, Recorded};
 use crate::membership::Membership;
-use crate::{GROUPS_MAX, GroupId, Io, tombstone};
+use crate::{GROUPS_MAX, GroupId, Io, Plan, tombstone};
 
 const FOLDER: &str = "groups";
 /// The pause before a disk that failed is tried again.
@@ -35,7 +35,7 @@ pub enum State {
     Opening(Opened),
     Undeleted,
     Deleting,
-    /// It counts as no copy at all, but is deleted only when a leader offers a new one.
+    /// It counts as no copy at all, but is deleted only when a leader offers a new one, or the group has moved.
     Unreadable,
     /// It is left as it is until the node restarts.
     Halted,
@@ -145,6 +145,19 @@ impl Replicas {
             tracing::warn!(group = %id, reason, "a copy has stopped");
         }
         self.parked.insert(id, Parked { state, due: self.node.now + REST, reason: Some(reason) });
+    }
+
+    /// Deletes unreadable copies of groups that the plan has moved away, since no leader will come to replace them.
+    pub(super) fn discard_unwanted_wrecks(&mut self) {
+        let me = self.node.settings.me;
+        let is_elsewhere = |plan: &Plan| {
+            !plan.holders.is_empty() && !plan.holders.contains(&me) && !plan.target.contains(&me)
+        };
+        for (id, parked) in &mut self.parked {
+            if matches!(parked.state, State::Unreadable) && self.plans.get(id).is_some_and(is_elsewhere) {
+                *parked = Parked::new(State::Undeleted);
+            }
+        }
     }
 
     pub(super) fn start_parked_jobs(&mut self, io: &mut Io<'_>) {

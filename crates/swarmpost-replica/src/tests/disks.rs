@@ -213,3 +213,19 @@ fn an_unreadable_log_is_kept_until_a_leader_offers_a_new_one() {
         cluster.has_everything(2, GROUP) && cluster.node(2).is_current(GROUP)
     });
 }
+
+#[test]
+fn an_unreadable_log_is_deleted_once_its_group_has_moved_away() {
+    let mut cluster = Cluster::new(5, 6);
+    cluster.power_off([2]);
+    let base = cluster.machines[&2].data.open("groups/0/base").unwrap();
+    base.write_at(&vec![0xff; base.size().unwrap() as usize], 0).unwrap();
+    cluster.plan(GROUP, [1, 3, 4, 5, 6], Some(1));
+    cluster.run(secs(2));
+    cluster.start([2]);
+    cluster.run(secs(2));
+    assert!(cluster.report(2, GROUP).is_some());
+    cluster.report_to_map(GROUP);
+    cluster.run(secs(1));
+    assert_eq!((cluster.report(2, GROUP), cluster.machines[&2].data.files()), (None, Vec::new()));
+}
