@@ -5,7 +5,7 @@ found that Cubic needs 2.6 times the floor on `mobile`, that quinn's BBR sends u
 the queue, and that a window of 1.5 × best rate × least round trip reaches 1.06 on `geo`. That prototype had met no jitter, no
 bursts of loss and no change of link, and its least round trip never expired.
 
-All figures below come from `cargo test -p swarmpost-net --test links controller -- --nocapture`: real quinn and TLS on an
+Unless a scenario is named, figures come from `cargo test -p swarmpost-net --test links controller -- --nocapture`: real quinn and TLS on an
 emulated link and a simulated clock, with no onion. They are medians of 15 seeds. Keys are random, so runs differ a little.
 
 ## The base round trip expires
@@ -66,6 +66,19 @@ room. A first version freed a lost packet's place twice, once for its resending 
 went from 1.08 to 1.15.
 
 Unequal gains are kept because returning workers mostly download. They cost a long upload on `geo` 8% while a download runs.
+
+## On real processes
+
+`homecoming-short`, dev profile, one run each, before and after that change (with 2.2 down). The client's retries were improved between
+them too, and the machine was far busier during the first, so the difference is not all the link's.
+
+| times the floor, median and worst | before | after |
+|---|---|---|
+| catch-up, 40 workers on `geo` | 1.17, 1.31 | 1.11, 1.155 |
+| catch-up, 60 workers on `edge` | 1.17, 1.69 | 1.14, 1.20 |
+| text catch-up on `geo` | 2.2, 4.4 | 1.6, 2.4 |
+
+The slowest text on `geo` belongs to workers whose link ended when their guard lost power, ten seconds after they woke.
 
 ## What is left
 
