@@ -49,4 +49,5 @@ its own nodes' outages, and the checker works the windows out at the end from th
 - Its read-back retried `Busy` for ever, and hung for ten minutes against a build whose relays leaked a stream for each
   request. It now has a limit of a minute.
 - A scenario with a retention of 12 s and resends gave 244 violations. Those that were examined were the checker's: an ID that is resent after
-  it has expired stands at two positions, and an attachment can expire while it downloads.
+  it has expired stands at two positions, and an attachment can expire while it downloads. One was also a
+  real gap: a reader that had lost an attachment that way ignored its resend. The scenario is kept as `blackout.toml`.
