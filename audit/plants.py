@@ -1,0 +1,45 @@
+"""Plants one violation at a time in a passing run's record, to show that each rule can fail."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+from check import Checker
+from record import Fetch, Record, Removal, Spell
+
+
+def forgeries(record: Record) -> Iterator[tuple[str, Record]]:
+    checker = Checker(record)
+    # The first message of a restored device, and one that was written after that was saved.
+    device = next(shown.device for shown in record.shown if shown.device.endswith(".restored"))
+    mail = [s for s in record.shown if s.device == device and s.label in checker.saved]
+    first = min(mail, key=lambda shown: shown.row)
+    last = max(mail, key=lambda shown: checker.attempts[shown.label][0].began)
+    send = checker.saved[first.label]
+    rest = [shown for shown in record.shown if shown is not first]
+    swapped = replace(record, shown=[*rest, replace(first, row=last.row + 1)])
+    stale = Fetch("nobody", (), 10, 11, 0)
+    follower = Fetch(device, (first.mailbox,), 0, first.at, 0, follow=True)
+
+    yield "saved", replace(record, shown=rest)
+    yield "saved", replace(record, copies=[2])
+    yield "visible", replace(record, shown=[*rest, replace(first, at=first.at + 3600)])
+    yield "pushed", replace(record, fetches=[follower], spells=[Spell("calm", 0, first.at)])
+    yield "ordered", swapped
+    yield "real-time", swapped
+    yield "once", replace(record, shown=[*record.shown, replace(first, row=0)])
+    yield "intact", replace(record, shown=[*rest, replace(first, digest="other")])
+    yield "intact", replace(record, shown=[*record.shown, replace(first, label="invented")])
+    yield "honest", replace(record, spells=[Spell("no-quorum", 0, send.ended + 1)])
+    yield "stale-end", replace(record, fetches=[stale], spells=[Spell("no-quorum", 0, 12)])
+    yield "refused", replace(record, withdrawn=[first.label])
+    yield "refused", replace(record, sends=[send, replace(send, code=3, ended=send.ended + 1)])
+    yield "exit-code", replace(record, sends=[replace(send, state="queued")])
+    yield "removed", replace(record, removals=[Removal(device, first.mailbox, 0)])
+
+
+def caught(record: Record) -> list[tuple[str, bool]]:
+    """For each planted violation, its rule and whether the checker named it."""
+    return [
+        (rule, any(violation.rule == rule for violation in Checker(forged).violations()))
+        for rule, forged in forgeries(record)
+    ]

@@ -1,0 +1,213 @@
+"""Workers who use the command line, and the steady load that they make."""
+
+import hashlib
+import json
+import random
+import subprocess
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from itertools import count
+from pathlib import Path
+
+from fleet import Fleet, StuckError, now, wait_until
+from privacy import PLAINTEXT, udp_ports
+from record import Fetch, Removal, Send, Shown
+
+GROUP = "team"
+ALPHABET = 'abcde é水"\n'
+
+
+@dataclass(frozen=True)
+class Letter:
+    to: str
+    label: str
+    text: str
+    file: bytes = b""
+
+
+def digest(text: str, file: bytes) -> str:
+    return hashlib.sha256(json.dumps(text).encode() + file).hexdigest()[:16]
+
+
+class Device:
+    """One home folder. `ann.twin` is a second device, restored from the phrase of `ann`."""
+
+    def __init__(self, crew: "Crew", name: str, phrase: str = "") -> None:
+        self.crew, self.name, self.owner = crew, name, name.partition(".")[0]
+        self.record = crew.fleet.record
+        self.home = crew.fleet.root / "homes" / name
+        self.line = [str(crew.fleet.binary), "--json", "--home", str(self.home)]
+        self.mailboxes: tuple[str, ...] = (self.owner,)
+        self.must("restore" if phrase else "init", "--invite", str(crew.fleet.invite), text=phrase)
+        self.address = str(json.loads(self.must("address"))["address"])
+        crew.addresses[self.owner] = self.address
+
+    def run(self, *words: str, text: str = "") -> subprocess.CompletedProcess[bytes]:
+        line = [*self.line, *words]
+        return subprocess.run(line, input=text.encode(), capture_output=True, check=False)
+
+    def must(self, *words: str, text: str = "") -> bytes:
+        done = self.run(*words, text=text)
+        if done.returncode:
+            raise StuckError(f"{self.name} {words}: {done.returncode} {done.stderr!r}")
+        return done.stdout
+
+    def restore(self, suffix: str) -> "Device":
+        return Device(
+            self.crew, f"{self.owner}.{suffix}", json.loads(self.must("phrase"))["phrase"]
+        )
+
+    def send(self, letter: Letter, seconds: int = 4) -> Send:
+        to = self.crew.addresses.get(letter.to, letter.to)
+        words = ["send", to, "-", "--id", letter.label, "--wait", "--timeout", str(seconds)]
+        attachment = self.home / f"{PLAINTEXT}-{letter.label}"
+        if letter.file:
+            attachment.write_bytes(letter.file)
+            words += ["--file", str(attachment)]
+        began = now()
+        done = self.run(*words, text=letter.text)
+        ended = now()
+        attachment.unlink(missing_ok=True)
+        state = json.loads(done.stdout)["state"] if done.stdout else done.stderr.decode()
+        what = (letter.to, letter.label, digest(letter.text, letter.file))
+        send = Send(self.name, self.owner, *what, began, ended, done.returncode, state)
+        self.record.sends.append(send)
+        return send
+
+    def fetch(self, seconds: float = 4, *, follow: bool = False, kill: bool = False) -> int:
+        """A plain fetch gives up after `seconds` without progress; a follower is stopped then."""
+        options = ["--follow"] if follow else ["--timeout", str(int(seconds))]
+        began = now()
+        with (
+            (self.home / "stderr").open("ab") as errors,
+            subprocess.Popen(
+                [*self.line, "fetch", *options], stdout=subprocess.PIPE, stderr=errors
+            ) as process,
+        ):
+            if follow:
+                threading.Timer(seconds, process.kill if kill else process.terminate).start()
+            for line in process.stdout or ():
+                if line.endswith(b"\n"):
+                    self.note(line)
+        code = process.returncode
+        self.record.fetches.append(
+            Fetch(self.name, self.mailboxes, began, now(), code, follow, kill)
+        )
+        ended_as_asked = now() >= began + seconds if follow else code in (0, 5)
+        self.record.expect(ended_as_asked, "exit-code", f"{self.name}: fetch exited with {code}")
+        return code
+
+    def note(self, line: bytes) -> None:
+        message = json.loads(line)
+        if message["type"] == "message":
+            file = Path(message["path"]).read_bytes() if message["path"] else b""
+            names = {address: name for name, address in self.crew.addresses.copy().items()}
+            where = (self.name, message["group"] or self.owner, names.get(message["from"], "?"))
+            what = (message["id"], digest(message["text"], file), message["row"])
+            self.record.shown.append(Shown(*where, *what, now()))
+
+
+class Crew:
+    def __init__(self, fleet: Fleet, seed: int) -> None:
+        self.fleet, self.seed = fleet, seed
+        self.addresses: dict[str, str] = {}
+        self.labels = count()
+        self.stopping = threading.Event()
+        self.pool = ThreadPoolExecutor(32)
+        self.jobs: list[Future[None]] = []
+        self.readers = [Device(self, f"reader{number}") for number in range(8)]
+        self.writers = [Device(self, f"writer{number}") for number in range(4)]
+        self.twins = {writer: writer.restore("twin") for writer in self.writers}
+        fleet.secrets.mailboxes += [reader.address for reader in self.readers]
+        fleet.secrets.senders += [writer.address for writer in self.writers]
+        self.admin, *self.members = self.readers[:6]
+        self.admin.must("group", "create", GROUP, *(m.address for m in self.members), "--wait")
+        for member in (self.admin, *self.members):
+            member.must("sync")
+            member.mailboxes += (GROUP,)
+
+    def letter(self, draw: random.Random, to: str) -> Letter:
+        label = f"m{next(self.labels)}"
+        # Some texts straddle the size at which a message is cut into parts.
+        length = draw.choice([draw.randrange(400)] * 9 + [draw.randrange(5000, 7000)])
+        text = f"{PLAINTEXT} {label} {''.join(draw.choices(ALPHABET, k=length))}."
+        size = draw.choice([100, 9_000, 32_768, 150_000]) if draw.random() < 0.06 else 0
+        return Letter(to, label, text, PLAINTEXT.encode() + draw.randbytes(size) if size else b"")
+
+    def start(self) -> None:
+        for writer in self.writers:
+            self.repeat(writer.name, 0.15, partial(self.write, writer))
+        for number, reader in enumerate(self.readers):
+            self.repeat(reader.name, 0.7, partial(self.read, reader, number % 2 == 1))
+        for poster in self.readers[:3]:
+            self.repeat(f"{poster.name} posts", 0.8, partial(self.post, poster))
+        self.repeat("ports", 0.1, lambda _: self.fleet.secrets.ports.update(udp_ports()))
+
+    def repeat(self, name: str, gap_seconds: float, step: Callable[[random.Random], None]) -> None:
+        def loop() -> None:
+            draw = random.Random(f"{self.seed} {name}")
+            while not self.stopping.wait(draw.uniform(0, 2 * gap_seconds)):
+                step(draw)
+
+        self.jobs.append(self.pool.submit(loop))
+
+    def write(self, writer: Device, draw: random.Random) -> None:
+        letter = self.letter(draw, draw.choice(self.readers).name)
+        saved = writer.send(letter).code == 0
+        if not saved or draw.random() < 0.1:
+            writer.send(letter)
+        if draw.random() < 0.25:
+            # The twin has no memory of the ID, so this resend really reaches the swarm.
+            changed = Letter(letter.to, letter.label, f"{PLAINTEXT} changed")
+            self.twins[writer].send(changed if saved and draw.random() < 0.5 else letter)
+
+    def post(self, poster: Device, draw: random.Random) -> None:
+        poster.send(self.letter(draw, GROUP))
+
+    def read(self, reader: Device, follow: bool, draw: random.Random) -> None:
+        if follow:
+            reader.fetch(draw.uniform(5, 30), follow=True, kill=draw.random() < 0.5)
+        else:
+            reader.fetch()
+
+    def remove_a_member(self) -> None:
+        if self.members[-1] not in self.readers[:4]:
+            member = self.members.pop()
+            member.mailboxes = (member.owner,)
+            self.admin.must("group", "remove", GROUP, member.address, "--wait")
+            self.fleet.record.removals.append(Removal(member.name, GROUP, now()))
+
+    def stop(self) -> None:
+        self.stopping.set()
+        for job in self.jobs:
+            job.result()
+
+    def empty_outboxes(self) -> None:
+        for device in (*self.writers, *self.twins.values(), *self.readers):
+            wait_until(f"the outbox of {device.name}", partial(self.synced, device))
+        # Whatever left an outbox unseen is saved too, and is owed to its reader from now on.
+        devices = {device.name: device for device in (*self.writers, *self.readers)}
+        sends = self.fleet.record.sends
+        saved = {send.label for send in sends if send.code == 0}
+        for send in {s.label: s for s in sends if s.device in devices}.values():
+            if send.label not in saved:
+                again = devices[send.device].send(Letter(send.to, send.label, "again"), 30)
+                self.fleet.record.expect(again.code == 0, "available", f"never saved: {again}")
+
+    @staticmethod
+    def synced(device: Device) -> bool:
+        return device.run("sync").returncode == 0
+
+    def read_everything(self) -> None:
+        """Reads each mailbox to its end, and again from its start on a new device."""
+        for reader in self.readers:
+            restored = reader.restore("restored")
+            restored.mailboxes = reader.mailboxes
+            for device in (reader, restored):
+                code = device.fetch(30)
+                self.fleet.record.expect(
+                    code == 0, "available", f"{device.name}: last fetch {code}"
+                )
