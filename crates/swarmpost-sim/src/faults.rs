@@ -216,6 +216,11 @@ impl World {
         self.wires.filter = Some(Box::new(keeps));
     }
 
+    /// Hands `node` an event that nobody sent, as a faulty peer might.
+    pub fn inject(&mut self, node: NodeId, event: Event) {
+        self.deliver(node, event, None);
+    }
+
     /// Breaks a random worker's link, with or without word to its ends.
     pub fn cut_random_link(&mut self) {
         let Some(link) = self.pick(&self.open_links()) else { return };
