@@ -17,6 +17,7 @@ from pathlib import Path
 
 import plants
 from check import VISIBLE_SECONDS, Checker
+from corners import Corners
 from faults import Faults
 from fleet import Fleet, StuckError, give_workers_an_address, now
 from record import Record, Spell, Violation
@@ -37,13 +38,15 @@ def exercise(fleet: Fleet, seed: int, seconds: float, only: list[str]) -> None:
     fleet.found()
     crew = Crew(fleet, seed)
     faults = Faults(fleet, crew, seed)
+    usual = faults.episodes() + Corners(crew, seed).episodes()
+    named = {episode.__name__: episode for episode in (*usual, faults.every_disk_old)}
     crew.start()
     try:
         rest(fleet)
         deadline = now() + seconds
         waiting: list[Callable[[], None]] = []
         while now() < deadline:
-            waiting = waiting or [getattr(faults, name) for name in only] or faults.episodes()
+            waiting = waiting or [named[name] for name in only] or usual.copy()
             episode, began = waiting.pop(0), now()
             print(f"{began:6.1f} s  {episode.__name__}", flush=True)
             episode()
@@ -90,8 +93,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the swarmpost program")
     parser.add_argument("--seed", type=int, default=1, help="picks faults and mail, not timing")
-    parser.add_argument("--seconds", type=float, default=180, help="how long to start new faults")
-    parser.add_argument("--only", nargs="+", default=[], help="episodes of faults.py, in order")
+    parser.add_argument("--seconds", type=float, default=200, help="how long to start new faults")
+    parser.add_argument("--only", nargs="+", default=[], help="episodes to run, in order")
     options = parser.parse_args()
     if os.getpid() != 1:
         os.execvp("unshare", [*UNSHARE.split(), sys.executable, *sys.argv])

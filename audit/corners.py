@@ -1,0 +1,74 @@
+"""Episodes in which no node fails, but workers act at awkward moments."""
+
+import json
+import random
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from check import VISIBLE_SECONDS
+from fleet import Json
+from workers import Crew, Device
+
+
+def lines(output: bytes) -> list[Json]:
+    return [json.loads(line) for line in output.splitlines()]
+
+
+class Corners:
+    def __init__(self, crew: Crew, seed: int) -> None:
+        self.crew, self.record = crew, crew.fleet.record
+        self.draw = random.Random(seed)
+
+    def episodes(self) -> list[Callable[[], None]]:
+        return [self.reused_id, self.post_during_removal]
+
+    def device(self) -> Device:
+        return Device(self.crew, f"guest{next(self.crew.labels)}")
+
+    def reused_id(self) -> None:
+        """An upload is cut short, and a restored device sends another file under the same ID."""
+        sender, reader = self.device(), self.device()
+        files = [sender.home / "first", sender.home / "second"]
+        for file in files:
+            file.write_bytes(self.draw.randbytes(25_000_000))
+        send = ("send", reader.address, "report", "--id", "report", "--file")
+        sender.must(*send, str(files[0]), "--timeout", "0")
+        with subprocess.Popen([*sender.line, "sync"], stdout=subprocess.DEVNULL) as upload:
+            while any(row["file"]["done_bytes"] == 0 for row in lines(sender.must("outbox"))):
+                time.sleep(0.005)
+            upload.kill()
+        self.record.expect(bool(sender.must("outbox")), "audit", "the upload ended before its cut")
+        sender.restore("twin").must(*send, str(files[1]), "--wait")
+
+        sender.must("send", reader.address, "withdrawn", "--id", "note", "--timeout", "0")
+        for row in lines(sender.must("outbox")):
+            sender.must("cancel", str(row["row"]))
+        sender.run("send", reader.address, "corrected", "--id", "note")
+
+        time.sleep(VISIBLE_SECONDS)
+        shown = lines(reader.must("fetch"))
+        got = [Path(row["path"]).read_bytes() for row in shown if row.get("path")]
+        whole = any(got == [file.read_bytes()] for file in files)
+        self.record.expect(whole, "saved", "a file was saved under a reused ID, and is unreadable")
+        revived = any(row["text"] == "withdrawn" for row in shown)
+        self.record.expect(not revived, "cancelled", "other text under its ID sent it after all")
+
+    def post_during_removal(self) -> None:
+        """Members post just as another is removed, and never connect again."""
+        admin = self.device()
+        pairs = [(self.device(), self.device()) for _ in range(6)]
+        admin.must("group", "create", "race", *(d.address for p in pairs for d in p), "--wait")
+        for poster, removed in pairs:
+            poster.must("sync")
+            removal = [*admin.line, "group", "remove", "race", removed.address, "--wait"]
+            with subprocess.Popen(removal, stdout=subprocess.DEVNULL):
+                time.sleep(self.draw.uniform(0, 0.01))
+                poster.must("send", "race", poster.name, "--wait")
+        time.sleep(VISIBLE_SECONDS)
+        admin.must("sync")
+        shown = {row["text"] for row in lines(admin.must("fetch"))}
+        for poster, _ in pairs:
+            detail = f"the post of {poster.name} was saved during a removal, and nobody sees it"
+            self.record.expect(poster.name in shown, "saved", detail)
