@@ -122,7 +122,8 @@ impl Client {
 
     async fn outbox_settled(&self) -> Result<()> {
         self.until(|| {
-            let settled = self.read(|tx| tx.outbox_settled())?;
+            let settled =
+                self.read(|tx| Ok::<_, Error>(tx.outbox_settled()? && tx.awaited_echoes()?.is_empty()))?;
             if !settled {
                 self.lock().engine.check_health()?;
             }

@@ -14,13 +14,16 @@ use super::paths::Aim;
 use super::requests::{Class, News, Owner, Report};
 use super::retry::{Failure, Retry, is_final};
 use crate::store::digest;
-use crate::{Error, Event, PageSeen, Result, Tx};
+use crate::{Error, Event, PageSeen, Result, Row, Tx};
 
 /// A subscription is opened again after this much silence, in case it died without a word.
 const RESUBSCRIBE_AFTER: Duration = Duration::from_mins(10);
 /// Mailboxes past this many are polled even with push, which leaves streams on the link for everything else.
 const SUBSCRIPTIONS_MAX: usize = 48;
 const OVERFLOW_POLL_INTERVAL: Duration = Duration::from_secs(60);
+/// A read that starts this long after an acknowledgment cannot reach the end without that message.
+const VISIBLE_AFTER: Duration = Duration::from_secs(5);
+const ECHO_INTERVAL: Duration = Duration::from_millis(500);
 const POLL_INTERVAL_MIN: Duration = Duration::from_millis(10);
 
 pub(super) struct Reader {
@@ -42,6 +45,14 @@ struct Reading {
     finished: Option<(LinkId, Moment)>,
     /// A refusal that trying again will not cure.
     stuck: Option<Refusal>,
+    echo: Option<Echo>,
+}
+
+/// This device's posts that are stored, and that wait for something to be read from this mailbox.
+struct Echo {
+    rows: Vec<Row>,
+    since: Moment,
+    next_look: Moment,
 }
 
 struct Open {
@@ -151,6 +162,7 @@ impl Reader {
                 wanted_since,
                 finished: None,
                 stuck: None,
+                echo: None,
             };
             let mut reading = old.remove(&name).unwrap_or_else(new);
             if let Some(rewound) = reading.open.take_if(|open| open.cursor > stored.cursor) {
@@ -160,6 +172,16 @@ impl Reader {
             self.readings.insert(name, reading);
         }
         old.into_values().filter_map(|reading| reading.open).for_each(|open| network.close(open.stream));
+        for (mailbox, row) in tx.awaited_echoes()? {
+            // If its epoch has closed, the keys to the next will come to the worker's own mailbox.
+            let name = if self.readings.contains_key(&mailbox) { mailbox } else { tx.identity().mailbox() };
+            let Some(reading) = self.readings.get_mut(&name) else { continue };
+            let echo = reading.echo.get_or_insert(Echo { rows: Vec::new(), since: now, next_look: now });
+            if !echo.rows.contains(&row) {
+                echo.rows.push(row);
+                (echo.since, echo.next_look) = (now, now);
+            }
+        }
         Ok(())
     }
 
@@ -184,6 +206,9 @@ impl Reader {
             News::Reply { reply: Reply::Page(page), .. } if page.after == open.cursor => {
                 if reading.store(tx, network, &open, &page)? {
                     open.cursor = page.next();
+                    if page.end {
+                        reading.check_echoes(tx, now, open.started)?;
+                    }
                     let was_fresh = reading.finished_at(network).is_some();
                     reading.continue_after(network, now, open, page.end);
                     return Ok(page.end && !was_fresh);
@@ -224,16 +249,34 @@ impl Reading {
     fn due_at(&self, network: &Network, mode: Receive) -> Option<Moment> {
         if let Some(open) = &self.open {
             let resting_since = open.resting_since?;
-            return Some(self.wanted_since.unwrap_or(resting_since + RESUBSCRIBE_AFTER));
+            let echo = self.echo.as_ref().map(|echo| echo.since + VISIBLE_AFTER);
+            return Some(self.wanted_since.or(echo).unwrap_or(resting_since + RESUBSCRIBE_AFTER));
         }
         let at = match (mode, self.finished_at(network)) {
             (Receive::Poll(interval), Some(last)) if self.wanted_since.is_none() => {
-                last + interval.max(POLL_INTERVAL_MIN)
+                Some(last + interval.max(POLL_INTERVAL_MIN))
             }
-            (Receive::Manual, _) => self.wanted_since?,
-            _ => Moment::default(),
+            (Receive::Manual, _) => self.wanted_since,
+            _ => Some(Moment::default()),
         };
+        let at = at.into_iter().chain(self.echo.as_ref().map(|echo| echo.next_look)).min()?;
         Some(at.max(self.retry.due_at()))
+    }
+
+    /// At the mailbox's end, decides whether to keep looking for this device's own posts.
+    fn check_echoes(&mut self, tx: &Tx, now: Moment, asked_at: Moment) -> Result<()> {
+        let Some(mut echo) = self.echo.take() else { return Ok(()) };
+        let mut awaited = tx.awaited_echoes()?;
+        awaited.retain(|(_, row)| echo.rows.contains(row));
+        if asked_at >= echo.since + VISIBLE_AFTER {
+            // The swarm had them before, under the same IDs, and they are behind the cursor.
+            awaited.retain(|(mailbox, _)| *mailbox == self.keys.mailbox());
+            return awaited.into_iter().try_for_each(|(_, row)| tx.confirm_post(row));
+        }
+        (echo.rows, echo.next_look) =
+            (awaited.into_iter().map(|(_, row)| row).collect(), now + ECHO_INTERVAL);
+        self.echo = Some(echo).filter(|echo| !echo.rows.is_empty());
+        Ok(())
     }
 
     fn ask(&mut self, tx: &Tx, network: &mut Network, now: Moment, follow: bool) -> Result<()> {

@@ -109,13 +109,24 @@ impl Tx<'_> {
 
     /// The echoes of these posts may be what expired, and others have seen them. They must not be sent again.
     pub(super) fn forget_saved_posts(&self, epoch: &Epoch) -> Result<()> {
-        for row in self.unechoed(&epoch.group)? {
-            let entry = self.entry(row)?;
-            if entry.state == State::Saved && entry.mailbox == epoch.mailbox {
-                self.execute("DELETE FROM unechoed WHERE row = ?", [row.0])?;
-            }
-        }
-        Ok(())
+        let mut awaited = self.awaited_echoes()?.into_iter().filter(|(mailbox, _)| *mailbox == epoch.mailbox);
+        awaited.try_for_each(|(_, row)| self.confirm_post(row))
+    }
+
+    /// Posts that a swarm has stored and that have not been read back. They may yet prove to lie beyond a `Close`.
+    pub(crate) fn awaited_echoes(&self) -> Result<Vec<(MailboxId, Row)>> {
+        let rows =
+            self.column("SELECT row FROM unechoed CROSS JOIN messages USING (row) WHERE phase = 1", [])?;
+        rows.into_iter().map(Row).map(|row| Ok((self.entry(row)?.mailbox, row))).collect()
+    }
+
+    /// Whether a post has yet to be read back.
+    pub(crate) fn is_unechoed(&self, row: Row) -> Result<bool> {
+        self.value("SELECT EXISTS (SELECT 1 FROM unechoed WHERE row = ?)", [row.0])
+    }
+
+    pub(crate) fn confirm_post(&self, row: Row) -> Result<()> {
+        self.execute("DELETE FROM unechoed WHERE row = ?", [row.0]).map(drop)
     }
 
     fn open_next_epochs(&self, group: &PublicKey) -> Result<()> {

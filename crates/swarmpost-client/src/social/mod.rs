@@ -32,7 +32,7 @@ impl Tx<'_> {
     ///
     /// A `label` fixes the message's ID, so that posting under it again changes nothing.
     pub fn post(&self, conversation: &PublicKey, message: Message, label: Option<&str>) -> Result<Row> {
-        let id = label.map(|label| self.identity().message_id(conversation, label));
+        let id = label.map(|label| self.labelled_id(conversation, label, &message)).transpose()?;
         let message = match label {
             Some(label) => message.with_label(label),
             None => message,
@@ -88,7 +88,7 @@ pub(crate) fn admit(tx: &Tx, mailbox: &MailboxId, id: MessageId, opened: &Opened
     if opened.from == tx.identity().address()
         && let Some(row) = tx.find(&epoch.group, id, true)?
     {
-        tx.execute("DELETE FROM unechoed WHERE row = ?", [row.0])?;
+        tx.confirm_post(row)?;
         return Ok(Admission::Discard);
     }
     let blocked = tx.about(&opened.from.0)?.is_some_and(|about| about.blocked);

@@ -205,6 +205,7 @@ impl Tx<'_> {
                        AND NOT EXISTS (SELECT 1 FROM uploads WHERE row = outbox.row AND tried)";
             return self.execute(sql, [parcel.place]).map(drop);
         }
+        self.changes.borrow_mut().mailboxes |= self.is_unechoed(parcel.row)?;
         self.announce(parcel.row, State::Saved)?;
         self.leave_outbox(parcel.row)?;
         self.set_phase(parcel.row, Phase::Done)

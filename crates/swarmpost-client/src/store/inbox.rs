@@ -154,6 +154,15 @@ impl Tx<'_> {
         {
             return Ok(());
         }
+        // A label has two IDs if a restored device used it for other content; see [`Tx::labelled_id`].
+        if let Some(label) = &opened.message.label
+            && !self.remember(blake3::keyed_hash(
+                &conversation.0,
+                &[opened.from.as_bytes(), label.as_bytes()].concat(),
+            ))?
+        {
+            return Ok(());
+        }
         let record = Record { mailbox: *mailbox, id, opened, to: None, stored_at: self.wall };
         let row = self.insert_message(&conversation, &record)?;
         self.await_parts(row, &record, number, expires_at)
@@ -197,7 +206,11 @@ impl Tx<'_> {
 
     /// The safeguard behind "once": whether this ID is new to this mailbox.
     fn first_sight(&self, mailbox: &MailboxId, id: MessageId) -> Result<bool> {
-        let name = blake3::keyed_hash(mailbox.as_bytes(), &id.0);
+        self.remember(blake3::keyed_hash(mailbox.as_bytes(), &id.0))
+    }
+
+    /// Returns whether the name is new.
+    fn remember(&self, name: blake3::Hash) -> Result<bool> {
         Ok(self.execute("INSERT OR IGNORE INTO seen VALUES (?)", [&name.as_bytes()[..16]])? > 0)
     }
 

@@ -25,7 +25,7 @@ impl fmt::Display for Row {
 pub enum State {
     /// In the outbox, and certainly not stored by the swarm.
     Queued,
-    /// An attempt is under way.
+    /// An attempt is under way, or a group's post has yet to be read back.
     Sending,
     /// An attempt went unanswered, so the swarm may have it. It is sent again under the same ID, and never turns refused.
     Unknown,
@@ -243,7 +243,13 @@ impl Tx<'_> {
             let state = match (outgoing, phase) {
                 (true, _) if under_way => self.outbox_state(row)?.unwrap_or(State::Failed),
                 (false, _) if under_way => self.download_state(row)?.unwrap_or(State::Lost),
-                (true, phase) if phase == Phase::Done as u8 => State::Saved,
+                (true, phase) if phase == Phase::Done as u8 => {
+                    if self.is_unechoed(row)? {
+                        State::Sending
+                    } else {
+                        State::Saved
+                    }
+                }
                 (false, phase) if phase == Phase::Done as u8 => State::Delivered,
                 (true, phase) if phase == Phase::Cancelled as u8 => State::Cancelled,
                 (true, _) => State::Failed,
@@ -251,6 +257,7 @@ impl Tx<'_> {
             };
             let parts_done = match state {
                 State::Saved | State::Delivered => parts,
+                State::Sending if !under_way => parts,
                 _ if !under_way || parts == 0 => 0,
                 _ if outgoing => {
                     parts.saturating_sub(self.value("SELECT count(*) FROM uploads WHERE row = ?", [row.0])?)

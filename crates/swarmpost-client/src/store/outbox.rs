@@ -1,7 +1,7 @@
 //! The outbox. A message's ID and ciphertext are fixed here before any attempt.
 
 use rand::RngExt;
-use swarmpost_base::{MailboxId, MessageId, PublicKey};
+use swarmpost_base::{MailboxId, MessageId, PublicKey, codec};
 use swarmpost_envelope::{Address, Destination, Message, Stamp};
 use swarmpost_wire::mail::Item;
 
@@ -12,6 +12,9 @@ use crate::{Error, Result, Row, State, Tx};
 /// The most messages that may wait in the outbox.
 pub const OUTBOX_MESSAGES_MAX: u32 = 100_000;
 
+/// A message of up to this size never has parts.
+const ONE_PIECE_BYTES: usize = 8000;
+
 /// A message to be queued.
 #[derive(Clone, Debug)]
 pub struct Draft {
@@ -21,7 +24,8 @@ pub struct Draft {
     pub conversation: PublicKey,
     /// What it says.
     pub message: Message,
-    /// Random if `None`. Queueing an ID that the conversation already has changes nothing.
+    /// Random if `None`. Queueing an ID that the conversation already has changes nothing. No two devices may use
+    /// one ID for different content; [`Tx::labelled_id`] sees to that.
     pub id: Option<MessageId>,
     /// Holds it back until its mailbox has been read to the end on the present link, in case the group has moved on.
     pub gated: bool,
@@ -45,11 +49,35 @@ impl Draft {
 }
 
 impl Tx<'_> {
+    /// The ID that `label` stands for in a conversation, so that queueing it again changes nothing.
+    ///
+    /// A swarm names parts by their message's ID, so the ID of a message in parts also depends on its content.
+    /// Otherwise another device could save its head over this one's parts, and nobody could open the mixture.
+    pub fn labelled_id(&self, conversation: &PublicKey, label: &str, message: &Message) -> Result<MessageId> {
+        let name = self.identity().message_id(conversation, label);
+        if let Some(id) = self.column("SELECT id FROM labels WHERE name = ?", [name.0])?.pop() {
+            return Ok(MessageId(id));
+        }
+        if message.text.len() + message.data.len() <= ONE_PIECE_BYTES
+            || self.find(conversation, name, true)?.is_some()
+        {
+            return Ok(name);
+        }
+        let hashes =
+            [message.text.as_bytes(), &message.data].map(|content| *blake3::hash(content).as_bytes());
+        let secret =
+            self.identity().derive_secret("swarmpost 1 id in parts", &codec::encode(&(name, hashes)));
+        let id = *secret.first_chunk().expect("a secret has 32 bytes");
+        self.execute("INSERT INTO labels VALUES (?, ?)", (name.0, id))?;
+        Ok(MessageId(id))
+    }
+
     /// Seals a message and puts it in the outbox.
     pub fn queue(&self, draft: &Draft) -> Result<Row> {
         let id = draft.id.unwrap_or_else(|| MessageId(self.random(|random| random.random())));
         if let Some(row) = self.find(&draft.conversation, id, true)? {
-            if matches!(self.entry(row)?.state, State::Cancelled) {
+            // Other content under a cancelled message's ID must not bring that message back.
+            if self.entry(row)?.state == State::Cancelled && self.content(row)? == draft.message {
                 self.resend(row)?;
             }
             return Ok(row);

@@ -35,6 +35,9 @@ CREATE INDEX messages_by_conversation ON messages (conversation, row);
 CREATE INDEX messages_by_id ON messages (id);
 CREATE INDEX messages_new ON messages (row) WHERE new;
 
+-- For each label of a message in parts, the ID that it was first given on this device.
+CREATE TABLE labels (name BLOB PRIMARY KEY, id BLOB NOT NULL) WITHOUT ROWID;
+
 -- Parts as they travel, sealed end to end.
 CREATE TABLE parts (row INTEGER NOT NULL, part INTEGER NOT NULL, body BLOB NOT NULL, UNIQUE (row, part));
 

@@ -134,6 +134,15 @@ fn an_id_that_the_swarm_stores_again_is_not_delivered_again_even_after_deletion(
 }
 
 #[test]
+fn a_senders_label_is_delivered_once_whatever_id_it_comes_under() {
+    let device = Device::new();
+    let labelled =
+        |sequence, text, label| device.letter(sequence, &Message::text(text).with_label(label)).remove(0);
+    device.receive(0, &[labelled(1, "first", "x"), labelled(2, "second", "x"), labelled(3, "third", "y")]);
+    assert_eq!(device.shown(), ["first", "third"]);
+}
+
+#[test]
 fn rubbish_is_counted_and_passed_over_without_claiming_its_id() {
     let device = Device::new();
     let rubbish = Item { body: Bytes::from(vec![0x11; 256]), ..device.text(1) };
@@ -237,6 +246,31 @@ fn queueing_an_id_again_changes_nothing() {
     let sealed = device.ready().remove(0).item;
     assert_eq!(device.with(|tx| tx.queue(&draft("second"))), row);
     assert_eq!(device.ready().into_iter().map(|parcel| parcel.item).collect::<Vec<_>>(), [sealed]);
+}
+
+#[test]
+fn a_cancelled_message_comes_back_only_if_it_is_queued_again_unchanged() {
+    let device = Device::new();
+    let queue = |text| {
+        device.with(|tx| {
+            tx.queue(&Draft::to(peer().address(), Message::text(text)).with_id(MessageId([9; 16])))
+        })
+    };
+    let row = queue("secret");
+    device.with(|tx| tx.cancel(row));
+    assert_eq!(device.state(queue("corrected")), State::Cancelled);
+    // It is back in the outbox, with no record of whether it left before it was cancelled.
+    assert_eq!(device.state(queue("secret")), State::Unknown);
+}
+
+#[test]
+fn two_devices_never_give_different_parts_one_id_and_one_device_keeps_its_first() {
+    let id =
+        |device: &Device, message| device.with(|tx| tx.labelled_id(&peer().address().0, "report", &message));
+    let (lost, other) = (Device::new(), || Message::file("photo.jpg", vec![8; 70_000]));
+    let first = id(&lost, photo());
+    assert_eq!([id(&lost, other()), id(&lost, Message::text("a")), id(&Device::new(), photo())], [first; 3]);
+    assert_ne!(id(&Device::new(), other()), first);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::{fs::File, path::Path, path::PathBuf, time::Duration};
 use clap::Args;
 use swarmpost_base::limits::MESSAGE_BYTES_MAX;
 use swarmpost_client::social::{Line, LineState};
-use swarmpost_client::{Client, Error, Message, OUTBOX_MESSAGES_MAX, Row};
+use swarmpost_client::{Client, Error, Message, OUTBOX_MESSAGES_MAX, Row, State};
 use swarmpost_envelope::Kind;
 
 use super::{link, session::Session, words};
@@ -75,6 +75,11 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
             queued.is_some_and(|queued| (queued.text, queued.data) != (message.text, message.data)),
         ))
     })?;
+    if differs && client.read(|tx| tx.entry(row))?.state == State::Cancelled {
+        return Err(
+            Exit::BadInput.because("that --id names another message, which was cancelled; choose a new --id")
+        );
+    }
     if differs {
         session
             .output
