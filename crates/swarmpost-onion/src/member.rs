@@ -156,8 +156,9 @@ impl ReplyWriter {
             .seal([&prefix.to_le_bytes(), &self.pending[..used]], len_at_guard - middle_overhead(first));
         self.sent_bytes += len_at_guard as u64;
         self.pending.advance(used);
-        if self.pending.is_empty() {
-            self.pending = BytesMut::new();
+        if self.pending.is_empty() || self.sent_bytes >= self.allowed_bytes {
+            // A stream that waits must not keep the buffer of a whole window.
+            self.pending = BytesMut::from(&self.pending[..]);
         }
         if last {
             self.state = WriterState::Done;
