@@ -8,6 +8,7 @@ use swarmpost_envelope::{Address, MailboxKeys, Opened};
 use swarmpost_wire::mail::Page;
 
 use super::messages::{Phase, Record};
+use super::outbox::LABEL_ID_BYTES;
 use crate::social::{self, Admission};
 use crate::{Error, Event, Result, Row, Tx};
 
@@ -158,7 +159,7 @@ impl Tx<'_> {
         if let Some(label) = &opened.message.label
             && !self.remember(blake3::keyed_hash(
                 &conversation.0,
-                &[opened.from.as_bytes(), label.as_bytes()].concat(),
+                &[opened.from.as_bytes(), &id.0[..LABEL_ID_BYTES], label.as_bytes()].concat(),
             ))?
         {
             return Ok(());

@@ -15,6 +15,9 @@ pub const OUTBOX_MESSAGES_MAX: u32 = 100_000;
 /// A message of up to this size never has parts.
 const ONE_PIECE_BYTES: usize = 8000;
 
+/// How much of a labelled message's ID depends on the label alone, so that its recipient can tell a repeat.
+pub(super) const LABEL_ID_BYTES: usize = 8;
+
 /// A message to be queued.
 #[derive(Clone, Debug)]
 pub struct Draft {
@@ -67,7 +70,8 @@ impl Tx<'_> {
             [message.text.as_bytes(), &message.data].map(|content| *blake3::hash(content).as_bytes());
         let secret =
             self.identity().derive_secret("swarmpost 1 id in parts", &codec::encode(&(name, hashes)));
-        let id = *secret.first_chunk().expect("a secret has 32 bytes");
+        let mut id = name.0;
+        id[LABEL_ID_BYTES..].copy_from_slice(&secret[LABEL_ID_BYTES..name.0.len()]);
         self.execute("INSERT INTO labels VALUES (?, ?)", (name.0, id))?;
         Ok(MessageId(id))
     }

@@ -134,12 +134,24 @@ fn an_id_that_the_swarm_stores_again_is_not_delivered_again_even_after_deletion(
 }
 
 #[test]
-fn a_senders_label_is_delivered_once_whatever_id_it_comes_under() {
+fn a_label_that_a_restored_device_uses_for_other_content_is_delivered_once() {
     let device = Device::new();
-    let labelled =
-        |sequence, text, label| device.letter(sequence, &Message::text(text).with_label(label)).remove(0);
-    device.receive(0, &[labelled(1, "first", "x"), labelled(2, "second", "x"), labelled(3, "third", "y")]);
-    assert_eq!(device.shown(), ["first", "third"]);
+    let to = Destination::Person(device.store.identity.address());
+    let head = |message: Message, id: Option<MessageId>| {
+        let labelled = Device::new().with(|tx| tx.labelled_id(&device.mailbox().0, "x", &message));
+        let sealed = swarmpost_envelope::seal(
+            &peer(),
+            &to,
+            id.unwrap_or(labelled),
+            Stamp::default(),
+            &message.with_label("x"),
+        );
+        sealed.unwrap().1.pop().unwrap()
+    };
+    let unrelated = head(Message::text("under an ID of its own"), Some(MessageId([3; 16])));
+    device.receive(0, &[head(photo(), None), head(Message::text("other"), None), unrelated]);
+    assert_eq!(device.shown(), ["under an ID of its own"]);
+    assert_eq!(device.state(Row(1)), State::Downloading);
 }
 
 #[test]
