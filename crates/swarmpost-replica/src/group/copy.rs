@@ -162,10 +162,11 @@ impl Group {
     pub fn pump_copies(&mut self, node: &mut Node, allowance: &mut Allowance) -> bool {
         let mut is_held_back = false;
         for id in self.copies().map(|(id, _)| id).collect::<Vec<_>>() {
+            // Even for a silent member, whose frames would otherwise fill the window that other groups share.
+            self.reorient_copy(node, id);
             let Some(standing) = self.answering(node, node.now, id) else { continue };
             // A voter that was only away is needed for the quorum, and has missed little.
             let is_paced = !self.membership.votes(id) || matches!(standing, Standing::Refilling(_));
-            self.reorient_copy(node, id);
             while allowance.in_flight.get(&id).is_none_or(|bytes| *bytes < WINDOW_BYTES) {
                 if is_paced && allowance.paced_bytes <= 0 {
                     is_held_back = true;
@@ -239,7 +240,8 @@ impl Group {
         SnapshotPart {
             term: self.raft.term,
             position: Position { index: snapshot.index, term: snapshot.term },
-            membership: self.membership.clone(),
+            // The one in force may be an fsync behind the snapshot, and the receiver would never find the entry.
+            membership: self.disk.recorded.membership.clone(),
             total_bytes: snapshot.data.len() as u64,
             offset: start as u64,
             bytes: snapshot.data.slice(start..snapshot.data.len().min(start + SNAPSHOT_PART_BYTES)),

@@ -324,7 +324,9 @@ impl Group {
 
     /// Shows the library the votes once they suffice, or gives up once no more can come.
     pub(super) fn judge_campaign(&mut self, node: &mut Node) {
-        let Some(campaign) = self.election.campaign.as_ref().filter(|_| self.is_all_synced()) else { return };
+        // A process that was suspended takes in what has queued up before it runs any timer.
+        let may_count = self.is_all_synced() && self.election.due.is_none_or(|due| node.now < due);
+        let Some(campaign) = self.election.campaign.as_ref().filter(|_| may_count) else { return };
         let has_answered = |voter| campaign.granted.contains_key(&voter) || campaign.refused.contains(&voter);
         let all_answered =
             self.membership.all_voters().all(|voter| has_answered(voter) || !node.is_live(node.now, voter));

@@ -20,10 +20,13 @@ impl Group {
     pub(super) fn on_append(&mut self, node: &mut Node, from: NodeId, append: Append) {
         let committed = self.raft.raft_log.committed;
         let is_settled = |position: &Position| position.index <= committed;
-        if append.term >= self.raft.term
-            && append.positions().take_while(is_settled).any(|position| self.contradicts(position))
-        {
-            return self.halt_as_diverged();
+        let conflict = append.positions().take_while(is_settled).find(|position| self.contradicts(*position));
+        if let Some(conflict) = conflict.filter(|_| append.term >= self.raft.term) {
+            // A leader that has not committed its own version may only be a deposed one.
+            if conflict.index <= append.commit {
+                self.halt_as_diverged();
+            }
+            return;
         }
         if !self.disk.takes_appends() {
             return;
@@ -100,13 +103,14 @@ impl Group {
         }
     }
 
-    /// Whether a leader's entry differs from one that is committed here. That takes more than two bad disks.
+    /// Whether a leader's entry differs from one that is committed here.
     fn contradicts(&self, position: Position) -> bool {
         position.index <= self.raft.raft_log.committed
             && position.term != 0
             && self.term_at(position.index).is_some_and(|term| term != position.term)
     }
 
+    /// Two different entries are committed at one index. That takes more than two bad disks.
     fn halt_as_diverged(&mut self) {
         let reason =
             "this copy holds committed entries that its group has lost; delete its folder to refill it";

@@ -306,6 +306,8 @@ impl Group {
             standing.nonce().filter(|nonce| member.barrier.is_none_or(|(known, _)| known != *nonce))
         {
             self.raise_barrier(from, nonce);
+        } else if standing == Standing::Current {
+            self.discount_suspect_acknowledgments(from);
         }
         match reply {
             Body::Appended { index, commit, .. } if index <= last => {
@@ -358,6 +360,16 @@ impl Group {
         let barrier = self.append(KIND_BARRIER, Bytes::new());
         if let Some(member) = self.member_mut(id) {
             (member.barrier, member.is_told_cleared) = (Some((nonce, barrier)), false);
+        }
+    }
+
+    /// A note that says "current" before the barrier is passed may be a late one, from before the doubt. It must not
+    /// lend that standing to what the member has acknowledged since.
+    fn discount_suspect_acknowledgments(&mut self, id: NodeId) {
+        let held = self.matched(id).min(self.raft.raft_log.committed);
+        let unpassed = self.member_mut(id).and_then(|member| member.barrier.take_if(|(_, at)| held < *at));
+        if unpassed.is_some() {
+            self.forget_progress(id);
         }
     }
 

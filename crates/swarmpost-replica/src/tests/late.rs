@@ -1,0 +1,115 @@
+//! Notes that arrive late, and fsyncs that end late, at the worst moment.
+
+use swarmpost_base::ShardId;
+
+use super::cluster::{Cluster, GROUP, ids, ms, secs};
+use crate::rule::Standing;
+use crate::wire::{Append, Body, Note, Position, WireEntry};
+use crate::{KIND_BARRIER, Lead};
+
+fn note(body: Body) -> Note {
+    Note { group: GROUP, standing: Standing::Current, declines_lead: false, body }
+}
+
+#[test]
+fn a_late_note_from_a_members_earlier_life_does_not_vouch_for_what_it_acknowledged_as_a_suspect() {
+    let mut cluster = Cluster::new(5, 5);
+    let backup = cluster.backup(3);
+    let held = cluster.hold(|note| matches!(note.body, Body::Appended { .. }));
+    cluster.propose_at(1, GROUP, 0).unwrap();
+    cluster.run(ms(10));
+    let (_, _, late) = held.take().into_iter().find(|(from, ..)| *from == 3).unwrap();
+    cluster.heal();
+    cluster.isolate(&[1, 2]);
+    cluster.until("a new leader", secs(2), |cluster| cluster.leader(GROUP).is_some_and(|leader| leader > 2));
+    cluster.save();
+    cluster.roll_back(3, &backup);
+    cluster.heal();
+    cluster.isolate(&[1, 2, 3]);
+    cluster.start([3]);
+    cluster.run(ms(300));
+    assert_eq!(cluster.node(3).last_index(GROUP), cluster.node(1).last_index(GROUP));
+    cluster.deliver_note(3, 1, &late);
+    cluster.run(ms(300));
+    assert!(!cluster.node(3).is_current(GROUP));
+    cluster.heal();
+    cluster.run(secs(2));
+    cluster.save();
+}
+
+#[test]
+fn votes_that_waited_for_a_suspended_candidate_have_expired() {
+    let mut cluster = Cluster::new(5, 5);
+    let held = cluster.hold(|note| matches!(note.body, Body::Ballot(ballot) if !ballot.trial));
+    cluster.kill([1]);
+    cluster.run(ms(100));
+    let votes = held.take();
+    assert_eq!(votes.len(), 3);
+    let candidate = votes[0].1;
+    cluster.pause(candidate);
+    cluster.lose(|_, _, _| true);
+    // Pulses come first, so that it wakes to find the voters live.
+    cluster.run(ms(500));
+    votes.iter().for_each(|(from, to, note)| cluster.deliver_note(*from, *to, note));
+    cluster.run(secs(60));
+    cluster.resume(candidate);
+    cluster.run(ms(100));
+    assert_eq!(cluster.total("elections_won_total"), 0);
+}
+
+#[test]
+fn a_snapshot_brings_every_configuration_that_it_covers() {
+    let mut cluster = Cluster::new(5, 6);
+    cluster.kill([5, 6]);
+    cluster.machine(1).sync_time = ms(300);
+    let change = cluster.node(1).last_index(GROUP).unwrap() + 1;
+    cluster.plan(GROUP, 1..=6, Some(1));
+    // The others commit it a moment after the leader's own fsync, so recording that takes the leader another.
+    (2..=4).for_each(|id| cluster.machine(id).sync_time = ms(310));
+    cluster.until("the change", secs(1), |cluster| cluster.node(1).committed(GROUP) == Some(change));
+    cluster.act(1, |replicas, _| replicas.compact(GROUP, change, "state".into()));
+    cluster.start([5]);
+    cluster.run(secs(5));
+    assert_eq!(cluster.node(5).snapshot(GROUP).unwrap().index, change);
+    assert_eq!(cluster.report(5, GROUP).unwrap().config_index, change);
+}
+
+#[test]
+fn a_deposed_leaders_uncommitted_entry_does_not_halt_a_copy_that_knows_better() {
+    // A commit index comes without a term, so a copy can know of a commit by a leader two terms ahead of its own.
+    let mut cluster = Cluster::new(5, 5);
+    let index = cluster.save();
+    cluster.run(ms(10));
+    let term = cluster.node(5).term(GROUP, index).unwrap();
+    let entries = vec![WireEntry { term: term + 1, kind: KIND_BARRIER, data: Default::default() }];
+    let mut append =
+        Append { term: term + 1, previous: Position { index: index - 1, term }, commit: 0, entries };
+    cluster.deliver_note(2, 5, &note(Body::Append(append.clone())));
+    cluster.run(ms(10));
+    assert_eq!(cluster.node(5).term(GROUP, index), Some(term));
+
+    append.commit = index;
+    cluster.deliver_note(2, 5, &note(Body::Append(append)));
+    cluster.run(ms(10));
+    assert_eq!(cluster.lead(5), Lead::Absent, "two committed entries at one index do halt it");
+}
+
+#[test]
+fn a_copy_that_is_never_answered_does_not_hold_up_other_groups_copies_to_that_node() {
+    let mut cluster = Cluster::empty(1, 6, 5);
+    let other = ShardId(1);
+    for group in [GROUP, other] {
+        cluster.found(group, 1..=5);
+        cluster.plan(group, 1..=5, Some(1));
+        cluster.run(secs(1));
+        cluster.save_many(group, 120, 50_000);
+    }
+    cluster.run(secs(2));
+    cluster.plan(GROUP, 1..=6, Some(1));
+    cluster.until("a first entry", secs(2), |cluster| cluster.node(6).last_index(GROUP) > Some(1));
+    // As when that one log can no longer be opened.
+    cluster.lose(|from, _, note| from == 6 && note.group == GROUP);
+    cluster.run(secs(1));
+    cluster.plan(other, 1..=6, Some(1));
+    cluster.until("the other copy", secs(10), |cluster| cluster.is_settled(other, &ids(1..=6)));
+}
