@@ -73,6 +73,13 @@ pub fn cpu_seconds(pid: Pid) -> f64 {
         / rustix::param::clock_ticks_per_second() as f64
 }
 
+/// How long this thread has been running, or waiting for a core.
+pub fn runnable_seconds() -> f64 {
+    let stat = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    stat.split_whitespace().take(2).filter_map(|nanoseconds| nanoseconds.parse::<f64>().ok()).sum::<f64>()
+        / 1e9
+}
+
 /// The most memory that a running process has had resident.
 pub fn peak_memory_bytes(pid: Pid) -> u64 {
     let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero())).unwrap_or_default();

@@ -34,6 +34,8 @@ use worker::Worker;
 
 /// An acknowledged message must be visible this long after.
 const VISIBLE_SECONDS: f64 = 5.0;
+const SATURATION_SECONDS: f64 = 3.0;
+const SATURATED_SHARE: f64 = 0.9;
 const DRAINS_AT_ONCE: usize = 64;
 
 /// What a worker process reads on its standard input. It is not JSON, which may change a float's last bit.
@@ -99,6 +101,7 @@ pub async fn main() -> Result<()> {
 
     let zero = context.measure_from(feed.pass(Stage::Loaded).await?);
     spawn_local(tell_guards(feed.clone(), workers.iter().map(Worker::witness).collect()));
+    spawn_local(note_saturation(site.clone(), zero));
     let (caught_up, flushed) = (Countdown::new(workers.len()), Countdown::new(workers.len()));
     let lives =
         workers.into_iter().map(|worker| spawn_local(worker.live(zero, caught_up.clone(), flushed.clone())));
@@ -142,6 +145,20 @@ async fn tell_guards(feed: Feed, witnesses: Vec<Arc<Witness>>) {
             .for_each(|guard| *users.entry(guard).or_default() += 1);
         feed.tell(Fact::Guards(users.into_iter().collect()));
         sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// Says so if this process has more work than it gets a core for. Its steps can be on time even then.
+async fn note_saturation(site: Rc<Site>, zero: f64) {
+    let clock = site.context.clock;
+    clock.wait_until(zero).await;
+    while clock.now() + SATURATION_SECONDS <= zero + site.context.plan.duration {
+        let (from, before) = (clock.now(), crate::process::runnable_seconds());
+        clock.wait_until(from + SATURATION_SECONDS).await;
+        if crate::process::runnable_seconds() - before > SATURATED_SHARE * (clock.now() - from) {
+            let text = "a worker process had no idle time for seconds on end, so some waits include the driver's own";
+            return site.feed.note(text.into());
+        }
     }
 }
 
