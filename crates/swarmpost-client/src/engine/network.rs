@@ -16,8 +16,6 @@ use super::retry::{Budget, Failure, Retry};
 use super::{Input, LinkReport, Output, Settings};
 use crate::{Event, Result, Tx};
 
-/// Without spare routes, every loss is repaired by the worker's own hedged retry.
-const SPARE_ROUTES: bool = false;
 const BATCH_BYTES_MIN: usize = 4 * 1024;
 const BATCH_BYTES_MAX: usize = 4 * PART_BYTES_MAX;
 /// A batch should reach the guard in about this long, which is what a cut link then repeats.
@@ -221,7 +219,7 @@ impl Network {
             guards: self.links.guards.nodes(),
             mailbox: &ask.request.mailbox,
             aim: ask.aim,
-            routes: if ask.spare && SPARE_ROUTES { 2 } else { 1 },
+            routes: if ask.spare || retry.failures() > 0 { 2 } else { 1 },
         };
         let paths = self.paths.choose(now, &trip, retry, &mut self.random);
         let Ok((onion, reader)) =
