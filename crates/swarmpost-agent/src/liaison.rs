@@ -4,7 +4,7 @@ use std::{io, mem, time::Duration};
 
 use bytes::Bytes;
 use rand::RngExt;
-use swarmpost_base::{Moment, NodeId, Random, ShardId};
+use swarmpost_base::{Moment, NodeId, PublicKey, Random, ShardId};
 use swarmpost_map::{Contact, Network, NodeRole};
 use swarmpost_service::{Action, CallId};
 use swarmpost_wire::report::{self, Call, CopyHealth, Enrolment, ShardReport};
@@ -15,6 +15,8 @@ use crate::NEVER;
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
 /// After this long without a leader's answer, the node also calls: the directory may have moved, or have retired it.
 const CALL_AFTER: Duration = Duration::from_secs(3);
+/// After this long, and more in a long outage, the next directory node is called too. The first may still answer.
+const CALL_WAIT: Duration = Duration::from_secs(3);
 const RETRY_MIN: Duration = Duration::from_millis(40);
 const REPORT_RETRY_MAX: Duration = Duration::from_secs(3);
 const CALL_RETRY_MAX: Duration = Duration::from_secs(10);
@@ -42,13 +44,14 @@ pub(crate) struct Liaison {
     stirred_until: Moment,
     standing: Standing,
     last_call: CallId,
-    /// `None` while a call is under way.
-    call_due: Option<Moment>,
+    call_due: Moment,
     told_not_admitted: bool,
 }
 
 impl Liaison {
-    pub fn new(contacts: Vec<Contact>, random: &mut Random) -> Self {
+    pub fn new(own_key: PublicKey, mut contacts: Vec<Contact>, random: &mut Random) -> Self {
+        // A new directory node's own file lists it, and it takes no calls until it has enrolled.
+        contacts.retain(|contact| contact.key != own_key);
         Self {
             turn: random.random_range(0..contacts.len().max(1)),
             contacts,
@@ -62,7 +65,7 @@ impl Liaison {
             stirred_until: Moment::default(),
             standing: Standing::default(),
             last_call: CallId(0),
-            call_due: Some(Moment::default()),
+            call_due: Moment::default(),
             told_not_admitted: false,
         }
     }
@@ -171,7 +174,7 @@ impl Liaison {
         answer: io::Result<Bytes>,
         random: &mut Random,
     ) -> Option<Enrolment> {
-        self.call_due = Some(now + self.retry(now, CALL_RETRY_MAX, random));
+        self.call_due = now + self.retry(now, CALL_RETRY_MAX, random);
         let answer = answer.and_then(|answer| report::decode_call(&answer).map_err(io::Error::other));
         let answer =
             answer.inspect_err(|error| tracing::debug!(%error, "a directory node did not answer")).ok()?;
@@ -188,9 +191,10 @@ impl Liaison {
             true => self.adrift_since.map(|since| since + CALL_AFTER),
             false => Some(*self.adrift_since.get_or_insert(now)),
         };
-        let mut call_due = wanted_from.zip(self.call_due).map_or(NEVER, |(wanted, due)| wanted.max(due));
+        let mut call_due = wanted_from.map_or(NEVER, |wanted| wanted.max(self.call_due));
         if now >= call_due {
-            (call_due, self.call_due) = (NEVER, None);
+            call_due = now + CALL_WAIT + (self.silence(now) / 5).min(CALL_RETRY_MAX);
+            self.call_due = call_due;
             self.last_call.0 += 1;
             let contact = self.contacts[(self.turn + self.last_call.0 as usize) % self.contacts.len()];
             out.push(Action::Call(self.last_call, contact, report::encode_call(&Call::Enrol(version))));

@@ -66,7 +66,7 @@ impl<R: Role> Agent<R> {
         Ok(Self {
             key,
             keyring: Keyring::open(disks.keys.clone(), &mut random)?,
-            liaison: Liaison::new(genesis.directory(), &mut random),
+            liaison: Liaison::new(key, genesis.directory(), &mut random),
             disks,
             random,
             last_job: JobId(0),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use swarmpost_agent::Agent;
-use swarmpost_base::{Moment, NodeId, Now, Random, ShardId, SigningKey, WallTime, codec};
+use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, ShardId, SigningKey, WallTime, codec};
 use swarmpost_disk::MemoryDisk;
 use swarmpost_map::testing::{TestNetwork, node_key, node_record};
 use swarmpost_map::{Genesis, NodeCard, NodeRole};
@@ -57,7 +57,7 @@ struct Rig {
     now: Moment,
 }
 
-fn open(test: &TestNetwork, me: NodeId, keys: &MemoryDisk, data: &MemoryDisk) -> Agent<Recorder> {
+fn open(test: &TestNetwork, key: PublicKey, keys: &MemoryDisk, data: &MemoryDisk) -> Agent<Recorder> {
     let card = |(&key, number)| {
         let mut contact = node_record(NodeId(number), NodeRole::Directory).contact;
         contact.key = key;
@@ -66,8 +66,7 @@ fn open(test: &TestNetwork, me: NodeId, keys: &MemoryDisk, data: &MemoryDisk) ->
     let cards = test.invite.signers.keys.iter().zip(DIRECTORY.0..).map(card).collect();
     let genesis = Genesis::new(&SigningKey::from_seed([1; 32]), [0; 32], 1, cards).unwrap();
     let disks = Disks { keys: keys.shared(), data: data.shared(), runtime: MemoryDisk::new().shared() };
-    Agent::open(node_key(me).public(), &genesis, disks, Random::seed_from_u64(1), |_| Ok(Recorder::default()))
-        .unwrap()
+    Agent::open(key, &genesis, disks, Random::seed_from_u64(1), |_| Ok(Recorder::default())).unwrap()
 }
 
 impl Rig {
@@ -81,7 +80,14 @@ impl Rig {
                 .extend((20..23).map(NodeId).map(|node| (node, node_record(node, NodeRole::Directory))));
         });
         let (keys, data) = (MemoryDisk::new(), MemoryDisk::new());
-        let mut rig = Self { agent: open(&test, me, &keys, &data), test, me, keys, data, now: Moment(0) };
+        let mut rig = Self {
+            agent: open(&test, node_key(me).public(), &keys, &data),
+            test,
+            me,
+            keys,
+            data,
+            now: Moment(0),
+        };
         let [Action::Call(call, ..)] = rig.step(None)[..] else { panic!("a new node only calls") };
         let answer = encode_call(&Enrolment::Update(rig.test.network.update_for_node(0)));
         rig.step(Some(Event::Answered(call, Ok(answer))));
@@ -128,7 +134,7 @@ impl Rig {
     fn reboot(&mut self) {
         self.keys.power_cut();
         self.data.power_cut();
-        self.agent = open(&self.test, self.me, &self.keys, &self.data);
+        self.agent = open(&self.test, node_key(self.me).public(), &self.keys, &self.data);
         self.step(None);
     }
 }
@@ -243,6 +249,26 @@ fn a_directory_node_that_has_yet_to_enrol_keeps_no_caller_waiting() {
         request: encode_call(&Call::Enrol(0)),
     };
     assert!(matches!(rig.step(Some(called))[..], [Action::Answer(CallId(7), _)]));
+}
+
+#[test]
+fn a_node_that_has_yet_to_enrol_calls_past_silent_directory_nodes_and_never_calls_itself() {
+    let mut rig = Rig::enrolled(DIRECTORY);
+    rig.keys.wipe();
+    rig.data.wipe();
+    let own_key = rig.test.invite.signers.keys[0];
+    rig.agent = open(&rig.test, own_key, &rig.keys, &rig.data);
+    let mut called = Vec::new();
+    for _ in 0..15 {
+        for action in rig.step(None) {
+            if let Action::Call(_, contact, _) = action {
+                called.push(contact.key);
+            }
+        }
+        rig.now = rig.now + Duration::from_secs(1);
+    }
+    assert!(!called.contains(&own_key));
+    assert!(rig.test.invite.signers.keys[1..].iter().all(|key| called.contains(key)));
 }
 
 #[test]
