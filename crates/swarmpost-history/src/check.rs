@@ -124,8 +124,11 @@ impl MailboxChecker<'_> {
                 );
             }
         }
+        for (position, id, _) in self.layout.placed.iter().flat_map(|placed| placed.positions()) {
+            self.position.entry(id).and_modify(|first| *first = position.min(*first)).or_insert(position);
+        }
         for placed in &self.layout.placed {
-            let reader = names.text(placed.page.client);
+            let (reader, at) = (names.text(placed.page.client), placed.page.end);
             for (position, id, digest) in placed.positions() {
                 let (text, message) = (names.text(id), self.mailbox.messages.get(&id));
                 let as_sent = message.is_some_and(|message| message.digest == digest);
@@ -144,14 +147,15 @@ impl MailboxChecker<'_> {
                 );
 
                 // A resend may outlive the swarm's memory of its ID. The reader must then still deliver it once.
-                let first = *self.position.entry(id).or_insert(position);
-                let once = first == position || self.may_be_stored_anew.contains(&id);
+                let first = self.position[&id];
+                let once = first == position
+                    || (self.may_be_stored_anew.contains(&id)
+                        && message.is_some_and(|message| self.may_have_expired(message, at)));
                 self.require(
                     Promise::Once,
                     once,
                     format_args!("{text} stands at both {first} and {position}"),
                 );
-                self.position.insert(id, first.min(position));
             }
         }
     }

@@ -135,5 +135,9 @@ fn a_second_position_is_excused_only_by_a_resend_after_expiry() {
     lines[0]["retention"] = json!(50);
     assert_breaks(Promise::Once, lines.clone());
     lines.push(send("x", 60.0, "acked"));
-    assert_eq!(report(lines).promises[&Promise::Once].violations, 0);
+    assert_eq!(report(lines.clone()).promises[&Promise::Once].violations, 0);
+
+    // That resend cannot explain a second copy that was read before the first had expired.
+    lines.extend(read("early", 0, &["x", "y", "x"], 20.0).into_iter().take(1));
+    assert_breaks(Promise::Once, lines);
 }
