@@ -87,8 +87,13 @@ class Device:
                 [*self.line, "fetch", *options], stdout=subprocess.PIPE, stderr=errors
             ) as process,
         ):
+
+            def end() -> None:
+                self.crew.stopping.wait(seconds)
+                (process.kill if kill else process.terminate)()
+
             if follow:
-                threading.Timer(seconds, process.kill if kill else process.terminate).start()
+                threading.Thread(target=end).start()
             for line in process.stdout or ():
                 if line.endswith(b"\n"):
                     self.note(line)
@@ -96,7 +101,8 @@ class Device:
         self.record.fetches.append(
             Fetch(self.name, self.mailboxes, began, now(), code, follow, kill)
         )
-        ended_as_asked = now() >= began + seconds if follow else code in (0, 5)
+        told_to_end = now() >= began + seconds or self.crew.stopping.is_set()
+        ended_as_asked = told_to_end if follow else code in (0, 5)
         self.record.expect(ended_as_asked, "exit-code", f"{self.name}: fetch exited with {code}")
         return code
 
@@ -168,7 +174,10 @@ class Crew:
         poster.send(self.letter(draw, GROUP))
 
     def read(self, reader: Device, follow: bool, draw: random.Random) -> None:
-        if follow:
+        if reader is self.readers[-1]:
+            # One follower stays throughout, so it has to get over every fault by itself.
+            reader.fetch(threading.TIMEOUT_MAX, follow=True)
+        elif follow:
             reader.fetch(draw.uniform(5, 30), follow=True, kill=draw.random() < 0.5)
         else:
             reader.fetch()
