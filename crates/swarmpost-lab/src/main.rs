@@ -5,6 +5,7 @@
 
 mod capacity;
 mod checker;
+mod cost;
 mod faults;
 mod files;
 mod first_map;
@@ -48,6 +49,9 @@ enum Command {
     Capacity(capacity::Arguments),
     /// Measure one swarm and a NATS JetStream cluster in turn, on the same cores
     VersusNats(capacity::VersusArguments),
+    /// Measure what deep stores, idle nodes, copies and old maps cost the shipped binary
+    #[command(subcommand)]
+    Cost(cost::Command),
     /// Run the real protocol logic on a simulated network, disk and clock, once for each seed
     Sim {
         /// From A up to, but not including, B
@@ -73,6 +77,7 @@ fn main() -> ExitCode {
         Command::Run(arguments) => block_on(run::main(arguments)),
         Command::Capacity(arguments) => block_on(capacity::main(arguments)),
         Command::VersusNats(arguments) => block_on(capacity::versus_nats(arguments)),
+        Command::Cost(command) => block_on(cost::main(command)),
         Command::Sim { seeds } => Ok(simulate(seeds)),
         Command::Pinned { core, command } => process::become_pinned(&core, &command),
         Command::Check { history, json } => check(&history, json),

@@ -82,8 +82,17 @@ pub fn runnable_seconds() -> f64 {
 
 /// The most memory that a running process has had resident.
 pub fn peak_memory_bytes(pid: Pid) -> u64 {
+    status_bytes(pid, "VmHWM:")
+}
+
+/// The memory that it has resident now, the program's own pages included.
+pub fn memory_bytes(pid: Pid) -> u64 {
+    status_bytes(pid, "VmRSS:")
+}
+
+fn status_bytes(pid: Pid, label: &str) -> u64 {
     let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero())).unwrap_or_default();
     let kilobytes =
-        status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse().ok());
+        status.lines().find_map(|line| line.strip_prefix(label)?.split_whitespace().next()?.parse().ok());
     kilobytes.unwrap_or(0_u64) * 1024
 }

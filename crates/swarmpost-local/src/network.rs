@@ -23,6 +23,8 @@ const LOOK_GAP: Duration = Duration::from_millis(100);
 pub struct Plan {
     /// Relays and storage nodes together, within [`Plan::NODES`]. Three directory nodes come on top.
     pub nodes: usize,
+    /// How many shards, if not the usual number for that size.
+    pub shards: Option<u32>,
     /// The network's settings.
     pub policy: Policy,
     /// Each node's log level.
@@ -35,7 +37,7 @@ impl Plan {
 
     /// A network of `nodes`, with the default settings.
     pub fn new(nodes: usize) -> Self {
-        Self { nodes, policy: Policy::default(), log: "info".to_owned() }
+        Self { nodes, shards: None, policy: Policy::default(), log: "info".to_owned() }
     }
 }
 
@@ -75,7 +77,8 @@ impl LocalNetwork {
             .collect::<anyhow::Result<_>>()?;
 
         let key = SigningKey::generate(&mut system_random());
-        let mut genesis = Genesis::new(&key, rand::random(), Genesis::shards_for(storage), cards)?;
+        let shards = plan.shards.unwrap_or(Genesis::shards_for(storage));
+        let mut genesis = Genesis::new(&key, rand::random(), shards, cards)?;
         genesis.policy = plan.policy.clone();
         files::write_text(&folder.join(INVITE_FILE), &format!("{}\n", genesis.invite(&key)))?;
         Operator::new(key, genesis).save(folder)?;

@@ -20,15 +20,17 @@ pub const MAILBOXES: usize = 10_000;
 const SERVER_CORES: usize = 8;
 const LOAD_CORES_MAX: usize = 16;
 /// Time for connections to open and queues to fill, before anything counts.
-const WARMUP: Duration = Duration::from_secs(3);
+pub const WARMUP: Duration = Duration::from_secs(3);
 /// How long after the window answers are still waited for.
-const LAST_ANSWER_WAIT: Duration = Duration::from_secs(10);
+pub const LAST_ANSWER_WAIT: Duration = Duration::from_secs(10);
+/// More lost requests than this fail a benchmark.
+const LOST_ONE_IN: u64 = 1000;
 
 #[derive(clap::Args)]
 pub struct Bench {
     /// How long to measure
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=3600), default_value_t = 8)]
-    seconds: u32,
+    pub seconds: u32,
     /// Where the servers keep their data while they run. It must be on a real disk
     #[arg(long, value_name = "DIR", default_value = ".")]
     dir: PathBuf,
@@ -58,6 +60,9 @@ pub struct Counts {
     pub first_failure: Option<String>,
 }
 
+/// The load's threads.
+pub struct Running(Vec<thread::JoinHandle<Result<Vec<Counts>>>>);
+
 pub struct Figures {
     pub per_second: f64,
     seconds: f64,
@@ -84,7 +89,26 @@ impl Bench {
             .with_context(|| format!("cannot write in {}", folder.display()))
     }
 
-    /// Runs `connections` copies of `load`, spread over the load's cores, and reads the servers' CPU around the window.
+    /// Starts `connections` copies of `load`, spread over the load's cores.
+    pub fn spawn<Load: Future<Output = Result<Counts>>>(
+        &self,
+        connections: usize,
+        load: impl Fn(usize) -> Load + Clone + Send + 'static,
+    ) -> Result<Running> {
+        let (_, cores) = self.cores()?;
+        let spawn = |first: usize| {
+            let (cores, load) = (cores.clone(), load.clone());
+            thread::spawn(move || {
+                process::pin_thread(&cores)?;
+                let loads = (first..connections).step_by(cores.len()).map(load);
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                runtime.block_on(futures_util::future::try_join_all(loads))
+            })
+        };
+        Ok(Running((0..cores.len()).map(spawn).collect()))
+    }
+
+    /// Runs `connections` copies of `load`, and reads the servers' CPU around the window.
     pub async fn measure<Load: Future<Output = Result<Counts>>>(
         &self,
         servers: &[(String, Vec<Pid>)],
@@ -92,19 +116,8 @@ impl Bench {
         load: impl Fn(usize, Window) -> Load + Clone + Send + 'static,
     ) -> Result<Figures> {
         let from = Instant::now() + WARMUP;
-        let (window, (_, cores)) =
-            (Window { from, to: from + Duration::from_secs(self.seconds.into()) }, self.cores()?);
-        let spawn = |first: usize| {
-            let (cores, load) = (cores.clone(), load.clone());
-            thread::spawn(move || {
-                process::pin_thread(&cores)?;
-                let loads =
-                    (first..connections).step_by(cores.len()).map(|connection| load(connection, window));
-                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-                runtime.block_on(futures_util::future::try_join_all(loads))
-            })
-        };
-        let threads: Vec<_> = (0..cores.len()).map(spawn).collect();
+        let window = Window { from, to: from + Duration::from_secs(self.seconds.into()) };
+        let running = self.spawn(connections, move |connection| load(connection, window))?;
 
         let read_cpu = || {
             let groups = servers.iter().map(|(_, pids)| pids.iter().copied().map(process::cpu_seconds).sum());
@@ -115,11 +128,7 @@ impl Bench {
         sleep_until(window.to.into()).await;
         let after = read_cpu();
 
-        let mut counts = Counts::default();
-        for thread in threads {
-            let joined = spawn_blocking(|| thread.join().expect("the load does not panic"));
-            joined.await??.into_iter().for_each(|more| counts.add(more));
-        }
+        let counts = running.counts().await?;
         let seconds = f64::from(self.seconds);
         Ok(Figures {
             per_second: counts.waits.len() as f64 / seconds,
@@ -160,7 +169,24 @@ impl Window {
     }
 }
 
+impl Running {
+    /// Waits for the load to end.
+    pub async fn counts(self) -> Result<Counts> {
+        let mut counts = Counts::default();
+        for thread in self.0 {
+            let joined = spawn_blocking(|| thread.join().expect("the load does not panic"));
+            joined.await??.into_iter().for_each(|more| counts.add(more));
+        }
+        Ok(counts)
+    }
+}
+
 impl Counts {
+    /// Whether requests succeeded, none got a wrong answer, and hardly any was dropped.
+    pub fn is_clean(&self) -> bool {
+        self.failed == 0 && self.lost * LOST_ONE_IN <= self.offered && !self.waits.is_empty()
+    }
+
     pub fn fail(&mut self, why: impl FnOnce() -> String) {
         self.failed += 1;
         self.first_failure.get_or_insert_with(why);

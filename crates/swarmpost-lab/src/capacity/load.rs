@@ -4,14 +4,16 @@ use std::{
     collections::HashMap,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
 use rand::{RngExt, distr::weighted::WeightedIndex, seq::IndexedRandom};
 use swarmpost_base::{MailboxId, MessageId, NodeId, Random, SigningKey, system_random};
+use swarmpost_envelope::{Destination, Identity, Message, Stamp};
 use swarmpost_map::{Map, Pass};
 use swarmpost_net::{Dialer, GuardEvent, GuardLink};
 use swarmpost_onion::{Hop, Path, ReadError, ReplyReader};
@@ -19,21 +21,39 @@ use swarmpost_wire::{
     link::{Breakage, Down, Hello, LinkId, StreamId},
     mail::{Cursor, Fetch, Item, Lane, NotSaved, Op, Refusal, Reply, Request},
 };
-use tokio::{sync::mpsc, time::sleep_until};
+use tokio::{
+    sync::mpsc,
+    time::{sleep_until, timeout},
+};
 
 use super::bench::{Counts, MAILBOXES, Window, recipients};
 
 /// A link carries this many streams at once.
 pub const STREAMS_MAX: usize = 128;
+/// A guard takes 1,000 onions a second from one link, so the load needs many.
+pub const LINKS_MAX: usize = 128;
+const OPEN_LOOP_RATE_PER_LINK: f64 = 100.0;
+const AUDIT_LINKS: usize = 32;
+const AUDIT_LIMIT: Duration = Duration::from_secs(60);
 
 /// What all links share.
 pub struct Target {
     map: Arc<Map>,
     pass: Pass,
-    /// One message's items, which each send repeats under a new ID. With none, the load is empty polls.
-    items: Vec<Item>,
-    mailboxes: Vec<Mailbox>,
+    work: Work,
+    mailboxes: Arc<[Mailbox]>,
     recipients: WeightedIndex<f64>,
+    stopped: AtomicBool,
+}
+
+/// What is asked for.
+#[derive(Clone)]
+pub enum Work {
+    /// One message's items, which each send repeats under a new ID.
+    Sends(Vec<Item>),
+    EmptyPolls,
+    /// One message at a time, drawn evenly from all that these sends have stored.
+    Reads(Vec<Item>),
 }
 
 struct Mailbox {
@@ -68,12 +88,66 @@ struct Link {
     middles: Vec<Hop>,
     random: Random,
     streams_total: u64,
-    /// Each with its mailbox and when it was due.
-    open: HashMap<StreamId, (ReplyReader, usize, Instant)>,
+    open: HashMap<StreamId, (ReplyReader, Asked)>,
+}
+
+#[derive(Clone, Copy)]
+struct Asked {
+    mailbox: usize,
+    /// The cursor of a fetch.
+    after: u64,
+    due: Instant,
+}
+
+impl Work {
+    /// What a real client would send for a message of `bytes`.
+    pub fn sends_of(bytes: usize) -> Result<Self> {
+        let sender = Identity::generate(&mut system_random());
+        let message = Message { data: vec![0; bytes].into(), ..Message::default() };
+        let to = Destination::Person(sender.address());
+        Ok(Self::Sends(
+            swarmpost_envelope::seal(&sender, &to, MessageId([0; 16]), Stamp::default(), &message)?.1,
+        ))
+    }
+
+    pub fn items(&self) -> &[Item] {
+        match self {
+            Self::Sends(items) | Self::Reads(items) => items,
+            Self::EmptyPolls => &[],
+        }
+    }
+
+    fn is_done_by(&self, reply: &Reply, after: u64) -> bool {
+        match (self, reply) {
+            (Self::Sends(items), Reply::Sent { saved, rest: None }) => usize::from(*saved) == items.len(),
+            (Self::EmptyPolls, Reply::Page(page)) => page.end && page.next() == 0,
+            (Self::Reads(items), Reply::Page(page)) => {
+                (page.after, page.expired) == (after, 0)
+                    && page.items.iter().map(|item| &item.body).eq(items.last().map(|head| &head.body))
+            }
+            _ => false,
+        }
+    }
+}
+
+impl Pace {
+    /// How many links a whole load at this pace takes, and the pace of each.
+    pub fn over_links(self) -> (usize, Self) {
+        match self {
+            Self::InFlight(most) => {
+                let links = most.min(LINKS_MAX);
+                (links, Self::InFlight(most.div_ceil(links)))
+            }
+            Self::PerSecond(rate) => {
+                let links = (rate / OPEN_LOOP_RATE_PER_LINK).ceil();
+                (links as usize, Self::PerSecond(rate / links))
+            }
+        }
+    }
 }
 
 impl Target {
-    pub fn new(map: Arc<Map>, pass: Pass, items: Vec<Item>) -> Arc<Self> {
+    pub fn new(map: Arc<Map>, pass: Pass, work: Work) -> Arc<Self> {
         let mut random = system_random();
         let mailbox = |_| {
             let key = SigningKey::generate(&mut random);
@@ -82,19 +156,40 @@ impl Target {
         Arc::new(Self {
             map,
             pass,
-            items,
+            work,
             mailboxes: (0..MAILBOXES).map(mailbox).collect(),
             recipients: recipients(),
+            stopped: false.into(),
         })
+    }
+
+    /// Another load on the same mailboxes.
+    pub fn again(&self, map: Arc<Map>, work: Work) -> Arc<Self> {
+        let mailboxes = self.mailboxes.clone();
+        let held =
+            WeightedIndex::new(mailboxes.iter().map(|mailbox| mailbox.acknowledged.load(Relaxed) as f64));
+        let recipients = held.ok().filter(|_| matches!(work, Work::Reads(_))).unwrap_or_else(recipients);
+        Arc::new(Self { map, pass: self.pass, work, mailboxes, recipients, stopped: false.into() })
+    }
+
+    /// Sends that were acknowledged, in every load on these mailboxes.
+    pub fn acknowledged(&self) -> u64 {
+        self.mailboxes.iter().map(|mailbox| mailbox.acknowledged.load(Relaxed)).sum()
+    }
+
+    /// Ends the load before its window does.
+    pub fn stop(&self) {
+        self.stopped.store(true, Relaxed);
     }
 
     /// Keeps link `number` busy until the window closes, and checks every answer.
     pub async fn load(self: Arc<Self>, number: usize, pace: Pace, window: Window) -> Result<Counts> {
         let (mut link, mut counts) = (Link::dial(self.clone(), number)?, Counts::default());
         let mut due = Instant::now() + Duration::from_secs_f64(link.random.random());
-        while !(window.is_over() && link.open.is_empty()) {
-            let may_ask =
-                !window.is_over() && !matches!(pace, Pace::InFlight(most) if link.open.len() >= most);
+        let is_over = || window.is_over() || self.stopped.load(Relaxed);
+        let stores = u64::from(matches!(self.work, Work::Sends(_)));
+        while !(is_over() && link.open.is_empty()) {
+            let may_ask = !is_over() && !matches!(pace, Pace::InFlight(most) if link.open.len() >= most);
             if may_ask && due <= Instant::now() {
                 let (asked, has_room) = (due, link.open.len() < STREAMS_MAX);
                 *if has_room { &mut counts.offered } else { &mut counts.unsent } +=
@@ -112,23 +207,23 @@ impl Target {
                     continue;
                 }
             }
-            let (mailbox, asked, answer) = tokio::select! {
+            let (asked, answer) = tokio::select! {
                 biased;
                 answered = link.answer() => answered?,
                 () = sleep_until(due.into()), if may_ask => continue,
                 () = sleep_until(window.deadline()) => break,
             };
-            let mailbox = &self.mailboxes[mailbox];
+            let mailbox = &self.mailboxes[asked.mailbox];
             match answer {
-                Answer::Reply(reply) if self.is_success(&reply) => {
-                    mailbox.acknowledged.fetch_add(u64::from(!self.items.is_empty()), Relaxed);
-                    counts.waits.extend(window.is_open().then(|| asked.elapsed().as_secs_f64()));
+                Answer::Reply(reply) if self.work.is_done_by(&reply, asked.after) => {
+                    mailbox.acknowledged.fetch_add(stores, Relaxed);
+                    counts.waits.extend(window.is_open().then(|| asked.due.elapsed().as_secs_f64()));
                 }
                 Answer::Reply(reply) => counts.fail(|| format!("{reply:?}")),
                 Answer::Lost => counts.lost += 1,
                 Answer::Failed(why) => counts.fail(|| why),
                 Answer::Busy(wait_ms) => {
-                    mailbox.maybe_stored.fetch_sub(u64::from(!self.items.is_empty()), Relaxed);
+                    mailbox.maybe_stored.fetch_sub(stores, Relaxed);
                     counts.pushed_back += u64::from(window.is_open());
                     if let Pace::InFlight(_) = pace {
                         due = Instant::now() + Duration::from_millis(wait_ms.into());
@@ -140,13 +235,19 @@ impl Target {
         Ok(counts)
     }
 
-    /// Checks that each mailbox holds as many messages as were acknowledged for it. Link `number` takes every `links`th.
-    pub async fn audit(self: Arc<Self>, number: usize, links: usize) -> Result<()> {
+    /// Checks that each mailbox holds as many messages as were acknowledged for it.
+    pub async fn audit(self: &Arc<Self>) -> Result<()> {
+        let audit = try_join_all((0..AUDIT_LINKS).map(|link| self.audit_share(link)));
+        timeout(AUDIT_LIMIT, audit).await.context("the mailboxes could not be read back in time")??;
+        Ok(())
+    }
+
+    async fn audit_share(self: &Arc<Self>, number: usize) -> Result<()> {
         let mut link = Link::dial(self.clone(), number)?;
-        for (index, mailbox) in self.mailboxes.iter().enumerate().skip(number).step_by(links) {
+        for (index, mailbox) in self.mailboxes.iter().enumerate().skip(number).step_by(AUDIT_LINKS) {
             let held = loop {
-                link.ask(index, mailbox.fetch(Some(1)), Instant::now())?;
-                match link.answer().await?.2 {
+                link.ask(index, mailbox.fetch(0, Some(1)), Instant::now())?;
+                match link.answer().await?.1 {
                     Answer::Reply(Reply::Page(page)) => break page.next() + page.remaining,
                     Answer::Busy(wait_ms) => tokio::time::sleep(Duration::from_millis(wait_ms.into())).await,
                     Answer::Lost => {}
@@ -162,21 +263,13 @@ impl Target {
         }
         Ok(())
     }
-
-    fn is_success(&self, reply: &Reply) -> bool {
-        match reply {
-            Reply::Sent { saved, rest: None } => usize::from(*saved) == self.items.len(),
-            Reply::Page(page) => self.items.is_empty() && page.end && page.next() == 0,
-            _ => false,
-        }
-    }
 }
 
 impl Mailbox {
-    fn fetch(&self, limit: Option<u32>) -> Op {
+    fn fetch(&self, after: u64, limit: Option<u32>) -> Op {
         Op::Fetch(Fetch {
             lane: Lane::Main,
-            cursor: Cursor::new(&self.id, Lane::Main, 0),
+            cursor: Cursor::new(&self.id, Lane::Main, after),
             limit,
             follow: false,
         })
@@ -213,33 +306,39 @@ impl Link {
 
     fn ask_next(&mut self, due: Instant) -> Result<()> {
         let target = &self.target;
-        if target.items.is_empty() {
-            let mailbox = self.random.random_range(0..MAILBOXES);
-            return self.ask(mailbox, target.mailboxes[mailbox].fetch(None), due);
-        }
-        let (mailbox, id) = (self.random.sample(&target.recipients), MessageId(self.random.random()));
-        target.mailboxes[mailbox].maybe_stored.fetch_add(1, Relaxed);
-        self.ask(
-            mailbox,
-            Op::Send(target.items.iter().map(|item| Item { id, ..item.clone() }).collect()),
-            due,
-        )
+        let index = match target.work {
+            Work::EmptyPolls => self.random.random_range(0..MAILBOXES),
+            _ => self.random.sample(&target.recipients),
+        };
+        let mailbox = &target.mailboxes[index];
+        let op = match &target.work {
+            Work::Sends(items) => {
+                let id = MessageId(self.random.random());
+                mailbox.maybe_stored.fetch_add(1, Relaxed);
+                Op::Send(items.iter().map(|item| Item { id, ..item.clone() }).collect())
+            }
+            Work::EmptyPolls => mailbox.fetch(0, None),
+            Work::Reads(_) => {
+                mailbox.fetch(self.random.random_range(0..mailbox.acknowledged.load(Relaxed).max(1)), Some(1))
+            }
+        };
+        self.ask(index, op, due)
     }
 
     fn ask(&mut self, index: usize, op: Op, due: Instant) -> Result<()> {
         let (map, mailbox) = (&self.target.map, &self.target.mailboxes[index]);
         let shard = map.shard_of(&mailbox.id);
         // As a client does: sends aim at the leader, and reads at any member. Reading back wants the leader's count.
-        let member: Option<NodeId> = if self.target.items.is_empty() {
-            map.members(shard).choose(&mut self.random).copied()
-        } else {
-            Some(map.placement(shard).leader)
+        let member: Option<NodeId> = match self.target.work {
+            Work::Sends(_) => Some(map.placement(shard).leader),
+            _ => map.members(shard).choose(&mut self.random).copied(),
         };
         let member = member
             .and_then(|member| Hop::from_map(map, member))
             .context("the map has no key for a member")?;
         let path =
             Path { middle: *self.middles.choose(&mut self.random).context("the map has no middle")?, member };
+        let after = if let Op::Fetch(fetch) = &op { fetch.cursor.number } else { 0 };
         let owner = op.is_owner_only().then_some(&mailbox.key);
         let (onion, reader) = swarmpost_onion::seal(
             &Request { mailbox: mailbox.id, op },
@@ -250,19 +349,19 @@ impl Link {
         )?;
         self.streams_total += 1;
         self.link.open(StreamId(self.streams_total), onion);
-        self.open.insert(StreamId(self.streams_total), (reader, index, due));
+        self.open.insert(StreamId(self.streams_total), (reader, Asked { mailbox: index, after, due }));
         Ok(())
     }
 
-    /// The next request to get its first answer: its mailbox, when it was due, and the answer.
-    async fn answer(&mut self) -> Result<(usize, Instant, Answer)> {
+    /// The next request to get its first answer.
+    async fn answer(&mut self) -> Result<(Asked, Answer)> {
         loop {
             let (stream, down) = match self.events.recv().await.context("a link has ended")?.1 {
                 GuardEvent::Down(stream, down) => (stream, down),
                 GuardEvent::Closed(error) => return Err(error).context("a guard closed its link"),
                 _ => continue,
             };
-            let Some(&mut (ref mut reader, mailbox, due)) = self.open.get_mut(&stream) else { continue };
+            let Some(&mut (ref mut reader, asked)) = self.open.get_mut(&stream) else { continue };
             let answer = match down {
                 Down::Spare => continue,
                 Down::Broken(Breakage::Busy { retry_after_ms }) => Answer::Busy(retry_after_ms),
@@ -285,7 +384,7 @@ impl Link {
                 }
             };
             self.open.remove(&stream);
-            return Ok((mailbox, due, answer));
+            return Ok((asked, answer));
         }
     }
 }

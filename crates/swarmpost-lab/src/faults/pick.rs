@@ -112,6 +112,11 @@ impl Ledger {
         let (mut first, mut swarm) = (Vec::new(), None);
         let mut ranked: Vec<Vec<usize>> = match target {
             Target::AnyNode => service.map(alone).collect(),
+            Target::NextNode => {
+                let present = (0..fleet.nodes.len()).filter(|&node| self.entries[node].present);
+                let held_until = |&node: &usize| self.entries[node].held_until;
+                Vec::from_iter(present.min_by(|a, b| held_until(a).total_cmp(&held_until(b))).map(alone))
+            }
             Target::AnyHost => {
                 let mut hosts = BTreeMap::<usize, Vec<usize>>::new();
                 service.for_each(|node| hosts.entry(fleet.nodes[node].host).or_default().push(node));

@@ -58,6 +58,7 @@ impl fmt::Display for FaultAction {
 #[serde(rename_all = "kebab-case")]
 pub enum Target {
     AnyNode,
+    NextNode,
     AnyHost,
     AnySwarm,
     HottestSwarm,

@@ -1,0 +1,104 @@
+//! A real client's first request on a slow link, with an old map and with the newest.
+
+use std::{
+    net::Ipv4Addr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
+use swarmpost_base::system_random;
+use swarmpost_client::{Client, Draft, Identity, Message, Options, State};
+use swarmpost_history::Spread;
+use swarmpost_local::Plan;
+use swarmpost_map::{Invite, NodeRole, WorkerMap};
+use swarmpost_net::Dialer;
+use tokio::time::{sleep, timeout};
+
+use super::{
+    gauges::load_average,
+    trial::{LOOK_GAP, Setup, join},
+};
+use crate::{first_map::first_map, link::Link, scenario::LinkSpec};
+
+const WORKERS: usize = 15;
+const WORKER_LIMIT: Duration = Duration::from_secs(120);
+/// Time for the last relays' keys to be signed, and their links to open.
+const SETTLE: Duration = Duration::from_secs(15);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// How many relays join while the worker is away. The default changes as much of the map as three days on 2,000 nodes
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=500), default_value_t = 250)]
+    relays: u16,
+    #[command(flatten)]
+    setup: Setup,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum First {
+    Fetch,
+    Send,
+}
+
+pub async fn main(Arguments { relays, setup }: Arguments) -> Result<()> {
+    let mut rig = setup.rig(&Plan::new(*Plan::NODES.start())).await?;
+    let invite = rig.network.invite();
+    let old = first_map(&invite).await?;
+    join(&mut rig, NodeRole::Relay, relays.into()).await?;
+    rig.network.wait_until(|status| status.ready).await?;
+    sleep(SETTLE).await;
+    let newest = first_map(&invite).await?;
+    println!("the map has grown by {} bytes", newest.to_bytes().len() - old.to_bytes().len());
+
+    for profile in ["mobile", "geo", "edge"] {
+        // Without loss, a few runs show a small difference.
+        let spec = LinkSpec { loss: 0.0, ..LinkSpec::profile(profile).context("there is no such link")? };
+        for first in [First::Fetch, First::Send] {
+            let mut waits = Vec::new();
+            for map in [&newest, &old] {
+                let workers = (0..WORKERS).map(|_| come_online(&invite, map, newest.version(), spec, first));
+                let times =
+                    timeout(WORKER_LIMIT, try_join_all(workers)).await.context("a worker is stuck")??;
+                waits.extend(Spread::of(times));
+            }
+            println!(
+                "{profile} {first:?}: newest_seconds={:.3} old_seconds={:.3} added_seconds={:.3} load_average={}",
+                waits[0].p50,
+                waits[1].p50,
+                waits[1].p50 - waits[0].p50,
+                load_average()
+            );
+        }
+    }
+    Ok(())
+}
+
+/// The seconds from opening a client until its first request is done. It must get the newest map too, sooner or later.
+async fn come_online(
+    invite: &Invite,
+    map: &WorkerMap,
+    newest: u64,
+    spec: LinkSpec,
+    first: First,
+) -> Result<f64> {
+    let link = Link::new(Ipv4Addr::LOCALHOST.into(), spec, true, system_random());
+    link.set_plugged(true);
+    let options =
+        Options { dialer: Dialer::new(Arc::new(link)), map: Some(map.clone()), ..Options::default() };
+    let client = Client::in_memory(Identity::generate(&mut system_random()), invite, options)?;
+    let began = Instant::now();
+    match first {
+        First::Fetch => client.fetch().await?,
+        First::Send => {
+            let row = client.send(&Draft::to(client.address(), Message::text("x".repeat(200))))?;
+            ensure!(client.wait_saved(row, WORKER_LIMIT).await? == State::Saved, "a send was not saved");
+        }
+    }
+    let seconds = began.elapsed().as_secs_f64();
+    while client.map().version() < newest {
+        sleep(LOOK_GAP).await;
+    }
+    Ok(seconds)
+}
