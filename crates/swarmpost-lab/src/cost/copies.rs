@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use swarmpost_base::NodeId;
+use swarmpost_base::{NodeId, limits::SWARM_MEMBERS_MIN};
 use swarmpost_directory::admin::{Request, Status};
 use swarmpost_local::Plan;
 use swarmpost_map::NodeRole;
@@ -44,19 +44,20 @@ pub async fn main(Arguments { messages, bytes, setup }: Arguments) -> Result<()>
     trial.fill(messages).await?;
     restart(&mut trial, false).await?;
     restart(&mut trial, true).await?;
-    // One joins a swarm, and six form one. Then one leaves a swarm that can spare it, and five more dissolve one.
+    // One joins a swarm, and six form one. Then one leaves a swarm that cannot spare it, and a whole swarm leaves.
     for count in [1, 6] {
         let (before, meter) = start_count(&mut trial).await?;
         let new = join(&mut trial.rig, NodeRole::Storage, count).await?;
         let is_done = |status: &Status| new.iter().all(|&node| votes(status, node));
         end_count(&mut trial, &format!("{count} joined"), &before, meter, is_done).await?;
     }
-    let founders = trial.members();
-    for leaving in [&founders[..1], &founders[1..6]] {
+    for count in [1, SWARM_MEMBERS_MIN] {
         let (before, meter) = start_count(&mut trial).await?;
+        let smallest = before.swarms.iter().min_by_key(|swarm| swarm.members.len());
+        let leaving = &smallest.context("there is no swarm")?.members[..count];
         trial.rig.network.operator.ask(&Request::Retire(leaving.to_vec())).await?;
         let is_done = |status: &Status| leaving.iter().all(|&node| status.node(node).is_none());
-        end_count(&mut trial, &format!("{} retired", leaving.len()), &before, meter, is_done).await?;
+        end_count(&mut trial, &format!("{count} retired"), &before, meter, is_done).await?;
     }
     trial.probe("fetch afterwards", trial.reads(), RATE_WHILE_AWAY).await?;
     trial.audit().await

@@ -24,8 +24,8 @@ use crate::{first_map::first_map, link::Link, scenario::LinkSpec};
 
 const WORKERS: usize = 15;
 const WORKER_LIMIT: Duration = Duration::from_secs(120);
-/// Time for the last relays' keys to be signed, and their links to open.
-const SETTLE: Duration = Duration::from_secs(15);
+/// Time for the last map to reach the relays.
+const SETTLE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -45,29 +45,30 @@ enum First {
 pub async fn main(Arguments { relays, setup }: Arguments) -> Result<()> {
     let mut rig = setup.rig(&Plan::new(*Plan::NODES.start())).await?;
     let invite = rig.network.invite();
-    let old = first_map(&invite).await?;
-    join(&mut rig, NodeRole::Relay, relays.into()).await?;
+    let map = first_map(&invite).await?;
+    time_all("newest", &invite, &map, map.version()).await?;
+
+    let new = join(&mut rig, NodeRole::Relay, relays.into()).await?;
     rig.network.wait_until(|status| status.ready).await?;
+    // Only their entries are wanted. Their links to each other would load the machine, and the old map names none of them.
+    new.iter().try_for_each(|&node| rig.network.node(node).pause())?;
+    new.iter().try_for_each(|&node| rig.network.node(node).kill())?;
     sleep(SETTLE).await;
     let newest = first_map(&invite).await?;
-    println!("the map has grown by {} bytes", newest.to_bytes().len() - old.to_bytes().len());
+    println!("the map has grown by {} bytes", newest.to_bytes().len() - map.to_bytes().len());
+    time_all("old", &invite, &map, newest.version()).await
+}
 
+async fn time_all(label: &str, invite: &Invite, map: &WorkerMap, newest: u64) -> Result<()> {
     for profile in ["mobile", "geo", "edge"] {
         // Without loss, a few runs show a small difference.
         let spec = LinkSpec { loss: 0.0, ..LinkSpec::profile(profile).context("there is no such link")? };
         for first in [First::Fetch, First::Send] {
-            let mut waits = Vec::new();
-            for map in [&newest, &old] {
-                let workers = (0..WORKERS).map(|_| come_online(&invite, map, newest.version(), spec, first));
-                let times =
-                    timeout(WORKER_LIMIT, try_join_all(workers)).await.context("a worker is stuck")??;
-                waits.extend(Spread::of(times));
-            }
+            let workers = (0..WORKERS).map(|_| come_online(invite, map, newest, spec, first));
+            let times = timeout(WORKER_LIMIT, try_join_all(workers)).await.context("a worker is stuck")??;
+            let Spread { p50, max, .. } = Spread::of(times).context("no worker ran")?;
             println!(
-                "{profile} {first:?}: newest_seconds={:.3} old_seconds={:.3} added_seconds={:.3} load_average={}",
-                waits[0].p50,
-                waits[1].p50,
-                waits[1].p50 - waits[0].p50,
+                "{label} map, {profile}, {first:?}: p50_seconds={p50:.3} max_seconds={max:.3} load_average={}",
                 load_average()
             );
         }
