@@ -51,3 +51,7 @@ its own nodes' outages, and the checker works the windows out at the end from th
 - A scenario with a retention of 12 s and resends gave 244 violations. Those that were examined were the checker's: an ID that is resent after
   it has expired stands at two positions, and an attachment can expire while it downloads. One was also a
   real gap: a reader that had lost an attachment that way ignored its resend. The scenario is kept as `blackout.toml`.
+- `hot-group` first showed a p99 catch-up of 52 s with the driver only 0.14 s late, on 32 cores that other work had loaded to 85. The
+  guess was that the eight relays were the limit. A shortened storm on a quieter machine was over in about 11 s, and showed a relay using
+  7 s of CPU and a worker process 11 s, about 40% of it checking signatures for its 830 clients. So lateness alone misses a saturated
+  driver, and the report now notes when a worker process had no idle time.

@@ -281,3 +281,78 @@ fn busiest_shard(plan: &Plan, network: &Network, hottest: bool, random: &mut Ran
     let chosen = if hottest { heat.iter().max_by(|a, b| a.0.total_cmp(&b.0)) } else { heat.choose(random) };
     Ok(chosen.expect("there is a swarm").2)
 }
+
+#[cfg(test)]
+mod tests {
+    use swarmpost_map::testing::TestNetwork;
+
+    use super::*;
+    use crate::scenario::Scenario;
+
+    /// The picks for `faults`, a second apart, on four relays and two swarms of six.
+    fn picks(faults: &[&str], repaired: bool) -> Vec<Pick> {
+        let mut text = "name = 'a'\nduration = '60s'\nfleet = { nodes = 16, directory_nodes = 3 }\n\
+                        workers = [{ name = 'a', count = 9, sends_per_second = 1 }]\n"
+            .to_owned();
+        text.extend(
+            faults
+                .iter()
+                .enumerate()
+                .map(|(at, fault)| format!("[[faults]]\nat = '{at}s'\n{}\n", fault.replace(", ", "\n"))),
+        );
+        let plan = Plan::new(Scenario::parse(&text).unwrap());
+        let mut network = Network::clone(&TestNetwork::new(4, 2, 6, 8).network);
+        for role in [NodeRole::Relay, NodeRole::Storage] {
+            let records = network.roster.nodes.values_mut().filter(|record| record.role == role);
+            records
+                .zip(plan.fleet.with_role(role))
+                .for_each(|(record, node)| record.contact.key = plan.fleet.nodes[node].key.public());
+        }
+        let (mut ledger, mut picks) = (Ledger::new(&plan), Vec::<Pick>::new());
+        for (number, strike) in plan.strikes.iter().enumerate() {
+            let previous_swarm = picks.last().and_then(|pick| pick.swarm.as_deref());
+            let view = View {
+                network: &network,
+                guards: &[],
+                leader_of: &|_| None,
+                is_repaired: &|_, _| repaired,
+                previous_swarm,
+            };
+            picks.push(ledger.pick(&plan, number, strike.at, &view).unwrap());
+        }
+        picks
+    }
+
+    fn sizes(picks: &[Pick]) -> Vec<(usize, usize)> {
+        picks.iter().map(|pick| (pick.nodes.len(), pick.skips.len())).collect()
+    }
+
+    #[test]
+    fn same_swarm_takes_the_members_that_the_last_fault_left() {
+        let first = "action = 'pause', target = 'hottest-leader', count = -4, for = '9s'";
+        let picks =
+            picks(&[first, "action = 'kill', target = 'same-swarm', count = 'all', for = '1s'"], false);
+        assert_eq!(sizes(&picks), [(2, 0), (4, 0)]);
+        let taken: BTreeSet<_> = picks.iter().flat_map(|pick| &pick.nodes).collect();
+        assert_eq!(taken, picks[0].swarm.iter().flatten().collect());
+    }
+
+    #[test]
+    fn a_third_disk_is_destroyed_only_once_the_first_two_are_repaired() {
+        let faults = [
+            "action = 'wipe', target = 'hottest-swarm', count = 3",
+            "action = 'kill', target = 'hottest-swarm', count = 'all'",
+        ];
+        assert_eq!(sizes(&picks(&faults[..1], false)), [(2, 1)]);
+        let [wiped, killed] = <[Pick; 2]>::try_from(picks(&faults, false)).unwrap();
+        assert!(killed.nodes.iter().all(|node| wiped.nodes.contains(node)));
+        assert_eq!(sizes(&picks(&faults, true)), [(2, 1), (2, 4)]);
+    }
+
+    #[test]
+    fn the_smallest_network_is_never_made_smaller() {
+        let faults =
+            ["action = 'leave', target = 'any-node', count = 'all'", "action = 'kill', target = 'directory'"];
+        assert_eq!(sizes(&picks(&faults, false)), [(7, 9), (0, 1)]);
+    }
+}
