@@ -16,6 +16,10 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::output::Output;
 
+/// Nodes allocate and free large buffers all the time, and the system allocator pays for each in page faults.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 /// Offline-first private messaging.
 #[derive(Parser)]
 #[command(name = "swarmpost", version, after_long_help = exit::HELP)]
