@@ -16,8 +16,10 @@ use tokio::sync::{mpsc, oneshot};
 use crate::tls::{self, Identity, Purpose};
 use crate::{ByteStream, frame, lock, violation, within};
 
-/// The largest request.
+/// The operator's largest request.
 pub const REQUEST_BYTES_MAX: usize = 1 << 20;
+/// Anyone else's. Whoever can reach the port may call, thousands of times at once.
+const OTHERS_REQUEST_BYTES_MAX: usize = 1024;
 /// The largest answer.
 pub const ANSWER_BYTES_MAX: usize = 16 << 20;
 /// What framing adds to either.
@@ -47,6 +49,7 @@ pub async fn call(key: &SigningKey, contact: Contact, request: Bytes) -> io::Res
 /// The calls that a directory node has yet to answer.
 #[derive(Clone)]
 pub struct Calls {
+    operator: PublicKey,
     events: mpsc::Sender<Event>,
     open: Arc<Mutex<OpenCalls>>,
 }
@@ -59,8 +62,8 @@ struct OpenCalls {
 
 impl Calls {
     /// Each call becomes an [`Event::Called`].
-    pub fn new(events: mpsc::Sender<Event>) -> Self {
-        Self { events, open: Arc::default() }
+    pub fn new(operator: PublicKey, events: mpsc::Sender<Event>) -> Self {
+        Self { operator, events, open: Arc::default() }
     }
 
     /// Answers `call`, if its caller is still waiting.
@@ -71,7 +74,8 @@ impl Calls {
     }
 
     pub(crate) async fn serve(&self, caller: PublicKey, mut stream: impl ByteStream) -> io::Result<()> {
-        let request = frame::read(&mut stream, REQUEST_BYTES_MAX + LENGTH_BYTES).await?;
+        let bytes_max = if caller == self.operator { REQUEST_BYTES_MAX } else { OTHERS_REQUEST_BYTES_MAX };
+        let request = frame::read(&mut stream, bytes_max + LENGTH_BYTES).await?;
         let (sender, answer) = oneshot::channel();
         let call = {
             let mut open = lock(&self.open);

@@ -21,7 +21,7 @@ pub use peer::PeerLinks;
 pub use quinn;
 pub use worker::{
     ByteStream, Connecting, Dialer, GuardEvent, GuardLink, LinkStatus, STREAMS_MAX, Sockets, SystemSockets,
-    WorkerLinks,
+    WorkerLinks, testing,
 };
 
 use std::io;

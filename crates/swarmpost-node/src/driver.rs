@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use rustix::process::{Resource, getrlimit, setrlimit};
-use swarmpost_base::{Moment, SigningKey};
+use swarmpost_base::{Moment, PublicKey, SigningKey};
 use swarmpost_disk::Disk;
 use swarmpost_map::NodeRole;
 use swarmpost_net::{Calls, Listener, PeerLinks, Services, WorkerLinks};
@@ -57,6 +57,7 @@ impl Driver {
     pub fn start(
         config: &Config,
         key: &SigningKey,
+        operator: PublicKey,
         data: Arc<dyn Disk>,
         clock: Clock,
     ) -> anyhow::Result<Self> {
@@ -71,7 +72,7 @@ impl Driver {
         let address = config.listen_address();
         let listener = Listener::bind(address).with_context(cannot_bind(address))?;
         let peers = PeerLinks::new(key, event_sender.clone());
-        let calls = (config.role == NodeRole::Directory).then(|| Calls::new(event_sender.clone()));
+        let calls = (config.role == NodeRole::Directory).then(|| Calls::new(operator, event_sender.clone()));
         let workers = (config.role == NodeRole::Relay)
             .then(|| WorkerLinks::new(key, WorkerLinks::bind(address)?, handles / 2, event_sender.clone()))
             .transpose()

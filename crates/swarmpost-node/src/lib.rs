@@ -76,7 +76,7 @@ pub fn run(config: &Config, seams: Seams) -> anyhow::Result<Exit> {
         .enable_all()
         .build()?;
     let exit = tokio.block_on(async {
-        let driver = Driver::start(config, &key, disks.data.clone(), clock.clone())?;
+        let driver = Driver::start(config, &key, genesis.operator, disks.data.clone(), clock.clone())?;
         let service = open_service(config, &key, &genesis, disks, clock.now())
             .with_context(|| format!("cannot open the node's state in {}", config.folder.display()))?;
         tracing::info!(role = %config.role, address = %config.address, "started");

@@ -69,7 +69,7 @@ pub struct LinkStatus {
     pub is_tcp: bool,
 }
 
-enum Command {
+pub(super) enum Command {
     Open(StreamId, Onion),
     Cancel(StreamId),
 }
@@ -125,10 +125,7 @@ impl Dialer {
             let meter = &task_meter;
             let race = Race { sockets: &*dialer.sockets, guard, meter, experience: &dialer.experience };
             let error = match Box::pin(race.run(effort)).await {
-                Ok(wire) => {
-                    let session = Session { wire, streams: HashMap::new(), notices: Deframer::default() };
-                    session.run(hello, inbox, meter, id, &events).await
-                }
+                Ok(wire) => Session::new(wire).run(hello, inbox, meter, id, &events).await,
                 Err(error) => error,
             };
             events.send((id, GuardEvent::Closed(error))).await.ok();
@@ -172,14 +169,18 @@ impl Drop for GuardLink {
     }
 }
 
-struct Session {
-    wire: Wire,
+pub(super) struct Session {
+    pub wire: Wire,
     notices: Deframer,
     /// Streams that have yet to end, by their number on the wire.
     streams: HashMap<u64, Deframer>,
 }
 
 impl Session {
+    pub fn new(wire: Wire) -> Self {
+        Self { wire, streams: HashMap::new(), notices: Deframer::default() }
+    }
+
     async fn run(
         mut self,
         hello: Hello,
@@ -212,7 +213,7 @@ impl Session {
         }
     }
 
-    fn obey(&mut self, command: Command) {
+    pub fn obey(&mut self, command: Command) {
         match command {
             Command::Open(StreamId(number), onion) => {
                 let class = if onion.bulk { Class::Bulk } else { Class::Ordinary };
@@ -228,7 +229,7 @@ impl Session {
         }
     }
 
-    fn handle(&mut self, event: MuxEvent, news: &mut Vec<GuardEvent>) -> io::Result<()> {
+    pub fn handle(&mut self, event: MuxEvent, news: &mut Vec<GuardEvent>) -> io::Result<()> {
         match event {
             MuxEvent::Data(CONTROL_STREAM, bytes) => {
                 self.notices

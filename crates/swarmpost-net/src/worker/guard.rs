@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use socket2::{Domain, Socket, Type};
 use swarmpost_base::SigningKey;
 use swarmpost_base::limits::PAYLOAD_BYTES_MAX;
 use swarmpost_service::{Event, LinkAction, LinkEvent};
-use swarmpost_wire::link::{Down, Hello, LinkId, Onion, StreamId};
+use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, StreamId};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -29,10 +30,15 @@ const ONION_BYTES_MAX: usize = PAYLOAD_BYTES_MAX + 4096;
 const EARLY_BYTES_MAX: usize = 64 * 1024;
 /// Bytes of incomplete onions on one link. A worker sends one at a time in each class, so it stays far below this.
 const PARTIAL_BYTES_MAX: usize = 2 << 20;
+/// The same, over all links. Past it each may hold only [`PARTIAL_BYTES_ASSURED`], which is enough for any text.
+const ALL_PARTIAL_BYTES_MAX: usize = 256 << 20;
+const PARTIAL_BYTES_ASSURED: usize = 16 * 1024;
 /// Replies and notices that one link has not taken. Credit keeps a worker that reads at all below this.
 const UNSENT_BYTES_MAX: usize = 32 << 20;
 /// How long a closing link may take to read its last notices.
 const LINGER: Duration = Duration::from_secs(10);
+/// Links that were never let in, and are given that time. Any more are closed at once.
+const LINGERING_STRANGERS_MAX: usize = 1024;
 const QUIC_GREETINGS_MAX: usize = 4096;
 /// Room for a few thousand handshakes that arrive in the same instant. The kernel may allow less.
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
@@ -45,6 +51,8 @@ pub struct WorkerLinks {
     table: Arc<Mutex<Table>>,
     /// Each link over TCP takes a file handle.
     tcp_handles: Arc<Semaphore>,
+    lingering_strangers: Arc<Semaphore>,
+    all_partial_bytes: Arc<AtomicUsize>,
 }
 
 #[derive(Default)]
@@ -71,8 +79,14 @@ impl WorkerLinks {
         events: mpsc::Sender<Event>,
     ) -> io::Result<Self> {
         let (endpoint, server) = quic::guard_endpoint(key, socket)?;
-        let tcp_handles = Arc::new(Semaphore::new(tcp_links_max));
-        let links = Self { events, endpoint, table: Arc::default(), tcp_handles };
+        let links = Self {
+            events,
+            endpoint,
+            table: Arc::default(),
+            tcp_handles: Arc::new(Semaphore::new(tcp_links_max)),
+            lingering_strangers: Arc::new(Semaphore::new(LINGERING_STRANGERS_MAX)),
+            all_partial_bytes: Arc::default(),
+        };
         tokio::spawn(links.clone().accept_quic(server));
         Ok(links)
     }
@@ -119,7 +133,7 @@ impl WorkerLinks {
     async fn greet(&self, mut wire: Wire, handles: Option<&Arc<Semaphore>>) -> io::Result<()> {
         let (hello, early) = read_hello(&mut wire).await?;
         let handle = handles.map(|handles| handles.clone().try_acquire_owned());
-        let _handle = handle.transpose().map_err(io::Error::other)?;
+        let handle = handle.transpose().map_err(io::Error::other)?;
         let (sender, actions) = mpsc::unbounded_channel();
         let id = {
             let mut table = lock(&self.table);
@@ -128,7 +142,7 @@ impl WorkerLinks {
             table.links.insert(id, sender);
             id
         };
-        let session = Session { wire, streams: HashMap::new(), partial_bytes: 0, _handle };
+        let session = Session::new(wire, self.all_partial_bytes.clone(), handle);
         tokio::spawn(self.clone().serve(id, session, actions, hello, early));
         Ok(())
     }
@@ -142,6 +156,7 @@ impl WorkerLinks {
         mut happened: Vec<MuxEvent>,
     ) {
         let mut news = vec![LinkEvent::Opened(hello)];
+        let mut is_welcome = false;
         let close_gently = loop {
             let handled = happened.into_iter().try_for_each(|event| session.handle(event, &mut news));
             for event in std::mem::take(&mut news) {
@@ -154,6 +169,10 @@ impl WorkerLinks {
                 biased;
                 action = actions.recv() => match action {
                     Some(LinkAction::Notice(notice)) => {
+                        if matches!(notice, Notice::Welcome { .. }) {
+                            is_welcome = true;
+                            session.wire.mux.welcome();
+                        }
                         session.wire.outbox.push(CONTROL_STREAM, Class::Notice, &notice, 0);
                         Vec::new()
                     }
@@ -170,7 +189,8 @@ impl WorkerLinks {
             };
         };
         self.events.send(Event::Link(id, LinkEvent::Closed)).await.ok();
-        if close_gently {
+        let place = (!is_welcome).then(|| self.lingering_strangers.try_acquire()).transpose();
+        if close_gently && place.is_ok() {
             // The worker hangs up when it has read the notices. Closing first could destroy them on the way.
             session.wire.outbox.finish(CONTROL_STREAM);
             let hung_up = async { while session.wire.next_events().await.is_ok() {} };
@@ -181,7 +201,7 @@ impl WorkerLinks {
 }
 
 /// Returns the hello, and whatever overtook it.
-async fn read_hello(wire: &mut Wire) -> io::Result<(Hello, Vec<MuxEvent>)> {
+pub(super) async fn read_hello(wire: &mut Wire) -> io::Result<(Hello, Vec<MuxEvent>)> {
     let (mut deframer, mut hello) = (Deframer::default(), None);
     let (mut early, mut early_bytes) = (Vec::new(), 0);
     loop {
@@ -205,10 +225,36 @@ async fn read_hello(wire: &mut Wire) -> io::Result<(Hello, Vec<MuxEvent>)> {
     }
 }
 
-struct Session {
-    wire: Wire,
+/// One link's share of the bytes in incomplete onions.
+struct Partial {
+    bytes: usize,
+    all: Arc<AtomicUsize>,
+}
+
+impl Partial {
+    fn add(&mut self, bytes: usize) -> io::Result<()> {
+        self.bytes += bytes;
+        let is_crowded = self.all.fetch_add(bytes, Ordering::Relaxed) + bytes > ALL_PARTIAL_BYTES_MAX;
+        let allowed = if is_crowded { PARTIAL_BYTES_ASSURED } else { PARTIAL_BYTES_MAX };
+        if self.bytes > allowed { Err(violation("too many incomplete onions")) } else { Ok(()) }
+    }
+
+    fn remove(&mut self, bytes: usize) {
+        self.bytes -= bytes;
+        self.all.fetch_sub(bytes, Ordering::Relaxed);
+    }
+}
+
+impl Drop for Partial {
+    fn drop(&mut self) {
+        self.remove(self.bytes);
+    }
+}
+
+pub(super) struct Session {
+    pub wire: Wire,
     streams: HashMap<u64, Stream>,
-    partial_bytes: usize,
+    partial: Partial,
     _handle: Option<OwnedSemaphorePermit>,
 }
 
@@ -220,7 +266,16 @@ enum Stream {
 }
 
 impl Session {
-    fn handle(&mut self, event: MuxEvent, news: &mut Vec<LinkEvent>) -> io::Result<()> {
+    pub fn new(
+        wire: Wire,
+        all_partial_bytes: Arc<AtomicUsize>,
+        handle: Option<OwnedSemaphorePermit>,
+    ) -> Self {
+        let partial = Partial { bytes: 0, all: all_partial_bytes };
+        Self { wire, streams: HashMap::new(), partial, _handle: handle }
+    }
+
+    pub fn handle(&mut self, event: MuxEvent, news: &mut Vec<LinkEvent>) -> io::Result<()> {
         match event {
             MuxEvent::Data(CONTROL_STREAM, _)
             | MuxEvent::End(CONTROL_STREAM)
@@ -231,17 +286,14 @@ impl Session {
                     return Err(violation("nothing may follow an onion"));
                 };
                 let mut whole = None::<Onion>;
-                self.partial_bytes -= deframer.held_bytes();
+                self.partial.remove(deframer.held_bytes());
                 deframer.feed(&bytes, ONION_BYTES_MAX, |onion| whole = Some(onion))?;
                 match whole {
                     Some(onion) => {
                         *stream = Stream::Answering(if onion.bulk { Class::Bulk } else { Class::Ordinary });
                         news.push(LinkEvent::Onion(StreamId(id), onion));
                     }
-                    None => self.partial_bytes += deframer.held_bytes(),
-                }
-                if self.partial_bytes > PARTIAL_BYTES_MAX {
-                    return Err(violation("too many incomplete onions"));
+                    None => self.partial.add(deframer.held_bytes())?,
                 }
             }
             MuxEvent::End(id) if matches!(self.streams.get(&id), Some(Stream::Arriving(_))) => {
@@ -250,7 +302,7 @@ impl Session {
             MuxEvent::Cancelled(id) => {
                 self.wire.outbox.forget(id);
                 match self.streams.remove(&id) {
-                    Some(Stream::Arriving(deframer)) => self.partial_bytes -= deframer.held_bytes(),
+                    Some(Stream::Arriving(deframer)) => self.partial.remove(deframer.held_bytes()),
                     Some(_) => news.push(LinkEvent::Cancelled(StreamId(id))),
                     None => {}
                 }
@@ -272,5 +324,25 @@ impl Session {
             self.wire.outbox.finish(id);
             self.streams.insert(id, Stream::Ending);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_links_together_hold_no_more_than_the_limit_and_a_text_still_fits() {
+        let all = Arc::<AtomicUsize>::default();
+        let hold = |bytes| {
+            let mut partial = Partial { bytes: 0, all: all.clone() };
+            partial.add(bytes).ok().map(|()| partial)
+        };
+        assert!(hold(PARTIAL_BYTES_MAX + 1).is_none());
+        let hoarders: Vec<_> = (0..1000).filter_map(|_| hold(PARTIAL_BYTES_MAX)).collect();
+        assert_eq!(hoarders.len() * PARTIAL_BYTES_MAX, ALL_PARTIAL_BYTES_MAX);
+        assert!(hold(PARTIAL_BYTES_ASSURED).is_some());
+        drop(hoarders);
+        assert_eq!(all.load(Ordering::Relaxed), 0);
     }
 }

@@ -12,6 +12,7 @@ mod quic;
 mod race;
 mod sockets;
 mod tcp;
+pub mod testing;
 mod window;
 
 use std::future::poll_fn;
@@ -54,6 +55,8 @@ trait Mux: Send {
     /// Abandons both directions of a stream.
     fn cancel(&mut self, stream: u64);
     fn rtt(&self) -> Duration;
+    /// The worker has shown a good pass, and may now have more on its way.
+    fn welcome(&self) {}
 }
 
 enum MuxEvent {

@@ -27,6 +27,12 @@ const PACKET_BYTES: u16 = 1400;
 /// A guard tells its workers apart by this. A worker has a socket for each link, and needs none.
 const GUARD_CONNECTION_ID_BYTES: usize = 4;
 const RECEIVE_WINDOW_BYTES: u32 = 2 << 20;
+/// Until it has shown a pass. quinn holds a whole window of whatever arrives behind a gap.
+const STRANGER_WINDOW_BYTES: u32 = 64 * 1024;
+/// Likewise. Each stream may keep 32 KiB of packets for the sake of a few bytes.
+const STRANGER_STREAMS: u32 = 16;
+/// quinn announces freed streams an eighth at a time, so this leaves room for that and for the control stream.
+const WELCOME_STREAMS: u32 = (STREAMS_MAX + STREAMS_MAX / 4) as u32;
 /// A lost packet keeps all that follows it in the send buffer for a round trip or two.
 const SEND_BUFFER_BYTES: u64 = 2 << 20;
 /// The most that is read in one pass, so that one link cannot hold up the thread.
@@ -36,8 +42,10 @@ const HANDSHAKE_QUEUE_BYTES_MAX: u64 = 32 << 20;
 const CANCELLED: VarInt = VarInt::from_u32(0);
 
 fn transport(end: End, window: &Arc<Window>) -> Arc<TransportConfig> {
-    // quinn announces freed streams an eighth at a time, so the limit leaves room for that and for the control stream.
-    let streams = if end == End::Guard { STREAMS_MAX + STREAMS_MAX / 4 } else { 0 };
+    let (streams, receive_window) = match end {
+        End::Guard => (STRANGER_STREAMS, STRANGER_WINDOW_BYTES),
+        End::Worker => (0, RECEIVE_WINDOW_BYTES),
+    };
     let mut config = TransportConfig::default();
     config
         .congestion_controller_factory(window.clone())
@@ -45,10 +53,10 @@ fn transport(end: End, window: &Arc<Window>) -> Arc<TransportConfig> {
         .mtu_discovery_config(None)
         .max_idle_timeout(SILENCE_MAX.try_into().ok())
         .keep_alive_interval((end == End::Worker).then_some(KEEP_ALIVE_GAP))
-        .max_concurrent_bidi_streams(VarInt::from_u32(streams as u32))
+        .max_concurrent_bidi_streams(VarInt::from_u32(streams))
         .max_concurrent_uni_streams(VarInt::from_u32(0))
         .stream_receive_window(RECEIVE_WINDOW_BYTES.into())
-        .receive_window(RECEIVE_WINDOW_BYTES.into())
+        .receive_window(receive_window.into())
         .send_window(SEND_BUFFER_BYTES)
         .datagram_receive_buffer_size(None)
         .allow_spin(false);
@@ -211,6 +219,11 @@ impl Mux for QuicMux {
 
     fn rtt(&self) -> Duration {
         self.connection.rtt()
+    }
+
+    fn welcome(&self) {
+        self.connection.set_receive_window(RECEIVE_WINDOW_BYTES.into());
+        self.connection.set_max_concurrent_bi_streams(WELCOME_STREAMS.into());
     }
 }
 

@@ -12,6 +12,8 @@ use tokio::sync::mpsc;
 
 use crate::{key, next};
 
+const OPERATOR: u8 = 9;
+
 struct Node {
     id: NodeId,
     contact: Contact,
@@ -25,7 +27,8 @@ impl Node {
         let listener = Listener::bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
         let contact = Contact { key: key(number).public(), address: listener.address().unwrap() };
         let (sender, events) = mpsc::channel(64);
-        let (links, calls) = (PeerLinks::new(&key(number), sender.clone()), Calls::new(sender));
+        let (links, calls) =
+            (PeerLinks::new(&key(number), sender.clone()), Calls::new(key(OPERATOR).public(), sender));
         let services = Services { peers: links.clone(), workers: None, calls: Some(calls.clone()) };
         tokio::spawn(listener.serve(key(number), services, 16));
         Self { id: NodeId(number.into()), contact, links, calls, events }
@@ -154,4 +157,14 @@ async fn a_call_proves_its_callers_key() {
     assert_eq!((caller, &request[..]), (key(7).public(), &b"ask"[..]));
     node.calls.answer(call, vec![5; 1 << 20].into());
     assert_eq!(calling.await.unwrap().unwrap(), vec![5; 1 << 20]);
+}
+
+#[tokio::test]
+async fn only_the_operator_may_make_a_large_call() {
+    let mut node = Node::start(1);
+    let (contact, large) = (node.contact, Bytes::from(vec![5; 2000]));
+    assert!(call(&key(7), contact, large.clone()).await.is_err());
+    tokio::spawn(async move { call(&key(OPERATOR), contact, large).await });
+    let Event::Called { caller, .. } = next(&mut node.events).await else { panic!() };
+    assert_eq!(caller, key(OPERATOR).public());
 }
