@@ -18,6 +18,9 @@ pub enum Error {
     /// The folder holds an identity already.
     #[error("{0} already holds an identity")]
     HomeExists(PathBuf),
+    /// The store cannot be rebuilt while it is open.
+    #[error("another program is using {0}; close it first")]
+    HomeInUse(PathBuf),
     /// The key file gave no identity.
     #[error(transparent)]
     Key(#[from] KeyFileError),

@@ -34,7 +34,7 @@ impl Home {
         passphrase: Option<&str>,
     ) -> Result<Self> {
         let home = Self { path: path.as_ref().to_owned(), identity };
-        DirBuilder::new().recursive(true).mode(0o700).create(&home.path).map_err(at(&home.path))?;
+        create_folders(&home.path).map_err(at(&home.path))?;
         let lock = home.lock_file()?;
         if lock.try_lock().is_err() || Self::exists(&home.path) {
             return Err(Error::HomeExists(home.path));
@@ -96,13 +96,20 @@ impl Home {
 
     /// Opens the store.
     pub fn store(&self, mode: StoreMode) -> Result<Store> {
-        Store::open(&self.path.join(STORE_FILE), self.identity.clone(), mode, &mut system_random())
+        let share = || File::open(&self.path).and_then(|folder| folder.lock_shared().map(|()| folder));
+        let in_use = (mode == StoreMode::Shared).then(share).transpose().map_err(at(&self.path))?;
+        let store =
+            Store::open(&self.path.join(STORE_FILE), self.identity.clone(), mode, &mut system_random())?;
+        Ok(store.holding(in_use))
     }
 
     /// Sets a damaged store aside and starts an empty one, into which the swarms' unexpired mail is fetched again.
     ///
-    /// Without an `invite`, the one that the home began with is used. No other process may be using the home.
+    /// Without an `invite`, the one that the home began with is used. It is refused while the store is open anywhere,
+    /// since whatever was queued there would go into the file that is set aside.
     pub fn rebuild(&self, invite: Option<&Invite>) -> Result<()> {
+        let folder = File::open(&self.path).map_err(at(&self.path))?;
+        folder.try_lock().map_err(|_| Error::HomeInUse(self.path.clone()))?;
         let invite = match invite {
             Some(invite) => invite.clone(),
             None => {
@@ -151,6 +158,14 @@ impl Home {
         };
         write().map_err(at(&path))
     }
+}
+
+/// A new folder's own name is durable only once its parent is synced.
+fn create_folders(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 fn private() -> OpenOptions {

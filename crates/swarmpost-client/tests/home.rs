@@ -109,6 +109,15 @@ async fn a_client_hears_of_what_another_writes_to_the_same_home() {
     assert_eq!(watcher.read(|tx| tx.content(row)).unwrap(), message(0));
 }
 
+#[test]
+fn a_store_is_not_set_aside_while_messages_could_still_be_queued_in_it() {
+    let (_folder, home) = new_home(None);
+    let store = home.store(Default::default()).unwrap();
+    assert!(matches!(home.rebuild(None), Err(Error::HomeInUse(_))));
+    drop(store);
+    home.rebuild(None).unwrap();
+}
+
 /// A power cut leaves the log as it was at the last commit, and after that any part of what was being written.
 #[tokio::test]
 async fn w11_a_power_cut_in_mid_write_keeps_every_message_that_was_queued() {

@@ -9,7 +9,7 @@ mod settings;
 mod vault;
 
 use std::cell::RefCell;
-use std::{path::Path, time::Duration};
+use std::{fs::File, path::Path, time::Duration};
 
 use rand::{RngExt, SeedableRng};
 use rusqlite::{Connection, OpenFlags, Params, Transaction, TransactionBehavior};
@@ -49,6 +49,8 @@ pub struct Store {
     identity: Identity,
     vault: Vault,
     random: RefCell<Random>,
+    /// A shared lock on the home, which is let go after the connection has closed.
+    _in_use: Option<File>,
 }
 
 impl Store {
@@ -82,7 +84,8 @@ impl Store {
         let connection = Connection::open_with_flags(path, flags)?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
         let pragmas = match mode {
-            StoreMode::Shared => "PRAGMA synchronous = FULL",
+            // On macOS a plain fsync stops at the drive's cache.
+            StoreMode::Shared => "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON",
             StoreMode::Scratch => "PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = OFF",
         };
         let version = connection
@@ -98,7 +101,11 @@ impl Store {
     fn around(connection: Connection, identity: Identity, random: &mut Random) -> Self {
         connection.set_prepared_statement_cache_capacity(STATEMENTS_CACHED);
         let random = RefCell::new(Random::from_rng(random));
-        Self { connection, vault: Vault::new(&identity), identity, random }
+        Self { connection, vault: Vault::new(&identity), identity, random, _in_use: None }
+    }
+
+    pub(crate) fn holding(self, in_use: Option<File>) -> Self {
+        Self { _in_use: in_use, ..self }
     }
 
     fn founded(self, invite: &Invite) -> Result<Self> {
