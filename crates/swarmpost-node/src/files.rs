@@ -1,7 +1,7 @@
 //! The small text files that nodes and operators keep: secret keys and the network file.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
@@ -22,9 +22,17 @@ pub fn read_text(path: &Path) -> anyhow::Result<String> {
     let read = || {
         let facts = fs::metadata(path)?;
         ensure!(facts.is_file() && facts.len() <= TEXT_BYTES_MAX, "it is not a file of at most 32 MiB");
-        decode_text(&fs::read(path)?).context("it is not UTF-8 or UTF-16 text")
+        read_text_from(File::open(path)?)
     };
     read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// As [`read_text`], from a stream that may never end.
+pub fn read_text_from(source: impl Read) -> anyhow::Result<String> {
+    let mut bytes = Vec::new();
+    source.take(TEXT_BYTES_MAX + 1).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() as u64 <= TEXT_BYTES_MAX, "it is longer than 32 MiB");
+    decode_text(&bytes).context("it is not UTF-8 or UTF-16 text")
 }
 
 fn decode_text(bytes: &[u8]) -> Option<String> {
@@ -71,11 +79,13 @@ fn write_new(path: &Path, mode: u32, text: &str) -> anyhow::Result<()> {
     let write = || {
         let path = std::path::absolute(path)?;
         let folder = path.parent().context("it has no folder")?;
+        let missing = folder.ancestors().take_while(|each| !each.exists()).count();
         fs::create_dir_all(folder)?;
         let mut file = File::options().write(true).create_new(true).mode(mode).open(&path)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        anyhow::Ok(File::open(folder)?.sync_all()?)
+        // A new folder's own name is durable only once its parent is synced.
+        anyhow::Ok(folder.ancestors().take(1 + missing).try_for_each(|each| File::open(each)?.sync_all())?)
     };
     write().with_context(|| format!("cannot create {}", path.display()))
 }

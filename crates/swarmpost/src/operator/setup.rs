@@ -2,6 +2,7 @@
 
 use std::{io, path::Path, time::Duration};
 
+use anyhow::Context;
 use clap::Args;
 use serde_json::json;
 use swarmpost_base::{SigningKey, system_random};
@@ -57,7 +58,7 @@ impl Cards {
         for source in &self.cards {
             let path = Path::new(source);
             let text = match source.as_str() {
-                "-" => io::read_to_string(io::stdin()).map_err(Into::into),
+                "-" => files::read_text_from(io::stdin()).context("cannot read standard input"),
                 _ if path.is_dir() => files::read_text(&path.join("card")),
                 _ if !path.exists() && source.to_ascii_lowercase().contains(CARD_PREFIX) => {
                     Ok(source.clone())
@@ -73,7 +74,7 @@ impl Cards {
 
 /// A card runs from its prefix to the next one, so it may be wrapped. `#` starts a comment.
 fn parse_cards(text: &str) -> Result<Vec<NodeCard>, String> {
-    let text: String = text.lines().flat_map(|line| line.split('#').next()).collect();
+    let text: String = text.split(['\n', '\r']).flat_map(|line| line.split('#').next()).collect();
     let text = text.to_ascii_lowercase();
     let parse = |(body, number)| {
         format!("{CARD_PREFIX}{body}").parse().map_err(|error| format!("card {number}: {error}"))

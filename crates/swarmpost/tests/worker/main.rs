@@ -4,4 +4,5 @@ mod field;
 mod harness;
 mod input;
 mod mail;
+mod oversized;
 mod people;
