@@ -10,6 +10,7 @@ mod error;
 mod listing;
 mod notices;
 mod progress;
+pub mod testing;
 #[cfg(test)]
 mod tests;
 

@@ -1,0 +1,63 @@
+//! Every fuzz target, run on its samples and on seeded damage to them. `fuzz/run` searches further.
+
+mod targets;
+
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use swarmpost_base::Random;
+use targets::Target;
+
+/// The samples must be accepted, and some of the damage refused. Each target asserts the rest.
+fn check<T: Target>(cases: usize) {
+    let (samples, mut random) = (T::samples(), Random::seed_from_u64(1));
+    assert!(samples.iter().all(|sample| T::run(sample)));
+    let mut refused = 0;
+    for _ in 0..cases {
+        let mut input = samples.choose(&mut random).unwrap().clone();
+        for _ in 0..random.random_range(1..4) {
+            damage(&mut input, &mut random);
+        }
+        refused += usize::from(!T::run(&input));
+    }
+    assert!(refused > 0, "nothing was refused");
+}
+
+fn damage(input: &mut Vec<u8>, random: &mut Random) {
+    let place = random.random_range(0..=input.len());
+    let end = input.len().min(place + 1);
+    let patch: Vec<u8> = match random.random_range(0..8) {
+        0 => return input.truncate(place),
+        1 => Vec::new(),
+        2 => [0xff; 9].into_iter().chain([1]).collect(),
+        3 => [0xff; 4].into_iter().chain([0x0f]).collect(),
+        4 | 5 => vec![random.random_range(0..8)],
+        _ => vec![random.random()],
+    };
+    input.splice(place..end, patch);
+}
+
+macro_rules! checks {
+    ($($name:ident: $target:ident, $cases:literal;)*) => {$(
+        #[test]
+        fn $name() {
+            check::<targets::$target>($cases);
+        }
+    )*};
+}
+
+checks! {
+    neither_end_of_a_link_hears_more_than_the_rules_allow: LinkFrames, 3000;
+    a_guard_survives_any_order_of_onions_and_frames_and_reaches_only_the_roster: RelayEvents, 1000;
+    a_seized_relay_cannot_stop_mail_whatever_it_sends: PeerFrames, 60;
+    damaged_replica_and_member_messages_panic_no_node: MemberMessages, 60;
+    no_call_panics_the_directory: DirectoryCalls, 60;
+    no_request_breaks_a_promise: Requests, 60;
+    an_onion_with_any_content_is_served_only_within_its_rights: OnionLayers, 2000;
+    a_reply_stream_yields_only_what_the_member_wrote: ReplyStreams, 1000;
+    only_the_signed_map_is_ever_accepted: MapUpdates, 1000;
+    a_log_with_any_file_replaced_yields_no_wrong_entry: Segments, 1000;
+    an_invite_or_card_with_a_good_checksum_is_refused_or_reads_back: Invites, 3000;
+    a_network_file_is_refused_or_reads_back: NetworkFiles, 500;
+    an_address_phrase_or_key_file_is_refused_or_reads_back: Identities, 2000;
+    a_signed_envelope_with_any_content_is_refused_or_within_the_limits: Envelopes, 2000;
+    no_group_notice_stops_a_mailbox: GroupNotices, 500;
+}

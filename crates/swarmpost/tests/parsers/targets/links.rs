@@ -1,0 +1,57 @@
+//! The bytes inside TLS between a worker and its guard: slices, and the frames that they carry.
+
+use std::sync::LazyLock;
+
+use serde::Serialize;
+use swarmpost_base::{NodeId, codec};
+use swarmpost_map::Pass;
+use swarmpost_net::GuardEvent;
+use swarmpost_net::testing::{read_as_guard, read_as_worker};
+use swarmpost_service::LinkEvent;
+use swarmpost_wire::link::{Down, Hello, Notice, Onion, Route, StreamId};
+use tokio::runtime::{Builder, Runtime};
+
+use super::Target;
+
+static RUNTIME: LazyLock<Runtime> =
+    LazyLock::new(|| Builder::new_current_thread().enable_time().build().unwrap());
+
+fn frame(value: &impl Serialize) -> Vec<u8> {
+    codec::encode(&codec::encode(value))
+}
+
+fn data(stream: u64, last: bool, value: &impl Serialize) -> Vec<u8> {
+    frame(&(0u8, stream, last, frame(value)))
+}
+
+fn onion() -> Onion {
+    Onion {
+        bulk: true,
+        routes: vec![Route { middle: NodeId(1), header: "header".into() }],
+        payload: "payload".into(),
+    }
+}
+
+pub struct LinkFrames;
+
+impl Target for LinkFrames {
+    fn samples() -> Vec<Vec<u8>> {
+        let (hello, cancel, ping) =
+            (Hello { pass: Pass([1; 16]), map_version: 1 }, frame(&(1u8, 1u64)), frame(&2u8));
+        let reply = Down::Reply { route: 0, sealed: "reply".into(), last: true };
+        vec![
+            [data(1, true, &onion()), data(0, false, &hello), data(2, true, &onion()), cancel, ping].concat(),
+            [data(0, false, &Notice::Map("map".into())), data(1, false, &Down::Spare), data(1, true, &reply)]
+                .concat(),
+        ]
+    }
+
+    fn run(input: &[u8]) -> bool {
+        let (at_guard, at_worker) =
+            RUNTIME.block_on(async { (read_as_guard(input).await, read_as_worker(onion(), input).await) });
+        let is_hello = |event: &LinkEvent| matches!(event, LinkEvent::Opened(_));
+        assert!(at_guard.iter().enumerate().all(|(place, event)| is_hello(event) == (place == 0)));
+        assert!(!at_worker.iter().any(|event| matches!(event, GuardEvent::Down(StreamId(1..), _))));
+        at_guard.len() > 1 || at_worker.len() > 1
+    }
+}

@@ -1,0 +1,110 @@
+//! One relay, fed by workers and by its peers. Nodes 1 to 5 store mail, and 6 to 9 relay.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{Moment, NodeId, Now, Random, WallTime};
+use swarmpost_disk::MemoryDisk;
+use swarmpost_map::testing::TestNetwork;
+use swarmpost_onion::Keyring;
+use swarmpost_relay::Relay;
+use swarmpost_service::{Action, Context, Event, JobId, LinkEvent, Role};
+use swarmpost_wire::link::{Hello, LinkId, Onion, Route, StreamId};
+use swarmpost_wire::peer::{Back, CircuitId, Forward, PeerFrame};
+
+use super::{Target, script, steps};
+
+const ME: NodeId = NodeId(6);
+const ADMITTED: LinkId = LinkId(0);
+
+static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(4, 1, 5, 1));
+
+#[derive(Serialize, Deserialize)]
+enum Step {
+    Onion(StreamId, Onion),
+    Drained(StreamId, u32),
+    Cancelled(StreamId),
+    /// A link of its own, with this hello and this onion.
+    Stranger(Hello, Onion),
+    Peer(NodeId, PeerFrame),
+    PeerDown(NodeId),
+    Wait {
+        milliseconds: u16,
+    },
+}
+
+impl Step {
+    fn events(self, now: &mut Moment) -> Vec<Event> {
+        match self {
+            Self::Onion(stream, onion) => vec![Event::Link(ADMITTED, LinkEvent::Onion(stream, onion))],
+            Self::Drained(stream, bytes) => vec![Event::Link(ADMITTED, LinkEvent::Drained(stream, bytes))],
+            Self::Cancelled(stream) => vec![Event::Link(ADMITTED, LinkEvent::Cancelled(stream))],
+            Self::Stranger(hello, onion) => {
+                let events =
+                    [LinkEvent::Opened(hello), LinkEvent::Onion(StreamId(0), onion), LinkEvent::Closed];
+                events.map(|event| Event::Link(LinkId(1), event)).into()
+            }
+            Self::Peer(node, frame) => vec![Event::Peer(node, frame)],
+            Self::PeerDown(node) => vec![Event::PeerDown(node), Event::PeerUp(node)],
+            Self::Wait { milliseconds } => {
+                *now = *now + Duration::from_millis(milliseconds.into());
+                Vec::new()
+            }
+        }
+    }
+}
+
+pub struct RelayEvents;
+
+impl Target for RelayEvents {
+    fn samples() -> Vec<Vec<u8>> {
+        let routes = [7, 8, 9].map(|node| Route { middle: NodeId(node), header: "header".into() });
+        let onion = Onion { bulk: false, routes: routes.into(), payload: "payload".into() };
+        let reply = |last| PeerFrame::Back(CircuitId(2), Back::Reply { sealed: "reply".into(), last });
+        let open = Forward::Open { header: "header".into(), payload: "payload".into() };
+        vec![script(&[
+            Step::Onion(StreamId(1), onion.clone()),
+            Step::Wait { milliseconds: 1000 },
+            Step::Peer(NodeId(8), reply(false)),
+            Step::Drained(StreamId(1), 5),
+            Step::Onion(StreamId(2), onion.clone()),
+            Step::PeerDown(NodeId(7)),
+            Step::Peer(NodeId(8), reply(true)),
+            Step::Cancelled(StreamId(2)),
+            Step::Peer(NodeId(9), PeerFrame::Forward(CircuitId(1), open)),
+            Step::Stranger(Hello { pass: NETWORK.invite.pass, map_version: 0 }, onion),
+        ])]
+    }
+
+    fn run(input: &[u8]) -> bool {
+        let (steps, is_whole) = steps::<Step>(input);
+        let (mut relay, mut random, mut out) = (Relay::default(), Random::seed_from_u64(1), Vec::new());
+        let cx = &mut Context {
+            now: Now { moment: Moment(0), wall: WallTime(0) },
+            me: ME,
+            network: &NETWORK.network,
+            keyring: &mut Keyring::open(MemoryDisk::new().shared(), &mut random).unwrap(),
+            random: &mut random,
+            last_job: &mut JobId(0),
+            out: &mut out,
+        };
+        let hello = Hello { pass: NETWORK.invite.pass, map_version: 1 };
+        relay.handle(cx, Event::Link(ADMITTED, LinkEvent::Opened(hello)));
+        for step in steps {
+            step.events(&mut cx.now.moment).into_iter().for_each(|event| relay.handle(cx, event));
+            relay.flush(cx);
+        }
+        relay.handle(cx, Event::Link(ADMITTED, LinkEvent::Closed));
+        let held = ["guard_streams", "guard_queued_bytes"];
+        let metrics = relay.report(cx.now).metrics;
+        assert!(held.iter().all(|name| metrics.contains(&(name.to_string(), 0))), "{metrics:?}");
+        for action in out {
+            if let Action::Send(to, _, PeerFrame::Forward(..)) = action {
+                assert!(to != ME && NETWORK.network.map.relays.contains_key(&to), "an onion went to {to}");
+            }
+        }
+        is_whole
+    }
+}
