@@ -38,12 +38,13 @@ old configurations after a snapshot, inferring a commit from two logged changes,
 Each has a test now that fails without it.
 
 ## What a reading found
-Reading the code against the rules found five faults that no seed had. Each was first shown by a test in `tests/late.rs`.
+Reading the code against the rules found six faults that no seed had. Each was first shown by a test in `tests/late.rs`.
 
 | schedule | harm | fix |
 |---|---|---|
 | a note from before a rollback arrives after the member has answered as a suspect | a deposed leader took it for current, and replaced a committed entry | "current" before the barrier voids what the member has acknowledged |
 | a leader compacts past a configuration whose recording is still being fsynced | a member sent that snapshot never learned the configuration | a snapshot brings the recorded one, not the one in force |
+| a move is reversed, and the old members are made voters before they hear that they are back | all five deleted their copies, and the group waited for the operator | a learner must hold the configuration in force |
 | a suspended candidate reads its votes before it runs its timer | votes a minute old elected it | the count checks the deadline |
 | a deposed leader's uncommitted entry differs from a committed one | a sound copy halted | it halts only if that entry is committed too |
 | one group's copy goes unanswered by a live node | its frames filled the shared window, and no other group could be copied there | they lapse after three seconds |

@@ -102,8 +102,9 @@ impl Group {
         let voters_min = node.settings.voters_min;
         let (absent, present): (BTreeSet<_>, BTreeSet<_>) =
             voters.iter().partition(|id| self.is_absent(node, **id));
-        let (ready, unready): (BTreeSet<_>, BTreeSet<_>) =
-            learners.iter().partition(|id| self.is_caught_up(node, **id));
+        // A former member that has not heard that it is back may still delete its copy.
+        let is_ready = |id| self.is_caught_up(node, id) && self.matched(id) >= self.membership.index;
+        let (ready, unready): (BTreeSet<_>, BTreeSet<_>) = learners.iter().partition(|id| is_ready(**id));
         let wanted = &(&present & target) | &ready;
         // A move is made in one step, once all who are coming have arrived.
         let is_coming = |id: &NodeId| node.has_room(node.now, *id) && !self.is_absent(node, *id);

@@ -11,7 +11,8 @@ use swarmpost_service::{Action, Event, Job, JobId};
 use swarmpost_wire::peer::{Channel, PeerFrame};
 use swarmpost_wire::report::{CopyHealth, ShardReport};
 
-use crate::wire::{self, Header, Note};
+use crate::rule::Standing;
+use crate::wire::{self, Body, Header, Note};
 use crate::{Entry, Freshness, GroupId, Io, KIND_DATA, Lead, Plan, ProposeError, Replicas, Settings};
 
 /// The group of tests that have only one.
@@ -27,6 +28,11 @@ pub const fn secs(seconds: u64) -> Duration {
 
 pub fn ids(numbers: impl IntoIterator<Item = u32>) -> Vec<NodeId> {
     numbers.into_iter().map(NodeId).collect()
+}
+
+/// A note from a current member.
+pub fn note(body: Body) -> Note {
+    Note { group: GROUP, standing: Standing::Current, declines_lead: false, body }
 }
 
 /// Says whether a note from one node to another is lost.

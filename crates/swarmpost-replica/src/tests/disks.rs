@@ -24,6 +24,12 @@ fn damage(cluster: &Cluster, id: u32, index: u64) {
     disk.flip_bit(&path, offset);
 }
 
+/// Overwrites both copies of a log's base.
+fn ruin(cluster: &Cluster, id: u32) {
+    let base = cluster.machines[&id].data.open("groups/0/base").unwrap();
+    base.write_at(&vec![0xff; base.size().unwrap() as usize], 0).unwrap();
+}
+
 fn entry(cluster: &mut Cluster, id: u32, index: u64) -> Result<bool, ReadError> {
     let entries = cluster.act(id, |replicas, _| replicas.entries(GROUP, index, index, 0))?;
     Ok(entries[0] == cluster.ledger[&(GROUP, index)])
@@ -201,8 +207,7 @@ fn an_unreadable_log_is_kept_until_a_leader_offers_a_new_one() {
     let mut cluster = Cluster::new(5, 5);
     cluster.save();
     cluster.power_off([2]);
-    let base = cluster.machines[&2].data.open("groups/0/base").unwrap();
-    base.write_at(&vec![0xff; base.size().unwrap() as usize], 0).unwrap();
+    ruin(&cluster, 2);
     let files = cluster.machines[&2].data.files();
     cluster.isolate(&[2]);
     cluster.start([2]);
@@ -218,8 +223,7 @@ fn an_unreadable_log_is_kept_until_a_leader_offers_a_new_one() {
 fn an_unreadable_log_is_deleted_once_its_group_has_moved_away() {
     let mut cluster = Cluster::new(5, 6);
     cluster.power_off([2]);
-    let base = cluster.machines[&2].data.open("groups/0/base").unwrap();
-    base.write_at(&vec![0xff; base.size().unwrap() as usize], 0).unwrap();
+    ruin(&cluster, 2);
     cluster.plan(GROUP, [1, 3, 4, 5, 6], Some(1));
     cluster.run(secs(2));
     cluster.start([2]);

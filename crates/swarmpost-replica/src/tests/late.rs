@@ -2,14 +2,9 @@
 
 use swarmpost_base::ShardId;
 
-use super::cluster::{Cluster, GROUP, ids, ms, secs};
-use crate::rule::Standing;
-use crate::wire::{Append, Body, Note, Position, WireEntry};
+use super::cluster::{Cluster, GROUP, ids, ms, note, secs};
+use crate::wire::{Append, Body, Position, WireEntry};
 use crate::{KIND_BARRIER, Lead};
-
-fn note(body: Body) -> Note {
-    Note { group: GROUP, standing: Standing::Current, declines_lead: false, body }
-}
 
 #[test]
 fn a_late_note_from_a_members_earlier_life_does_not_vouch_for_what_it_acknowledged_as_a_suspect() {
@@ -112,4 +107,29 @@ fn a_copy_that_is_never_answered_does_not_hold_up_other_groups_copies_to_that_no
     cluster.run(secs(1));
     cluster.plan(other, 1..=6, Some(1));
     cluster.until("the other copy", secs(10), |cluster| cluster.is_settled(other, &ids(1..=6)));
+}
+
+#[test]
+fn old_members_that_may_yet_delete_their_copies_are_not_made_voters_again() {
+    let mut cluster = Cluster::new(5, 10);
+    let held = cluster.hold(|note| matches!(note.body, Body::Where(_)));
+    cluster.plan(GROUP, 6..=10, Some(6));
+    cluster.until("the move", secs(5), |cluster| {
+        cluster.leader(GROUP) == Some(6) && cluster.node(6).voters(GROUP) == ids(6..=10)
+    });
+    cluster.run(secs(2));
+    let word_to_leave = held.take();
+    // The group is sent back. The old members catch up on a large entry, but do not hear that they are members again.
+    let large = cluster.save_many(GROUP, 1, 300_000);
+    cluster.lose(move |_, to, note| match &note.body {
+        Body::Append(append) => to <= 5 && !append.entries.is_empty() && append.previous.index >= large,
+        body => matches!(body, Body::Where(_)),
+    });
+    cluster.plan(GROUP, 1..=5, None);
+    cluster.run(secs(1));
+    word_to_leave.iter().for_each(|(from, to, note)| cluster.deliver_note(*from, *to, note));
+    cluster.run(ms(10));
+    assert_eq!(cluster.total("copies_deleted_total"), 5);
+    cluster.heal();
+    cluster.until("the move back", secs(20), |cluster| cluster.is_settled(GROUP, &ids(1..=5)));
 }

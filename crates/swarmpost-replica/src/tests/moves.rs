@@ -4,10 +4,9 @@ use bytes::Bytes;
 use swarmpost_base::{NodeId, ShardId};
 use swarmpost_wire::peer::Channel;
 
-use super::cluster::{Cluster, GROUP, ids, ms, secs};
+use super::cluster::{Cluster, GROUP, ids, ms, note, secs};
 use crate::membership::Membership;
-use crate::rule::Standing;
-use crate::wire::{Append, Body, Canvass, Note, Position};
+use crate::wire::{Append, Body, Canvass, Position};
 use crate::{KIND_MEMBERSHIP, Lead};
 
 fn changes(cluster: &Cluster) -> Vec<Membership> {
@@ -19,10 +18,6 @@ fn settle_on(cluster: &mut Cluster, voters: impl IntoIterator<Item = u32>) {
     let voters = ids(voters);
     cluster.until("the move", secs(20), |cluster| cluster.is_settled(GROUP, &voters));
     cluster.save();
-}
-
-fn note(body: Body) -> Note {
-    Note { group: GROUP, standing: Standing::Current, declines_lead: false, body }
 }
 
 fn has_files(cluster: &Cluster, id: u32) -> bool {

@@ -273,8 +273,10 @@ fn an_old_disk_does_not_pass_the_watermark_on_its_second_start() {
     // It catches up, and writes, but never hears that it is past its barrier.
     let mut nonce = None;
     cluster.lose(move |from, to, note| {
-nonce = if from == 2 { note.standing.nonce() } else { nonce };
-to == 2 && matches!(note.body, Body::Heartbeat(heartbeat) if heartbeat.cleared.is_some() && heartbeat.cleared == nonce) });
+        nonce = if from == 2 { note.standing.nonce() } else { nonce };
+        let Body::Heartbeat(heartbeat) = note.body else { return false };
+        to == 2 && heartbeat.cleared.is_some() && heartbeat.cleared == nonce
+    });
     for _ in 0..2 {
         cluster.start([2]);
         cluster.run(secs(1));
