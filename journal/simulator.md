@@ -1,0 +1,54 @@
+# The simulator
+
+## The problem
+
+Real processes show what clients were told, but not what was on each disk at that moment, and a failure among them does not repeat.
+An earlier model of the recovery rules had some weakened variants fail only once in 700,000 runs, and it did not cover the code.
+
+## Options
+
+Figures for the first two are from an earlier study. Only the third was built.
+
+| option | for | against |
+|---|---|---|
+| turmoil, around the tokio node | runs the drivers too | no failed fsyncs, no wrong clocks; replays only with libc's clock and randomness replaced; 0.85 s of CPU for a minute of five Raft nodes |
+| madsim | the same | its power failure is an empty stub |
+| our own queue of events, around the services | every fault; about 0.1 s of CPU for 18 s of a dozen nodes and their workers | the drivers need other tests |
+
+Onions and signatures are real, and take about a third of the CPU. Stubs would have been a second code path. HPKE draws its own
+ephemeral keys, so sealed bytes differ between runs; no decision depends on them, and a test compares whole runs by their timing.
+
+An acknowledgment is sealed, so the simulator cannot see one leave a member. Instead every reply frame travels with a picture of
+all storage disks at the moment it left. When a worker opens the frame and finds "saved", the logs in that picture are opened as
+after a power cut. Searching the files for the ID would have been cheaper, but would count an entry that had been overridden.
+
+Heartbeats make 14 days too long to run, so days pass in leaps that move both clocks, like a suspension of the whole fleet. Moving
+only the wall clocks would make a clock reading taken just before the leap look like a cause of early expiry.
+
+## What it found
+
+None of these lost or reordered mail. Seed numbers are those of the day; any change to the code reshuffles them.
+
+| seen in | fault | cause |
+|---|---|---|
+| 35 of the first 64 seeds | a leader panicked | a copy marked its member's progress with the largest index, and the Raft library added one to it |
+| 24 of 6,000 (231, 491) | expiry stalled for a minute after a change of leader | chores that could not be done yet were not tried again until the next round |
+| 3 of 6,000 (1730, 1817, 4457) | a node spun on a core | the directory node that it reported to left the roster, and a deadline in the past stayed set |
+| 2 of 6,000 (2500, 5242) | an attachment was never saved, with a retention of seconds | its parts were sent again at once, but the head waited out a long back-off, by when they had expired again |
+
+## What was wrong with the simulator
+
+- **Random faults hardly tested the suspect rule.** With the rule removed, 1 seed in 300 failed, and with the watermark check
+  removed, none. Loss needs a bare majority, a bad disk among them and the right partition, all at once. Adding that as one fault, the
+  ambush, raised those to 52 and 12.
+- **Three directed tests passed without their safeguard.** Three tombstones mistaken for empty disks are refused by the suspect rule
+  anyway, so the schedule needed two tombstones and a member that slept through the move. A read that a suspect had wrongly confirmed
+  showed only on the second fetch. The test of old votes depended on which member campaigned first.
+- **Four false alarms.** The final audit assumed that a settled shard stays put, but the planner may move one for load at any time; it
+  now follows the swarm. A node that finished stopping after the faults had ended was left off. Frames that a partition held back
+  outlived their sender's power. And seed 10937 counted two copies where there were three: a bit that the simulator had flipped in an
+  earlier batch made the third log end before the message. The count now also looks at that disk with the flips undone.
+- **Threads fought over SQLite's allocator lock.** Turning off its memory statistics took 400 seeds from 81 to 53 s of CPU, in one
+  run each on a busy machine.
+
+Some safeguards are still caught only by their directed tests. `docs/simulator.md` has the table, and the figures of the long run.
