@@ -40,12 +40,16 @@ class Corners:
                 time.sleep(0.005)
             upload.kill()
         self.record.expect(bool(sender.must("outbox")), "audit", "the upload ended before its cut")
-        sender.restore("twin").must(*send, str(files[1]), "--wait")
+        twin = sender.restore("twin")
+        twin.must(*send, str(files[1]), "--wait")
 
         sender.must("send", reader.address, "withdrawn", "--id", "note", "--timeout", "0")
         for row in lines(sender.must("outbox")):
             sender.must("cancel", str(row["row"]))
         sender.run("send", reader.address, "corrected", "--id", "note")
+
+        for device in (sender, twin):
+            device.run("send", reader.address, f"long {device.name}" * 999, "--id", "x" * 200)
 
         time.sleep(VISIBLE_SECONDS)
         shown = lines(reader.must("fetch"))
@@ -54,6 +58,8 @@ class Corners:
         self.record.expect(whole, "saved", "a file was saved under a reused ID, and is unreadable")
         revived = any(row["text"] == "withdrawn" for row in shown)
         self.record.expect(not revived, "cancelled", "other text under its ID sent it after all")
+        repeats = sum(row["text"].startswith("long") for row in shown)
+        self.record.expect(repeats <= 1, "once", "two large texts were shown under one long ID")
 
     def post_during_removal(self) -> None:
         """Members post just as another is removed, and never connect again."""
