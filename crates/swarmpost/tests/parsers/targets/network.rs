@@ -59,7 +59,7 @@ fn recording(seed: u64) -> Vec<(NodeId, NodeId, PeerFrame)> {
     frames.take().into_values().collect()
 }
 
-/// Any frames, from a relay to any node. Afterwards the network must work as before.
+/// Any frames, from a relay to any node. No replica may answer, and the network must work as before.
 pub struct PeerFrames;
 
 impl Target for PeerFrames {
@@ -72,6 +72,13 @@ impl Target for PeerFrames {
 
     fn run(input: &[u8]) -> bool {
         let ((steps, is_whole), (mut world, mailbox)) = (steps::<(u8, PeerFrame)>(input), world());
+        world.filter_frames(|_, to, frame| {
+            assert!(
+                to != SEIZED_RELAY || !matches!(frame, PeerFrame::Replica(_)),
+                "a relay was answered in Raft"
+            );
+            true
+        });
         for (to, frame) in steps.into_iter().take(STEPS_MAX) {
             let to = pick(&world.all_nodes(), to);
             if to != SEIZED_RELAY {
@@ -189,4 +196,33 @@ impl Target for Requests {
         }
         is_whole
     }
+}
+
+#[test]
+fn a_seized_relay_cannot_keep_a_map_from_being_signed_or_make_a_shard_look_hot() {
+    use swarmpost_wire::report::{Control, NodeReport, ShardReport};
+
+    let (mut world, mailbox) = world();
+    let copy = world.copy(world.members(&mailbox)[0], ShardId(0)).unwrap();
+    let (version, wall) = (world.network().version, world.wall());
+    let report = |requests_total| {
+        let shards = vec![ShardReport { requests_total, ..copy.clone() }];
+        let (release, feature_level, free_bytes, onion_key) = (String::new(), 1, 0, None);
+        let report =
+            NodeReport { version, release, feature_level, wall, free_bytes, onion_key, ready: true, shards };
+        Control::Report(Box::new(report))
+    };
+    let signature = swarmpost_base::Signature([[0; 32]; 2]);
+    let map = Some(swarmpost_map::Endorsement { signer: 0, signature });
+    for node in world.nodes(NodeRole::Directory) {
+        for control in
+            [report(0), report(1 << 40), Control::Endorse { version: version + 1, map, handover: None }]
+        {
+            world.inject(node, Event::Peer(SEIZED_RELAY, control.frame()));
+        }
+    }
+    world.run(SETTLING);
+    let pass = PassRecord { epoch: 2, digest: [1; 32] };
+    assert_eq!(world.admin(admin::Request::AddPass(pass)), Ok(admin::Response::Done));
+    assert!(world.status().shards[0].requests_per_second < 10.0);
 }
