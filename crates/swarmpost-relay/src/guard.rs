@@ -268,12 +268,18 @@ impl Guard {
             asking.legs.push(leg);
             peers.expect(middle, now);
             forward(cx, leg, Forward::Open { header, payload: asking.payload.clone() });
+            if !asking.untried.is_empty() {
+                wait = peers.round_trip(middle) + self.spare_timer.wait(asking.payload.len());
+            }
             if std::mem::replace(&mut asking.has_left, true) {
                 self.spares_total += 1;
                 down(cx, key, Down::Spare);
-            }
-            if !asking.untried.is_empty() {
-                wait = peers.round_trip(middle) + self.spare_timer.wait(asking.payload.len());
+            } else if !asking.untried.is_empty() {
+                down(
+                    cx,
+                    key,
+                    Down::Taken { spare_after_ms: wait.as_millis().try_into().unwrap_or(u16::MAX) },
+                );
             }
         } else if asking.legs.is_empty() {
             let why = if asking.has_left { Breakage::Lost } else { Breakage::NoRoute };

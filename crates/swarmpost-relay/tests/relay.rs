@@ -196,6 +196,15 @@ fn the_spare_timer_follows_the_replies_seen() {
 }
 
 #[test]
+fn a_receipt_says_when_the_spare_will_leave_and_an_onion_without_one_gets_none() {
+    let mut bench = Bench::new();
+    assert!(bench.ask(1, &[7]).downs.is_empty());
+    let [Down::Taken { spare_after_ms }] = bench.ask(2, &[7, 8]).downs[..] else { panic!("no receipt") };
+    assert!(bench.wait(u64::from(spare_after_ms) - 10).downs.is_empty());
+    assert_eq!(bench.wait(20).downs, [Down::Spare]);
+}
+
+#[test]
 fn spares_have_a_budget() {
     let mut bench = Bench::new();
     (0..200).for_each(|stream| drop(bench.ask(stream, &[7, 8])));

@@ -100,7 +100,7 @@ impl World {
         let Some((_, reader)) = &mut self.probes[exchange.0].open else { return };
         match arrival {
             Arrival::Notice(_) | Arrival::Delivered(_) => return,
-            Arrival::Down(_, Down::Spare) => {
+            Arrival::Down(_, Down::Spare | Down::Taken { .. }) => {
                 self.fail("a guard used a spare route that it was not given".into())
             }
             Arrival::Down(_, Down::Reply { route, sealed, last }) => {

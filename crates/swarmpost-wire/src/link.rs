@@ -79,6 +79,11 @@ pub enum Down {
     },
     /// The stream ends without a last reply.
     Broken(Breakage),
+    /// The payload has left by its first route, and the onion has more. The worker need not retry before they are tried.
+    Taken {
+        /// How long the guard will wait before the next.
+        spare_after_ms: u16,
+    },
 }
 
 /// Why a guard gave up on a stream.

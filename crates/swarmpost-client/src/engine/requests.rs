@@ -13,7 +13,7 @@ use swarmpost_wire::mail::Reply;
 
 use super::Output;
 use super::link::{Link, Owed};
-use super::retry::{AnswerTimer, Failure};
+use super::retry::{ANSWER_WAIT_MAX, ANSWER_WAIT_MIN, AnswerTimer, Failure};
 
 /// Payloads past this take time of their own beyond the guard, and teach the timer nothing.
 const SMALL_BYTES: usize = 8 * 1024;
@@ -23,6 +23,10 @@ const PACKET_PAYLOAD_BYTES: usize = 1024;
 const OVERTAKING_FRAMES: u8 = 3;
 /// A late read is given up and started again, which only adds to the queues when a crowd has just woken.
 const READ_WAIT_MIN: Duration = Duration::from_secs(1);
+/// How long a guard may take to say that it has passed a small send on, once its transport has it.
+const RECEIPT_WAIT: Duration = Duration::from_millis(200);
+/// What a worker adds to the guard's own timer, so that word of the spare route comes first.
+const SPARE_MARGIN: Duration = Duration::from_millis(20);
 /// How long a late request's answer is still welcome. A member answers a send within 4 s.
 const LATE_GRACE: Duration = Duration::from_secs(5);
 const MIDDLE_BUSY_WAIT: Duration = Duration::from_millis(50);
@@ -88,6 +92,8 @@ struct Flight {
     stage: Stage,
     /// Whether the guard is known to have the whole onion.
     delivered: bool,
+    /// Whether a receipt is expected soon after that, and has not come.
+    awaits_receipt: bool,
     /// The last sign of life.
     clock: Moment,
     overtaken: u8,
@@ -141,9 +147,19 @@ impl Requests {
         let is_lone =
             is_idle && is_first_try && request.class == Class::Write && request.bytes <= PACKET_PAYLOAD_BYTES;
         let (stage, clock) = if is_lone { (Stage::Asked, now + link.rtt) } else { (Stage::Unsent, now) };
+        let awaits_receipt = is_lone && request.routes.len() > 1;
         self.flights.insert(
             stream,
-            Flight { request, route: 0, spares: 0, stage, delivered: false, clock, overtaken: 0 },
+            Flight {
+                request,
+                route: 0,
+                spares: 0,
+                stage,
+                delivered: false,
+                awaits_receipt,
+                clock,
+                overtaken: 0,
+            },
         );
         stream
     }
@@ -199,7 +215,19 @@ impl Requests {
     ) -> Option<Answered> {
         let flight = self.flights.get_mut(&stream)?;
         let was_delivered = std::mem::replace(&mut flight.delivered, true);
+        let was_awaited = std::mem::take(&mut flight.awaits_receipt);
         let (route, sealed, last) = match down {
+            Down::Taken { spare_after_ms } => {
+                if matches!(flight.stage, Stage::Unsent | Stage::Asked) {
+                    // The guard's timer has seen far more requests than this worker's. Only a first try trusts it to be shorter.
+                    let least = if was_awaited { ANSWER_WAIT_MIN } else { flight.request.wait };
+                    flight.request.wait =
+                        (Duration::from_millis(spare_after_ms.into()) + link.rtt / 16 + SPARE_MARGIN)
+                            .clamp(least, ANSWER_WAIT_MAX.max(least));
+                    (flight.stage, flight.clock) = (Stage::Asked, now);
+                }
+                return None;
+            }
             Down::Reply { route, sealed, last } => (route, sealed, last),
             Down::Spare => {
                 flight.spares += 1;
@@ -336,6 +364,7 @@ impl Flight {
             Stage::Asked if self.request.class == Class::Write && self.request.bulk => {
                 Some(self.clock + wait + 2 * link.rtt)
             }
+            Stage::Asked if self.awaits_receipt && self.delivered => Some(self.clock + RECEIPT_WAIT + queued),
             Stage::Asked if self.request.class == Class::Write => Some(self.clock + wait + queued),
             _ if self.overtaken >= OVERTAKING_FRAMES => Some(self.clock),
             Stage::Asked => Some(self.clock.max(link.busy_at) + wait + 2 * queued),

@@ -27,8 +27,8 @@ const FULL_WAIT: Duration = Duration::from_secs(2);
 /// Three round trips between hosts on one continent. A worker sends so little that the guess matters.
 const ANSWER_GUESS: Duration = Duration::from_millis(250);
 const DEVIATION_GUESS: Duration = Duration::from_millis(45);
-const ANSWER_WAIT_MIN: Duration = Duration::from_millis(350);
-const ANSWER_WAIT_MAX: Duration = Duration::from_secs(20);
+pub(super) const ANSWER_WAIT_MIN: Duration = Duration::from_millis(350);
+pub(super) const ANSWER_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// Why a request came to nothing.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -363,7 +363,7 @@ impl Link {
             };
             let Some(&mut (ref mut reader, asked)) = self.open.get_mut(&stream) else { continue };
             let answer = match down {
-                Down::Spare => continue,
+                Down::Spare | Down::Taken { .. } => continue,
                 Down::Broken(Breakage::Busy { retry_after_ms }) => Answer::Busy(retry_after_ms),
                 Down::Broken(Breakage::Lost) => Answer::Lost,
                 Down::Broken(breakage) => Answer::Failed(format!("{breakage:?}")),
