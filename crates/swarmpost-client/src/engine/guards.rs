@@ -7,25 +7,44 @@ use swarmpost_map::Map;
 use crate::{Error, Result, Tx};
 
 const GUARDS: &str = "guards";
+const FORMER_GUARDS: &str = "former guards";
+const FORMER_GUARDS_MAX: usize = 32;
 const GUARDS_MAX: usize = 3;
 
 pub(super) struct Guards {
     /// The last one to have worked is first.
     nodes: Vec<NodeId>,
+    /// Replaced guards, newest first. They too know the worker's address.
+    former: Vec<NodeId>,
     unsaved: bool,
 }
 
 impl Guards {
     pub(super) fn load(tx: &Tx) -> Result<Self> {
-        let nodes = match tx.setting(GUARDS) {
-            Err(Error::Damaged(_)) => None,
-            nodes => nodes?,
+        let list = |name| match tx.setting(name) {
+            Err(Error::Damaged(_)) => Ok(Vec::new()),
+            nodes => nodes.map(Option::unwrap_or_default),
         };
-        Ok(Self { nodes: nodes.unwrap_or_default(), unsaved: false })
+        Ok(Self { nodes: list(GUARDS)?, former: list(FORMER_GUARDS)?, unsaved: false })
     }
 
     pub(super) fn save(&mut self, tx: &Tx) -> Result<()> {
-        if std::mem::take(&mut self.unsaved) { tx.set_setting(GUARDS, &self.nodes) } else { Ok(()) }
+        if std::mem::take(&mut self.unsaved) {
+            tx.set_setting(GUARDS, &self.nodes)?;
+            tx.set_setting(FORMER_GUARDS, &self.former)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn former(&self) -> &[NodeId] {
+        &self.former
+    }
+
+    fn trim(&mut self, map: &Map) {
+        let dropped = self.nodes.split_off(wanted(map).min(self.nodes.len()));
+        self.former.retain(|node| !dropped.contains(node) && map.relays.contains_key(node));
+        self.former.splice(0..0, dropped);
+        self.former.truncate(FORMER_GUARDS_MAX);
     }
 
     pub(super) fn nodes(&self) -> &[NodeId] {
@@ -36,7 +55,7 @@ impl Guards {
     pub(super) fn refresh(&mut self, map: &Map, random: &mut Random) {
         let before = self.nodes.clone();
         self.nodes.retain(|node| map.relays.contains_key(node));
-        self.nodes.truncate(wanted(map));
+        self.trim(map);
         if self.nodes.len() < wanted(map) {
             let mut others: Vec<_> =
                 map.relays.keys().copied().filter(|node| !self.nodes.contains(node)).collect();
@@ -57,7 +76,7 @@ impl Guards {
         if self.nodes.first() != Some(&node) {
             self.nodes.retain(|&other| other != node);
             self.nodes.insert(0, node);
-            self.nodes.truncate(wanted(map));
+            self.trim(map);
             self.unsaved = true;
         }
     }

@@ -217,6 +217,7 @@ impl Network {
             map,
             guard: node_of(&self.atlas, link),
             guards: self.links.guards.nodes(),
+            former_guards: self.links.guards.former(),
             mailbox: &ask.request.mailbox,
             aim: ask.aim,
             routes: if ask.spare || retry.failures() > 0 { 2 } else { 1 },

@@ -32,6 +32,7 @@ pub(super) struct Trip<'a> {
     pub map: &'a Map,
     pub guard: Option<NodeId>,
     pub guards: &'a [NodeId],
+    pub former_guards: &'a [NodeId],
     pub mailbox: &'a MailboxId,
     pub aim: Aim,
     pub routes: usize,
@@ -68,6 +69,7 @@ impl Paths {
     }
 
     /// Chosen without regard to the destination: never a guard, and never on the host of the guard in use.
+    /// A former guard serves only if every other middle has failed, which only a very small network comes to.
     fn middles(&self, now: Moment, trip: &Trip, random: &mut Random) -> Vec<Hop> {
         let guard_host = trip.guard.and_then(|guard| trip.map.relays.get(&guard)).map(|relay| relay.host);
         let allowed = trip
@@ -75,9 +77,14 @@ impl Paths {
             .relays
             .iter()
             .filter(|(node, relay)| !trip.guards.contains(node) && Some(relay.host) != guard_host);
-        let (sound, shunned): (Vec<_>, Vec<_>) = allowed
+        let (mut sound, mut shunned): (Vec<_>, Vec<_>) = allowed
             .filter_map(|(&node, _)| Hop::from_map(trip.map, node))
             .partition(|hop| !self.is_shunned(now, hop.node));
+        let is_stranger = |hop: &Hop| !trip.former_guards.contains(&hop.node);
+        if sound.iter().any(is_stranger) {
+            sound.retain(is_stranger);
+            shunned.retain(is_stranger);
+        }
         let mut middles: Vec<Hop> = sound.sample(random, trip.routes).copied().collect();
         middles.extend(shunned.sample(random, trip.routes - middles.len()));
         middles

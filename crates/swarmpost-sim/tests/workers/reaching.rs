@@ -129,6 +129,18 @@ fn a_worker_whose_guards_are_all_down_takes_one_new_guard() {
     let id = text(&mut world, alice, bob);
     wait(&mut world, "the send", 20 * SECOND, |world| is_saved(world, alice, id));
     assert_eq!(guards(&world, alice).intersection(&before).count(), 2);
+
+    // The one that was replaced still knows the worker's address, after a restart too.
+    before.iter().for_each(|&guard| world.start(guard));
+    world.run(MINUTE);
+    world.crash_worker(alice);
+    for _ in 0..60 {
+        text(&mut world, alice, bob);
+        await_outbox(&mut world, alice, 10 * SECOND);
+    }
+    let is_through_one =
+        |event: &Event| matches!(event, Event::Path { hops, .. } if before.contains(&hops[1]));
+    assert!(!world.events(alice).iter().any(is_through_one));
 }
 
 #[test]
