@@ -35,6 +35,10 @@ impl Tx<'_> {
     pub fn post(&self, conversation: &PublicKey, message: Message, label: Option<&str>) -> Result<Row> {
         let id = label.map(|label| self.labelled_id(conversation, label, &message)).transpose()?;
         let message = match label {
+            // The recipient tells a repeat by its label, so one that is too long to travel is stood in for.
+            Some(label) if label.len() > swarmpost_envelope::LABEL_BYTES_MAX => {
+                message.with_label(&blake3::hash(label.as_bytes()).to_hex())
+            }
             Some(label) => message.with_label(label),
             None => message,
         };
