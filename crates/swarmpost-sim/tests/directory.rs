@@ -312,6 +312,7 @@ fn the_directory_forgets_nothing_when_two_of_its_disks_come_back_old_or_empty() 
         let backups = victims.map(|node| world.backup(node));
         let first = world.join(NodeRole::Relay);
         world.wait_for("the first relay", MINUTE, |world| world.network().map.relays.contains_key(&first));
+        let version = world.network().version;
         for (node, backup) in victims.into_iter().zip(&backups) {
             world.power_cut(node);
             if wipe {
@@ -325,6 +326,7 @@ fn the_directory_forgets_nothing_when_two_of_its_disks_come_back_old_or_empty() 
             // Three voters vouch for one bad disk. Two that are plainly bad make them wait for the operator.
             world.run(MINUTE);
             assert!((1..=3).all(|node| !world.report(NodeId(node)).ready));
+            assert_eq!(world.network().version, version, "nothing is signed meanwhile");
             world.admin(Request::AcceptDirectoryLoss).unwrap();
         }
         let second = world.join(NodeRole::Relay);
