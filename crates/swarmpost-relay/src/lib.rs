@@ -61,7 +61,10 @@ impl Relay {
                     self.guard.open(cx, &mut self.peers, allowance, (link, stream), onion);
                 }
             }
-            LinkEvent::Drained(stream, bytes) => self.guard.drained(cx, (link, stream), bytes),
+            LinkEvent::Drained(stream, bytes) => {
+                self.guard.drained(cx, (link, stream), bytes);
+                self.links.release_map(cx, link);
+            }
             LinkEvent::Cancelled(stream) => self.guard.forget(cx, (link, stream)),
             LinkEvent::Closed => self.drop_link(cx, link),
         }

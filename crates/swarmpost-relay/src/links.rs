@@ -1,6 +1,6 @@
 //! Admitting workers' links, and keeping their maps up to date.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,6 +16,10 @@ const GO_AWAY: Notice = Notice::GoAway { retry_after_ms: 5000 };
 /// Each update costs a worker its signatures, so changes that come close together share one.
 const MAP_INTERVAL: Duration = Duration::from_secs(10);
 const CACHED_UPDATES_MAX: usize = 64;
+/// A larger update would fill a slow link's queue ahead of the worker's first reply, so it waits for that reply.
+const PROMPT_UPDATE_BYTES_MAX: usize = 1024;
+/// The worker may have asked nothing, or its map may be too old to ask with.
+const UPDATE_HOLD_MAX: Duration = Duration::from_secs(1);
 
 /// The onions that one link may open.
 pub type Allowance = TokenBucket<1000>;
@@ -25,6 +29,8 @@ pub struct Links {
     open: BTreeMap<LinkId, Link>,
     /// Updates to the current map, by the version that they start from.
     updates: BTreeMap<u64, Bytes>,
+    /// Links whose update waits for their first reply, by when it goes anyway.
+    held: VecDeque<(Moment, LinkId)>,
     maps_sent_at: Option<Moment>,
     maps_due: bool,
     stopping: bool,
@@ -35,6 +41,7 @@ pub struct Links {
 struct Link {
     pass: Pass,
     map_version: u64,
+    is_held: bool,
     allowance: Allowance,
 }
 
@@ -46,7 +53,17 @@ impl Links {
             self.send_away(cx, link);
         } else {
             notify(cx, link, Notice::Welcome { map_version: cx.network.map.version });
-            self.open.insert(link, Link { pass, map_version, allowance: Allowance::default() });
+            let is_old = (1..cx.network.map.version).contains(&map_version);
+            let is_held = is_old && self.update_from(cx, map_version).len() > PROMPT_UPDATE_BYTES_MAX;
+            self.held.extend(is_held.then_some((cx.now.moment + UPDATE_HOLD_MAX, link)));
+            self.open.insert(link, Link { pass, map_version, is_held, allowance: Allowance::default() });
+            self.send_map(cx, link);
+        }
+    }
+
+    /// Sends the link's update, if it was being held.
+    pub fn release_map(&mut self, cx: &mut Context<'_>, link: LinkId) {
+        if self.open.get_mut(&link).is_some_and(|link| std::mem::take(&mut link.is_held)) {
             self.send_map(cx, link);
         }
     }
@@ -82,6 +99,13 @@ impl Links {
 
     /// Sends updates if any are due, and returns when to call again.
     pub fn send_maps(&mut self, cx: &mut Context<'_>) -> Moment {
+        while let Some((_, link)) = self.held.pop_front_if(|(until, _)| *until <= cx.now.moment) {
+            self.release_map(cx, link);
+        }
+        self.send_new_map(cx).min(self.held.front().map_or(NEVER, |&(until, _)| until))
+    }
+
+    fn send_new_map(&mut self, cx: &mut Context<'_>) -> Moment {
         if !self.maps_due {
             return NEVER;
         }
@@ -111,15 +135,20 @@ impl Links {
 
     fn send_map(&mut self, cx: &mut Context<'_>, id: LinkId) {
         let version = cx.network.map.version;
-        let Some(link) = self.open.get_mut(&id).filter(|link| link.map_version < version) else { return };
+        let is_due = |link: &&mut Link| link.map_version < version && !link.is_held;
+        let Some(link) = self.open.get_mut(&id).filter(is_due) else { return };
         let from = std::mem::replace(&mut link.map_version, version);
+        let update = self.update_from(cx, from);
+        self.map_bytes_total += update.len() as u64;
+        notify(cx, id, Notice::Map(update));
+    }
+
+    fn update_from(&mut self, cx: &Context<'_>, from: u64) -> Bytes {
         if self.updates.len() >= CACHED_UPDATES_MAX && !self.updates.contains_key(&from) {
             // The newest start is the cheapest to work out again.
             self.updates.pop_last();
         }
-        let update = self.updates.entry(from).or_insert_with(|| cx.network.update_for_worker(from)).clone();
-        self.map_bytes_total += update.len() as u64;
-        notify(cx, id, Notice::Map(update));
+        self.updates.entry(from).or_insert_with(|| cx.network.update_for_worker(from)).clone()
     }
 
     fn turn_away(&mut self, cx: &mut Context<'_>, link: LinkId, why: Notice) {

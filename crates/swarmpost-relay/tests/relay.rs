@@ -99,6 +99,7 @@ impl Bench {
             let output = self.step(|_, _| {});
             all.sent.extend(output.sent);
             all.downs.extend(output.downs);
+            all.notices.extend(output.notices);
         }
         all
     }
@@ -132,6 +133,20 @@ impl Bench {
             swarmpost_onion::seal(&request, None, &[path], false, &mut self.random).unwrap();
         let open = Forward::Open { header: onion.routes.remove(0).header, payload: onion.payload };
         (self.event(Event::Peer(NodeId(guard), PeerFrame::Forward(CircuitId(1), open))), reader)
+    }
+
+    /// The worker comes back after `new_keys` onion keys have been published.
+    fn come_back(&mut self, new_keys: u32) -> Output {
+        let hello = Hello { pass: self.network.invite.pass, map_version: self.network.network.map.version };
+        self.event(Event::Link(LINK, LinkEvent::Closed));
+        let key = self.keyring.newest();
+        self.network.change(|map, _| {
+            map.onion_keys.extend((0..new_keys).map(|node| (NodeId(100 + node), vec![key])))
+        });
+        self.step(|relay, cx| {
+            relay.handle(cx, Event::Link(LINK, LinkEvent::Opened(hello)));
+            relay.network_changed(cx);
+        })
     }
 
     fn metric(&self, name: &str) -> u64 {
@@ -264,4 +279,22 @@ fn a_middle_reports_a_member_that_falls_silent_until_it_speaks_again() {
     assert_eq!(failure_in(&output, &mut reader), ReadError::Middle(MiddleFailure::Unreachable));
     bench.event(Event::Peer(NodeId(1), PeerFrame::Pong));
     assert_eq!(bench.pass_on(7, 1).0.opened().len(), 1);
+}
+
+#[test]
+fn a_large_map_update_follows_the_first_reply() {
+    let mut bench = Bench::new();
+    assert!(matches!(bench.come_back(400).notices[..], [Notice::Welcome { .. }]));
+    let leg = bench.ask(1, &[7]).opened()[0];
+    assert!(bench.wait(300).notices.is_empty() && bench.reply(leg, 100, true).notices.is_empty());
+    assert!(matches!(bench.drain(1, 100).notices[..], [Notice::Map(_)]));
+    assert!(bench.wait(2000).notices.is_empty());
+}
+
+#[test]
+fn a_large_map_update_waits_a_second_at_most_and_a_small_one_not_at_all() {
+    let mut bench = Bench::new();
+    bench.come_back(400);
+    assert!(matches!(bench.wait(1000).notices[..], [Notice::Map(_)]));
+    assert!(matches!(Bench::new().come_back(1).notices[..], [Notice::Welcome { .. }, Notice::Map(_)]));
 }
