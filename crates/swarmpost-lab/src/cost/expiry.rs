@@ -18,16 +18,16 @@ const SAMPLES_PER_RETENTION: u32 = 20;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// How long mail waits
-    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..=300), default_value_t = 30)]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..=60), default_value_t = 30)]
     retention: u32,
     /// How many retentions to run for
-    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=10), default_value_t = 8)]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=50), default_value_t = 8)]
     rounds: u32,
     /// The size of each message
     #[arg(long, value_parser = clap::value_parser!(u32).range(..=128 * 1024), default_value_t = 11 * 1024)]
     bytes: u32,
     /// Sends a second
-    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=100_000), default_value_t = 2000)]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=100_000), default_value_t = 1000)]
     rate: u32,
     #[command(flatten)]
     setup: Setup,
