@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use swarmpost_base::NodeId;
 use swarmpost_history::Spread;
 use swarmpost_local::Plan;
-use swarmpost_map::NodeRole;
+use swarmpost_map::{NodeRole, Policy};
 use tokio::time::{Duration, sleep};
 
 use super::{
@@ -30,13 +30,17 @@ pub struct Arguments {
     /// The requests a second whose waits are measured
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=100_000), default_value_t = 500)]
     rate: u32,
+    /// The bytes a second at which each member sends copies
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..), default_value_t = Policy::default().copy_bytes_per_second)]
+    pace: u64,
     #[command(flatten)]
     setup: Setup,
 }
 
-pub async fn main(Arguments { messages, bytes, rate, setup }: Arguments) -> Result<()> {
+pub async fn main(Arguments { messages, bytes, rate, pace, setup }: Arguments) -> Result<()> {
     let seconds = setup.bench.seconds;
-    let mut trial = setup.trial(&Plan::new(*Plan::NODES.start()), bytes).await?;
+    let policy = Policy { copy_bytes_per_second: pace, ..Policy::default() };
+    let mut trial = setup.trial(&Plan { policy, ..Plan::new(*Plan::NODES.start()) }, bytes).await?;
     let empty_send = trial.probe("empty send", trial.sends.clone(), rate).await?;
     let empty_fetch = trial.probe("empty fetch", trial.reads(), rate).await?;
 
