@@ -252,11 +252,17 @@ impl File {
             State::Lost | State::Failed => (FileState::Lost, None),
             _ => (FileState::Here, None),
         };
-        let done_bytes = match entry.state {
-            State::Saved | State::Delivered => entry.bytes,
-            _ => entry.bytes * u64::from(entry.parts_done) / u64::from(entry.parts.max(1)),
+        // A long text counts only where it stands in for a file.
+        let caption_bytes = match entry.message.file_name {
+            Some(_) => entry.message.text.len().max(entry.text_bytes as usize),
+            None => 0,
         };
-        Some(Self { name: safe_file_name(name), bytes: entry.bytes, done_bytes, state, expires_at })
+        let bytes = entry.bytes.saturating_sub(caption_bytes as u64);
+        let done_bytes = match entry.state {
+            State::Saved | State::Delivered => bytes,
+            _ => bytes * u64::from(entry.parts_done) / u64::from(entry.parts.max(1)),
+        };
+        Some(Self { name: safe_file_name(name), bytes, done_bytes, state, expires_at })
     }
 }
 
