@@ -1,11 +1,11 @@
 //! Admitting workers' links, and keeping their maps up to date.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use swarmpost_base::Moment;
-use swarmpost_map::Pass;
+use swarmpost_base::{Moment, NodeId};
+use swarmpost_map::{Network, Pass};
 use swarmpost_service::{Action, Context, LinkAction};
 use swarmpost_wire::link::{Hello, LinkId, Notice};
 
@@ -33,6 +33,8 @@ pub struct Links {
     held: VecDeque<(Moment, LinkId)>,
     maps_sent_at: Option<Moment>,
     maps_due: bool,
+    /// The nodes whose onion keys every worker has been sent.
+    announced: BTreeSet<NodeId>,
     stopping: bool,
     turned_away_total: u64,
     map_bytes_total: u64,
@@ -91,6 +93,9 @@ impl Links {
     pub fn network_changed(&mut self, cx: &mut Context<'_>) -> Vec<LinkId> {
         self.updates.clear();
         self.maps_due = true;
+        if self.has_unannounced_target(cx.network) {
+            self.maps_sent_at = None;
+        }
         let revoked: Vec<_> =
             self.open.iter().filter(|(_, link)| !cx.network.accepts(&link.pass)).map(|(&id, _)| id).collect();
         revoked.iter().for_each(|&link| self.turn_away(cx, link, Notice::BadPass));
@@ -115,6 +120,7 @@ impl Links {
             return allowed_at;
         }
         self.maps_due = false;
+        self.announced = cx.network.map.onion_keys.keys().copied().collect();
         let version = cx.network.map.version;
         let behind: Vec<_> =
             self.open.iter().filter(|(_, link)| link.map_version < version).map(|(&id, _)| id).collect();
@@ -131,6 +137,12 @@ impl Links {
             ("worker_links_turned_away_total", self.turned_away_total),
             ("map_bytes_sent_total", self.map_bytes_total),
         ]
+    }
+
+    /// A worker can follow a redirect only to a node whose key it has, so that key must get there before the shard does.
+    fn has_unannounced_target(&self, network: &Network) -> bool {
+        let mut targets = network.roster.shards.iter().flat_map(|plan| &plan.target);
+        targets.any(|node| !self.announced.contains(node) && network.map.onion_keys.contains_key(node))
     }
 
     fn send_map(&mut self, cx: &mut Context<'_>, id: LinkId) {

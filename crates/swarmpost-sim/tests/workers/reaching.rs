@@ -158,3 +158,24 @@ fn a_guard_is_never_a_middle_and_middles_are_used_evenly() {
         assert!(expected.contains(&count), "{relay} was the middle {count} times");
     }
 }
+
+#[test]
+fn a_reader_whose_shard_moves_to_nodes_that_have_just_joined_is_redirected_only_once() {
+    let mut world = World::new(3, Layout { storage: 5, shards: 24, ..Layout::default() });
+    let readers: Vec<_> = (0..12).map(|_| world.add_worker()).collect();
+    world.run(Duration::from_secs(15));
+    for _ in 0..10 {
+        world.join(NodeRole::Storage);
+    }
+    world.run(Duration::from_secs(20));
+    let redirects = |reader: &Worker| {
+        let causes = world.events(*reader).iter().filter_map(|event| match event {
+            Event::FetchFailed { cause, .. } => Some(cause),
+            _ => None,
+        });
+        causes.filter(|cause| cause.contains("other nodes")).count()
+    };
+    assert!(world.network().map.swarms.len() > 1);
+    let redirects: Vec<_> = readers.iter().map(redirects).collect();
+    assert!(redirects.iter().all(|count| *count <= 1), "{redirects:?}");
+}
