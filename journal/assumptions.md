@@ -11,7 +11,8 @@ mismatch was found that loses acknowledged mail. Three could lose a queued messa
 | Nobody has the store open during `repair` | Nothing checked. A chat page left open would go on queueing into the renamed file, which is never sent | An open store holds a shared lock on its home, and a rebuild needs it alone |
 | A file synced with its folder is durable | Not if the folder is new and its parent was never synced. That was so for a worker's home and for node and operator keys | The parents of new folders are synced. Not tested, since these paths do not go through the breakable disk |
 | `synchronous = FULL` reaches the disk | On macOS SQLite also needs `fullfsync`, which is off by default | It is set. Not tested: there was no Mac |
-| `BytesMut::advance` frees what it passes | The whole buffer stays while any of it is left, so a stalled reader kept a window's worth, not 48 KiB. With 4,096 of them a member peaked at 583 MiB | The rest is copied out when credit runs out: 96 MiB |
+| `BytesMut::advance` frees what it passes | The whole buffer stays while any of it is left, so a stalled reader kept a window's worth, not 48 KiB. With over 2,000 of them a member peaked at 583 MiB | The rest is copied out when credit runs out: 96 MiB |
+| Closing a slow reader's link frees its replies | The link stayed for 10 s to deliver its last notice, with all of them. The first test missed it, because readers that stopped reading also stopped asking. With all 4,096 asking, a guard peaked at 1,250 MiB | They are dropped at the close: 900 MiB |
 | A guard holds at most 64 KiB before the hello | That counted what it had read. quinn holds a whole receive window behind a gap, and up to 32 KiB of spare packet for each stream: by arithmetic, 7 MiB for each of 4,096 strangers | 64 KiB and 16 streams until the welcome, which is about 0.6 MiB |
 | Whoever passes the TLS handshake is entitled to speak | It proves a key. A stranger could have the directory buffer 1 MiB on each of 4,096 connections, and an admitted relay could speak Raft to a storage node | 1 KiB for anyone but the operator; each frame is checked against its sender's role |
 

@@ -191,6 +191,8 @@ impl WorkerLinks {
         self.events.send(Event::Link(id, LinkEvent::Closed)).await.ok();
         let place = (!is_welcome).then(|| self.lingering_strangers.try_acquire()).transpose();
         if close_gently && place.is_ok() {
+            // The relay has stopped counting these replies, and may have closed the link to be rid of them.
+            session.streams.drain().for_each(|(stream, _)| session.wire.outbox.forget(stream));
             // The worker hangs up when it has read the notices. Closing first could destroy them on the way.
             session.wire.outbox.finish(CONTROL_STREAM);
             let hung_up = async { while session.wire.next_events().await.is_ok() {} };

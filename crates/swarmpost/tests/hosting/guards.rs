@@ -1,6 +1,6 @@
 //! What a network refuses, tried with links and onions that the client would never make.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use swarmpost_base::{NodeId, system_random};
 use swarmpost_client::{Draft, Identity, Message};
@@ -177,14 +177,21 @@ async fn readers_that_take_nothing_are_shed_and_exhaust_neither_their_guard_nor_
         for _ in 0..swarmpost_net::STREAMS_MAX {
             link.open(seal(rig.path, &eve, fetch(&eve, Lane::Bulk), Some(&eve)).0);
         }
-        // From its first reply on, the link is never read.
-        while !matches!(link.next().await, GuardEvent::Down(..)) {}
+        // A link that is not read sends nothing either, so it is read until the guard has every onion, and then never.
+        let mut arrived = BTreeSet::new();
+        while arrived.len() < swarmpost_net::STREAMS_MAX {
+            if let GuardEvent::Delivered(stream) | GuardEvent::Down(stream, _) = link.next().await {
+                arrived.insert(stream);
+            }
+        }
         links.push(link);
         let is_served = |fleet: &mut Fleet| fleet.metric(member, "member_streams") > 0;
         eventually("the member takes the requests", || is_served(&mut rig.fleet)).await;
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    let fleet = &mut rig.fleet;
+    let (fleet, readers) = (&mut rig.fleet, (LINKS * swarmpost_net::STREAMS_MAX) as u64);
+    eventually("every reader is passed on", || fleet.metric(guard, "guard_circuits_opened_total") >= readers)
+        .await;
     eventually("the guard sheds a link", || fleet.metric(guard, "worker_links_turned_away_total") > 0).await;
     eventually("the member resets a reader", || fleet.metric(member, "member_slow_readers_reset_total") > 0)
         .await;
