@@ -1,0 +1,104 @@
+//! What each release left on disk must open whole in this one. `make` adds a release.
+
+mod nodes;
+
+use std::path::Path;
+use std::process::Command;
+
+use swarmpost_client::social::LineState;
+use swarmpost_client::{Client, Home, MailboxKeys, Message, Options};
+use swarmpost_directory::admin::{Request, Response};
+use swarmpost_envelope::Kind;
+use swarmpost_map::{NodeRole, PassRecord};
+use swarmpost_wire::mail::{Item, Lane};
+use tempfile::TempDir;
+
+use crate::nodes::Nodes;
+
+const RELEASES: [&str; 1] = ["0.1.0"];
+
+fn unpack(release: &str) -> TempDir {
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/releases/{release}.tar.gz"));
+    let folder = TempDir::new().unwrap();
+    assert!(
+        Command::new("tar").arg("-xzf").arg(archive).arg("-C").arg(folder.path()).status().unwrap().success()
+    );
+    folder
+}
+
+fn bob(folder: &TempDir) -> Home {
+    Home::unlock(folder.path().join("bob"), Some("open sesame")).unwrap()
+}
+
+fn from_ann() -> [Message; 2] {
+    let numbers: String = (1..=8000).map(|number| format!("{number}\n")).collect();
+    [Message::text("first"), Message { text: "second".into(), ..Message::file("numbers.txt", numbers) }]
+}
+
+#[tokio::test]
+async fn a_workers_home_keeps_its_mail_contacts_groups_outbox_and_map() {
+    for folder in RELEASES.map(unpack) {
+        let client = Client::open(&bob(&folder), Options { online: false, ..Options::default() }).unwrap();
+        assert!(client.map().map().is_some());
+        let check = |tx: &swarmpost_client::Tx| {
+            tx.check_integrity()?;
+            let [with_ann, in_team] = ["Ann", "Team"].map(|name| tx.history(&tx.resolve(name)?, None, 10));
+            let (with_ann, in_team) = (with_ann?, in_team?);
+            let contents = with_ann.iter().chain(&in_team).map(|entry| tx.content(entry.row).unwrap());
+            let others = ["still queued", "to the team"].map(Message::text);
+            assert_eq!(contents.collect::<Vec<_>>(), [from_ann(), others].concat());
+            assert!(LineState::is_unsent(tx.line(with_ann[2].clone())?.state));
+            Ok::<_, swarmpost_client::Error>(())
+        };
+        client.read(check).unwrap();
+    }
+}
+
+#[test]
+fn every_storage_node_serves_its_mail_with_its_old_onion_key_and_index() {
+    for folder in RELEASES.map(unpack) {
+        let mut nodes = Nodes::open(&folder.path().join("network"), NodeRole::Storage);
+        let bob = bob(&folder).identity().clone();
+        for member in nodes.all() {
+            let parts = nodes.fetch(member, &bob, Lane::Bulk);
+            let open = |head: &Item| {
+                let mut opened = swarmpost_envelope::open(&MailboxKeys::Person(bob.clone()), head).unwrap();
+                if let Some(manifest) = opened.manifest {
+                    let plain = (0..)
+                        .zip(&parts)
+                        .flat_map(|(index, part)| manifest.open_part(index, &part.body).unwrap());
+                    manifest.complete(&mut opened.message, plain.collect()).unwrap();
+                }
+                opened.message
+            };
+            let mail = nodes.fetch(member, &bob, Lane::Main);
+            let chat: Vec<_> = mail.iter().map(open).filter(|message| message.kind == Kind::CHAT).collect();
+            assert_eq!(chat, from_ann());
+            for loss in [
+                "member_index_rebuilds_total",
+                "replica_snapshots_installed_total",
+                "replica_damaged_entries",
+            ] {
+                assert_eq!(nodes.metric(member, loss), 0, "{loss}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_directory_keeps_its_roster_and_settings_and_can_sign_a_change() {
+    for folder in RELEASES.map(unpack) {
+        let mut nodes = Nodes::open(&folder.path().join("network"), NodeRole::Directory);
+        assert_eq!(
+            nodes.administer(&Request::AddPass(PassRecord { epoch: 2, digest: [2; 32] })),
+            Response::Done
+        );
+        let Response::Status(status) = nodes.administer(&Request::Status) else { panic!("not a status") };
+        assert!(status.founded);
+        assert_eq!((status.nodes.len(), status.shards.len()), (12, 12));
+        assert_eq!((status.policy.mailbox_bytes_max, status.pass_epochs), (123_456_789, vec![1, 2]));
+        assert!(
+            nodes.all().into_iter().all(|node| nodes.metric(node, "replica_snapshots_installed_total") == 0)
+        );
+    }
+}

@@ -1,0 +1,156 @@
+//! The nodes of one role, on their real folders. They have no sockets, since the ports in an old map may be taken, and
+//! their clock starts on the day that the folders were made, so that no mail has expired.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, UNIX_EPOCH};
+use std::{path::Path, sync::Arc};
+
+use rand::SeedableRng;
+use swarmpost_agent::Agent;
+use swarmpost_base::{Moment, NodeId, Now, Random, WallTime};
+use swarmpost_client::Identity;
+use swarmpost_directory::{Directory, admin};
+use swarmpost_disk::{Disk, MemoryDisk, RealDisk};
+use swarmpost_local::Operator;
+use swarmpost_map::{Network, NodeRole};
+use swarmpost_member::{FjallIndex, Member};
+use swarmpost_node::Config;
+use swarmpost_onion::{Hop, Keyring};
+use swarmpost_service::{Action, CallId, Disks, Event, Service};
+use swarmpost_wire::mail::{Cursor, Fetch, Item, Lane, Op, Reply, Request};
+use swarmpost_wire::peer::{Back, CircuitId, Forward, PeerFrame};
+
+const STEP: Duration = Duration::from_millis(5);
+
+pub struct Nodes {
+    services: BTreeMap<NodeId, Box<dyn Service>>,
+    operator: Operator,
+    /// As one of them had cached it.
+    network: Network,
+    now: Now,
+    events: Vec<(NodeId, Event)>,
+}
+
+impl Nodes {
+    pub fn open(folder: &Path, role: NodeRole) -> Self {
+        let operator = Operator::open(folder).unwrap();
+        let made = folder.join("invite").metadata().unwrap().modified().unwrap();
+        let now =
+            Now { moment: Moment(1), wall: WallTime(60_000) + made.duration_since(UNIX_EPOCH).unwrap() };
+        let (mut services, mut network) = (BTreeMap::new(), Network::blank(operator.genesis.signers()));
+        for (node, _) in operator.genesis.numbered_nodes().filter(|(_, card)| card.role == role) {
+            let config = Config::load(&folder.join(format!("nodes/{node}"))).unwrap();
+            let (key, genesis) = (config.key().unwrap(), config.genesis().unwrap());
+            let [keys, data] = [config.keys_folder(), config.data_folder()]
+                .map(|folder| Arc::new(RealDisk::new(folder).unwrap()) as Arc<dyn Disk>);
+            network = network.updated(&data.read("map").unwrap().unwrap()).unwrap().unwrap_or(network);
+            let disks = Disks { keys, data, runtime: MemoryDisk::new().shared() };
+            let random = Random::seed_from_u64(node.0.into());
+            let service: Box<dyn Service> = if role == NodeRole::Directory {
+                Box::new(Directory::open(key, &genesis, disks, random, now).unwrap())
+            } else {
+                let index = Arc::new(FjallIndex::open(&config.data_folder().join("index")).unwrap());
+                let agent = Agent::open(key.public(), &genesis, disks.clone(), random, move |cx| {
+                    Member::open(cx.me, cx.now, cx.random, &disks, index)
+                });
+                Box::new(agent.unwrap())
+            };
+            services.insert(node, service);
+        }
+        let pairs = services.keys().flat_map(|&node| services.keys().map(move |&peer| (node, peer)));
+        let events = pairs
+            .filter(|(node, peer)| node != peer)
+            .map(|(node, peer)| (node, Event::PeerUp(peer)))
+            .collect();
+        let mut nodes = Self { services, operator, network, now, events };
+        nodes.run(Duration::from_secs(10));
+        assert!(nodes.services.values().all(|service| service.report(nodes.now).ready));
+        nodes
+    }
+
+    pub fn all(&self) -> Vec<NodeId> {
+        self.services.keys().copied().collect()
+    }
+
+    pub fn metric(&self, node: NodeId, name: &str) -> u64 {
+        self.services[&node]
+            .report(self.now)
+            .metrics
+            .into_iter()
+            .find(|(metric, _)| metric == name)
+            .expect(name)
+            .1
+    }
+
+    /// Everything in one lane. The test plays the middle.
+    pub fn fetch(&mut self, member: NodeId, owner: &Identity, lane: Lane) -> Vec<Item> {
+        let (mailbox, random) = (owner.mailbox(), &mut Random::seed_from_u64(self.now.moment.0));
+        let mut keyring = Keyring::open(MemoryDisk::new().shared(), random).unwrap();
+        let middle = Hop { node: *self.network.map.relays.keys().next().unwrap(), key: keyring.newest() };
+        let path =
+            swarmpost_onion::Path { middle, member: Hop::from_map(&self.network.map, member).unwrap() };
+        let op =
+            Op::Fetch(Fetch { lane, cursor: Cursor::new(&mailbox, lane, 0), limit: None, follow: false });
+        let sealed = swarmpost_onion::seal(
+            &Request { mailbox, op },
+            Some(owner.signing_key()),
+            &[path],
+            false,
+            random,
+        );
+        let (onion, mut reader) = sealed.unwrap();
+        let mut peeled = keyring.peel_middle(&onion.routes[0].header, onion.payload, random).unwrap();
+        let open = Forward::Open { header: peeled.header, payload: peeled.payload };
+        self.events.push((member, Event::Peer(middle.node, PeerFrame::Forward(CircuitId(1), open))));
+        let mut items = Vec::new();
+        for action in self.run(Duration::from_secs(1)) {
+            let Action::Send(_, _, PeerFrame::Back(_, Back::Reply { sealed, .. })) = action else { continue };
+            for reply in reader.read(0, &peeled.circuit.wrap(&sealed)).unwrap() {
+                let Reply::Page(page) = reply else { panic!("{reply:?}") };
+                items.extend(page.items);
+            }
+        }
+        assert!(reader.ended());
+        items
+    }
+
+    /// The leader's answer.
+    pub fn administer(&mut self, request: &admin::Request) -> admin::Response {
+        for node in self.all() {
+            let (caller, request) = (self.operator.key.public(), request.to_call());
+            self.events.push((node, Event::Called { call: CallId(1), caller, request }));
+        }
+        let answer = |action| match action {
+            Action::Answer(_, answer) => admin::Response::from_answer(&answer).ok(),
+            _ => None,
+        };
+        self.run(Duration::from_secs(5)).into_iter().find_map(answer).expect("an answer")
+    }
+
+    /// Returns the actions that are for nobody here.
+    fn run(&mut self, duration: Duration) -> Vec<Action> {
+        let (end, all, mut rest) = (self.now.moment + duration, self.all(), Vec::new());
+        while self.now.moment < end {
+            self.now = Now { moment: self.now.moment + STEP, wall: self.now.wall + STEP };
+            let mut events = std::mem::take(&mut self.events);
+            for (&node, service) in &mut self.services {
+                let mut out = Vec::new();
+                for (_, event) in events.extract_if(.., |(to, _)| *to == node) {
+                    service.handle(self.now, event, &mut out);
+                }
+                service.flush(self.now, &mut out);
+                for action in out {
+                    match action {
+                        Action::Send(to, _, frame) if all.contains(&to) => {
+                            self.events.push((to, Event::Peer(node, frame)))
+                        }
+                        Action::Job(job, work) => self.events.push((node, Event::JobDone(job, work()))),
+                        Action::Exit(exit) => panic!("{node} exits: {exit:?}"),
+                        other => rest.push(other),
+                    }
+                }
+            }
+        }
+        rest
+    }
+}
