@@ -55,3 +55,13 @@ operator can override the wait, and a log that is behind takes over the fleet's 
 
 The leader goes over the whole state in each round, and the gap between rounds grows with the fleet, so its share of a core should
 stay about level up to 4,000 nodes. That has not been measured.
+
+## Pacing small moves
+
+At first only bytes were paced, so small shards all moved at once. `churn.toml` showed it, on one seed of five: twenty nodes retired in 2.9 s,
+and the power cut that was due in mid-move found nothing moving, which fails the run. No promise was broken, but for those seconds a large
+share of the fleet's shards were changing voters together.
+
+Widening what the lab counts as moving would have changed the test. Instead each swarm now starts one move a second, or a tenth of its shards,
+and repairs do not wait. A real shard of 2 GB takes 20 s to copy, so this slows only small networks: a retirement takes about 10 s longer.
+It did not measurably change send waits. With it the fault took hold on all five seeds.

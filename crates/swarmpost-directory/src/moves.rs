@@ -1,9 +1,10 @@
 //! Carrying a layout out: starting moves a few at a time, seeing them end, and telling workers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use swarmpost_base::limits::ACK_COPIES_MIN;
-use swarmpost_base::{NodeId, ShardId, SwarmId};
+use swarmpost_base::{Moment, NodeId, ShardId, SwarmId};
 use swarmpost_map::{NodeState, Placement, ShardPlan};
 
 use crate::fleet::{Fleet, ShardView};
@@ -13,6 +14,27 @@ use crate::state::Draft;
 const TRANSFERS_PER_SWARM_MAX: usize = 4;
 /// Shards that change members within one swarm at once. Each is usually copied to one node.
 const CHANGES_PER_SWARM_MAX: usize = 16;
+/// The time over which a swarm starts to move all its shards, however small they are.
+const ROLLOUT: Duration = Duration::from_secs(10);
+/// The longest gap between two starts. Moves may also start this far ahead of their pace, since rounds are not continuous.
+const STEP: Duration = Duration::from_secs(1);
+
+/// Spaces out each swarm's moves, so that a fault meets few of its shards between two sets of voters.
+#[derive(Default)]
+pub(crate) struct Pace {
+    busy_until: BTreeMap<SwarmId, Moment>,
+}
+
+impl Pace {
+    fn admits(&mut self, swarm: SwarmId, now: Moment, gap: Duration) -> bool {
+        let busy_until = self.busy_until.entry(swarm).or_default();
+        let admitted = *busy_until - now < STEP;
+        if admitted {
+            *busy_until = now.max(*busy_until) + gap;
+        }
+        admitted
+    }
+}
 
 /// Whether the shard's members are its target, and all of them that are up have a vote.
 pub(crate) fn has_arrived(plan: &ShardPlan, view: &ShardView<'_>, fleet: &Fleet) -> bool {
@@ -63,7 +85,7 @@ impl Draft {
     }
 
     /// Points shards at their planned members, as far as the limits allow, most endangered first.
-    pub fn start_moves(&mut self, fleet: &Fleet) {
+    pub fn start_moves(&mut self, fleet: &Fleet, pace: &mut Pace) {
         let layout = &self.ledger.layout;
         let mut running = BTreeMap::<(SwarmId, bool), usize>::new();
         let mut queued = Vec::new();
@@ -84,9 +106,14 @@ impl Draft {
             }
         }
         queued.sort_unstable();
-        for (_, shard) in queued {
+        let gap = STEP.min(ROLLOUT * self.map.swarms.len() as u32 / self.map.shards.len() as u32);
+        for (copies_up, shard) in queued {
             let (lanes, limit) = lanes(shard);
-            if lanes.iter().all(|lane| running.get(lane).is_none_or(|&count| count < limit)) {
+            // A shard that is short of a copy does not wait its turn.
+            let is_repair = copies_up < self.roster.shards[shard].holders.len();
+            if lanes.iter().all(|lane| running.get(lane).is_none_or(|&count| count < limit))
+                && (is_repair || pace.admits(self.map.shards[shard].swarm, fleet.now(), gap))
+            {
                 lanes.into_iter().for_each(|lane| *running.entry(lane).or_default() += 1);
                 self.roster.shards[shard].target.clone_from(&layout.swarms[&layout.shards[shard]]);
             }

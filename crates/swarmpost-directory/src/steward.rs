@@ -9,6 +9,7 @@ use swarmpost_map::{Contact, DIRECTORY_NODES_MIN, NodeRole, NodeState, Relay, Ro
 use swarmpost_wire::report::Order;
 
 use crate::fleet::Fleet;
+use crate::moves::Pace;
 use crate::planner::{self, Candidate, Weight};
 use crate::state::Draft;
 
@@ -34,6 +35,7 @@ pub(crate) struct Steward {
     unplanned_since: Option<Moment>,
     first_seen: BTreeMap<NodeId, Moment>,
     unneeded_since: BTreeMap<NodeId, Moment>,
+    pace: Pace,
 }
 
 impl Steward {
@@ -49,7 +51,7 @@ impl Steward {
             self.judge_absences(draft, fleet);
             if draft.roster.founded {
                 self.plan(draft, fleet);
-                draft.start_moves(fleet);
+                draft.start_moves(fleet, &mut self.pace);
                 draft.publish_placements(fleet);
             }
             raise_feature_level(&mut draft.roster, fleet);
