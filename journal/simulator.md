@@ -52,3 +52,10 @@ None of these lost or reordered mail. Seed numbers are those of the day; any cha
   run each on a busy machine.
 
 Some safeguards are still caught only by their directed tests. `docs/simulator.md` has the table, and the figures of the long run.
+
+## A second full run
+
+After the last changes to replication and moves, the same 100,000 seeds failed once. In seed 64179 a node was destroyed and declared lost, and
+then its last report arrived, two seconds late. The directory took that for its return, so the swarm stayed a member short until `replace_after`
+ran out again. No mail was at risk, but a swarm that was waiting for that declaration would have gone on waiting. A lost node now returns only
+by reporting a version of the network in which it is lost. Twenty thousand other seeds had passed on nearly the same code.

@@ -19,6 +19,8 @@ pub(crate) struct Fleet {
     suspects_itself: bool,
     patience: Duration,
     sightings: BTreeMap<NodeId, Sighting>,
+    /// For each lost node, a version of the network that says so.
+    lost_in: BTreeMap<NodeId, u64>,
     /// Requests a second, for each shard.
     loads: Vec<f64>,
 }
@@ -43,6 +45,7 @@ impl Fleet {
             suspects_itself: false,
             patience: patience(roster),
             sightings: BTreeMap::new(),
+            lost_in: BTreeMap::new(),
             loads: vec![0.0; shard_count as usize],
         }
     }
@@ -83,6 +86,9 @@ impl Fleet {
         self.now = now;
         self.patience = patience(roster);
         self.sightings.retain(|node, _| roster.nodes.contains_key(node));
+        let lost = roster.nodes.iter().filter(|(_, record)| record.state == NodeState::Lost);
+        self.lost_in =
+            lost.map(|(node, _)| (*node, *self.lost_in.get(node).unwrap_or(&network.version))).collect();
         self.doubt(network);
     }
 
@@ -138,6 +144,13 @@ impl Fleet {
 
     pub fn is_up(&self, node: NodeId) -> bool {
         self.report(node).is_some()
+    }
+
+    /// Whether a lost node has spoken since it was declared so. A report alone may be a dead node's last, delayed.
+    pub fn has_returned(&self, node: NodeId) -> bool {
+        self.report(node)
+            .zip(self.lost_in.get(&node))
+            .is_some_and(|(report, &lost_in)| report.version >= lost_in)
     }
 
     pub fn connected(&mut self) -> impl Iterator<Item = (NodeId, &mut Sighting)> {

@@ -129,7 +129,7 @@ impl Steward {
         for node in roster.nodes.keys().copied().collect::<Vec<_>>() {
             let admitted_for = fleet.now() - *self.first_seen.entry(node).or_insert(fleet.now());
             let lost = roster.nodes[&node].state == NodeState::Lost;
-            let state = if lost && fleet.is_up(node) {
+            let state = if lost && fleet.has_returned(node) {
                 if draft.ledger.leaving.contains(&node) { NodeState::Retiring } else { NodeState::Active }
             } else if !lost
                 && fleet.absence(node).min(admitted_for) >= roster.policy.replace_after

@@ -197,6 +197,22 @@ fn only_the_operator_declares_a_third_holder_of_a_leaderless_shard_lost() {
 }
 
 #[test]
+fn a_report_from_before_a_node_was_declared_lost_does_not_bring_it_back() {
+    let mut bench = Bench::new(6, 1);
+    let node = NodeId(FIRST_STORAGE);
+    let delayed = bench.fleet.report(node).unwrap().clone();
+    bench.silent.insert(node);
+    bench.run(30);
+    bench.decide(Some(Request::DeclareLost(vec![node]))).unwrap();
+    bench.fleet.hear(Now { moment: bench.now, wall: WallTime(0) }, node, delayed);
+    bench.run(2);
+    assert_eq!(bench.lost(), 1);
+    bench.silent.clear();
+    bench.run(2);
+    assert_eq!(bench.lost(), 0);
+}
+
+#[test]
 fn time_spent_in_self_doubt_counts_against_nobody() {
     let mut bench = Bench::new(18, 3);
     bench.replace_after(10);
