@@ -2,6 +2,7 @@
 
 import json
 import random
+import signal
 import subprocess
 import time
 from collections.abc import Callable
@@ -14,6 +15,27 @@ from workers import Crew, Device
 
 def lines(output: bytes) -> list[Json]:
     return [json.loads(line) for line in output.splitlines()]
+
+
+def cut_upload(sender: Device) -> None:
+    """Kills a sync once some of its file is saved.
+
+    It runs in short steps and is paused for each look, which can take longer than the whole upload.
+    """
+    with subprocess.Popen([*sender.line, "sync"], stdout=subprocess.DEVNULL) as upload:
+        try:
+            while upload.poll() is None:
+                upload.send_signal(signal.SIGCONT)
+                time.sleep(0.005)
+                upload.send_signal(signal.SIGSTOP)
+                try:
+                    rows = subprocess.check_output([*sender.line, "outbox"], timeout=1)
+                except subprocess.TimeoutExpired:
+                    continue  # It was paused with the store locked.
+                if not any(row["file"]["done_bytes"] == 0 for row in lines(rows)):
+                    break
+        finally:
+            upload.kill()
 
 
 class Corners:
@@ -35,11 +57,10 @@ class Corners:
             file.write_bytes(self.draw.randbytes(25_000_000))
         send = ("send", reader.address, "report", "--id", "report", "--file")
         sender.must(*send, str(files[0]), "--timeout", "0")
-        with subprocess.Popen([*sender.line, "sync"], stdout=subprocess.DEVNULL) as upload:
-            while any(row["file"]["done_bytes"] == 0 for row in lines(sender.must("outbox"))):
-                time.sleep(0.005)
-            upload.kill()
-        self.record.expect(bool(sender.must("outbox")), "audit", "the upload ended before its cut")
+        cut_upload(sender)
+        left = [row["file"] for row in lines(sender.must("outbox"))]
+        is_cut = any(0 < file["done_bytes"] < file["bytes"] for file in left)
+        self.record.expect(is_cut, "audit", "the upload was not cut in its middle")
         twin = sender.restore("twin")
         twin.must(*send, str(files[1]), "--wait")
 
