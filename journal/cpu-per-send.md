@@ -46,12 +46,17 @@ The same kind of machine on another occasion, with jemalloc, three runs. The sam
 | 2 KiB at 1,000 a second | 1,200 µs | 2,200 (2,130–2,374) |
 | sends acknowledged under overload | 80% of the peak | 115% to 126% |
 
-All four CPU targets are missed. At 11 KiB the relays alone take about 210 µs. At 1,000 a second nothing is batched, so each send pays
+On that machine all four CPU targets are missed. At 11 KiB the relays alone take about 210 µs. At 1,000 a second nothing is batched, so each send pays
 for five fsyncs and for waking a thread at every hop; that run was not profiled.
 
 The overload figure is weaker than it looks. Three times the peak was scheduled, but the links took only about 30,000 a second and the
 rest was never sent. No node pushed back: the queue formed before any of their limits, and the median wait was 2 s. The rate exceeds
 the "peak" probably because deeper queues make larger batches.
+
+## Beside NATS, on the Xeon
+The peers' figures were taken on a Xeon, and the EPYC figures above turned out to say little about it. Three runs of `bench/versus-nats` on
+one gave 211 to 212 µs at 2 KiB, which meets the target, and 395 to 430 µs at 11 KiB, which does not. The rates were 1.03 to 1.11 and
+1.83 to 2.45 times NATS's. Since the 2 KiB rate already matches NATS with separate logs for each shard, fsyncs were not the limit.
 
 ## Not tried
 A write-ahead log shared by all shards, which would cut fsyncs and thread wake-ups; and decoding bodies without copying them.

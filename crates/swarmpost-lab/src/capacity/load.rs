@@ -16,7 +16,7 @@ use swarmpost_base::{MailboxId, MessageId, NodeId, Random, SigningKey, system_ra
 use swarmpost_envelope::{Destination, Identity, Message, Stamp};
 use swarmpost_map::{Map, Pass};
 use swarmpost_net::{Dialer, GuardEvent, GuardLink};
-use swarmpost_onion::{Hop, Path, ReadError, ReplyReader};
+use swarmpost_onion::{Hop, MiddleFailure, Path, ReadError, ReplyReader};
 use swarmpost_wire::{
     link::{Breakage, Down, Hello, LinkId, StreamId},
     mail::{Cursor, Fetch, Item, Lane, NotSaved, Op, Refusal, Reply, Request},
@@ -76,7 +76,7 @@ enum Answer {
     Reply(Reply),
     /// Certainly not stored: try again after this many milliseconds.
     Busy(u32),
-    /// A relay or a member dropped it. A worker would send it again.
+    /// A middle or a member reset it, as a replay filter's false alarm does. A worker would send it again.
     Lost,
     Failed(String),
 }
@@ -378,7 +378,7 @@ impl Link {
                             },
                         )) => Answer::Busy(retry_after_ms),
                         Ok(Some(reply)) => Answer::Reply(reply),
-                        Err(ReadError::Middle(_)) => Answer::Lost,
+                        Err(ReadError::Middle(MiddleFailure::Reset)) => Answer::Lost,
                         Err(error) => Answer::Failed(error.to_string()),
                     }
                 }
