@@ -8,8 +8,6 @@ from math import inf
 from record import Record, Send, Shown, Violation
 
 VISIBLE_SECONDS = 5.0
-# How long an idle link may take to notice that its guard crashed (docs/retries.md).
-DEAD_GUARD_SECONDS = 40.0
 
 
 class Checker:
@@ -75,11 +73,9 @@ class Checker:
         """While nothing is wrong, `fetch --follow` shows a saved message within 5 s."""
         calms = [spell for spell in self.record.spells if spell.kind == "calm"]
         for fetch in (fetch for fetch in self.record.fetches if fetch.follow):
-            crashes = [at for at in self.record.relay_crashes if at > fetch.began]
             for send in self.owed(fetch.device, fetch.mailboxes):
                 for calm in calms:
-                    noticed = [at + DEAD_GUARD_SECONDS for at in crashes if at < calm.ended]
-                    due = max(send.ended, calm.began, fetch.began, *noticed) + VISIBLE_SECONDS
+                    due = max(send.ended, calm.began, fetch.began) + VISIBLE_SECONDS
                     at = self.shown_at(fetch.device, send.label)
                     if due < min(calm.ended, fetch.ended, at):
                         late = f"{fetch.device} showed it at {at:.1f}, not by {due:.1f}: {send}"

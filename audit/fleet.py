@@ -160,8 +160,6 @@ class Fleet:
         for node in nodes:
             self.expect_running(node)
             node.signal(how)
-            if node.role == "relay" and how == signal.SIGKILL:
-                self.record.relay_crashes.append(now())
         for node in nodes:
             self.expect_exit(node, -how if how == signal.SIGKILL else 0)
 

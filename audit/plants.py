@@ -18,14 +18,12 @@ def forgeries(record: Record) -> Iterator[tuple[str, Record]]:
     rest = [shown for shown in record.shown if shown is not first]
     swapped = replace(record, shown=[*rest, replace(first, row=last.row + 1)])
     stale = Fetch("nobody", (), 10, 11, 0)
-    follower = Fetch(device, (first.mailbox,), 0, 3600, 0, follow=True)
-    stalled = replace(record, shown=rest, fetches=[follower], spells=[Spell("calm", 0, 3600)])
+    follower = Fetch(device, (first.mailbox,), 0, first.at, 0, follow=True)
 
     yield "saved", replace(record, shown=rest)
     yield "saved", replace(record, copies=[2])
     yield "visible", replace(record, shown=[*rest, replace(first, at=first.at + 3600)])
-    yield "pushed", replace(stalled, relay_crashes=[])
-    yield "pushed", replace(stalled, relay_crashes=[1])
+    yield "pushed", replace(record, fetches=[follower], spells=[Spell("calm", 0, first.at)])
     yield "ordered", swapped
     yield "real-time", swapped
     yield "once", replace(record, shown=[*record.shown, replace(first, row=0)])

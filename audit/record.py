@@ -81,7 +81,6 @@ class Record:
     withdrawn: list[str] = field(default_factory=list)
     # For each probe, how many storage nodes had written it just after its acknowledgment.
     copies: list[int] = field(default_factory=list)
-    relay_crashes: list[float] = field(default_factory=list)
     # Claims of the docs that were seen to fail on the spot.
     observed: list[Violation] = field(default_factory=list)
 

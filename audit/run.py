@@ -16,7 +16,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import plants
-from check import DEAD_GUARD_SECONDS, VISIBLE_SECONDS, Checker
+from check import VISIBLE_SECONDS, Checker
 from corners import Corners
 from faults import Faults
 from fleet import Fleet, StuckError, give_workers_an_address, now
@@ -27,10 +27,10 @@ from workers import Crew
 UNSHARE = "unshare --map-root-user --net --pid --fork --kill-child --mount-proc"
 
 
-def rest(fleet: Fleet, extra_seconds: float = 0) -> None:
+def rest(fleet: Fleet) -> None:
     fleet.settle()
     began = now()
-    time.sleep(VISIBLE_SECONDS + 1 + extra_seconds)
+    time.sleep(VISIBLE_SECONDS + 1)
     fleet.record.spells.append(Spell("calm", began, now()))
 
 
@@ -54,8 +54,6 @@ def exercise(fleet: Fleet, seed: int, seconds: float, only: list[str]) -> None:
             rest(fleet)
             faults.expect_placement()
             faults.count_copies()
-        last_crash = max(fleet.record.relay_crashes, default=-DEAD_GUARD_SECONDS)
-        rest(fleet, max(0, last_crash + DEAD_GUARD_SECONDS - now()))
         for node in fleet.nodes:
             fleet.search_running(node)
     finally:
