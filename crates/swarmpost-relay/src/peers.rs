@@ -14,11 +14,11 @@ const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A node that owes a reply is pinged after this much silence.
 const PING_AFTER_OWING: Duration = Duration::from_millis(600);
 /// One that only carries subscriptions, after this much.
-const PING_AFTER_IDLE: Duration = Duration::from_secs(10);
+const PING_AFTER_IDLE: Duration = Duration::from_secs(2);
 /// A ping unanswered for this long steers new circuits away.
 const AVOID_AFTER: Duration = Duration::from_millis(1200);
-/// For this long, and its circuits are dropped, so that their readers resume elsewhere.
-const DROP_AFTER: Duration = Duration::from_secs(4);
+/// An avoided node's circuits are dropped after this much silence, so that their readers have new mail within 5 s.
+const DROP_AFTER: Duration = Duration::from_millis(3500);
 
 #[derive(Default)]
 pub struct Peers {
@@ -30,7 +30,8 @@ pub struct Peers {
 #[derive(Default)]
 struct Peer {
     avoided: bool,
-    heard_at: Moment,
+    /// When it was last heard, or began to be watched.
+    quiet_since: Moment,
     owing_since: Option<Moment>,
     /// When the ping was sent that nothing has followed yet.
     pinged_at: Option<Moment>,
@@ -68,20 +69,25 @@ impl Peers {
         if self.watched.is_empty() {
             self.checked_at = now;
         }
-        self.watched.insert(node);
+        if self.watched.insert(node) {
+            self.all.entry(node).or_default().quiet_since = now;
+        }
     }
 
     pub fn heard(&mut self, node: NodeId, now: Moment, pong: bool) {
         let peer = self.all.entry(node).or_default();
-        (peer.avoided, peer.heard_at, peer.owing_since, peer.pinged_at) = (false, now, None, None);
+        (peer.avoided, peer.quiet_since, peer.owing_since, peer.pinged_at) = (false, now, None, None);
         if let Some(since) = peer.timing_since.take_if(|_| pong) {
             peer.round_trip = Some(peer.round_trip.unwrap_or(AVOID_AFTER).min(now - since));
         }
     }
 
     pub fn up(&mut self, cx: &mut Context<'_>, node: NodeId) {
-        let peer =
-            self.all.entry(node).insert_entry(Peer { heard_at: cx.now.moment, ..Peer::default() }).into_mut();
+        let peer = self
+            .all
+            .entry(node)
+            .insert_entry(Peer { quiet_since: cx.now.moment, ..Peer::default() })
+            .into_mut();
         if role_of(cx, node) == Some(NodeRole::Relay) {
             peer.ping(cx, node);
         }
@@ -114,7 +120,8 @@ impl Peers {
             let peer = self.all.entry(node).or_default();
             match peer.pinged_at {
                 Some(_) if stalled => peer.pinged_at = Some(now),
-                Some(at) if now - at >= DROP_AFTER => {
+                Some(at) if now - at >= AVOID_AFTER && now - peer.quiet_since >= DROP_AFTER => {
+                    (peer.avoided, peer.quiet_since) = (true, now);
                     silent.extend(in_use(node).then_some(node));
                     peer.ping(cx, node);
                 }
@@ -124,7 +131,7 @@ impl Peers {
                 }
                 None if peer.owing_since.is_some() => {}
                 None if !in_use(node) => return false,
-                None if now - peer.heard_at >= PING_AFTER_IDLE => peer.ping(cx, node),
+                None if now - peer.quiet_since >= PING_AFTER_IDLE => peer.ping(cx, node),
                 None => {}
             }
             true

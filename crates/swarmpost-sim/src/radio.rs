@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use swarmpost_base::NodeId;
-use swarmpost_wire::link::{LinkId, Onion, StreamId};
+use swarmpost_wire::link::{LinkId, Onion, PULSE_GAP, StreamId};
 
 use crate::{Worker, World};
 
@@ -16,7 +16,6 @@ const PACKET_BYTES: usize = 1360;
 const HEADER_BYTES: usize = 60;
 /// Frames up to this size go before all others.
 const SMALL_BYTES: usize = 2048;
-const KEEP_ALIVE: Duration = Duration::from_secs(25);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// When a handshake's first packet is sent, in seconds. It is given up at the last.
 const HANDSHAKE_TRIES: [u64; 6] = [0, 1, 3, 7, 15, 30];
@@ -167,7 +166,7 @@ impl World {
         self.after(wait, move |world| world.try_handshake(worker, guard, number + 1, done));
     }
 
-    /// Sends a link's keep-alives, and times it out.
+    /// Sends a link's pulses, and times it out. None is lost, since a probe would make up for it.
     pub(crate) fn keep_alive(&mut self, worker: Worker, link: LinkId) {
         let (now, is_clear) = (self.elapsed, self.is_clear(worker, link));
         let (heard_at, _) = self.radio(worker).heard.entry(link).or_insert((now, 0));
@@ -177,7 +176,7 @@ impl World {
         if now - *heard_at >= IDLE_TIMEOUT {
             self.break_link(link);
         } else if self.guard_of(link).is_some() {
-            self.after(KEEP_ALIVE, move |world| world.keep_alive(worker, link));
+            self.after(PULSE_GAP, move |world| world.keep_alive(worker, link));
         }
     }
 

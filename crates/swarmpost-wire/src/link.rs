@@ -2,10 +2,24 @@
 //!
 //! A link starts with a [`Hello`] and carries [`Notice`]s back. Each [`Onion`] opens a stream of [`Down`] frames.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::NodeId;
 use swarmpost_map::Pass;
+
+/// How often a guard shows that it is there, while one of the link's onions is open. Mail must be visible within 5 s, and
+/// the rest of that is for asking again and moving to another guard.
+pub const PULSE_GAP: Duration = Duration::from_secs(4);
+/// How often a worker sends something, which is enough to hold a NAT's mapping open.
+pub const KEEP_ALIVE_GAP: Duration = Duration::from_secs(25);
+const PULSE_LATENESS: Duration = Duration::from_millis(80);
+
+/// How long a worker lets its guard be silent before it asks whether it is there.
+pub fn probe_after(rtt: Duration, has_open_onion: bool) -> Duration {
+    if has_open_onion { PULSE_GAP + PULSE_LATENESS + rtt / 4 } else { KEEP_ALIVE_GAP }
+}
 
 /// One of a process's worker links. The number means nothing outside that process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

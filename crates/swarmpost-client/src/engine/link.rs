@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use swarmpost_base::Moment;
 use swarmpost_map::Contact;
-use swarmpost_wire::link::LinkId;
+use swarmpost_wire::link::{LinkId, probe_after};
 
-/// An idle link hears a keep-alive about every 25 s.
-const IDLE_SILENCE_MAX: Duration = Duration::from_secs(40);
+/// What a probe is allowed beyond three round trips, while mail may be waiting on it, and otherwise.
+const PROBE_SLACK: Duration = Duration::from_millis(300);
+const IDLE_PROBE_SLACK: Duration = Duration::from_secs(10);
 const STALL_SLACK: Duration = Duration::from_millis(700);
 /// The least silence in mid-stream that counts against a guard, since a busy member also pauses.
 const DRY_MIN: Duration = Duration::from_millis(1500);
@@ -28,6 +29,8 @@ pub(super) struct Owed {
     pub several: bool,
     /// Whether some reply has begun and not ended.
     pub mid_stream: bool,
+    /// Whether a subscription is waiting for new mail.
+    pub following: bool,
 }
 
 pub(super) struct Link {
@@ -114,7 +117,10 @@ impl Link {
             _ => None,
         };
         let mute = mute_since.map(|since| since.max(self.busy_at) + (4 * self.rtt + MUTE_SLACK) * patience);
-        let idle = self.keeps_alive.then(|| self.heard_at + IDLE_SILENCE_MAX);
+        // An upload holds up a probe, and has a rule of its own.
+        let following = owed.following && owed.unsent.is_none();
+        let probe_wait = 3 * self.rtt + if following { PROBE_SLACK * patience } else { IDLE_PROBE_SLACK };
+        let idle = self.keeps_alive.then(|| self.heard_at + probe_after(self.rtt, following) + probe_wait);
         [stalled, dry, mute, idle, self.leaving.then_some(self.up_at)].into_iter().flatten().min()
     }
 }

@@ -16,8 +16,8 @@ use super::retry::{Failure, Retry, is_final};
 use crate::store::digest;
 use crate::{Error, Event, PageSeen, Result, Row, Tx};
 
-/// A subscription is opened again after this much silence, in case it died without a word.
-const RESUBSCRIBE_AFTER: Duration = Duration::from_mins(10);
+/// Each hop watches the next, but a subscription is still opened again after this much silence, in case one has only dropped it.
+const RESUBSCRIBE_AFTER: Duration = Duration::from_mins(30);
 /// Mailboxes past this many are polled even with push, which leaves streams on the link for everything else.
 const SUBSCRIPTIONS_MAX: usize = 48;
 const OVERFLOW_POLL_INTERVAL: Duration = Duration::from_secs(60);

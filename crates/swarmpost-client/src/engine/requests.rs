@@ -188,6 +188,7 @@ impl Requests {
                 .reduce(|(at, bytes), (other_at, other_bytes)| (at.min(other_at), bytes.max(other_bytes))),
             several: self.unsent_requests().nth(1).is_some(),
             mid_stream: self.flights.values().any(|flight| flight.stage == Stage::Flowing),
+            following: self.flights.values().any(|flight| flight.stage == Stage::Resting),
         }
     }
 

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use swarmpost_base::limits::{PEER_FRAME_BYTES_MAX, REPLY_FRAME_BYTES_MAX};
 use swarmpost_map::Contact;
-use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Onion, StreamId};
+use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Onion, StreamId, probe_after};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep_until};
 
 use super::meter::Meter;
 use super::outbox::Class;
@@ -59,7 +60,7 @@ pub enum GuardEvent {
 pub struct LinkStatus {
     /// The smoothed round trip, once the link is up.
     pub rtt: Option<Duration>,
-    /// The time since any packet arrived, or since the dial began. An idle link hears one about every 25 s.
+    /// The time since any packet arrived, or since the dial began. A live guard ends any silence soon after [`probe_after`].
     pub silent_for: Duration,
     /// Bytes sent, with IP and UDP headers. TCP's headers and retransmissions cannot be seen, and are left out.
     pub bytes_sent: u64,
@@ -172,13 +173,23 @@ impl Drop for GuardLink {
 pub(super) struct Session {
     pub wire: Wire,
     notices: Deframer,
+    /// Until then it may still be reading the hello, and takes no probe.
+    has_guard_spoken: bool,
+    /// The start of the silence that was last probed. The transport repeats a probe until it is answered.
+    probed: Option<Instant>,
     /// Streams that have yet to end, by their number on the wire.
     streams: HashMap<u64, Deframer>,
 }
 
 impl Session {
     pub fn new(wire: Wire) -> Self {
-        Self { wire, streams: HashMap::new(), notices: Deframer::default() }
+        Self {
+            wire,
+            streams: HashMap::new(),
+            notices: Deframer::default(),
+            has_guard_spoken: false,
+            probed: None,
+        }
     }
 
     async fn run(
@@ -200,6 +211,8 @@ impl Session {
             if let Err(error) = outcome {
                 return error;
             }
+            let heard = lock(&meter.link).heard;
+            let look_at = self.probe_if_silent(heard);
             outcome = tokio::select! {
                 biased;
                 Some(command) = inbox.recv() => {
@@ -209,8 +222,21 @@ impl Session {
                 happened = self.wire.next_events() => {
                     happened.and_then(|all| all.into_iter().try_for_each(|event| self.handle(event, &mut news)))
                 }
+                () = sleep_until(look_at) => Ok(()),
             };
         }
+    }
+
+    /// Returns when to call again, since neither a pulse nor a probe's answer wakes the session.
+    fn probe_if_silent(&mut self, heard: Instant) -> Instant {
+        let quiet_max = probe_after(self.wire.mux.rtt(), !self.streams.is_empty());
+        if heard.elapsed() < quiet_max {
+            return heard + quiet_max;
+        }
+        if self.has_guard_spoken && self.probed.replace(heard) != Some(heard) {
+            self.wire.mux.probe(&mut self.wire.outbox);
+        }
+        Instant::now() + quiet_max
     }
 
     pub fn obey(&mut self, command: Command) {
@@ -232,6 +258,7 @@ impl Session {
     pub fn handle(&mut self, event: MuxEvent, news: &mut Vec<GuardEvent>) -> io::Result<()> {
         match event {
             MuxEvent::Data(CONTROL_STREAM, bytes) => {
+                self.has_guard_spoken = true;
                 self.notices
                     .feed(&bytes, NOTICE_BYTES_MAX, |notice| news.push(GuardEvent::Notice(notice)))?;
             }

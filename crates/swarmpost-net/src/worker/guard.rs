@@ -78,7 +78,7 @@ impl WorkerLinks {
         tcp_links_max: usize,
         events: mpsc::Sender<Event>,
     ) -> io::Result<Self> {
-        let (endpoint, server) = quic::guard_endpoint(key, socket)?;
+        let (endpoint, server) = quic::guard_endpoint(key, socket.clone())?;
         let links = Self {
             events,
             endpoint,
@@ -87,7 +87,7 @@ impl WorkerLinks {
             lingering_strangers: Arc::new(Semaphore::new(LINGERING_STRANGERS_MAX)),
             all_partial_bytes: Arc::default(),
         };
-        tokio::spawn(links.clone().accept_quic(server));
+        tokio::spawn(links.clone().accept_quic(server, socket));
         Ok(links)
     }
 
@@ -108,13 +108,13 @@ impl WorkerLinks {
         self.endpoint.close(0u32.into(), b"");
     }
 
-    async fn accept_quic(self, server: ServerConfig) {
+    async fn accept_quic(self, server: ServerConfig, socket: Arc<dyn AsyncUdpSocket>) {
         let mut lobby = Lobby::new(QUIC_GREETINGS_MAX);
         while let Some(incoming) = self.endpoint.accept().await {
             // Under pressure a forged address must not cost a handshake, or an honest worker's place.
             if lobby.is_crowded() && !incoming.remote_address_validated() {
                 incoming.retry().ok();
-            } else if let Ok(connecting) = quic::accept(incoming, server.clone()) {
+            } else if let Ok(connecting) = quic::accept(incoming, server.clone(), socket.clone()) {
                 let links = self.clone();
                 lobby.enter(async move { links.greet(Wire::new(connecting.await?), None).await });
             }
@@ -279,9 +279,13 @@ impl Session {
 
     pub fn handle(&mut self, event: MuxEvent, news: &mut Vec<LinkEvent>) -> io::Result<()> {
         match event {
+            // Probes are empty frames, and the transport's acknowledgment is their answer.
+            MuxEvent::Data(CONTROL_STREAM, bytes) if bytes.iter().all(|&byte| byte == 0) => {}
             MuxEvent::Data(CONTROL_STREAM, _)
             | MuxEvent::End(CONTROL_STREAM)
-            | MuxEvent::Cancelled(CONTROL_STREAM) => return Err(violation("nothing may follow the hello")),
+            | MuxEvent::Cancelled(CONTROL_STREAM) => {
+                return Err(violation("only probes may follow the hello"));
+            }
             MuxEvent::Data(id, bytes) if !bytes.is_empty() => {
                 let stream = self.streams.entry(id).or_insert_with(|| Stream::Arriving(Deframer::default()));
                 let Stream::Arriving(deframer) = stream else {

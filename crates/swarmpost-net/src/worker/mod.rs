@@ -8,6 +8,7 @@ mod dialer;
 mod guard;
 mod meter;
 mod outbox;
+mod pulse;
 mod quic;
 mod race;
 mod sockets;
@@ -32,9 +33,7 @@ pub use sockets::{ByteStream, Connecting, Sockets, SystemSockets};
 /// Onions that one link carries at a time. More wait their turn at the worker.
 pub const STREAMS_MAX: usize = 128;
 const CONTROL_STREAM: u64 = 0;
-/// Short enough to hold a NAT's mapping open.
-const KEEP_ALIVE_GAP: Duration = Duration::from_secs(25);
-/// Long enough for several keep-alives to be lost.
+/// Long enough for a keep-alive to be sent again several times.
 const SILENCE_MAX: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,6 +53,8 @@ trait Mux: Send {
     ) -> io::Result<()>;
     /// Abandons both directions of a stream.
     fn cancel(&mut self, stream: u64);
+    /// Sends something that a live guard's transport answers.
+    fn probe(&mut self, outbox: &mut Outbox);
     fn rtt(&self) -> Duration;
     /// The worker has shown a good pass, and may now have more on its way.
     fn welcome(&self) {}

@@ -17,10 +17,12 @@ use quinn::{
 use quinn_proto::RandomConnectionIdGenerator;
 use swarmpost_base::SigningKey;
 use swarmpost_map::Contact;
+use swarmpost_wire::link::{KEEP_ALIVE_GAP, PULSE_GAP};
 
 use super::outbox::{Class, Outbox};
+use super::pulse::Pulse;
 use super::window::{SMALL_EXTRA_PACKETS, Window};
-use super::{End, KEEP_ALIVE_GAP, Mux, MuxEvent, SILENCE_MAX, STREAMS_MAX};
+use super::{CONTROL_STREAM, End, Mux, MuxEvent, SILENCE_MAX, STREAMS_MAX};
 use crate::tls::{self, Identity, Purpose};
 
 const PACKET_BYTES: u16 = 1400;
@@ -39,6 +41,8 @@ const SEND_BUFFER_BYTES: u64 = 2 << 20;
 const READ_BYTES_MAX: usize = 256 * 1024;
 const HANDSHAKES_QUEUED_MAX: usize = 8192;
 const HANDSHAKE_QUEUE_BYTES_MAX: u64 = 32 << 20;
+/// QUIC does not count pulses as signs of life, so it needs a packet of its own within [`SILENCE_MAX`].
+const QUIC_KEEP_ALIVE_GAP: Duration = Duration::from_secs(90);
 const CANCELLED: VarInt = VarInt::from_u32(0);
 
 fn transport(end: End, window: &Arc<Window>) -> Arc<TransportConfig> {
@@ -52,7 +56,7 @@ fn transport(end: End, window: &Arc<Window>) -> Arc<TransportConfig> {
         .initial_mtu(PACKET_BYTES)
         .mtu_discovery_config(None)
         .max_idle_timeout(SILENCE_MAX.try_into().ok())
-        .keep_alive_interval((end == End::Worker).then_some(KEEP_ALIVE_GAP))
+        .keep_alive_interval((end == End::Worker).then_some(QUIC_KEEP_ALIVE_GAP))
         .max_concurrent_bidi_streams(VarInt::from_u32(streams))
         .max_concurrent_uni_streams(VarInt::from_u32(0))
         .stream_receive_window(RECEIVE_WINDOW_BYTES.into())
@@ -91,23 +95,24 @@ pub fn guard_endpoint(
 pub fn accept(
     incoming: Incoming,
     mut server: ServerConfig,
+    socket: Arc<dyn AsyncUdpSocket>,
 ) -> io::Result<impl Future<Output = io::Result<QuicMux>> + use<>> {
     let window = Arc::new(Window::new(End::Guard));
     server.transport_config(transport(End::Guard, &window));
     let connecting = incoming.accept_with(Arc::new(server))?;
-    Ok(async move { Ok(QuicMux::new(connecting.await?, End::Guard, window)) })
+    Ok(async move { Ok(QuicMux::new(connecting.await?, End::Guard, window, socket)) })
 }
 
 pub async fn connect(socket: Arc<dyn AsyncUdpSocket>, guard: Contact) -> io::Result<QuicMux> {
     let mut config = EndpointConfig::default();
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0)));
-    let endpoint = Endpoint::new_with_abstract_socket(config, None, socket, Arc::new(TokioRuntime))?;
+    let endpoint = Endpoint::new_with_abstract_socket(config, None, socket.clone(), Arc::new(TokioRuntime))?;
     let crypto = QuicClientConfig::try_from(tls::client_config(Purpose::Worker, None, guard.key));
     let mut client = quinn::ClientConfig::new(Arc::new(crypto.map_err(io::Error::other)?));
     let window = Arc::new(Window::new(End::Worker));
     client.transport_config(transport(End::Worker, &window));
     let connecting = endpoint.connect_with(client, guard.address, &tls::UNUSED_NAME.to_string());
-    Ok(QuicMux::new(connecting.map_err(io::Error::other)?.await?, End::Worker, window))
+    Ok(QuicMux::new(connecting.map_err(io::Error::other)?.await?, End::Worker, window, socket))
 }
 
 type Later<T> = Pin<Box<dyn Future<Output = T> + Send>>;
@@ -117,6 +122,7 @@ pub struct QuicMux {
     connection: Connection,
     end: End,
     window: Arc<Window>,
+    pulse: Pulse,
     streams: BTreeMap<u64, Stream>,
     /// The next stream: being accepted at the guard, being opened at the worker.
     next: Option<Later<Opened>>,
@@ -131,8 +137,9 @@ struct Stream {
 }
 
 impl QuicMux {
-    fn new(connection: Connection, end: End, window: Arc<Window>) -> Self {
-        Self { connection, end, window, streams: BTreeMap::new(), next: None }
+    fn new(connection: Connection, end: End, window: Arc<Window>, socket: Arc<dyn AsyncUdpSocket>) -> Self {
+        let pulse = Pulse::new(socket, if end == End::Guard { PULSE_GAP } else { KEEP_ALIVE_GAP });
+        Self { connection, end, window, pulse, streams: BTreeMap::new(), next: None }
     }
 
     fn poll_next_stream(&mut self, cx: &mut Context<'_>) -> io::Result<Option<Stream>> {
@@ -208,6 +215,8 @@ impl Mux for QuicMux {
             }
         });
         self.window.note_received(READ_BYTES_MAX - allowance);
+        // A worker's pulses hold its NAT open for the guard's. A link with no onion open needs neither.
+        self.pulse.poll(cx, &self.connection, self.streams.len() > 1);
         failure.map_or(Ok(()), Err)
     }
 
@@ -215,6 +224,10 @@ impl Mux for QuicMux {
         if let Some(mut stream) = self.streams.remove(&stream) {
             stream.send.reset(CANCELLED).ok();
         }
+    }
+
+    fn probe(&mut self, outbox: &mut Outbox) {
+        outbox.push(CONTROL_STREAM, Class::Small, &(), 0);
     }
 
     fn rtt(&self) -> Duration {

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use swarmpost_wire::link::KEEP_ALIVE_GAP;
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::{End, KEEP_ALIVE_GAP, Mux, MuxEvent, Outbox, SILENCE_MAX, STREAMS_MAX};
+use super::{End, Mux, MuxEvent, Outbox, SILENCE_MAX, STREAMS_MAX};
 use crate::frame::{self, Deframer};
 use crate::violation;
 
@@ -112,12 +113,16 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
                 return Err(io::ErrorKind::TimedOut.into());
             }
             if self.end == End::Worker {
-                frame::append(&Slice::Ping, &mut self.signals);
-                self.pinged.get_or_insert_with(Instant::now);
+                self.ping();
             }
             self.timer.as_mut().reset(Instant::now() + KEEP_ALIVE_GAP);
         }
         Ok(())
+    }
+
+    fn ping(&mut self) {
+        frame::append(&Slice::Ping, &mut self.signals);
+        self.pinged.get_or_insert_with(Instant::now);
     }
 
     fn next_batch(&mut self, outbox: &mut Outbox, events: &mut Vec<MuxEvent>) -> Vec<u8> {
@@ -174,6 +179,12 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> Mux for TcpMux<S> {
     fn cancel(&mut self, stream: u64) {
         if self.open.remove(&stream) {
             frame::append(&Slice::Cancel(stream), &mut self.signals);
+        }
+    }
+
+    fn probe(&mut self, _: &mut Outbox) {
+        if self.pinged.is_none() {
+            self.ping();
         }
     }
 

@@ -4,6 +4,7 @@ mod bad_link;
 mod controller;
 mod guard;
 mod peers;
+mod pulses;
 mod workers;
 
 use std::time::Duration;

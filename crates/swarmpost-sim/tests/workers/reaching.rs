@@ -179,3 +179,21 @@ fn a_reader_whose_shard_moves_to_nodes_that_have_just_joined_is_redirected_only_
     let redirects: Vec<_> = readers.iter().map(redirects).collect();
     assert!(redirects.iter().all(|count| *count <= 1), "{redirects:?}");
 }
+
+#[test]
+fn an_idle_follower_has_new_mail_within_five_seconds_of_any_hop_falling_silent() {
+    for (hop, phase) in (0..3).flat_map(|hop| (0..8).map(move |phase| (hop, phase))) {
+        let mut world = World::new(50 + phase, Layout { relays: 6, ..Layout::default() });
+        let lan = Profile { rtt: Duration::from_millis(2), loss: 0.0, ..Profile::MOBILE };
+        let (alice, bob) = (worker_on(&mut world, lan), writer(&mut world));
+        world.run(MINUTE + phase as u32 * SECOND / 2);
+        let path = world.events(alice).iter().rev().find_map(|event| match event {
+            Event::Path { hops, .. } => Some(*hops),
+            _ => None,
+        });
+        world.set_paused(path.expect("it has subscribed")[hop], true);
+        let id = text(&mut world, bob, alice);
+        wait(&mut world, "the send", 10 * SECOND, |world| is_saved(world, bob, id));
+        wait(&mut world, "the message", 5 * SECOND, |world| delivered(world, alice) == [id]);
+    }
+}

@@ -1,0 +1,49 @@
+//! What it costs a follower to know that its guard is there. Run with `--nocapture` for the figures.
+
+use std::time::Duration;
+
+use swarmpost_wire::link::probe_after;
+use tokio::time::sleep;
+
+use crate::bad_link::{AWFUL, BadLink, EDGE, GEO, MOBILE, Profile};
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// Holds one onion open for an hour. Returns the bytes that arrived or were sent, and how often the guard was silent
+/// for longer than a lost pulse and a probe explain.
+async fn follow_for_an_hour(profile: Profile) -> (u64, usize) {
+    let (_link, mut worker) = BadLink::start(profile, 1);
+    let first = worker.ask(256, 128, false);
+    worker.answer(first).await;
+    worker.ask(256, 0, false);
+    sleep(Duration::from_secs(30)).await;
+    let (before, mut doubts, mut was_in_doubt) = (worker.link.status(), 0, false);
+    for _ in 0..Duration::from_hours(1).div_duration_f64(LOOK_EVERY) as u32 {
+        sleep(LOOK_EVERY).await;
+        let status = worker.link.status();
+        let rtt = status.rtt.unwrap();
+        let is_in_doubt = status.silent_for > probe_after(rtt, true) + 3 * rtt;
+        doubts += usize::from(is_in_doubt && !was_in_doubt);
+        was_in_doubt = is_in_doubt;
+    }
+    let after = worker.link.status();
+    let last = worker.ask(256, 128, false);
+    worker.answer(last).await;
+    (after.bytes_sent + after.bytes_received - before.bytes_sent - before.bytes_received, doubts)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_hears_its_guard_every_few_seconds_for_under_40_kilobytes_an_hour() {
+    for (name, profile) in [("mobile", MOBILE), ("geo", GEO), ("edge", EDGE)] {
+        let (bytes, doubts) = follow_for_an_hour(profile).await;
+        println!("{name}: {bytes} bytes, {doubts} false alarms");
+        assert!(bytes < 40_000 && doubts <= 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_keeps_its_link_for_an_hour_on_the_worst_of_them() {
+    let (bytes, doubts) = follow_for_an_hour(AWFUL).await;
+    println!("awful: {bytes} bytes, {doubts} false alarms");
+    assert!(bytes < 60_000 && doubts <= 10);
+}
