@@ -26,7 +26,7 @@ const LOOK_GAP_CALM: Duration = Duration::from_secs(1);
 const STIRRED_FOR: Duration = Duration::from_secs(3);
 
 /// The part of a report that is worth sending at once when it changes.
-type Standing = (bool, Vec<(ShardId, Option<u64>, u64, mem::Discriminant<CopyHealth>)>);
+type Standing = (bool, Vec<(ShardId, Option<u64>, u64, CopyHealth)>);
 
 pub(crate) struct Liaison {
     /// From the network file, until there is a map.
@@ -113,6 +113,7 @@ impl Liaison {
 
     pub fn follow(&mut self, now: Moment, leader: NodeId) {
         (self.leader, self.answer_due, self.report_due) = (Some(leader), None, now);
+        self.stir(now);
     }
 
     /// If reports go to `node`, sends the next one elsewhere.
@@ -144,9 +145,8 @@ impl Liaison {
         {
             self.turn_from(now, leader, None, random);
         }
-        let brief = |copy: &ShardReport| {
-            (copy.shard, copy.leads_in_term, copy.config_index, mem::discriminant(&copy.health))
-        };
+        let brief =
+            |copy: &ShardReport| (copy.shard, copy.leads_in_term, copy.config_index, copy.health.clone());
         let standing = (ready, shards.iter().map(brief).collect());
         if standing != self.standing {
             self.standing = standing;

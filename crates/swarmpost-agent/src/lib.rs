@@ -189,12 +189,28 @@ impl<R: Role> Agent<R> {
     }
 
     fn obey(&mut self, now: Now, order: Order, out: &mut Vec<Action>) {
-        // An order to found may be late, or from a deposed leader. After a wipe it would bring a shard back empty.
-        if self.network.roster.founded && matches!(order, Order::Found { .. }) {
-            return;
+        if self.still_applies(now, &order) {
+            self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.obey(cx, order)));
+            self.liaison.stir(now.moment);
         }
-        self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.obey(cx, order)));
-        self.liaison.stir(now.moment);
+    }
+
+    /// An order may be late, or from a deposed leader.
+    fn still_applies(&self, now: Now, order: &Order) -> bool {
+        match order {
+            // After a wipe it would bring a shard back empty.
+            Order::Found { .. } => !self.network.roster.founded,
+            // It would let a shard that can still heal itself elect a leader that lacks saved mail.
+            Order::AcceptLoss { shard } => self
+                .role_report(now)
+                .shards
+                .iter()
+                .any(|copy| copy.shard == *shard && copy.health.is_stranded()),
+        }
+    }
+
+    fn role_report(&self, now: Now) -> RoleReport {
+        self.role.as_ref().map(|role| role.report(now)).unwrap_or_default()
     }
 
     fn update(&mut self, now: Now, update: &[u8], out: &mut Vec<Action>) -> Result<(), UpdateError> {
@@ -271,8 +287,7 @@ impl<R: Role> Agent<R> {
         if self.me.is_none() || !self.liaison.wants_a_look(now.moment) {
             return;
         }
-        let RoleReport { ready, shards, .. } =
-            self.role.as_ref().map(|role| role.report(now)).unwrap_or_default();
+        let RoleReport { ready, shards, .. } = self.role_report(now);
         if let Some(to) = self.liaison.look(now.moment, ready, &shards, &mut self.random) {
             let report = NodeReport {
                 version: self.network.version,
@@ -314,6 +329,7 @@ impl<R: Role> Service for Agent<R> {
             }
             Event::PeerDown(peer) => {
                 self.gossip.part(peer);
+                self.liaison.stir(now.moment);
                 self.liaison.turn_from(now.moment, peer, None, &mut self.random);
                 self.pass_to_role(now, event, out);
             }
@@ -341,7 +357,7 @@ impl<R: Role> Service for Agent<R> {
     }
 
     fn report(&self, now: Now) -> RoleReport {
-        let mut report = self.role.as_ref().map(|role| role.report(now)).unwrap_or_default();
+        let mut report = self.role_report(now);
         report.metrics.extend([
             ("map_version".to_owned(), self.network.version),
             ("directory_silent_seconds".to_owned(), self.liaison.silence(now.moment).as_secs()),

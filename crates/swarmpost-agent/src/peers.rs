@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use swarmpost_base::NodeId;
-use swarmpost_map::{Network, NodeRole};
+use swarmpost_map::{Network, NodeRole, ShardPlan};
 use swarmpost_service::Peers;
 use swarmpost_wire::peer::PeerFrame;
 
@@ -14,8 +14,8 @@ pub(crate) fn table(network: &Network, me: NodeId) -> Peers {
         NodeRole::Relay => network.map.onion_keys.keys().copied().collect(),
         NodeRole::Directory => roster.with_role(NodeRole::Directory).map(|(node, _)| node).collect(),
         NodeRole::Storage => {
-            let members = roster.shards.iter().map(|plan| plan.target.iter().chain(&plan.holders));
-            members.filter(|members| members.clone().any(|&member| member == me)).flatten().copied().collect()
+            let members = roster.shards.iter().map(ShardPlan::members);
+            members.filter(|members| members.clone().any(|member| member == me)).flatten().collect()
         }
     };
     Peers {

@@ -1,7 +1,7 @@
 //! One agent, with the test playing the directory and its peers.
 
-use std::sync::Arc;
 use std::time::Duration;
+use std::{cell::RefCell, sync::Arc};
 
 use rand::SeedableRng;
 use swarmpost_agent::Agent;
@@ -12,7 +12,9 @@ use swarmpost_map::{Genesis, NodeCard, NodeRole};
 use swarmpost_service::{Action, CallId, Context, Disks, Event, Exit, LinkAction, LinkEvent, Role, Service};
 use swarmpost_wire::link::{Hello, LinkId, Notice};
 use swarmpost_wire::peer::{CircuitId, Forward, PeerFrame};
-use swarmpost_wire::report::{Call, Control, Enrolment, Order, RoleReport, encode_call};
+use swarmpost_wire::report::{
+    Call, Control, CopyHealth, Enrolment, Order, RoleReport, STRANDED, ShardReport, encode_call,
+};
 
 const STORAGE: NodeId = NodeId(1);
 const RELAY: NodeId = NodeId(6);
@@ -21,6 +23,7 @@ const DIRECTORY: NodeId = NodeId(20);
 #[derive(Default)]
 struct Recorder {
     orders: Vec<Order>,
+    health: RefCell<Vec<CopyHealth>>,
     frames: Vec<(NodeId, PeerFrame)>,
 }
 
@@ -44,7 +47,21 @@ impl Role for Recorder {
     }
 
     fn report(&self, _: Now) -> RoleReport {
-        RoleReport::default()
+        let copy = |(shard, health)| ShardReport {
+            shard: ShardId(shard),
+            leads_in_term: None,
+            config_index: 1,
+            voters: Vec::new(),
+            learners: Vec::new(),
+            joint: false,
+            health,
+            bytes: 0,
+            requests_total: 0,
+        };
+        RoleReport {
+            shards: (0..).zip(self.health.borrow().clone()).map(copy).collect(),
+            ..RoleReport::default()
+        }
     }
 }
 
@@ -159,6 +176,21 @@ fn an_order_to_found_is_obeyed_only_from_the_directory_and_never_after_the_found
     rig.reboot();
     rig.tell(DIRECTORY, order);
     assert_eq!(rig.agent.role().unwrap().orders, []);
+}
+
+#[test]
+fn a_loss_is_accepted_only_for_a_copy_that_is_stranded_when_the_order_arrives() {
+    let mut rig = Rig::enrolled(STORAGE);
+    let [full, stranded] = ["the disk is full", STRANDED].map(|reason| CopyHealth::Waiting(reason.into()));
+    rig.agent.role().unwrap().health.replace(vec![
+        CopyHealth::Current,
+        CopyHealth::CatchingUp,
+        full,
+        stranded,
+    ]);
+    let orders: Vec<_> = (0..5).map(|shard| Order::AcceptLoss { shard: ShardId(shard) }).collect();
+    rig.tell(DIRECTORY, Control::Noted(orders.clone()));
+    assert_eq!(rig.agent.role().unwrap().orders, orders[3..4]);
 }
 
 #[test]

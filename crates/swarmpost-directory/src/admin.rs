@@ -8,7 +8,7 @@ use swarmpost_base::{NodeId, ShardId, codec};
 use swarmpost_map::{Contact, NodeCard, PassRecord};
 use swarmpost_wire::report::{Call, decode_call, encode_call};
 
-pub use crate::status::{CopyStatus, Move, NodeStatus, ShardStatus, Status, SwarmStatus};
+pub use crate::status::{CopyStatus, Move, NodeStatus, Outlook, ShardStatus, Status, SwarmStatus};
 
 /// The most cards in one [`Request::Admit`].
 pub const CARDS_MAX: usize = 2_500;
@@ -16,7 +16,7 @@ pub const CARDS_MAX: usize = 2_500;
 /// A request. One that changes something is answered once the change is committed and signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// Answered by [`Response::Status`].
+    /// Answered by [`Response::Status`] at once, from reports that may be seconds old.
     Status,
     /// Answered by [`Response::Network`], by any directory node.
     Network {
@@ -31,7 +31,7 @@ pub enum Request {
     CancelRetire(Vec<NodeId>),
     /// Replaces silent nodes now, without waiting for `replace_after`.
     DeclareLost(Vec<NodeId>),
-    /// Lets waiting shards serve again from whatever copies remain.
+    /// Lets shards serve again from whatever copies remain. Refused unless each is [`Outlook::Stranded`].
     AcceptLoss(Vec<ShardId>),
     /// Makes guards accept one more pass.
     AddPass(PassRecord),
@@ -50,6 +50,8 @@ pub enum Request {
     },
     /// Lets a directory with too many bad disks elect a leader from whatever logs remain. Every node must hear it.
     AcceptDirectoryLoss,
+    /// As [`Request::Status`], once every node has reported afresh or has had two seconds to.
+    RollCall,
 }
 
 /// A good answer.

@@ -32,6 +32,8 @@ pub(crate) struct Sighting {
     pub clock_offset_ms: i64,
     /// The newest version that it holds or has been sent.
     pub version_sent: u64,
+    /// Since when it has called each of these copies stranded, without a break.
+    stranded_since: BTreeMap<ShardId, Moment>,
     heard: Moment,
     connected: bool,
 }
@@ -60,9 +62,19 @@ impl Fleet {
                 copy.requests_total.saturating_sub(before) as f64 / LOAD_MEMORY.as_secs_f64();
         }
         let clock_offset_ms = report.wall.0.wrapping_sub(now.wall.0) as i64;
-        let sent = self.sightings.get(&node).filter(|old| old.connected).map_or(0, |old| old.version_sent);
-        let version_sent = sent.max(report.version);
-        let sighting = Sighting { report, clock_offset_ms, version_sent, heard: now.moment, connected: true };
+        let old = self.sightings.get(&node).filter(|old| old.connected);
+        let version_sent = old.map_or(0, |old| old.version_sent).max(report.version);
+        let since = |shard| old.and_then(|old| old.stranded_since.get(&shard).copied()).unwrap_or(now.moment);
+        let stranded = report.shards.iter().filter(|copy| copy.health.is_stranded());
+        let stranded_since = stranded.map(|copy| (copy.shard, since(copy.shard))).collect();
+        let sighting = Sighting {
+            report,
+            clock_offset_ms,
+            version_sent,
+            stranded_since,
+            heard: now.moment,
+            connected: true,
+        };
         self.sightings.entry(node).insert_entry(sighting).into_mut()
     }
 
@@ -146,6 +158,16 @@ impl Fleet {
         self.report(node).is_some()
     }
 
+    pub fn up(&self) -> impl Iterator<Item = NodeId> {
+        self.sightings.keys().copied().filter(|&node| self.is_up(node))
+    }
+
+    /// The time from the first to the last of a node's latest run of reports that call its copy stranded.
+    pub fn stranded_for(&self, node: NodeId, shard: ShardId) -> Option<Duration> {
+        let sighting = self.sightings.get(&node).filter(|_| self.is_up(node))?;
+        Some(sighting.heard - *sighting.stranded_since.get(&shard)?)
+    }
+
     /// Whether a lost node has spoken since it was declared so. A report alone may be a dead node's last, delayed.
     pub fn has_returned(&self, node: NodeId) -> bool {
         self.report(node)
@@ -192,11 +214,9 @@ impl Fleet {
 
     /// Sums up what the members of one shard say.
     pub fn view<'a>(&'a self, shard: ShardId, plan: &ShardPlan) -> ShardView<'a> {
-        let members =
-            plan.holders.iter().chain(plan.target.iter().filter(|node| !plan.holders.contains(node)));
         let mut view = ShardView { config: None, leader: None, bytes: 0 };
         let mut term = None;
-        for (node, copy) in members.filter_map(|&node| Some((node, self.last_copy(node, shard)?))) {
+        for (node, copy) in plan.members().filter_map(|node| Some((node, self.last_copy(node, shard)?))) {
             view.bytes = view.bytes.max(copy.bytes);
             let newest = view.config.map_or(plan.config_index, |config| config.config_index + 1);
             if copy.config_index >= newest && !copy.voters.is_empty() {

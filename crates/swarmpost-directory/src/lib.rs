@@ -9,6 +9,7 @@ mod moves;
 mod office;
 pub mod planner;
 mod requests;
+mod roll_call;
 mod seat;
 mod state;
 mod status;

@@ -8,8 +8,9 @@ use swarmpost_map::{Endorsement, Handover, Network};
 use swarmpost_service::{Action, CallId, Context};
 use swarmpost_wire::report::{Control, NodeReport, Order, encode_call};
 
-use crate::admin::{Answer, Request, Response};
+use crate::admin::{Answer, Outlook, Request, Response, Status};
 use crate::fleet::Fleet;
+use crate::roll_call::RollCall;
 use crate::state::{GENESIS_VERSION, State};
 use crate::steward::{self, Steward};
 use crate::survey;
@@ -32,6 +33,7 @@ pub(crate) struct Office {
     last_round: Moment,
     has_news: bool,
     requests: Vec<Waiting>,
+    roll_calls: Vec<RollCall>,
     /// By directory node: a version and its signature.
     map_endorsements: BTreeMap<NodeId, (u64, Endorsement)>,
     handover_endorsements: BTreeMap<NodeId, Endorsement>,
@@ -62,13 +64,17 @@ impl Office {
             last_round: Moment::default(),
             has_news: true,
             requests: Vec::new(),
+            roll_calls: Vec::new(),
             map_endorsements: BTreeMap::new(),
             handover_endorsements: BTreeMap::new(),
         }
     }
 
     pub fn resign(self, cx: &mut Context<'_>) {
-        self.requests.iter().for_each(|waiting| answer(cx, waiting.call, &Answer::Elsewhere(None)));
+        let changes = self.requests.iter().map(|waiting| waiting.call);
+        for call in changes.chain(self.roll_calls.iter().map(|roll_call| roll_call.call)) {
+            answer(cx, call, &Answer::Elsewhere(None));
+        }
     }
 
     pub fn hear(
@@ -79,6 +85,7 @@ impl Office {
         state: &State,
         updates: &mut Updates,
     ) {
+        self.roll_calls.iter_mut().for_each(|roll_call| roll_call.tick_off(node));
         let sighting = self.fleet.hear(cx.now, node, report);
         updates.push(cx, node, &mut sighting.version_sent);
         // The committed roster, not the signed one: no order to found may follow the entry that ends the founding.
@@ -94,6 +101,7 @@ impl Office {
     }
 
     pub fn disconnect(&mut self, node: NodeId) {
+        self.roll_calls.iter_mut().for_each(|roll_call| roll_call.tick_off(node));
         self.fleet.disconnect(node);
     }
 
@@ -123,56 +131,75 @@ impl Office {
 
     pub fn request(&mut self, cx: &mut Context<'_>, call: CallId, request: Request, state: &State) {
         self.fleet.advance(cx.now.moment, &state.network);
-        let reply = match request {
+        match request {
             Request::Status => {
-                let planning = self.steward.is_waiting_to_plan() || !self.requests.is_empty();
-                let mut status = survey::status(cx.me, &state.network, &state.ledger, &self.fleet, planning);
-                status.version = cx.network.version;
-                status.settled &= cx.network.version == state.network.version;
-                Answer::Good(Response::Status(Box::new(status)))
+                let status = Box::new(self.status(cx, state));
+                answer(cx, call, &Answer::Good(Response::Status(status)));
             }
-            Request::AcceptLoss(shards) => match self.accept_loss(cx, &shards, state) {
-                Ok(()) => Answer::Good(Response::Done),
-                Err(reason) => Answer::Refused(reason),
-            },
-            _ if self.requests.len() >= REQUESTS_MAX => Answer::Elsewhere(None),
+            _ if self.requests.len() + self.roll_calls.len() >= REQUESTS_MAX => {
+                answer(cx, call, &Answer::Elsewhere(None));
+            }
+            Request::RollCall | Request::AcceptLoss(_) => {
+                self.roll_calls.push(RollCall::start(cx, call, request, &self.fleet));
+            }
             request => {
-                self.requests.push(Waiting {
-                    call,
-                    request,
-                    deadline: cx.now.moment + REQUEST_WAIT,
-                    granted: None,
-                });
+                let deadline = cx.now.moment + REQUEST_WAIT;
+                self.requests.push(Waiting { call, request, deadline, granted: None });
                 self.has_news = true;
-                return;
             }
-        };
-        answer(cx, call, &reply);
+        }
+    }
+
+    fn status(&self, cx: &Context<'_>, state: &State) -> Status {
+        let planning = self.steward.is_waiting_to_plan() || !self.requests.is_empty();
+        let mut status = survey::status(cx.me, &state.network, &state.ledger, &self.fleet, planning);
+        status.version = cx.network.version;
+        status.settled &= cx.network.version == state.network.version;
+        status
+    }
+
+    /// Answers the roll calls that are over, and returns when the next one must end.
+    pub fn end_roll_calls(&mut self, cx: &mut Context<'_>, state: &State) -> Option<Moment> {
+        let over: Vec<_> =
+            self.roll_calls.extract_if(.., |roll_call| roll_call.is_over(cx.now.moment)).collect();
+        for roll_call in over {
+            roll_call.absentees().for_each(|node| self.fleet.disconnect(node));
+            self.fleet.advance(cx.now.moment, &state.network);
+            let status = self.status(cx, state);
+            let reply = match &roll_call.request {
+                Request::AcceptLoss(shards) => self.accept_loss(cx, shards, &status, state),
+                _ => Answer::Good(Response::Status(Box::new(status))),
+            };
+            answer(cx, roll_call.call, &reply);
+        }
+        self.roll_calls.first().map(|roll_call| roll_call.deadline)
     }
 
     /// The order goes out once and is not stored, so it can never apply to some later outage.
-    fn accept_loss(&self, cx: &mut Context<'_>, shards: &[ShardId], state: &State) -> Result<(), String> {
-        let roster = &state.network.roster;
-        if !self.fleet.has_listened(roster) {
-            return Err(
-                "the directory has a new leader, which is still collecting reports; try again shortly".into(),
-            );
+    fn accept_loss(
+        &self,
+        cx: &mut Context<'_>,
+        shards: &[ShardId],
+        status: &Status,
+        state: &State,
+    ) -> Answer {
+        if status.listening {
+            return Answer::Elsewhere(None);
         }
         let mut orders = BTreeMap::<NodeId, Vec<Order>>::new();
         for &shard in shards {
-            let plan = roster.shards.get(shard.0 as usize).ok_or_else(|| format!("there is no {shard}"))?;
-            if self.fleet.view(shard, plan).leader.is_none() {
-                let members =
-                    plan.holders.iter().chain(plan.target.iter().filter(|node| !plan.holders.contains(node)));
-                members
-                    .for_each(|&member| orders.entry(member).or_default().push(Order::AcceptLoss { shard }));
+            if status.shards.get(shard.0 as usize).is_none_or(|shard| shard.outlook != Outlook::Stranded) {
+                return Answer::Refused(format!("{shard} is not stranded, so there is no loss to accept"));
+            }
+            for member in state.network.roster.shards[shard.0 as usize].members() {
+                orders.entry(member).or_default().push(Order::AcceptLoss { shard });
             }
         }
         for (node, orders) in orders.into_iter().filter(|(node, _)| self.fleet.is_up(*node)) {
             tracing::warn!(%node, shards = orders.len(), "the operator has accepted that mail may be lost");
             cx.send(node, Control::Noted(orders).frame());
         }
-        Ok(())
+        Answer::Good(Response::Done)
     }
 
     /// Answers the requests whose change is signed, and those that have waited too long.

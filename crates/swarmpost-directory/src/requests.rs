@@ -41,6 +41,7 @@ impl Draft {
                 policy.check()?;
             }
             Request::Status
+            | Request::RollCall
             | Request::Network { .. }
             | Request::AcceptLoss(_)
             | Request::AcceptDirectoryLoss => {}

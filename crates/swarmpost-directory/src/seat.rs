@@ -151,7 +151,10 @@ impl Seat {
                 Answer::Elsewhere(None)
             }
             (Request::AcceptDirectoryLoss, None) if leader.is_none() => {
-                self.replicas.accept_loss(GROUP);
+                // Not while it is only electing, or waits for a node that may have the best log.
+                if self.replicas.reports(cx.now).iter().any(|copy| copy.health.is_stranded()) {
+                    self.replicas.accept_loss(GROUP);
+                }
                 Answer::Elsewhere(None)
             }
             (_, None) => Answer::Elsewhere(
@@ -272,7 +275,8 @@ impl Seat {
             office.withdraw(&self.state);
         }
         office.answer_requests(cx);
-        Some(if idle { office.next_round(&self.state) } else { cx.now.moment + ENDORSE_AGAIN_AFTER })
+        let wake = if idle { office.next_round(&self.state) } else { cx.now.moment + ENDORSE_AGAIN_AFTER };
+        Some(office.end_roll_calls(cx, &self.state).map_or(wake, |deadline| deadline.min(wake)))
     }
 }
 

@@ -92,6 +92,8 @@ pub struct ShardStatus {
     pub shard: ShardId,
     /// The swarm that workers use.
     pub swarm: SwarmId,
+    /// Whether it takes mail.
+    pub outlook: Outlook,
     /// The member that says it leads.
     pub leader: Option<NodeId>,
     /// The voters of its newest reported configuration.
@@ -108,6 +110,22 @@ pub struct ShardStatus {
     pub requests_per_second: f64,
     /// Whether it alone draws more requests than a swarm's fair share.
     pub hot: bool,
+}
+
+/// Whether a shard takes mail. Only its members can tell, so a report that is missing proves nothing by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Outlook {
+    /// Its leader says that it does.
+    Serving,
+    /// No leader says so, but its members have not given up. They are electing one, or the directory cannot hear it.
+    Unconfirmed,
+    /// Its members say that it does not.
+    Refusing,
+    /// It refuses mail, and no member that is away could change that. Only accepting the loss can.
+    Stranded,
+    /// None of its voters is reporting.
+    Silent,
 }
 
 /// One member's copy of a shard.

@@ -1,18 +1,23 @@
 //! Works out a [`Status`] from the state and the fleet's reports.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
 use swarmpost_base::{NodeId, ShardId};
 use swarmpost_map::{Network, NodeRole, NodeState};
 use swarmpost_wire::report::CopyHealth;
 
 use crate::fleet::Fleet;
 use crate::state::Ledger;
-use crate::status::{CopyStatus, Move, NodeStatus, ShardStatus, Status, SwarmStatus};
+use crate::status::{CopyStatus, Move, NodeStatus, Outlook, ShardStatus, Status, SwarmStatus};
 use crate::{moves, planner, steward};
 
 /// A guard and a middle.
 const RELAY_HOSTS_TO_SERVE: usize = 2;
+/// A copy calls itself stranded from when the last missing voter returns, or is declared lost, until an election ends.
+/// By now it has campaigned again and failed.
+const STRANDED_FOR_GOOD: Duration = Duration::from_secs(3);
 
 pub(crate) fn status(
     me: NodeId,
@@ -33,7 +38,7 @@ pub(crate) fn status(
         map.relays.iter().filter(|(node, _)| is_ready(**node)).map(|(_, relay)| relay.host).collect();
     let serving = roster.founded
         && relay_hosts.len() >= RELAY_HOSTS_TO_SERVE
-        && shards.iter().all(|shard| shard.leader.is_some() && shard.spare_voters >= 0);
+        && shards.iter().all(|shard| shard.outlook == Outlook::Serving && shard.spare_voters >= 0);
     let mut active = nodes.iter().filter(|status| status.state == NodeState::Active);
     let informed = |node| fleet.report(node).is_some_and(|report| report.version >= map.version);
     let swarms: BTreeSet<_> = ledger.layout.swarms.keys().chain(map.swarms.keys()).collect();
@@ -79,6 +84,11 @@ fn shard_status(
     let learners = view.config.iter().flat_map(|config| &config.learners);
     let health = |node| fleet.copy(node, shard).map(|copy| copy.health.clone());
     let current = voters.iter().filter(|&&voter| health(voter) == Some(CopyHealth::Current)).count();
+    // A joint configuration needs a majority of each half, and reports do not say which voter is in which.
+    let needed = match view.config {
+        Some(config) if config.joint => voters.len().saturating_sub(CRASHES_TOLERATED),
+        _ => voters.len() / 2 + 1,
+    };
 
     let (swarm, to) = (network.map.placement(shard).swarm, ledger.layout.shards[shard.0 as usize]);
     let wanted = &ledger.layout.swarms[&to];
@@ -90,18 +100,52 @@ fn shard_status(
     ShardStatus {
         shard,
         swarm,
+        outlook: outlook(shard, &voters, needed, view.leader, network, fleet),
         leader: view.leader,
         copies: voters
             .iter()
             .chain(learners)
             .map(|&node| CopyStatus { node, health: health(node) })
             .collect(),
-        spare_voters: current as i32 - (voters.len() / 2 + 1) as i32,
+        spare_voters: current as i32 - needed as i32,
         voters,
         moving: (!settled).then_some(Move { to, started, bytes_left }),
         bytes: view.bytes,
         requests_per_second: fleet.load(shard),
         hot: fleet.load(shard) > hot_load,
+    }
+}
+
+fn outlook(
+    shard: ShardId,
+    voters: &[NodeId],
+    needed: usize,
+    leader: Option<NodeId>,
+    network: &Network,
+    fleet: &Fleet,
+) -> Outlook {
+    let waits = |node| fleet.copy(node, shard).map(|copy| matches!(copy.health, CopyHealth::Waiting(_)));
+    let count = |wanted| voters.iter().filter(|&&voter| waits(voter) == Some(wanted)).count();
+    let (waiting, hopeful) = (count(true), count(false));
+    let is_accounted_for = |voter: &NodeId| {
+        fleet.is_up(*voter)
+            || network.roster.nodes.get(voter).is_none_or(|record| record.state == NodeState::Lost)
+    };
+    let has_given_up = |voter: &NodeId| fleet.stranded_for(*voter, shard) >= Some(STRANDED_FOR_GOOD);
+    if !voters.iter().any(|&voter| fleet.is_up(voter)) {
+        Outlook::Silent
+    } else if leader.is_none()
+        && hopeful == 0
+        && voters.iter().all(is_accounted_for)
+        && voters.iter().any(has_given_up)
+    {
+        Outlook::Stranded
+    } else if hopeful == 0 || waiting > 0 && (hopeful < needed || voters.len() < SWARM_MEMBERS_MIN) {
+        Outlook::Refusing
+    } else if leader.and_then(waits) == Some(false) {
+        Outlook::Serving
+    } else {
+        Outlook::Unconfirmed
     }
 }
 

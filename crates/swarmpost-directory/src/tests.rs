@@ -185,6 +185,21 @@ fn a_retiring_node_stays_until_a_majority_of_the_new_voters_have_the_final_confi
 }
 
 #[test]
+fn a_majority_of_one_half_of_a_joint_configuration_may_not_stop() {
+    let mut bench = Bench::new(10, 1);
+    let old = bench.configs[0].voters.clone();
+    let status = |bench: &Bench| {
+        survey::status(NodeId(1), &bench.state.network, &bench.state.ledger, &bench.fleet, false)
+    };
+    bench.configs[0].voters = (FIRST_STORAGE..FIRST_STORAGE + 10).map(NodeId).collect();
+    (bench.configs[0].joint, bench.configs[0].config_index) = (true, 2);
+    bench.state.network.roster.shards[0].holders = bench.configs[0].voters.clone();
+    bench.run(1);
+    assert_eq!(status(&bench).why_not_stop(&old[..2]), None);
+    assert!(status(&bench).why_not_stop(&old[..old.len().div_ceil(2)]).is_some());
+}
+
+#[test]
 fn only_the_operator_declares_a_third_holder_of_a_leaderless_shard_lost() {
     let mut bench = Bench::new(15, 3);
     bench.replace_after(10);
@@ -318,7 +333,7 @@ proptest! {
 
     #[test]
     fn any_request_that_decodes_is_granted_or_changes_nothing(
-        requests in prop::collection::vec((0..11u8, prop::collection::vec(0..16u8, 0..5)), 100),
+        requests in prop::collection::vec((0..14u8, prop::collection::vec(0..16u8, 0..5)), 100),
     ) {
         let mut bench = Bench::new(6, 2);
         for (variant, rest) in requests {

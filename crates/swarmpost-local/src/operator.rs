@@ -58,9 +58,18 @@ impl Operator {
             .await
     }
 
-    /// How the network stands.
+    /// How the network stands, by reports that may be seconds old.
     pub async fn status(&mut self) -> Result<Status, AdminError> {
-        match self.ask(&Request::Status).await? {
+        self.ask_status(&Request::Status).await
+    }
+
+    /// How the network stands now. It costs a report from every node.
+    pub async fn roll_call(&mut self) -> Result<Status, AdminError> {
+        self.ask_status(&Request::RollCall).await
+    }
+
+    async fn ask_status(&mut self, request: &Request) -> Result<Status, AdminError> {
+        match self.ask(request).await? {
             Response::Status(status) => Ok(*status),
             _ => Err(AdminError::Unavailable("the answer is not a status".to_owned())),
         }

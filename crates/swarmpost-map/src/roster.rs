@@ -87,6 +87,13 @@ pub struct ShardPlan {
     pub config_index: u64,
 }
 
+impl ShardPlan {
+    /// Every node that may have a copy: the holders, and then the rest of the target.
+    pub fn members(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.holders.iter().chain(self.target.iter().filter(|node| !self.holders.contains(node))).copied()
+    }
+}
+
 /// Settings that hold for the whole network.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {

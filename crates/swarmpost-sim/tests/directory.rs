@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swarmpost_base::{NodeId, ShardId, codec};
-use swarmpost_directory::admin::{Request, Status};
+use swarmpost_directory::admin::{Outlook, Request, Response, Status};
 use swarmpost_map::{Network, NodeRole, NodeState, Policy, WorkerMap};
 use swarmpost_sim::{Layout, World};
 use swarmpost_wire::peer::PeerFrame;
@@ -363,4 +363,88 @@ fn a_directory_restored_from_old_backups_goes_on_from_the_signed_map() {
         assert!(joined.iter().all(|&node| status.node(node).unwrap().shards_held > 0));
         assert!(status.node(NodeId(8)).is_none() && status.node(relay).unwrap().role == NodeRole::Relay);
     }
+}
+
+/// One swarm of five with the default settings, under which reports are rarest, after a quiet spell.
+fn calm_swarm(seed: u64) -> (World, Vec<NodeId>) {
+    let mut world = World::new(seed, Layout { storage: 5, shards: 10, ..Layout::default() });
+    world.run(Duration::from_secs(7));
+    let members = world.nodes(NodeRole::Storage);
+    (world, members)
+}
+
+fn roll_call(world: &mut World) -> Vec<Outlook> {
+    let Ok(Response::Status(status)) = world.admin(Request::RollCall) else { panic!("not a status") };
+    status.shards.iter().map(|shard| shard.outlook).collect()
+}
+
+/// Asks again and again for `time`. Every outlook must be `allowed`, and no loss may be accepted.
+fn assert_no_loss_to_accept(world: &mut World, time: Duration, allowed: &[Outlook]) {
+    let end = world.time() + time;
+    while world.time() < end {
+        for shard in world.status().shards {
+            assert!(allowed.contains(&shard.outlook), "{shard:?}");
+            assert!(
+                world.admin(Request::AcceptLoss(vec![shard.shard])).unwrap_err().contains("not stranded")
+            );
+        }
+        world.run(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn a_shard_that_is_only_electing_neither_refuses_mail_nor_has_a_loss_to_accept() {
+    for (seed, fault) in (22..).zip([World::kill, World::power_cut, World::stop]) {
+        let (mut world, members) = calm_swarm(seed);
+        members[..2].iter().for_each(|&member| fault(&mut world, member));
+        assert_no_loss_to_accept(
+            &mut world,
+            Duration::from_secs(3),
+            &[Outlook::Serving, Outlook::Unconfirmed],
+        );
+        assert_eq!(roll_call(&mut world), [Outlook::Serving; 10]);
+    }
+}
+
+#[test]
+fn a_roll_call_sees_a_stalled_majority_at_once() {
+    for (seed, stalled, outlook) in [(25, 3, Outlook::Refusing), (26, 5, Outlook::Silent)] {
+        let (mut world, members) = calm_swarm(seed);
+        members[..stalled].iter().for_each(|&member| world.set_paused(member, true));
+        assert_eq!(roll_call(&mut world), [outlook; 10]);
+    }
+}
+
+#[test]
+fn members_that_only_the_directory_cannot_hear_are_not_said_to_refuse_mail() {
+    let (mut world, members) = calm_swarm(27);
+    world.partition(&world.nodes(NodeRole::Directory), &members[..3]);
+    assert_no_loss_to_accept(&mut world, Duration::from_secs(20), &[Outlook::Serving, Outlook::Unconfirmed]);
+}
+
+#[test]
+fn no_loss_is_accepted_while_a_missing_member_may_return_or_declaring_it_lost_is_enough() {
+    let (mut world, members) = calm_swarm(28);
+    let mailbox = world.mailbox();
+    world.save_many(&mailbox, 3);
+    members.iter().for_each(|&member| world.power_cut(member));
+    members[1..].iter().for_each(|&member| world.start(member));
+    world.run(MINUTE);
+    assert_no_loss_to_accept(&mut world, Duration::from_secs(5), &[Outlook::Refusing]);
+    world.admin(Request::DeclareLost(vec![members[0]])).unwrap();
+    let healing = [Outlook::Refusing, Outlook::Unconfirmed, Outlook::Serving];
+    assert_no_loss_to_accept(&mut world, Duration::from_secs(5), &healing);
+    assert_eq!(roll_call(&mut world), [Outlook::Serving; 10]);
+}
+
+#[test]
+fn a_directory_that_waits_for_a_node_with_the_best_log_accepts_no_loss() {
+    let mut world = World::new(29, layout(5, 2));
+    world.nodes(NodeRole::Directory).into_iter().for_each(|node| world.power_cut(node));
+    world.wipe(NodeId(2));
+    [1, 2].map(NodeId).into_iter().for_each(|node| world.start(node));
+    world.order(Request::AcceptDirectoryLoss);
+    assert!(!world.run_until(MINUTE, |world| world.report(NodeId(1)).ready));
+    world.start(NodeId(3));
+    world.heal();
 }

@@ -33,7 +33,7 @@ pub enum Control {
     Noted(Vec<Order>),
     /// The sender does not lead the directory. It names who does, if it knows.
     NotLeader(Option<NodeId>),
-    /// The sender has begun to lead the directory, and wants a report.
+    /// The sender leads the directory, and wants a report at once.
     Leading,
     /// Between directory nodes: the sender's signatures for a committed version.
     Endorse {
@@ -150,6 +150,17 @@ pub enum CopyHealth {
     CatchingUp,
     /// Unable to go on, for the reason given.
     Waiting(String),
+}
+
+/// Why a copy waits when nothing but [`Order::AcceptLoss`] can help it.
+pub const STRANDED: &str =
+    "too many disks are lost or behind; if they cannot be restored, the operator must accept the loss";
+
+impl CopyHealth {
+    /// Whether it can elect nobody, although every voter is either in touch or declared lost.
+    pub fn is_stranded(&self) -> bool {
+        matches!(self, Self::Waiting(reason) if reason == STRANDED)
+    }
 }
 
 /// Something that the directory tells one node to do.

@@ -266,11 +266,25 @@ fn status_and_ok_to_stop_follow_a_swarm_down_and_back() {
     site.node(10).kill().unwrap();
     site.until("network status", "swarm1 refuses mail for 24 of 24 shards: no copy reported by n8, n9, n10");
     site.fails("check --timeout 5s", 6, "swarm1: send");
-    site.until("network accept-loss swarm1", "add --yes");
+    site.fails("network accept-loss swarm1 --yes", 3, "no loss to accept: it waits for n8, n9, n10");
 
     [4, 8, 9, 10].into_iter().for_each(|node| site.node(node).start().unwrap());
     site.settle();
     assert!(site.ok("swarm show 1").contains("2 to spare"));
+}
+
+#[test]
+fn status_is_right_at_once_after_a_crash_and_after_a_stall() {
+    let mut site = Site::up(5);
+    // Nodes that have had no news for a while are the slowest to report.
+    std::thread::sleep(Duration::from_secs(4));
+    site.node(8).kill().unwrap();
+    let said = site.run("network status").out;
+    assert!(said.contains("away: n8") && !said.contains("Failing") && !said.contains("swarm1"), "{said}");
+    site.fails("network accept-loss swarm1 --yes", 3, "no loss to accept");
+
+    [9, 10].into_iter().for_each(|node| site.node(node).pause().unwrap());
+    site.fails("network status", 6, "swarm1 refuses mail for 24 of 24 shards");
 }
 
 #[test]

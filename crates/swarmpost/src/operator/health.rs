@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use serde_json::json;
 use swarmpost_base::limits::RELAY_HOSTS_MIN;
-use swarmpost_directory::admin::{NodeStatus, Status};
+use swarmpost_directory::admin::{NodeStatus, Outlook, Status};
 use swarmpost_map::{NodeRole, NodeState};
 
 use super::{session::Session, swarms, words};
@@ -99,19 +99,34 @@ impl Findings {
             swarms.iter().filter(|(_, swarm)| status.founded && swarm.waiting().next().is_some());
         for (id, swarm) in waiting.by_ref().take(WAITING_SWARMS_SHOWN_MAX) {
             let (count, all, why) = (swarm.waiting().count(), swarm.shards.len(), swarm.why_waiting());
-            self.add(
-                Verdict::Failing,
-                "waiting",
-                format!("{id} refuses mail for {count} of {all} shards: {why}"),
-            );
+            if swarm.is_silent() {
+                let message =
+                    format!("no member of {id} is reporting; `swarmpost check` shows whether it takes mail");
+                self.add(Verdict::Failing, "silent", message);
+            } else {
+                self.add(
+                    Verdict::Failing,
+                    "waiting",
+                    format!("{id} refuses mail for {count} of {all} shards: {why}"),
+                );
+            }
         }
         self.add_list(
             Verdict::Failing,
             "waiting",
-            "also refusing mail",
+            "also refusing mail, or not reporting",
             waiting.map(|(id, _)| id.to_string()),
         );
-        let at_risk = swarms.iter().filter(|(_, swarm)| swarm.spare_members() == Some(0));
+        let working = swarms.iter().filter(|(_, swarm)| status.founded && swarm.waiting().next().is_none());
+        let unconfirmed =
+            working.clone().filter(|(_, swarm)| swarm.with(&[Outlook::Unconfirmed]).next().is_some());
+        self.add_list(
+            Verdict::Degraded,
+            "unconfirmed",
+            "no leader is reporting for some shards",
+            unconfirmed.map(|(id, _)| id.to_string()),
+        );
+        let at_risk = working.filter(|(_, swarm)| swarm.spare_members().is_some_and(|spare| spare <= 0));
         self.add_list(
             Verdict::Degraded,
             "at_risk",
@@ -184,8 +199,13 @@ impl Findings {
 pub async fn status(mut session: Session, wait: Option<Duration>, output: Output) -> anyhow::Result<()> {
     let start = Instant::now();
     let mut status = session.status().await?;
-    while !(status.ready && status.settled) && wait.is_some_and(|wait| start.elapsed() < wait) {
-        tokio::time::sleep(LOOK_GAP).await;
+    let waits = |status: &Status| {
+        !(status.ready && status.settled) && wait.is_some_and(|wait| start.elapsed() < wait)
+    };
+    while waits(&status) {
+        while waits(&session.glance().await?) {
+            tokio::time::sleep(LOOK_GAP).await;
+        }
         status = session.status().await?;
     }
     let Findings(findings) = Findings::of(&status);
@@ -264,6 +284,7 @@ mod tests {
         let shard = |number: u32| ShardStatus {
             shard: ShardId(number),
             swarm: SwarmId(number % 300),
+            outlook: Outlook::Serving,
             leader: members(number % 300).next(),
             voters: members(number % 300).collect(),
             copies: members(number % 300)
@@ -325,6 +346,7 @@ mod tests {
         }
         for (index, shard) in status.shards.iter_mut().enumerate() {
             (shard.spare_voters, shard.hot) = (-(index as i32 % 2), true);
+            shard.outlook = [Outlook::Unconfirmed, Outlook::Refusing][index % 2];
             shard.moving = Some(Move { to: SwarmId(0), started: index % 2 == 0, bytes_left: 1 });
             shard.copies.iter_mut().for_each(|copy| copy.health = None);
         }

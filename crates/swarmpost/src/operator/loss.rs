@@ -1,10 +1,14 @@
 //! `network accept-loss`: the override for a group that waits because too many of its disks are bad.
 
-use serde_json::json;
-use swarmpost_base::SwarmId;
-use swarmpost_directory::admin::Request;
+use std::collections::BTreeSet;
 
-use super::{session::Session, swarms, words};
+use serde_json::json;
+use swarmpost_base::{NodeId, SwarmId};
+use swarmpost_directory::admin::{Outlook, Request, Status};
+use swarmpost_map::NodeState;
+
+use super::swarms::{self, Swarm};
+use super::{session::Session, words};
 use crate::{exit::Exit, output::Output};
 
 #[derive(Clone, Copy)]
@@ -29,14 +33,14 @@ pub async fn accept(session: Session, group: Group, confirmed: bool, output: Out
 }
 
 async fn in_directory(mut session: Session, confirmed: bool, output: Output) -> anyhow::Result<()> {
-    if session.operator.status().await.is_ok() {
+    if session.finds_leader().await? {
         return Err(Exit::Refused.because("the directory has a leader, so there is no loss to accept"));
     }
     if !confirmed {
         return Err(Exit::Refused.because(
             "the directory would go on from the best log that it still has, and from the fleet's newest map.\n\
              No mail is at stake, but it may forget recent hosts' names and roles, and which keys were retired.\n\
-             Start every directory node first. To accept that, add --yes.",
+             First start every directory node, or declare it lost. To accept that, add --yes.",
         ));
     }
     session.ask(Request::AcceptDirectoryLoss).await?;
@@ -50,11 +54,10 @@ async fn in_directory(mut session: Session, confirmed: bool, output: Output) -> 
 async fn in_swarm(mut session: Session, id: SwarmId, confirmed: bool, output: Output) -> anyhow::Result<()> {
     let status = session.status().await?;
     let swarm = swarms::find(&status, id)?;
-    let shards: Vec<_> =
-        swarm.waiting().filter(|shard| shard.leader.is_none()).map(|shard| shard.shard).collect();
+    let shards: Vec<_> = swarm.with(&[Outlook::Stranded]).map(|shard| shard.shard).collect();
     if shards.is_empty() {
         return Err(
-            Exit::Refused.because(format!("every shard of {id} has a leader, so there is no loss to accept"))
+            Exit::Refused.because(format!("{id} has no loss to accept: {}", why_not(&swarm, &status)))
         );
     }
     let risk = format!(
@@ -65,7 +68,7 @@ async fn in_swarm(mut session: Session, id: SwarmId, confirmed: bool, output: Ou
     );
     if !confirmed {
         return Err(Exit::Refused.because(format!(
-            "{id} is waiting: {}.\nBring those nodes back if you can, or try `swarmpost node declare-lost`.\n\
+            "{id} is waiting: {}.\nBring the lost nodes or their disks back if you can.\n\
              {risk}. To accept that, add --yes.",
             swarm.why_waiting()
         )));
@@ -73,4 +76,21 @@ async fn in_swarm(mut session: Session, id: SwarmId, confirmed: bool, output: Ou
     session.ask(Request::AcceptLoss(shards.clone())).await?;
     let text = format!("Accepted. {risk}. Follow it with `swarmpost swarm show {id}`.");
     output.result("loss_accepted", &json!({ "swarm": id, "shards": shards }), text)
+}
+
+/// Why no shard of `swarm` is stranded.
+fn why_not(swarm: &Swarm<'_>, status: &Status) -> String {
+    let voters: BTreeSet<_> = swarm.waiting().flat_map(|shard| &shard.voters).collect();
+    let is_away =
+        |voter: &&NodeId| status.node(**voter).is_some_and(|node| !node.up && node.state != NodeState::Lost);
+    let away: Vec<_> = voters.iter().copied().filter(is_away).collect();
+    if voters.is_empty() {
+        "its members have not given up on any shard".to_owned()
+    } else if !away.is_empty() {
+        format!("it waits for {}. Bring them back, or run `swarmpost node declare-lost`", words::some(away))
+    } else if swarm.waiting().flat_map(|shard| &shard.copies).all(|copy| copy.health.is_none()) {
+        "no running member has a copy to go on from. Restore one member's data folder, of any age".to_owned()
+    } else {
+        format!("{}. If that has only just begun, ask again in a few seconds", swarm.why_waiting())
+    }
 }

@@ -32,7 +32,7 @@ impl Selection {
     async fn open(&self) -> anyhow::Result<(Session, Vec<NodeId>)> {
         let (mut session, mut nodes) = (self.folder.open()?, self.nodes.clone());
         if !self.host.is_empty() {
-            let status = session.status().await?;
+            let status = session.glance().await?;
             if let Some(host) =
                 self.host.iter().find(|host| status.nodes.iter().all(|node| node.host != **host))
             {
@@ -149,7 +149,7 @@ pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow
     }
     let (mut shown, mut since, mut explained) = (None, Instant::now(), false);
     loop {
-        let status = session.status().await?;
+        let status = session.glance().await?;
         for node in nodes.extract_if(.., |node| status.node(*node).is_none()) {
             output.result(
                 "retired",

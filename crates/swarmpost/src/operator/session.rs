@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::Args;
-use swarmpost_directory::admin::{AdminError, Request, Response, Status};
+use swarmpost_directory::admin::{AdminError, Outlook, Request, Response, Status};
 use swarmpost_local::Operator;
 use swarmpost_map::{Network, NodeRole};
 use swarmpost_node::files::NETWORK_FILE;
@@ -14,6 +14,8 @@ use swarmpost_node::files::NETWORK_FILE;
 use crate::exit::Exit;
 
 const RETRY_GAP: Duration = Duration::from_millis(200);
+/// Members give up on an election after five seconds, and say so.
+const ELECTION_WAIT: Duration = Duration::from_secs(6);
 
 #[derive(Args)]
 pub struct Folder {
@@ -46,15 +48,39 @@ impl Session {
         self.persist(Exit::Unknown, async |operator| operator.ask(&request).await).await
     }
 
-    /// The status, from a leader that has had the time to hear from every node.
+    /// The status by the fleet's latest reports, which is cheap enough to watch.
+    pub async fn glance(&mut self) -> anyhow::Result<Status> {
+        self.persist(Exit::Unreachable, async |operator| informed(operator.status().await?)).await
+    }
+
+    /// The status by fresh reports, once the elections that are under way have ended or failed.
     pub async fn status(&mut self) -> anyhow::Result<Status> {
+        self.glance().await?;
+        let mut status = self.roll_call().await?;
+        let (start, patience) = (Instant::now(), ELECTION_WAIT.min(self.timeout));
+        while is_electing(&status) && start.elapsed() < patience {
+            while is_electing(&self.glance().await?) && start.elapsed() < patience {
+                tokio::time::sleep(RETRY_GAP).await;
+            }
+            status = self.roll_call().await?;
+        }
+        Ok(status)
+    }
+
+    async fn roll_call(&mut self) -> anyhow::Result<Status> {
+        self.persist(Exit::Unreachable, async |operator| informed(operator.roll_call().await?)).await
+    }
+
+    /// Whether the directory has a leader, or soon elects one.
+    pub async fn finds_leader(&mut self) -> anyhow::Result<bool> {
         let start = Instant::now();
         loop {
-            let status = self.persist(Exit::Unreachable, async |operator| operator.status().await).await?;
-            if !status.listening || start.elapsed() >= self.timeout {
-                return Ok(status);
+            match self.operator.status().await {
+                Ok(_) => return Ok(true),
+                Err(AdminError::Refused(reason)) => return Err(Exit::Refused.because(reason)),
+                Err(_) if start.elapsed() >= ELECTION_WAIT => return Ok(false),
+                Err(_) => tokio::time::sleep(RETRY_GAP).await,
             }
-            tokio::time::sleep(RETRY_GAP).await;
         }
     }
 
@@ -104,4 +130,16 @@ impl Session {
         let outcome = tokio::time::timeout(self.timeout, attempts).await;
         outcome.unwrap_or_else(|_| Err(on_silence.because(format!("{trouble}. Mail does not depend on it."))))
     }
+}
+
+/// To a leader that has not yet heard from everyone, running nodes look silent.
+fn informed(status: Status) -> Result<Status, AdminError> {
+    match status.listening {
+        true => Err(AdminError::Unavailable("its new leader is still collecting reports".to_owned())),
+        false => Ok(status),
+    }
+}
+
+fn is_electing(status: &Status) -> bool {
+    status.founded && status.shards.iter().any(|shard| shard.outlook == Outlook::Unconfirmed)
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, json};
 use swarmpost_base::{NodeId, SwarmId};
-use swarmpost_directory::admin::{ShardStatus, Status};
+use swarmpost_directory::admin::{Outlook, ShardStatus, Status};
 use swarmpost_wire::report::CopyHealth;
 
 use super::{nodes, session::Session, words};
@@ -32,7 +32,17 @@ pub fn find(status: &Status, swarm: SwarmId) -> anyhow::Result<Swarm<'_>> {
 impl Swarm<'_> {
     /// The shards that take no mail now.
     pub fn waiting(&self) -> impl Iterator<Item = &ShardStatus> {
-        self.shards.iter().copied().filter(|shard| shard.leader.is_none() || shard.spare_voters < 0)
+        self.with(&[Outlook::Refusing, Outlook::Stranded, Outlook::Silent])
+    }
+
+    /// The shards with any of these outlooks.
+    pub fn with(&self, outlooks: &'static [Outlook]) -> impl Iterator<Item = &ShardStatus> {
+        self.shards.iter().copied().filter(|shard| outlooks.contains(&shard.outlook))
+    }
+
+    /// Whether the directory hears none of its members. They may be gone, or only cut off from the directory.
+    pub fn is_silent(&self) -> bool {
+        !self.shards.is_empty() && self.with(&[Outlook::Silent]).count() == self.shards.len()
     }
 
     /// How many more members can stop before some shard does.
@@ -50,8 +60,7 @@ impl Swarm<'_> {
             _ => None,
         });
         let absent = (!absent.is_empty()).then(|| format!("no copy reported by {}", words::some(absent)));
-        let reasons: Vec<_> = absent.into_iter().chain(said).collect();
-        if reasons.is_empty() { "an election is under way".to_owned() } else { reasons.join("; ") }
+        absent.into_iter().chain(said).collect::<Vec<_>>().join("; ")
     }
 
     fn condition(&self) -> String {
@@ -59,7 +68,7 @@ impl Swarm<'_> {
             _ if self.waiting().next().is_some() => format!("waiting: {}", self.why_waiting()),
             None => "forming".to_owned(),
             Some(_) if self.members.is_empty() => "dissolving".to_owned(),
-            Some(0) => "at risk: no member to spare".to_owned(),
+            Some(..=0) => "at risk: no member to spare".to_owned(),
             Some(spare) => format!("{spare} to spare"),
         }
     }

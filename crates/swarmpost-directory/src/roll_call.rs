@@ -1,0 +1,42 @@
+//! Fresh reports, for the requests that must not be answered from old ones.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use swarmpost_base::{Moment, NodeId};
+use swarmpost_service::{CallId, Context};
+use swarmpost_wire::report::Control;
+
+use crate::{admin::Request, fleet::Fleet};
+
+/// Longer than members take to miss a stalled peer, so those who answer have also said what its silence means.
+const ANSWER_WAIT: Duration = Duration::from_secs(2);
+
+/// One request, held until every node that seemed to be up has reported again or has proved silent.
+pub(crate) struct RollCall {
+    pub call: CallId,
+    pub request: Request,
+    pub deadline: Moment,
+    awaited: BTreeSet<NodeId>,
+}
+
+impl RollCall {
+    pub fn start(cx: &mut Context<'_>, call: CallId, request: Request, fleet: &Fleet) -> Self {
+        let awaited: BTreeSet<_> = fleet.up().collect();
+        awaited.iter().for_each(|&node| cx.send(node, Control::Leading.frame()));
+        Self { call, request, deadline: cx.now.moment + ANSWER_WAIT, awaited }
+    }
+
+    /// `node` has reported, or hung up.
+    pub fn tick_off(&mut self, node: NodeId) {
+        self.awaited.remove(&node);
+    }
+
+    pub fn is_over(&self, now: Moment) -> bool {
+        self.awaited.is_empty() || now >= self.deadline
+    }
+
+    /// Those who never answered, and whose last reports therefore count no longer.
+    pub fn absentees(&self) -> impl Iterator<Item = NodeId> {
+        self.awaited.iter().copied()
+    }
+}
