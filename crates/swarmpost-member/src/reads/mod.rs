@@ -31,9 +31,10 @@ const FLUSH_BYTES: usize = 512 * 1024;
 const TURN_BYTES: usize = 2048;
 /// How long a reader waits for a read index.
 const FRESHNESS_WAIT_MAX: Duration = Duration::from_secs(2);
-/// Subscriptions outlast an election, and are closed after this long without freshness.
-const STALE_SUBSCRIPTION_MAX: Duration = Duration::from_secs(2);
-const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// How long subscriptions outlast their shard's freshness. With the 2 s of that, it is enough for an election, and leaves a
+/// reader 2 s of the promised 5 to get its mail elsewhere.
+const STALE_SUBSCRIPTION_MAX: Duration = Duration::from_secs(1);
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Reads {
@@ -59,14 +60,20 @@ struct Stream {
 }
 
 /// The readers that wait on one shard.
-#[derive(Default)]
 struct Audience {
     followers: BTreeSet<(MailboxId, CircuitKey)>,
     /// May name streams that have since ended.
     awaiting_freshness: Vec<CircuitKey>,
     /// The newest read index when they began to wait: when it was asked for, and whether it had been applied.
     awaited: Option<(Moment, bool)>,
-    stale_since: Option<Moment>,
+    /// When a review last found the shard fresh, or when the first of these readers came.
+    fresh_at: Moment,
+}
+
+impl Audience {
+    fn new(now: Moment) -> Self {
+        Self { followers: BTreeSet::new(), awaiting_freshness: Vec::new(), awaited: None, fresh_at: now }
+    }
 }
 
 impl Reads {
@@ -94,7 +101,11 @@ impl Reads {
         let key = circuit.key;
         self.remove(key);
         if task.follows() {
-            self.audiences.entry(shard).or_default().followers.insert((mailbox, key));
+            self.audiences
+                .entry(shard)
+                .or_insert_with(|| Audience::new(cx.now.moment))
+                .followers
+                .insert((mailbox, key));
         }
         let stream = Stream {
             circuit,
@@ -196,7 +207,8 @@ impl Reads {
                 Next::AwaitMail => break,
                 Next::AwaitFreshness => {
                     stream.awaiting_freshness_since.get_or_insert(cx.now.moment);
-                    let audience = self.audiences.entry(stream.shard).or_default();
+                    let audience =
+                        self.audiences.entry(stream.shard).or_insert_with(|| Audience::new(cx.now.moment));
                     audience.awaited = read_index_state(shards, stream.shard);
                     audience.awaiting_freshness.push(key);
                     break;
@@ -228,14 +240,10 @@ impl Reads {
         for (&shard, audience) in &mut self.audiences {
             woken.append(&mut audience.awaiting_freshness);
             let applied = shards.held.get(&shard).and_then(Shard::serving).map(|ledger| ledger.applied());
-            if applied
-                .is_some_and(|applied| shards.replicas.freshness(cx.now, shard, applied) == Freshness::Fresh)
-            {
-                audience.stale_since = None;
-            } else if now - *audience.stale_since.get_or_insert(now) >= STALE_SUBSCRIPTION_MAX
-                || applied.is_none()
-            {
-                closed.extend(audience.followers.iter().map(|&(_, key)| key));
+            match applied.map(|applied| shards.replicas.freshness(cx.now, shard, applied)) {
+                Some(Freshness::Fresh) => audience.fresh_at = now,
+                Some(Freshness::Checking) if now - audience.fresh_at < STALE_SUBSCRIPTION_MAX => {}
+                _ => closed.extend(audience.followers.iter().map(|&(_, key)| key)),
             }
         }
         woken.into_iter().for_each(|key| self.wake(key));

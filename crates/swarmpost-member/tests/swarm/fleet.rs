@@ -33,6 +33,8 @@ pub struct Fleet {
     pub signed: TestNetwork,
     /// Nodes whose frames to and from other nodes vanish.
     pub isolated: BTreeSet<NodeId>,
+    /// Senders and receivers between which frames vanish.
+    pub cut: BTreeSet<(NodeId, NodeId)>,
     /// Nodes that are not told of new maps.
     pub uninformed: BTreeSet<NodeId>,
     queue: BTreeMap<(Moment, u64), (NodeId, u64, Work)>,
@@ -85,7 +87,7 @@ impl Fleet {
             (NodeId(id), node)
         };
         let all = (1..=node_count).map(node).collect();
-        let (isolated, uninformed, queue) = Default::default();
+        let (isolated, cut, uninformed, queue) = Default::default();
         let mut fleet = Self {
             now: Moment(1),
             nodes: all,
@@ -93,6 +95,7 @@ impl Fleet {
             streams,
             signed,
             isolated,
+            cut,
             uninformed,
             queue,
             queued: 0,
@@ -252,6 +255,7 @@ impl Fleet {
                 }
             }
             Action::Send(to, ..) if self.isolated.contains(&from) != self.isolated.contains(&to) => {}
+            Action::Send(to, ..) if self.cut.contains(&(from, to)) => {}
             Action::Send(to, ..) if self.nodes[&to].member.is_none() => self.post(from, Event::PeerDown(to)),
             Action::Send(to, _, frame) => self.post(to, Event::Peer(from, frame)),
             Action::Job(id, job) => self.enqueue(from, Work::Job(id, job)),

@@ -118,13 +118,30 @@ fn every_subscriber_is_pushed_new_mail_across_a_change_of_leader() {
 }
 
 #[test]
-fn a_subscription_is_closed_within_five_seconds_of_losing_the_swarm() {
-    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
-    let circuit = subscribe(&mut fleet, FOLLOWER, &ada);
-    fleet.isolated.insert(FOLLOWER);
-    let start = fleet.now;
-    assert_eq!(fleet.replies(circuit).last(), Some(&Reply::Declined(Refusal::NoQuorum)));
-    assert!(fleet.now - start <= 5 * SECOND);
+fn a_subscription_is_closed_within_three_seconds_of_losing_the_swarm_or_only_the_leader() {
+    let cuts: [(NodeId, &[u32]); 3] = [(FOLLOWER, &[1, 3, 4, 5]), (LEADER, &[2, 3, 4, 5]), (FOLLOWER, &[1])];
+    for ((member, lost), phase) in cuts.into_iter().flat_map(|cut| (0..16).map(move |phase| (cut, phase))) {
+        let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+        let circuit = subscribe(&mut fleet, member, &ada);
+        fleet.run_for(SECOND / 10 * phase);
+        fleet.cut.extend(lost.iter().flat_map(|&peer| [(member, NodeId(peer)), (NodeId(peer), member)]));
+        let start = fleet.now;
+        assert_eq!(fleet.replies(circuit).last(), Some(&Reply::Declined(Refusal::NoQuorum)));
+        assert!(fleet.now - start <= 3 * SECOND, "{member} without {lost:?}: {:?}", fleet.now - start);
+    }
+}
+
+#[test]
+fn a_subscription_outlasts_a_leader_that_falls_silent() {
+    for phase in 0..16 {
+        let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+        let circuit = subscribe(&mut fleet, FOLLOWER, &ada);
+        fleet.run_for(SECOND / 10 * phase);
+        fleet.isolated.insert(LEADER);
+        fleet.run_for(5 * SECOND);
+        fleet.store(FOLLOWER, &ada, &[text(1)]);
+        assert_eq!(received(&fleet, circuit), [text(1)]);
+    }
 }
 
 #[test]

@@ -92,6 +92,22 @@ fn a_send_in_flight_when_the_leader_dies_is_saved_by_the_next() {
 }
 
 #[test]
+fn a_send_held_by_a_silent_leader_goes_to_the_next_as_soon_as_there_is_one() {
+    for phase in 0..10 {
+        let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+        fleet.isolated.insert(LEADER);
+        fleet.run_for(SECOND / 10 * phase);
+        let circuit = fleet.begin(FOLLOWER, &ada, Op::Send(vec![text(1)]));
+        fleet.run_until("another leads", |fleet| {
+            nodes([2, 3, 4, 5]).iter().any(|&id| fleet.copy(id).unwrap().leads_in_term.is_some())
+        });
+        let elected = fleet.now;
+        assert_eq!(fleet.replies(circuit), [saved(1)]);
+        assert!(fleet.now - elected < SECOND / 20, "{:?}", fleet.now - elected);
+    }
+}
+
+#[test]
 fn a_leader_that_stops_cleanly_fails_no_send() {
     let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
     fleet.post(LEADER, Event::Stop);
