@@ -20,6 +20,8 @@ pub enum Task {
 
 pub struct Pages {
     lane: Lane,
+    /// The cursor's number, as the reader gave it.
+    asked_after: u64,
     after: u64,
     /// How many more items are wanted.
     left: u32,
@@ -68,7 +70,8 @@ impl Task {
     pub fn pages(fetch: Fetch) -> Self {
         let Fetch { lane, cursor, limit, follow } = fetch;
         let left = limit.unwrap_or(u32::MAX);
-        Self::Pages(Pages { lane, after: cursor.number, left, follow, at_end: false, subscribed: false })
+        let after = cursor.number;
+        Self::Pages(Pages { lane, asked_after: after, after, left, follow, at_end: false, subscribed: false })
     }
 
     pub fn follows(&self) -> bool {
@@ -91,9 +94,13 @@ impl Pages {
     fn next(&mut self, source: &mut Source<'_>) -> Result<Next, Failure> {
         let sequence = source.ledger.mailbox(source.mailbox).map(|mailbox| &mailbox.lanes[self.lane]);
         let (gone, last) = sequence.map_or((0, 0), |sequence| (sequence.gone, sequence.last));
-        if self.after > last {
+        if self.asked_after > last {
             // The cursor may come from a member that was ahead of this one.
             return source.once_certain(Next::Last(Reply::Declined(Refusal::FutureCursor)));
+        }
+        if self.after > last {
+            // The ledger is being rebuilt, and has yet to reach what this stream was already sent.
+            return Err(Failure::Refused(Refusal::Damaged));
         }
         if self.after == last && self.at_end {
             return Ok(Next::AwaitMail);

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use swarmpost_base::NodeId;
 use swarmpost_member::{Index, MemoryIndex};
 use swarmpost_service::Event;
-use swarmpost_wire::mail::Refusal;
+use swarmpost_wire::mail::{Fetch, ItemKind, Op, Refusal, Reply};
 
 use crate::fleet::{Fleet, SECOND, nodes};
-use crate::worker::{Mail, Owner, text, texts};
+use crate::worker::{Mail, Owner, sized, text, texts};
 
 const LEADER: NodeId = NodeId(1);
 const REBUILDS: &str = "member_index_rebuilds_total";
@@ -105,4 +105,17 @@ fn a_missing_run_of_slots_is_noticed_and_never_shortens_a_list() {
     assert_eq!(fleet.read(LEADER, &ada, 0), Err(Refusal::Damaged));
     fleet.run_for(SECOND);
     assert_whole(&mut fleet, &ada, 200);
+}
+
+#[test]
+fn a_subscriber_that_is_ahead_of_a_rebuild_is_not_told_that_its_cursor_is_wrong() {
+    let (mut fleet, ada) = filled(1);
+    let subscription = fleet.begin(LEADER, &ada, Op::Fetch(Fetch { follow: true, ..ada.fetch(200) }));
+    fleet.run_for(SECOND / 10);
+    // More than one step of a replay, all within the life of one read index.
+    let mail: Vec<_> = (201..=700).map(|number| sized(number, ItemKind::Head { parts: 0 }, 8192)).collect();
+    fleet.store(LEADER, &ada, &mail);
+    fleet.node(LEADER).index.damage();
+    assert_eq!(fleet.read(LEADER, &ada, 0), Err(Refusal::Damaged));
+    assert_eq!(fleet.replies(subscription).last(), Some(&Reply::Declined(Refusal::Damaged)));
 }
