@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use swarmpost_base::{Now, ShardId, WallTime};
+use swarmpost_base::{Now, ShardId, WallTime, limits::SWARM_MEMBERS_MAX};
 use swarmpost_replica::Replicas;
 
-const WRONG_CLOCKS_TOLERATED: usize = 2;
+const WRONG_CLOCKS_PER_SWARM: usize = 2;
 /// A peer's clock is known only as it read when its last frame left.
 const TRANSIT_MARGIN: Duration = Duration::from_secs(1);
 /// With few voters heard, one fast clock could set the stamp. Such a stamp waits for more of them.
@@ -22,21 +22,24 @@ pub struct SwarmTime {
 }
 
 impl SwarmTime {
-    /// `None` with fewer than three clocks to go by.
+    /// `None` if all the clocks that are heard could be wrong.
     pub fn of(replicas: &Replicas, now: Now, shard: ShardId) -> Option<Self> {
+        let voters = replicas.voters(shard);
         Self::from_readings(
-            replicas.voters(shard).iter().filter_map(|&voter| replicas.clock(now, voter)).collect(),
+            voters.len(),
+            voters.iter().filter_map(|&voter| replicas.clock(now, voter)).collect(),
         )
     }
 
-    fn from_readings(mut readings: Vec<WallTime>) -> Option<Self> {
+    fn from_readings(voters: usize, mut readings: Vec<WallTime>) -> Option<Self> {
+        // While a shard passes from one swarm to another, both vote, and each may have its wrong clocks.
+        let wrong = WRONG_CLOCKS_PER_SWARM * voters.div_ceil(SWARM_MEMBERS_MAX);
         readings.sort_unstable();
-        let third_lowest = *readings.get(WRONG_CLOCKS_TOLERATED)?;
-        let third_highest = readings[readings.len() - 1 - WRONG_CLOCKS_TOLERATED];
+        let at_most = *readings.get(wrong)?;
+        let at_least = readings[readings.len() - 1 - wrong];
         Some(Self {
-            at_least: third_highest,
-            at_most: (third_lowest - third_highest <= STAMP_LEAD_MAX)
-                .then_some(third_lowest + TRANSIT_MARGIN),
+            at_least,
+            at_most: (at_most - at_least <= STAMP_LEAD_MAX).then_some(at_most + TRANSIT_MARGIN),
             median: readings[readings.len() / 2],
         })
     }
@@ -49,7 +52,7 @@ mod tests {
     const RIGHT: u64 = 1_000_000_000;
 
     fn time(clocks: &[u64]) -> Option<SwarmTime> {
-        SwarmTime::from_readings(clocks.iter().copied().map(WallTime).collect())
+        SwarmTime::from_readings(clocks.len(), clocks.iter().copied().map(WallTime).collect())
     }
 
     #[test]
@@ -65,6 +68,14 @@ mod tests {
                 );
                 assert!(heard < 5 || time.at_most.is_some(), "{clocks:?}");
             }
+        }
+    }
+
+    #[test]
+    fn two_wrong_clocks_in_each_swarm_of_a_move_bend_nothing() {
+        for wrong in [0, 9 * RIGHT] {
+            let time = time(&[&[wrong; 4][..], &[RIGHT; 6]].concat()).unwrap();
+            assert_eq!((time.at_least.0, time.at_most), (RIGHT, Some(WallTime(RIGHT) + TRANSIT_MARGIN)));
         }
     }
 
