@@ -1,7 +1,5 @@
 //! The leader's decisions on sends, probes and drops.
 
-use std::time::Duration;
-
 use swarmpost_base::{MailboxId, MessageId, limits::PART_GRACE};
 use swarmpost_wire::mail::{Item, ItemId, ItemKind, Lane, NotSaved, Refusal, Reply};
 
@@ -10,11 +8,6 @@ use crate::clocks::SwarmTime;
 use crate::ledger::{Fault, Mailbox, Place};
 use crate::record::{Lanes, Mail, Parts, Record};
 
-/// Counters are kept for good, so this bounds a shard's memory and its snapshot.
-const MAILBOXES_MAX: usize = 200_000;
-/// A shard takes this many new mailboxes at once, and then one in each interval.
-const NEW_MAILBOX_BURST: u32 = 20_000;
-const NEW_MAILBOX_INTERVAL: Duration = Duration::from_secs(1);
 /// A drop that leaves more heads than this behind frees no parts, rather than look at them all.
 const DROP_SURVEY_MAX: u64 = 100_000;
 
@@ -98,8 +91,9 @@ impl Desk<'_> {
             ItemKind::Head { parts } => self.claim_parts(mailbox, item.id, parts)?,
             ItemKind::Part { .. } => None,
         };
-        if applied.is_none() && proposed.is_none() {
-            self.allow_new_mailbox()?;
+        let is_new = applied.is_none() && proposed.is_none();
+        if is_new && !self.leader.allowance.spend(self.now.moment, self.ledger.mailbox_count()) {
+            return Err(Refusal::TooManyMailboxes.into());
         }
         let number = self.last_number(mailbox, item.kind.lane()) + 1;
         let mail = Mail { mailbox: *mailbox, number, id: item.id, kind: item.kind, parts, body: &item.body };
@@ -150,18 +144,6 @@ impl Desk<'_> {
             true
         })?;
         Ok(last)
-    }
-
-    fn allow_new_mailbox(&mut self) -> Result<(), Refusal> {
-        if self.ledger.mailbox_count() >= MAILBOXES_MAX {
-            return Err(Refusal::TooManyMailboxes);
-        }
-        let whole_at = self.leader.allowance_whole_at.max(self.now.moment) + NEW_MAILBOX_INTERVAL;
-        if whole_at - self.now.moment > NEW_MAILBOX_INTERVAL * NEW_MAILBOX_BURST {
-            return Err(Refusal::Busy { retry_after_ms: NEW_MAILBOX_INTERVAL.as_millis() as u32 });
-        }
-        self.leader.allowance_whole_at = whole_at;
-        Ok(())
     }
 
     fn find(&self, mailbox: &MailboxId, item: ItemId) -> Result<Option<Place>, Fault> {

@@ -1,5 +1,6 @@
 //! A shard's leader: it judges requests, proposes entries, and answers once they are committed.
 
+mod allowance;
 mod chores;
 mod draft;
 mod judge;
@@ -10,6 +11,7 @@ use swarmpost_base::{Moment, NodeId, Now, ShardId};
 use swarmpost_replica::{ProposeError, Replicas};
 use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply, Request};
 
+use self::allowance::Allowance;
 pub use self::chores::Chores;
 use self::draft::Draft;
 use crate::ledger::{Fault, Ledger};
@@ -33,8 +35,7 @@ pub struct Leader {
     held: VecDeque<Held>,
     /// The last entry that may already have left for the followers.
     flushed: u64,
-    /// When the allowance of new mailboxes will be whole again.
-    allowance_whole_at: Moment,
+    allowance: Allowance,
 }
 
 struct Held {
@@ -70,7 +71,7 @@ impl Leader {
             draft: Draft::default(),
             held: VecDeque::new(),
             flushed: 0,
-            allowance_whole_at: Moment(0),
+            allowance: Allowance::default(),
         }
     }
 
