@@ -84,9 +84,12 @@ impl Member {
 
     fn open_circuit(&mut self, cx: &mut Context<'_>, key: CircuitKey, header: &[u8], payload: Bytes) {
         self.totals.onions += 1;
-        let Ok(Opened { request, writer }) = cx.keyring.peel_member(header, payload, cx.random) else {
-            self.totals.onions_unreadable += 1;
-            return circuit::reset(cx, key);
+        let Opened { request, writer } = match cx.keyring.peel_member(header, payload, cx.random) {
+            Ok(opened) => opened,
+            Err(error) => {
+                self.totals.count_unpeeled(&error);
+                return circuit::reset(cx, key);
+            }
         };
         let circuit = Circuit { key, writer };
         let request = match request.and_then(|request| request.check().map(|()| request)) {

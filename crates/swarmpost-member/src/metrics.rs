@@ -1,14 +1,16 @@
 //! What a member counts. None of it names a mailbox.
 
+use swarmpost_onion::PeelError;
 use swarmpost_wire::mail::{NotSaved, Refusal, Reply};
 
 /// Running totals since the node started.
 #[derive(Default)]
 pub struct Totals {
     pub onions: u64,
-    pub onions_unreadable: u64,
     pub forwarded: u64,
     pub slow_readers_reset: u64,
+    onions_unreadable: u64,
+    onions_replayed: u64,
     sends_saved: u64,
     sends_refused: u64,
     sends_unknown: u64,
@@ -21,6 +23,13 @@ pub struct Totals {
 }
 
 impl Totals {
+    pub fn count_unpeeled(&mut self, error: &PeelError) {
+        *match error {
+            PeelError::Unreadable => &mut self.onions_unreadable,
+            PeelError::Replayed => &mut self.onions_replayed,
+        } += 1;
+    }
+
     pub fn count_reply(&mut self, reply: &Reply) {
         match reply {
             Reply::Sent { rest: None, .. } => self.sends_saved += 1,
@@ -46,10 +55,11 @@ impl Totals {
         } += 1;
     }
 
-    pub fn named(&self) -> [(&'static str, u64); 13] {
+    pub fn named(&self) -> [(&'static str, u64); 14] {
         [
             ("member_onions_total", self.onions),
             ("member_onions_unreadable_total", self.onions_unreadable),
+            ("member_onions_replayed_total", self.onions_replayed),
             ("member_forwarded_total", self.forwarded),
             ("member_slow_readers_reset_total", self.slow_readers_reset),
             ("member_sends_saved_total", self.sends_saved),

@@ -35,6 +35,18 @@ fn one_id_sent_through_every_member_at_once_is_stored_once() {
 }
 
 #[test]
+fn a_replayed_onion_is_not_answered_and_is_counted_as_such() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    let circuit = fleet.begin(LEADER, &ada, Op::Send(vec![text(1)]));
+    fleet.replies(circuit);
+    fleet.forward(circuit, fleet.stream(circuit).opening.clone());
+    fleet.run_for(SECOND);
+    assert_eq!(fleet.stream(circuit).replies, [saved(1)]);
+    let counts = ["member_onions_replayed_total", "member_onions_unreadable_total"];
+    assert_eq!(counts.map(|name| fleet.metric(LEADER, name)), [1, 0]);
+}
+
+#[test]
 fn an_id_is_still_known_once_it_has_left_memory_for_the_index() {
     let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
     fleet.store(LEADER, &ada, &texts(1..=200));

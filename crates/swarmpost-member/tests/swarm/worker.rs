@@ -24,6 +24,8 @@ pub struct Stream {
     pub replies: Vec<Reply>,
     pub frame_bytes: Vec<usize>,
     pub ended: bool,
+    /// The onion, as the member got it.
+    pub opening: Forward,
     member: NodeId,
     middle: MiddleCircuit,
     reader: ReplyReader,
@@ -157,9 +159,11 @@ impl Fleet {
             .unwrap();
         let circuit = CircuitId(self.streams.open.len() as u64);
         let (replies, frame_bytes) = Default::default();
-        let stream = Stream { replies, frame_bytes, ended: false, member, middle: peeled.circuit, reader };
+        let opening = Forward::Open { header: peeled.header, payload: peeled.payload };
+        let stream =
+            Stream { replies, frame_bytes, ended: false, opening, member, middle: peeled.circuit, reader };
         self.streams.open.insert(circuit, stream);
-        self.forward(circuit, Forward::Open { header: peeled.header, payload: peeled.payload });
+        self.forward(circuit, self.stream(circuit).opening.clone());
         circuit
     }
 
