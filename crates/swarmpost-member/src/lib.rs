@@ -31,4 +31,3 @@ mod shards;
 
 pub use index::{FjallIndex, Index, MemoryIndex, Obsolete, Row};
 pub use member::Member;
-pub use record::FEATURE_LEVEL;

@@ -11,8 +11,6 @@ use swarmpost_map::Network;
 use swarmpost_wire::mail::{Item, ItemId, ItemKind, Lane};
 
 const VERSION: u8 = 1;
-/// The highest feature level that this release understands.
-pub const FEATURE_LEVEL: u32 = 1;
 
 /// One log entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

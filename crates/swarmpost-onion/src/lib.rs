@@ -11,7 +11,7 @@ mod replay;
 mod worker;
 
 pub use keyring::Keyring;
-pub use member::{Opened, ReplyWriter, SMALLEST_FRAME_ROOM_BYTES};
+pub use member::{Opened, ReplyWriter};
 pub use middle::{MiddleCircuit, MiddleFailure, Peeled};
 pub use worker::{Hop, Path, ReadError, ReplyReader, SealError, seal};
 

@@ -16,8 +16,6 @@ use crate::{Keyring, PeelError};
 pub(crate) const LAST_FLAG: u16 = 1 << 15;
 /// The largest encoded reply that a worker accepts.
 pub(crate) const REPLY_BYTES_MAX: usize = 256 * 1024;
-/// The largest encoded reply that fits a first frame of the smallest size.
-pub const SMALLEST_FRAME_ROOM_BYTES: usize = padded_len(0) - frame_overhead(true) - 1;
 
 // A frame is useless until all of it has arrived, so a stream starts with short ones: a brief or slow link still gains.
 const OPENING_FRAME_BYTES: usize = 2048;

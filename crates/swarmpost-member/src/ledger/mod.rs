@@ -15,13 +15,14 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::{self, DecodeError};
 use swarmpost_base::{MailboxId, MessageId};
 use swarmpost_wire::mail::{ItemId, Lane};
+use swarmpost_wire::report::FEATURE_LEVEL;
 
 pub use self::calendar::{Calendar, stamp_gap};
 use self::keys::Generation;
 pub use self::mailbox::{Mailbox, Place, Slot};
 pub use self::saving::Batch;
 use crate::index::Index;
-use crate::record::{FEATURE_LEVEL, LANES, Lanes, Mail, Record, Rules};
+use crate::record::{LANES, Lanes, Mail, Record, Rules};
 
 const SNAPSHOT_VERSION: u8 = 1;
 
