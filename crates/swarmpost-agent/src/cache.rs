@@ -14,7 +14,7 @@ const FILE: &str = "map";
 const WRITE_GAP: Duration = Duration::from_secs(2);
 
 /// Two copies. The data folder has the newest. The spare, beside the keys, outlives a wiped data folder, and is written
-/// only when the list of nodes changes: with that list a node can reach its peers, who have the rest.
+/// only when the list of nodes or the operator changes: with that list a node can reach its peers, who have the rest.
 pub(crate) struct Cache {
     main_is_stale: bool,
     spare_is_stale: bool,
@@ -101,5 +101,7 @@ impl Cache {
 
 /// Whether `new` differs from `old` in what the spare is for.
 fn outdates(new: &Network, old: &Network) -> bool {
-    new.roster.founded != old.roster.founded || new.roster.nodes != old.roster.nodes
+    new.roster.founded != old.roster.founded
+        || new.roster.nodes != old.roster.nodes
+        || new.operator() != old.operator()
 }

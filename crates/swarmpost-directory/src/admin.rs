@@ -4,7 +4,7 @@ use std::{io, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{NodeId, ShardId, codec};
+use swarmpost_base::{NodeId, PublicKey, ShardId, codec};
 use swarmpost_map::{Contact, NodeCard, PassRecord};
 use swarmpost_wire::report::{Call, decode_call, encode_call};
 
@@ -12,6 +12,9 @@ pub use crate::status::{CopyStatus, Move, NodeStatus, Outlook, ShardStatus, Stat
 
 /// The most cards in one [`Request::Admit`].
 pub const CARDS_MAX: usize = 2_500;
+
+/// The refusal of any other key.
+pub(crate) const NOT_THE_OPERATOR: &str = "only the operator's key may do that";
 
 /// A request. One that changes something is answered once the change is committed and signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +55,13 @@ pub enum Request {
     AcceptDirectoryLoss,
     /// As [`Request::Status`], once every node has reported afresh or has had two seconds to.
     RollCall,
+    /// Makes `key` the only one that is answered. A repeat by the old key is therefore refused.
+    ReplaceOperator {
+        /// The new key.
+        key: PublicKey,
+        /// A pass that derives from it, since it cannot work out the earlier ones.
+        pass: PassRecord,
+    },
 }
 
 /// A good answer.

@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use swarmpost_base::{Moment, NodeId, ShardId};
+use swarmpost_base::{Moment, NodeId, PublicKey, ShardId};
 use swarmpost_map::{Endorsement, Handover, Network};
 use swarmpost_service::{Action, CallId, Context};
 use swarmpost_wire::report::{Control, NodeReport, Order, encode_call};
 
-use crate::admin::{Answer, Outlook, Request, Response, Status};
+use crate::admin::{Answer, NOT_THE_OPERATOR, Outlook, Request, Response, Status};
 use crate::fleet::Fleet;
 use crate::roll_call::RollCall;
 use crate::state::{GENESIS_VERSION, State};
@@ -41,6 +41,7 @@ pub(crate) struct Office {
 
 struct Waiting {
     call: CallId,
+    caller: PublicKey,
     request: Request,
     deadline: Moment,
     /// Once it is drafted: the answer, and the version that must be signed first.
@@ -129,7 +130,14 @@ impl Office {
         (endorsements.len() >= majority).then(|| state.network.signed(endorsements))?
     }
 
-    pub fn request(&mut self, cx: &mut Context<'_>, call: CallId, request: Request, state: &State) {
+    pub fn request(
+        &mut self,
+        cx: &mut Context<'_>,
+        call: CallId,
+        caller: PublicKey,
+        request: Request,
+        state: &State,
+    ) {
         self.fleet.advance(cx.now.moment, &state.network);
         match request {
             Request::Status => {
@@ -144,7 +152,7 @@ impl Office {
             }
             request => {
                 let deadline = cx.now.moment + REQUEST_WAIT;
-                self.requests.push(Waiting { call, request, deadline, granted: None });
+                self.requests.push(Waiting { call, caller, request, deadline, granted: None });
                 self.has_news = true;
             }
         }
@@ -237,7 +245,12 @@ impl Office {
             if waiting.granted.is_some() || !listened && matches!(waiting.request, Request::DeclareLost(_)) {
                 return true;
             }
-            match draft.grant(&waiting.request, &self.fleet) {
+            let granted = match draft.operator {
+                // The key was replaced while this request waited.
+                Some(operator) if operator != waiting.caller => Err(NOT_THE_OPERATOR.to_owned()),
+                _ => draft.grant(&waiting.request, &self.fleet),
+            };
+            match granted {
                 Ok(response) => responses.push((waiting.call, response)),
                 Err(reason) => {
                     answer(cx, waiting.call, &Answer::Refused(reason));

@@ -31,6 +31,11 @@ impl Draft {
                 nodes.iter().try_for_each(|&node| draft.declare_lost(node, fleet))?
             }
             Request::AddPass(pass) => draft.add_pass(*pass)?,
+            Request::ReplaceOperator { key, pass } => {
+                key.point().ok_or("the new key is not a usable Ed25519 key")?;
+                draft.add_pass(*pass)?;
+                draft.operator = Some(*key);
+            }
             Request::RevokePass(epoch) => draft.revoke_pass(*epoch)?,
             Request::SetPolicy { retention, replace_after, mailbox_bytes_max, copy_bytes_per_second } => {
                 let policy = &mut draft.roster.policy;

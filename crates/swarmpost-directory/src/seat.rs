@@ -1,6 +1,6 @@
 //! One directory node's role: it keeps the log, signs what is committed, answers calls, and takes office when elected.
 
-use std::{collections::BTreeSet, io, time::Duration};
+use std::{cmp, collections::BTreeSet, io, time::Duration};
 
 use rand::SeedableRng;
 use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, ShardId, SigningKey, codec};
@@ -10,7 +10,7 @@ use swarmpost_service::{Action, CallId, Context, Disks, Event, Exit, Role};
 use swarmpost_wire::peer::PeerFrame;
 use swarmpost_wire::report::{Call, Control, Enrolment, RoleReport, decode_call, encode_call};
 
-use crate::admin::{Answer, Request, Response};
+use crate::admin::{Answer, NOT_THE_OPERATOR, Request, Response};
 use crate::office::{Office, answer};
 use crate::state::{GENESIS_VERSION, State};
 use crate::updates::Updates;
@@ -24,7 +24,7 @@ const ENDORSE_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 pub(crate) struct Seat {
     key: SigningKey,
-    operator: PublicKey,
+    first_operator: PublicKey,
     replicas: Replicas,
     state: State,
     applied: u64,
@@ -43,7 +43,7 @@ impl Seat {
     pub fn open(
         cx: &mut Context<'_>,
         key: SigningKey,
-        operator: PublicKey,
+        first_operator: PublicKey,
         genesis: State,
         disks: Disks,
     ) -> io::Result<Self> {
@@ -59,7 +59,7 @@ impl Seat {
         }
         Ok(Self {
             key,
-            operator,
+            first_operator,
             replicas,
             state: genesis,
             applied: 0,
@@ -79,6 +79,12 @@ impl Seat {
             Lead::At(leader) => Some(leader),
             Lead::Soon | Lead::NoQuorum | Lead::Absent => None,
         }
+    }
+
+    /// The log is ahead of the signed map until a change is signed, and behind it after a restore.
+    fn operator(&self, cx: &Context<'_>) -> PublicKey {
+        let newest = cmp::max_by_key(&self.state.network, cx.network, |network| network.version);
+        newest.operator().unwrap_or(self.first_operator)
     }
 
     fn control(&mut self, cx: &mut Context<'_>, from: NodeId, control: Control) {
@@ -114,9 +120,13 @@ impl Seat {
                 let enrolment = self.enrol(cx, caller, version);
                 return cx.out.push(Action::Answer(call, encode_call(&enrolment)));
             }
-            Ok(Call::Admin(_)) if caller != self.operator => "only the operator's key may do that".to_owned(),
+            Ok(Call::Admin(_)) if caller != self.operator(cx) => match self.office {
+                Some(_) => NOT_THE_OPERATOR.to_owned(),
+                // Only the leader can be sure that this is not a new key.
+                None => return answer(cx, call, &Answer::Elsewhere(None)),
+            },
             Ok(Call::Admin(request)) => match codec::decode(&request) {
-                Ok(request) => return self.administer(cx, call, request),
+                Ok(request) => return self.administer(cx, call, caller, request),
                 Err(error) => format!("the request is unreadable: {error}"),
             },
             Err(error) => format!("the request is unreadable: {error}"),
@@ -134,14 +144,14 @@ impl Seat {
         }
     }
 
-    fn administer(&mut self, cx: &mut Context<'_>, call: CallId, request: Request) {
+    fn administer(&mut self, cx: &mut Context<'_>, call: CallId, caller: PublicKey, request: Request) {
         let leader = self.leader(cx.now, cx.me);
         let reply = match (request, &mut self.office) {
             (Request::Network { from_version }, _) if cx.network.version > GENESIS_VERSION => {
                 Answer::Good(Response::Network(self.updates.since(cx.network, from_version)))
             }
             (Request::Network { .. }, _) => Answer::Elsewhere(None),
-            (request, Some(office)) => return office.request(cx, call, request, &self.state),
+            (request, Some(office)) => return office.request(cx, call, caller, request, &self.state),
             (Request::DeclareLost(nodes), None) if leader.is_none() => {
                 // After a power cut, the directory's own election may be waiting for the very node that is named.
                 self.told_lost.extend(

@@ -55,6 +55,7 @@ pub(crate) struct Draft {
     pub roster: Roster,
     pub ledger: Ledger,
     pub handover: Option<Handover>,
+    pub operator: Option<PublicKey>,
 }
 
 /// An entry or a snapshot. The leader has decided everything, so applying one decides nothing.
@@ -81,20 +82,23 @@ impl State {
 
     pub fn draft(&self) -> Draft {
         let Network { map, roster, .. } = &self.network;
-        Draft { map: map.clone(), roster: roster.clone(), ledger: self.ledger.clone(), handover: None }
+        let (ledger, operator) = (self.ledger.clone(), self.network.operator());
+        Draft { map: map.clone(), roster: roster.clone(), ledger, handover: None, operator }
     }
 
     /// The entry that turns this state into `draft`, unless there is nothing to record.
     pub fn entry_for(&self, draft: Draft) -> Option<Bytes> {
-        let Draft { map, roster, ledger, handover } = draft;
+        let Draft { map, roster, ledger, handover, operator } = draft;
         let ledger = (ledger != self.ledger).then_some(ledger);
         let same = ledger.is_none()
             && handover.is_none()
+            && operator == self.network.operator()
             && map == self.network.map
             && roster == self.network.roster;
         // Nodes can enrol only from a signed version, so the first leader always makes one.
         (!same || self.network.version == GENESIS_VERSION).then(|| {
-            let network = self.network.next(map, roster, handover).update_for_node(self.network.version);
+            let next = self.network.next(map, roster, handover).with_operator(operator);
+            let network = next.update_for_node(self.network.version);
             codec::encode_versioned(VERSION, &Record { network, ledger }).into()
         })
     }

@@ -3,12 +3,13 @@
 use std::path::Path;
 
 use anyhow::ensure;
-use swarmpost_base::SigningKey;
+use swarmpost_base::{SigningKey, system_random};
 use swarmpost_directory::admin::{self, AdminError, Request, Response, Status};
-use swarmpost_map::{Contact, Genesis, Network};
+use swarmpost_map::{Contact, Genesis, Network, PassRecord};
 use swarmpost_node::files::{self, NETWORK_FILE};
 
 const KEY_FILE: &str = "operator.key";
+const NEXT_KEY_FILE: &str = "operator.key.new";
 
 /// Asks a network's directory, as its operator.
 #[derive(Clone)]
@@ -43,12 +44,41 @@ impl Operator {
     pub fn open(folder: &Path) -> anyhow::Result<Self> {
         ensure!(Self::exists(folder), "{} does not hold a network", folder.display());
         let genesis = files::read_network(&folder.join(NETWORK_FILE))?;
-        let key = files::read_key(&folder.join(KEY_FILE))?;
-        ensure!(
-            key.public() == genesis.operator,
-            "{KEY_FILE} is not the key of the network in {NETWORK_FILE}"
-        );
-        Ok(Self::new(key, genesis))
+        Ok(Self::new(files::read_key(&folder.join(KEY_FILE))?, genesis))
+    }
+
+    /// The key for [`Operator::hand_over`]. It is on disk first, and the same until it is adopted, so no crash loses it.
+    pub fn prepare_next_key(folder: &Path) -> anyhow::Result<SigningKey> {
+        let path = folder.join(NEXT_KEY_FILE);
+        if !path.exists() {
+            files::write_key(&path, &SigningKey::generate(&mut system_random()))?;
+        }
+        files::read_key(&path)
+    }
+
+    /// Makes the prepared key the folder's own, once the network has been handed over to it.
+    pub fn adopt_next_key(folder: &Path) -> anyhow::Result<()> {
+        files::replace(&folder.join(NEXT_KEY_FILE), &folder.join(KEY_FILE))
+    }
+
+    /// Makes `key` the network's operator, and this one's key. It is safe to repeat, even if it has already worked.
+    pub async fn hand_over(&mut self, key: &SigningKey) -> Result<(), AdminError> {
+        let asked = async {
+            let epoch = self.network().await?.roster.newest_pass_epoch().saturating_add(1);
+            self.ask(&Request::ReplaceOperator { key: key.public(), pass: PassRecord::derive(key, epoch) })
+                .await
+        }
+        .await;
+        // The old key is refused once the change is made, so only the new one can learn whether it was.
+        let mut successor = Self { key: key.clone(), ..self.clone() };
+        match (successor.network().await, asked) {
+            (Ok(network), _) if network.operator() == Some(key.public()) => {
+                *self = successor;
+                Ok(())
+            }
+            (Err(AdminError::Refused(_)), Err(error)) => Err(error),
+            _ => Err(AdminError::Unavailable("it has not confirmed the new key".to_owned())),
+        }
     }
 
     /// Tries each directory node once. After [`AdminError::Unavailable`] it is safe to ask again.
@@ -77,6 +107,8 @@ impl Operator {
 
     /// The newest signed network, verified from the first keys.
     pub async fn network(&mut self) -> Result<Network, AdminError> {
+        // Other nodes may lag, so find the leader first, if there is one.
+        self.status().await.ok();
         let Response::Network(Some(update)) = self.ask(&Request::Network { from_version: 0 }).await? else {
             return Err(AdminError::Unavailable("no map has been signed yet".to_owned()));
         };

@@ -18,7 +18,7 @@ const NODES_PER_SWARM: usize = 6;
 /// A network's first state. Every node and the operator hold the same one. It is not secret.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Genesis {
-    /// The only key that may administer the network.
+    /// The only key that may administer the network, until [`crate::Network::operator`] names another.
     pub operator: PublicKey,
     /// See [`crate::Map::salt`].
     pub salt: [u8; 32],

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{NodeId, PublicKey, SigningKey, codec};
+use swarmpost_base::codec::{self, DecodeError};
+use swarmpost_base::{NodeId, PublicKey, SigningKey};
 
 use crate::changes::{Changes, MapPatch, RosterPatch};
 use crate::trust::{MAP_PURPOSE, digest, statement};
@@ -22,6 +23,8 @@ pub struct Network {
     first_signers: Signers,
     /// Each change of the directory's keys, with the version that brought it.
     chain: Vec<(u64, Handover)>,
+    /// See [`Network::operator`].
+    operator: Option<PublicKey>,
     /// Hashes of the map and of all the rest.
     digests: ([u8; 32], [u8; 32]),
     endorsements: Vec<Endorsement>,
@@ -38,6 +41,18 @@ struct NodeUpdate {
     endorsements: Vec<Endorsement>,
 }
 
+impl NodeUpdate {
+    /// The update, and the operator's key if one follows it.
+    fn decode(bytes: &[u8]) -> Result<(Self, Option<PublicKey>), DecodeError> {
+        let (version, rest) = bytes.split_at_checked(1).ok_or(DecodeError::Malformed)?;
+        codec::decode_versioned::<()>(FORMAT, version)?;
+        match codec::decode_prefix(rest)? {
+            (update, []) => Ok((update, None)),
+            (update, key) => Ok((update, Some(PublicKey(codec::decode(key)?)))),
+        }
+    }
+}
+
 impl Network {
     /// Version 0, which knows only whom to trust: the keys of [`crate::Genesis::signers`].
     pub fn blank(first_signers: Signers) -> Self {
@@ -48,6 +63,7 @@ impl Network {
             changes: Changes::default(),
             first_signers,
             chain: Vec::new(),
+            operator: None,
             digests: Default::default(),
             endorsements: Vec::new(),
         }
@@ -62,6 +78,13 @@ impl Network {
     /// The keys that sign this version.
     pub fn signers(&self) -> &Signers {
         self.chain.last().map_or(&self.first_signers, |(_, handover)| &handover.next)
+    }
+
+    /// The key that administers the network, if it is no longer [`crate::Genesis::operator`].
+    ///
+    /// It is signed with the rest, so that a directory restored from a backup does not go back to an old key.
+    pub fn operator(&self) -> Option<PublicKey> {
+        self.operator
     }
 
     /// The number of the node with this identity.
@@ -105,7 +128,7 @@ impl Network {
             chain: self.chain_since(from_version).cloned().collect(),
             endorsements: self.endorsements.clone(),
         };
-        codec::encode_versioned(FORMAT, &update).into()
+        self.then_operator(codec::encode_versioned(FORMAT, &update)).into()
     }
 
     /// The verified network that `update` leads to, or `None` if that is no newer than this one.
@@ -122,7 +145,7 @@ impl Network {
 
     /// As [`Network::updated`], but unverified. For the directory's own log, whose entries are signed afterwards.
     pub fn patched(&self, update: &[u8]) -> Result<Option<Self>, UpdateError> {
-        let update: NodeUpdate = codec::decode_versioned(FORMAT, update)?;
+        let (update, operator) = NodeUpdate::decode(update)?;
         if update.version <= self.version {
             return Ok(None);
         }
@@ -135,7 +158,7 @@ impl Network {
         update.roster.apply(&mut next.roster);
         next.changes.merge(update.changes, &next.map, &next.roster);
         next.chain.extend(update.chain.into_iter().filter(|(version, _)| *version > self.version));
-        next.endorsements = update.endorsements;
+        (next.operator, next.endorsements) = (operator, update.endorsements);
         Ok(Some(next.hashed()))
     }
 
@@ -149,7 +172,13 @@ impl Network {
         let mut changes = self.changes.clone();
         changes.record((&self.map, &self.roster), (&map, &roster), version);
         let chain = self.chain.iter().cloned().chain(handover.map(|handover| (version, handover))).collect();
-        Self { version, map, roster, changes, chain, ..Self::blank(self.first_signers.clone()) }.hashed()
+        let blank = Self::blank(self.first_signers.clone());
+        Self { version, map, roster, changes, chain, operator: self.operator, ..blank }.hashed()
+    }
+
+    /// What [`Network::next`] made, with this [`Network::operator`].
+    pub fn with_operator(self, operator: Option<PublicKey>) -> Self {
+        if operator == self.operator { self } else { Self { operator, ..self }.hashed() }
     }
 
     /// `key`'s signature on this version, if it is one of the signers.
@@ -173,7 +202,15 @@ impl Network {
     }
 
     fn hashed(mut self) -> Self {
-        self.digests = (digest(&self.map), digest(&(self.version, &self.roster, &self.changes, &self.chain)));
+        let rest =
+            self.then_operator(codec::encode(&(self.version, &self.roster, &self.changes, &self.chain)));
+        self.digests = (digest(&self.map), blake3::hash(&rest).into());
         self
+    }
+
+    /// A replaced operator's key ends an encoding, which is otherwise the same as without one.
+    fn then_operator(&self, mut bytes: Vec<u8>) -> Vec<u8> {
+        bytes.extend(self.operator.iter().flat_map(|key| key.0));
+        bytes
     }
 }

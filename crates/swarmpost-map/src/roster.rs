@@ -23,6 +23,11 @@ pub struct Roster {
 }
 
 impl Roster {
+    /// The epoch of the pass in new invites.
+    pub fn newest_pass_epoch(&self) -> u32 {
+        self.passes.last().map_or(0, |pass| pass.epoch)
+    }
+
     /// The nodes with `role`, in order of number.
     pub fn with_role(&self, role: NodeRole) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
         self.nodes.iter().filter(move |(_, record)| record.role == role).map(|(&node, record)| (node, record))

@@ -220,3 +220,18 @@ proptest! {
         prop_assert_eq!(WorkerMap::from_bytes(&worker.to_bytes()), Ok(worker));
     }
 }
+
+#[test]
+fn the_operators_key_is_signed_with_the_rest_and_carried_forward() {
+    let mut test = TestNetwork::new(4, 1, 5, 1);
+    let (before, key) = (test.network.clone(), SigningKey::from_seed([7; 32]).public());
+    test.change(|_, roster| roster.shards[0].config_index += 1);
+    let appended = [&test.network.update_for_node(before.version)[..], &key.0].concat();
+    assert_eq!(before.updated(&appended), Err(UpdateError::Unsigned));
+
+    test.network = Network::clone(&test.network).with_operator(Some(key)).into();
+    test.change(|_, roster| roster.shards[0].config_index += 1);
+    let update = test.network.update_for_node(before.version);
+    assert_eq!(before.updated(&update).unwrap().unwrap().operator(), Some(key));
+    assert_eq!(before.updated(&update[..update.len() - key.0.len()]), Err(UpdateError::Unsigned));
+}

@@ -49,7 +49,7 @@ pub async fn call(key: &SigningKey, contact: Contact, request: Bytes) -> io::Res
 /// The calls that a directory node has yet to answer.
 #[derive(Clone)]
 pub struct Calls {
-    operator: PublicKey,
+    operator: Arc<Mutex<PublicKey>>,
     events: mpsc::Sender<Event>,
     open: Arc<Mutex<OpenCalls>>,
 }
@@ -63,7 +63,12 @@ struct OpenCalls {
 impl Calls {
     /// Each call becomes an [`Event::Called`].
     pub fn new(operator: PublicKey, events: mpsc::Sender<Event>) -> Self {
-        Self { operator, events, open: Arc::default() }
+        Self { operator: Arc::new(Mutex::new(operator)), events, open: Arc::default() }
+    }
+
+    /// Follows a replacement of the operator's key.
+    pub fn set_operator(&self, operator: PublicKey) {
+        *lock(&self.operator) = operator;
     }
 
     /// Answers `call`, if its caller is still waiting.
@@ -74,7 +79,8 @@ impl Calls {
     }
 
     pub(crate) async fn serve(&self, caller: PublicKey, mut stream: impl ByteStream) -> io::Result<()> {
-        let bytes_max = if caller == self.operator { REQUEST_BYTES_MAX } else { OTHERS_REQUEST_BYTES_MAX };
+        let bytes_max =
+            if caller == *lock(&self.operator) { REQUEST_BYTES_MAX } else { OTHERS_REQUEST_BYTES_MAX };
         let request = frame::read(&mut stream, bytes_max + LENGTH_BYTES).await?;
         let (sender, answer) = oneshot::channel();
         let call = {

@@ -102,6 +102,11 @@ impl Driver {
         })
     }
 
+    /// A directory node's calls.
+    pub fn calls(&self) -> Option<Calls> {
+        self.calls.clone()
+    }
+
     pub async fn run(mut self, mut service: Box<dyn Service>) -> Exit {
         let (mut batch, mut actions) = (Vec::new(), Vec::new());
         let mut timer = pin!(sleep(SLEEP_MAX));

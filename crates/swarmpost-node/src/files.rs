@@ -75,6 +75,15 @@ pub fn write_text(path: &Path, text: &str) -> anyhow::Result<()> {
     write_new(path, 0o644, text)
 }
 
+/// Puts the file at `from` in the place of the one at `to`, beside it, atomically and durably.
+pub fn replace(from: &Path, to: &Path) -> anyhow::Result<()> {
+    let replace = || {
+        fs::rename(from, to)?;
+        anyhow::Ok(File::open(std::path::absolute(to)?.parent().context("it has no folder")?)?.sync_all()?)
+    };
+    replace().with_context(|| format!("cannot replace {}", to.display()))
+}
+
 fn write_new(path: &Path, mode: u32, text: &str) -> anyhow::Result<()> {
     let write = || {
         let path = std::path::absolute(path)?;

@@ -5,6 +5,7 @@
 
 mod clock;
 mod config;
+mod directory;
 mod driver;
 pub mod files;
 mod locks;
@@ -25,13 +26,14 @@ use swarmpost_directory::Directory;
 use swarmpost_disk::RealDisk;
 use swarmpost_map::{Genesis, NodeRole};
 use swarmpost_member::{FjallIndex, Member};
+use swarmpost_net::Calls;
 use swarmpost_relay::Relay;
 use swarmpost_service::{Disks, Exit, Service};
 
 pub use config::Config;
 pub use locks::running_process;
 
-use crate::{clock::Clock, driver::Driver};
+use crate::{clock::Clock, directory::Answering, driver::Driver};
 
 /// Disk jobs at one time: about one for each of a swarm's shards. Idle threads end.
 const JOB_THREADS_MAX: usize = 16;
@@ -77,7 +79,7 @@ pub fn run(config: &Config, seams: Seams) -> anyhow::Result<Exit> {
         .build()?;
     let exit = tokio.block_on(async {
         let driver = Driver::start(config, &key, genesis.operator, disks.data.clone(), clock.clone())?;
-        let service = open_service(config, &key, &genesis, disks, clock.now())
+        let service = open_service(config, &key, &genesis, disks, driver.calls(), clock.now())
             .with_context(|| format!("cannot open the node's state in {}", config.folder.display()))?;
         tracing::info!(role = %config.role, address = %config.address, "started");
         anyhow::Ok(driver.run((seams.service)(service)).await)
@@ -91,11 +93,15 @@ fn open_service(
     key: &SigningKey,
     genesis: &Genesis,
     disks: Disks,
+    calls: Option<Calls>,
     now: Now,
 ) -> io::Result<Box<dyn Service>> {
     let random = system_random();
     Ok(match config.role {
-        NodeRole::Directory => Box::new(Directory::open(key.clone(), genesis, disks, random, now)?),
+        NodeRole::Directory => Box::new(Answering {
+            directory: Directory::open(key.clone(), genesis, disks, random, now)?,
+            calls: calls.expect("a directory node takes calls"),
+        }),
         NodeRole::Relay => {
             Box::new(Agent::open(key.public(), genesis, disks, random, |_| Ok(Relay::default()))?)
         }

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use swarmpost_base::{NodeId, ShardId, codec};
+use swarmpost_base::{NodeId, ShardId, SigningKey, codec};
 use swarmpost_directory::admin::{Outlook, Request, Response, Status};
-use swarmpost_map::{Network, NodeRole, NodeState, Policy, WorkerMap};
+use swarmpost_map::{Network, NodeRole, NodeState, PassRecord, Policy, WorkerMap};
+use swarmpost_service::{CallId, Event};
 use swarmpost_sim::{Layout, World};
 use swarmpost_wire::peer::PeerFrame;
 use swarmpost_wire::report::{Control, Order};
@@ -447,4 +448,25 @@ fn a_directory_that_waits_for_a_node_with_the_best_log_accepts_no_loss() {
     assert!(!world.run_until(MINUTE, |world| world.report(NodeId(1)).ready));
     world.start(NodeId(3));
     world.heal();
+}
+
+#[test]
+fn a_request_that_waits_behind_the_replacement_of_its_key_is_refused() {
+    let mut world = World::new(30, layout(5, 2));
+    let [second, third] = [2, 3].map(|seed| SigningKey::from_seed([seed; 32]));
+    let replace = |key: &SigningKey, epoch| Request::ReplaceOperator {
+        key: key.public(),
+        pass: PassRecord::derive(key, epoch),
+    };
+    let leader = world.status().leader;
+    world.admin(replace(&second, 2)).unwrap();
+    assert!(world.admin(Request::Status).unwrap_err().contains("operator's key"));
+    // The first request starts a round, so the other two wait for the next one together.
+    for (call, request) in (1..).zip([Request::RevokePass(1), replace(&third, 3), replace(&second, 4)]) {
+        let (call, caller) = (CallId(u64::MAX - call), second.public());
+        world.inject(leader, Event::Called { call, caller, request: request.to_call() });
+    }
+    world.run(Duration::from_secs(2));
+    let network = world.network();
+    assert_eq!((network.operator(), network.roster.newest_pass_epoch()), (Some(third.public()), 3));
 }

@@ -123,6 +123,23 @@ impl Site {
         }
     }
 
+    /// Takes n1's data away as a backup.
+    fn back_up_directory(&mut self) {
+        self.node(1).stop().unwrap();
+        std::fs::rename(self.path("h1/data"), self.path("backup")).unwrap();
+        self.node(1).start().unwrap();
+    }
+
+    /// Restarts the directory with no data but that backup.
+    fn restore_directory(&mut self) {
+        for node in 1..=3 {
+            self.node(node).switch_off().unwrap();
+            std::fs::remove_dir_all(self.path(&format!("h{node}/data"))).unwrap();
+        }
+        std::fs::rename(self.path("backup"), self.path("h1/data")).unwrap();
+        (1..=3).for_each(|node| self.node(node).start().unwrap());
+    }
+
     fn node(&mut self, number: usize) -> &mut LocalNode {
         &mut self.nodes[number - 1]
     }
@@ -344,23 +361,46 @@ fn every_directory_node_is_replaced_and_the_network_file_keeps_up() {
 fn a_directory_that_lost_every_disk_comes_back_from_one_old_backup() {
     let mut site = Site::up(5);
     site.fails("network accept-loss directory --yes", 3, "no loss to accept");
-    site.node(1).stop().unwrap();
-    std::fs::rename(site.path("h1/data"), site.path("backup")).unwrap();
-    site.node(1).start().unwrap();
+    site.back_up_directory();
     site.add("storage", 1);
     site.ok("network admit h13");
     site.start_from(13);
     site.until("node show n13", "holds 24");
 
-    for node in 1..=3 {
-        site.node(node).switch_off().unwrap();
-        std::fs::remove_dir_all(site.path(&format!("h{node}/data"))).unwrap();
-    }
-    std::fs::rename(site.path("backup"), site.path("h1/data")).unwrap();
-    (1..=3).for_each(|node| site.node(node).start().unwrap());
+    site.restore_directory();
     site.ok("check");
     site.fails("network accept-loss directory", 3, "add --yes");
     site.ok("network accept-loss directory --yes");
     site.ok("node retire n8");
     assert_eq!(site.json("node show n13")[0]["shards"], 24);
+}
+
+#[test]
+fn a_replaced_key_stays_shut_out_even_by_a_directory_restored_from_before() {
+    let mut site = Site::up(5);
+    let first = site.ok("network invite");
+    std::fs::create_dir(site.path("old")).unwrap();
+    for file in ["operator.key", "network.toml"] {
+        std::fs::copy(site.path(file), site.path("old").join(file)).unwrap();
+    }
+    site.back_up_directory();
+
+    let second = site.ok("network replace-key");
+    site.fails("network pass rotate --dir old", 3, "only the operator's key");
+    site.fails("network replace-key --dir old", 3, "only the operator's key");
+    assert!((0..100).any(|_| is_let_in(&second)) && is_let_in(&first));
+    assert_eq!(site.ok("network invite"), second);
+    // Only the operator may make a call this large.
+    site.ok(&format!("network admit{}", " h8".repeat(100)));
+
+    // As if the command had died before it moved the new key into place.
+    std::fs::copy(site.path("operator.key"), site.path("operator.key.new")).unwrap();
+    std::fs::copy(site.path("old/operator.key"), site.path("operator.key")).unwrap();
+    assert_eq!(site.ok("network replace-key"), second);
+
+    site.restore_directory();
+    site.ok("network accept-loss directory --yes");
+    site.fails("network pass rotate --dir old", 3, "only the operator's key");
+    site.ok("network pass revoke 1");
+    site.ok("check");
 }

@@ -2,6 +2,7 @@
 
 mod check;
 mod health;
+mod key;
 mod loss;
 mod nodes;
 mod passes;
@@ -50,6 +51,8 @@ pub enum NetworkCommand {
     /// List, rotate and revoke the pass in invites
     #[command(subcommand)]
     Pass(passes::Command),
+    /// Replace operator.key with a new key, and print an invite with a new pass
+    ReplaceKey,
     /// Show the network's settings, after changing any that are given
     Set(setup::Settings),
     /// Give a verdict, and then only the exceptions
@@ -130,6 +133,7 @@ async fn run_network(folder: &Folder, command: NetworkCommand, output: Output) -
         NetworkCommand::Admit(cards) => setup::admit(folder.open()?, &cards, output).await,
         NetworkCommand::Invite => passes::invite(folder.open()?, output).await,
         NetworkCommand::Pass(command) => passes::run(folder.open()?, command, output).await,
+        NetworkCommand::ReplaceKey => key::replace(folder.open()?, output).await,
         NetworkCommand::Set(settings) => setup::set(folder.open()?, settings, output).await,
         NetworkCommand::Status { wait } => health::status(folder.open()?, wait, output).await,
         NetworkCommand::AcceptLoss { group, yes } => loss::accept(folder.open()?, group, yes, output).await,

@@ -23,13 +23,13 @@ pub async fn run(mut session: Session, command: Command, output: Output) -> anyh
         Command::List => {
             let network = session.network().await?;
             network.roster.passes.iter().try_for_each(|PassRecord { epoch, .. }| {
-                let newest = *epoch == newest_epoch(&network);
+                let newest = *epoch == network.roster.newest_pass_epoch();
                 let text = format!("pass {epoch}{}", if newest { " (in new invites)" } else { "" });
                 output.result("pass", &json!({ "pass": epoch, "newest": newest }), text)
             })
         }
         Command::Rotate => {
-            let old = newest_epoch(&session.network().await?);
+            let old = session.network().await?.roster.newest_pass_epoch();
             session.ask(Request::AddPass(PassRecord::derive(&session.operator.key, old + 1))).await?;
             output.note(format!(
                 "This invite has pass {}. Once workers have it, run `swarmpost network pass revoke {old}`.",
@@ -50,13 +50,13 @@ pub async fn invite(mut session: Session, output: Output) -> anyhow::Result<()> 
     if invite.relays.is_empty() {
         return Err(Exit::Unhealthy.because("no relay has started yet; see `swarmpost network status`"));
     }
-    output.result("invite", &json!({ "invite": invite.to_string(), "pass": newest_epoch(&network) }), invite)
+    output.result(
+        "invite",
+        &json!({ "invite": invite.to_string(), "pass": network.roster.newest_pass_epoch() }),
+        invite,
+    )
 }
 
 pub fn newest_pass(session: &Session, network: &Network) -> Pass {
-    Pass::derive(&session.operator.key, newest_epoch(network))
-}
-
-fn newest_epoch(network: &Network) -> u32 {
-    network.roster.passes.last().map_or(0, |pass| pass.epoch)
+    Pass::derive(&session.operator.key, network.roster.newest_pass_epoch())
 }

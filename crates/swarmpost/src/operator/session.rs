@@ -30,7 +30,7 @@ pub struct Folder {
 pub struct Session {
     pub operator: Operator,
     pub timeout: Duration,
-    folder: PathBuf,
+    pub folder: PathBuf,
 }
 
 impl Folder {
@@ -84,13 +84,9 @@ impl Session {
         }
     }
 
-    /// The newest signed network. It comes from the leader if there is one, since other nodes may lag.
+    /// The newest signed network.
     pub async fn network(&mut self) -> anyhow::Result<Network> {
-        self.persist(Exit::Unreachable, async |operator| {
-            operator.status().await.ok();
-            operator.network().await
-        })
-        .await
+        self.persist(Exit::Unreachable, async |operator| operator.network().await).await
     }
 
     /// Lists today's directory in the network file, so that the file works after the first directory has gone.
@@ -111,7 +107,8 @@ impl Session {
         write().with_context(|| format!("cannot update {}", path.display()))
     }
 
-    async fn persist<T>(
+    /// Repeats `attempt` until it is answered or refused, or the time is up.
+    pub async fn persist<T>(
         &mut self,
         on_silence: Exit,
         mut attempt: impl AsyncFnMut(&mut Operator) -> Result<T, AdminError>,
