@@ -11,7 +11,7 @@ use swarmpost_wire::mail::{Refusal, Request};
 
 use crate::index::Index;
 use crate::keeper::Keeper;
-use crate::leader::{Asker, Chores, Desk, Leader, refused};
+use crate::leader::{Asker, Chores, Desk, Leader, NodeBacklog, refused};
 use crate::ledger::{Fault, Ledger, stamp_gap};
 use crate::peer::Outcome;
 use crate::record::Rules;
@@ -164,7 +164,8 @@ impl Shards {
 
     /// Takes a send, probe or drop as the shard's leader. Its outcome appears in `outcomes`, at once or on its commit.
     pub fn take(&mut self, cx: &Context<'_>, id: ShardId, asker: Asker, request: &Request) {
-        let outcome = match self.desk(cx, id).map(|mut desk| desk.take(asker, request)) {
+        let backlog = NodeBacklog::of(self.held.values().filter_map(|shard| shard.leader.as_ref()));
+        let outcome = match self.desk(cx, id).map(|mut desk| desk.take(asker, request, backlog)) {
             Some(Ok(None)) => return,
             Some(Ok(Some(outcome))) => outcome,
             Some(Err(fault)) => {

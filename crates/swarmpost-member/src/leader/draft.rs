@@ -19,6 +19,7 @@ pub struct Draft {
     /// The log index of the last stamp or expiry.
     pub last_chore: u64,
     proposed: VecDeque<Proposed>,
+    bytes: u64,
     ids: BTreeMap<(MailboxId, ItemId), Place>,
     tails: BTreeMap<MailboxId, Tail>,
 }
@@ -66,6 +67,7 @@ impl Draft {
     fn push(&mut self, proposed: Proposed) -> &mut Tail {
         let tail = self.tails.entry(proposed.mailbox).or_default();
         tail.bytes += proposed.bytes;
+        self.bytes += proposed.bytes;
         tail.last_index = proposed.index;
         self.proposed.push_back(proposed);
         tail
@@ -74,6 +76,7 @@ impl Draft {
     /// Forgets what the ledger now holds.
     pub fn note_applied(&mut self, applied: u64) {
         while let Some(done) = self.proposed.pop_front_if(|proposed| proposed.index <= applied) {
+            self.bytes -= done.bytes;
             if let Some(item) = done.item
                 && let Entry::Occupied(place) = self.ids.entry((done.mailbox, item))
                 && place.get().index == done.index
@@ -91,6 +94,11 @@ impl Draft {
 
     pub fn len(&self) -> usize {
         self.proposed.len()
+    }
+
+    /// The size of the bodies proposed.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
     }
 
     pub fn find(&self, mailbox: &MailboxId, item: ItemId) -> Option<Place> {

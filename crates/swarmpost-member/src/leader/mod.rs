@@ -1,28 +1,25 @@
 //! A shard's leader: it judges requests, proposes entries, and answers once they are committed.
 
 mod allowance;
+mod backlog;
 mod chores;
 mod draft;
 mod judge;
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use swarmpost_base::{Moment, NodeId, Now, ShardId};
 use swarmpost_replica::{ProposeError, Replicas};
 use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply, Request};
 
 use self::allowance::Allowance;
+use self::backlog::Backlog;
+pub use self::backlog::NodeBacklog;
 pub use self::chores::Chores;
 use self::draft::Draft;
 use crate::ledger::{Fault, Ledger};
 use crate::peer::{Outcome, Ticket};
 use crate::record::{Record, Rules};
-
-/// Items that one shard may have waiting for their commit, and likewise requests.
-const UNCOMMITTED_MAX: usize = 4096;
-/// With no commit for this long, new requests are turned away rather than left in doubt.
-const STALL_MAX: Duration = Duration::from_secs(3);
-const RETRY_AFTER_MS_MIN: u32 = 100;
 
 /// The member that awaits an outcome, and its name for the request.
 pub type Asker = (NodeId, Ticket);
@@ -102,8 +99,14 @@ impl Leader {
 
 impl Desk<'_> {
     /// Takes a send, probe or drop. Returns its outcome, unless that awaits a commit.
-    pub fn take(&mut self, asker: Asker, request: &Request) -> Result<Option<Outcome>, Fault> {
-        if let Err(refusal) = self.admit().and_then(|()| self.adopt_rules()) {
+    pub fn take(
+        &mut self,
+        asker: Asker,
+        request: &Request,
+        node: NodeBacklog,
+    ) -> Result<Option<Outcome>, Fault> {
+        let admitted = Backlog::of(self.leader, self.now.moment).admit(node);
+        if let Err(refusal) = admitted.and_then(|()| self.adopt_rules()) {
             return Ok(Some(Outcome::Done(refused(&request.op, refusal))));
         }
         let verdict = match &request.op {
@@ -126,16 +129,6 @@ impl Desk<'_> {
         Ok(Some(Outcome::Done(reply)))
     }
 
-    fn admit(&self) -> Result<(), Refusal> {
-        if self.longest_wait() > STALL_MAX {
-            Err(Refusal::NoQuorum)
-        } else if self.leader.draft.len().max(self.leader.held.len()) >= UNCOMMITTED_MAX {
-            Err(self.busy())
-        } else {
-            Ok(())
-        }
-    }
-
     /// An entry whose commit shows a live quorum after this request came, which even a duplicate must wait for.
     fn confirm_quorum(&mut self) -> Result<u64, Refusal> {
         let last_index = self.leader.draft.last_index;
@@ -146,21 +139,12 @@ impl Desk<'_> {
         let index =
             self.replicas.propose(self.now, self.shard, record.encode()).map_err(|error| match error {
                 ProposeError::NotLeading => Refusal::NoQuorum,
-                ProposeError::Busy => self.busy(),
+                ProposeError::Busy => Backlog::of(self.leader, self.now.moment).busy(),
                 ProposeError::DiskFull => Refusal::DiskFull,
                 ProposeError::BadSize => Refusal::Malformed,
             })?;
         self.leader.draft.note_proposed(index, record);
         Ok(index)
-    }
-
-    fn longest_wait(&self) -> Duration {
-        self.leader.held.front().map_or(Duration::ZERO, |held| self.now.moment - held.since)
-    }
-
-    /// Push-back for about as long as the queue takes to drain.
-    fn busy(&self) -> Refusal {
-        Refusal::Busy { retry_after_ms: (self.longest_wait().as_millis() as u32).max(RETRY_AFTER_MS_MIN) }
     }
 
     fn logged_rules(&self) -> Option<Rules> {

@@ -18,13 +18,12 @@ use swarmpost_wire::report::{CopyHealth, Order, RoleReport, ShardReport};
 use crate::worker::Streams;
 
 pub const MIDDLE: NodeId = NodeId(1000);
-pub const SHARD: ShardId = ShardId(0);
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const DAY: Duration = Duration::from_hours(24);
 const LATENCY: Duration = Duration::from_millis(1);
 const SEGMENT_BYTES: u32 = 64 * 1024;
 
-/// Nodes 1 to 5 start with the network's one shard, and node 1 leads it. Any others start with nothing.
+/// Nodes 1 to 5 start with the network's shards, and node 1 leads them. Any others start with nothing.
 pub struct Fleet {
     pub now: Moment,
     pub nodes: BTreeMap<NodeId, Node>,
@@ -66,8 +65,13 @@ pub fn nodes<const N: usize>(numbers: [u32; N]) -> [NodeId; N] {
 
 impl Fleet {
     pub fn new(node_count: u32) -> Self {
+        Self::with_shards(node_count, 1)
+    }
+
+    pub fn with_shards(node_count: u32, shard_count: u32) -> Self {
         let mut random = Random::seed_from_u64(1);
-        let signed = TestNetwork::new(4, node_count / 5, 5, 1);
+        let mut signed = TestNetwork::new(4, node_count / 5, 5, shard_count);
+        signed.change(|map, _| map.shards.iter_mut().for_each(|shard| shard.leader = NodeId(1)));
         let mut keyring = || Keyring::open(MemoryDisk::new().shared(), &mut random).unwrap();
         let streams = Streams::new(keyring());
         let node = |id| {
@@ -103,7 +107,8 @@ impl Fleet {
         (1..=node_count).for_each(|id| fleet.start(NodeId(id)));
         let voters = nodes([1, 2, 3, 4, 5]);
         for id in voters {
-            let order = Order::Found { shards: vec![SHARD], voters: voters.to_vec() };
+            let order =
+                Order::Found { shards: (0..shard_count).map(ShardId).collect(), voters: voters.to_vec() };
             fleet.call(id, |member, cx| member.obey(cx, order));
         }
         fleet.settle(&voters);

@@ -3,6 +3,7 @@
 mod expiry;
 mod field_cases;
 mod fleet;
+mod floods;
 mod index;
 mod reads;
 mod sends;

@@ -1,7 +1,6 @@
 //! The three outcomes, and what the leader checks.
 
-use rand::RngExt;
-use swarmpost_base::{MailboxId, NodeId, PublicKey};
+use swarmpost_base::NodeId;
 use swarmpost_service::{Event, Exit};
 use swarmpost_wire::mail::{ItemKind, NotSaved, Op, Refusal, Reply};
 
@@ -219,41 +218,6 @@ fn a_batch_past_any_limit_is_declined_whole() {
         assert_eq!(fleet.send(LEADER, &ada, batch), Reply::Declined(Refusal::Malformed));
     }
     assert_eq!(fleet.read(LEADER, &ada, 0), Mail::of(vec![]));
-}
-
-#[test]
-fn a_flood_is_pushed_back_at_once_and_what_was_taken_is_saved() {
-    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
-    let batch = |number: u32| Op::Send(texts(number * 200 + 1..=number * 200 + 200));
-    let flood: Vec<_> = (0..60).map(|number| fleet.begin(LEADER, &ada, batch(number))).collect();
-    let mut taken = 0;
-    for circuit in flood {
-        match fleet.replies(circuit).remove(0) {
-            Reply::Sent { saved: 200, rest: None } => taken += 200,
-            Reply::Sent { saved: 0, rest: Some(NotSaved::Refused(Refusal::Busy { .. })) } => {}
-            other => panic!("{other:?}"),
-        }
-    }
-    assert!((4000..5000).contains(&taken), "{taken}");
-    assert_eq!(fleet.read(LEADER, &ada, 0), Mail::of(texts(1..=taken)));
-}
-
-#[test]
-fn a_flood_of_made_up_mailboxes_holds_up_only_new_ones_and_only_while_it_lasts() {
-    let (mut fleet, ada, newcomer) = (Fleet::new(5), Owner::new(1), Owner::new(2));
-    fleet.store(LEADER, &ada, &[text(1)]);
-    for _ in 0..42 {
-        for _ in 0..500 {
-            let made_up = MailboxId(PublicKey(fleet.random.random()));
-            fleet.open(LEADER, made_up, &ada, Op::Send(vec![text(1)]));
-        }
-        fleet.run_for(SECOND / 100);
-    }
-    assert!((20_000..21_000).contains(&fleet.metric(LEADER, "member_mailboxes")));
-    assert_eq!(fleet.send(LEADER, &newcomer, vec![text(1)]), refused_after(0, Refusal::TooManyMailboxes));
-    assert_eq!(fleet.send(LEADER, &ada, vec![text(2)]), saved(1));
-    fleet.run_for(5 * SECOND);
-    assert_eq!(fleet.send(LEADER, &newcomer, vec![text(1)]), saved(1));
 }
 
 #[test]
