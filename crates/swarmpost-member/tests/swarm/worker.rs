@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use swarmpost_base::{MailboxId, MessageId, NodeId, SigningKey};
-use swarmpost_onion::{Hop, Keyring, MiddleCircuit, Path, ReplyReader};
+use swarmpost_onion::{Hop, Keyring, MiddleCircuit, Path, PeelError, ReplyReader};
 use swarmpost_service::Event;
 use swarmpost_wire::mail::{
     Cursor, Fetch, Item, ItemKind, Lane, NotSaved, Op, Page, PartRange, Refusal, Reply, Request,
@@ -149,14 +149,16 @@ impl Fleet {
             member: Hop { node: member, key: self.nodes[&member].keyring.newest() },
         };
         let signer = op.is_owner_only().then_some(&signer.0);
-        let (onion, reader) =
-            swarmpost_onion::seal(&Request { mailbox, op }, signer, &[path], false, &mut self.random)
-                .unwrap();
-        let peeled = self
-            .streams
-            .middle
-            .peel_middle(&onion.routes[0].header, onion.payload, &mut self.random)
-            .unwrap();
+        let request = Request { mailbox, op };
+        let (peeled, reader) = loop {
+            let (onion, reader) =
+                swarmpost_onion::seal(&request, signer, &[path], false, &mut self.random).unwrap();
+            match self.streams.middle.peel_middle(&onion.routes[0].header, onion.payload, &mut self.random) {
+                // The replay filter's false alarm, after which a worker seals afresh too.
+                Err(PeelError::Replayed) => {}
+                peeled => break (peeled.unwrap(), reader),
+            }
+        };
         let circuit = CircuitId(self.streams.open.len() as u64);
         let (replies, frame_bytes) = Default::default();
         let opening = Forward::Open { header: peeled.header, payload: peeled.payload };
