@@ -44,6 +44,7 @@ pub struct History {
     pub(crate) mailboxes: BTreeMap<Name, Mailbox>,
     pub(crate) paths: Vec<record::Path>,
     pub(crate) hosts: HashMap<String, String>,
+    pub(crate) relays: BTreeSet<String>,
     pub(crate) faults: Vec<record::Fault>,
     pub(crate) cost: Cost,
     pub(crate) lateness: Lateness,
@@ -161,7 +162,10 @@ impl History {
             Record::Placement { mailbox, swarm } => {
                 self.mailbox(&mailbox).swarm = Some(self.names.number(&swarm))
             }
-            Record::Node { node, host } => drop(self.hosts.insert(node, host)),
+            Record::Node { node, host, relay } => {
+                self.relays.extend(relay.then(|| node.clone()));
+                self.hosts.insert(node, host);
+            }
             Record::Cost(cost) => {
                 self.cost.nodes += cost.nodes;
                 self.cost.cpu_seconds += cost.cpu_seconds;

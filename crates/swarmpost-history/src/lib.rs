@@ -5,7 +5,6 @@
 mod check;
 mod figures;
 mod history;
-mod order;
 pub mod record;
 mod report;
 mod spread;

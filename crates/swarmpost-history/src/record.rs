@@ -1,4 +1,4 @@
-//! The lines of a history. `docs/lab.md` defines each field. Times are seconds on the driver's clock.
+//! The lines of a history. `docs/histories.md` defines each field. Times are seconds on the driver's clock.
 #![allow(missing_docs)]
 
 use serde::{Deserialize, Serialize};
@@ -23,10 +23,12 @@ pub enum Record {
         mailbox: String,
         swarm: String,
     },
-    /// A node's host, for the path check.
+    /// Where a node runs, and whether it relays.
     Node {
         node: String,
         host: String,
+        #[serde(default, skip_serializing_if = "is_false")]
+        relay: bool,
     },
     Cost(Cost),
     Lateness(Lateness),

@@ -141,3 +141,39 @@ fn a_second_position_is_excused_only_by_a_resend_after_expiry() {
     lines.extend(read("early", 0, &["x", "y", "x"], 20.0).into_iter().take(1));
     assert_breaks(Promise::Once, lines);
 }
+
+/// `b` sees the head of 10 s worth of attachment at 21 s, and never stores it. It expires at `expiry`.
+fn lost_attachment(expiry: f64) -> Vec<Value> {
+    let mut lines = sound_with([]);
+    lines.retain(|line| line["op"] != "unreachable");
+    lines.retain(|line| !(line["op"] == "deliver" && line["client"] == "b" && line["id"] == "y"));
+    lines[0]["retention"] = json!(expiry - 2.0);
+    lines.iter_mut().find(|line| line["id"] == "y").unwrap()["bytes"] = json!(10_000);
+    lines
+}
+
+#[test]
+fn a_lost_attachment_is_excused_only_if_it_expired_before_its_reader_could_have_it() {
+    // With the text beside it, at half the link's rate, it takes 21 s, and 6 s to start.
+    assert!(report(lost_attachment(47.0)).passed);
+    assert_breaks(Promise::Saved, lost_attachment(49.0));
+    assert_breaks(Promise::Saved, lost_attachment(1000.0));
+}
+
+#[test]
+fn only_time_in_which_the_reader_could_not_fetch_extends_that_excuse() {
+    let passes = |planted: Vec<Value>| report([lost_attachment(60.0), planted].concat()).passed;
+    let unreachable = |end| json!({"op": "unreachable", "mailboxes": ["m"], "start": 30.0, "end": end});
+    assert!(passes(vec![unreachable(40.0)]) && !passes(vec![unreachable(32.0)]));
+
+    let fault = json!({"op": "fault", "action": "pause", "nodes": ["n1"], "start": 30.0, "end": 40.0});
+    let node = |relay| json!({"op": "node", "node": "n1", "host": "h1", "relay": relay});
+    assert!(passes(vec![fault.clone(), node(true)]) && !passes(vec![fault, node(false)]));
+
+    let mut lines = lost_attachment(60.0);
+    let spell = lines.iter_mut().find(|line| line["op"] == "online").unwrap();
+    let mut later = spell.clone();
+    (spell["end"], later["start"]) = (json!(30.0), json!(40.0));
+    lines.push(later);
+    assert!(report(lines).passed);
+}

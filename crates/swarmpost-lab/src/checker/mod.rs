@@ -11,6 +11,7 @@ use anyhow::{Context as _, Result};
 use data_encoding::HEXLOWER;
 use swarmpost_base::{NodeId, ShardId};
 use swarmpost_history::{Record, Report, record};
+use swarmpost_map::NodeRole;
 use tokio::{
     net::TcpListener,
     task::{spawn_blocking, spawn_local},
@@ -93,6 +94,7 @@ impl Checker {
         records.extend(nodes.map(|node| Record::Node {
             node: context.node_name(node).into(),
             host: context.card(node).host,
+            relay: context.plan.fleet.nodes[node].role == NodeRole::Relay,
         }));
 
         let (map, population) = (&timeline.at(measure_from).map, &context.plan.population);

@@ -1,13 +1,18 @@
 //! A checker for each of the five promises.
 
+mod download;
+mod layout;
+
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 
 use serde::Serialize;
 
-use crate::history::{History, Mailbox, Message, Name, Names, TEXT_BYTES_MAX};
-use crate::order::Layout;
+use crate::history::{History, Mailbox, Message, Name, Names, Page, TEXT_BYTES_MAX};
 use crate::record::{Run, SendResult};
+use download::Downloads;
+use layout::Layout;
 
 const VISIBLE_WITHIN_SECONDS: f64 = 5.0;
 const EXAMPLES_MAX: usize = 10;
@@ -55,6 +60,8 @@ impl Verdicts {
 pub fn all(history: &History, run: &Run) -> BTreeMap<Promise, Verdict> {
     let promises = [Promise::Saved, Promise::Ordered, Promise::Once, Promise::Honest, Promise::Unlinked];
     let mut verdicts = Verdicts(promises.map(|promise| (promise, Verdict::default())).into());
+    // Most runs lose no attachment, and never need it.
+    let downloads = LazyCell::new(|| Downloads::of(history, run));
     for (&name, mailbox) in &history.mailboxes {
         let mut checker = MailboxChecker {
             name: history.names.text(name),
@@ -72,7 +79,7 @@ pub fn all(history: &History, run: &Run) -> BTreeMap<Promise, Verdict> {
         let maybe_expired = checker.nothing_lost();
         checker.visible_in_time(&maybe_expired);
         checker.order_follows_time();
-        checker.delivered_once();
+        checker.delivered_once(&|page, expiry| downloads.had_time(mailbox, page, expiry));
         checker.honest_outcomes();
     }
     unlinked(history, &mut verdicts);
@@ -312,7 +319,7 @@ impl MailboxChecker<'_> {
     }
 
     /// Each reader stores what it fetched: whole, once, and texts in the swarm's order.
-    fn delivered_once(&mut self) {
+    fn delivered_once(&mut self, had_time: &dyn Fn(&Page, f64) -> bool) {
         let names = self.names;
         let mut delivered = BTreeMap::new();
         for delivery in &self.mailbox.deliveries {
@@ -347,11 +354,12 @@ impl MailboxChecker<'_> {
             );
         }
 
+        let expiry = self.earliest_expiries();
         let last_seen = self.mailbox.pages.iter().map(|page| page.end).fold(f64::MIN, f64::max);
         let drained: HashSet<Name> =
             self.mailbox.pages.iter().filter(|page| page.last_drain).map(|page| page.client).collect();
         for placed in self.layout.placed.iter().filter(|placed| drained.contains(&placed.page.client)) {
-            for (_, id, _) in placed.positions() {
+            for (position, id, _) in placed.positions() {
                 let stored =
                     delivered.contains_key(&(placed.page.client, self.position.get(&id).copied(), id));
                 // A page lost in a crash is fetched again, unless it has expired by then.
@@ -360,13 +368,11 @@ impl MailboxChecker<'_> {
                         later.page.client == placed.page.client
                             && (later.after + 1..=later.expired_through()).contains(&self.position[&id])
                     });
-                // An attachment's parts may expire before its reader has them all.
-                let ran_out = !is_text(&id)
-                    && self
-                        .mailbox
-                        .messages
-                        .get(&id)
-                        .is_some_and(|message| self.may_have_expired(message, last_seen));
+                // An attachment may expire before its reader can have it all.
+                let ran_out = !stored
+                    && !is_text(&id)
+                    && expiry[&position] <= last_seen
+                    && !had_time(placed.page, expiry[&position]);
                 let (reader, text) = (names.text(placed.page.client), names.text(id));
                 self.require(
                     Promise::Saved,
@@ -375,6 +381,18 @@ impl MailboxChecker<'_> {
                 );
             }
         }
+    }
+
+    /// When each position may expire at the earliest. It was stored after all before it, and a second copy of an ID
+    /// after the first had expired.
+    fn earliest_expiries(&self) -> HashMap<u64, f64> {
+        let mut stored = f64::MIN;
+        let expiry = |(&position, id): (&u64, &Name)| {
+            let delay = if self.position[id] == position { 0.0 } else { self.run.retention };
+            stored = stored.max(self.mailbox.messages.get(id).map_or(f64::MIN, |sent| sent.start + delay));
+            (position, stored + self.run.retention - self.run.clock_error)
+        };
+        self.by_position.iter().map(expiry).collect()
     }
 
     fn honest_outcomes(&mut self) {

@@ -1,0 +1,74 @@
+//! Whether a reader that never stored an attachment had the time to fetch it before it expired.
+
+use std::collections::HashMap;
+
+use crate::history::{History, Mailbox, Name, Page};
+use crate::record::Run;
+
+/// What it may take to connect, to lose a request or meet an election, and to ask again.
+const START_SECONDS: f64 = 5.0;
+const START_ROUND_TRIPS: f64 = 4.0;
+/// The share of a link's rate that a download must reach. Headers, padding and loss take some of the rest.
+const USEFUL_SHARE: f64 = 0.5;
+/// What a link without a limit is held to.
+const LAN_KBIT: f64 = 8000.0;
+
+/// From when to when.
+type Stretch = (f64, f64);
+
+pub struct Downloads<'a> {
+    history: &'a History,
+    /// For each reader, each message that it fetched: its size, and when it was wanted from the link.
+    wanted: HashMap<Name, Vec<(u64, Stretch)>>,
+    relay_faults: Vec<Stretch>,
+}
+
+impl<'a> Downloads<'a> {
+    pub fn of(history: &'a History, run: &Run) -> Self {
+        let mut wanted = HashMap::<_, Vec<_>>::new();
+        for mailbox in history.mailboxes.values() {
+            let stored: HashMap<_, _> =
+                mailbox.deliveries.iter().map(|stored| ((stored.client, stored.id), stored.end)).collect();
+            for page in &mailbox.pages {
+                let messages = page.messages.iter().filter_map(|(id, _)| mailbox.messages.get_key_value(id));
+                wanted.entry(page.client).or_default().extend(messages.map(|(&id, message)| {
+                    let expired = message.acked.map_or(f64::INFINITY, |acked| acked + run.retention);
+                    let until = stored.get(&(page.client, id)).copied().unwrap_or(expired);
+                    (message.bytes, (page.end, until.max(page.end)))
+                }));
+            }
+        }
+        let faults = history.faults.iter();
+        let on_relays = faults.filter(|fault| fault.nodes.iter().any(|node| history.relays.contains(node)));
+        let relay_faults = on_relays.filter_map(|fault| Some((fault.start, fault.end?))).collect();
+        Self { history, wanted, relay_faults }
+    }
+
+    /// Whether the reader of `page` could have fetched all that it wanted between then and `expiry`.
+    pub fn had_time(&self, mailbox: &Mailbox, page: &Page, expiry: f64) -> bool {
+        // The final drain runs on `lan`, and fresh readers have no other link.
+        let worker = self.history.workers.get(&page.client).filter(|_| !page.last_drain);
+        let kbit = worker.map(|worker| worker.down_kbit).filter(|&kbit| kbit > 0.0).unwrap_or(LAN_KBIT);
+        let start_seconds = START_SECONDS + START_ROUND_TRIPS * worker.map_or(0.0, |worker| worker.rtt);
+
+        let mut open = vec![(page.end, expiry)];
+        for &(from, to) in mailbox.unreachable.iter().chain(&self.relay_faults).chain(&self.away(page.client))
+        {
+            let split = open.iter().flat_map(|&(start, end)| [(start, end.min(from)), (start.max(to), end)]);
+            open = split.filter(|(start, end)| start < end).collect();
+        }
+        let seconds: f64 = open.iter().map(|(start, end)| (end - start - start_seconds).max(0.0)).sum();
+        let wanted = self.wanted[&page.client].iter();
+        let meanwhile = wanted.filter(|&&(_, (from, to))| from <= expiry && page.end <= to);
+        let bytes: u64 = meanwhile.map(|(bytes, _)| bytes).sum();
+        seconds * kbit * 125.0 * USEFUL_SHARE > bytes as f64
+    }
+
+    /// The gaps between its spells online. After the last it stays online, for the final drain.
+    fn away(&self, client: Name) -> Vec<Stretch> {
+        let spells = self.history.spells.get(&client).into_iter().flatten();
+        let mut spells: Vec<Stretch> = spells.map(|spell| (spell.start, spell.end)).collect();
+        spells.sort_by(|a, b| a.0.total_cmp(&b.0));
+        spells.array_windows().map(|[first, second]| (first.1, second.0)).collect()
+    }
+}
