@@ -23,8 +23,6 @@ const LOAD_CORES_MAX: usize = 16;
 pub const WARMUP: Duration = Duration::from_secs(3);
 /// How long after the window answers are still waited for.
 pub const LAST_ANSWER_WAIT: Duration = Duration::from_secs(10);
-/// More lost requests than this fail a benchmark.
-const LOST_ONE_IN: u64 = 1000;
 
 #[derive(clap::Args)]
 pub struct Bench {
@@ -53,7 +51,7 @@ pub struct Counts {
     /// The wait, in seconds, of each request that succeeded in it.
     pub waits: Vec<f64>,
     pub pushed_back: u64,
-    /// Requests, at any time, that a node dropped. A replay filter's false alarms make a few.
+    /// Requests, at any time, that a node reset. [`super::resets`] judges them.
     pub lost: u64,
     /// Requests, at any time, that got a wrong answer or none.
     pub failed: u64,
@@ -182,9 +180,9 @@ impl Running {
 }
 
 impl Counts {
-    /// Whether requests succeeded, none got a wrong answer, and hardly any was dropped.
+    /// Whether requests succeeded, and none got a wrong answer.
     pub fn is_clean(&self) -> bool {
-        self.failed == 0 && self.lost * LOST_ONE_IN <= self.offered && !self.waits.is_empty()
+        self.failed == 0 && !self.waits.is_empty()
     }
 
     pub fn fail(&mut self, why: impl FnOnce() -> String) {

@@ -26,7 +26,10 @@ use tokio::{
     time::{sleep_until, timeout},
 };
 
-use super::bench::{Counts, MAILBOXES, Window, recipients};
+use super::{
+    bench::{Counts, MAILBOXES, Window, recipients},
+    resets::{Layer, Tally},
+};
 
 /// A link carries this many streams at once.
 pub const STREAMS_MAX: usize = 128;
@@ -44,6 +47,7 @@ pub struct Target {
     mailboxes: Arc<[Mailbox]>,
     recipients: WeightedIndex<f64>,
     stopped: AtomicBool,
+    pub tally: Tally,
 }
 
 /// What is asked for.
@@ -160,6 +164,7 @@ impl Target {
             mailboxes: (0..MAILBOXES).map(mailbox).collect(),
             recipients: recipients(),
             stopped: false.into(),
+            tally: Tally::default(),
         })
     }
 
@@ -169,7 +174,15 @@ impl Target {
         let held =
             WeightedIndex::new(mailboxes.iter().map(|mailbox| mailbox.acknowledged.load(Relaxed) as f64));
         let recipients = held.ok().filter(|_| matches!(work, Work::Reads(_))).unwrap_or_else(recipients);
-        Arc::new(Self { map, pass: self.pass, work, mailboxes, recipients, stopped: false.into() })
+        Arc::new(Self {
+            map,
+            pass: self.pass,
+            work,
+            mailboxes,
+            recipients,
+            stopped: false.into(),
+            tally: Tally::default(),
+        })
     }
 
     /// Sends that were acknowledged, in every load on these mailboxes.
@@ -235,8 +248,8 @@ impl Target {
         Ok(counts)
     }
 
-    /// Checks that each mailbox holds as many messages as were acknowledged for it.
-    pub async fn audit(self: &Arc<Self>) -> Result<()> {
+    /// Compares each mailbox's count with its acknowledgments.
+    pub async fn read_back(self: &Arc<Self>) -> Result<()> {
         let audit = try_join_all((0..AUDIT_LINKS).map(|link| self.audit_share(link)));
         timeout(AUDIT_LIMIT, audit).await.context("the mailboxes could not be read back in time")??;
         Ok(())
@@ -348,6 +361,7 @@ impl Link {
             &mut self.random,
         )?;
         self.streams_total += 1;
+        self.target.tally.count_onion();
         self.link.open(StreamId(self.streams_total), onion);
         self.open.insert(StreamId(self.streams_total), (reader, Asked { mailbox: index, after, due }));
         Ok(())
@@ -362,10 +376,14 @@ impl Link {
                 _ => continue,
             };
             let Some(&mut (ref mut reader, asked)) = self.open.get_mut(&stream) else { continue };
+            let reset = |layer| {
+                self.target.tally.count_reset(layer);
+                Answer::Lost
+            };
             let answer = match down {
                 Down::Spare | Down::Taken { .. } => continue,
                 Down::Broken(Breakage::Busy { retry_after_ms }) => Answer::Busy(retry_after_ms),
-                Down::Broken(Breakage::Lost) => Answer::Lost,
+                Down::Broken(Breakage::Lost) => reset(Layer::Middle),
                 Down::Broken(breakage) => Answer::Failed(format!("{breakage:?}")),
                 Down::Reply { route, sealed, .. } => {
                     match reader.read(route, &sealed).map(|replies| replies.into_iter().next()) {
@@ -378,7 +396,7 @@ impl Link {
                             },
                         )) => Answer::Busy(retry_after_ms),
                         Ok(Some(reply)) => Answer::Reply(reply),
-                        Err(ReadError::Middle(MiddleFailure::Reset)) => Answer::Lost,
+                        Err(ReadError::Middle(MiddleFailure::Reset)) => reset(Layer::Member),
                         Err(error) => Answer::Failed(error.to_string()),
                     }
                 }

@@ -1,8 +1,10 @@
 //! `capacity` and `versus-nats`: how much one swarm of the shipped binary can do, and at what cost.
 
 pub mod bench;
+pub mod gauges;
 pub mod load;
 mod nats;
+mod resets;
 pub mod rig;
 
 use std::path::PathBuf;
@@ -100,11 +102,14 @@ impl SwarmArguments {
         let (links, pace) =
             rate.map_or(Pace::InFlight(self.in_flight as usize), Pace::PerSecond).over_links();
         let loaded = target.clone();
-        let figures = self
+        let mut figures = self
             .bench
             .measure(&servers, links, move |link, window| loaded.clone().load(link, pace, window))
             .await?;
-        target.audit().await?;
+        if let Err(error) = rig.explain_resets(&target) {
+            figures.counts.fail(|| format!("{error:#}"));
+        }
+        rig.audit(&target).await?;
         Ok(figures)
     }
 }

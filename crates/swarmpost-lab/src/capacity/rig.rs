@@ -12,6 +12,7 @@ use tempfile::TempDir;
 use super::{
     bench::Bench,
     load::{Target, Work},
+    resets::Accounts,
 };
 use crate::{first_map::first_map, process};
 
@@ -27,6 +28,7 @@ pub struct Rig {
     pub network: LocalNetwork,
     program: PathBuf,
     cores: Vec<usize>,
+    accounts: Accounts,
     /// Dropped after the network, whose nodes write in it.
     _folder: TempDir,
 }
@@ -41,7 +43,7 @@ impl Arguments {
         ensure!(program.is_file(), "{} is missing; build it with `cargo build --release`", program.display());
         let (folder, (cores, _), program) = (bench.scratch()?, bench.cores()?, std::path::absolute(program)?);
         let network = LocalNetwork::create(folder.path(), &program, plan)?;
-        let mut rig = Rig { network, program, cores, _folder: folder };
+        let mut rig = Rig { network, program, cores, accounts: Accounts::default(), _folder: folder };
         for role in [NodeRole::Relay, NodeRole::Storage, NodeRole::Directory] {
             rig.network.nodes_with(role).into_iter().try_for_each(|node| rig.start(node))?;
         }
@@ -71,5 +73,16 @@ impl Rig {
     /// A load on new mailboxes.
     pub async fn target(&self, work: Work) -> Result<Arc<Target>> {
         Ok(Target::new(self.map().await?, self.network.invite().pass, work))
+    }
+
+    /// Fails unless false alarms explain every reset that `target` has met since the last call.
+    pub fn explain_resets(&mut self, target: &Target) -> Result<()> {
+        self.accounts.settle(&target.tally, &mut self.network)
+    }
+
+    /// Checks that each mailbox holds as many messages as were acknowledged for it.
+    pub async fn audit(&mut self, target: &Arc<Target>) -> Result<()> {
+        target.read_back().await?;
+        self.explain_resets(target).context("while reading back")
     }
 }

@@ -12,11 +12,11 @@ use swarmpost_local::Plan;
 use swarmpost_map::NodeRole;
 use tokio::time::sleep;
 
-use super::{
+use super::trial::{Setup, Trial, is_calm, join, votes};
+use crate::capacity::{
     gauges::{disk_bytes, megabytes, metric},
-    trial::{Setup, Trial, is_calm, join, votes},
+    rig::Rig,
 };
-use crate::capacity::rig::Rig;
 
 /// Four relays and two swarms of five.
 const NODES: usize = 14;

@@ -10,11 +10,16 @@ use swarmpost_map::{NodeRole, Policy};
 use tokio::time::{Duration, sleep};
 
 use super::{
-    gauges::{disk_bytes, evict, load_average, megabytes, metric},
     idle,
     trial::{STEP_LIMIT, Setup, Trial, is_calm, join, votes},
 };
-use crate::{capacity::load::Pace, process};
+use crate::{
+    capacity::{
+        gauges::{disk_bytes, evict, load_average, megabytes, metric},
+        load::Pace,
+    },
+    process,
+};
 
 /// Long enough for leaders to go back to where the map wants them.
 const SETTLE: Duration = Duration::from_secs(5);
@@ -114,7 +119,7 @@ async fn fill_new_member(trial: &mut Trial, rate: u32) -> Result<Spread> {
     let began = Instant::now();
     let new = join(&mut trial.rig, NodeRole::Storage, 1).await?[0];
     trial.watch(|status| votes(status, new) && is_calm(status), |_| {}).await?;
-    let (seconds, waits) = (began.elapsed().as_secs_f64(), load.finish("send during the join").await?);
+    let (seconds, waits) = (began.elapsed().as_secs_f64(), trial.finish(load, "send during the join").await?);
     let disk = megabytes(disk_bytes(trial.rig.network.node(new))?);
     let peak = megabytes(process::peak_memory_bytes(trial.rig.process(new)?));
     println!("new member: seconds={seconds:.1} mb_per_second={:.0} peak_memory_mb={peak:.0}", disk / seconds);

@@ -7,11 +7,14 @@ use swarmpost_local::Plan;
 use swarmpost_map::Policy;
 use tokio::time::{Instant, sleep_until};
 
-use super::{
-    gauges::{disk_bytes, megabytes},
-    trial::Setup,
+use super::trial::Setup;
+use crate::{
+    capacity::{
+        gauges::{disk_bytes, megabytes},
+        load::Pace,
+    },
+    process,
 };
-use crate::{capacity::load::Pace, process};
 
 const SAMPLES_PER_RETENTION: u32 = 20;
 
@@ -56,6 +59,6 @@ pub async fn main(Arguments { retention, rounds, bytes, rate, setup }: Arguments
             megabytes(process::memory_bytes(trial.rig.process(member)?))
         );
     }
-    load.finish("send").await?;
+    trial.finish(load, "send").await?;
     trial.audit().await
 }

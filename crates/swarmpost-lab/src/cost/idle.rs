@@ -7,11 +7,14 @@ use swarmpost_local::Plan;
 use swarmpost_map::NodeRole;
 use tokio::time::sleep;
 
-use super::{
-    gauges::{load_average, megabytes},
-    trial::Setup,
+use super::trial::Setup;
+use crate::{
+    capacity::{
+        gauges::{load_average, megabytes},
+        rig::Rig,
+    },
+    process,
 };
-use crate::{capacity::rig::Rig, process};
 
 /// Time for the last elections and reports to pass.
 const SETTLE: Duration = Duration::from_secs(5);

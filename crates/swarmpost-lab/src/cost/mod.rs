@@ -3,7 +3,6 @@
 mod copies;
 mod depth;
 mod expiry;
-mod gauges;
 mod idle;
 mod old_map;
 mod trial;

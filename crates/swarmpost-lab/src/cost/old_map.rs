@@ -16,11 +16,8 @@ use swarmpost_map::{Invite, NodeRole, WorkerMap};
 use swarmpost_net::Dialer;
 use tokio::time::{sleep, timeout};
 
-use super::{
-    gauges::load_average,
-    trial::{LOOK_GAP, Setup, join},
-};
-use crate::{first_map::first_map, link::Link, scenario::LinkSpec};
+use super::trial::{LOOK_GAP, Setup, join};
+use crate::{capacity::gauges::load_average, first_map::first_map, link::Link, scenario::LinkSpec};
 
 const WORKERS: usize = 15;
 const WORKER_LIMIT: Duration = Duration::from_secs(120);

@@ -14,9 +14,9 @@ use swarmpost_map::{Map, NodeRole};
 use swarmpost_wire::report::CopyHealth;
 use tokio::time::{sleep, timeout};
 
-use super::gauges::load_average;
 use crate::capacity::{
     bench::{Bench, LAST_ANSWER_WAIT, Running, WARMUP, Window},
+    gauges::load_average,
     load::{Pace, Target, Work},
     rig::{self, Rig},
 };
@@ -93,36 +93,36 @@ impl Trial {
     }
 
     /// The waits of `rate` requests a second, for the measured time.
-    pub async fn probe(&self, label: &str, work: Work, rate: u32) -> Result<Spread> {
+    pub async fn probe(&mut self, label: &str, work: Work, rate: u32) -> Result<Spread> {
         let load = self.begin(work, Pace::PerSecond(rate.into())).await?;
         sleep(Duration::from_secs(self.bench.seconds.into())).await;
-        load.finish(label).await
+        self.finish(load, label).await
     }
 
     /// Sends for the measured time around a member that is down, because this load, unlike a client, never tries again.
-    pub async fn probe_without(&self, down: NodeId, rate: u32) -> Result<Spread> {
+    pub async fn probe_without(&mut self, down: NodeId, rate: u32) -> Result<Spread> {
         let mut map = Arc::unwrap_or_clone(self.rig.map().await?);
         for place in map.shards.iter_mut().filter(|place| place.leader == down) {
             place.leader = *map.swarms[&place.swarm].iter().find(|&&member| member != down).unwrap_or(&down);
         }
         let load = self.begin_on(map.into(), self.sends.clone(), Pace::PerSecond(rate.into())).await?;
         sleep(Duration::from_secs(self.bench.seconds.into())).await;
-        load.finish("send while one is away").await
+        self.finish(load, "send while one is away").await
     }
 
     /// Saturates the network until it holds `messages`, or a few more.
-    pub async fn fill(&self, messages: u64) -> Result<()> {
+    pub async fn fill(&mut self, messages: u64) -> Result<()> {
         let load = self.begin(self.sends.clone(), Pace::InFlight(FILL_IN_FLIGHT)).await?;
         while self.messages() < messages {
             ensure!(load.began.elapsed() < STEP_LIMIT, "the fill stopped at {} messages", self.messages());
             sleep(LOOK_GAP).await;
         }
-        load.finish("fill").await.map(drop)
+        self.finish(load, "fill").await.map(drop)
     }
 
     /// Checks every mailbox's count against the acknowledgments.
-    pub async fn audit(&self) -> Result<()> {
-        self.mailboxes.again(self.rig.map().await?, self.sends.clone()).audit().await
+    pub async fn audit(&mut self) -> Result<()> {
+        self.rig.audit(&self.mailboxes.again(self.rig.map().await?, self.sends.clone())).await
     }
 
     /// Waits until the directory's status meets `wanted`, and calls `look` meanwhile.
@@ -142,15 +142,13 @@ impl Trial {
             sleep(LOOK_GAP).await;
         }
     }
-}
 
-impl Load {
-    /// Stops it and prints its waits. A wrong answer is an error.
-    pub async fn finish(self, label: &str) -> Result<Spread> {
-        self.target.stop();
-        let seconds = self.began.elapsed().as_secs_f64();
+    /// Stops a load and prints its waits. A wrong answer is an error.
+    pub async fn finish(&mut self, load: Load, label: &str) -> Result<Spread> {
+        load.target.stop();
+        let seconds = load.began.elapsed().as_secs_f64();
         let counts =
-            timeout(LAST_ANSWER_WAIT, self.running.counts()).await.context("a request got no answer")??;
+            timeout(LAST_ANSWER_WAIT, load.running.counts()).await.context("a request got no answer")??;
         let waits = Spread::of(counts.waits.iter().map(|wait| wait * 1e3)).context("no request succeeded")?;
         println!(
             "{label}: seconds={seconds:.1} per_second={:.0} unsent={} pushed_back={} lost={} failed={} \
@@ -165,11 +163,8 @@ impl Load {
             waits.max,
             load_average()
         );
-        ensure!(
-            counts.is_clean(),
-            "{label}: {}",
-            counts.first_failure.as_deref().unwrap_or("too many were lost")
-        );
+        ensure!(counts.is_clean(), "{label}: {}", counts.first_failure.unwrap_or_default());
+        self.rig.explain_resets(&load.target).with_context(|| label.to_owned())?;
         Ok(waits)
     }
 }
