@@ -29,6 +29,15 @@ fn a_class_offers_its_rate_and_a_burst_multiplies_it() {
 }
 
 #[test]
+fn bursts_that_follow_each_other_do_not_multiply() {
+    let bursts: String = (0..12).map(|at| format!("{{ at = '{at}s', for = '1s', times = 10 }}, ")).collect();
+    let plan =
+        Plan::new(Scenario::parse(&EXAMPLE.replace("bursts = [", &format!("bursts = [{bursts}"))).unwrap());
+    let sends = (0..1200).flat_map(|worker| plan.sends(worker));
+    assert!((10_400..11_200).contains(&sends.filter(|send| (0.0..12.0).contains(&send.due)).count()));
+}
+
+#[test]
 fn a_class_wakes_within_one_second_and_then_comes_and_goes() {
     let plan = example();
     for worker in 0..1200 {

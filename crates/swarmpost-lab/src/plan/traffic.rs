@@ -47,11 +47,11 @@ impl Plan {
         let sizes = class.sizes.as_ref().unwrap_or(&self.scenario.traffic.sizes);
         let Some(recipients) = &people.recipients else { return Vec::new() };
         // Arrivals at the highest rate, thinned to the rate of the moment, are Poisson at that rate.
-        let peak: f64 = people.bursts.iter().map(|&(_, _, times)| times.max(1.0)).product();
+        let edges = people.bursts.iter().flat_map(|&(start, end, _)| [start, end]);
+        let peak = edges.map(|edge| people.burst_factor(edge)).fold(1.0, f64::max);
         let mut sends = Vec::new();
         for due in people.arrivals(people.workers[worker].sends_per_second * peak, random) {
-            let active = people.bursts.iter().filter(|&&(start, end, _)| (start..end).contains(&due));
-            if random.random::<f64>() * peak < active.map(|&(_, _, times)| times).product() {
+            if random.random::<f64>() * peak < people.burst_factor(due) {
                 let to = (0..DRAWS_MAX)
                     .map(|_| random.sample(recipients))
                     .find(|&to| to != worker)
@@ -130,6 +130,11 @@ impl Population {
             }
         };
         rate + (rate + backlog as f64 / self.duration) * readers as f64
+    }
+
+    fn burst_factor(&self, at: f64) -> f64 {
+        let active = self.bursts.iter().filter(|&&(start, end, _)| (start..end).contains(&at));
+        active.map(|&(_, _, times)| times).product()
     }
 
     fn arrivals(&self, per_second: f64, random: &mut Random) -> Vec<f64> {
