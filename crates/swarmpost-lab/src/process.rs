@@ -73,6 +73,15 @@ pub fn cpu_seconds(pid: Pid) -> f64 {
         / rustix::param::clock_ticks_per_second() as f64
 }
 
+/// Whether a thread of the process may still be changing its files.
+pub fn is_running(pid: Pid) -> bool {
+    let threads =
+        fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero())).into_iter().flatten().flatten();
+    threads
+        .filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok())
+        .any(|stat| !stat.rsplit(") ").next().is_some_and(|state| state.starts_with(['T', 'Z'])))
+}
+
 /// How long this thread has been running, or waiting for a core.
 pub fn runnable_seconds() -> f64 {
     let stat = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();

@@ -123,8 +123,8 @@ impl Injector {
         let delay = if waits(strike) { (clock.now() - self.zero - strike.pick_at).max(0.0) } else { 0.0 };
 
         let picks = self.picks.borrow();
-        let hit =
-            || (0..number).rev().filter_map(|other| Some((other, picks[other].as_ref()?.swarm.as_deref()?)));
+        let earlier = || (0..number).rev().filter(|&other| plan.strikes[other].at <= strike.at);
+        let hit = || earlier().filter_map(|other| Some((other, picks[other].as_ref()?.swarm.as_deref()?)));
         // The table above it in the file is the one meant, even if a repeating fault has struck in between.
         let previous =
             hit().find(|&(other, _)| plan.strikes[other].table + 1 == strike.table).or_else(|| hit().next());
@@ -213,8 +213,9 @@ impl Injector {
             return Ok(());
         }
         if strike.action == FaultAction::Rollback {
+            clock.wait_until(self.zero + at - strike.age).await;
             node.hold(number, Hold::Paused)?;
-            sleep(Duration::from_millis(20)).await;
+            node.until_paused().await;
             let copied = on_disk(node, move |folder| folder.copy_data(number)).await;
             node.release(number).and(copied)?;
         }

@@ -3,7 +3,10 @@
 //! Every machine picks for itself, and all must agree. So a pick depends only on the plan, the signed network and the
 //! earlier picks, and each is a seeded ranking from which the first few are taken.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    ops::Range,
+};
 
 use anyhow::{Context, Result, ensure};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -50,20 +53,36 @@ pub struct Ledger {
     places: HashMap<PublicKey, usize>,
 }
 
-#[derive(Clone, Copy)]
 struct Entry {
     /// It has been started, and has not been stopped for good or told to leave.
     present: bool,
-    held_until: f64,
+    /// It has been told to leave, and runs for as long as a swarm needs it.
+    leaving: bool,
+    /// When faults hold it. A rollback's begins well after its pick.
+    holds: Vec<Range<f64>>,
     /// When its data was, or will be, destroyed and the node started again. It counts as a bad disk until repaired.
     damaged_at: Option<f64>,
+}
+
+impl Entry {
+    fn is_held(&self, at: f64) -> bool {
+        self.holds.iter().any(|hold| hold.contains(&at))
+    }
+
+    fn held_until(&self) -> f64 {
+        self.holds.iter().map(|hold| hold.end).fold(f64::MIN, f64::max)
+    }
 }
 
 impl Ledger {
     pub fn new(plan: &Plan) -> Self {
         let nodes = &plan.fleet.nodes;
-        let entry =
-            |node| Entry { present: node < plan.fleet.founders, held_until: f64::MIN, damaged_at: None };
+        let entry = |node| Entry {
+            present: node < plan.fleet.founders,
+            leaving: false,
+            holds: Vec::new(),
+            damaged_at: None,
+        };
         Self {
             entries: (0..nodes.len()).map(entry).collect(),
             places: nodes.iter().map(|node| node.key.public()).zip(0..).collect(),
@@ -73,12 +92,12 @@ impl Ledger {
     /// Picks the nodes for strike `number`, which takes effect `at`, and notes what it does to them.
     pub fn pick(&mut self, plan: &Plan, number: usize, at: f64, view: &View<'_>) -> Result<Pick> {
         let strike = &plan.strikes[number];
-        let Some(target) = strike.target else {
+        if strike.action == FaultAction::Join {
             strike.joiners.clone().for_each(|node| self.entries[node].present = true);
             return Ok(Pick { nodes: strike.joiners.clone().collect(), ..Pick::default() });
-        };
+        }
         let random = &mut plan.seed.random("targets", number);
-        let (ranked, swarm) = self.rank(plan, strike, target, view, random)?;
+        let (ranked, swarm) = self.rank(plan, strike, at, view, random)?;
         let mut pick = Pick { swarm, ..Pick::default() };
         for node in ranked.iter().take(strike.count.of(ranked.len())).flatten().copied() {
             match self.reason_to_spare(plan, strike, node, view) {
@@ -102,11 +121,12 @@ impl Ledger {
         &self,
         plan: &Plan,
         strike: &Strike,
-        target: Target,
+        at: f64,
         view: &View<'_>,
         random: &mut Random,
     ) -> Result<(Vec<Nodes>, Option<Nodes>)> {
-        let (fleet, network) = (&plan.fleet, view.network);
+        let (fleet, network, target) =
+            (&plan.fleet, view.network, strike.target.context("it has no target")?);
         let service = (0..fleet.nodes.len()).filter(|&node| fleet.nodes[node].role != NodeRole::Directory);
         let alone = |node| vec![node];
         let (mut first, mut swarm) = (Vec::new(), None);
@@ -114,7 +134,7 @@ impl Ledger {
             Target::AnyNode => service.map(alone).collect(),
             Target::NextNode => {
                 let present = (0..fleet.nodes.len()).filter(|&node| self.entries[node].present);
-                let held_until = |&node: &usize| self.entries[node].held_until;
+                let held_until = |&node: &usize| self.entries[node].held_until();
                 Vec::from_iter(present.min_by(|a, b| held_until(a).total_cmp(&held_until(b))).map(alone))
             }
             Target::AnyHost => {
@@ -130,12 +150,7 @@ impl Ledger {
             Target::SameSwarm => {
                 let members =
                     swarm.insert(view.previous_swarm.context("no earlier fault hit a swarm")?.to_vec());
-                members
-                    .iter()
-                    .copied()
-                    .filter(|&node| self.entries[node].held_until <= strike.pick_at)
-                    .map(alone)
-                    .collect()
+                members.iter().copied().filter(|&node| !self.entries[node].is_held(at)).map(alone).collect()
             }
             Target::MovingSwarm => {
                 let moving = shards(network).filter(|&shard| is_moving(network, shard));
@@ -166,11 +181,14 @@ impl Ledger {
             }
         };
         ranked.shuffle(random);
-        ranked.iter_mut().for_each(|nodes| nodes.retain(|&node| self.entries[node].present));
+        // A member that is leaving still holds mail, so a fault on its swarm reaches it.
+        let reaches_leavers = swarm.is_some() && strike.action != FaultAction::Leave;
+        let is_there = |entry: &Entry| entry.present || (entry.leaving && reaches_leavers);
+        ranked.iter_mut().for_each(|nodes| nodes.retain(|&node| is_there(&self.entries[node])));
         ranked.retain(|nodes| !nodes.is_empty());
-        // A fault does more to a node that no other is holding.
+        // A fault does more to a node that no other is holding, or is about to.
         let is_held =
-            |nodes: &[usize]| nodes.iter().any(|&node| self.entries[node].held_until > strike.pick_at);
+            |nodes: &[usize]| nodes.iter().any(|&node| self.entries[node].held_until() > strike.pick_at);
         ranked.sort_by_key(|nodes| {
             (first.iter().position(|node| nodes.contains(node)).unwrap_or(usize::MAX), is_held(nodes))
         });
@@ -186,7 +204,7 @@ impl Ledger {
         view: &View<'_>,
     ) -> Option<&'static str> {
         let (nodes, role) = (&plan.fleet.nodes, plan.fleet.nodes[node].role);
-        if strike.removes_node() {
+        if strike.removes_node() || (strike.damages_disk() && !plan.scenario.fleet.damage_smallest) {
             let others =
                 plan.fleet.with_role(role).filter(|&other| other != node && self.entries[other].present);
             let least = match role {
@@ -226,8 +244,10 @@ impl Ledger {
     fn note(&mut self, strike: &Strike, node: usize, at: f64) {
         let entry = &mut self.entries[node];
         let until = at + strike.length.unwrap_or(if strike.damages_disk() { 0.0 } else { f64::INFINITY });
-        entry.held_until = entry.held_until.max(until);
+        // A node that starts again at once is still held for a strike of the same moment.
+        entry.holds.push(at..until.max(at.next_up()));
         entry.present &= !strike.removes_node();
+        entry.leaving = (entry.leaving || strike.action == FaultAction::Leave) && !strike.stops_for_good();
         if strike.destroys_data() {
             entry.damaged_at = Some(entry.damaged_at.map_or(until, |earlier| earlier.max(until)));
         }
@@ -238,26 +258,6 @@ impl Ledger {
             .iter()
             .filter_map(|node| self.places.get(&network.roster.nodes.get(node)?.contact.key).copied())
             .collect()
-    }
-}
-
-impl Strike {
-    /// These boot the node again even without a `for`: it is the damage that stays.
-    pub fn damages_disk(&self) -> bool {
-        matches!(self.action, FaultAction::Wipe | FaultAction::Rollback | FaultAction::Corrupt)
-    }
-
-    pub fn stops_for_good(&self) -> bool {
-        use FaultAction::{Kill, Pause, PowerLoss, Restart};
-        self.length.is_none() && matches!(self.action, Restart | Kill | PowerLoss | Pause)
-    }
-
-    fn destroys_data(&self) -> bool {
-        self.damages_disk() || self.stops_for_good()
-    }
-
-    fn removes_node(&self) -> bool {
-        self.stops_for_good() || self.action == FaultAction::Leave
     }
 }
 
@@ -291,9 +291,14 @@ mod tests {
 
     /// The picks for `faults`, a second apart, on four relays and two swarms of six.
     fn picks(faults: &[&str], repaired: bool) -> Vec<Pick> {
-        let mut text = "name = 'a'\nduration = '60s'\nfleet = { nodes = 16, directory_nodes = 3 }\n\
-                        workers = [{ name = 'a', count = 9, sends_per_second = 1 }]\n"
-            .to_owned();
+        picks_on("", faults, repaired)
+    }
+
+    fn picks_on(fleet: &str, faults: &[&str], repaired: bool) -> Vec<Pick> {
+        let mut text = format!(
+            "name = 'a'\nwarmup = '20s'\nduration = '60s'\nfleet = {{ {fleet} nodes = 16, directory_nodes = 3 }}\n\
+             workers = [{{ name = 'a', count = 9, sends_per_second = 1 }}]\n"
+        );
         text.extend(
             faults
                 .iter()
@@ -354,5 +359,41 @@ mod tests {
         let faults =
             ["action = 'leave', target = 'any-node', count = 'all'", "action = 'kill', target = 'directory'"];
         assert_eq!(sizes(&picks(&faults, false)), [(7, 9), (0, 1)]);
+    }
+
+    #[test]
+    fn a_disk_that_the_smallest_network_needs_is_damaged_only_if_the_scenario_asks() {
+        for action in ["wipe", "rollback", "corrupt"] {
+            for target in ["guards", "directory"] {
+                let fault = format!("action = '{action}', target = '{target}'");
+                assert_eq!(sizes(&picks(&[&fault], false)), [(0, 1)]);
+                assert_eq!(sizes(&picks_on("damage_smallest = true,", &[&fault], false)), [(1, 0)]);
+            }
+        }
+        let faults = [
+            "action = 'leave', target = 'any-node', count = 'all'",
+            "action = 'wipe', target = 'any-node', count = 'all'",
+        ];
+        assert_eq!(sizes(&picks(&faults, false)), [(7, 9), (0, 9)]);
+    }
+
+    #[test]
+    fn a_fault_on_a_whole_swarm_reaches_members_that_are_leaving() {
+        let faults = [
+            "action = 'leave', target = 'hottest-swarm', count = 'all'",
+            "action = 'power-loss', target = 'hottest-swarm', count = 'all', for = '1s'",
+        ];
+        assert_eq!(sizes(&picks(&faults, false)), [(6, 0), (6, 0)]);
+    }
+
+    #[test]
+    fn a_rollback_finds_the_swarm_of_a_fault_that_strikes_after_its_copy() {
+        let faults = [
+            "action = 'pause', target = 'leader', count = -1, for = '9s'",
+            "action = 'rollback', target = 'same-swarm', count = 'all'",
+        ];
+        let [paused, rolled_back] = <[Pick; 2]>::try_from(picks(&faults, false)).unwrap();
+        assert_eq!((paused.swarm, rolled_back.nodes.len()), (rolled_back.swarm, 1));
+        assert!(!paused.nodes.contains(&rolled_back.nodes[0]));
     }
 }

@@ -12,9 +12,12 @@ const SYNC_DELAY: Span = Span::fixed(0.5);
 pub struct Strike {
     /// The place of its `[[faults]]` table in the file.
     pub table: usize,
-    /// When the target is picked. Before `at` only for a rollback, which copies the disk then.
+    /// When the target is picked. Before `at` only for a rollback, which copies the disk then, and for the strike whose
+    /// swarm a rollback needs to know.
     pub pick_at: f64,
     pub at: f64,
+    /// How long before `at` a rollback copies the disk.
+    pub age: f64,
     /// How long until it is undone.
     pub length: Option<f64>,
     pub action: FaultAction,
@@ -49,6 +52,7 @@ pub(super) fn strikes(
                 table: place,
                 pick_at: (at - age).max(-warmup),
                 at,
+                age,
                 length: fault.length.map(|length| length.draw(random)),
                 action: fault.action,
                 target: fault.target,
@@ -61,10 +65,44 @@ pub(super) fn strikes(
             at += fault.every.map_or(f64::INFINITY, |every| every.draw(random));
         }
     }
+    pick_swarms_first(&mut strikes);
     // The sort is stable, so faults at one moment strike in the file's order, which `same-swarm` relies on.
     strikes.sort_by(|a, b| a.pick_at.total_cmp(&b.pick_at));
     for strike in strikes.iter_mut().filter(|strike| strike.action == FaultAction::Join) {
         strike.joiners = fleet.grow(strike.count.of(usize::MAX));
     }
     strikes
+}
+
+/// Moves a strike's pick forward to that of a `same-swarm` rollback which follows it. `strikes` are in the file's order.
+fn pick_swarms_first(strikes: &mut [Strike]) {
+    for number in (0..strikes.len()).rev() {
+        let Strike { table, at, pick_at, target, .. } = strikes[number];
+        if target == Some(Target::SameSwarm)
+            && let Some(previous) =
+                strikes[..number].iter_mut().rfind(|other| other.table + 1 == table && other.at <= at)
+        {
+            previous.pick_at = previous.pick_at.min(pick_at);
+        }
+    }
+}
+
+impl Strike {
+    /// These boot the node again even without a `for`: it is the damage that stays.
+    pub fn damages_disk(&self) -> bool {
+        matches!(self.action, FaultAction::Wipe | FaultAction::Rollback | FaultAction::Corrupt)
+    }
+
+    pub fn stops_for_good(&self) -> bool {
+        use FaultAction::{Kill, Pause, PowerLoss, Restart};
+        self.length.is_none() && matches!(self.action, Restart | Kill | PowerLoss | Pause)
+    }
+
+    pub fn destroys_data(&self) -> bool {
+        self.damages_disk() || self.stops_for_good()
+    }
+
+    pub fn removes_node(&self) -> bool {
+        self.stops_for_good() || self.action == FaultAction::Leave
+    }
 }

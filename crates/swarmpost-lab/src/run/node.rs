@@ -63,6 +63,8 @@ struct State {
     ending: bool,
     /// Whether a fault has given it good reason to refuse to go on.
     may_fail: bool,
+    /// Whether the running process has met a full disk. It may end just after there is room again.
+    met_full_disk: bool,
     has_crashed: bool,
     sighting: Sighting,
     /// Of earlier processes, apart from the peak memory.
@@ -107,6 +109,13 @@ impl Node {
     pub fn release(self: &Rc<Self>, strike: usize) -> Result<()> {
         self.state.borrow_mut().holds.remove(&strike);
         self.reconcile()
+    }
+
+    /// Waits for [`Hold::Paused`] to take effect, which a thread in the middle of a sync delays.
+    pub async fn until_paused(&self) {
+        while self.pid().is_some_and(process::is_running) {
+            sleep(Duration::from_millis(2)).await;
+        }
     }
 
     pub fn excuse_failure(&self) {
@@ -175,10 +184,13 @@ impl Node {
     /// Makes the process match the holds.
     fn reconcile(self: &Rc<Self>) -> Result<()> {
         let (running, paused) = (self.running.borrow().clone(), self.is_held(&Hold::Paused));
+        let is_full = self.is_held(&Hold::DiskFull);
         if let Some(process) = running {
+            self.state.borrow_mut().met_full_disk |= is_full;
             let _ = process.input.send(serde_json::to_string(&self.conditions())?);
             self.signal(if paused && !self.state.borrow().ending { Signal::STOP } else { Signal::CONT });
         } else if self.state.borrow().wanted && !paused && !self.is_held(&Hold::Stopped) {
+            self.state.borrow_mut().met_full_disk = is_full;
             self.spawn().with_context(|| format!("cannot start {}", self.name()))?;
         }
         Ok(())
@@ -257,7 +269,7 @@ impl Node {
             return Ok(());
         }
         let excused = status.code() == Some(EXIT_FAILED.into())
-            && (self.state.borrow().may_fail || self.is_held(&Hold::DiskFull));
+            && (self.state.borrow().may_fail || self.state.borrow().met_full_disk);
         let text = format!("{name} ended by itself ({status}): {}", last_words(self.folder.log()));
         if excused {
             self.feed.note(text);

@@ -54,6 +54,9 @@ pub struct FleetSpec {
     pub hop_failure: f64,
     pub retention: Option<Span>,
     pub replace_after: Option<Span>,
+    /// Lets faults damage the disk of a node that the smallest network could not do without.
+    #[serde(default)]
+    pub damage_smallest: bool,
 }
 
 impl FleetSpec {

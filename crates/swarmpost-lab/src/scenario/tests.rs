@@ -102,6 +102,7 @@ fn a_scenario_that_cannot_run_says_why() {
     assert!(error_after("hosts = 20", "hosts = 8").contains("at least 9"));
     assert!(error_after("members = 800", "members = 1301").contains("from 1 to 1300"));
     assert!(error_after("\"kill\"", "\"clock\"").contains("`by` is missing"));
+    assert!(error_after("at = \"20s\"", "at = \"120s\"").contains("never strike"));
     assert!(error_after("20ms..160ms", "160ms..20ms").contains("backwards"));
 }
 

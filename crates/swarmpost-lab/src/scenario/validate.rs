@@ -42,7 +42,9 @@ impl Scenario {
             within("posts_per_second", group.posts_per_second, RATE_MAX)?;
         }
         for (place, fault) in self.faults.iter().enumerate() {
-            fault.validate().with_context(|| format!("in fault {} ({})", place + 1, fault.action))?;
+            fault
+                .validate(self.duration)
+                .with_context(|| format!("in fault {} ({})", place + 1, fault.action))?;
         }
         Ok(())
     }
@@ -119,9 +121,13 @@ impl LinkSpec {
 }
 
 impl Fault {
-    fn validate(&self) -> Result<()> {
+    fn validate(&self, duration: Span) -> Result<()> {
         use FaultAction::{Clock, Join, Leave, Partition, Rollback, SlowDisk};
         wait("at", self.at)?;
+        ensure!(
+            self.at.low < duration.low && self.at.high <= duration.low,
+            "`at` must be before the end of `duration`, or it would never strike"
+        );
         self.every.map_or(Ok(()), |every| period("every", every))?;
         for (key, span) in
             [("until", self.until), ("for", self.length), ("age", self.age), ("delay", self.delay)]
