@@ -37,6 +37,10 @@ fn history(fresh_reading: &[&str]) -> Vec<Value> {
     ];
     lines.extend(read("b", 0, &["x", "y"], 20.0));
     lines.extend(read("b", 2, &[], 100.0));
+    lines.push(
+        json!({"op": "fetch", "client": "a", "mailbox": "other", "cursor": null, "next": null, "start": 100.0,
+                      "end": 101.0, "result": "ok", "final": true}),
+    );
     lines.extend(read("fresh", 0, fresh_reading, 100.0));
     lines
 }
@@ -176,4 +180,34 @@ fn only_time_in_which_the_reader_could_not_fetch_extends_that_excuse() {
     (spell["end"], later["start"]) = (json!(30.0), json!(40.0));
     lines.push(later);
     assert!(report(lines).passed);
+}
+
+#[test]
+fn a_reader_may_not_skip_stop_early_or_store_what_it_never_fetched() {
+    assert_breaks(Promise::Ordered, sound_with(read("c", 2, &[], 100.0)));
+    assert_breaks(Promise::Saved, sound_with(read("c", 0, &["x"], 3.0).into_iter().skip(1)));
+    let mut lines = sound_with([]);
+    lines.retain(|line| !(line["client"] == "b" && line["final"] == true));
+    assert_breaks(Promise::Saved, lines);
+}
+
+#[test]
+fn order_is_checked_in_a_mailbox_whose_mail_expires() {
+    let mut lines = fresh_reading_after_expiry(99.5);
+    lines.iter_mut().find(|line| line["op"] == "deliver" && line["id"] == "x").unwrap()["end"] = json!(22.0);
+    assert_breaks(Promise::Ordered, lines);
+
+    let mut lines = fresh_reading_after_expiry(99.5);
+    lines.extend([send("y", 0.0, "acked")]);
+    assert_breaks(Promise::Ordered, lines);
+}
+
+#[test]
+fn a_resend_does_not_let_one_more_message_expire() {
+    let mut lines = sound_with([]);
+    lines[0]["retention"] = json!(60);
+    let mut page = read("c", 0, &[], 100.0).remove(0);
+    (page["expired"], page["next"]) = (json!(3), json!("c3"));
+    lines.push(page);
+    assert_breaks(Promise::Saved, lines);
 }

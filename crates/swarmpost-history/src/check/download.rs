@@ -38,7 +38,7 @@ impl<'a> Downloads<'a> {
                 }));
             }
         }
-        let faults = history.faults.iter();
+        let faults = history.faults.iter().filter(|fault| fault.action != "clock");
         let on_relays = faults.filter(|fault| fault.nodes.iter().any(|node| history.relays.contains(node)));
         let relay_faults = on_relays.filter_map(|fault| Some((fault.start, fault.end?))).collect();
         Self { history, wanted, relay_faults }

@@ -12,8 +12,15 @@ impl MailboxChecker<'_> {
             let (through, at) = (placed.expired_through(), placed.page.end);
             let old =
                 |id| self.mailbox.messages.get(id).is_some_and(|message| self.may_have_expired(message, at));
-            let old_sends = self.mailbox.sends.iter().filter(|send| old(&send.id)).count() as u64;
-            let fair = through <= old_sends && self.by_position.range(..=through).all(|(_, id)| old(id));
+            let first_copies =
+                self.mailbox.messages.iter().filter(|(id, sent)| !sent.always_refused && old(id));
+            // An ID can be stored anew once in each retention, for as long as it is being sent.
+            let later_copies = self.may_be_stored_anew.iter().map(|id| {
+                ((at + self.run.clock_error - self.mailbox.messages[id].start) / self.run.retention - 1.0)
+                    as u64
+            });
+            let fair = through <= first_copies.count() as u64 + later_copies.sum::<u64>()
+                && self.by_position.range(..=through).all(|(_, id)| old(id));
             let reader = names.text(placed.page.client);
             self.require(
                 Promise::Saved,

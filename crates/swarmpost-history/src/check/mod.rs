@@ -81,9 +81,10 @@ pub fn all(history: &History, run: &Run) -> BTreeMap<Promise, Verdict> {
         let maybe_expired = checker.nothing_lost();
         checker.visible_in_time(&maybe_expired);
         checker.order_follows_time();
-        checker.delivered_once(&|page, expiry| downloads.had_time(mailbox, page, expiry));
+        checker.readers(&|page, expiry| downloads.had_time(mailbox, page, expiry));
         checker.honest_outcomes();
     }
+    every_worker_drains(history, &mut verdicts);
     unlinked(history, &mut verdicts);
     verdicts.0
 }
@@ -141,6 +142,25 @@ impl MailboxChecker<'_> {
                 format_args!("{} was refused, yet fetched", names.text(*id)),
             );
         }
+    }
+}
+
+/// A worker that stopped reading would otherwise have missed nothing.
+fn every_worker_drains(history: &History, verdicts: &mut Verdicts) {
+    let mut reads: BTreeMap<_, _> =
+        history.workers.iter().map(|(&client, worker)| ((client, worker.mailbox), false)).collect();
+    for (&name, mailbox) in &history.mailboxes {
+        for page in mailbox.pages.iter().filter(|page| history.workers.contains_key(&page.client)) {
+            *reads.entry((page.client, name)).or_default() |= page.last_drain;
+        }
+    }
+    for ((client, mailbox), drained) in reads {
+        let (client, mailbox) = (history.names.text(client), history.names.text(mailbox));
+        verdicts.require(
+            Promise::Saved,
+            drained,
+            format_args!("mailbox {mailbox:.12}: {client} made no final drain"),
+        );
     }
 }
 

@@ -110,11 +110,6 @@ impl MailboxChecker<'_> {
     /// A message comes after all that were saved before it was sent, and one sender's texts keep their order.
     pub(super) fn order_follows_time(&mut self) {
         let names = self.names;
-        let last_seen = self.mailbox.pages.iter().map(|page| page.end).fold(f64::MIN, f64::max);
-        // An expired ID may have been stored anew, so its position proves nothing.
-        if self.mailbox.messages.values().any(|message| self.may_have_expired(message, last_seen)) {
-            return;
-        }
         let furthest = self.furthest_acknowledged(|_| None);
         for (id, message) in &self.mailbox.messages {
             let before =
@@ -131,6 +126,7 @@ impl MailboxChecker<'_> {
             }
         }
         let texts = self.mailbox.sends.iter().filter(|send| send.bytes <= TEXT_BYTES_MAX && !send.resend);
+        let texts = texts.filter(|send| !self.may_be_stored_anew.contains(&send.id));
         let mut texts: Vec<_> = texts
             .filter_map(|send| Some((send.client, send.written?, *self.position.get(&send.id)?, send.id)))
             .collect();

@@ -2,70 +2,118 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use super::{MailboxChecker, Promise};
+use super::{MailboxChecker, Promise, layout::Placed};
 use crate::history::{Name, Page, TEXT_BYTES_MAX};
 
+/// One client's part in one mailbox.
+#[derive(Default)]
+struct Reader<'a> {
+    /// Those nearest the mailbox's start first.
+    pages: Vec<&'a Placed<'a>>,
+    /// When it stored each message.
+    stored: HashMap<Name, f64>,
+}
+
 impl MailboxChecker<'_> {
-    /// Each reader stores what it fetched: whole, once, and texts in the swarm's order.
-    pub(super) fn delivered_once(&mut self, had_time: &dyn Fn(&Page, f64) -> bool) {
-        let names = self.names;
-        let mut delivered = BTreeMap::new();
+    /// `had_time` says whether the reader of a page could have fetched its attachments by a given time.
+    pub(super) fn readers(&mut self, had_time: &dyn Fn(&Page, f64) -> bool) {
+        let (names, mut readers) = (self.names, BTreeMap::<Name, Reader<'_>>::new());
+        for placed in &self.layout.placed {
+            readers.entry(placed.page.client).or_default().pages.push(placed);
+        }
         for delivery in &self.mailbox.deliveries {
             let (reader, text) = (names.text(delivery.client), names.text(delivery.id));
-            let whole = self
-                .mailbox
-                .messages
-                .get(&delivery.id)
-                .is_some_and(|message| message.digest == delivery.digest);
+            let whole =
+                self.mailbox.messages.get(&delivery.id).is_some_and(|sent| sent.digest == delivery.digest);
             self.require(
                 Promise::Saved,
                 whole,
                 format_args!("{reader} stored {text} in a form that nobody sent"),
             );
-            let position = self.position.get(&delivery.id).copied();
-            let once = delivered.insert((delivery.client, position, delivery.id), delivery.end).is_none();
+            let once = readers
+                .entry(delivery.client)
+                .or_default()
+                .stored
+                .insert(delivery.id, delivery.end)
+                .is_none();
             self.require(Promise::Once, once, format_args!("{reader} stored {text} twice"));
         }
 
-        let mailbox = self.mailbox;
-        let is_text =
-            |id: &Name| mailbox.messages.get(id).is_some_and(|message| message.bytes <= TEXT_BYTES_MAX);
-        let texts: Vec<_> =
-            delivered.iter().filter(|((_, position, id), _)| position.is_some() && is_text(id)).collect();
-        for [first, second] in texts.array_windows().filter(|[first, second]| first.0.0 == second.0.0) {
-            let (reader, text) = (names.text(first.0.0), names.text(second.0.2));
-            let in_order = first.1 <= second.1 || self.mailbox.pages.iter().any(|page| page.expired > 0);
+        let expiry = self.earliest_expiries();
+        let last_read = self.mailbox.pages.iter().map(|page| page.end).fold(f64::MIN, f64::max);
+        let ran_out =
+            |page: &Page, position: u64| expiry[&position] <= last_read && !had_time(page, expiry[&position]);
+        for (client, mut reader) in readers {
+            reader.pages.sort_by_key(|placed| placed.after);
+            self.skips_nothing(names.text(client), &reader);
+            self.stores_in_order(names.text(client), &reader);
+            if reader.pages.iter().any(|placed| placed.page.last_drain) {
+                self.stores_all(names.text(client), &reader, &ran_out);
+            }
+        }
+    }
+
+    fn is_text(&self, id: Name) -> bool {
+        self.mailbox.messages.get(&id).is_some_and(|message| message.bytes <= TEXT_BYTES_MAX)
+    }
+
+    /// Its own pages cover the mailbox from the start, so it never went on from a cursor that only another was given.
+    fn skips_nothing(&mut self, name: &str, reader: &Reader<'_>) {
+        let mut reached = 0;
+        for placed in &reader.pages {
+            let after = placed.after;
             self.require(
                 Promise::Ordered,
-                in_order,
-                format_args!("{reader} stored {text} ahead of an earlier text"),
+                after <= reached,
+                format_args!("{name} skipped from {reached} to {after}"),
+            );
+            reached = reached.max(placed.reaches());
+        }
+    }
+
+    /// It stores only what it fetched, and texts in the order of its pages.
+    fn stores_in_order(&mut self, name: &str, reader: &Reader<'_>) {
+        let (names, mut fetched, mut latest) = (self.names, HashSet::new(), f64::MIN);
+        for placed in &reader.pages {
+            for (_, id, _) in placed.positions().filter(|&(_, id, _)| fetched.insert(id)) {
+                // Its first copy may have gone with a crash, and the second is the one that was stored.
+                let is_placed = self.is_text(id) && !self.may_be_stored_anew.contains(&id);
+                let Some(&stored) = reader.stored.get(&id).filter(|_| is_placed) else { continue };
+                let text = names.text(id);
+                self.require(
+                    Promise::Ordered,
+                    latest <= stored,
+                    format_args!("{name} stored {text} ahead of an earlier text"),
+                );
+                latest = stored;
+            }
+        }
+        for &id in reader.stored.keys() {
+            let text = names.text(id);
+            self.require(
+                Promise::Saved,
+                fetched.contains(&id),
+                format_args!("{name} stored {text} without fetching it"),
             );
         }
+    }
 
-        let expiry = self.earliest_expiries();
-        let last_seen = self.mailbox.pages.iter().map(|page| page.end).fold(f64::MIN, f64::max);
-        let drained: HashSet<Name> =
-            self.mailbox.pages.iter().filter(|page| page.last_drain).map(|page| page.client).collect();
-        for placed in self.layout.placed.iter().filter(|placed| drained.contains(&placed.page.client)) {
+    /// It stores all that it fetched, unless it was an attachment that `ran_out` of time.
+    fn stores_all(&mut self, name: &str, reader: &Reader<'_>, ran_out: &dyn Fn(&Page, u64) -> bool) {
+        let names = self.names;
+        for placed in &reader.pages {
             for (position, id, _) in placed.positions() {
-                let stored =
-                    delivered.contains_key(&(placed.page.client, self.position.get(&id).copied(), id));
                 // A page lost in a crash is fetched again, unless it has expired by then.
-                let excused =
-                    self.layout.placed.iter().take(if stored { 0 } else { usize::MAX }).any(|later| {
-                        later.page.client == placed.page.client
-                            && (later.after + 1..=later.expired_through()).contains(&self.position[&id])
-                    });
-                // An attachment may expire before its reader can have it all.
-                let ran_out = !stored
-                    && !is_text(&id)
-                    && expiry[&position] <= last_seen
-                    && !had_time(placed.page, expiry[&position]);
-                let (reader, text) = (names.text(placed.page.client), names.text(id));
+                let expired =
+                    |later: &&Placed<'_>| (later.after + 1..=later.expired_through()).contains(&position);
+                let accounted = reader.stored.contains_key(&id)
+                    || reader.pages.iter().any(expired)
+                    || (!self.is_text(id) && ran_out(placed.page, position));
+                let text = names.text(id);
                 self.require(
                     Promise::Saved,
-                    stored || excused || ran_out,
-                    format_args!("{reader} fetched {text} but never stored it"),
+                    accounted,
+                    format_args!("{name} fetched {text} but never stored it"),
                 );
             }
         }
