@@ -30,6 +30,8 @@ pub struct Report {
     pub figures: Figures,
     /// What all nodes used.
     pub cost: Cost,
+    /// Their CPU seconds for each acknowledged send, if there was one.
+    pub cpu_seconds_per_acknowledged: Option<f64>,
     /// The worst of the drivers' figures.
     pub lateness: Lateness,
     /// The faults applied.
@@ -61,6 +63,8 @@ impl History {
             seconds: run.measure_to - run.measure_from,
             promises,
             problems: self.problems,
+            cpu_seconds_per_acknowledged: (figures.acknowledged > 0)
+                .then(|| self.cost.cpu_seconds / figures.acknowledged as f64),
             figures,
             cost: self.cost,
             lateness: self.lateness,
@@ -76,7 +80,7 @@ impl Report {
         for (class, figures) in &self.figures.classes {
             writeln!(
                 f,
-                "{:<30} {:>8} {:>8} {:>8} {:>8} {:>8}  worst swarm's p99",
+                "{:<30} {:>8} {:>8} {:>8} {:>8} {:>8}",
                 class.escape_debug().to_string(),
                 "count",
                 "p50",
@@ -85,11 +89,13 @@ impl Report {
                 "max"
             )?;
             for (name, spread) in &figures.waits {
-                let worst = figures
-                    .worst_swarm
-                    .get(name)
-                    .map(|(swarm, spread)| format!("{:.3} ({})", spread.p99, swarm.escape_debug()));
-                writeln!(f, "  {name:<28} {spread}  {}", worst.unwrap_or_default())?;
+                writeln!(f, "  {name:<28} {spread}")?;
+                // With one swarm, the line would only repeat the last.
+                if let Some((swarm, worst)) =
+                    figures.worst_swarm.get(name).filter(|(_, worst)| worst.count < spread.count)
+                {
+                    writeln!(f, "    {:<26} {worst}", format!("worst: {}", swarm.escape_debug()))?;
+                }
             }
             let ratios = [
                 (figures.attempts_per_acknowledged, 3, "attempts for each acknowledged send"),
@@ -134,11 +140,15 @@ impl Report {
         if cost.nodes > 0 {
             let [memory, live, copied] =
                 [cost.peak_memory_bytes, cost.live_bytes, cost.copy_bytes].map(|bytes| bytes as f64 / 1e6);
-            let micros = cost.cpu_seconds * 1e6 / figures.acknowledged.max(1) as f64;
+            let each = self
+                .cpu_seconds_per_acknowledged
+                .map(|seconds| format!(", {:.0} µs for each acknowledged send", seconds * 1e6));
             writeln!(
                 f,
-                "{} nodes: {:.1} CPU seconds, {micros:.0} µs for each acknowledged send, {memory:.0} MB at peak",
-                cost.nodes, cost.cpu_seconds
+                "{} nodes: {:.1} CPU seconds{}, {memory:.0} MB at peak",
+                cost.nodes,
+                cost.cpu_seconds,
+                each.unwrap_or_default()
             )?;
             writeln!(f, "between nodes: {live:.1} MB live, {copied:.1} MB of copies")?;
         }

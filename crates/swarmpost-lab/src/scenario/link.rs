@@ -53,6 +53,12 @@ impl LinkSpec {
         Some(Self { rtt: Span::fixed(rtt), up_kbit, down_kbit, loss, ..Self::default() })
     }
 
+    /// How long `bytes` take in the slower direction.
+    pub fn seconds_for(&self, bytes: usize) -> f64 {
+        let limited = [self.up_kbit, self.down_kbit].into_iter().filter(|&kbit| kbit > 0.0);
+        limited.map(|kbit| bytes as f64 / (kbit * 125.0)).fold(0.0, f64::max)
+    }
+
     /// Reads a profile's name or a table. An untagged enum would hide the name of a mistyped key.
     pub(super) fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match toml::Value::deserialize(deserializer)? {

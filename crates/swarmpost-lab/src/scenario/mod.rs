@@ -1,4 +1,4 @@
-//! A scenario file, read and checked. `docs/lab.md` explains each key.
+//! A scenario file, read and checked. `docs/scenarios.md` explains each key.
 
 mod fault;
 mod link;
@@ -37,6 +37,12 @@ impl Scenario {
         let scenario: Self = toml::from_str(text)?;
         scenario.validate()?;
         Ok(scenario)
+    }
+
+    pub fn largest_message(&self) -> usize {
+        let mixes = self.workers.iter().filter_map(|class| class.sizes.as_ref()).chain([&self.traffic.sizes]);
+        let sizes = mixes.flatten().map(|size| size.bytes).chain(self.groups.iter().map(|group| group.bytes));
+        sizes.map(|size| size.high).max().unwrap_or(0)
     }
 }
 

@@ -12,7 +12,7 @@ use swarmpost_net::Dialer;
 
 use super::{
     Site,
-    witness::{Pending, Witness, hex, short},
+    witness::{Pending, STALL_SECONDS, Witness, hex, short},
 };
 use crate::plan::{Mailbox, PlannedSend};
 
@@ -121,7 +121,7 @@ impl Device {
     pub async fn drain(&self) {
         self.client.set_receive(Receive::Manual);
         self.witness.begin_drain();
-        match self.witness.unless_stuck(self.client.fetch()).await {
+        match self.witness.unless_stuck(STALL_SECONDS, self.client.fetch()).await {
             Some(Ok(_)) => {}
             Some(Err(error)) => {
                 self.site.feed.problem(format!("{}'s final drain failed: {error}", self.witness.name()))

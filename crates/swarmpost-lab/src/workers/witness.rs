@@ -116,12 +116,12 @@ impl Witness {
         self.progress.notified().await;
     }
 
-    /// Waits for `work`, or until the client is stuck.
-    pub async fn unless_stuck<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+    /// Waits for `work`, or until the client has made no progress for `seconds`.
+    pub async fn unless_stuck<T>(&self, seconds: f64, work: impl Future<Output = T>) -> Option<T> {
         lock(&self.seen).last_progress = self.clock.now();
         let mut work = std::pin::pin!(work);
         loop {
-            let left = lock(&self.seen).last_progress + STALL_SECONDS - self.clock.now();
+            let left = lock(&self.seen).last_progress + seconds - self.clock.now();
             if let Ok(done) = timeout(Duration::try_from_secs_f64(left).ok()?, &mut work).await {
                 return Some(done);
             }
@@ -135,7 +135,7 @@ impl Witness {
                 self.progress().await;
             }
         };
-        self.unless_stuck(emptied).await.is_some()
+        self.unless_stuck(STALL_SECONDS, emptied).await.is_some()
     }
 
     /// Writes the lines of sends that were never acknowledged, which fails the run.
@@ -184,6 +184,8 @@ impl Witness {
                 return self.feed.record(&Record::Fetch(record::Fetch {
                     result: FetchResult::Failed,
                     cause: Some(cause.clone()),
+                    next: line.cursor.clone(),
+                    more: true,
                     ..line
                 }));
             }

@@ -6,6 +6,7 @@ use anyhow::Result;
 use swarmpost_client::{Home, Row};
 use swarmpost_history::{Record, record};
 use swarmpost_net::Dialer;
+use tokio::time::timeout;
 
 use super::{
     Countdown, Site,
@@ -20,6 +21,8 @@ use crate::{
 
 /// A first connection's last packets have passed this long after its first answers.
 const SETTLE_SECONDS: f64 = 5.0;
+/// How much longer than its bytes alone a message may take, among others and with loss.
+const SLOW_TRANSFER_TIMES: f64 = 4.0;
 
 pub struct Worker {
     index: usize,
@@ -270,19 +273,25 @@ impl Worker {
     /// Lets the outbox, first reads and downloads that are under way end on the worker's own link.
     async fn catch_up(&self) -> Result<()> {
         let (client, witness) = (&self.device.client, &self.device.witness);
-        let reads = self.site.context.plan.population.class(self.index).receive != Receive::None;
+        let plan = &self.site.context.plan;
+        let class = plan.population.class(self.index);
+        let reads = class.receive != Receive::None;
         let caught_up = async {
             while witness.unacknowledged() > 0
                 || (reads && !(self.has_read_all() && client.read(|tx| tx.downloads(1))?.is_empty()))
             {
-                witness.progress().await;
+                // An attachment that has expired ends its download without an event.
+                let _ = timeout(Duration::from_secs(1), witness.progress()).await;
             }
             Ok(())
         };
-        witness.unless_stuck(caught_up).await.unwrap_or_else(|| {
-            let class = &self.site.context.plan.population.class(self.index).name;
+        // Only whole messages show as progress, and on a slow link one may take minutes.
+        let patience =
+            STALL_SECONDS + SLOW_TRANSFER_TIMES * class.link.seconds_for(plan.scenario.largest_message());
+        witness.unless_stuck(patience, caught_up).await.unwrap_or_else(|| {
             self.site.feed.note(format!(
-                "a catch-up in {class} stood still for {STALL_SECONDS} s, so it ended on `lan`"
+                "a catch-up in {} stood still for {patience:.0} s, so it ended on `lan`",
+                class.name
             ));
             Ok(())
         })
