@@ -366,6 +366,17 @@ impl<R: Role> Service for Agent<R> {
     }
 }
 
+/// Fails unless the node was admitted in `role`. Its settings may have been edited since.
+pub fn expect_role(cx: &Context<'_>, role: NodeRole) -> io::Result<()> {
+    match cx.network.roster.nodes[&cx.me].role {
+        admitted if admitted == role => Ok(()),
+        admitted => Err(io::Error::other(format!(
+            "{} is a {admitted} node for good, but its settings say {role}",
+            cx.me
+        ))),
+    }
+}
+
 const NEVER: Moment = Moment(u64::MAX);
 
 fn send(out: &mut Vec<Action>, to: NodeId, control: &Control) {

@@ -1,6 +1,7 @@
 //! What the leader has heard from the fleet. None of it is stored: a new leader listens afresh.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use swarmpost_base::{Moment, NodeId, Now, ShardId};
 use swarmpost_map::{Network, NodeState, Roster, ShardPlan};
@@ -87,6 +88,14 @@ impl Fleet {
     pub fn disconnect(&mut self, node: NodeId) {
         if let Some(sighting) = self.sightings.get_mut(&node) {
             sighting.connected = false;
+        }
+    }
+
+    /// Forgets what silent nodes last said of `shards`.
+    pub fn forget_silent_copies(&mut self, shards: &[ShardId]) {
+        let up: BTreeSet<_> = self.up().collect();
+        for (_, sighting) in self.sightings.iter_mut().filter(|(node, _)| !up.contains(node)) {
+            sighting.report.shards.retain(|copy| !shards.contains(&copy.shard));
         }
     }
 

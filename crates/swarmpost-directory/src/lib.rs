@@ -11,6 +11,7 @@ pub mod planner;
 mod requests;
 mod roll_call;
 mod seat;
+mod signatures;
 mod state;
 mod status;
 mod steward;
@@ -21,9 +22,9 @@ mod updates;
 
 use std::{io, sync::Arc};
 
-use swarmpost_agent::Agent;
+use swarmpost_agent::{Agent, expect_role};
 use swarmpost_base::{Moment, Now, Random, SigningKey};
-use swarmpost_map::{Genesis, Network};
+use swarmpost_map::{Genesis, Network, NodeRole};
 use swarmpost_service::{Action, Disks, Event, Service};
 use swarmpost_wire::report::RoleReport;
 
@@ -44,6 +45,7 @@ impl Directory {
         let state = State::genesis(genesis).map_err(io::Error::other)?;
         let (public, operator, first) = (key.public(), genesis.operator, state.network.clone());
         let mut agent = Agent::open(public, genesis, disks.clone(), random, move |cx| {
+            expect_role(cx, NodeRole::Directory)?;
             Seat::open(cx, key, operator, state, disks)
         })?;
         if genesis.signers().keys.contains(&public) {

@@ -4,13 +4,13 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId, PublicKey, ShardId};
-use swarmpost_map::{Endorsement, Handover, Network};
 use swarmpost_service::{Action, CallId, Context};
 use swarmpost_wire::report::{Control, NodeReport, Order, encode_call};
 
-use crate::admin::{Answer, NOT_THE_OPERATOR, Outlook, Request, Response, Status};
+use crate::admin::{Answer, NOT_THE_OPERATOR, Request, Response, Status};
 use crate::fleet::Fleet;
 use crate::roll_call::RollCall;
+use crate::signatures::{Offer, Signatures};
 use crate::state::{GENESIS_VERSION, State};
 use crate::steward::{self, Steward};
 use crate::survey;
@@ -34,15 +34,18 @@ pub(crate) struct Office {
     has_news: bool,
     requests: Vec<Waiting>,
     roll_calls: Vec<RollCall>,
-    /// By directory node: a version and its signature.
-    map_endorsements: BTreeMap<NodeId, (u64, Endorsement)>,
-    handover_endorsements: BTreeMap<NodeId, Endorsement>,
+    signatures: Signatures,
+}
+
+/// One of the operator's calls.
+pub(crate) struct Asked {
+    pub call: CallId,
+    pub caller: PublicKey,
+    pub request: Request,
 }
 
 struct Waiting {
-    call: CallId,
-    caller: PublicKey,
-    request: Request,
+    asked: Asked,
     deadline: Moment,
     /// Once it is drafted: the answer, and the version that must be signed first.
     granted: Option<(u64, Response)>,
@@ -66,14 +69,13 @@ impl Office {
             has_news: true,
             requests: Vec::new(),
             roll_calls: Vec::new(),
-            map_endorsements: BTreeMap::new(),
-            handover_endorsements: BTreeMap::new(),
+            signatures: Signatures::default(),
         }
     }
 
     pub fn resign(self, cx: &mut Context<'_>) {
-        let changes = self.requests.iter().map(|waiting| waiting.call);
-        for call in changes.chain(self.roll_calls.iter().map(|roll_call| roll_call.call)) {
+        let changes = self.requests.iter().map(|waiting| waiting.asked.call);
+        for call in changes.chain(self.roll_calls.iter().map(|roll_call| roll_call.asked.call)) {
             answer(cx, call, &Answer::Elsewhere(None));
         }
     }
@@ -113,49 +115,37 @@ impl Office {
         self.has_news = true;
     }
 
-    /// Takes one directory node's signatures. Returns the committed version, signed, if that makes a majority.
-    pub fn collect(
-        &mut self,
-        from: NodeId,
-        map: Option<(u64, Endorsement)>,
-        handover: Option<Endorsement>,
-        state: &State,
-    ) -> Option<Network> {
-        self.handover_endorsements.extend(handover.map(|endorsement| (from, endorsement)));
-        self.map_endorsements.extend(map.map(|signed| (from, signed)));
+    /// Takes one directory node's signatures, and publishes the committed version if that makes a majority.
+    pub fn collect(&mut self, cx: &mut Context<'_>, from: NodeId, offer: Offer, state: &State) {
+        self.signatures.collect(from, offer);
         self.has_news = true;
-        let current = self.map_endorsements.values().filter(|(version, _)| *version == state.network.version);
-        let endorsements: Vec<_> = current.map(|(_, endorsement)| *endorsement).collect();
-        let majority = state.network.signers().majority();
-        (endorsements.len() >= majority).then(|| state.network.signed(endorsements))?
+        if state.network.version > cx.network.version
+            && let Some(signed) = self.signatures.signed(state)
+        {
+            cx.send(cx.me, Control::Update(signed.update_for_node(cx.network.version)).frame());
+        }
     }
 
-    pub fn request(
-        &mut self,
-        cx: &mut Context<'_>,
-        call: CallId,
-        caller: PublicKey,
-        request: Request,
-        state: &State,
-    ) {
+    pub fn request(&mut self, cx: &mut Context<'_>, asked: Asked, state: &State) {
         self.fleet.advance(cx.now.moment, &state.network);
-        match request {
+        match asked.request {
             Request::Status => {
                 let status = Box::new(self.status(cx, state));
-                answer(cx, call, &Answer::Good(Response::Status(status)));
+                answer(cx, asked.call, &Answer::Good(Response::Status(status)));
             }
             _ if self.requests.len() + self.roll_calls.len() >= REQUESTS_MAX => {
-                answer(cx, call, &Answer::Elsewhere(None));
+                answer(cx, asked.call, &Answer::Elsewhere(None));
             }
-            Request::RollCall | Request::AcceptLoss(_) => {
-                self.roll_calls.push(RollCall::start(cx, call, request, &self.fleet));
+            Request::RollCall | Request::AcceptLoss(_) | Request::DeclareLost(_) => {
+                self.roll_calls.push(RollCall::start(cx, asked, &self.fleet));
             }
-            request => {
-                let deadline = cx.now.moment + REQUEST_WAIT;
-                self.requests.push(Waiting { call, caller, request, deadline, granted: None });
-                self.has_news = true;
-            }
+            _ => self.queue(cx.now.moment, asked),
         }
+    }
+
+    fn queue(&mut self, now: Moment, asked: Asked) {
+        self.requests.push(Waiting { asked, deadline: now + REQUEST_WAIT, granted: None });
+        self.has_news = true;
     }
 
     fn status(&self, cx: &Context<'_>, state: &State) -> Status {
@@ -166,59 +156,51 @@ impl Office {
         status
     }
 
-    /// Answers the roll calls that are over, and returns when the next one must end.
+    /// Acts on the roll calls that are over, and returns when the next one must end.
     pub fn end_roll_calls(&mut self, cx: &mut Context<'_>, state: &State) -> Option<Moment> {
         let over: Vec<_> =
             self.roll_calls.extract_if(.., |roll_call| roll_call.is_over(cx.now.moment)).collect();
         for roll_call in over {
             roll_call.absentees().for_each(|node| self.fleet.disconnect(node));
             self.fleet.advance(cx.now.moment, &state.network);
-            let status = self.status(cx, state);
-            let reply = match &roll_call.request {
-                Request::AcceptLoss(shards) => self.accept_loss(cx, shards, &status, state),
-                _ => Answer::Good(Response::Status(Box::new(status))),
-            };
-            answer(cx, roll_call.call, &reply);
+            let (status, asked) = (self.status(cx, state), roll_call.asked);
+            match &asked.request {
+                Request::RollCall => {
+                    answer(cx, asked.call, &Answer::Good(Response::Status(Box::new(status))))
+                }
+                // A leader that has not heard from everyone cannot tell a lost node from a live one.
+                _ if status.listening => answer(cx, asked.call, &Answer::Elsewhere(None)),
+                Request::AcceptLoss(shards) => match shards.iter().find(|&&shard| !status.is_stranded(shard))
+                {
+                    Some(shard) => {
+                        let reason = format!("{shard} is not stranded, so there is no loss to accept");
+                        answer(cx, asked.call, &Answer::Refused(reason));
+                    }
+                    None => {
+                        self.fleet.forget_silent_copies(shards);
+                        self.queue(cx.now.moment, asked);
+                    }
+                },
+                _ => self.queue(cx.now.moment, asked),
+            }
         }
         self.roll_calls.first().map(|roll_call| roll_call.deadline)
-    }
-
-    /// The order goes out once and is not stored, so it can never apply to some later outage.
-    fn accept_loss(
-        &self,
-        cx: &mut Context<'_>,
-        shards: &[ShardId],
-        status: &Status,
-        state: &State,
-    ) -> Answer {
-        if status.listening {
-            return Answer::Elsewhere(None);
-        }
-        let mut orders = BTreeMap::<NodeId, Vec<Order>>::new();
-        for &shard in shards {
-            if status.shards.get(shard.0 as usize).is_none_or(|shard| shard.outlook != Outlook::Stranded) {
-                return Answer::Refused(format!("{shard} is not stranded, so there is no loss to accept"));
-            }
-            for member in state.network.roster.shards[shard.0 as usize].members() {
-                orders.entry(member).or_default().push(Order::AcceptLoss { shard });
-            }
-        }
-        for (node, orders) in orders.into_iter().filter(|(node, _)| self.fleet.is_up(*node)) {
-            tracing::warn!(%node, shards = orders.len(), "the operator has accepted that mail may be lost");
-            cx.send(node, Control::Noted(orders).frame());
-        }
-        Answer::Good(Response::Done)
     }
 
     /// Answers the requests whose change is signed, and those that have waited too long.
     pub fn answer_requests(&mut self, cx: &mut Context<'_>) {
         self.requests.retain_mut(|waiting| {
             let reply = match waiting.granted.take_if(|(version, _)| *version <= cx.network.version) {
-                Some((_, response)) => Answer::Good(response),
+                Some((_, response)) => {
+                    if let Request::AcceptLoss(shards) = &waiting.asked.request {
+                        order_loss_accepted(cx, shards, &self.fleet);
+                    }
+                    Answer::Good(response)
+                }
                 None if cx.now.moment >= waiting.deadline => Answer::Elsewhere(None),
                 None => return true,
             };
-            answer(cx, waiting.call, &reply);
+            answer(cx, waiting.asked.call, &reply);
             false
         });
     }
@@ -239,32 +221,30 @@ impl Office {
         }
         let mut draft = state.draft();
         let mut responses = Vec::new();
-        let listened = self.fleet.has_listened(&draft.roster);
         self.requests.retain(|waiting| {
-            // A leader that has heard from nobody yet cannot tell a lost node from a live one.
-            if waiting.granted.is_some() || !listened && matches!(waiting.request, Request::DeclareLost(_)) {
+            if waiting.granted.is_some() {
                 return true;
             }
             let granted = match draft.operator {
                 // The key was replaced while this request waited.
-                Some(operator) if operator != waiting.caller => Err(NOT_THE_OPERATOR.to_owned()),
-                _ => draft.grant(&waiting.request, &self.fleet),
+                Some(operator) if operator != waiting.asked.caller => Err(NOT_THE_OPERATOR.to_owned()),
+                _ => draft.grant(&waiting.asked.request, &self.fleet),
             };
             match granted {
-                Ok(response) => responses.push((waiting.call, response)),
+                Ok(response) => responses.push((waiting.asked.call, response)),
                 Err(reason) => {
-                    answer(cx, waiting.call, &Answer::Refused(reason));
+                    answer(cx, waiting.asked.call, &Answer::Refused(reason));
                     return false;
                 }
             }
             true
         });
-        draft.handover = self.handover(state);
+        draft.handover = self.signatures.handover(cx.now.moment, state);
         self.steward.tend(&mut draft, &self.fleet, state.network.signers(), voters);
         let entry = state.entry_for(draft);
         let version = state.network.version + u64::from(entry.is_some());
         for (call, response) in responses {
-            if let Some(waiting) = self.requests.iter_mut().find(|waiting| waiting.call == call) {
+            if let Some(waiting) = self.requests.iter_mut().find(|waiting| waiting.asked.call == call) {
                 waiting.granted = Some((version, response));
             }
         }
@@ -277,17 +257,20 @@ impl Office {
             waiting.granted.take_if(|(version, _)| *version > state.network.version);
         }
     }
+}
 
-    fn handover(&mut self, state: &State) -> Option<Handover> {
-        let mut endorsements: Vec<_> = self.handover_endorsements.values().copied().collect();
-        endorsements.sort_by_key(|endorsement| endorsement.signer);
-        endorsements.dedup_by_key(|endorsement| endorsement.signer);
-        let next = state.ledger.next_signers.clone();
-        let handover = next.map(|next| Handover { next, endorsements });
-        let handover = handover.filter(|handover| state.network.signers().hands_over_by(handover));
-        if handover.is_some() || state.ledger.next_signers.is_none() {
-            self.handover_endorsements.clear();
+/// The order goes out once and is not stored, so it can never apply to some later outage.
+fn order_loss_accepted(cx: &mut Context<'_>, shards: &[ShardId], fleet: &Fleet) {
+    let mut orders = BTreeMap::<NodeId, Vec<Order>>::new();
+    for &shard in shards {
+        for member in
+            cx.network.roster.shards[shard.0 as usize].members().filter(|&member| fleet.is_up(member))
+        {
+            orders.entry(member).or_default().push(Order::AcceptLoss { shard });
         }
-        handover
+    }
+    for (node, orders) in orders {
+        tracing::warn!(%node, shards = orders.len(), "the operator has accepted that mail may be lost");
+        cx.send(node, Control::Noted(orders).frame());
     }
 }

@@ -30,6 +30,13 @@ impl Draft {
             Request::DeclareLost(nodes) => {
                 nodes.iter().try_for_each(|&node| draft.declare_lost(node, fleet))?
             }
+            // What is left may end before the recorded configuration, and would then never campaign or be believed.
+            Request::AcceptLoss(shards) => {
+                for shard in shards {
+                    let plan = draft.roster.shards.get_mut(shard.0 as usize);
+                    plan.ok_or_else(|| format!("there is no {shard}"))?.config_index = 0;
+                }
+            }
             Request::AddPass(pass) => draft.add_pass(*pass)?,
             Request::ReplaceOperator { key, pass } => {
                 key.point().ok_or("the new key is not a usable Ed25519 key")?;
@@ -45,11 +52,7 @@ impl Draft {
                 policy.copy_bytes_per_second = copy_bytes_per_second.unwrap_or(policy.copy_bytes_per_second);
                 policy.check()?;
             }
-            Request::Status
-            | Request::RollCall
-            | Request::Network { .. }
-            | Request::AcceptLoss(_)
-            | Request::AcceptDirectoryLoss => {}
+            Request::Status | Request::RollCall | Request::Network { .. } | Request::AcceptDirectoryLoss => {}
         }
         *self = draft;
         Ok(response)

@@ -3,27 +3,26 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use swarmpost_base::{Moment, NodeId};
-use swarmpost_service::{CallId, Context};
+use swarmpost_service::Context;
 use swarmpost_wire::report::Control;
 
-use crate::{admin::Request, fleet::Fleet};
+use crate::{fleet::Fleet, office::Asked};
 
 /// Longer than members take to miss a stalled peer, so those who answer have also said what its silence means.
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
 
 /// One request, held until every node that seemed to be up has reported again or has proved silent.
 pub(crate) struct RollCall {
-    pub call: CallId,
-    pub request: Request,
+    pub asked: Asked,
     pub deadline: Moment,
     awaited: BTreeSet<NodeId>,
 }
 
 impl RollCall {
-    pub fn start(cx: &mut Context<'_>, call: CallId, request: Request, fleet: &Fleet) -> Self {
+    pub fn start(cx: &mut Context<'_>, asked: Asked, fleet: &Fleet) -> Self {
         let awaited: BTreeSet<_> = fleet.up().collect();
         awaited.iter().for_each(|&node| cx.send(node, Control::Leading.frame()));
-        Self { call, request, deadline: cx.now.moment + ANSWER_WAIT, awaited }
+        Self { asked, deadline: cx.now.moment + ANSWER_WAIT, awaited }
     }
 
     /// `node` has reported, or hung up.

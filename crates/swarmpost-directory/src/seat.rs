@@ -1,6 +1,6 @@
 //! One directory node's role: it keeps the log, signs what is committed, answers calls, and takes office when elected.
 
-use std::{cmp, collections::BTreeSet, io, time::Duration};
+use std::{cmp, collections::BTreeSet, io};
 
 use rand::SeedableRng;
 use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, ShardId, SigningKey, codec};
@@ -11,7 +11,8 @@ use swarmpost_wire::peer::PeerFrame;
 use swarmpost_wire::report::{Call, Control, Enrolment, RoleReport, decode_call, encode_call};
 
 use crate::admin::{Answer, NOT_THE_OPERATOR, Request, Response};
-use crate::office::{Office, answer};
+use crate::office::{Asked, Office, answer};
+use crate::signatures::{OFFER_GAP, Offer};
 use crate::state::{GENESIS_VERSION, State};
 use crate::updates::Updates;
 
@@ -20,7 +21,6 @@ const SEGMENT_BYTES: u32 = 4 << 20;
 const READ_BYTES_MAX: usize = 4 << 20;
 /// Each entry replayed at a start costs a hash of the whole network.
 const ENTRIES_PER_SNAPSHOT: u64 = 128;
-const ENDORSE_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 pub(crate) struct Seat {
     key: SigningKey,
@@ -104,11 +104,7 @@ impl Seat {
             Control::Have(version) => office.holds_version(from, version),
             // Anyone else could repeat a signer's number, and so spoil every set of signatures.
             Control::Endorse { version, map, handover } if role == Some(NodeRole::Directory) => {
-                let map = map.filter(|_| version > cx.network.version).map(|map| (version, map));
-                let signed = office.collect(from, map, handover, &self.state);
-                if let Some(signed) = signed.filter(|signed| signed.version > cx.network.version) {
-                    cx.send(cx.me, Control::Update(signed.update_for_node(cx.network.version)).frame());
-                }
+                office.collect(cx, from, Offer { made: cx.now.moment, version, map, handover }, &self.state);
             }
             _ => {}
         }
@@ -151,7 +147,9 @@ impl Seat {
                 Answer::Good(Response::Network(self.updates.since(cx.network, from_version)))
             }
             (Request::Network { .. }, _) => Answer::Elsewhere(None),
-            (request, Some(office)) => return office.request(cx, call, caller, request, &self.state),
+            (request, Some(office)) => {
+                return office.request(cx, Asked { call, caller, request }, &self.state);
+            }
             (Request::DeclareLost(nodes), None) if leader.is_none() => {
                 // After a power cut, the directory's own election may be waiting for the very node that is named.
                 self.told_lost.extend(
@@ -161,6 +159,9 @@ impl Seat {
                 Answer::Elsewhere(None)
             }
             (Request::AcceptDirectoryLoss, None) if leader.is_none() => {
+                // A restored log may name voters that have since been retired.
+                self.told_lost.extend(cx.network.departed());
+                self.name_the_lost(cx);
                 // Not while it is only electing, or waits for a node that may have the best log.
                 if self.replicas.reports(cx.now).iter().any(|copy| copy.health.is_stranded()) {
                     self.replicas.accept_loss(GROUP);
@@ -220,12 +221,20 @@ impl Seat {
         }
     }
 
-    /// Only a leader that has applied the whole log knows what the group's members should be.
+    /// Only a leader that has applied the whole log knows what the group's members should be. But a group that has struck
+    /// out lost voters may be too small to take office, and grows back to the signers first.
     fn steer_group(&mut self, cx: &Context<'_>) {
         let holders: Vec<_> =
             cx.network.roster.with_role(NodeRole::Directory).map(|(node, _)| node).collect();
+        let target = match self.office {
+            Some(_) => self.state.ledger.directory.clone(),
+            None if (1..DIRECTORY_NODES_MIN).contains(&self.replicas.voters(GROUP).len()) => {
+                cx.network.signing_nodes().collect()
+            }
+            None => Vec::new(),
+        };
         let plan = Plan {
-            target: if self.office.is_some() { self.state.ledger.directory.clone() } else { Vec::new() },
+            target,
             // It speeds up the first election. Later, taking the lead back would only discard what the leader has heard.
             preferred: holders.first().copied().filter(|_| cx.network.version == GENESIS_VERSION),
             holders,
@@ -258,8 +267,8 @@ impl Seat {
                     Control::Endorse { version: network.version, map: network.endorse(&self.key), handover }
                         .frame(),
                 );
-                self.endorsed = Some((network.version, leader, cx.now.moment + ENDORSE_AGAIN_AFTER));
-                Some(cx.now.moment + ENDORSE_AGAIN_AFTER)
+                self.endorsed = Some((network.version, leader, cx.now.moment + OFFER_GAP));
+                Some(cx.now.moment + OFFER_GAP)
             }
         }
     }
@@ -285,8 +294,9 @@ impl Seat {
             office.withdraw(&self.state);
         }
         office.answer_requests(cx);
-        let wake = if idle { office.next_round(&self.state) } else { cx.now.moment + ENDORSE_AGAIN_AFTER };
-        Some(office.end_roll_calls(cx, &self.state).map_or(wake, |deadline| deadline.min(wake)))
+        let roll_call_ends = office.end_roll_calls(cx, &self.state);
+        let wake = if idle { office.next_round(&self.state) } else { cx.now.moment + OFFER_GAP };
+        Some(roll_call_ends.map_or(wake, |deadline| deadline.min(wake)))
     }
 }
 

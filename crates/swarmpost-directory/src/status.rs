@@ -178,6 +178,11 @@ impl Status {
             .then(|| "the directory would be left without a majority".to_owned())
     }
 
+    /// Whether there is such a shard, and only accepting its loss can help it.
+    pub fn is_stranded(&self, shard: ShardId) -> bool {
+        self.shards.get(shard.0 as usize).is_some_and(|shard| shard.outlook == Outlook::Stranded)
+    }
+
     /// How many hosts have a relay that takes workers, leaving out the nodes in `without`.
     pub fn ready_relay_hosts(&self, without: &[NodeId]) -> usize {
         let relays = self.nodes.iter().filter(|status| status.role == NodeRole::Relay && status.ready);

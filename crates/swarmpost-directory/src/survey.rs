@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
 use swarmpost_base::{NodeId, ShardId};
-use swarmpost_map::{Network, NodeRole, NodeState};
+use swarmpost_map::{Network, NodeState};
 use swarmpost_wire::report::CopyHealth;
 
 use crate::fleet::Fleet;
@@ -59,9 +59,7 @@ pub(crate) fn status(
         listening: !fleet.has_listened(roster),
         policy: roster.policy.clone(),
         pass_epochs: roster.passes.iter().map(|pass| pass.epoch).collect(),
-        signers: (roster.with_role(NodeRole::Directory))
-            .filter_map(|(node, record)| network.signers().keys.contains(&record.contact.key).then_some(node))
-            .collect(),
+        signers: network.signing_nodes().collect(),
         swarms: swarms
             .into_iter()
             .map(|swarm| SwarmStatus { swarm: *swarm, members: members(swarm) })

@@ -8,7 +8,7 @@ use swarmpost_base::{NodeId, PublicKey, SigningKey};
 use crate::changes::{Changes, MapPatch, RosterPatch};
 use crate::trust::{MAP_PURPOSE, digest, statement};
 use crate::worker::WorkerUpdate;
-use crate::{Endorsement, FORMAT, Handover, Invite, Map, Pass, Roster, Signers, UpdateError};
+use crate::{Endorsement, FORMAT, Handover, Invite, Map, NodeRole, Pass, Roster, Signers, UpdateError};
 
 /// One version of the network, as nodes hold it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +80,14 @@ impl Network {
         self.chain.last().map_or(&self.first_signers, |(_, handover)| &handover.next)
     }
 
+    /// The directory nodes that hold those keys.
+    pub fn signing_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let directory = self.roster.with_role(NodeRole::Directory);
+        directory
+            .filter(|(_, record)| self.signers().keys.contains(&record.contact.key))
+            .map(|(node, _)| node)
+    }
+
     /// The key that administers the network, if it is no longer [`crate::Genesis::operator`].
     ///
     /// It is signed with the rest, so that a directory restored from a backup does not go back to an old key.
@@ -95,6 +103,11 @@ impl Network {
     /// The highest number that a node has been given, as far as removals are remembered.
     pub fn last_node(&self) -> NodeId {
         self.changes.last_node()
+    }
+
+    /// The nodes that were admitted once, and have left for good.
+    pub fn departed(&self) -> impl Iterator<Item = NodeId> {
+        (1..=self.last_node().0).map(NodeId).filter(|node| !self.roster.nodes.contains_key(node))
     }
 
     /// An invite with today's keys and relays.

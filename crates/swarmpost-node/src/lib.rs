@@ -20,7 +20,7 @@ use std::sync::atomic::AtomicI64;
 use std::time::Duration;
 
 use anyhow::Context;
-use swarmpost_agent::Agent;
+use swarmpost_agent::{Agent, expect_role};
 use swarmpost_base::{Now, SigningKey, system_random};
 use swarmpost_directory::Directory;
 use swarmpost_disk::RealDisk;
@@ -102,12 +102,13 @@ fn open_service(
             directory: Directory::open(key.clone(), genesis, disks, random, now)?,
             calls: calls.expect("a directory node takes calls"),
         }),
-        NodeRole::Relay => {
-            Box::new(Agent::open(key.public(), genesis, disks, random, |_| Ok(Relay::default()))?)
-        }
+        NodeRole::Relay => Box::new(Agent::open(key.public(), genesis, disks, random, |cx| {
+            expect_role(cx, NodeRole::Relay).map(|()| Relay::default())
+        })?),
         NodeRole::Storage => {
             let index = Arc::new(FjallIndex::open(&config.data_folder().join("index"))?);
             Box::new(Agent::open(key.public(), genesis, disks.clone(), random, move |cx| {
+                expect_role(cx, NodeRole::Storage)?;
                 Member::open(cx.me, cx.now, cx.random, &disks, index)
             })?)
         }

@@ -470,3 +470,79 @@ fn a_request_that_waits_behind_the_replacement_of_its_key_is_refused() {
     let network = world.network();
     assert_eq!((network.operator(), network.roster.newest_pass_epoch()), (Some(third.public()), 3));
 }
+
+#[test]
+fn a_shard_restored_from_before_its_last_change_of_members_can_elect_and_move_again() {
+    let (mut world, members) = calm_swarm(31);
+    let (mailbox, backup) = (world.mailbox_in(ShardId(0)), world.backup(members[0]));
+    world.save_many(&mailbox, 100);
+    let joined = world.join(NodeRole::Storage);
+    world.destroy(members[4]);
+    world.admin(Request::DeclareLost(vec![members[4]])).unwrap();
+    world.wait_for_status("the replacement", MINUTE, |status| {
+        status.node(members[4]).unwrap().shards_held == 0
+    });
+    let members = [&members[..4], &[joined]].concat();
+    for &member in &members {
+        world.power_cut(member);
+        world.wipe(member);
+    }
+    world.roll_back(members[0], &backup);
+    members.iter().for_each(|&member| world.start(member));
+    let all = |outlook| move |status: &Status| status.shards.iter().all(|shard| shard.outlook == outlook);
+    world.wait_for_status("the shards to give up", MINUTE, all(Outlook::Stranded));
+    world.admin(Request::AcceptLoss((0..10).map(ShardId).collect())).unwrap();
+    world.wait_for_status("the shards to serve", MINUTE, |status| status.ready && status.settled);
+
+    let leader = world.status().shards[0].leader.unwrap();
+    world.kill(leader);
+    world.run(Duration::from_secs(10));
+    assert_eq!(roll_call(&mut world), [Outlook::Serving; 10]);
+    world.join(NodeRole::Storage);
+    world.retire(leader);
+    world.wait_for_status("the next retirement", MINUTE, |status| status.node(leader).is_none());
+}
+
+#[test]
+fn a_directory_comes_back_from_a_backup_that_names_voters_who_have_left() {
+    for (seed, replaced) in [(32, 1), (33, 2)] {
+        let mut world = World::new(seed, layout(5, 2));
+        let backup = world.backup(NodeId(1));
+        for old in (2..2 + replaced).map(NodeId) {
+            let new = world.join(NodeRole::Directory);
+            world.wait_for_status("the new signer", MINUTE, |status| status.signers.contains(&new));
+            world.retire(old);
+            world.wait_for("the old one to exit", MINUTE, |world| !world.is_running(old));
+        }
+        world.run(Duration::from_secs(3));
+        let directory: Vec<_> = world.network().signing_nodes().collect();
+        for &node in &directory {
+            world.power_cut(node);
+            world.wipe(node);
+        }
+        world.roll_back(NodeId(1), &backup);
+        directory.iter().for_each(|&node| world.start(node));
+        world.admin(Request::AcceptDirectoryLoss).unwrap();
+        let relay = world.join(NodeRole::Relay);
+        world.wait_for("the new relay", MINUTE, |world| world.network().map.relays.contains_key(&relay));
+        world.heal();
+    }
+}
+
+#[test]
+fn signing_is_never_handed_to_nodes_of_which_half_are_silent() {
+    let mut world = World::new(34, Layout { directory: 5, storage: 5, shards: 2, ..Layout::default() });
+    [4, 5].map(NodeId).into_iter().for_each(|node| world.destroy(node));
+    world.admin(Request::Retire(vec![NodeId(1), NodeId(2)])).unwrap();
+    world.run(MINUTE);
+    world.admin(Request::CancelRetire(vec![NodeId(1), NodeId(2)])).unwrap();
+    assert_eq!(world.status().signers.len(), 5);
+}
+
+#[test]
+fn a_node_that_has_only_just_stalled_can_be_declared_lost() {
+    let (mut world, members) = calm_swarm(35);
+    world.set_paused(members[0], true);
+    world.admin(Request::DeclareLost(vec![members[0]])).unwrap();
+    assert_eq!(state(&world.status(), members[0]), Some(NodeState::Lost));
+}

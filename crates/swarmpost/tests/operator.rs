@@ -230,6 +230,11 @@ fn a_network_starts_from_its_directory_and_takes_only_admitted_nodes() {
     assert_eq!(site.json("node list").len(), 12);
     assert_eq!(site.json("network set --replace-after 5m")[0]["replace_after_seconds"], 300);
     site.fails("network set --mailbox-bytes 0", 3, "above zero");
+
+    site.node(8).stop().unwrap();
+    let settings = std::fs::read_to_string(site.path("h8/node.toml")).unwrap();
+    std::fs::write(site.path("h8/node.toml"), settings.replace("\"storage\"", "\"relay\"")).unwrap();
+    site.fails("node run --dir h8", 1, "n8 is a storage node for good");
 }
 
 #[test]
