@@ -80,6 +80,9 @@ impl Driver {
     pub(crate) fn new(mut engine: Engine, lock: Option<File>, options: Options) -> Result<(Self, Inbox)> {
         engine.set_receive(options.receive);
         engine.set_transfers(lock.is_none());
+        if engine.used_tcp() {
+            options.dialer.expect_tcp();
+        }
         let foreign_version = engine.store().foreign_version()?;
         let (link_events, inbox) = mpsc::channel(INBOX_EVENTS);
         let mut driver = Self {

@@ -307,8 +307,8 @@ pub enum Refusal {
     /// Past a limit, badly padded, or of an unknown version.
     #[error("the request is malformed or too large")]
     Malformed,
-    /// The recipient has never had mail, and its shard holds as many mailboxes as it may.
-    #[error("the swarm takes no new mailboxes")]
+    /// The recipient has never had mail, and its shard has lately taken too many new mailboxes.
+    #[error("the swarm takes no new mailboxes just now")]
     TooManyMailboxes,
 }
 

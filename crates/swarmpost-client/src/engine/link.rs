@@ -15,6 +15,8 @@ const DRY_MIN: Duration = Duration::from_millis(1500);
 const MUTE_SLACK: Duration = Duration::from_secs(3);
 /// Requests in a row that a guard may take without a word, not even of a spare route.
 const MUTE_REQUESTS: u32 = 3;
+/// Lost middles after which a further onion buys the guard no more time.
+const STRANDED_LOSSES: u32 = 3;
 /// More than acknowledgments and keep-alives amount to between two looks.
 const BUSY_BYTES: u64 = 1000;
 /// What a TCP upload is allowed for each byte, since nothing is heard meanwhile: that of a 16 kbit/s link.
@@ -55,6 +57,8 @@ pub(super) struct Link {
     keeps_alive: bool,
     /// When the first of the requests that were met by silence ran out of time, and how many have.
     unanswered: Option<(Moment, u32)>,
+    /// Since when, and how often, the guard has lost middles with none heard from. It may be cut off from them all.
+    stranded: Option<(Moment, u32)>,
 }
 
 impl Link {
@@ -75,6 +79,7 @@ impl Link {
             received_bytes: 0,
             keeps_alive: false,
             unanswered: None,
+            stranded: None,
         }
     }
 
@@ -84,6 +89,27 @@ impl Link {
 
     pub(super) fn note_word(&mut self, now: Moment) {
         (self.spoke, self.heard_at, self.unanswered) = (true, now, None);
+    }
+
+    /// A frame has come that a middle sealed, so the guard does reach the network.
+    pub(super) fn note_middle_heard(&mut self) {
+        self.stranded = None;
+    }
+
+    pub(super) fn note_middle_lost(&mut self, now: Moment) {
+        self.stranded.get_or_insert((now, 0)).1 += 1;
+    }
+
+    /// The guard has a whole onion, and gets time to bring its answer.
+    pub(super) fn note_delivery(&mut self, now: Moment) {
+        self.heard_at = now;
+        if let Some((since, ..STRANDED_LOSSES)) = &mut self.stranded {
+            *since = now;
+        }
+    }
+
+    pub(super) fn is_stranded(&self) -> bool {
+        self.stranded.is_some()
     }
 
     pub(super) fn note_status(&mut self, now: Moment, silent_for: Duration, received_bytes: u64) {
@@ -102,8 +128,9 @@ impl Link {
 
     /// When to start looking for another guard, unless this one is heard from first.
     ///
-    /// `patience` multiplies the waits, so that a link that is slower than it seems is not replaced for ever.
-    pub(super) fn suspect_at(&self, owed: Owed, patience: u32) -> Option<Moment> {
+    /// `doublings` lengthen the waits, so that a link that is slower than it seems is not replaced for ever.
+    pub(super) fn suspect_at(&self, owed: Owed, doublings: u32) -> Option<Moment> {
+        let patience = 1 << doublings.min(3);
         let stalled = owed.unsent.map(|(since, bytes)| {
             let upload = if self.tcp { TCP_BYTE_TIME * bytes as u32 } else { Duration::ZERO };
             let round_trips = self.rtt + self.least_rtt * if owed.several { 1 } else { 2 };
@@ -117,10 +144,16 @@ impl Link {
             _ => None,
         };
         let mute = mute_since.map(|since| since.max(self.busy_at) + (4 * self.rtt + MUTE_SLACK) * patience);
+        // If the middles themselves are down, no guard does better, so this wait keeps doubling.
+        let stranded =
+            self.stranded.filter(|&(_, losses)| losses >= STRANDED_LOSSES || owed.unsent.is_none());
+        let stranded = stranded.map(|(since, _)| {
+            since.max(self.busy_at) + (2 * self.rtt + STALL_SLACK) * (1 << doublings.min(8))
+        });
         // An upload holds up a probe, and has a rule of its own.
         let following = owed.following && owed.unsent.is_none();
         let probe_wait = 3 * self.rtt + if following { PROBE_SLACK * patience } else { IDLE_PROBE_SLACK };
         let idle = self.keeps_alive.then(|| self.heard_at + probe_after(self.rtt, following) + probe_wait);
-        [stalled, dry, mute, idle, self.leaving.then_some(self.up_at)].into_iter().flatten().min()
+        [stalled, dry, mute, stranded, idle, self.leaving.then_some(self.up_at)].into_iter().flatten().min()
     }
 }

@@ -4,7 +4,7 @@
 //! that is not a guard is a *scout*: it brings the map, and shows that the worker's own link works. It becomes a guard
 //! only if none of the guards answers even then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -20,6 +20,7 @@ use super::link::{Link, Owed};
 use crate::{Result, Tx};
 
 const HANDSHAKE: &str = "handshake";
+const USED_TCP: &str = "used tcp";
 const HANDSHAKE_GUESS: Duration = Duration::from_millis(1500);
 const FAILOVER_SLACK: Duration = Duration::from_millis(300);
 const STAGGER_MAX: Duration = Duration::from_secs(8);
@@ -58,6 +59,8 @@ pub(super) struct Links {
     links_made: u64,
     handshake: Duration,
     handshake_saved: Duration,
+    /// Whether the last link that worked was TCP, as the store has it.
+    pub used_tcp: bool,
     /// Links in a row that were given up without having answered anything.
     fruitless: u32,
     bad_passes: u32,
@@ -70,6 +73,8 @@ struct Race {
     next_at: Moment,
     /// Which guard is dialled next.
     turn: usize,
+    /// Relays that have been dialled as scouts. None is dialled twice before all have been.
+    scouted: BTreeSet<PublicKey>,
 }
 
 impl Links {
@@ -86,6 +91,7 @@ impl Links {
             links_made: 0,
             handshake,
             handshake_saved: handshake,
+            used_tcp: tx.setting(USED_TCP).unwrap_or_default().unwrap_or_default(),
             fruitless: 0,
             bad_passes: 0,
         })
@@ -95,6 +101,10 @@ impl Links {
         if self.handshake.abs_diff(self.handshake_saved) > Duration::from_millis(250) {
             self.handshake_saved = self.handshake;
             tx.set_setting(HANDSHAKE, &self.handshake)?;
+        }
+        if self.active.as_ref().is_some_and(|link| link.spoke && link.tcp != self.used_tcp) {
+            self.used_tcp = !self.used_tcp;
+            tx.set_setting(USED_TCP, &self.used_tcp)?;
         }
         self.guards.save(tx)
     }
@@ -232,7 +242,7 @@ impl Links {
     }
 
     fn suspect_at(&self, owed: Owed) -> Option<Moment> {
-        self.active.as_ref()?.suspect_at(owed, 1 << self.fruitless.saturating_sub(1).min(3))
+        self.active.as_ref()?.suspect_at(owed, self.fruitless.saturating_sub(1))
     }
 
     fn dial_next(&mut self, world: &mut World) {
@@ -263,9 +273,10 @@ impl Links {
     }
 
     /// Half of the scouts come from the invite, which may be newer than the map.
-    fn choose_scout(&self, world: &mut World, guards: &[Contact]) -> Option<Contact> {
+    fn choose_scout(&mut self, world: &mut World, guards: &[Contact]) -> Option<Contact> {
         let free = |contact: &Contact| {
             !guards.contains(contact)
+                && self.active.as_ref().is_none_or(|link| link.contact != *contact)
                 && self.held.get(&contact.key).is_none_or(|&until| until <= world.now)
                 && self.dials.iter().all(|link| link.contact != *contact)
         };
@@ -274,7 +285,19 @@ impl Links {
         let invited = &world.atlas.invite.relays;
         let mut pools = [&mapped, invited];
         pools.rotate_left(usize::from(world.random.random_bool(0.5)));
-        let fresh = pools.into_iter().find_map(|pool| pool.iter().copied().filter(free).choose(world.random));
+        let scouted = &mut self.race.as_mut()?.scouted;
+        if mapped
+            .iter()
+            .chain(invited)
+            .filter(|contact| free(contact))
+            .all(|contact| scouted.contains(&contact.key))
+        {
+            scouted.clear();
+        }
+        let is_fresh = |contact: &Contact| free(contact) && !scouted.contains(&contact.key);
+        let fresh =
+            pools.into_iter().find_map(|pool| pool.iter().copied().filter(is_fresh).choose(world.random));
+        scouted.extend(fresh.map(|contact| contact.key));
         fresh.or_else(|| invited.iter().copied().filter(|_| guards.is_empty()).choose(world.random))
     }
 
@@ -336,13 +359,16 @@ impl Links {
     fn guard_contacts(&mut self, world: &World) -> Vec<Contact> {
         self.held.retain(|_, until| *until > world.now);
         let relays = self.guards.nodes().iter().filter_map(|node| world.atlas.map()?.relays.get(node));
-        relays.map(|relay| relay.contact).filter(|contact| !self.held.contains_key(&contact.key)).collect()
+        // A guard that is cut off from the network would answer a dial, and so keep any other from taking over.
+        let stranded = self.active.as_ref().filter(|link| link.is_stranded()).map(|link| link.contact);
+        let is_free = |contact: &Contact| !self.held.contains_key(&contact.key) && Some(*contact) != stranded;
+        relays.map(|relay| relay.contact).filter(is_free).collect()
     }
 }
 
 impl Race {
     fn new(at: Moment, turn: usize) -> Self {
-        Self { started_at: at, dials: 0, last_at: at, next_at: at, turn }
+        Self { started_at: at, dials: 0, last_at: at, next_at: at, turn, scouted: BTreeSet::new() }
     }
 }
 

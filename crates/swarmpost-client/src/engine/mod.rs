@@ -258,6 +258,11 @@ impl Engine {
         self.work.network.guards()
     }
 
+    /// Whether the last link that worked was TCP, perhaps in an earlier process.
+    pub(crate) fn used_tcp(&self) -> bool {
+        self.work.network.used_tcp()
+    }
+
     /// The newest verified map.
     pub fn map(&self) -> &WorkerMap {
         self.work.network.map()

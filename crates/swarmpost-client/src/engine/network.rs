@@ -124,7 +124,7 @@ impl Network {
     fn on_delivered(&mut self, now: Moment, id: LinkId, stream: StreamId) {
         let Some(link) = self.links.active.as_mut().filter(|link| link.id == id) else { return };
         let Some(request) = self.requests.on_delivered(now, link, stream) else { return };
-        link.heard_at = now;
+        link.note_delivery(now);
         if 2 * request.bytes >= self.batch_bytes {
             let fitting = request.bytes as f64 * BATCH_TIME.as_secs_f64()
                 / (now - request.started).as_secs_f64().max(0.001);
@@ -313,6 +313,10 @@ impl Network {
             tcp: link.tcp,
             map_version: self.atlas.verified.version(),
         })
+    }
+
+    pub(super) fn used_tcp(&self) -> bool {
+        self.links.used_tcp
     }
 
     pub(super) fn guards(&self) -> &[NodeId] {

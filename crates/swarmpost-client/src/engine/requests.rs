@@ -209,7 +209,7 @@ impl Requests {
     pub(super) fn on_down(
         &mut self,
         now: Moment,
-        link: &Link,
+        link: &mut Link,
         stream: StreamId,
         down: Down,
         out: &mut Vec<Output>,
@@ -251,6 +251,9 @@ impl Requests {
                     }
                     Breakage::Lost => (Failure::Middle, false),
                 };
+                if failure == Failure::Middle {
+                    link.note_middle_lost(now);
+                }
                 self.end(stream, failure, harmless);
                 return None;
             }
@@ -262,7 +265,12 @@ impl Requests {
         }
         // A later route's answer shows that an earlier one may have been tried, whatever the guard has said.
         flight.spares = flight.spares.max(route.into());
-        let replies = match flight.request.reader.read(route, &sealed) {
+        let read = flight.request.reader.read(route, &sealed);
+        match read {
+            Err(ReadError::Damaged) => link.note_middle_lost(now),
+            _ => link.note_middle_heard(),
+        }
+        let replies = match read {
             Ok(replies) => replies,
             Err(error) => {
                 if !last {

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -132,6 +133,11 @@ impl Dialer {
             events.send((id, GuardEvent::Closed(error))).await.ok();
         });
         GuardLink { commands, meter, task: task.abort_handle() }
+    }
+
+    /// Says that UDP was blocked last time, so that the next dial does not wait for it before it tries TCP too.
+    pub fn expect_tcp(&self) {
+        self.experience.tcp_won.store(true, Ordering::Relaxed);
     }
 
     /// Bytes sent and received on all of this dialler's links, counted as in [`LinkStatus`].

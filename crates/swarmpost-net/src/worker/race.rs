@@ -16,17 +16,18 @@ use crate::tls::{self, Purpose};
 
 /// On a lossy link a fresh handshake beats one that has backed off a few times.
 const QUIC_RETRY_GAP: Duration = Duration::from_secs(8);
-/// How long UDP may be wholly silent before TCP is tried. QUIC sends its first flight three times by then.
-const TCP_AFTER: Duration = Duration::from_secs(4);
+/// How long UDP may be wholly silent before TCP is tried. The slowest link has answered by then, and a command
+/// that tries for four seconds still has time to send.
+const TCP_AFTER: Duration = Duration::from_millis(2500);
 const DIAL_WAIT: Duration = Duration::from_secs(30);
 
 /// One in this many single attempts uses the transport that did not win last.
 const OTHER_TRANSPORT_EVERY: u32 = 4;
 
-/// What a worker's dials have learned. It is not stored, since the next network may be another.
+/// What a worker's dials have learned.
 #[derive(Default)]
 pub struct Experience {
-    tcp_won: AtomicBool,
+    pub tcp_won: AtomicBool,
     single_attempts: AtomicU32,
 }
 

@@ -7,6 +7,8 @@ use swarmpost_map::NodeRole;
 
 use super::*;
 
+const LAN: Profile = Profile { rtt: Duration::from_millis(2), loss: 0.0, ..Profile::MOBILE };
+
 fn guards(world: &World, worker: Worker) -> BTreeSet<NodeId> {
     world.engine(worker).guards().iter().copied().collect()
 }
@@ -184,8 +186,7 @@ fn a_reader_whose_shard_moves_to_nodes_that_have_just_joined_is_redirected_only_
 fn an_idle_follower_has_new_mail_within_five_seconds_of_any_hop_falling_silent() {
     for (hop, phase) in (0..3).flat_map(|hop| (0..8).map(move |phase| (hop, phase))) {
         let mut world = World::new(50 + phase, Layout { relays: 6, ..Layout::default() });
-        let lan = Profile { rtt: Duration::from_millis(2), loss: 0.0, ..Profile::MOBILE };
-        let (alice, bob) = (worker_on(&mut world, lan), writer(&mut world));
+        let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
         world.run(MINUTE + phase as u32 * SECOND / 2);
         let path = world.events(alice).iter().rev().find_map(|event| match event {
             Event::Path { hops, .. } => Some(*hops),
@@ -195,5 +196,72 @@ fn an_idle_follower_has_new_mail_within_five_seconds_of_any_hop_falling_silent()
         let id = text(&mut world, bob, alice);
         wait(&mut world, "the send", 10 * SECOND, |world| is_saved(world, bob, id));
         wait(&mut world, "the message", 5 * SECOND, |world| delivered(world, alice) == [id]);
+    }
+}
+
+fn cut_off(world: &mut World, relay: NodeId) {
+    let mut others =
+        [NodeRole::Relay, NodeRole::Storage, NodeRole::Directory].map(|role| world.nodes(role)).concat();
+    others.retain(|&node| node != relay);
+    world.partition(&[relay], &others);
+}
+
+#[test]
+fn a_follower_leaves_a_guard_that_reaches_no_other_node() {
+    for (seed, relays) in (60..68).zip([4, 12].into_iter().cycle()) {
+        let mut world = World::new(seed, Layout { relays, ..Layout::default() });
+        let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
+        world.run(MINUTE + (seed % 4) as u32 * SECOND / 2);
+        let (stranded, before) = (guard(&world, alice), guards(&world, alice));
+        cut_off(&mut world, stranded);
+        let id = text(&mut world, bob, alice);
+        wait(&mut world, "the send", 15 * SECOND, |world| is_saved(world, bob, id));
+        wait(&mut world, "the message", 5 * SECOND, |world| delivered(world, alice) == [id]);
+        assert_eq!(guards(&world, alice), before);
+    }
+}
+
+#[test]
+fn a_sender_whose_only_live_guard_reaches_no_other_node_takes_a_new_one() {
+    let mut world = world(70, 10, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+    world.set_receive(alice, Receive::Manual);
+    let stranded = guard(&world, alice);
+    guards(&world, alice)
+        .into_iter()
+        .filter(|&guard| guard != stranded)
+        .for_each(|guard| world.power_cut(guard));
+    cut_off(&mut world, stranded);
+    let id = text(&mut world, alice, bob);
+    wait(&mut world, "the send", 30 * SECOND, |world| is_saved(world, alice, id));
+}
+
+#[test]
+fn a_worker_whose_middles_are_both_down_keeps_its_guards_and_dials_seldom() {
+    let mut world = world(71, 4, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+    let (before, attempts) = (guards(&world, alice), world.traffic(alice).attempts);
+    let mut middles = world.nodes(NodeRole::Relay);
+    middles.retain(|relay| !before.contains(relay));
+    middles.iter().for_each(|&middle| world.kill(middle));
+    let id = text(&mut world, alice, bob);
+    world.run(20 * MINUTE);
+    let attempts = world.traffic(alice).attempts - attempts;
+    assert!(attempts <= 100, "{attempts} attempts");
+    world.start(middles[0]);
+    wait(&mut world, "the send", 90 * SECOND, |world| is_saved(world, alice, id));
+    assert_eq!(guards(&world, alice), before);
+}
+
+#[test]
+fn a_worker_tries_every_relay_before_any_twice() {
+    for seed in 80..100 {
+        let mut world = world(seed, 8, 5);
+        let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+        let mut relays = world.nodes(NodeRole::Relay);
+        relays.sort_by_key(|relay| !guards(&world, alice).contains(relay));
+        relays[..6].iter().for_each(|&relay| world.power_cut(relay));
+        let id = text(&mut world, alice, bob);
+        wait(&mut world, "the send", 30 * SECOND, |world| is_saved(world, alice, id));
     }
 }
