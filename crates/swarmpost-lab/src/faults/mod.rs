@@ -31,7 +31,7 @@ use pick::{Ledger, Pick, View};
 const MOVE_WAIT_SECONDS: f64 = 30.0;
 /// How long after the run's end the directory may take to accept a join or a retirement.
 const ADMIN_GRACE_SECONDS: f64 = 60.0;
-/// A changed condition has reached its node, and a signal has stopped it, within this long.
+/// Time for a node to finish what it was doing when a fault took hold.
 const TAKE_HOLD_SECONDS: f64 = 0.1;
 
 pub struct Injector {
@@ -215,7 +215,7 @@ impl Injector {
         if strike.action == FaultAction::Rollback {
             clock.wait_until(self.zero + at - strike.age).await;
             node.hold(number, Hold::Paused)?;
-            node.until_paused().await;
+            node.until_held().await;
             let copied = on_disk(node, move |folder| folder.copy_data(number)).await;
             node.release(number).and(copied)?;
         }
@@ -239,6 +239,7 @@ impl Injector {
             node.folder.mark_gone()?;
         }
 
+        node.until_held().await;
         // Frames that left the node before the fault may be on their way for half a round trip more.
         let start = clock.now() + TAKE_HOLD_SECONDS + plan.scenario.fleet.rtt.high / 2.0;
         if let Some(undo) = undo {

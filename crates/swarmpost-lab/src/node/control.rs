@@ -58,6 +58,9 @@ pub struct Partition {
     pub one_way: bool,
 }
 
+/// The line that a node writes once each change of conditions is in force.
+pub const HEARD: &str = "heard";
+
 /// What a node writes twice a second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sighting {

@@ -22,7 +22,7 @@ use swarmpost_node::{Config, Seams};
 use swarmpost_service::{Disks, Exit};
 use tokio::sync::watch;
 
-pub use control::{Conditions, Partition, Setting, Sighting};
+pub use control::{Conditions, HEARD, Partition, Setting, Sighting};
 pub use power::Volatile;
 
 /// The exit code of a node that has been retired.
@@ -49,6 +49,7 @@ fn run(folder: &Path) -> Result<Exit> {
     thread::spawn(move || {
         for line in io::stdin().lines().map_while(Result::ok) {
             changes.send_replace(serde_json::from_str(&line).expect("the lab wrote it"));
+            let _ = writeln!(io::stdout(), "{HEARD}");
         }
     });
     let (sightings, unsent) = mpsc::sync_channel::<Sighting>(1);

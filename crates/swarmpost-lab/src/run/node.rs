@@ -24,7 +24,7 @@ use tokio::{
 use super::{Context, NodeFolder};
 use crate::{
     checker::Feed,
-    node::{Conditions, EXIT_FAILED, EXIT_RETIRED, Partition, Setting, Sighting},
+    node::{Conditions, EXIT_FAILED, EXIT_RETIRED, HEARD, Partition, Setting, Sighting},
     process,
 };
 
@@ -59,6 +59,8 @@ struct State {
     /// By the strike that placed each.
     holds: BTreeMap<usize, Hold>,
     hops_fail: bool,
+    /// Changes of conditions that the running process has yet to take up.
+    unheard: usize,
     /// Whether the lab has told the running process to end.
     ending: bool,
     /// Whether a fault has given it good reason to refuse to go on.
@@ -111,9 +113,16 @@ impl Node {
         self.reconcile()
     }
 
-    /// Waits for [`Hold::Paused`] to take effect, which a thread in the middle of a sync delays.
-    pub async fn until_paused(&self) {
-        while self.pid().is_some_and(process::is_running) {
+    /// Waits for the holds to take effect, which a busy machine or a thread in the middle of a sync delays.
+    pub async fn until_held(&self) {
+        let is_free = |pid| {
+            if self.is_held(&Hold::Paused) {
+                process::is_running(pid)
+            } else {
+                self.state.borrow().unheard > 0
+            }
+        };
+        while self.pid().is_some_and(is_free) {
             sleep(Duration::from_millis(2)).await;
         }
     }
@@ -187,6 +196,7 @@ impl Node {
         let is_full = self.is_held(&Hold::DiskFull);
         if let Some(process) = running {
             self.state.borrow_mut().met_full_disk |= is_full;
+            self.state.borrow_mut().unheard += 1;
             let _ = process.input.send(serde_json::to_string(&self.conditions())?);
             self.signal(if paused && !self.state.borrow().ending { Signal::STOP } else { Signal::CONT });
         } else if self.state.borrow().wanted && !paused && !self.is_held(&Hold::Stopped) {
@@ -241,9 +251,12 @@ impl Node {
     async fn watch(self: Rc<Self>, mut child: Child) {
         let mut lines = BufReader::new(child.stdout.take().expect("it is piped")).lines();
         while let Ok(Some(line)) = lines.next_line().await {
-            serde_json::from_str(&line)
-                .into_iter()
-                .for_each(|sighting| self.state.borrow_mut().sighting = sighting);
+            let mut state = self.state.borrow_mut();
+            if line == HEARD {
+                state.unheard -= 1;
+            } else if let Ok(sighting) = serde_json::from_str(&line) {
+                state.sighting = sighting;
+            }
         }
         let cost = self.cost();
         // The output closes as the process dies. It is reaped before anyone may touch its files or its port.
@@ -251,7 +264,7 @@ impl Node {
         self.running.send_replace(None);
         let ending = {
             let mut state = self.state.borrow_mut();
-            (state.cost, state.sighting) = (cost, Sighting::default());
+            (state.cost, state.sighting, state.unheard) = (cost, Sighting::default(), 0);
             state.ending
         };
         if let Err(error) = async { self.follow_exit(status?, ending).await }.await {
