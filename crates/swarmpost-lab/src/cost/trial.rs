@@ -25,6 +25,8 @@ pub const LOOK_GAP: Duration = Duration::from_millis(50);
 /// No step may take longer.
 pub const STEP_LIMIT: Duration = Duration::from_secs(3600);
 const FILL_IN_FLIGHT: usize = 1024;
+/// A small fill is over within the warm-up, and would have no figures.
+const FILL_TIME_MIN: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Setup {
@@ -113,7 +115,7 @@ impl Trial {
     /// Saturates the network until it holds `messages`, or a few more.
     pub async fn fill(&mut self, messages: u64) -> Result<()> {
         let load = self.begin(self.sends.clone(), Pace::InFlight(FILL_IN_FLIGHT)).await?;
-        while self.messages() < messages {
+        while self.messages() < messages || load.began.elapsed() < FILL_TIME_MIN {
             ensure!(load.began.elapsed() < STEP_LIMIT, "the fill stopped at {} messages", self.messages());
             sleep(LOOK_GAP).await;
         }

@@ -266,8 +266,9 @@ impl Worker {
     }
 
     fn has_read_all(&self) -> bool {
-        self.device.witness.mailboxes_ended()
-            > self.site.context.plan.population.workers[self.index].groups.len()
+        let population = &self.site.context.plan.population;
+        population.class(self.index).receive == Receive::None
+            || self.device.witness.mailboxes_ended() > population.workers[self.index].groups.len()
     }
 
     /// Lets the outbox, first reads and downloads that are under way end on the worker's own link.
@@ -275,10 +276,10 @@ impl Worker {
         let (client, witness) = (&self.device.client, &self.device.witness);
         let plan = &self.site.context.plan;
         let class = plan.population.class(self.index);
-        let reads = class.receive != Receive::None;
         let caught_up = async {
             while witness.unacknowledged() > 0
-                || (reads && !(self.has_read_all() && client.read(|tx| tx.downloads(1))?.is_empty()))
+                || !self.has_read_all()
+                || !client.read(|tx| tx.downloads(1))?.is_empty()
             {
                 // An attachment that has expired ends its download without an event.
                 let _ = timeout(Duration::from_secs(1), witness.progress()).await;
