@@ -36,6 +36,8 @@ pub const STREAMS_MAX: usize = 128;
 /// A guard takes 1,000 onions a second from one link, so the load needs many.
 pub const LINKS_MAX: usize = 128;
 const OPEN_LOOP_RATE_PER_LINK: f64 = 100.0;
+/// A busy middle names no wait, so this is the one that a client takes.
+const MIDDLE_BUSY_WAIT_MS: u32 = 50;
 const AUDIT_LINKS: usize = 32;
 const AUDIT_LIMIT: Duration = Duration::from_secs(60);
 
@@ -397,6 +399,7 @@ impl Link {
                         )) => Answer::Busy(retry_after_ms),
                         Ok(Some(reply)) => Answer::Reply(reply),
                         Err(ReadError::Middle(MiddleFailure::Reset)) => reset(Layer::Member),
+                        Err(ReadError::Middle(MiddleFailure::Busy)) => Answer::Busy(MIDDLE_BUSY_WAIT_MS),
                         Err(error) => Answer::Failed(error.to_string()),
                     }
                 }
