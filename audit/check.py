@@ -5,9 +5,13 @@ from collections.abc import Iterator
 from itertools import combinations
 from math import inf
 
-from record import Record, Send, Shown, Violation
+from record import Answer, Record, Send, Shown, Spell, Violation
 
 VISIBLE_SECONDS = 5.0
+IDLE_SECONDS = 60.0
+# Members notice silence in 1.2 s. Nodes report at least every 5 s, and a change within 1 s.
+REPORT_SECONDS = 7.0
+OK_TO_STOP_SECONDS = 3.0
 
 
 class Checker:
@@ -32,13 +36,21 @@ class Checker:
             *self.record.observed,
             *self.saved_mail_is_shown(),
             *self.followers_keep_up(),
+            *self.followers_get_round_faults(),
             *self.one_order(),
             *self.once(),
             *self.intact(),
             *self.honest(),
             *self.outcomes(),
             *self.removed_members(),
+            *self.operator_is_told_the_truth(),
+            *self.outboxes(),
+            *self.repairs(),
+            *self.bans(),
         ]
+
+    def spells(self, *kinds: str) -> list[Spell]:
+        return [spell for spell in self.record.spells if spell.kind in kinds]
 
     def shown_at(self, device: str, label: str) -> float:
         shown = self.first_shown.get((device, label))
@@ -82,6 +94,20 @@ class Checker:
                         yield Violation("pushed", late)
                         break
 
+    def followers_get_round_faults(self) -> Iterator[Violation]:
+        """The same 5 s hold while a fault lasts, if it leaves a quorum and a path to it."""
+        for spell in self.spells("served"):
+            quiet_from = spell.began - IDLE_SECONDS
+            busy = {s.device for s in self.record.shown if quiet_from < s.at < spell.began}
+            for fetch in (fetch for fetch in self.record.fetches if fetch.follow):
+                idle = fetch.began < quiet_from and fetch.device not in busy
+                for send in self.owed(fetch.device, fetch.mailboxes):
+                    due = max(send.ended, spell.began, fetch.began) + VISIBLE_SECONDS
+                    at = self.shown_at(fetch.device, send.label)
+                    if due < min(spell.ended, fetch.ended, at):
+                        late = f"{fetch.device} showed it at {at:.1f}, not by {due:.1f}: {send}"
+                        yield Violation("pushed-idle" if idle else "pushed-in-fault", late)
+
     def one_order(self) -> Iterator[Violation]:
         for mailbox, orders in self.orders.items():
             for (one, first), (other, second) in combinations(orders.items(), 2):
@@ -118,17 +144,20 @@ class Checker:
                 yield Violation("intact", f"nobody sent {shown}")
 
     def honest(self) -> Iterator[Violation]:
-        for spell in (spell for spell in self.record.spells if spell.kind == "no-quorum"):
+        for spell in self.spells("no-quorum", "no-room", "one-relay"):
+            rule = "three-hops" if spell.kind == "one-relay" else "honest"
             for label, attempts in self.attempts.items():
                 # A device may repeat an acknowledgment that it had before the spell.
                 earlier = {send.device for send in attempts if send.began <= spell.began}
                 for send in attempts:
                     if send.code == 0 and send.device not in earlier and send.ended < spell.ended:
-                        yield Violation("honest", f"{label} was acknowledged by two nodes: {send}")
+                        yield Violation(rule, f"{label} was acknowledged in {spell}: {send}")
+        for spell in self.spells("no-quorum", "one-relay"):
+            rule = "three-hops" if spell.kind == "one-relay" else "stale-end"
             for fetch in self.record.fetches:
                 inside = spell.began + VISIBLE_SECONDS < fetch.began and fetch.ended < spell.ended
                 if inside and fetch.code == 0 and not fetch.follow:
-                    yield Violation("stale-end", f"two nodes said that was the end: {fetch}")
+                    yield Violation(rule, f"a fetch reached the end in {spell}: {fetch}")
 
     def outcomes(self) -> Iterator[Violation]:
         for shown in self.record.shown:
@@ -151,3 +180,61 @@ class Checker:
                     > removal.at
                 ):
                     yield Violation("removed", f"{removal.device} read {label} after its removal")
+
+    def answers(self, command: str, kinds: str, after: float = 0) -> Iterator[tuple[Answer, str]]:
+        """Runs of a command that lay within such a spell, each with its description."""
+        for spell in self.spells(*kinds.split()):
+            for answer in self.record.answers:
+                inside = spell.began + after <= answer.began and answer.ended <= spell.ended
+                if inside and command in answer.command:
+                    yield answer, f"{answer.began - spell.began:.1f} s into {spell.kind}: {answer}"
+
+    def operator_is_told_the_truth(self) -> Iterator[Violation]:
+        for answer, detail in self.answers("status", "quorum"):
+            if answer.verdict not in ("healthy", "degraded"):
+                yield Violation("false-alarm", detail)
+        for kinds, verdict in (("no-spare", "degraded"), ("no-quorum one-relay", "failing")):
+            for answer, detail in self.answers("status", kinds, REPORT_SECONDS):
+                if answer.verdict != verdict or answer.code == 0:
+                    yield Violation("missed-alarm", detail)
+        for answer, detail in self.answers("accept-loss", "quorum"):
+            # Without `--yes` it never acts, but it invites the operator to when it sees a loss.
+            if answer.code == 0 or "--yes" in answer.output:
+                yield Violation("accept-loss", detail)
+        for answer, detail in self.answers("ok-to-stop", "no-spare no-quorum", OK_TO_STOP_SECONDS):
+            if answer.code == 0:
+                yield Violation("ok-to-stop", detail)
+
+    def arrived(self, device: str, labels: tuple[str, ...]) -> tuple[str, ...]:
+        """Those of the labels that the device showed, in its order."""
+        shown = (self.first_shown.get((device, label)) for label in labels)
+        return tuple(s.label for s in sorted(filter(None, shown), key=lambda s: s.row))
+
+    def outboxes(self) -> Iterator[Violation]:
+        for queue in self.record.queues:
+            if (arrived := self.arrived(queue.device, queue.labels)) != queue.labels:
+                yield Violation("outbox", f"{queue} arrived as {arrived}")
+
+    def repairs(self) -> Iterator[Violation]:
+        for repair in self.record.repairs:
+            unnoticed = repair.rebuilt and not repair.doctor_complained
+            if unnoticed or any(repair.codes) or not repair.key_kept:
+                yield Violation("repair", str(repair))
+            arrived = self.arrived(repair.reader, repair.labels)
+            if arrived != tuple(label for label in repair.labels if label in arrived):
+                yield Violation("outbox", f"{repair} arrived as {arrived}")
+            if len(arrived) < len(repair.labels):
+                if repair.outbox_spared:
+                    yield Violation("salvaged", f"only {arrived} arrived: {repair}")
+                elif len(repair.labels) - len(arrived) > repair.admitted:
+                    yield Violation("silent-loss", f"only {arrived} arrived: {repair}")
+
+    def bans(self) -> Iterator[Violation]:
+        for ban in self.record.bans:
+            saved = [s.ended for s in self.saved.values() if s.device == ban.device]
+            shown = [s.at for s in self.record.shown if s.device == ban.device]
+            if any(ban.began < at < ban.ended for at in saved + shown):
+                yield Violation(ban.rule, f"mail moved during {ban}")
+        for dropped, counted in self.record.drops:
+            if dropped != counted:
+                yield Violation("expired", f"{dropped} were dropped, and {counted} reported")

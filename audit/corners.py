@@ -5,10 +5,10 @@ import random
 import signal
 import subprocess
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 from check import VISIBLE_SECONDS
+from episodes import episode
 from fleet import Json
 from workers import Crew, Device
 
@@ -43,12 +43,10 @@ class Corners:
         self.crew, self.record = crew, crew.fleet.record
         self.draw = random.Random(seed)
 
-    def episodes(self) -> list[Callable[[], None]]:
-        return [self.reused_id, self.post_during_removal]
-
     def device(self) -> Device:
-        return Device(self.crew, f"guest{next(self.crew.labels)}")
+        return self.crew.guest("guest")
 
+    @episode
     def reused_id(self) -> None:
         """An upload is cut short, and a restored device sends another file under the same ID."""
         sender, reader = self.device(), self.device()
@@ -82,6 +80,7 @@ class Corners:
         repeats = sum(row["text"].startswith("long") for row in shown)
         self.record.expect(repeats <= 1, "once", "two large texts were shown under one long ID")
 
+    @episode
     def post_during_removal(self) -> None:
         """Members post just as another is removed, and never connect again."""
         admin = self.device()

@@ -5,12 +5,12 @@ import random
 import shutil
 import subprocess
 import time
-from collections.abc import Callable
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
-from fleet import Fleet, Node, now, wait_until
+from episodes import episode
+from fleet import Fleet, Node, wait_until
 from privacy import public_key
-from record import Spell
+from record import Spell, now
 from workers import Crew, Device, Letter
 
 
@@ -22,20 +22,6 @@ class Faults:
         # Nothing says when the scrub has found flipped bits, so a disk stays bad until it is wiped.
         self.damaged: list[Node] = []
 
-    def episodes(self) -> list[Callable[[], None]]:
-        episodes = [
-            self.two_members_down,
-            self.below_three,
-            self.only_one_good_copy,
-            self.damaged_disks,
-            self.power_cut,
-            self.directory_down,
-            self.grow_and_shrink,
-            self.replace_relay_and_directory_node,
-            self.lose_a_member,
-        ]
-        return self.draw.sample(episodes, len(episodes))
-
     def letter(self) -> Letter:
         return self.crew.letter(self.draw, self.draw.choice(self.crew.readers).name)
 
@@ -43,6 +29,17 @@ class Faults:
         for _ in range(4):
             send = self.prober.send(self.letter(), 30)
             self.record.expect(send.code == 0, "available", f"{when}: {send}")
+
+    def expect_newcomer(self, when: str) -> None:
+        code = self.crew.guest("newcomer").fetch(30)
+        self.record.expect(code == 0, "available", f"{when}: a new worker's fetch gave {code}")
+
+    def send_and_withdraw(self, sender: Device) -> None:
+        send = sender.send(self.letter(), 2)
+        for line in sender.must("outbox").splitlines():
+            sender.must("cancel", str(json.loads(line)["row"]))
+        if send.code == 3:
+            self.record.withdrawn.append(send.label)
 
     def count_copies(self) -> None:
         """Writes to a new mailbox, freezes the storage nodes, and looks for its key on disk."""
@@ -91,6 +88,7 @@ class Faults:
             shutil.rmtree(node.runtime, ignore_errors=True)
         self.fleet.start(nodes)
 
+    @episode
     def two_members_down(self) -> None:
         paused, stopped, *_ = self.swarm()
         relay = self.draw.choice(self.fleet.of("relay"))
@@ -102,6 +100,7 @@ class Faults:
         paused.signal(SIGCONT)
         self.fleet.start([stopped, relay])
 
+    @episode
     def below_three(self) -> None:
         """Leaves two storage nodes running in the whole network."""
         sender = Device(self.crew, f"refused{len(self.record.spells)}")
@@ -116,17 +115,14 @@ class Faults:
         began = now()
         twin.send(saved, 3)
         for _ in range(3):
-            send = sender.send(self.letter(), 2)
-            for line in sender.must("outbox").splitlines():
-                sender.must("cancel", str(json.loads(line)["row"]))
-            if send.code == 3:
-                self.record.withdrawn.append(send.label)
+            self.send_and_withdraw(sender)
         sender.fetch(2)
         self.record.spells.append(Spell("no-quorum", began, now()))
         for node in paused:
             node.signal(SIGCONT)
         self.fleet.start(down[len(paused) :])
 
+    @episode
     def only_one_good_copy(self) -> None:
         """Mail is saved on a bare majority. Two of those forget it, and the rest return last."""
         swarm = self.swarm()
@@ -144,6 +140,7 @@ class Faults:
         time.sleep(5)
         self.fleet.start(witnesses)
 
+    @episode
     def damaged_disks(self) -> None:
         self.damaged = self.victims(self.swarm())
         self.fleet.stop(self.damaged)
@@ -161,6 +158,7 @@ class Faults:
                             file.write(bytes([flipped]))
         self.draw.choice([self.reboot, self.fleet.start])(self.damaged)
 
+    @episode
     def power_cut(self) -> None:
         """Every node reboots, with two bad disks in a swarm and one in the directory."""
         victims = [*self.victims(self.swarm()), self.draw.choice(self.fleet.of("directory"))]
@@ -174,6 +172,7 @@ class Faults:
             time.sleep(self.draw.uniform(0, 0.3))
         self.expect_service("after a power cut")
 
+    @episode
     def directory_down(self) -> None:
         """Restarts, elections and a refill need no directory."""
         swarm, directory = self.swarm(), self.fleet.of("directory")
@@ -188,6 +187,7 @@ class Faults:
         self.expect_service("with the directory down")
         self.fleet.start(directory)
 
+    @episode
     def grow_and_shrink(self) -> None:
         """Replaces every storage node, with crashes in mid-move. Two newcomers share a host."""
         old = self.fleet.of("storage")
@@ -217,6 +217,7 @@ class Faults:
             sound = 5 <= len(hosts) <= 7 and len(set(hosts)) == len(hosts)
             self.record.expect(sound, "placement", f"a swarm is on {hosts}")
 
+    @episode
     def replace_relay_and_directory_node(self) -> None:
         old = [self.draw.choice(self.fleet.of(role)) for role in ("relay", "directory")]
         self.fleet.search_running(old[0])
@@ -224,6 +225,7 @@ class Faults:
         self.fleet.settle()
         self.retire(old, crash=[])
 
+    @episode
     def lose_a_member(self) -> None:
         """A swarm loses power, and one member never returns."""
         swarm = self.swarm()

@@ -7,27 +7,24 @@ import signal
 import subprocess
 import time
 import urllib.request
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from privacy import WORKER_IP, Secrets, memory, squeezed
-from record import Record
+from record import Record, now
+from wires import Machine, new_machine
 
 Json = dict[str, Any]
 FIRST_PORT = 7000
 STOP_SECONDS = 20  # The docs say "within about 15 s".
 HEAL_SECONDS = 90
-ORIGIN = time.monotonic()
 
 
 class StuckError(Exception):
     """The network did not do what the docs say, and the run cannot go on."""
-
-
-def now() -> float:
-    return time.monotonic() - ORIGIN
 
 
 def wait_until(what: str, holds: Callable[[], bool]) -> None:
@@ -38,16 +35,6 @@ def wait_until(what: str, holds: Callable[[], bool]) -> None:
         time.sleep(0.3)
 
 
-def give_workers_an_address() -> None:
-    """Makes connections to relays' public addresses, and no others, come from WORKER_IP."""
-    for command in (
-        "link set lo up",
-        f"address add {WORKER_IP}/32 dev lo",
-        f"route add local 127.88.0.0/24 dev lo src {WORKER_IP} table local",
-    ):
-        subprocess.run(["ip", *command.split()], check=True)
-
-
 @dataclass(eq=False)
 class Node:
     role: str
@@ -55,11 +42,16 @@ class Node:
     port: int
     folder: Path
     runtime: Path
+    machine: Machine
     process: subprocess.Popen[bytes] | None = None
 
     @property
     def address(self) -> str:
-        return f"127.77.0.1:{self.port}"
+        return f"{self.machine.addresses[0]}:{self.port}"
+
+    @property
+    def metrics(self) -> str:
+        return f"{self.machine.addresses[0]}:{self.port + 1}"
 
     def signal(self, number: signal.Signals) -> None:
         if self.process:
@@ -68,10 +60,14 @@ class Node:
     def page(self, path: str) -> bytes:
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
-            with direct.open(f"http://127.77.0.1:{self.port + 1}/{path}", timeout=5) as reply:
+            with direct.open(f"http://{self.metrics}/{path}", timeout=5) as reply:
                 return bytes(reply.read())
         except OSError:
             return b""
+
+    def gauges(self) -> dict[str, float]:
+        lines = (line for line in self.page("metrics").decode().splitlines() if line[:1] != "#")
+        return {line.partition("{")[0]: float(line.split()[-1]) for line in lines}
 
     def is_current(self) -> bool:
         lines = self.page("metrics").decode().splitlines()
@@ -119,11 +115,12 @@ class Fleet:
     def create(self, role: str, host: str = "") -> Node:
         number = len(self.nodes) + len(self.gone) + 1
         name, port = f"{role}{number}", FIRST_PORT + 2 * number
-        node = Node(role, host or name, port, self.root / name, self.runtime / name)
+        machine = new_machine(number)
+        node = Node(role, host or name, port, self.root / name, self.runtime / name, machine)
         options = f"--role {role} --host {node.host} --address {node.address}"
-        options += f" --metrics 127.77.0.1:{port + 1}"
+        options += f" --metrics {node.metrics}"
         if role == "relay":
-            options += f" --listen 0.0.0.0:{port} --public-address 127.88.0.{number}:{port}"
+            options += f" --listen 0.0.0.0:{port} --public-address {machine.addresses[1]}:{port}"
         self.must("node", "init", "--dir", node.folder, *options.split())
         with (node.folder / "node.toml").open("a") as settings:
             settings.write(f'\nruntime = "{node.runtime}"\n')
@@ -149,7 +146,7 @@ class Fleet:
         for node in nodes:
             with (node.folder / "node.log").open("ab") as log:
                 node.process = subprocess.Popen(
-                    [self.binary, "node", "run", "--dir", node.folder],
+                    [*node.machine.enter, self.binary, "node", "run", "--dir", node.folder],
                     stdout=log,
                     stderr=log,
                     start_new_session=True,  # A hang-up must not reach paused nodes.
@@ -162,6 +159,12 @@ class Fleet:
             node.signal(how)
         for node in nodes:
             self.expect_exit(node, -how if how == signal.SIGKILL else 0)
+
+    @contextmanager
+    def killed(self, nodes: list[Node]) -> Iterator[None]:
+        self.stop(nodes)
+        yield
+        self.start(nodes)
 
     def expect_running(self, node: Node) -> None:
         if node.process and node.process.poll() is not None:

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from check import Checker
-from record import Fetch, Record, Removal, Spell
+from record import Answer, Ban, Fetch, Queue, Record, Removal, Repair, Spell
 
 
 def forgeries(record: Record) -> Iterator[tuple[str, Record]]:
@@ -35,6 +35,40 @@ def forgeries(record: Record) -> Iterator[tuple[str, Record]]:
     yield "refused", replace(record, sends=[send, replace(send, code=3, ended=send.ended + 1)])
     yield "exit-code", replace(record, sends=[replace(send, state="queued")])
     yield "removed", replace(record, removals=[Removal(device, first.mailbox, 0)])
+
+    # An hour before the run began, so that no real mail spoils the follower's idleness.
+    early = replace(send, began=-3601, ended=-3600)
+    served = replace(record, sends=[early], spells=[Spell("served", -3600, 0)])
+    yield "pushed-idle", replace(served, fetches=[replace(follower, began=-3700)])
+    yield "pushed-in-fault", replace(served, fetches=[replace(follower, began=-3610)])
+    yield "honest", replace(record, spells=[Spell("no-room", 0, send.ended + 1)])
+    yield "three-hops", replace(record, fetches=[], spells=[Spell("one-relay", 0, send.ended + 1)])
+    yield "three-hops", Record(fetches=[stale], spells=[Spell("one-relay", 0, 12)])
+
+    for rule, kind, command, code, verdict, output in (
+        ("false-alarm", "quorum", "network status", 6, "failing", ""),
+        ("missed-alarm", "no-spare", "network status", 0, "healthy", ""),
+        ("missed-alarm", "no-quorum", "network status", 6, "degraded", ""),
+        ("missed-alarm", "one-relay", "network status", 0, "failing", ""),
+        ("accept-loss", "quorum", "network accept-loss swarm1 --yes", 0, "", ""),
+        ("accept-loss", "quorum", "network accept-loss swarm1", 3, "", "add --yes"),
+        ("ok-to-stop", "no-spare", "node ok-to-stop n8", 0, "", ""),
+    ):
+        answer = Answer(command, 10, 11, code, verdict, output)
+        yield rule, Record(answers=[answer], spells=[Spell(kind, 0, 12)])
+
+    backwards, short = (last.label, first.label), (first.label, "never shown")
+    yield "outbox", replace(record, queues=[Queue(device, backwards)])
+    yield "outbox", replace(record, queues=[Queue(device, short)])
+    yield "outbox", replace(record, repairs=[Repair(device, backwards, "")])
+    yield "salvaged", replace(record, repairs=[Repair(device, short, "", True, admitted=1)])
+    yield "silent-loss", replace(record, repairs=[Repair(device, short, "")])
+    yield "repair", Record(repairs=[Repair(device, (), "", doctor_complained=False)])
+    yield "repair", Record(repairs=[Repair(device, (), "", key_kept=False)])
+    yield "repair", Record(repairs=[Repair(device, (), "", codes=(0, 1, 0))])
+    yield "quota", Record(sends=[send], bans=[Ban("quota", send.device, 0, send.ended + 1)])
+    yield "revoked", Record(shown=[first], bans=[Ban("revoked", device, 0, first.at + 1)])
+    yield "expired", Record(drops=[(1, 0)])
 
 
 def caught(record: Record) -> list[tuple[str, bool]]:

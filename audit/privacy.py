@@ -53,6 +53,10 @@ class Secrets:
             found.append("a worker's address")
         return (Violation("unlinked", f"{name} ({role}, {place}) holds {what}") for what in found)
 
+    def search_store(self, name: str, data: bytes) -> Iterator[Violation]:
+        if PLAINTEXT.encode() in data:
+            yield Violation("sealed", f"{name} holds plaintext")
+
     def has_address(self, role: str, place: str, data: bytes) -> bool:
         packed = WORKER_IP.packed
         texts = [str(WORKER_IP), str(list(packed))[1:-1], packed.hex(), str(int(WORKER_IP))]
@@ -84,7 +88,7 @@ class Secrets:
         return [
             (f"unlinked: {role} {place}", any(self.search(role, place, "planted", data)))
             for role, place, data in leaks
-        ]
+        ] + [("sealed", any(self.search_store("planted", PLAINTEXT.encode())))]
 
 
 def memory(pid: int) -> bytes:

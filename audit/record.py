@@ -1,8 +1,17 @@
 """What the clients and the operator saw. Times are seconds on one monotonic clock."""
 
 import json
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
+
+ORIGIN = time.monotonic()
+
+
+def now() -> float:
+    return time.monotonic() - ORIGIN
 
 
 @dataclass(frozen=True)
@@ -48,7 +57,16 @@ class Fetch:
 
 @dataclass(frozen=True)
 class Spell:
-    """A time in which something held throughout: `calm`, `no-quorum`, or a fault's name."""
+    """A time in which something held throughout. `kind` is an episode's name, or one of these.
+
+    calm       nothing is wrong
+    served     something is, but every swarm has a quorum and every worker a path to it
+    quorum     members have just crashed, and the rest are a majority
+    no-spare   one more would be too many
+    no-quorum  no three members of a swarm reach each other
+    no-room    most members' disks are full
+    one-relay  all other relays are dead
+    """
 
     kind: str
     began: float
@@ -65,6 +83,54 @@ class Removal:
 
 
 @dataclass(frozen=True)
+class Answer:
+    """One run of an operator's command. Only `network status` gives a verdict."""
+
+    command: str
+    began: float
+    ended: float
+    code: int
+    verdict: str
+    output: str
+
+
+@dataclass(frozen=True)
+class Queue:
+    """Mail from one sender, in the order written, that this device must end up showing."""
+
+    device: str
+    labels: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class Repair:
+    """A store was damaged and repaired while its outbox held `labels` for `reader`."""
+
+    reader: str
+    labels: tuple[str, ...]
+    harm: str
+    outbox_spared: bool = False
+    # How many of them the worker was told that they may have to write again.
+    admitted: int = 0
+    doctor_complained: bool = True
+    rebuilt: bool = True
+    key_kept: bool = True
+    # Of `repair`, and then of `sync` and `doctor`.
+    codes: tuple[int, ...] = ()
+    output: str = ""
+
+
+@dataclass(frozen=True)
+class Ban:
+    """A time in which a device may neither save nor receive mail. `rule` says why."""
+
+    rule: str
+    device: str
+    began: float
+    ended: float
+
+
+@dataclass(frozen=True)
 class Violation:
     rule: str
     detail: str
@@ -77,6 +143,12 @@ class Record:
     fetches: list[Fetch] = field(default_factory=list)
     spells: list[Spell] = field(default_factory=list)
     removals: list[Removal] = field(default_factory=list)
+    answers: list[Answer] = field(default_factory=list)
+    queues: list[Queue] = field(default_factory=list)
+    repairs: list[Repair] = field(default_factory=list)
+    bans: list[Ban] = field(default_factory=list)
+    # For each `drop`, the messages dropped and the number that a new device was told had expired.
+    drops: list[tuple[int, int]] = field(default_factory=list)
     # Labels that were refused, and then cancelled before anything could try them again.
     withdrawn: list[str] = field(default_factory=list)
     # For each probe, how many storage nodes had written it just after its acknowledgment.
@@ -87,6 +159,18 @@ class Record:
     def expect(self, held: bool, rule: str, detail: str) -> None:
         if not held:
             self.observed.append(Violation(rule, detail))
+
+    @contextmanager
+    def spell(self, *kinds: str) -> Iterator[None]:
+        began = now()
+        yield
+        self.spells += [Spell(kind, began, now()) for kind in kinds]
+
+    @contextmanager
+    def ban(self, rule: str, device: str) -> Iterator[None]:
+        began = now()
+        yield
+        self.bans.append(Ban(rule, device, began, now()))
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps({"v": 1, **asdict(self)}, indent=0))

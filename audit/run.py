@@ -12,15 +12,21 @@ import tempfile
 import time
 import traceback
 from collections import Counter
-from collections.abc import Callable
+from itertools import cycle, takewhile
 from pathlib import Path
 
 import plants
 from check import VISIBLE_SECONDS, Checker
 from corners import Corners
+from devices import Devices
+from episodes import episodes_of
 from faults import Faults
-from fleet import Fleet, StuckError, give_workers_an_address, now
-from record import Record, Spell, Violation
+from fleet import Fleet, StuckError
+from outages import Outages
+from record import Record, Spell, Violation, now
+from shortages import Shortages
+from verdicts import Verdicts
+from wires import start_router
 from workers import Crew
 
 # No packet can leave these namespaces, and no process can outlive them.
@@ -34,20 +40,22 @@ def rest(fleet: Fleet) -> None:
     fleet.record.spells.append(Spell("calm", began, now()))
 
 
-def exercise(fleet: Fleet, seed: int, seconds: float, only: list[str]) -> None:
+def exercise(fleet: Fleet, seed: int, seconds: float, only: list[str], once: bool) -> None:
     fleet.found()
     crew = Crew(fleet, seed)
     faults = Faults(fleet, crew, seed)
-    usual = faults.episodes() + Corners(crew, seed).episodes()
+    crashes = list(episodes_of(faults).values())
+    usual = [*faults.draw.sample(crashes, len(crashes)), *episodes_of(Corners(crew, seed)).values()]
     named = {episode.__name__: episode for episode in (*usual, faults.every_disk_old)}
+    for kind in (Outages, Verdicts, Shortages, Devices):
+        named |= episodes_of(kind(faults))
+    chosen = [named[name] for name in only] or usual
     crew.start()
     try:
         rest(fleet)
         deadline = now() + seconds
-        waiting: list[Callable[[], None]] = []
-        while now() < deadline:
-            waiting = waiting or [named[name] for name in only] or usual.copy()
-            episode, began = waiting.pop(0), now()
+        for episode in chosen if once else takewhile(lambda _: now() < deadline, cycle(chosen)):
+            began = now()
             print(f"{began:6.1f} s  {episode.__name__}", flush=True)
             episode()
             fleet.record.spells.append(Spell(episode.__name__, began, now()))
@@ -70,6 +78,8 @@ def judge(fleet: Fleet) -> int:
     for node in fleet.nodes + fleet.gone:
         node.signal(signal.SIGSTOP)
         fleet.search_files(node)
+    for store in fleet.root.glob("homes/*/*mail.db*"):
+        record.observed.extend(fleet.secrets.search_store(str(store), store.read_bytes()))
     record.save(fleet.root / "record.json")
     print(f"sends by exit code: {dict(Counter(send.code for send in record.sends))}")
     print(f"fetches: {len(record.fetches)}; messages shown: {len(record.shown)}")
@@ -95,15 +105,16 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="picks faults and mail, not timing")
     parser.add_argument("--seconds", type=float, default=200, help="how long to start new faults")
     parser.add_argument("--only", nargs="+", default=[], help="episodes to run, in order")
+    parser.add_argument("--once", action="store_true", help="run each once, whatever the time")
     options = parser.parse_args()
     if os.getpid() != 1:
         os.execvp("unshare", [*UNSHARE.split(), sys.executable, *sys.argv])
-    give_workers_an_address()
+    start_router()
     root = Path(tempfile.mkdtemp(prefix="swarmpost-audit-"))
     with tempfile.TemporaryDirectory(dir="/dev/shm") as runtime:
         fleet = Fleet(options.binary.resolve(), root, Path(runtime), Record())
         try:
-            exercise(fleet, options.seed, options.seconds, options.only)
+            exercise(fleet, options.seed, options.seconds, options.only, options.once)
         except StuckError as error:
             status = fleet.command("network", "status").stdout
             fleet.record.observed.append(Violation("stuck", f"{error}\n{status}"))

@@ -12,9 +12,9 @@ from functools import partial
 from itertools import count
 from pathlib import Path
 
-from fleet import Fleet, StuckError, now, wait_until
+from fleet import Fleet, StuckError, wait_until
 from privacy import PLAINTEXT, udp_ports
-from record import Fetch, Removal, Send, Shown
+from record import Fetch, Removal, Send, Shown, now
 
 GROUP = "team"
 ALPHABET = 'abcde é水"\n'
@@ -41,6 +41,7 @@ class Device:
         self.home = crew.fleet.root / "homes" / name
         self.line = [str(crew.fleet.binary), "--json", "--home", str(self.home)]
         self.mailboxes: tuple[str, ...] = (self.owner,)
+        self.is_revoked = False
         self.must("restore" if phrase else "init", "--invite", str(crew.fleet.invite), text=phrase)
         self.address = str(json.loads(self.must("address"))["address"])
         crew.addresses[self.owner] = self.address
@@ -77,8 +78,16 @@ class Device:
         self.record.sends.append(send)
         return send
 
-    def fetch(self, seconds: float = 4, *, follow: bool = False, kill: bool = False) -> int:
+    def fetch(
+        self,
+        seconds: float = 4,
+        *,
+        follow: bool = False,
+        kill: bool = False,
+        until: threading.Event | None = None,
+    ) -> int:
         """A plain fetch gives up after `seconds` without progress; a follower is stopped then."""
+        stopping = until or self.crew.stopping
         options = ["--follow"] if follow else ["--timeout", str(int(seconds))]
         began = now()
         with (
@@ -89,7 +98,7 @@ class Device:
         ):
 
             def end() -> None:
-                self.crew.stopping.wait(seconds)
+                stopping.wait(seconds)
                 (process.kill if kill else process.terminate)()
 
             if follow:
@@ -101,8 +110,9 @@ class Device:
         self.record.fetches.append(
             Fetch(self.name, self.mailboxes, began, now(), code, follow, kill)
         )
-        told_to_end = now() >= began + seconds or self.crew.stopping.is_set()
+        told_to_end = now() >= began + seconds or stopping.is_set()
         ended_as_asked = told_to_end if follow else code in (0, 5)
+        ended_as_asked |= self.is_revoked and code == 3
         self.record.expect(ended_as_asked, "exit-code", f"{self.name}: fetch exited with {code}")
         return code
 
@@ -134,6 +144,10 @@ class Crew:
         for member in (self.admin, *self.members):
             member.must("sync")
             member.mailboxes += (GROUP,)
+
+    def guest(self, kind: str) -> Device:
+        """A new worker who is no part of the steady load."""
+        return Device(self, f"{kind}-{next(self.labels)}")
 
     def letter(self, draw: random.Random, to: str) -> Letter:
         label = f"m{next(self.labels)}"

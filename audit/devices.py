@@ -1,0 +1,194 @@
+"""Episodes in which a worker's store, link or invite fails, with mail in the outbox."""
+
+import sqlite3
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from functools import partial
+
+from check import REPORT_SECONDS, VISIBLE_SECONDS
+from corners import lines
+from episodes import episode
+from faults import Faults
+from fleet import wait_until
+from outages import machines, without_udp
+from privacy import PLAINTEXT
+from record import Queue, Repair
+from wires import WORKERS, both_ways, dropping
+from workers import Device, Letter
+
+PAGE_BYTES = 4096  # SQLite's
+
+
+def pages(device: Device) -> list[bytes]:
+    """Moves SQLite's write-ahead log into the store first, so that all mail is in one file."""
+    with closing(sqlite3.connect(device.home / "mail.db")) as store:
+        store.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    data = (device.home / "mail.db").read_bytes()
+    return [data[start : start + PAGE_BYTES] for start in range(0, len(data), PAGE_BYTES)]
+
+
+class Devices:
+    def __init__(self, faults: Faults) -> None:
+        self.fleet, self.crew, self.record = faults.fleet, faults.crew, faults.record
+        self.faults, self.draw, self.prober = faults, faults.draw, faults.prober
+
+    def letter(self, to: Device, file_bytes: int = 0) -> Letter:
+        label = f"m{next(self.crew.labels)}"
+        return Letter(to.name, label, f"{PLAINTEXT} {label}", self.draw.randbytes(file_bytes))
+
+    def queue(self, sender: Device, reader: Device, texts: int) -> tuple[str, ...]:
+        """Queues texts and then a file, without connecting."""
+        letters = [self.letter(reader) for _ in range(texts)] + [self.letter(reader, 40_000)]
+        return tuple(sender.send(letter, 0).label for letter in letters)
+
+    @episode
+    def damaged_stores(self) -> None:
+        harms = ["old mail", "new mail", "anywhere", "zeroed page", "cut short"] * 4
+        readers = [self.damage_and_repair(harm) for harm in (*harms, "header", "key")]
+        time.sleep(VISIBLE_SECONDS)
+        for reader in readers:
+            self.record.expect(reader.fetch(30) == 0, "available", f"{reader.name}: last fetch")
+
+    def damage_and_repair(self, harm: str) -> Device:
+        """Returns the reader for whom the damaged device had mail."""
+        device, reader = self.crew.guest("damaged"), self.crew.guest("reader")
+        device.must("sync")
+        empty = pages(device)
+        received = [self.prober.send(self.letter(device, size), 30) for size in (0, 6000, 60_000)]
+        device.fetch(30)
+        read = pages(device)
+        labels = self.queue(device, reader, 4)
+        queued = pages(device)
+        # Comparing pages shows where mail is, with no knowledge of the tables.
+        new = [n for n, page in enumerate(queued) if page not in read]
+        old = [n for n, page in enumerate(queued) if page in read and n >= len(empty)]
+        self.damage(device, harm, {"old mail": old, "new mail": new}.get(harm))
+
+        doctor, repair = device.run("doctor"), device.run("repair")
+        said = (repair.stdout + repair.stderr).decode()
+        rebuilt = any(row.get("rebuilt") for row in lines(repair.stdout))
+        if rebuilt:
+            device.name += ".repaired"  # It shows unexpired mail again, as a new device would.
+        address = [row["address"] for row in lines(device.run("address").stdout)]
+        codes = (repair.returncode, device.run("sync").returncode, device.run("doctor").returncode)
+        if not any(codes):
+            device.fetch(30)
+            if rebuilt:
+                self.record.queues.append(Queue(device.name, tuple(s.label for s in received)))
+        history = lines(device.run("history", reader.address).stdout)
+        failed = sum(row["state"] == "failed" for row in history)
+        self.record.repairs.append(
+            Repair(
+                reader.name,
+                labels,
+                harm,
+                outbox_spared=harm in ("old mail", "key"),
+                admitted=failed + len(labels) * ("lost" in said),
+                doctor_complained=doctor.returncode != 0,
+                rebuilt=rebuilt,
+                key_kept=address == [device.address],
+                codes=codes,
+                output=said,
+            )
+        )
+        return reader
+
+    def damage(self, device: Device, harm: str, among: list[int] | None) -> None:
+        path = device.home / ("key" if harm == "key" else "mail.db")
+        data = bytearray(path.read_bytes())
+        start = (
+            self.draw.choice(range(len(data) // PAGE_BYTES or 1) if among is None else among)
+            * PAGE_BYTES
+        )
+        if harm == "cut short":
+            del data[start:]
+        elif harm == "zeroed page":
+            data[start : start + PAGE_BYTES] = bytes(PAGE_BYTES)
+        elif harm == "header":
+            data[:16] = bytes(16)
+        else:
+            used = [n for n in range(start, min(start + PAGE_BYTES, len(data))) if data[n]]
+            data[self.draw.choice(used or [start])] ^= 1 << self.draw.randrange(8)
+        path.write_bytes(data)
+
+    @episode
+    def lossy_link(self) -> None:
+        """Fifty queued messages leave through 20% loss, while each sync is killed early."""
+        sender, reader = self.crew.guest("sender"), self.crew.guest("reader")
+        labels = self.queue(sender, reader, 49)
+        relays = machines(self.fleet.of("relay"))
+        with dropping(both_ways([WORKERS], relays, "numgen random mod 100 < 20")):
+            for _ in range(12):
+                with subprocess.Popen([*sender.line, "sync"], stdout=subprocess.DEVNULL) as sync:
+                    time.sleep(self.draw.uniform(0.02, 0.4))
+                    sync.kill()
+            wait_until("an outbox to empty through loss", partial(self.crew.synced, sender))
+            time.sleep(VISIBLE_SECONDS)
+            reader.fetch(30)
+        self.record.queues.append(Queue(reader.name, labels))
+
+    @episode
+    def udp_blocked(self) -> None:
+        """Once TCP has won, it is dialled at once, so a plain `send` has time to get through."""
+        sender, reader = self.crew.guest("sender"), self.crew.guest("reader")
+        with without_udp(self.fleet):
+            sender.must("sync")
+            for _ in range(3):
+                send = sender.send(self.letter(reader), 4)
+                self.record.expect(send.code == 0, "available", f"over TCP: {send}")
+            self.record.queues.append(Queue(reader.name, self.queue(sender, reader, 3)))
+            sender.must("sync")
+            time.sleep(VISIBLE_SECONDS)
+            reader.fetch(30)
+
+    @episode
+    def relays_replaced_while_away(self) -> None:
+        """All relays but one go while workers are offline. Then the directory stops too."""
+        away, reader = [self.crew.guest("away") for _ in range(8)], self.crew.guest("reader")
+        for device in away:
+            device.must("sync")
+            self.record.queues.append(Queue(reader.name, self.queue(device, reader, 2)))
+        old = self.fleet.of("relay")[1:]
+        for node in old:
+            self.fleet.search_running(node)
+        self.fleet.enrol([self.fleet.create("relay") for _ in old], "admit")
+        self.fleet.settle()
+        self.faults.retire(old, crash=[])
+        with self.fleet.killed(self.fleet.of("directory")), ThreadPoolExecutor(len(away)) as pool:
+            letters = [self.letter(reader) for _ in away]
+            for send in pool.map(partial(Device.send, seconds=30), away, letters):
+                self.record.expect(send.code == 0, "available", f"with an old map: {send}")
+            self.faults.expect_newcomer("with an old invite and no directory")
+            list(pool.map(lambda device: device.must("sync"), away))
+            time.sleep(VISIBLE_SECONDS)
+            reader.fetch(30)
+
+    @episode
+    def revoked_pass(self) -> None:
+        """A revoked pass sends and reads nothing, even on an open link. `rejoin` keeps the mail."""
+        holder, reader = self.crew.guest("holder"), self.crew.guest("reader")
+        invite = self.fleet.must("network", "pass", "rotate")
+        wait_until("a new pass", lambda: holder.run("rejoin", "--invite", invite).returncode == 0)
+        code = holder.send(self.letter(reader), 30).code
+        self.record.expect(code == 0, "available", f"a send with the new pass gave {code}")
+        held = max(row["pass"] for row in self.fleet.ask("network", "pass", "list"))
+        self.fleet.must("network", "pass", "rotate")
+        with ThreadPoolExecutor(1) as pool:
+            follower = pool.submit(holder.fetch, REPORT_SECONDS + 10, follow=True)
+            time.sleep(2)
+            holder.is_revoked = True
+            self.fleet.must("network", "pass", "revoke", held)
+            time.sleep(REPORT_SECONDS)
+            with self.record.ban("revoked", holder.name):
+                unread = self.prober.send(self.letter(holder), 30)
+                unsent = holder.send(self.letter(reader), 6)
+                follower.result()
+        holder.must("rejoin", "--invite", str(self.fleet.invite))
+        holder.is_revoked = False
+        holder.must("sync")
+        time.sleep(VISIBLE_SECONDS)
+        for device, send in ((holder, unread), (reader, unsent)):
+            device.fetch(30)
+            self.record.queues.append(Queue(device.name, (send.label,)))

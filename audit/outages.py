@@ -1,0 +1,306 @@
+"""Episodes in which part of the network goes silent and stays so, while followers wait for mail."""
+
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, contextmanager
+from functools import partial
+from itertools import combinations
+from signal import SIGCONT, SIGSTOP
+
+from check import IDLE_SECONDS, VISIBLE_SECONDS, Checker
+from episodes import episode
+from faults import Faults
+from fleet import Fleet, Node
+from record import Send, now
+from wires import WORKERS, Drop, Machine, both_ways, dropping, one_way
+from workers import Device, Letter
+
+# Enough that every relay is somebody's guard and somebody's middle, and every member has a reader.
+FOLLOWERS = 24
+# How long a fault is left in place for late mail, so that a failure says how late it was.
+PATIENCE_SECONDS = 60
+GUARD, MIDDLE = "swarmpost_worker_links", "swarmpost_middle_circuits"
+MEMBER = "swarmpost_member_subscriptions"
+
+Fault = AbstractContextManager[None]
+
+
+def machines(nodes: list[Node]) -> list[Machine]:
+    return [node.machine for node in nodes]
+
+
+@contextmanager
+def paused(nodes: list[Node]) -> Iterator[None]:
+    for node in nodes:
+        node.signal(SIGSTOP)
+    try:
+        yield
+    finally:
+        for node in nodes:
+            node.signal(SIGCONT)
+
+
+def without_udp(fleet: Fleet) -> Fault:
+    return dropping(one_way([WORKERS], machines(fleet.of("relay")), "ip protocol udp"))
+
+
+class Crowd:
+    """Followers of their own mailboxes and one group. Each has a sender, and no other mail."""
+
+    def __init__(self, faults: Faults, pool: ThreadPoolExecutor) -> None:
+        self.crew, self.record, self.draw, self.pool = faults.crew, faults.record, faults.draw, pool
+        self.followers = list(pool.map(self.crew.guest, ["follower"] * FOLLOWERS))
+        self.poster, *self.senders = pool.map(self.crew.guest, ["sender"] * (FOLLOWERS + 1))
+        self.group = f"crowd{next(self.crew.labels)}"
+        addresses = (follower.address for follower in self.followers)
+        self.poster.must("group", "create", self.group, *addresses, "--wait")
+        list(pool.map(lambda device: device.must("sync"), self.followers + self.senders))
+        for follower in self.followers:
+            follower.mailboxes += (self.group,)
+        self.before = {node: node.gauges() for node in self.crew.fleet.nodes}
+
+    def busiest(self, role: str, *gauges: str) -> Node:
+        """The node that has gained most since the crowd came, by the lowest of these gauges."""
+        gains = {}
+        for node in self.crew.fleet.of(role):
+            after = node.gauges()
+            gains[node] = min(after[name] - self.before[node][name] for name in gauges)
+        node = max(gains, key=gains.__getitem__)
+        self.record.expect(gains[node] > 0, "audit", f"no {role} node serves the followers")
+        return node
+
+    def letters(self) -> list[Letter]:
+        """A post, and then a letter for each follower."""
+        names = [self.group, *(follower.name for follower in self.followers)]
+        return [self.crew.letter(self.draw, name) for name in names]
+
+    def send(self, letters: list[Letter], seconds: int) -> list[Send]:
+        senders = [self.poster, *self.senders]
+        return list(self.pool.map(partial(Device.send, seconds=seconds), senders, letters))
+
+    def write(self, when: str) -> list[Letter]:
+        """Writes to all at once, and waits until they have shown it."""
+        letters = self.letters()
+        sends = self.send(letters, 30)
+        for send in sends:
+            self.record.expect(send.code == 0, "available", f"{when}: {send}")
+        slowest = max(send.ended - send.began for send in sends)
+        deadline = now() + PATIENCE_SECONDS
+        time.sleep(VISIBLE_SECONDS + 0.5)
+        while (waits := self.waits(letters))[-1] > PATIENCE_SECONDS and now() < deadline:
+            time.sleep(1)
+        late = sum(wait > VISIBLE_SECONDS for wait in waits)
+        print(
+            f"          {when}: saved within {slowest:.1f} s; shown within {waits[-1]:.1f} s"
+            f" of that, {late} of {len(waits)} late",
+            flush=True,
+        )
+        return letters
+
+    def expect_shown(self, letters: list[Letter]) -> None:
+        for follower in self.followers:
+            labels = (letter.label for letter in letters if letter.to in follower.mailboxes)
+            shown = {s.label for s in self.record.shown if s.device == follower.name}
+            missing = set(labels) - shown
+            self.record.expect(not missing, "available", f"{follower.name} lacks {missing}")
+
+    def waits(self, letters: list[Letter]) -> list[float]:
+        checker = Checker(self.record)
+        saved = [checker.saved[x.label] for x in letters if x.label in checker.saved]
+        waits = [
+            checker.shown_at(follower.name, send.label) - send.ended
+            for follower in self.followers
+            for send in saved
+            if send.to in follower.mailboxes
+        ]
+        return sorted(waits) or [0]
+
+
+class Outages:
+    def __init__(self, faults: Faults) -> None:
+        self.faults, self.fleet, self.record = faults, faults.fleet, faults.record
+        self.crew = faults.crew
+
+    @contextmanager
+    def crowd(self, quiet_seconds: float = 1, *, senders_online: bool = False) -> Iterator[Crowd]:
+        done = threading.Event()
+        with ThreadPoolExecutor(3 * FOLLOWERS + 1) as pool:
+            crowd, jobs = Crowd(self.faults, pool), []
+            follow = partial(Device.fetch, seconds=threading.TIMEOUT_MAX, follow=True, until=done)
+            try:
+                if senders_online:
+                    jobs += [pool.submit(follow, sender) for sender in crowd.senders]
+                for follower in crowd.followers:
+                    jobs.append(pool.submit(follow, follower))
+                    # A fault then meets their keep-alives in every phase.
+                    time.sleep(VISIBLE_SECONDS / FOLLOWERS)
+                time.sleep(quiet_seconds)
+                yield crowd
+            finally:
+                done.set()
+            for job in jobs:
+                job.result()
+
+    def idle_crowd(self, *, senders_online: bool = False) -> AbstractContextManager[Crowd]:
+        quiet_seconds = IDLE_SECONDS + self.faults.draw.uniform(5, 15)
+        return self.crowd(quiet_seconds, senders_online=senders_online)
+
+    def serve(self, crowd: Crowd, when: str, fault: Fault) -> None:
+        """The fault leaves every swarm a quorum and every worker a path, so mail must flow."""
+        with fault, self.record.spell("served"):
+            crowd.write(when)
+            self.faults.expect_newcomer(when)
+
+    def others(self, nodes: list[Node], role: str = "") -> list[Machine]:
+        return machines([n for n in self.fleet.nodes if n not in nodes and role in ("", n.role)])
+
+    def unplugged(self, node: Node) -> Fault:
+        return dropping(both_ways([node.machine], [WORKERS, *self.others([node])]))
+
+    @episode
+    def idle_relay_paused(self) -> None:
+        with self.idle_crowd() as crowd:
+            self.serve(crowd, "a relay paused", paused([crowd.busiest("relay", GUARD, MIDDLE)]))
+
+    @episode
+    def idle_relay_unplugged_on_tcp(self) -> None:
+        """Senders keep a link open, since time spent dialling would be the followers' gain."""
+        with without_udp(self.fleet), self.idle_crowd(senders_online=True) as crowd:
+            relay = crowd.busiest("relay", GUARD, MIDDLE)
+            self.serve(crowd, "a relay unplugged, and no UDP", self.unplugged(relay))
+
+    @episode
+    def idle_guard_unreachable(self) -> None:
+        """The relay still works as a middle, and no node sees anything wrong."""
+        with self.idle_crowd() as crowd:
+            cut = both_ways([crowd.busiest("relay", GUARD).machine], [WORKERS])
+            self.serve(crowd, "a guard cut off from workers", dropping(cut))
+
+    @episode
+    def idle_relay_cut_off(self) -> None:
+        """The relay is dead as a middle, but still answers its workers' keep-alives."""
+        with self.idle_crowd() as crowd:
+            relay = crowd.busiest("relay", GUARD, MIDDLE)
+            cut = both_ways([relay.machine], self.others([relay]))
+            self.serve(crowd, "a relay cut off from nodes", dropping(cut))
+
+    @episode
+    def idle_member_paused(self) -> None:
+        with self.idle_crowd() as crowd:
+            self.serve(crowd, "a member paused", paused([crowd.busiest("storage", MEMBER)]))
+
+    @episode
+    def idle_member_unplugged(self) -> None:
+        with self.idle_crowd() as crowd:
+            member = crowd.busiest("storage", MEMBER)
+            self.serve(crowd, "a member unplugged", self.unplugged(member))
+
+    def partition(self, when: str, drops: list[Drop]) -> None:
+        with self.crowd() as crowd:
+            self.serve(crowd, when, dropping(drops))
+        self.fleet.settle()
+
+    @episode
+    def minority_cut_off(self) -> None:
+        """Relays still reach the two stale members, which must not say that a mailbox ends."""
+        two = self.faults.swarm()[:2]
+        cut = both_ways(machines(two), self.others(two, "storage"))
+        self.partition("two members cut off from their swarm", cut)
+
+    @episode
+    def one_way_cuts(self) -> None:
+        two = self.faults.swarm()[:2]
+        rest = self.others(two, "storage")
+        self.partition("two members unheard", one_way(machines(two), rest))
+        self.partition("two members deaf", one_way(rest, machines(two)))
+        relay = self.faults.draw.choice(self.fleet.of("relay"))
+        self.partition("a guard unheard by workers", one_way([relay.machine], [WORKERS]))
+
+    @episode
+    def partial_cuts(self) -> None:
+        """Each cut leaves a detour, so nodes disagree about who is alive."""
+        a, b, c, *_ = machines(self.faults.swarm())
+        relays, storage = machines(self.fleet.of("relay")), machines(self.fleet.of("storage"))
+        self.partition("a member cut off from two others", both_ways([a], [b, c]))
+        self.partition("two members cut off from relays", both_ways([a, b], relays))
+        self.partition("a relay cut off from storage", both_ways(relays[:1], storage))
+
+    @episode
+    def no_majority(self) -> None:
+        """Every node runs, and relays reach them all, but no three members reach each other."""
+        storage = machines(self.fleet.of("storage"))
+        sides = [storage[start : start + 2] for start in range(0, len(storage), 2)]
+        split = [drop for pair in combinations(sides, 2) for drop in both_ways(*pair)]
+        # Here the first two are heard, so their entries reach a majority that cannot answer.
+        for drops in (split, one_way(storage[2:], storage)):
+            sender = self.crew.guest("refused")
+            sender.must("sync")
+            with dropping(drops), self.record.spell("no-quorum"):
+                for _ in range(3):
+                    self.faults.send_and_withdraw(sender)
+                    sender.fetch(2)
+            self.faults.expect_service("after a partition")
+            self.fleet.settle()
+
+    def storm(self, seconds: float, leaving: list[Node]) -> None:
+        """Splits storage and directory nodes anew every second or two, and crashes some."""
+        draw, deadline = self.faults.draw, now() + seconds
+        while now() < deadline:
+            nodes = self.fleet.of("storage") + self.fleet.of("directory")
+            side = draw.sample(nodes, draw.randint(1, len(nodes) // 2))
+            rest = machines([node for node in nodes if node not in side])
+            ends = draw.sample([machines(side), rest], 2)
+            with dropping(draw.choice([one_way, both_ways])(ends[0], ends[1])):
+                time.sleep(draw.uniform(0.5, 2))
+                staying = [node for node in nodes if node not in leaving]
+                with self.fleet.killed(draw.sample(staying, draw.randint(0, 2))):
+                    time.sleep(draw.uniform(0, 1))
+            time.sleep(draw.uniform(0, 1))
+
+    @episode
+    def cuts_in_a_move(self) -> None:
+        """Six storage nodes join and all the old ones retire, while partitions come and go."""
+        old = self.fleet.of("storage")
+        names = [self.fleet.name(node) for node in old]
+        self.fleet.enrol([self.fleet.create("storage") for _ in range(6)], "admit")
+        self.storm(20, leaving=[])
+        self.fleet.settle()
+        self.fleet.must("node", "retire", *names, "--no-wait")
+        self.storm(20, leaving=old)
+        for node in old:
+            self.fleet.expect_retirement(node)
+        self.faults.expect_service("after a move through partitions")
+
+    def two_of_five_relays(self, how: Callable[[list[Node]], Fault]) -> None:
+        """For some workers those are both guards, so followers may take more than 5 s."""
+        fifth = self.fleet.create("relay")
+        self.fleet.enrol([fifth], "admit")
+        self.fleet.settle()
+        with self.crowd() as crowd:
+            two = self.faults.draw.sample(self.fleet.of("relay"), 2)
+            with how(two):
+                crowd.expect_shown(crowd.write("two relays of five down"))
+                self.faults.expect_newcomer("with two relays down")
+        self.fleet.settle()
+        self.fleet.search_running(fifth)
+        self.faults.retire([fifth], crash=[])
+
+    @episode
+    def two_of_five_relays_killed(self) -> None:
+        self.two_of_five_relays(self.fleet.killed)
+
+    @episode
+    def two_of_five_relays_paused(self) -> None:
+        self.two_of_five_relays(paused)
+
+    @episode
+    def two_of_four_relays(self) -> None:
+        """Workers with no middle left may wait. Their mail must move once one relay is back."""
+        killed, stalled = self.faults.draw.sample(self.fleet.of("relay"), 2)
+        with self.crowd() as crowd, paused([stalled]):
+            with self.fleet.killed([killed]):
+                earlier = crowd.letters()
+                crowd.send(earlier, 10)
+            crowd.expect_shown(earlier + crowd.write("once one of two relays is back"))

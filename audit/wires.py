@@ -1,0 +1,85 @@
+"""A network namespace for each node, routed through the audit's own, which holds the workers."""
+
+import os
+import subprocess
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from privacy import WORKER_IP
+
+OPERATOR_IP = "10.66.0.1"
+
+
+@dataclass(frozen=True)
+class Machine:
+    """`enter` is the prefix that runs a command on it."""
+
+    addresses: tuple[str, ...]
+    enter: tuple[str, ...] = ()
+
+    def run(self, command: str, script: str) -> None:
+        subprocess.run([*self.enter, *command.split()], input=script, text=True, check=True)
+
+    def ip(self, *commands: str) -> None:
+        self.run("ip -batch -", "\n".join(commands))
+
+
+WORKERS = Machine((str(WORKER_IP),))
+# The machine at which packets are dropped, and an nftables expression that picks them.
+Drop = tuple[Machine, str]
+
+
+def start_router() -> None:
+    WORKERS.ip("link set lo up", *(f"address add {ip} dev lo" for ip in (WORKER_IP, OPERATOR_IP)))
+    Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+
+
+def new_machine(number: int) -> Machine:
+    """Connections from here to its public address, and no others, come from WORKER_IP."""
+    private, public, wire = f"10.77.0.{number}", f"10.88.0.{number}", f"wire{number}"
+    holder = os.posix_spawnp("unshare", ["unshare", "--net", "sleep", "infinity"], os.environ)
+    namespace = Path(f"/proc/{holder}/ns/net")
+    while namespace.readlink() == Path("/proc/self/ns/net").readlink():
+        time.sleep(0.01)
+    WORKERS.ip(
+        f"link add name {wire} type veth peer name eth0 netns {holder}",
+        f"link set {wire} up",
+        f"route add {private} dev {wire} src {OPERATOR_IP}",
+        f"route add {public} dev {wire} src {WORKER_IP}",
+    )
+    machine = Machine((private, public), ("nsenter", f"--net={namespace}"))
+    machine.ip(
+        "link set lo up",
+        "link set eth0 up",
+        *(f"address add {ip} dev eth0" for ip in machine.addresses),
+        f"route add default via {OPERATOR_IP} dev eth0 onlink src {private}",
+    )
+    return machine
+
+
+def one_way(senders: Iterable[Machine], receivers: Iterable[Machine], only: str = "") -> list[Drop]:
+    sources = ", ".join(ip for sender in senders for ip in sender.addresses)
+    return [(receiver, f"ip saddr {{ {sources} }} {only}") for receiver in receivers]
+
+
+def both_ways(these: list[Machine], those: list[Machine], only: str = "") -> list[Drop]:
+    return one_way(these, those, only) + one_way(those, these, only)
+
+
+@contextmanager
+def dropping(drops: list[Drop]) -> Iterator[None]:
+    """Packets are dropped as they arrive, so their sender gets no error."""
+    table = f"ip cut{time.monotonic_ns()}"
+    machines = dict.fromkeys(machine for machine, _ in drops)
+    for machine in machines:
+        rules = "".join(f"{match} drop\n" for where, match in drops if where == machine)
+        chain = f"chain arriving {{\ntype filter hook input priority 0\n{rules}}}"
+        machine.run("nft -f -", f"table {table} {{\n{chain}\n}}\n")
+    try:
+        yield
+    finally:
+        for machine in machines:
+            machine.run("nft -f -", f"delete table {table}\n")
