@@ -66,6 +66,10 @@ impl Downloads {
         }
     }
 
+    pub(super) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
+        self.jobs.values_mut().map(|job| &mut job.retry)
+    }
+
     pub(super) fn timers(&self) -> impl Iterator<Item = Moment> {
         self.jobs.values().filter(|job| job.stream.is_none()).map(|job| job.retry.due_at())
     }

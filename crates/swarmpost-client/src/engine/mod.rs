@@ -158,6 +158,8 @@ struct Work {
     downloads: Downloads,
     dropper: Dropper,
     transfers: bool,
+    /// The link at the last run.
+    link: Option<LinkId>,
 }
 
 impl Engine {
@@ -180,6 +182,7 @@ impl Engine {
             downloads: Downloads::new(),
             dropper: Dropper::default(),
             transfers: true,
+            link: None,
         };
         Ok(Self { store, work, events: Vec::new(), trouble: None, revision: 0 })
     }
@@ -343,7 +346,7 @@ impl Engine {
 
 impl Work {
     fn run(&mut self, tx: &Tx, now: Moment) -> Result<()> {
-        let Self { network, reader, sender, downloads, dropper, transfers } = self;
+        let Self { network, reader, sender, downloads, dropper, transfers, link } = self;
         network.advance(tx, now)?;
         while let Some((owner, report)) = network.next_report() {
             match owner {
@@ -356,6 +359,10 @@ impl Work {
                 Owner::Downloads(job) => downloads.hear(tx, network, now, job, report)?,
                 Owner::Dropper => dropper.hear(network, now, report),
             }
+        }
+        if std::mem::replace(link, network.link()) != *link {
+            let retries = reader.retries().chain(sender.retries()).chain(downloads.retries());
+            retries.for_each(|retry| retry.on_new_link(now));
         }
         // In this order, so that the small requests that start a download are ahead of any upload.
         reader.advance(tx, network, now)?;

@@ -274,6 +274,7 @@ impl Network {
         [middle, member]: [NodeId; 2],
     ) {
         self.budget.fail(now, retry, failure, &mut self.random);
+        retry.note_middle(middle);
         match failure {
             Failure::Middle => self.paths.shun(now, middle),
             // One silence is most likely chance.

@@ -56,7 +56,9 @@ impl Paths {
         retry: &mut Retry,
         random: &mut Random,
     ) -> Vec<Path> {
-        let (middles, members) = (self.middles(now, trip, random), self.members(now, trip, retry, random));
+        let (mut middles, members) =
+            (self.middles(now, trip, random), self.members(now, trip, retry, random));
+        middles.sort_by_key(|hop| (self.is_shunned(now, hop.node), Some(hop.node) == retry.last_middle()));
         if middles.is_empty() || members.is_empty() {
             return Vec::new();
         }

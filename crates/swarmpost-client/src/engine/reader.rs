@@ -118,6 +118,10 @@ impl Reader {
         }
     }
 
+    pub(super) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
+        self.readings.values_mut().map(|reading| &mut reading.retry)
+    }
+
     pub(super) fn timers<'a>(&'a self, network: &'a Network) -> impl Iterator<Item = Moment> + 'a {
         let readings = self.readings.values().enumerate().filter(|_| network.link().is_some());
         readings.filter_map(|(place, reading)| reading.due_at(network, self.mode(place, reading)))

@@ -81,6 +81,10 @@ pub(super) struct Retry {
     tried: Vec<NodeId>,
     /// Nodes that a member named as serving the shard.
     hints: Vec<NodeId>,
+    /// The middle of the last failed attempt, which may be what cannot reach the swarm.
+    last_middle: Option<NodeId>,
+    /// Whether the last attempt failed short of the middle, which says nothing of the swarm or of another guard.
+    fell_short: bool,
 }
 
 impl Retry {
@@ -95,6 +99,26 @@ impl Retry {
 
     pub(super) fn hurry(&mut self, now: Moment) {
         self.due_at = self.due_at.min(now);
+    }
+
+    /// There is a new guard, which may reach the middles that the last one did not.
+    pub(super) fn on_new_link(&mut self, now: Moment) {
+        if self.fell_short {
+            self.hurry(now);
+        }
+    }
+
+    pub(super) fn last_middle(&self) -> Option<NodeId> {
+        self.last_middle
+    }
+
+    pub(super) fn note_middle(&mut self, middle: NodeId) {
+        self.last_middle = Some(middle);
+    }
+
+    /// Whether it keeps failing, and the swarm may be why.
+    fn blames_swarm(&self) -> bool {
+        self.is_persistent() && !self.fell_short
     }
 
     pub(super) fn silences(&self) -> u32 {
@@ -142,7 +166,7 @@ impl Budget {
         random: &mut Random,
     ) -> bool {
         retry.swarm = Some(swarm);
-        let Some(next) = self.troubled.get_mut(&swarm).filter(|_| retry.is_persistent()) else { return true };
+        let Some(next) = self.troubled.get_mut(&swarm).filter(|_| retry.blames_swarm()) else { return true };
         if *next > now {
             retry.due_at = *next + random.random_range(Duration::ZERO..2 * TROUBLED_SWARM_GAP);
             return false;
@@ -180,8 +204,9 @@ impl Budget {
             retry.first_failure_at = now;
         }
         retry.failures += 1;
+        retry.fell_short = *failure == Failure::Middle;
         retry.silences += u32::from(*failure == Failure::Silence);
-        if let Some(swarm) = retry.swarm.filter(|_| retry.is_persistent()) {
+        if let Some(swarm) = retry.swarm.filter(|_| retry.blames_swarm()) {
             self.troubled.entry(swarm).or_insert(now);
         }
         let in_budget = self.debt + RETRY_COST <= DEBT_MAX;

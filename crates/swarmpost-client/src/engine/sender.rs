@@ -76,6 +76,10 @@ impl Sender {
         self.parts.join(mailbox);
     }
 
+    pub(super) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
+        self.jobs.values_mut().map(|job| &mut job.retry)
+    }
+
     pub(super) fn timers(&self) -> impl Iterator<Item = Moment> {
         self.jobs.values().filter(|job| !job.is_in_flight()).map(|job| job.retry.due_at())
     }

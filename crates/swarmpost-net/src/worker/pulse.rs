@@ -26,9 +26,9 @@ impl Pulse {
     }
 
     /// Sends the pulse that is due, if it is `wanted`, and arranges to be woken for the next.
-    pub fn poll(&mut self, cx: &mut Context<'_>, connection: &Connection, wanted: bool) {
+    pub fn poll(&mut self, cx: &mut Context<'_>, connection: &Connection, wanted: impl Fn() -> bool) {
         while self.timer.poll_tick(cx).is_ready() {
-            if wanted {
+            if wanted() {
                 let transmit = Transmit {
                     destination: connection.remote_address(),
                     ecn: None,

@@ -216,7 +216,9 @@ impl Mux for QuicMux {
         });
         self.window.note_received(READ_BYTES_MAX - allowance);
         // A worker's pulses hold its NAT open for the guard's. A link with no onion open needs neither.
-        self.pulse.poll(cx, &self.connection, self.streams.len() > 1);
+        // Nor may pulses reassure a worker whose acknowledgments no longer arrive.
+        let wanted = || self.streams.len() > 1 && self.window.is_all_acknowledged();
+        self.pulse.poll(cx, &self.connection, wanted);
         failure.map_or(Ok(()), Err)
     }
 

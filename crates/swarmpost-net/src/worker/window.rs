@@ -63,6 +63,10 @@ impl Window {
         lock(&self.state).waiter.is_some()
     }
 
+    pub fn is_all_acknowledged(&self) -> bool {
+        lock(&self.state).in_flight == 0
+    }
+
     pub fn note_received(&self, bytes: usize) {
         lock(&self.state).received_bytes += bytes as u64;
     }

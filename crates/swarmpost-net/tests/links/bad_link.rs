@@ -45,6 +45,8 @@ type Packet = (u16, Vec<u8>);
 
 pub struct Link {
     pub profile: Profile,
+    /// Whether everything towards the guard is dropped.
+    pub is_one_way: bool,
     random: Random,
     /// Down, then up.
     ways: [Way; 2],
@@ -75,7 +77,13 @@ impl BadLink {
             way
         });
         let random = Random::seed_from_u64(seed);
-        let link = Self(Arc::new(Mutex::new(Link { profile, random, ways, ports: HashMap::new() })));
+        let link = Self(Arc::new(Mutex::new(Link {
+            profile,
+            is_one_way: false,
+            random,
+            ways,
+            ports: HashMap::new(),
+        })));
         let (sender, events) = mpsc::channel(64);
         guard::serve(WorkerLinks::new(&key(1), link.socket(), 0, sender).unwrap(), events);
         let guard = Contact { key: key(1).public(), address: address(GUARD_PORT) };
@@ -93,6 +101,9 @@ impl BadLink {
 
 impl Link {
     fn carry(&mut self, from: u16, to: u16, bytes: &[u8]) {
+        if self.is_one_way && to == GUARD_PORT {
+            return;
+        }
         let (profile, now, size) = (self.profile, Instant::now(), bytes.len() as u64 + 28);
         let kbit = if to == GUARD_PORT { profile.up_kbit } else { profile.down_kbit };
         let way = &mut self.ways[usize::from(to == GUARD_PORT)];

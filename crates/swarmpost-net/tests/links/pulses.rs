@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use swarmpost_wire::link::probe_after;
-use tokio::time::sleep;
+use swarmpost_wire::link::{PULSE_GAP, probe_after};
+use tokio::time::{Instant, sleep};
 
 use crate::bad_link::{AWFUL, BadLink, EDGE, GEO, MOBILE, Profile};
 
@@ -46,4 +46,19 @@ async fn a_follower_keeps_its_link_for_an_hour_on_the_worst_of_them() {
     let (bytes, doubts) = follow_for_an_hour(AWFUL).await;
     println!("awful: {bytes} bytes, {doubts} false alarms");
     assert!(bytes < 60_000 && doubts <= 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guard_that_no_longer_hears_its_worker_does_not_keep_it_waiting() {
+    let (link, mut worker) = BadLink::start(MOBILE, 1);
+    let endless = worker.ask(256, u32::MAX, false);
+    while worker.replies[endless].0 == 0 {
+        worker.take_event().await;
+    }
+    link.0.lock().unwrap().is_one_way = true;
+    let start = Instant::now();
+    while worker.link.status().silent_for < 2 * PULSE_GAP {
+        assert!(start.elapsed() < Duration::from_secs(30), "the guard still seems to be there");
+        sleep(LOOK_EVERY).await;
+    }
 }

@@ -17,6 +17,11 @@ fn guard(world: &World, worker: Worker) -> NodeId {
     world.engine(worker).link().expect("it has a link").guard
 }
 
+fn last_path(world: &World, worker: Worker) -> [NodeId; 3] {
+    let hops = |event: &Event| if let Event::Path { hops, .. } = event { Some(*hops) } else { None };
+    world.events(worker).iter().rev().find_map(hops).expect("it has been answered")
+}
+
 #[test]
 fn w4_a_worker_returns_unaided_after_its_guards_half_the_fleet_and_every_onion_key_are_gone() {
     let mut world = world(4, 8, 10);
@@ -188,11 +193,7 @@ fn an_idle_follower_has_new_mail_within_five_seconds_of_any_hop_falling_silent()
         let mut world = World::new(50 + phase, Layout { relays: 6, ..Layout::default() });
         let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
         world.run(MINUTE + phase as u32 * SECOND / 2);
-        let path = world.events(alice).iter().rev().find_map(|event| match event {
-            Event::Path { hops, .. } => Some(*hops),
-            _ => None,
-        });
-        world.set_paused(path.expect("it has subscribed")[hop], true);
+        world.set_paused(last_path(&world, alice)[hop], true);
         let id = text(&mut world, bob, alice);
         wait(&mut world, "the send", 10 * SECOND, |world| is_saved(world, bob, id));
         wait(&mut world, "the message", 5 * SECOND, |world| delivered(world, alice) == [id]);
@@ -263,5 +264,21 @@ fn a_worker_tries_every_relay_before_any_twice() {
         relays[..6].iter().for_each(|&relay| world.power_cut(relay));
         let id = text(&mut world, alice, bob);
         wait(&mut world, "the send", 30 * SECOND, |world| is_saved(world, alice, id));
+    }
+}
+
+#[test]
+fn a_follower_gets_round_a_middle_that_reaches_no_member() {
+    for seed in 100..124 {
+        let mut world = World::new(seed, Layout { relays: 4, ..Layout::default() });
+        let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
+        // Other followers keep that middle watching every member, so that it soon fails each request at once.
+        (0..8).for_each(|_| _ = world.add_worker());
+        world.run(10 * SECOND + (seed % 4) as u32 * SECOND / 2);
+        let [_, middle, _] = last_path(&world, alice);
+        world.partition(&[middle], &world.nodes(NodeRole::Storage));
+        let id = text(&mut world, bob, alice);
+        wait(&mut world, "the send", 10 * SECOND, |world| is_saved(world, bob, id));
+        wait(&mut world, "the message", 5 * SECOND, |world| delivered(world, alice) == [id]);
     }
 }
