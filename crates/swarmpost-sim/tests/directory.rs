@@ -473,7 +473,13 @@ fn a_request_that_waits_behind_the_replacement_of_its_key_is_refused() {
 
 #[test]
 fn a_shard_restored_from_before_its_last_change_of_members_can_elect_and_move_again() {
-    let (mut world, members) = calm_swarm(31);
+    restore_one_old_copy(31, 0);
+    restore_one_old_copy(36, 3);
+}
+
+/// Every disk of a swarm is lost, and `destroyed` of its members with them.
+fn restore_one_old_copy(seed: u64, destroyed: usize) {
+    let (mut world, members) = calm_swarm(seed);
     let (mailbox, backup) = (world.mailbox_in(ShardId(0)), world.backup(members[0]));
     world.save_many(&mailbox, 100);
     let joined = world.join(NodeRole::Storage);
@@ -488,7 +494,10 @@ fn a_shard_restored_from_before_its_last_change_of_members_can_elect_and_move_ag
         world.wipe(member);
     }
     world.roll_back(members[0], &backup);
-    members.iter().for_each(|&member| world.start(member));
+    let (kept, gone) = members.split_at(members.len() - destroyed);
+    kept.iter().for_each(|&member| world.start(member));
+    world.admin(Request::DeclareLost(gone.to_vec())).unwrap();
+    gone.iter().for_each(|_| _ = world.join(NodeRole::Storage));
     let all = |outlook| move |status: &Status| status.shards.iter().all(|shard| shard.outlook == outlook);
     world.wait_for_status("the shards to give up", MINUTE, all(Outlook::Stranded));
     world.admin(Request::AcceptLoss((0..10).map(ShardId).collect())).unwrap();
