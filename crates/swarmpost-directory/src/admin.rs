@@ -8,7 +8,9 @@ use swarmpost_base::{NodeId, PublicKey, ShardId, codec};
 use swarmpost_map::{Contact, NodeCard, PassRecord};
 use swarmpost_wire::report::{Call, decode_call, encode_call};
 
-pub use crate::status::{CopyStatus, Move, NodeStatus, Outlook, ShardStatus, Status, SwarmStatus};
+pub use crate::status::{
+    CopyStatus, Move, NodeStatus, Outlook, RELAY_HOSTS_TO_SERVE, ShardStatus, Status, SwarmStatus, some,
+};
 
 /// The most cards in one [`Request::Admit`].
 pub const CARDS_MAX: usize = 2_500;

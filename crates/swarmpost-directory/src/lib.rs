@@ -5,6 +5,7 @@
 
 pub mod admin;
 mod fleet;
+mod founding;
 mod moves;
 mod office;
 pub mod planner;

@@ -12,9 +12,9 @@ use crate::fleet::Fleet;
 use crate::roll_call::RollCall;
 use crate::signatures::{Offer, Signatures};
 use crate::state::{GENESIS_VERSION, State};
-use crate::steward::{self, Steward};
-use crate::survey;
+use crate::steward::Steward;
 use crate::updates::Updates;
+use crate::{founding, survey};
 
 /// Every node hashes the whole map for each version, so the gap between versions grows with the fleet.
 const GAP_PER_NODE: Duration = Duration::from_micros(500);
@@ -92,10 +92,7 @@ impl Office {
         let sighting = self.fleet.hear(cx.now, node, report);
         updates.push(cx, node, &mut sighting.version_sent);
         // The committed roster, not the signed one: no order to found may follow the entry that ends the founding.
-        cx.send(
-            node,
-            Control::Noted(steward::founding_orders(&state.network.roster, &self.fleet, node)).frame(),
-        );
+        cx.send(node, Control::Noted(founding::orders(&state.network.roster, &self.fleet, node)).frame());
         self.has_news = true;
     }
 

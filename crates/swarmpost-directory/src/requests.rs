@@ -45,12 +45,12 @@ impl Draft {
             }
             Request::RevokePass(epoch) => draft.revoke_pass(*epoch)?,
             Request::SetPolicy { retention, replace_after, mailbox_bytes_max, copy_bytes_per_second } => {
-                let policy = &mut draft.roster.policy;
-                policy.retention = retention.unwrap_or(policy.retention);
-                policy.replace_after = replace_after.unwrap_or(policy.replace_after);
-                policy.mailbox_bytes_max = mailbox_bytes_max.unwrap_or(policy.mailbox_bytes_max);
-                policy.copy_bytes_per_second = copy_bytes_per_second.unwrap_or(policy.copy_bytes_per_second);
-                policy.check()?;
+                draft.roster.policy = draft.roster.policy.with(
+                    *retention,
+                    *replace_after,
+                    *mailbox_bytes_max,
+                    *copy_bytes_per_second,
+                )?;
             }
             Request::Status | Request::RollCall | Request::Network { .. } | Request::AcceptDirectoryLoss => {}
         }

@@ -1,12 +1,16 @@
 //! How the network stands, as the directory's leader sees it.
 
-use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
+use std::{collections::BTreeSet, fmt::Display, net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::RELAY_HOSTS_MIN;
 use swarmpost_base::{NodeId, ShardId, SwarmId};
 use swarmpost_map::{NodeRole, NodeState, Policy};
 use swarmpost_wire::report::CopyHealth;
+
+/// A guard and a middle.
+pub const RELAY_HOSTS_TO_SERVE: usize = 2;
+const NAMED_MAX: usize = 8;
 
 /// Everything that the directory knows. It names no mailbox and no worker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -196,5 +200,15 @@ impl Status {
     /// The node with this number, unless it has left or never joined.
     pub fn node(&self, node: NodeId) -> Option<&NodeStatus> {
         self.nodes.binary_search_by_key(&node, |status| status.node).ok().map(|index| &self.nodes[index])
+    }
+}
+
+/// For the operator to read: the first few, and how many more there are.
+pub fn some(all: impl IntoIterator<Item = impl Display>) -> String {
+    let mut all = all.into_iter();
+    let named: Vec<_> = all.by_ref().take(NAMED_MAX).map(|item| item.to_string()).collect();
+    match all.count() {
+        0 => named.join(", "),
+        more => format!("{} and {more} more", named.join(", ")),
     }
 }

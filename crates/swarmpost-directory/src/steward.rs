@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use swarmpost_base::limits::{CRASHES_TOLERATED, RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
+use swarmpost_base::limits::{CRASHES_TOLERATED, RELAY_HOSTS_MIN};
 use swarmpost_base::{Moment, NodeId, ShardId};
 use swarmpost_map::{Contact, DIRECTORY_NODES_MIN, NodeRole, NodeState, Relay, Roster, Signers};
-use swarmpost_wire::report::Order;
 
 use crate::fleet::Fleet;
+use crate::founding;
 use crate::moves::Pace;
 use crate::planner::{self, Candidate, Weight};
 use crate::state::Draft;
@@ -23,8 +23,6 @@ const UNPLANNED_MAX: Duration = Duration::from_secs(30);
 const FOUNDING_GRACE: Duration = Duration::from_secs(30);
 /// How long a node stays after the map stops naming it, for requests that were made on the map before.
 const DRAIN: Duration = Duration::from_secs(3);
-
-const NAMED_MAX: usize = 8;
 
 /// The timers behind the decisions. A new leader starts them again.
 #[derive(Default)]
@@ -44,7 +42,7 @@ impl Steward {
         if draft.map.shards.is_empty() {
             self.form_first_swarms(draft, fleet);
         } else if !draft.roster.founded {
-            draft.roster.founded = founders_missing(&draft.roster, fleet).is_empty();
+            draft.roster.founded = founding::founders_missing(&draft.roster, fleet).is_empty();
         }
         draft.confirm_holders(fleet);
         if fleet.has_listened(&draft.roster) {
@@ -89,8 +87,8 @@ impl Steward {
 
     fn form_first_swarms(&mut self, draft: &mut Draft, fleet: &Fleet) {
         let candidates = self.take_stock(draft, fleet);
-        let all_here = absentees(&draft.roster, fleet).next().is_none();
-        if shortage(&draft.roster, fleet).is_none()
+        let all_here = founding::absentees(&draft.roster, fleet).next().is_none();
+        if founding::shortage(&draft.roster, fleet).is_none()
             && (all_here || fleet.now() - self.stock_changed >= FOUNDING_GRACE)
         {
             let weights = vec![Weight::default(); draft.ledger.shard_count as usize];
@@ -227,72 +225,4 @@ fn raise_feature_level(roster: &mut Roster, fleet: &Fleet) {
     let nodes = roster.nodes.iter().filter(|(_, record)| record.state != NodeState::Lost);
     let common = nodes.map(|(&node, _)| fleet.report(node).map_or(0, |report| report.feature_level)).min();
     roster.policy.feature_level = roster.policy.feature_level.max(common.unwrap_or(0));
-}
-
-/// The orders that create `node`'s shards. There are none once the network is founded, whatever the node lacks.
-pub(crate) fn founding_orders(roster: &Roster, fleet: &Fleet, node: NodeId) -> Vec<Order> {
-    if roster.founded {
-        return Vec::new();
-    }
-    let mut lacking = BTreeMap::<_, Vec<_>>::new();
-    for (shard, plan) in (0..).map(ShardId).zip(&roster.shards) {
-        if plan.target.contains(&node) && fleet.copy(node, shard).is_none() {
-            lacking.entry(&plan.target).or_default().push(shard);
-        }
-    }
-    lacking.into_iter().map(|(voters, shards)| Order::Found { shards, voters: voters.clone() }).collect()
-}
-
-/// What founding is waiting for, in words for the operator.
-pub(crate) fn founding_waits_for(roster: &Roster, fleet: &Fleet) -> Option<String> {
-    let some = |nodes: Vec<NodeId>| {
-        let named: Vec<_> = nodes.iter().take(NAMED_MAX).map(NodeId::to_string).collect();
-        match nodes.len() - named.len() {
-            0 => named.join(", "),
-            more => format!("{} and {more} more", named.join(", ")),
-        }
-    };
-    if roster.founded {
-        None
-    } else if roster.shards.is_empty() {
-        shortage(roster, fleet)
-            .or_else(|| Some(format!("{} to start", some(absentees(roster, fleet).collect()))))
-    } else {
-        Some(format!(
-            "{} to create their shards",
-            some(founders_missing(roster, fleet).into_iter().collect())
-        ))
-    }
-}
-
-fn absentees<'a>(roster: &'a Roster, fleet: &'a Fleet) -> impl Iterator<Item = NodeId> + 'a {
-    let expected = roster
-        .nodes
-        .iter()
-        .filter(|(_, record)| record.state == NodeState::Active && record.role != NodeRole::Directory);
-    expected.map(|(&node, _)| node).filter(|&node| !fleet.is_up(node))
-}
-
-/// What the smallest network needs and this one lacks.
-fn shortage(roster: &Roster, fleet: &Fleet) -> Option<String> {
-    [(NodeRole::Storage, SWARM_MEMBERS_MIN), (NodeRole::Relay, RELAY_HOSTS_MIN)].into_iter().find_map(
-        |(role, least)| {
-            let running = roster
-                .with_role(role)
-                .filter(|(node, record)| record.state == NodeState::Active && fleet.is_up(*node));
-            let hosts = running.map(|(_, record)| record.host).collect::<BTreeSet<_>>().len();
-            (hosts < least).then(|| format!("{role} nodes on {least} hosts; {hosts} so far"))
-        },
-    )
-}
-
-/// Founders that have yet to report a copy. A minority of lost ones is not waited for.
-fn founders_missing(roster: &Roster, fleet: &Fleet) -> BTreeSet<NodeId> {
-    let mut missing = BTreeSet::new();
-    for (shard, plan) in (0..).map(ShardId).zip(&roster.shards) {
-        let lacking = plan.target.iter().copied().filter(|&node| fleet.copy(node, shard).is_none());
-        let excusable = lacking.clone().count() <= CRASHES_TOLERATED;
-        missing.extend(lacking.filter(|node| !excusable || roster.nodes[node].state != NodeState::Lost));
-    }
-    missing
 }

@@ -10,11 +10,11 @@ use swarmpost_wire::report::CopyHealth;
 
 use crate::fleet::Fleet;
 use crate::state::Ledger;
-use crate::status::{CopyStatus, Move, NodeStatus, Outlook, ShardStatus, Status, SwarmStatus};
-use crate::{moves, planner, steward};
+use crate::status::{
+    CopyStatus, Move, NodeStatus, Outlook, RELAY_HOSTS_TO_SERVE, ShardStatus, Status, SwarmStatus,
+};
+use crate::{founding, moves, planner};
 
-/// A guard and a middle.
-const RELAY_HOSTS_TO_SERVE: usize = 2;
 /// A copy calls itself stranded from when the last missing voter returns, or is declared lost, until an election ends.
 /// By now it has campaigned again and failed.
 const STRANDED_FOR_GOOD: Duration = Duration::from_secs(3);
@@ -47,7 +47,7 @@ pub(crate) fn status(
         version: network.version,
         leader: me,
         founded: roster.founded,
-        founding_waits_for: steward::founding_waits_for(roster, fleet),
+        founding_waits_for: founding::waits_for(roster, fleet),
         serving,
         ready: serving && active.all(|status| status.ready && informed(status.node)),
         settled: roster.founded

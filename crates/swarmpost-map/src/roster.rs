@@ -127,6 +127,24 @@ impl Default for Policy {
 }
 
 impl Policy {
+    /// This policy with the settings that are given, if a network could work with that.
+    pub fn with(
+        &self,
+        retention: Option<Duration>,
+        replace_after: Option<Duration>,
+        mailbox_bytes_max: Option<u64>,
+        copy_bytes_per_second: Option<u64>,
+    ) -> Result<Self, &'static str> {
+        let policy = Self {
+            retention: retention.unwrap_or(self.retention),
+            replace_after: replace_after.unwrap_or(self.replace_after),
+            mailbox_bytes_max: mailbox_bytes_max.unwrap_or(self.mailbox_bytes_max),
+            copy_bytes_per_second: copy_bytes_per_second.unwrap_or(self.copy_bytes_per_second),
+            feature_level: self.feature_level,
+        };
+        policy.check().map(|()| policy)
+    }
+
     /// Says which setting, if any, no network could work with.
     pub fn check(&self) -> Result<(), &'static str> {
         if self.retention < Duration::from_secs(1) {

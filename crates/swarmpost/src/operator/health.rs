@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use serde_json::json;
 use swarmpost_base::limits::RELAY_HOSTS_MIN;
-use swarmpost_directory::admin::{NodeStatus, Outlook, Status};
+use swarmpost_directory::admin::{NodeStatus, Outlook, RELAY_HOSTS_TO_SERVE, Status};
 use swarmpost_map::{NodeRole, NodeState};
 
 use super::{session::Session, swarms, words};
@@ -79,7 +79,8 @@ impl Findings {
         }
         let relay_hosts = status.ready_relay_hosts(&[]);
         if relay_hosts < RELAY_HOSTS_MIN - 1 {
-            let verdict = if relay_hosts < 2 { Verdict::Failing } else { Verdict::Degraded };
+            let verdict =
+                if relay_hosts < RELAY_HOSTS_TO_SERVE { Verdict::Failing } else { Verdict::Degraded };
             self.add(verdict, "relays", format!("only {} relaying", words::count(relay_hosts, "host")));
         }
         let signers_up =

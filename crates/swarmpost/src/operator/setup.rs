@@ -94,12 +94,9 @@ pub fn init(folder: &Path, init: Init, output: Output) -> anyhow::Result<()> {
     let key = SigningKey::generate(&mut system_random());
     let mut genesis =
         Genesis::new(&key, rand::random(), shards, cards).map_err(|error| Exit::BadInput.because(error))?;
-    let (policy, settings) = (&mut genesis.policy, init.settings);
-    policy.retention = settings.retention.unwrap_or(policy.retention);
-    policy.replace_after = settings.replace_after.unwrap_or(policy.replace_after);
-    policy.mailbox_bytes_max = settings.mailbox_bytes.unwrap_or(policy.mailbox_bytes_max);
-    policy.copy_bytes_per_second = settings.copy_bytes_per_second.unwrap_or(policy.copy_bytes_per_second);
-    policy.check().map_err(|reason| Exit::BadInput.because(reason))?;
+    let Settings { retention, replace_after, mailbox_bytes, copy_bytes_per_second } = init.settings;
+    let policy = genesis.policy.with(retention, replace_after, mailbox_bytes, copy_bytes_per_second);
+    genesis.policy = policy.map_err(|reason| Exit::BadInput.because(reason))?;
     if Operator::exists(folder) {
         return Err(Exit::BadInput.because(format!("{} already holds a network", folder.display())));
     }

@@ -1,11 +1,10 @@
 //! Names and amounts, to and from text.
 
-use std::{fmt::Display, time::Duration};
+use std::time::Duration;
 
 use indicatif::DecimalBytes;
 use swarmpost_base::{NodeId, SwarmId};
-
-const NAMED_MAX: usize = 8;
+pub use swarmpost_directory::admin::some;
 
 pub fn node(text: &str) -> Result<NodeId, String> {
     numbered("n", text).map(NodeId)
@@ -35,14 +34,4 @@ pub fn time(duration: Duration) -> String {
 /// "1 node", "2 nodes".
 pub fn count(number: usize, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
-}
-
-/// The first few, and how many more there are.
-pub fn some(all: impl IntoIterator<Item = impl Display>) -> String {
-    let mut all = all.into_iter();
-    let named: Vec<_> = all.by_ref().take(NAMED_MAX).map(|item| item.to_string()).collect();
-    match all.count() {
-        0 => named.join(", "),
-        more => format!("{} and {more} more", named.join(", ")),
-    }
 }
