@@ -10,10 +10,7 @@ use swarmpost_wire::mail::Refusal;
 pub fn announce(cx: &Context<'_>, replicas: &mut Replicas) {
     let (map, roster) = (&cx.network.map, &cx.network.roster);
     let lost = roster.nodes.iter().filter(|(_, node)| node.state == NodeState::Lost);
-    // A holder that is no longer admitted has left for good.
-    let left =
-        roster.shards.iter().flat_map(|plan| &plan.holders).filter(|node| !roster.nodes.contains_key(node));
-    replicas.set_lost(lost.map(|(id, _)| id).chain(left).copied().collect());
+    replicas.set_lost(lost.map(|(&id, _)| id).chain(cx.network.departed()).collect());
     replicas.set_plan_version(cx.network.version);
     replicas.set_copy_pace(roster.policy.copy_bytes_per_second);
     for ((shard, plan), placement) in (0..).map(ShardId).zip(&roster.shards).zip(&map.shards) {
