@@ -3,7 +3,7 @@
 //! Sending again is harmless, so a request that is caught by a change of leader goes on to the next one. All that must be
 //! remembered is that it may have been stored, after which it is never called refused.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use swarmpost_base::{Moment, NodeId, ShardId};
 use swarmpost_replica::Lead;
@@ -26,14 +26,18 @@ const LEADER_WAIT_MAX: Duration = Duration::from_secs(2);
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(4);
 /// How long a member that has no copy waits on one node before it tries another.
 const STRANGER_WAIT_MAX: Duration = Duration::from_secs(1);
-/// How often waiting requests are looked at.
+/// How often waiting requests are looked at, if no news of a leader comes sooner.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
+/// Hints that one request follows at once. More than these are going round in a circle.
+const PROMPT_HINTS_MAX: u32 = 2;
 
 pub struct Errands {
     open: BTreeMap<Ticket, Errand>,
     bytes: usize,
     last_ticket: u64,
     next_review: Moment,
+    /// Who last carried a request out in each shard: the best first guess once this member has no copy.
+    last_leaders: BTreeMap<ShardId, NodeId>,
 }
 
 struct Errand {
@@ -48,12 +52,19 @@ struct Errand {
     /// For a member without a copy: whom it was told to ask, and how many it has picked from the map.
     hint: Option<NodeId>,
     guesses: usize,
+    hints_heard: u32,
 }
 
 impl Errands {
     /// `first_ticket` is random, so that an outcome meant for an earlier process matches nothing.
     pub fn new(first_ticket: u64) -> Self {
-        Self { open: BTreeMap::new(), bytes: 0, last_ticket: first_ticket, next_review: Moment(0) }
+        Self {
+            open: BTreeMap::new(),
+            bytes: 0,
+            last_ticket: first_ticket,
+            next_review: Moment(0),
+            last_leaders: BTreeMap::new(),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -76,8 +87,9 @@ impl Errands {
             arrived,
             with: None,
             maybe_stored: false,
-            hint: None,
+            hint: self.last_leaders.get(&shard).copied(),
             guesses: 0,
+            hints_heard: 0,
         };
         if self.open.len() >= ERRANDS_MAX || self.bytes + errand.bytes() > ERRAND_BYTES_MAX {
             return errand.give_up(cx, totals, Refusal::Busy { retry_after_ms: RETRY_AFTER_MS });
@@ -105,9 +117,23 @@ impl Errands {
         let Some(errand) = self.open.get_mut(&ticket).filter(|errand| errand.is_with(from)) else { return };
         errand.with = None;
         match outcome {
-            Outcome::NotLeader(hint) => errand.hint = hint,
+            Outcome::NotLeader(hint) => {
+                errand.hint = hint;
+                // A node that names itself is about to know, and asking again at once would not hurry it.
+                if hint != Some(from) {
+                    errand.hints_heard += 1;
+                    if errand.hints_heard <= PROMPT_HINTS_MAX {
+                        self.next_review = cx.now.moment;
+                    }
+                }
+            }
             Outcome::Deposed => errand.maybe_stored = true,
             Outcome::Done(reply) => {
+                if reply == refused(&errand.request.op, Refusal::NoQuorum) {
+                    self.last_leaders.remove(&errand.shard);
+                } else {
+                    self.last_leaders.insert(errand.shard, from);
+                }
                 if let Some(errand) = self.remove(ticket) {
                     errand.finish(cx, totals, reply);
                 }
@@ -129,7 +155,8 @@ impl Errands {
 
     /// Passes on the requests whose leader has changed, oldest first, and ends those that have waited too long.
     pub fn review(&mut self, cx: &mut Context<'_>, shards: &mut Shards, totals: &mut Totals) {
-        if self.open.is_empty() || cx.now.moment < self.next_review {
+        let is_due = mem::take(&mut shards.leader_found) || cx.now.moment >= self.next_review;
+        if self.open.is_empty() || !is_due {
             return;
         }
         self.next_review = cx.now.moment + REVIEW_INTERVAL;

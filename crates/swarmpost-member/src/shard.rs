@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use swarmpost_base::{MailboxId, Moment, ShardId};
-use swarmpost_replica::{Entry, KIND_DATA, ReadError, Replicas};
+use swarmpost_replica::{Entry, KIND_DATA, Lead, ReadError, Replicas};
 
 use crate::keeper::Keeper;
 use crate::leader::Leader;
@@ -20,6 +20,8 @@ pub struct Shard {
     /// `None` until it is started from the log's snapshot.
     pub ledger: Option<Ledger>,
     pub leader: Option<Leader>,
+    /// Who could take a proposal at the last step.
+    pub lead: Option<Lead>,
     pub standing: Standing,
     /// Whether the ledger came from the index, and not from a replay since the node started.
     pub loaded: bool,

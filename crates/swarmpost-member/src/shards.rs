@@ -32,6 +32,8 @@ pub struct Shards {
     pub held: BTreeMap<ShardId, Shard>,
     /// Outcomes for the member to deliver.
     pub outcomes: Vec<(Asker, Outcome)>,
+    /// Whether some shard has a new leader since the member last looked.
+    pub leader_found: bool,
     pub rebuilds_total: u64,
     /// Shards to look at in the next flush.
     due: BTreeSet<ShardId>,
@@ -51,6 +53,7 @@ impl Shards {
             keeper,
             held: ledgers.into_iter().map(|(id, ledger)| (id, Shard::loaded(ledger, now))).collect(),
             outcomes: Vec::new(),
+            leader_found: false,
             rebuilds_total: 0,
             due: BTreeSet::new(),
             proposing: BTreeSet::new(),
@@ -118,6 +121,8 @@ impl Shards {
     fn settle_lead(&mut self, cx: &Context<'_>, id: ShardId) {
         let Some(shard) = self.held.get_mut(&id) else { return };
         let lead = self.replicas.lead(cx.now, id);
+        let changed = shard.lead.replace(lead) != Some(lead);
+        self.leader_found |= changed && matches!(lead, Lead::Here { .. } | Lead::At(_));
         if let (Some(leader), Some(ledger)) = (&mut shard.leader, &shard.ledger) {
             leader.note_applied(ledger.applied(), |index| self.replicas.term(id, index), &mut self.outcomes);
         }
@@ -148,12 +153,12 @@ impl Shards {
     fn desk(&mut self, cx: &Context<'_>, id: ShardId) -> Option<Desk<'_>> {
         let Lead::Here { term, start } = self.replicas.lead(cx.now, id) else { return None };
         let shard = self.held.get_mut(&id).filter(|shard| shard.standing == Standing::InStep)?;
-        let ledger = shard.ledger.as_ref().filter(|ledger| ledger.applied() >= start)?;
+        let ledger = shard.ledger.as_ref().filter(|ledger| ledger.applied() + 1 >= start)?;
         if let Some(leader) = shard.leader.take_if(|leader| leader.term != term) {
             leader.resign(&mut self.outcomes);
         }
         // A new draft is empty, so the ledger must hold whatever one abandoned in this term had proposed.
-        if shard.leader.is_none() && ledger.applied() < self.replicas.last_index(id)? {
+        if shard.leader.is_none() && ledger.applied().max(start) < self.replicas.last_index(id)? {
             return None;
         }
         self.proposing.insert(id);

@@ -115,7 +115,7 @@ fn a_send_held_by_a_silent_leader_goes_to_the_next_as_soon_as_there_is_one() {
         });
         let elected = fleet.now;
         assert_eq!(fleet.replies(circuit), [saved(1)]);
-        assert!(fleet.now - elected < SECOND / 20, "{:?}", fleet.now - elected);
+        assert!(fleet.now - elected < SECOND / 100, "{:?}", fleet.now - elected);
     }
 }
 
@@ -228,4 +228,18 @@ fn a_node_without_the_shard_passes_a_send_on_and_sends_a_reader_elsewhere() {
     fleet.kill(LEADER);
     fleet.run_for(SECOND);
     assert_eq!(fleet.send(NodeId(7), &ada, vec![text(2)]), saved(1));
+}
+
+#[test]
+fn a_node_without_the_shard_follows_a_hint_at_once_and_remembers_it() {
+    let (mut fleet, ada, stranger) = (Fleet::new(10), Owner::new(1), NodeId(7));
+    fleet.uninformed.insert(stranger);
+    fleet.change(|map, _| map.shards[0].leader = FOLLOWER);
+    fleet.settle(&[FOLLOWER]);
+    for (number, forwarded) in [(1, 2), (2, 3)] {
+        let start = fleet.now;
+        assert_eq!(fleet.send(stranger, &ada, vec![text(number)]), saved(1));
+        assert!(fleet.now - start < SECOND / 100, "{:?}", fleet.now - start);
+        assert_eq!(fleet.metric(stranger, "member_forwarded_total"), forwarded);
+    }
 }
