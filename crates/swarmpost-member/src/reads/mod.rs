@@ -1,20 +1,22 @@
 //! Readers' streams: who is served next, who waits for what, and who is sent away.
 
 mod cache;
+mod stream;
 mod task;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{mem, time::Duration};
 
-use swarmpost_base::{MailboxId, Moment, NodeId, ShardId, codec};
-use swarmpost_replica::{Freshness, Lead};
+use swarmpost_base::{MailboxId, Moment, NodeId, ShardId};
+use swarmpost_replica::Freshness;
 use swarmpost_service::Context;
 use swarmpost_wire::mail::{Refusal, Reply};
 use swarmpost_wire::peer::CircuitId;
 
 use self::cache::Cache;
+use self::stream::{Stream, unavailable};
+use self::task::Next;
 pub use self::task::Task;
-use self::task::{Failure, Next, Source};
 use crate::circuit::{self, Circuit, CircuitKey};
 use crate::metrics::Totals;
 use crate::placement;
@@ -29,8 +31,6 @@ const RETRY_AFTER_MS: u32 = 1000;
 const FLUSH_BYTES: usize = 512 * 1024;
 /// A turn is charged this much beside its bytes.
 const TURN_BYTES: usize = 2048;
-/// How long a reader waits for a read index.
-const FRESHNESS_WAIT_MAX: Duration = Duration::from_secs(2);
 /// How long subscriptions outlast their shard's freshness. With the 2 s of that, it is enough for an election, and leaves a
 /// reader 2 s of the promised 5 to get its mail elsewhere.
 const STALE_SUBSCRIPTION_MAX: Duration = Duration::from_secs(1);
@@ -45,18 +45,6 @@ pub struct Reads {
     blocked: BTreeSet<(Moment, CircuitKey)>,
     cache: Cache,
     next_review: Moment,
-}
-
-struct Stream {
-    circuit: Circuit,
-    shard: ShardId,
-    mailbox: MailboxId,
-    asked_at: Moment,
-    /// `None` once the last reply is written.
-    task: Option<Task>,
-    ready: bool,
-    awaiting_freshness_since: Option<Moment>,
-    blocked_since: Option<Moment>,
 }
 
 /// The readers that wait on one shard.
@@ -275,61 +263,6 @@ impl Reads {
         } else {
             Some(now)
         }
-    }
-}
-
-impl Stream {
-    fn next(&mut self, cx: &Context<'_>, shards: &mut Shards, cache: &mut Cache) -> Next {
-        let shard = self.shard;
-        // A member answers no reader until it is known to be current.
-        let ledger =
-            shards.held.get(&shard).and_then(Shard::serving).filter(|_| shards.replicas.is_current(shard));
-        let (Some(ledger), Some(task)) = (ledger, &mut self.task) else {
-            return Next::Last(Reply::Declined(unavailable(cx, shards, shard)));
-        };
-        let mut source = Source {
-            now: cx.now,
-            asked_at: self.asked_at,
-            overdue: self
-                .awaiting_freshness_since
-                .is_some_and(|since| cx.now.moment - since >= FRESHNESS_WAIT_MAX),
-            shard,
-            mailbox: &self.mailbox,
-            ledger,
-            replicas: &mut shards.replicas,
-            cache,
-        };
-        let refusal = match task.next(&mut source) {
-            Ok(next) => return next,
-            Err(Failure::Refused(refusal)) => refusal,
-            Err(Failure::Fault(fault)) => {
-                shards.recover(cx.now.moment, shard, &fault);
-                Refusal::Damaged
-            }
-        };
-        Next::Last(Reply::Declined(refusal))
-    }
-
-    fn write(&mut self, totals: &mut Totals, reply: &Reply) -> usize {
-        let encoded = codec::encode(reply);
-        self.circuit.writer.write_encoded(&encoded);
-        self.awaiting_freshness_since = None;
-        totals.count_reply(reply);
-        encoded.len()
-    }
-
-    fn write_last(&mut self, totals: &mut Totals, reply: &Reply) -> usize {
-        let bytes = self.write(totals, reply);
-        self.circuit.writer.finish();
-        self.task = None;
-        bytes
-    }
-}
-
-fn unavailable(cx: &Context<'_>, shards: &Shards, shard: ShardId) -> Refusal {
-    match shards.replicas.lead(cx.now, shard) {
-        Lead::Absent => placement::elsewhere(cx, shard),
-        _ => Refusal::NoQuorum,
     }
 }
 

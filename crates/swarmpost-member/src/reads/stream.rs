@@ -1,0 +1,87 @@
+//! One reader's stream: running its task against the shard, and writing the replies.
+
+use std::time::Duration;
+
+use swarmpost_base::{MailboxId, Moment, ShardId, codec};
+use swarmpost_replica::Lead;
+use swarmpost_service::Context;
+use swarmpost_wire::mail::{Refusal, Reply};
+
+use super::cache::Cache;
+use super::task::{Failure, Next, Source, Task};
+use crate::circuit::Circuit;
+use crate::metrics::Totals;
+use crate::placement;
+use crate::shard::Shard;
+use crate::shards::Shards;
+
+/// How long a reader waits for a read index.
+const FRESHNESS_WAIT_MAX: Duration = Duration::from_secs(2);
+
+pub struct Stream {
+    pub circuit: Circuit,
+    pub shard: ShardId,
+    pub mailbox: MailboxId,
+    pub asked_at: Moment,
+    /// `None` once the last reply is written.
+    pub task: Option<Task>,
+    pub ready: bool,
+    pub awaiting_freshness_since: Option<Moment>,
+    pub blocked_since: Option<Moment>,
+}
+
+impl Stream {
+    pub fn next(&mut self, cx: &Context<'_>, shards: &mut Shards, cache: &mut Cache) -> Next {
+        let shard = self.shard;
+        // A member answers no reader until it is known to be current.
+        let ledger =
+            shards.held.get(&shard).and_then(Shard::serving).filter(|_| shards.replicas.is_current(shard));
+        let (Some(ledger), Some(task)) = (ledger, &mut self.task) else {
+            return Next::Last(Reply::Declined(unavailable(cx, shards, shard)));
+        };
+        let mut source = Source {
+            now: cx.now,
+            asked_at: self.asked_at,
+            overdue: self
+                .awaiting_freshness_since
+                .is_some_and(|since| cx.now.moment - since >= FRESHNESS_WAIT_MAX),
+            shard,
+            mailbox: &self.mailbox,
+            ledger,
+            replicas: &mut shards.replicas,
+            cache,
+        };
+        let refusal = match task.next(&mut source) {
+            Ok(next) => return next,
+            Err(Failure::Refused(refusal)) => refusal,
+            Err(Failure::Fault(fault)) => {
+                shards.recover(cx.now.moment, shard, &fault);
+                Refusal::Damaged
+            }
+        };
+        Next::Last(Reply::Declined(refusal))
+    }
+
+    pub fn write(&mut self, totals: &mut Totals, reply: &Reply) -> usize {
+        let encoded = codec::encode(reply);
+        self.circuit.writer.write_encoded(&encoded);
+        self.awaiting_freshness_since = None;
+        totals.count_reply(reply);
+        encoded.len()
+    }
+
+    pub fn write_last(&mut self, totals: &mut Totals, reply: &Reply) -> usize {
+        let bytes = self.write(totals, reply);
+        self.circuit.writer.finish();
+        self.task = None;
+        bytes
+    }
+}
+
+/// Why a reader of `shard` must go to another member.
+pub fn unavailable(cx: &Context<'_>, shards: &Shards, shard: ShardId) -> Refusal {
+    match shards.replicas.lead(cx.now, shard) {
+        Lead::Absent => placement::elsewhere(cx, shard),
+        _ => Refusal::NoQuorum,
+    }
+}
