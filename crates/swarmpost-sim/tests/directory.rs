@@ -483,11 +483,8 @@ fn restore_one_old_copy(seed: u64, destroyed: usize) {
     let (mailbox, backup) = (world.mailbox_in(ShardId(0)), world.backup(members[0]));
     world.save_many(&mailbox, 100);
     let joined = world.join(NodeRole::Storage);
-    world.destroy(members[4]);
-    world.admin(Request::DeclareLost(vec![members[4]])).unwrap();
-    world.wait_for_status("the replacement", MINUTE, |status| {
-        status.node(members[4]).unwrap().shards_held == 0
-    });
+    world.retire(members[4]);
+    world.wait_for_status("the retirement", MINUTE, |status| status.node(members[4]).is_none());
     let members = [&members[..4], &[joined]].concat();
     for &member in &members {
         world.power_cut(member);
