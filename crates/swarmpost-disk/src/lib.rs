@@ -7,8 +7,13 @@ mod real;
 
 use std::{io, sync::Arc};
 
+use rustix::io::Errno;
+
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
+
+/// The kernel reads this much of a file at a time, so one bad sector makes this much unreadable.
+pub const PAGE_BYTES: usize = 4096;
 
 /// A folder tree. Paths are relative, separated by `/`, and never come from users.
 pub trait Disk: Send + Sync {
@@ -63,6 +68,11 @@ impl dyn Disk {
         self.rename(&draft, path)?;
         self.sync_folder(folder_of(path))
     }
+}
+
+/// Whether `error` says that the medium has lost what was asked for, and not that the system lacks something for now.
+pub fn is_unreadable(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }
 
 fn folder_of(path: &str) -> &str {

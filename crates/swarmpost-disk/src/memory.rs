@@ -1,12 +1,13 @@
 //! A disk in memory that keeps only the promises a real one makes, and breaks on request.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rand::{Rng, RngExt};
+use rustix::io::Errno;
 
-use crate::{Disk, File, folder_of};
+use crate::{Disk, File, PAGE_BYTES, folder_of};
 
 const SECTOR_BYTES: usize = 512;
 const CAPACITY_BYTES_DEFAULT: u64 = 1 << 40;
@@ -41,6 +42,8 @@ struct Contents {
     cached: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Change>,
+    /// Pages that cannot be read until they are written whole, or cut off.
+    bad_pages: BTreeSet<usize>,
     /// Cloned by each open handle, which keeps a removed file readable.
     handles: Arc<()>,
 }
@@ -132,12 +135,23 @@ impl MemoryDisk {
         }
     }
 
-    /// Flips a bit chosen evenly from all files, and says where, unless the disk is empty.
-    pub fn flip_random_bit(&self, random: &mut impl Rng) -> Option<(String, u64)> {
+    /// Makes the sector at `offset` fail with `EIO`, and with it the page around it. Panics if there is no such file.
+    pub fn break_sector(&self, path: &str, offset: u64) {
+        let tree = &mut self.lock().tree;
+        let contents = tree.files.get_mut(&tree.names[path]).expect("a name has a file");
+        contents.bad_pages.insert(offset as usize / PAGE_BYTES);
+    }
+
+    /// Makes every sector readable again, with the bytes that it had.
+    pub fn mend_sectors(&self) {
+        self.lock().tree.files.values_mut().for_each(|contents| contents.bad_pages.clear());
+    }
+
+    /// The path and offset of a byte chosen evenly from all files, unless the disk is empty.
+    pub fn random_place(&self, random: &mut impl Rng) -> Option<(String, u64)> {
         let mut offset = random.random_range(0..self.used_bytes().max(1));
         for (path, size) in self.files() {
             if offset < size {
-                self.flip_bit(&path, offset);
                 return Some((path, offset));
             }
             offset -= size;
@@ -145,7 +159,12 @@ impl MemoryDisk {
         None
     }
 
-    /// A separate disk with the same contents, synced and unsynced, and no faults.
+    /// Flips a bit at a [`MemoryDisk::random_place`], and says where.
+    pub fn flip_random_bit(&self, random: &mut impl Rng) -> Option<(String, u64)> {
+        self.random_place(random).inspect(|(path, offset)| self.flip_bit(path, *offset))
+    }
+
+    /// A separate disk with the same contents, synced and unsynced. Of the faults, it has only the bad sectors.
     pub fn copy(&self) -> Self {
         Self(Arc::new(Mutex::new(Device { tree: self.lock().tree.clone(), ..Device::default() })))
     }
@@ -293,6 +312,27 @@ impl Tree {
     }
 }
 
+impl Contents {
+    fn check_readable(&self, offset: usize, length: usize) -> io::Result<()> {
+        let mut bad = self.bad_pages.range(offset / PAGE_BYTES..(offset + length).div_ceil(PAGE_BYTES));
+        if length > 0 && bad.next().is_some() { Err(Errno::IO.into()) } else { Ok(()) }
+    }
+
+    /// Forgets the bad pages that `change` replaces. To keep part of one it would have to read it, and so it fails.
+    fn replace_pages(&mut self, change: &Change) -> io::Result<()> {
+        let (start, end) = match change {
+            Change::Write(offset, bytes) => (*offset, offset + bytes.len()),
+            Change::Truncate(size) => (*size, usize::MAX),
+        };
+        self.check_readable(start - start % PAGE_BYTES, start % PAGE_BYTES)?;
+        if end < self.cached.len() {
+            self.check_readable(end, end.next_multiple_of(PAGE_BYTES) - end)?;
+        }
+        self.bad_pages.retain(|page| !(start..end).contains(&(page * PAGE_BYTES)));
+        Ok(())
+    }
+}
+
 impl Change {
     fn apply(&self, file: &mut Vec<u8>) {
         match self {
@@ -347,8 +387,9 @@ impl MemoryFile {
         device.tree.files.get_mut(&self.file).expect("an open file is kept")
     }
 
-    fn change(&self, device: &mut Device, change: Change) {
+    fn change(&self, device: &mut Device, change: Change) -> io::Result<()> {
         let contents = self.contents(device);
+        contents.replace_pages(&change)?;
         change.apply(&mut contents.cached);
         contents.unsynced.push(change);
         // A file that is overwritten for ever and never synced, like a watermark, must not grow the list for ever.
@@ -357,13 +398,16 @@ impl MemoryFile {
         {
             contents.unsynced.swap_remove(contents.unsynced.len() - 2);
         }
+        Ok(())
     }
 }
 
 impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let mut device = self.device()?;
-        let rest = self.contents(&mut device).cached.get(offset as usize..);
+        let contents = self.contents(&mut device);
+        contents.check_readable(offset as usize, buffer.len())?;
+        let rest = contents.cached.get(offset as usize..);
         buffer
             .copy_from_slice(rest.and_then(|rest| rest.get(..buffer.len())).ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
@@ -375,7 +419,7 @@ impl File for MemoryFile {
         let size_max = device.free_bytes() + self.contents(&mut device).cached.len() as u64;
         let fitting = bytes.len().min(size_max.saturating_sub(offset) as usize);
         if fitting > 0 {
-            self.change(&mut device, Change::Write(offset as usize, bytes[..fitting].to_vec()));
+            self.change(&mut device, Change::Write(offset as usize, bytes[..fitting].to_vec()))?;
         }
         if fitting == bytes.len() { Ok(()) } else { Err(ErrorKind::StorageFull.into()) }
     }
@@ -387,8 +431,7 @@ impl File for MemoryFile {
     fn truncate(&self, size: u64) -> io::Result<()> {
         let mut device = self.device()?;
         device.count_change()?;
-        self.change(&mut device, Change::Truncate(size as usize));
-        Ok(())
+        self.change(&mut device, Change::Truncate(size as usize))
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -3,7 +3,7 @@
 use std::{io::ErrorKind, sync::Arc};
 
 use rand::{SeedableRng, rngs::StdRng};
-use swarmpost_disk::{MemoryDisk, RealDisk};
+use swarmpost_disk::{MemoryDisk, PAGE_BYTES, RealDisk, is_unreadable};
 
 #[test]
 fn both_disks_keep_the_same_contract() {
@@ -85,4 +85,29 @@ fn a_full_disk_takes_part_of_a_write_and_a_backup_rolls_it_back() {
     assert_eq!(disk.read("file").unwrap().unwrap(), b"abcd");
     memory.restore(&backup);
     assert_eq!(disk.read("file").unwrap().unwrap(), b"ab");
+}
+
+#[test]
+fn a_bad_sector_fails_its_page_until_that_is_written_whole_or_cut_off() {
+    const PAGE: u64 = PAGE_BYTES as u64;
+    let memory = MemoryDisk::new();
+    let disk = memory.shared();
+    disk.replace("file", &[1; 4 * PAGE_BYTES]).unwrap();
+    memory.break_sector("file", PAGE + 600);
+    memory.break_sector("file", 3 * PAGE);
+    memory.power_cut();
+    let file = disk.open("file").unwrap();
+    file.read_at(&mut [0; PAGE_BYTES], 0).unwrap();
+    let failures = [
+        file.read_at(&mut [0; 2], PAGE - 1),
+        file.write_at(&[2], PAGE),
+        file.write_at(&[2], 2 * PAGE - 1),
+        file.truncate(PAGE + 1),
+    ];
+    assert!(failures.iter().all(|result| result.as_ref().is_err_and(is_unreadable)));
+    file.write_at(&[2; PAGE_BYTES], PAGE).unwrap();
+    file.truncate(3 * PAGE).unwrap();
+    file.write_at(&[3], 3 * PAGE).unwrap();
+    let pages = disk.read("file").unwrap().unwrap().into_iter().step_by(PAGE_BYTES);
+    assert_eq!(pages.collect::<Vec<_>>(), [1, 2, 1, 3]);
 }

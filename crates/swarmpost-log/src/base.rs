@@ -1,8 +1,11 @@
 //! The base file: the snapshot, and which segments follow it. A folder without one holds no log.
 
+use std::io;
+
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec;
 
+use crate::folder::{Folder, read_if_readable};
 use crate::record::{self, Position};
 use crate::{Error, HardState, Result, Snapshot};
 
@@ -29,11 +32,20 @@ impl Base {
         record::with_checksum(codec::encode_versioned(FORMAT_VERSION, self)).repeat(2)
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let (first, second) = bytes.split_at(bytes.len() / 2);
-        let intact = record::without_checksum(first).or_else(|| record::without_checksum(second));
-        let intact = intact.ok_or_else(|| Error::Unreadable("both copies of the base are damaged".into()))?;
-        codec::decode_versioned(FORMAT_VERSION, intact).map_err(Error::Version)
+    /// The first intact copy, or `None` if there is no base.
+    pub fn read(folder: &Folder) -> Result<Option<Self>> {
+        let file = match folder.open(BASE_NAME) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        let size = file.size()? as usize;
+        for (offset, length) in [(0, size / 2), (size / 2, size - size / 2)] {
+            let copy = read_if_readable(&*file, offset, length)?;
+            if let Some(intact) = copy.as_deref().and_then(record::without_checksum) {
+                return codec::decode_versioned(FORMAT_VERSION, intact).map(Some).map_err(Error::Version);
+            }
+        }
+        Err(Error::Unreadable("both copies of the base are damaged".into()))
     }
 
     pub fn is_whole(bytes: &[u8]) -> bool {

@@ -4,6 +4,7 @@
 //! what time it is. The format is in `docs/protocol/storage.md`.
 
 mod base;
+mod folder;
 mod log;
 mod record;
 mod recovery;

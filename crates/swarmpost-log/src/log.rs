@@ -12,9 +12,10 @@ use bytes::Bytes;
 use swarmpost_disk::{Disk, File};
 
 use crate::base::{BASE_NAME, Base};
+use crate::folder::Folder;
 use crate::record::{Position, Seal};
 use crate::recovery::{self, Recovered, Replay};
-use crate::segment::{Folder, Segment, Span};
+use crate::segment::{Segment, Span};
 use crate::{Config, Error, HardState, Job, Result, Snapshot, Ticket, terms::Terms};
 
 pub use scrub::Scrubbed;
@@ -150,7 +151,8 @@ impl Log {
     }
 
     fn assemble(folder: Folder, config: Config, found: Recovered) -> Self {
-        let Replay { end, hard_state, last_index, terms, tail_carries_extra, sync_recorded } = found.replay;
+        let Replay { end, hard_state, last_index, terms, tail_carries_extra, sync_recorded, .. } =
+            found.replay;
         let tail = |spans| Tail { file: RefCell::default(), spans, carries_extra: tail_carries_extra };
         let mut log = Self {
             folder,

@@ -2,12 +2,14 @@
 //!
 //! Each state record says how far the log was synced when it was written. A bad record before the furthest such mark is
 //! damage, and is kept for repair. One after it is a torn write, and the log ends at the last whole batch before it.
+//! A record in a sector that cannot be read is a bad record like any other.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use crate::base::{BASE_NAME, Base};
+use crate::folder::Folder;
 use crate::record::{Follows, Position, State};
-use crate::segment::{self, Folder, Scan, Segment, Span};
+use crate::segment::{self, Scan, Segment, Span};
 use crate::{Error, HardState, Result, terms::Terms};
 
 /// A log as it was found, with all of it durable.
@@ -32,11 +34,12 @@ pub struct Replay {
     pub tail_carries_extra: bool,
     /// Whether a record says that every entry is synced.
     pub sync_recorded: bool,
+    /// Whether a change that only an opening would repeat may have been missed, such as one of the hard state's `extra`.
+    pub has_gap: bool,
 }
 
 pub fn recover(folder: &Folder) -> Result<Option<Recovered>> {
-    let Some(base) = folder.read(BASE_NAME)? else { return Ok(None) };
-    let base = Base::decode(&base)?;
+    let Some(base) = Base::read(folder)? else { return Ok(None) };
     let names = folder.list()?;
     let found = names.iter().filter_map(|name| Segment::parse(name));
     let mut segments: Vec<_> =
@@ -49,6 +52,9 @@ pub fn recover(folder: &Folder) -> Result<Option<Recovered>> {
     let (mut scans, mark) = scan_tail(folder, &base, &segments)?;
     let mut replay = Replay::new(&base);
     replay.follow(&base, &scans, mark)?;
+    if replay.has_gap {
+        return Err(Error::Unreadable("a segment's opening is lost, with the end of the one before".into()));
+    }
     let cut_tail = replay.end < mark || segments.last().is_some_and(|last| last.end() > replay.end);
     segments.retain(|segment| segment.number <= replay.end.segment);
     scans.retain(|scan| scan.segment.number <= replay.end.segment);
@@ -150,12 +156,17 @@ impl Replay {
             terms: Terms::new(base.snapshot.index, base.snapshot.term),
             tail_carries_extra: false,
             sync_recorded: true,
+            has_gap: false,
         }
     }
 
     /// Accepts states in order, until something is missing after `mark`.
     fn follow(&mut self, base: &Base, scans: &VecDeque<Scan>, mark: Position) -> Result<()> {
+        let mut previous = None;
         for Scan { segment, records } in scans {
+            let whole = previous.replace(segment).filter(|previous| previous.end() == self.end);
+            let continues = segment.number <= base.synced.segment
+                || whole.is_some_and(|previous| previous.number + 1 == segment.number);
             let mut next_offset = 0;
             let mut batch_sum = 0u32;
             for found in records {
@@ -176,6 +187,9 @@ impl Replay {
                     if start.offset == 0 { Follows::Segment(self.end) } else { Follows::Batch(batch_sum) };
                 if !is_synced && state.follows != expected {
                     return Ok(());
+                }
+                if self.end.segment != segment.number {
+                    self.has_gap = start.offset != 0 && (self.has_gap || !continues);
                 }
                 self.sync_recorded = state.synced == start;
                 self.accept(base, state, segment.at(next_offset))?;

@@ -1,56 +1,12 @@
 //! A segment's name, its table of entries, and scanning it for what is intact.
 
-use std::{io, sync::Arc};
+use std::io;
 
 use bytes::{Buf, BufMut};
 use swarmpost_base::codec;
-use swarmpost_disk::{Disk, File};
 
+use crate::folder::Folder;
 use crate::record::{self, Header, Position, Seal, State};
-
-/// A log's folder.
-#[derive(Clone)]
-pub struct Folder {
-    pub disk: Arc<dyn Disk>,
-    pub name: String,
-}
-
-impl Folder {
-    pub fn path(&self, name: &str) -> String {
-        format!("{}/{name}", self.name)
-    }
-
-    pub fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        self.disk.read(&self.path(name))
-    }
-
-    pub fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.disk.open(&self.path(name))
-    }
-
-    /// Writes a new file, or leaves none.
-    pub fn create(&self, name: &str, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
-        let file = self.disk.create(&self.path(name))?;
-        file.write_at(bytes, 0).or_else(|error| self.remove(name).and(Err(error)))?;
-        Ok(file)
-    }
-
-    /// Deletes a file if it is there.
-    pub fn remove(&self, name: &str) -> io::Result<()> {
-        match self.disk.remove(&self.path(name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
-        }
-    }
-
-    pub fn list(&self) -> io::Result<Vec<String>> {
-        self.disk.list(&self.name)
-    }
-
-    pub fn sync(&self) -> io::Result<()> {
-        self.disk.sync_folder(&self.name)
-    }
-}
 
 /// One file of records. A later segment overrides it from that one's first index on, which is how a suffix is cut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -150,24 +106,31 @@ pub struct Scan {
 
 impl Scan {
     pub fn read(folder: &Folder, salt: u32, segment: Segment) -> io::Result<Self> {
-        let bytes = folder.read(&segment.name())?.unwrap_or_default();
-        let mut records = Vec::new();
+        let mut scan = Self { segment, records: Vec::new() };
+        for (start, bytes) in folder.salvage(&segment.name())? {
+            scan.search(Seal { salt, at: segment.at(start as u32) }, &bytes);
+        }
+        Ok(scan)
+    }
+
+    /// Adds the records that lie wholly within `bytes`, which were read at `start`.
+    fn search(&mut self, start: Seal, bytes: &[u8]) {
         let mut offset = 0;
         while let Some(rest) = bytes.get(offset..).filter(|rest| !rest.is_empty()) {
-            let header = Header::read(Seal { salt, at: segment.at(offset as u32) }, rest);
+            let seal = start.after(offset);
             // The length may be what is damaged, so the next record could start anywhere.
-            let Some(header) = header.filter(|header| header.record_bytes() <= rest.len()) else {
+            let Some(header) = Header::read(seal, rest).filter(|header| header.record_bytes() <= rest.len())
+            else {
                 offset += 1;
                 continue;
             };
             let body = header.body(rest).map(|range| &rest[range]);
             let state = body.filter(|_| !header.is_entry()).and_then(|body| codec::decode(body).ok());
-            let span = Span { offset: offset as u32, bytes: header.record_bytes() as u32 };
-            records.push(Found { span, header, body_intact: body.is_some(), state });
+            let span = Span { offset: seal.at.offset, bytes: header.record_bytes() as u32 };
+            self.records.push(Found { span, header, body_intact: body.is_some(), state });
             // A torn record's header may be a leftover that overlaps good records, so only a whole one is skipped.
             offset += if body.is_some() { header.record_bytes() } else { 1 };
         }
-        Ok(Self { segment, records })
     }
 
     pub fn states(&self) -> impl Iterator<Item = &State> {

@@ -4,8 +4,8 @@ mod common;
 
 use common::*;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use swarmpost_disk::{Disk, MemoryDisk};
-use swarmpost_log::{Config, Entry, Error, Log};
+use swarmpost_disk::{Disk, MemoryDisk, PAGE_BYTES};
+use swarmpost_log::{Config, Entry, Error, HardState, Log, Snapshot};
 
 /// Several segments and terms, with a suffix overridden and a prefix compacted.
 fn filled(disk: &MemoryDisk) -> Log {
@@ -217,4 +217,67 @@ fn an_abandoned_writes_entry_does_not_complete_the_batch_that_took_its_place() {
     disk.open(path).unwrap().write_at(&stale[..entry_end], 0).unwrap();
     let log = open(&disk);
     assert_eq!((log.last_index(), log.cut_tail()), (1, true));
+}
+
+/// Three segments of several pages each, in batches of two entries, and a base whose copies do not share all pages.
+fn paged(disk: &MemoryDisk) -> Log {
+    let config = Config { segment_bytes: 20_000 };
+    let snapshot = Snapshot { data: vec![7; 10_000].into(), ..snapshot(1, 1) };
+    let mut log = Log::create(disk.shared(), "log", config, 1, snapshot, state(1, 1)).unwrap();
+    for first in (2..80).step_by(2) {
+        log.append(&[entry(first, 1, 700), entry(first + 1, 1, 700)], state(1, first - 1)).unwrap();
+        sync(&mut log).unwrap();
+    }
+    log.settle();
+    log
+}
+
+#[test]
+fn an_unreadable_sector_anywhere_is_damage_and_only_one_at_the_very_end_cuts_the_log() {
+    const PAGE: u64 = PAGE_BYTES as u64;
+    let original = MemoryDisk::new();
+    let peer = paged(&original);
+    let files = original.files();
+    let (tail, tail_bytes) = files.iter().rfind(|(path, _)| path.ends_with("segment")).unwrap();
+    let (mut repairs, mut cuts, mut unreadable) = (0, 0, 0);
+    for (path, size) in &files {
+        for offset in (0..*size).step_by(PAGE_BYTES) {
+            let (disk, case) = (original.copy(), format!("{path} at {offset}"));
+            disk.break_sector(path, offset);
+            let mut log = match Log::open(disk.shared(), "log", CONFIG) {
+                Err(Error::Unreadable(_)) => {
+                    assert_eq!((path.as_str(), offset / PAGE), ("log/base", size / 2 / PAGE));
+                    unreadable += 1;
+                    continue;
+                }
+                opened => opened.expect(&case).unwrap(),
+            };
+            repairs += scrub_and_repair(&mut log, &peer);
+            assert_eq!(log.cut_tail(), path == tail && offset / PAGE == tail_bytes / PAGE, "{case}");
+            cuts += usize::from(log.cut_tail());
+            let missing = peer.entries(log.last_index() + 1..peer.last_index() + 1, u64::MAX).unwrap();
+            log.append(&missing, peer.hard_state().clone()).expect(&case);
+            sync(&mut log).unwrap();
+            disk.power_cut();
+            assert_same(&open(&disk), &peer, &case);
+        }
+    }
+    assert!(repairs > 70 && cuts == 1 && unreadable == 1, "{repairs} {cuts} {unreadable}");
+}
+
+#[test]
+fn a_change_of_the_hard_state_that_damage_has_hidden_is_never_passed_over() {
+    let disk = MemoryDisk::new();
+    let mut log = create(&disk);
+    let changed = HardState { extra: "new members".into(), ..state(1, 1) };
+    log.append(&[entry(2, 1, 100)], state(1, 1)).unwrap();
+    log.append(&[entry(3, 1, 2000)], changed.clone()).unwrap();
+    let closed_bytes = log.size_bytes();
+    log.append(&[entry(4, 1, 100)], changed.clone()).unwrap();
+    sync(&mut log).unwrap();
+    log.settle();
+    disk.flip_bit("log/1-00000002-4.segment", 0);
+    assert_eq!(open(&disk).hard_state(), &changed);
+    disk.flip_bit("log/1-00000001-2.segment", closed_bytes - 1);
+    assert!(matches!(Log::open(disk.shared(), "log", CONFIG), Err(Error::Unreadable(_))));
 }

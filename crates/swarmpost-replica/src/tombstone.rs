@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{ShardId, codec};
-use swarmpost_disk::Disk;
+use swarmpost_disk::{Disk, is_unreadable};
 
 use crate::GroupId;
 use crate::membership::Membership;
@@ -27,9 +27,11 @@ impl Tombstone {
     pub fn read_all(disk: &Arc<dyn Disk>) -> io::Result<BTreeMap<GroupId, Self>> {
         let mut tombstones = BTreeMap::new();
         for group in numbered(disk, FOLDER)? {
-            if let Some(tombstone) = disk.read(&path(group))?.and_then(|bytes| Self::decode(&bytes)) {
-                tombstones.insert(group, tombstone);
-            }
+            let bytes = match disk.read(&path(group)) {
+                Err(error) if is_unreadable(&error) => None,
+                bytes => bytes?,
+            };
+            tombstones.extend(bytes.and_then(|bytes| Some((group, Self::decode(&bytes)?))));
         }
         Ok(tombstones)
     }

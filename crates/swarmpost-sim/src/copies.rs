@@ -61,6 +61,8 @@ impl Image {
     pub fn of(disk: &MemoryDisk) -> Rc<Self> {
         let disk = disk.copy();
         disk.power_cut();
+        // What an injected fault has made unreadable was fsynced all the same.
+        disk.mend_sectors();
         Rc::new(Self { disk, logs: RefCell::default() })
     }
 

@@ -107,16 +107,24 @@ impl World {
         self.node_mut(node).flips.extend(synced);
     }
 
+    /// Makes one sector somewhere in the node's data folder unreadable.
+    pub fn break_random_sector(&mut self, node: NodeId) {
+        let disk = self.spoil(node);
+        let place = disk.random_place(&mut self.random);
+        self.note(format_args!("break a sector on {node}: {place:?}"));
+        place.into_iter().for_each(|(path, offset)| disk.break_sector(&path, offset));
+    }
+
     /// Flips a bit in each file of the node where `bytes` are found, and says whether there was one.
     pub fn damage(&mut self, node: NodeId, bytes: &[u8]) -> bool {
         self.note(format_args!("damage a record on {node}"));
-        let (disk, mut places) = (self.spoil(node), Vec::new());
-        disk.any_durable(|path, file| {
-            places.extend(memchr::memmem::find(file, bytes).map(|offset| (path.to_owned(), offset as u64)));
-            false
-        });
-        places.iter().for_each(|(path, offset)| disk.flip_bit(path, *offset));
-        !places.is_empty()
+        self.spoil_where(node, bytes, MemoryDisk::flip_bit)
+    }
+
+    /// As [`World::damage`], but the sector where `bytes` start can no longer be read.
+    pub fn break_sector(&mut self, node: NodeId, bytes: &[u8]) -> bool {
+        self.note(format_args!("break the sector of a record on {node}"));
+        self.spoil_where(node, bytes, MemoryDisk::break_sector)
     }
 
     /// Makes the member's index unreadable.
@@ -152,6 +160,16 @@ impl World {
         let jobs: Vec<_> =
             self.process(node).iter().flat_map(|process| process.jobs.keys().copied()).collect();
         jobs.into_iter().filter(|_| !hold).for_each(|job| self.schedule_job(node, job));
+    }
+
+    fn spoil_where(&mut self, node: NodeId, bytes: &[u8], harm: fn(&MemoryDisk, &str, u64)) -> bool {
+        let (disk, mut places) = (self.spoil(node), Vec::new());
+        disk.any_durable(|path, file| {
+            places.extend(memchr::memmem::find(file, bytes).map(|offset| (path.to_owned(), offset as u64)));
+            false
+        });
+        places.iter().for_each(|(path, offset)| harm(&disk, path, *offset));
+        !places.is_empty()
     }
 
     /// The node's disk, which is about to lose something that it had synced.

@@ -3,7 +3,7 @@
 use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use swarmpost_disk::File;
+use swarmpost_disk::{File, is_unreadable};
 
 use super::Log;
 use crate::record::{self, HEADER_BYTES, Position, Seal};
@@ -39,10 +39,13 @@ impl Log {
         let mut data_bytes = 0;
         let mut next = indexes.start;
         while next < indexes.end {
-            let mut run = self.read_run(next..indexes.end, max_bytes.saturating_sub(data_bytes))?;
-            if run.is_empty() {
-                run.extend(self.read_patch(next));
-            }
+            // A disk can take seconds to give up on a sector, so one that has been patched over is left alone.
+            let end =
+                self.patched.range(next + 1..).next().map_or(indexes.end, |index| indexes.end.min(*index));
+            let run = match self.read_patch(next) {
+                Some(entry) => vec![entry],
+                None => self.read_run(next..end, max_bytes.saturating_sub(data_bytes))?,
+            };
             if run.is_empty() {
                 self.damaged.borrow_mut().insert(next);
                 return if entries.is_empty() { Err(Error::Damaged(next)) } else { Ok(entries) };
@@ -65,7 +68,8 @@ impl Log {
         self.check_range(&indexes)?;
         let range = slice.start as usize..slice.start as usize + slice.length as usize;
         let is_right = |bytes: &Bytes| crc32fast::hash(bytes) == slice.checksum;
-        if let Some(Located { file, spans, .. }) = self.locate(indexes, 0)?
+        if !self.patched.contains(&slice.index)
+            && let Some(Located { file, spans, .. }) = self.locate(indexes, 0)?
             && HEADER_BYTES + range.end <= spans[0].bytes as usize
             && let Some(bytes) =
                 read(&*file, spans[0].offset + (HEADER_BYTES + range.start) as u32, slice.length)
@@ -99,9 +103,9 @@ impl Log {
         };
         let (start, end) = (spans[0].offset, spans[spans.len() - 1].end());
         let Some(bytes) = read(&*file, start, end - start) else {
-            // A bad sector or a short file fails the whole read, though the first entry may be sound.
+            // A bad sector or a short file fails the whole read, though the first entries may be sound.
             return if spans.len() > 1 {
-                self.read_run(indexes.start..indexes.start + 1, 0)
+                self.read_run(indexes.start..indexes.start + spans.len() as u64 / 2, max_bytes)
             } else {
                 Ok(Vec::new())
             };
@@ -166,10 +170,10 @@ fn read(file: &dyn File, offset: u32, length: u32) -> Option<Bytes> {
     file.read_at(&mut bytes, offset.into()).ok().map(|()| bytes.into())
 }
 
-/// A missing file is damage. Any other failure to open one, such as having no handle to spare, is not.
+/// A missing or unreadable file is damage. Any other failure to open one, such as having no handle to spare, is not.
 fn if_present<T>(opened: io::Result<T>) -> io::Result<Option<T>> {
     match opened {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) if error.kind() == io::ErrorKind::NotFound || is_unreadable(&error) => Ok(None),
         opened => opened.map(Some),
     }
 }

@@ -7,7 +7,7 @@ use swarmpost_disk::File;
 
 use super::Log;
 use crate::base::{BASE_NAME, Base};
-use crate::{Error, Job, Result, Ticket, record::Position, segment::Folder};
+use crate::{Error, Job, Result, Ticket, folder::Folder, record::Position};
 
 /// What is durable, and what the next job must do.
 #[derive(Default)]

@@ -2,7 +2,7 @@
 
 use swarmpost_disk::Disk;
 
-use super::cluster::{Cluster, GROUP, ms, secs};
+use super::cluster::{Cluster, GROUP, ids, ms, secs};
 use crate::{Freshness, Lead, ReadError};
 
 fn fill(cluster: &mut Cluster, id: u32) {
@@ -10,8 +10,8 @@ fn fill(cluster: &mut Cluster, id: u32) {
     disk.set_capacity(Some(disk.used_bytes()));
 }
 
-/// Flips a bit in the data of the entry at `index`.
-fn damage(cluster: &Cluster, id: u32, index: u64) {
+/// The file and offset of the data of the entry at `index`.
+fn place(cluster: &Cluster, id: u32, index: u64) -> (String, u64) {
     let mut copies =
         cluster.running().into_iter().filter_map(|holder| cluster.node(holder).log(GROUP)?.entry(index).ok());
     let (disk, data) = (&cluster.machines[&id].data, copies.next_back().unwrap().data);
@@ -20,8 +20,19 @@ fn damage(cluster: &Cluster, id: u32, index: u64) {
             disk.shared().read(&path).unwrap()?.windows(data.len()).position(|window| window == data)?;
         Some((path, offset as u64))
     };
-    let (path, offset) = disk.files().into_iter().find_map(place).unwrap();
-    disk.flip_bit(&path, offset);
+    disk.files().into_iter().find_map(place).unwrap()
+}
+
+/// Flips a bit in the data of the entry at `index`.
+fn damage(cluster: &Cluster, id: u32, index: u64) {
+    let (path, offset) = place(cluster, id, index);
+    cluster.machines[&id].data.flip_bit(&path, offset);
+}
+
+/// Makes the sector unreadable in which the data of the entry at `index` starts.
+fn break_sector(cluster: &Cluster, id: u32, index: u64) {
+    let (path, offset) = place(cluster, id, index);
+    cluster.machines[&id].data.break_sector(&path, offset);
 }
 
 /// Overwrites both copies of a log's base.
@@ -232,4 +243,46 @@ fn an_unreadable_log_is_deleted_once_its_group_has_moved_away() {
     cluster.report_to_map(GROUP);
     cluster.run(secs(1));
     assert_eq!((cluster.report(2, GROUP), cluster.machines[&2].data.files()), (None, Vec::new()));
+}
+
+#[test]
+fn an_unreadable_sector_inside_the_tail_is_fetched_again_and_cuts_nothing() {
+    let mut cluster = Cluster::new(5, 5);
+    let last = cluster.save_many(GROUP, 20, 2048);
+    cluster.run(secs(2));
+    cluster.kill([2]);
+    break_sector(&cluster, 2, last - 10);
+    cluster.isolate(&[2]);
+    cluster.start([2]);
+    cluster.run(ms(10));
+    assert_eq!(entry(&mut cluster, 2, last - 10), Err(ReadError::Damaged));
+    assert!(cluster.node(2).last_index(GROUP) == Some(last) && cluster.node(2).is_current(GROUP));
+    cluster.heal();
+    cluster.until("the repair", secs(2), |cluster| cluster.has_everything(2, GROUP));
+}
+
+#[test]
+fn a_leader_whose_last_sector_goes_bad_under_it_comes_back_by_itself() {
+    let mut cluster = Cluster::new(5, 5);
+    let index = cluster.save();
+    cluster.run(secs(2));
+    cluster.counts_copies = false;
+    break_sector(&cluster, 1, index);
+    cluster.propose_at(1, GROUP, 0).unwrap();
+    cluster.run(ms(100));
+    cluster.save();
+    cluster.until("node 1", secs(5), |cluster| cluster.leader(GROUP) == Some(1));
+    assert_eq!(entry(&mut cluster, 1, index), Ok(true));
+}
+
+#[test]
+fn an_unreadable_tombstone_does_not_keep_a_node_from_starting() {
+    let mut cluster = Cluster::new(5, 6);
+    cluster.plan(GROUP, [1, 3, 4, 5, 6], Some(1));
+    cluster.run(secs(3));
+    cluster.kill([2]);
+    cluster.machines[&2].data.break_sector("tombstones/0", 0);
+    cluster.start([2]);
+    cluster.plan(GROUP, 1..=5, Some(1));
+    cluster.until("node 2", secs(3), |cluster| cluster.is_settled(GROUP, &ids(1..=5)));
 }

@@ -32,6 +32,7 @@ enum Fault {
     RollBack,
     Wipe,
     FlipBits,
+    BreakSectors,
     DamageIndex,
     FillDisk,
     FailSync,
@@ -48,7 +49,7 @@ enum Fault {
 use Fault::*;
 
 /// Each seed suffers a few of these, so that rare pairs meet often. Those listed twice are twice as likely.
-const FAULTS: [Fault; 33] = [
+const FAULTS: [Fault; 34] = [
     Ambush,
     Ambush,
     Ambush,
@@ -71,6 +72,7 @@ const FAULTS: [Fault; 33] = [
     RollBack,
     Wipe,
     FlipBits,
+    BreakSectors,
     DamageIndex,
     FillDisk,
     FailSync,
@@ -245,6 +247,10 @@ impl Storm {
             FlipBits => {
                 self.count_bad_disk(world, node, true)?;
                 (0..world.random.random_range(1..4)).for_each(|_| world.flip_random_bit(node));
+            }
+            BreakSectors => {
+                self.count_bad_disk(world, node, true)?;
+                (0..world.random.random_range(1..4)).for_each(|_| world.break_random_sector(node));
             }
             DamageIndex => world.damage_index(node),
             FillDisk => {

@@ -49,12 +49,21 @@ fn a_failed_fsync_makes_the_member_a_suspect_even_across_a_restart() {
 
 #[test]
 fn damage_to_the_last_batch_makes_the_member_a_suspect() {
+    lose_the_last_batch(World::damage);
+}
+
+#[test]
+fn an_unreadable_last_batch_makes_the_member_a_suspect_and_is_refilled() {
+    lose_the_last_batch(World::break_sector);
+}
+
+fn lose_the_last_batch(harm: fn(&mut World, NodeId, &[u8]) -> bool) {
     let (mut world, mailbox, [a, b, c, d, e]) = swarm();
     each(&mut world, &[d, e], World::kill);
     let item = world.item(100);
     world.save(&mailbox, &item);
     each(&mut world, &[a, b, c], World::kill);
-    assert!(world.damage(c, &item.body));
+    assert!(harm(&mut world, c, &item.body));
     each(&mut world, &[c, d, e], World::start);
     assert_waits(&mut world, &mailbox, &[c, d]);
     world.heal();
