@@ -4,6 +4,8 @@ use std::{io, sync::Arc};
 
 use swarmpost_disk::{Disk, File, PAGE_BYTES, is_unreadable};
 
+use crate::{Error, Result, segment::Segment};
+
 /// A log's folder.
 #[derive(Clone)]
 pub struct Folder {
@@ -58,6 +60,25 @@ impl Folder {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
         }
+    }
+
+    /// Tries `write` until it fits, deleting a segment after each refusal.
+    pub fn shed_until<T>(&self, mut write: impl FnMut() -> Result<T>) -> Result<T> {
+        loop {
+            match write() {
+                Err(Error::Full) if self.shed_segment()? => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Deletes the oldest segment, unless an opening may need it to find where the log ends.
+    fn shed_segment(&self) -> io::Result<bool> {
+        let mut segments: Vec<_> = self.list()?.iter().filter_map(|name| Segment::parse(name)).collect();
+        segments.sort();
+        let [oldest, _, _, ..] = segments[..] else { return Ok(false) };
+        self.remove(&oldest.table_name())?;
+        self.remove(&oldest.name()).map(|()| true)
     }
 
     pub fn list(&self) -> io::Result<Vec<String>> {

@@ -6,7 +6,7 @@ mod sync;
 mod write;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::{cell::RefCell, sync::Arc};
+use std::{cell::RefCell, io, sync::Arc};
 
 use bytes::Bytes;
 use swarmpost_disk::{Disk, File};
@@ -109,6 +109,12 @@ impl Log {
         })
     }
 
+    /// Runs `write`, whose success makes the log in `folder` needless. While the disk is full, the oldest segments go
+    /// first. If the log is used again after all, their entries are damaged.
+    pub fn make_way(disk: Arc<dyn Disk>, folder: &str, write: impl Fn() -> io::Result<()>) -> Result<()> {
+        Folder { disk, name: folder.into() }.shed_until(|| Ok(write()?))
+    }
+
     /// Whether opening cut anything off the end. Damage to the very last batch looks like a torn write.
     pub fn cut_tail(&self) -> bool {
         self.cut_tail
@@ -191,7 +197,7 @@ impl Log {
         Seal { salt: self.base.salt, at }
     }
 
-    fn tail_file(&self, tail: &Tail) -> std::io::Result<Arc<dyn File>> {
+    fn tail_file(&self, tail: &Tail) -> io::Result<Arc<dyn File>> {
         let mut file = tail.file.borrow_mut();
         match &*file {
             Some(open) => Ok(open.clone()),

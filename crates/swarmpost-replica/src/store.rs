@@ -49,7 +49,7 @@ impl Store {
     }
 
     pub fn reset(&mut self, snapshot: Snapshot, state: HardState) -> swarmpost_log::Result<Ticket> {
-        let ticket = self.log.reset(snapshot, state)?;
+        let ticket = self.log.reset_making_way(&snapshot, &state)?;
         self.forget_before(u64::MAX);
         Ok(ticket)
     }

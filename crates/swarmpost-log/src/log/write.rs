@@ -87,6 +87,14 @@ impl Log {
         Ok(self.ticket())
     }
 
+    /// As [`Log::reset`], but while the disk is full the oldest segments go first. If that is not enough, or the power
+    /// fails, their entries are damaged.
+    pub fn reset_making_way(&mut self, snapshot: &Snapshot, hard_state: &HardState) -> Result<Ticket> {
+        // A deleted file keeps its space while it is open.
+        self.readers.get_mut().clear();
+        self.folder.clone().shed_until(|| self.reset(snapshot.clone(), hard_state.clone()))
+    }
+
     /// Writes entries and the state that closes them at the end of the tail.
     pub(super) fn write_batch(&mut self, entries: &[Entry], mut hard_state: HardState) -> Result<()> {
         let (Some(tail), Some(segment)) = (&self.tail, self.segments.last()) else {

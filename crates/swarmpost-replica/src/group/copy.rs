@@ -87,6 +87,11 @@ impl Group {
     /// Says whether `id` is being sent a copy.
     pub(super) fn start_copy_if_behind(&mut self, node: &Node, id: NodeId) -> bool {
         let Some(next) = self.progress(id).map(|progress| progress.next_idx) else { return false };
+        // A member whose disk is full ignores appends, so what it was sent is no guide. A snapshot may free its disk.
+        let matched = self.matched(id);
+        let has_only_expired =
+            !node.has_room(node.now, id) && (1..self.log().snapshot().index).contains(&matched);
+        let next = if has_only_expired { matched + 1 } else { next };
         if self.member(id).is_some_and(|member| member.copy.is_none() && member.standing.is_some())
             && next < self.raft.store().first_recent()
         {

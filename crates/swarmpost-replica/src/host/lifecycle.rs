@@ -188,11 +188,14 @@ impl Replicas {
         (state, Box::new(job))
     }
 
-    /// The tombstone is durable before any of the log goes.
+    /// The tombstone is durable before the log goes, but for old segments that keep it from being written.
     fn delete_job(&self, id: GroupId) -> (State, Job) {
         let (disk, tombstone) = (self.data.clone(), self.tombstones.get(&id).cloned());
         let job = move || {
-            tombstone.map_or(Ok(()), |tombstone| tombstone.write(&disk, id))?;
+            if let Some(tombstone) = tombstone {
+                Log::make_way(disk.clone(), &folder(id), || tombstone.write(&disk, id))
+                    .map_err(io::Error::other)?;
+            }
             Log::destroy(disk, &folder(id))()
         };
         (State::Deleting, Box::new(job))

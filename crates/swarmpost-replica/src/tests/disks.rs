@@ -286,3 +286,35 @@ fn an_unreadable_tombstone_does_not_keep_a_node_from_starting() {
     cluster.plan(GROUP, 1..=5, Some(1));
     cluster.until("node 2", secs(3), |cluster| cluster.is_settled(GROUP, &ids(1..=5)));
 }
+
+/// Node 2 has several segments, and then not a byte more, so that it misses the last entries.
+fn with_a_disk_full_of_log() -> (Cluster, u64) {
+    let mut cluster = Cluster::new(5, 6);
+    for _ in 0..6 {
+        cluster.save_many(GROUP, 40, 2048);
+    }
+    cluster.run(secs(2));
+    fill(&mut cluster, 2);
+    cluster.save();
+    cluster.run(secs(2));
+    let last = cluster.save();
+    cluster.run(secs(2));
+    (cluster, last)
+}
+
+#[test]
+fn a_disk_that_its_log_has_filled_takes_a_snapshot_once_that_log_has_expired() {
+    let (mut cluster, last) = with_a_disk_full_of_log();
+    cluster.act(1, |replicas, _| replicas.compact(GROUP, last, "state".into()));
+    cluster.save();
+    cluster.until("node 2", secs(10), |cluster| cluster.has_everything(2, GROUP));
+}
+
+#[test]
+fn a_disk_that_its_log_has_filled_is_emptied_once_the_group_has_moved_away() {
+    let (mut cluster, _) = with_a_disk_full_of_log();
+    cluster.plan(GROUP, [1, 3, 4, 5, 6], Some(1));
+    cluster.until("the deletion", secs(20), |cluster| cluster.report(2, GROUP).is_none());
+    let files = cluster.machines[&2].data.files();
+    assert!(matches!(&files[..], [(path, _)] if path == "tombstones/0"), "{files:?}");
+}
