@@ -196,6 +196,13 @@ impl Group {
         needs_flush || must_ask_read || wants_change || self.end.is_some()
     }
 
+    /// Keeps no more than `bytes_max` in memory, but for entries that the owner or a member has yet to take.
+    pub fn trim_memory(&mut self, bytes_max: usize) {
+        let needed_from =
+            self.first_needed_by_members().min(self.shown.map_or(0, |shown| shown.committed) + 1);
+        self.raft.mut_store().trim(bytes_max, needed_from);
+    }
+
     /// `peer` has closed its connection, fallen silent or restarted.
     pub fn peer_lost(&mut self, node: &mut Node, peer: NodeId) {
         if self.leader() == Some(peer) {

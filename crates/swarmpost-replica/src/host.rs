@@ -25,6 +25,8 @@ use crate::{GroupId, Io, Plan, ProposeError, Settings};
 
 /// A node that is asked to stop gives its handovers this long.
 const STOP_MAX: Duration = Duration::from_secs(3);
+/// What all groups together keep in memory of entries that nobody is waiting for.
+const RECENT_BYTES_PER_NODE: usize = 32 << 20;
 
 /// All the groups of one node.
 pub struct Replicas {
@@ -281,8 +283,10 @@ impl Replicas {
     }
 
     fn flush_group(&mut self, id: GroupId, io: &mut Io<'_>) {
+        let memory_share = RECENT_BYTES_PER_NODE / self.groups.len().max(1);
         let Some(group) = self.groups.get_mut(&id) else { return };
         group.flush(&mut self.node);
+        group.trim_memory(memory_share);
         if group.end.is_some() {
             return self.park(id);
         }

@@ -42,9 +42,7 @@ impl Store {
         let ticket = result?;
         self.recent_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
         self.recent.extend(entries);
-        while self.recent_bytes > RECENT_BYTES_MAX {
-            self.forget_before(self.recent[0].index + 1);
-        }
+        self.trim(RECENT_BYTES_MAX, u64::MAX);
         Ok(ticket)
     }
 
@@ -61,6 +59,13 @@ impl Store {
         }
         if self.recent.is_empty() {
             self.recent.shrink_to_fit();
+        }
+    }
+
+    /// Drops the oldest entries from memory until no more than `bytes_max` is kept, or `index` is reached.
+    pub fn trim(&mut self, bytes_max: usize, index: u64) {
+        while self.recent_bytes > bytes_max && self.recent[0].index < index {
+            self.forget_before(self.recent[0].index + 1);
         }
     }
 
