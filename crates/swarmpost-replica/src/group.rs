@@ -47,6 +47,7 @@ pub struct Group {
     accepting_loss: bool,
     /// Whether it has passed the lead on since the node was asked to stop.
     has_handed_over: bool,
+    postponed: Option<handover::Postponed>,
     disk: persist::Writes,
     leadership: Option<lead::Leadership>,
     election: election::Election,
@@ -106,6 +107,7 @@ impl Group {
             owner_declines_lead: false,
             accepting_loss: false,
             has_handed_over: false,
+            postponed: None,
             disk: persist::Writes::new(&log, recorded),
             raft: library::start(node.settings.me, Store::new(log)),
             leadership: None,
@@ -138,6 +140,7 @@ impl Group {
             Body::Commit(commit) => self.learn_commit(commit),
             Body::Resigned { term } => self.on_resigned(node, from, term),
             Body::TakeOver { term, last, commit } => self.on_take_over(from, term, last, commit),
+            Body::Canvass(canvass) if self.postpone(node, from, note.standing, canvass) => {}
             Body::Canvass(canvass) => self.on_canvass(node, from, note.standing, canvass),
             Body::Ballot(ballot) => self.on_ballot(node, from, note.standing, ballot),
             Body::AskRead { id } => self.on_ask_read(node, from, id),
@@ -172,7 +175,9 @@ impl Group {
             self.write(node);
             self.replicate(node);
             self.continue_handover(node);
-        } else {
+        }
+        self.answer_postponed(node);
+        if self.leadership.is_none() {
             self.write(node);
         }
     }

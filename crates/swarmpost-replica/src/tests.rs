@@ -4,6 +4,7 @@ mod basics;
 mod cluster;
 mod disks;
 mod frames;
+mod handovers;
 mod late;
 mod moves;
 mod random;

@@ -98,7 +98,9 @@ impl Group {
 
     /// Commits up to `commit` if this log holds that very entry, whoever told of it.
     pub(super) fn learn_commit(&mut self, commit: Position) {
-        if !self.is_leader() && self.term_at(commit.index) == Some(commit.term) {
+        // That a leader's own entry is committed must show that it still has a quorum, so it takes nobody's word for it.
+        let is_own = self.leadership.as_ref().is_some_and(|leadership| commit.index >= leadership.start);
+        if !is_own && self.term_at(commit.index) == Some(commit.term) {
             self.raft.raft_log.commit_to(commit.index);
         }
     }

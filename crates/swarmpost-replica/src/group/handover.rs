@@ -1,6 +1,6 @@
 //! Passing the lead on: to the preferred leader, or away from a node that is stopping, leaving or unwell.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use swarmpost_base::{Moment, NodeId};
 
@@ -8,18 +8,30 @@ use super::Group;
 use crate::node::Node;
 use crate::peers::TICK;
 use crate::rule::{self, Standing};
-use crate::wire::Body;
+use crate::wire::{Body, Canvass};
 
 /// A handover that takes longer than this, and four round trips, is given up.
 const HANDOVER_MAX: Duration = Duration::from_secs(2);
 /// The pause after one that was given up. Proposals are refused during a handover, so it must not be tried over and over.
 const HANDOVER_RETRY: Duration = Duration::from_secs(10);
+/// How long a leader waits for its last entries, besides a round trip, before it votes for its heir all the same.
+const FSYNC_ALLOWANCE: Duration = Duration::from_millis(50);
+/// Heirs whose round trips differ by less than about this are equally near.
+const NEARNESS_STEP_MS: u128 = 5;
 
 /// A handover under way. The leader takes no proposal, and invites its heir.
 pub struct Handover {
     heir: NodeId,
     deadline: Moment,
     pub is_invited: bool,
+}
+
+/// The heir's request for a vote, put off by the leader that invited it.
+pub struct Postponed {
+    heir: NodeId,
+    standing: Standing,
+    canvass: Canvass,
+    until: Moment,
 }
 
 impl Group {
@@ -83,6 +95,9 @@ impl Group {
             (
                 is_willing(*id),
                 self.plan.preferred == Some(*id),
+                self.matched(*id) >= self.raft.raft_log.committed,
+                // Workers go on sending here for a while, and each of their sends makes this round trip.
+                Reverse(node.peers.round_trip([*id].into_iter()).as_millis() / NEARNESS_STEP_MS),
                 self.matched(*id),
                 id.0.wrapping_add(self.id.0) % 7,
             )
@@ -125,5 +140,37 @@ impl Group {
                 Body::TakeOver { term: self.raft.term, last, commit: self.commit_position() },
             );
         }
+    }
+
+    /// Voting would end this term a moment before its last entries commit, and their sends would have to be made again.
+    /// So the leader answers its heir last. It says whether the request was put off.
+    pub(super) fn postpone(
+        &mut self,
+        node: &Node,
+        from: NodeId,
+        standing: Standing,
+        canvass: Canvass,
+    ) -> bool {
+        let is_postponed = !canvass.trial && self.is_finishing_for(from);
+        if is_postponed {
+            let until = node.now + self.round_trip(node) + FSYNC_ALLOWANCE;
+            self.postponed = Some(Postponed { heir: from, standing, canvass, until });
+        }
+        is_postponed
+    }
+
+    pub(super) fn answer_postponed(&mut self, node: &mut Node) {
+        let is_due = |put_off: &Postponed| node.now >= put_off.until || !self.is_finishing_for(put_off.heir);
+        if self.postponed.as_ref().is_some_and(is_due)
+            && let Some(Postponed { heir, standing, canvass, .. }) = self.postponed.take()
+        {
+            self.on_canvass(node, heir, standing, canvass);
+        }
+    }
+
+    fn is_finishing_for(&self, heir: NodeId) -> bool {
+        let handover = self.leadership.as_ref().and_then(|leadership| leadership.handover.as_ref());
+        handover.is_some_and(|handover| handover.is_invited && handover.heir == heir)
+            && self.raft.raft_log.committed < self.last_index()
     }
 }

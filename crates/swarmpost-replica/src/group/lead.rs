@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 use swarmpost_base::{Moment, NodeId};
 use swarmpost_log::Entry;
@@ -89,6 +90,11 @@ impl Group {
                 (member.standing, member.barrier) =
                     (Some(standing), standing.nonce().map(|nonce| (nonce, start)));
             }
+            // Its log most likely matches, so proposals need not wait for the answer to the first append.
+            if let Some(progress) = self.progress_mut(voter).filter(|progress| progress.next_idx == start) {
+                progress.become_replicate();
+                progress.next_idx = start + 1;
+            }
         }
         self.election.end();
         self.reads.follow(self.me);
@@ -122,13 +128,8 @@ impl Group {
             let answering_at = node.peers.heard_at(id).unwrap_or(node.now);
             leadership.members.entry(id).or_insert_with(|| Member { answering_at, ..Member::default() });
         }
-        for id in before.members().chain(self.membership.members()).collect::<std::collections::BTreeSet<_>>()
-        {
-            match (before.contains(id), self.membership.contains(id)) {
-                (true, false) => self.tell_whereabouts(id),
-                (false, true) => self.send_heartbeat(node, id),
-                _ => {}
-            }
+        for id in self.others().into_iter().filter(|id| !before.contains(*id)) {
+            self.send_heartbeat(node, id);
         }
     }
 
@@ -172,7 +173,8 @@ impl Group {
     pub(super) fn lead_here(&self, node: &Node, now: Moment, leadership: &Leadership) -> Lead {
         let has_enough_voters =
             self.membership.halves().all(|voters| voters.len() >= node.settings.voters_min);
-        let is_starting = self.committed() < leadership.start;
+        // Only a suspect has to see its own first entry committed, since that is its barrier.
+        let is_starting = self.committed() + u64::from(self.is_current()) < leadership.start;
         if !has_enough_voters || !self.is_quorum(node, now, |_| true) {
             Lead::NoQuorum
         } else if is_starting
@@ -321,6 +323,14 @@ impl Group {
                 if hint.index < self.matched(from) {
                     // The library would never go back behind what the member once acknowledged.
                     self.forget_progress(from);
+                }
+                if let Some(progress) = self
+                    .progress_mut(from)
+                    .filter(|progress| progress.matched == 0 && progress.state == ProgressState::Replicate)
+                {
+                    // The guess that its log matches was wrong. The library would go back to the very first entry.
+                    progress.become_probe();
+                    progress.next_idx = index + 1;
                 }
                 if !self.copy_rejected(from, index, hint) {
                     let rejection = message(MessageType::MsgAppendResponse, from, term);

@@ -45,6 +45,15 @@ impl Group {
         self.send_once_synced(to, Body::Where(Whereabouts { membership, commit, holds }));
     }
 
+    /// Every voter says so unasked. A copy that lingered would go on pointing sends at a leader that it no longer hears.
+    pub(super) fn tell_former_members(&mut self, before: &Membership) {
+        for id in before.members() {
+            if self.membership.votes(self.me) && !self.membership.contains(id) {
+                self.tell_whereabouts(id);
+            }
+        }
+    }
+
     pub(super) fn on_where(
         &mut self,
         node: &mut Node,

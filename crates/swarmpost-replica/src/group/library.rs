@@ -112,6 +112,7 @@ impl Group {
         let before = std::mem::replace(&mut self.membership, membership);
         self.others().into_iter().for_each(|member| node.peers.want(node.now, member));
         self.track_members(node, &before);
+        self.tell_former_members(&before);
         self.call(node, |raft| drop(raft.post_conf_change()));
     }
 

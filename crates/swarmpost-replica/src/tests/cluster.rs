@@ -43,6 +43,8 @@ pub struct Cluster {
     pub random: Random,
     pub machines: BTreeMap<u32, Machine>,
     pub one_way: Duration,
+    /// Pairs, from and to, whose frames take longer by this much.
+    pub detours: BTreeMap<(u32, u32), Duration>,
     /// The chance that a frame is lost, that it is repeated, and that it is held back for up to three seconds.
     pub mishap_chance: f64,
     /// Pairs, from and to, between which nothing passes.
@@ -100,6 +102,7 @@ impl Cluster {
                 .map(|id| (id, Machine { sync_time: ms(1), ..Machine::default() }))
                 .collect(),
             one_way: Duration::from_micros(500),
+            detours: BTreeMap::new(),
             mishap_chance: 0.0,
             cut: BTreeSet::new(),
             plans: BTreeMap::new(),
@@ -561,7 +564,8 @@ impl Cluster {
                 ms(0)
             };
             let event = Event::Peer(NodeId(from), PeerFrame::Replica(passed.clone()));
-            self.enqueue(self.one_way + held, to, self.machines[&to].life, Pending::Event(event));
+            let detour = self.detours.get(&(from, to)).copied().unwrap_or_default();
+            self.enqueue(self.one_way + detour + held, to, self.machines[&to].life, Pending::Event(event));
         }
     }
 
