@@ -86,12 +86,10 @@ pub struct Summary {
 }
 
 impl Group {
-    /// Takes up a log that has just been opened, or created. It is current only if a watermark proves that.
+    /// Takes up a log that has just been opened, or created. It is current only if it is whole and a watermark proves that.
     pub fn new(node: &mut Node, id: GroupId, log: Log, recorded: Recorded, plan: Plan) -> Self {
-        let is_proven = node
-            .watermarks
-            .take_inherited(id)
-            .is_some_and(|mark| mark.is_met_by(&log, recorded.membership.index));
+        let watermark = node.watermarks.take_inherited(id).filter(|_| !log.cut_tail());
+        let is_proven = watermark.is_some_and(|mark| mark.is_met_by(&log, recorded.membership.index));
         let standing = match (is_proven, recorded.refilling) {
             (true, _) => Standing::Current,
             (false, true) => Standing::Refilling(node.random.random()),

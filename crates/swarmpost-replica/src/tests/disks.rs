@@ -1,6 +1,6 @@
 //! Full, failing, slow and damaged disks cost availability at most.
 
-use swarmpost_disk::Disk;
+use swarmpost_disk::{Disk, PAGE_BYTES};
 
 use super::cluster::{Cluster, GROUP, ids, ms, secs};
 use crate::{Freshness, Lead, ReadError};
@@ -317,4 +317,21 @@ fn a_disk_that_its_log_has_filled_is_emptied_once_the_group_has_moved_away() {
     cluster.until("the deletion", secs(20), |cluster| cluster.report(2, GROUP).is_none());
     let files = cluster.machines[&2].data.files();
     assert!(matches!(&files[..], [(path, _)] if path == "tombstones/0"), "{files:?}");
+}
+
+#[test]
+fn an_unreadable_end_makes_the_copy_a_suspect_though_it_cost_no_entry() {
+    let mut cluster = Cluster::new(5, 5);
+    let index = cluster.save();
+    cluster.run(secs(2));
+    cluster.kill([2]);
+    let (disk, (path, _)) = (cluster.machines[&2].data.clone(), place(&cluster, 2, index));
+    disk.open(&path).unwrap().write_at(b"anything", PAGE_BYTES as u64).unwrap();
+    disk.break_sector(&path, PAGE_BYTES as u64);
+    cluster.isolate(&[2]);
+    cluster.start([2]);
+    cluster.run(ms(10));
+    assert!(cluster.node(2).last_index(GROUP) == Some(index) && !cluster.node(2).is_current(GROUP));
+    cluster.heal();
+    cluster.until("the barrier", secs(2), |cluster| cluster.node(2).is_current(GROUP));
 }
