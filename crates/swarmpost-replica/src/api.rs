@@ -33,7 +33,8 @@ pub struct Settings {
 impl Settings {
     /// The settings of a swarm member.
     pub fn new(me: NodeId) -> Self {
-        Self { me, voters_min: limits::SWARM_MEMBERS_MIN, reserve_bytes: 64 << 20, segment_bytes: 8 << 20 }
+        let swarmpost_log::Config { segment_bytes } = swarmpost_log::Config::default();
+        Self { me, voters_min: limits::SWARM_MEMBERS_MIN, reserve_bytes: 64 << 20, segment_bytes }
     }
 }
 

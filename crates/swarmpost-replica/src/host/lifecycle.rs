@@ -123,10 +123,7 @@ impl Replicas {
         if group.is_leader() {
             group.announce_resignation(&mut self.node);
         }
-        // Whatever is opened here next has to prove itself by a barrier.
-        if let Err(error) = self.node.watermarks.erase(id) {
-            tracing::warn!(group = %id, %error, "could not erase a watermark");
-        }
+        self.withdraw_watermark(id);
         match group.end.take() {
             Some(End::Failed(reason)) => self.fail(id, State::Unopened, reason),
             Some(End::Halted(reason)) => self.fail(id, State::Halted, reason),
@@ -136,6 +133,13 @@ impl Replicas {
                 self.parked.insert(id, Parked::new(State::Undeleted));
             }
             None => {}
+        }
+    }
+
+    /// Whatever is opened here next has to prove itself by a barrier.
+    fn withdraw_watermark(&mut self, id: GroupId) {
+        if let Err(error) = self.node.watermarks.erase(id) {
+            tracing::warn!(group = %id, %error, "could not erase a watermark");
         }
     }
 
@@ -244,9 +248,7 @@ impl Replicas {
             Err(error @ Error::Version(_)) => self.fail(id, State::Halted, error.to_string()),
             Err(error) => self.fail(id, State::Unopened, error.to_string()),
         }
-        if let Err(error) = self.node.watermarks.erase(id) {
-            tracing::warn!(group = %id, %error, "could not erase a watermark");
-        }
+        self.withdraw_watermark(id);
     }
 }
 
