@@ -45,7 +45,7 @@ class Devices:
 
     @episode
     def damaged_stores(self) -> None:
-        harms = ["old mail", "new mail", "anywhere", "zeroed page", "cut short"] * 4
+        harms = ["old mail", "old page", "new mail", "anywhere", "zeroed page", "cut short"] * 4
         readers = [self.damage_and_repair(harm) for harm in (*harms, "header", "key")]
         time.sleep(VISIBLE_SECONDS)
         for reader in readers:
@@ -64,7 +64,7 @@ class Devices:
         # Comparing pages shows where mail is, with no knowledge of the tables.
         new = [n for n, page in enumerate(queued) if page not in read]
         old = [n for n, page in enumerate(queued) if page in read and n >= len(empty)]
-        self.damage(device, harm, {"old mail": old, "new mail": new}.get(harm))
+        self.damage(device, harm, {"old mail": old, "old page": old, "new mail": new}.get(harm))
 
         doctor, repair = device.run("doctor"), device.run("repair")
         said = (repair.stdout + repair.stderr).decode()
@@ -72,11 +72,13 @@ class Devices:
         if rebuilt:
             device.name += ".repaired"  # It shows unexpired mail again, as a new device would.
         address = [row["address"] for row in lines(device.run("address").stdout)]
-        codes = (repair.returncode, device.run("sync").returncode, device.run("doctor").returncode)
+        codes = [repair.returncode, device.run("sync").returncode, device.run("doctor").returncode]
         if not any(codes):
             device.fetch(30)
             if rebuilt:
                 self.record.queues.append(Queue(device.name, tuple(s.label for s in received)))
+            mail = lines(device.run("history", self.prober.address).stdout)
+            codes += [device.run("save", str(row["row"])).returncode for row in mail if row["file"]]
         history = lines(device.run("history", reader.address).stdout)
         failed = sum(row["state"] == "failed" for row in history)
         self.record.repairs.append(
@@ -84,12 +86,12 @@ class Devices:
                 reader.name,
                 labels,
                 harm,
-                outbox_spared=harm in ("old mail", "key"),
+                outbox_spared=harm in ("old mail", "old page", "key"),
                 admitted=failed + len(labels) * ("lost" in said),
                 doctor_complained=doctor.returncode != 0,
                 rebuilt=rebuilt,
                 key_kept=address == [device.address],
-                codes=codes,
+                codes=tuple(codes),
                 output=said,
             )
         )
@@ -104,7 +106,7 @@ class Devices:
         )
         if harm == "cut short":
             del data[start:]
-        elif harm == "zeroed page":
+        elif harm in ("zeroed page", "old page"):
             data[start : start + PAGE_BYTES] = bytes(PAGE_BYTES)
         elif harm == "header":
             data[:16] = bytes(16)

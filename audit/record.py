@@ -115,7 +115,7 @@ class Repair:
     doctor_complained: bool = True
     rebuilt: bool = True
     key_kept: bool = True
-    # Of `repair`, and then of `sync` and `doctor`.
+    # Of `repair`, and then of `sync`, `doctor` and a `save` of each file that it had received.
     codes: tuple[int, ...] = ()
     output: str = ""
 
