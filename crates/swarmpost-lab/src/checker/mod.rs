@@ -25,7 +25,7 @@ use crate::{
 use collect::Collector;
 pub use feed::Feed;
 pub use protocol::{Fact, Outage, Stage};
-use timeline::Timeline;
+use timeline::{Timeline, Windows};
 
 pub struct Checker {
     context: Rc<Context>,
@@ -104,15 +104,16 @@ impl Checker {
             mailboxes.entry(shard).or_default().push(mailbox.clone());
             records.push(Record::Placement { mailbox, swarm: map.placement(shard).swarm.to_string() });
         }
-        let window = |(shards, start, end): (Vec<ShardId>, f64, f64)| {
-            let mailboxes =
-                shards.iter().filter_map(|shard| mailboxes.get(shard)).flatten().cloned().collect();
-            record::Window { mailboxes, start, end }
+        let windows = |windows: Windows| {
+            let window = |(shards, start, end): (Vec<ShardId>, f64, f64)| {
+                let mailboxes =
+                    shards.iter().filter_map(|shard| mailboxes.get(shard)).flatten().cloned().collect();
+                record::Window { mailboxes, start, end }
+            };
+            windows.into_iter().map(window).filter(|window| !window.mailboxes.is_empty())
         };
-        records.extend(
-            timeline.unreachable(&collector.outages, now).into_iter().map(window).map(Record::Unreachable),
-        );
-        records.extend(timeline.moving(now).into_iter().map(window).map(Record::Moving));
+        records.extend(windows(timeline.unreachable(&collector.outages, now)).map(Record::Unreachable));
+        records.extend(windows(timeline.moving(now)).map(Record::Moving));
 
         records.extend(timeline.remarks().into_iter().map(|text| Record::Note { text }));
 
