@@ -39,13 +39,28 @@ the many-machine code runs in every test.
 `unreachable` windows need every member's state, and a swarm's members are on different machines. Each machine reports
 its own nodes' outages, and the checker works the windows out at the end from those and the map's history.
 
+## An attachment that expires on the way
+
+The history does not say when a client gave an attachment up, so the checker has to decide whether it had the time.
+
+| excuse it if it expired | why not |
+|---|---|
+| never | `blackout.toml` has 40 kB attachments that live for 12 s, on links that need 8 s for each |
+| by the end of the run | under a short retention that is nearly all of them, so a client that dropped every one would pass |
+| before the client gave it up | a client that never asked until the final drain would pass |
+| before the link's floor had passed | no real client meets the floor, with loss, a failed hop and other downloads |
+| before 5 s, four round trips and twice the link time had passed, counting only time in which it could fetch | chosen |
+
+The 5 s and the factor of two are judgement, not measurement.
+
 ## What went wrong
 
 - Worker processes got the run's start time as a JSON float. In some runs its last bit changed on the way, their
   fingerprint of the run differed, and the checker turned them away until the run timed out. The first two runs happened not to
   hit it. They now get it in the binary codec.
 - `capacity` first treated any dropped request as a wrong answer. The replay filter has a false alarm for about one onion in 100,000, so a
-  read-back failed on a reset. Drops are now counted apart, and more than one in a thousand fails the benchmark.
+  read-back failed on a reset. The first answer, to allow one drop in a thousand, was some twenty times too loose: 8 s at saturation has about
+  18 in 330,000. Resets are now matched with the nodes' replay counters, and those with the documented rate.
 - Its read-back retried `Busy` for ever, and hung for ten minutes against a build whose relays leaked a stream for each
   request. It now has a limit of a minute.
 - A scenario with a retention of 12 s and resends gave 244 violations. Those that were examined were the checker's: an ID that is resent after
@@ -55,3 +70,7 @@ its own nodes' outages, and the checker works the windows out at the end from th
   guess was that the eight relays were the limit. A shortened storm on a quieter machine was over in about 11 s, and showed a relay using
   7 s of CPU and a worker process 11 s, about 40% of it checking signatures for its 830 clients. So lateness alone misses a saturated
   driver, and the report now notes when a worker process had no idle time.
+- Arrivals were drawn at the product of all bursts and then thinned. That is right for one burst. For the five in `fleet-ramp` it
+  was 58,800 times the base rate where 20 would do.
+- A drawn scenario stopped two members of a swarm of six for good, and rebooted a third. Its mailboxes could not be drained. That is the rule for
+  suspect members, not a bug: the swarm waits for `replace_after`, and a scenario that does this must shorten it.
