@@ -19,5 +19,6 @@ seals or dials paid it.
 That setting is now in `.cargo/config.toml`. On the large store `send --wait` went from 58 to 17 ms, and `sync` from 59 to 26.
 
 ## Left as it is
-- `doctor` takes 551 ms on the large store. It opens every record on purpose: SQLite's own check cannot see a flipped bit inside one.
+- `doctor` waits for nothing: its time is CPU, for reading all 55 MB of the large store. Checking each row in one pass, instead of looking up and decoding each
+  message, and a larger page cache took it from 551 to 240 ms. It could meet the target only by skipping history, and would then call a damaged store sound.
 - A passphrase makes `status` take 139 ms, nearly all of it Argon2id. That is over the target, and a cheaper hash would help a thief as much as the owner.

@@ -29,7 +29,8 @@ const LAST_ANSWER_WAIT: Duration = Duration::from_secs(1);
 pub struct Client(Arc<Handle>);
 
 struct Handle {
-    driver: Arc<Mutex<Driver>>,
+    /// Taken when the handle is dropped.
+    driver: Option<Arc<Mutex<Driver>>>,
     wake: Arc<Notify>,
     changes: watch::Receiver<()>,
     identity: Identity,
@@ -56,7 +57,7 @@ impl Client {
         let (changes, wake) = (driver.changes(), Arc::new(Notify::new()));
         let driver = Arc::new(Mutex::new(driver));
         let task = tokio::spawn(driver::run(Arc::downgrade(&driver), inbox, wake.clone())).abort_handle();
-        Ok(Self(Arc::new(Handle { driver, wake, changes, identity, task })))
+        Ok(Self(Arc::new(Handle { driver: Some(driver), wake, changes, identity, task })))
     }
 
     /// Whose client it is.
@@ -220,14 +221,20 @@ impl Client {
     }
 
     fn lock(&self) -> MutexGuard<'_, Driver> {
-        driver::lock(&self.0.driver)
+        driver::lock(self.0.driver.as_ref().expect("the handle is alive"))
     }
 }
 
 impl Drop for Handle {
     fn drop(&mut self) {
         self.task.abort();
-        // The task may be in mid-step on another thread. Once it has ended that, it holds nothing of the store.
-        driver::lock(&self.driver).stop();
+        let Some(mut driver) = self.driver.take() else { return };
+        driver::lock(&driver).stop();
+        // The task may hold it for one more step, on another thread. If the store were left for that thread to close,
+        // a program could exit first, and leave its latest mail in the log.
+        while let Err(shared) = Arc::try_unwrap(driver) {
+            driver = shared;
+            std::thread::yield_now();
+        }
     }
 }

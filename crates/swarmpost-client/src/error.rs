@@ -24,9 +24,14 @@ pub enum Error {
     /// The key file gave no identity.
     #[error(transparent)]
     Key(#[from] KeyFileError),
-    /// The store was cut short or changed. [`crate::Home::rebuild`] starts a new one with the same key.
-    #[error("the local store is damaged ({0}); the key is safe, and `swarmpost repair` rebuilds the store")]
+    /// The store was cut short or changed. [`crate::Home::rebuild`] saves what is intact.
+    #[error(
+        "the local store is damaged ({0}); the key is safe, and `swarmpost repair` saves all that is intact"
+    )]
     Damaged(String),
+    /// A rebuild found neither of the home's copies of its invite.
+    #[error("the stored invite is damaged too; give one with `swarmpost repair --invite`")]
+    NoInvite,
     /// The store was written by a later release.
     #[error("the local store is of version {0}, which needs a newer Swarmpost")]
     StoreVersion(u32),
@@ -69,12 +74,21 @@ pub enum Error {
 
 impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
-        use rusqlite::Error::{FromSqlConversionFailure, IntegralValueOutOfRange, InvalidColumnType};
-        let corrupt =
-            matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase));
+        use rusqlite::Error::{
+            FromSqlConversionFailure, IntegralValueOutOfRange, InvalidColumnType, SqlInputError, Utf8Error,
+        };
+        // The statements are fixed, so one that SQLite cannot make sense of has met a changed schema.
+        let corrupt = matches!(
+            error.sqlite_error_code(),
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown)
+        );
         let misshapen = matches!(
             error,
-            FromSqlConversionFailure(..) | IntegralValueOutOfRange(..) | InvalidColumnType(..)
+            FromSqlConversionFailure(..)
+                | IntegralValueOutOfRange(..)
+                | InvalidColumnType(..)
+                | SqlInputError { .. }
+                | Utf8Error(..)
         );
         if corrupt || misshapen { Self::Damaged(error.to_string()) } else { Self::Store(error) }
     }

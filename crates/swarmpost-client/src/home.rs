@@ -9,12 +9,20 @@ use swarmpost_base::{WallTime, system_random};
 use swarmpost_envelope::{Identity, KeyFileError};
 use swarmpost_map::Invite;
 
-use crate::{Error, Result, Store, StoreMode};
+use crate::store::{Log, Wreck};
+use crate::{Error, Options, Result, Salvage, Store, StoreMode};
 
 /// Two copies, so that damage to one file cannot cost the key.
 const KEY_FILES: [&str; 2] = ["key", "key.copy"];
+/// Held while the two are rewritten.
+const KEY_LOCK_FILE: &str = "key.lock";
 const STORE_FILE: &str = "mail.db";
-/// The invite that the home began with, sealed like a record, for [`Home::rebuild`].
+const LOG_FILE: &str = "mail.db-wal";
+/// A store that is being made. It is whole before the one that it replaces is touched.
+const NEXT_STORE_FILE: &str = "mail.db.next";
+/// What SQLite adds to a store's name for its files. The store goes first, since it must not be opened without its log.
+const STORE_SUFFIXES: [&str; 3] = ["", "-wal", "-shm"];
+/// A spare copy of the invite, sealed like a record, for [`Home::rebuild`].
 const INVITE_FILE: &str = "invite";
 const LOCK_FILE: &str = "transfers.lock";
 
@@ -39,9 +47,18 @@ impl Home {
         if lock.try_lock().is_err() || Self::exists(&home.path) {
             return Err(Error::HomeExists(home.path));
         }
-        home.start_store(invite)?;
+        home.start_store(&Wreck::default(), Some(invite))?;
         home.set_passphrase(passphrase)?;
         Ok(home)
+    }
+
+    /// The home at `path` if it was made for `identity`, without reading its key files or needing their passphrase.
+    ///
+    /// [`Home::set_passphrase`] then writes the key anew.
+    pub fn reclaim(path: impl AsRef<Path>, identity: Identity) -> Option<Self> {
+        let home = Self { path: path.as_ref().to_owned(), identity };
+        let stored = || home.store(StoreMode::Shared)?.read(WallTime(0), |tx| tx.invite());
+        (home.spare_invite().is_ok() || stored().is_ok()).then_some(home)
     }
 
     /// Whether a folder holds an identity.
@@ -52,14 +69,18 @@ impl Home {
     /// Reads the key. If one of its two copies is damaged, it is mended from the other.
     pub fn unlock(path: impl AsRef<Path>, passphrase: Option<&str>) -> Result<Self> {
         let path = path.as_ref().to_owned();
-        let mut copies = Vec::new();
-        for file in KEY_FILES.map(|name| path.join(name)) {
-            match fs::read(&file) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                read => copies.push(read.map_err(at(&file))?),
-            }
+        let read = || {
+            let copies = KEY_FILES.iter().map(|name| path.join(name)).filter(|file| file.exists());
+            copies.map(|file| fs::read(&file).map_err(at(&file))).collect::<Result<Vec<_>>>()
+        };
+        let are_alike = |copies: &[Vec<u8>]| matches!(copies, [one, other] if one == other);
+        let (mut copies, mut _lock) = (read()?, None);
+        if !copies.is_empty() && !are_alike(&copies) {
+            // They also differ while a passphrase is being set, and mending them then would undo it.
+            _lock = Some(lock_keys(&path)?);
+            copies = read()?;
         }
-        let alike = copies.len() == KEY_FILES.len() && copies[0] == copies[1];
+        let alike = are_alike(&copies);
         copies.dedup();
         let mut failure = None;
         for bytes in &copies {
@@ -91,54 +112,89 @@ impl Home {
     /// Sets, changes or removes the passphrase.
     pub fn set_passphrase(&self, passphrase: Option<&str>) -> Result<()> {
         let bytes = self.identity.to_key_file(passphrase, &mut system_random());
+        let _lock = lock_keys(&self.path)?;
         KEY_FILES.iter().try_for_each(|name| self.replace(name, &bytes))
     }
 
     /// Opens the store.
     pub fn store(&self, mode: StoreMode) -> Result<Store> {
-        let share = || File::open(&self.path).and_then(|folder| folder.lock_shared().map(|()| folder));
-        let in_use = (mode == StoreMode::Shared).then(share).transpose().map_err(at(&self.path))?;
+        let in_use = (mode == StoreMode::Shared).then(|| self.share()).transpose()?;
         let store =
             Store::open(&self.path.join(STORE_FILE), self.identity.clone(), mode, &mut system_random())?;
         Ok(store.holding(in_use))
     }
 
-    /// Sets a damaged store aside and starts an empty one, into which the swarms' unexpired mail is fetched again.
-    ///
-    /// Without an `invite`, the one that the home began with is used. It is refused while the store is open anywhere,
-    /// since whatever was queued there would go into the file that is set aside.
-    pub fn rebuild(&self, invite: Option<&Invite>) -> Result<()> {
-        let folder = File::open(&self.path).map_err(at(&self.path))?;
-        folder.try_lock().map_err(|_| Error::HomeInUse(self.path.clone()))?;
-        let invite = match invite {
-            Some(invite) => invite.clone(),
-            None => {
-                let file = self.path.join(INVITE_FILE);
-                let sealed = fs::read(&file).map_err(at(&file))?;
-                Store::unseal_with(&self.identity, sealed).map_err(|_| {
-                    at(&file)(io::Error::new(io::ErrorKind::InvalidData, "damaged; give the invite again"))
-                })?
-            }
-        };
-        self.start_store(&invite)
+    /// Takes a shared lock on the folder. Whoever is first sees that SQLite is not about to drop commits from the log.
+    fn share(&self) -> Result<File> {
+        let (folder, log) = (File::open(&self.path).map_err(at(&self.path))?, self.path.join(LOG_FILE));
+        if log.exists() && folder.try_lock().is_ok() && Log::read(&log).is_some_and(|log| log.damaged) {
+            return Err(Error::Damaged("its log fails its check".into()));
+        }
+        folder.lock_shared().map_err(at(&self.path))?;
+        Ok(folder)
     }
 
-    fn start_store(&self, invite: &Invite) -> Result<()> {
-        for suffix in ["", "-wal", "-shm"] {
-            let old = self.path.join(format!("{STORE_FILE}{suffix}"));
-            if old.exists() {
-                fs::rename(&old, self.path.join(format!("damaged-{STORE_FILE}{suffix}")))
-                    .map_err(at(&old))?;
-            }
+    /// Reads all of the store, and fails with [`Error::Damaged`] if it needs [`Home::rebuild`].
+    pub fn check(&self) -> Result<()> {
+        self.store(StoreMode::Shared)?.check()
+    }
+
+    /// Makes a new store of all that is intact in a damaged one, which is only read, and is then set aside.
+    ///
+    /// An `invite` is used only if the store's own is lost; without one, the spare is. It is refused while the store is open
+    /// anywhere, since whatever was queued there would go into the file that is set aside.
+    pub fn rebuild(&self, invite: Option<&Invite>) -> Result<Salvage> {
+        let folder = File::open(&self.path).map_err(at(&self.path))?;
+        folder.try_lock().map_err(|_| Error::HomeInUse(self.path.clone()))?;
+        let path = self.path.join(STORE_FILE);
+        if !path.exists() && self.path.join(NEXT_STORE_FILE).exists() {
+            // A rebuild was cut short between its renames.
+            self.swap_stores()?;
+        }
+        self.start_store(&Wreck::new(&path, &self.path.join(LOG_FILE)).map_err(at(&path))?, invite)
+    }
+
+    fn start_store(&self, wreck: &Wreck, invite: Option<&Invite>) -> Result<Salvage> {
+        let next = self.path.join(NEXT_STORE_FILE);
+        for stale in self.store_files(NEXT_STORE_FILE).iter().filter(|file| file.exists()) {
+            fs::remove_file(stale).map_err(at(stale))?;
         }
         // SQLite gives its other files the permissions of this one.
-        let path = self.path.join(STORE_FILE);
-        let file = private().open(&path).map_err(at(&path))?;
-        let store = Store::create(&path, self.identity.clone(), invite, &mut system_random())?;
-        let sealed = store.read(WallTime(0), |tx| Ok::<_, Error>(tx.seal(invite)))?;
-        drop(store);
-        file.sync_all().map_err(at(&path))?;
-        self.replace(INVITE_FILE, &sealed)
+        let file = private().open(&next).map_err(at(&next))?;
+        let store = Store::create(&next, self.identity.clone(), &mut system_random())?;
+        let ((salvage, sealed_invite), _) = store.write((Options::default().wall_clock)(), |tx| {
+            let salvage = tx.salvage(wreck)?;
+            let invite = tx.invite().or_else(|_| invite.cloned().map_or_else(|| self.spare_invite(), Ok))?;
+            tx.set_invite(&invite)?;
+            Ok::<_, Error>((salvage, tx.seal(&invite)))
+        })?;
+        store.finish()?;
+        file.sync_all().map_err(at(&next))?;
+        self.replace(INVITE_FILE, &sealed_invite)?;
+        Ok(Salvage { set_aside: self.swap_stores()?, ..salvage })
+    }
+
+    /// Puts the next store in place. Returns the name, never used before, that the old one has now.
+    fn swap_stores(&self) -> Result<Option<PathBuf>> {
+        let mut names = (1u32..).map(|number| self.store_files(&format!("damaged-{number}-{STORE_FILE}")));
+        let aside =
+            names.find(|files| !files.iter().any(|file| file.exists())).expect("numbers do not run out");
+        let next = (self.path.join(NEXT_STORE_FILE), self.path.join(STORE_FILE));
+        for (from, to) in self.store_files(STORE_FILE).into_iter().zip(aside.clone()).chain([next]) {
+            if from.exists() {
+                fs::rename(&from, to).and_then(|()| File::open(&self.path)?.sync_all()).map_err(at(&from))?;
+            }
+        }
+        Ok(aside.into_iter().find(|file| file.exists()))
+    }
+
+    fn store_files(&self, name: &str) -> [PathBuf; 3] {
+        STORE_SUFFIXES.map(|suffix| self.path.join(format!("{name}{suffix}")))
+    }
+
+    fn spare_invite(&self) -> Result<Invite> {
+        let sealed = fs::read(self.path.join(INVITE_FILE)).unwrap_or_default();
+        Store::unseal_with(&self.identity, sealed).map_err(|_| Error::NoInvite)
     }
 
     /// The file whose lock says which process sends the outbox and downloads attachments.
@@ -158,6 +214,11 @@ impl Home {
         };
         write().map_err(at(&path))
     }
+}
+
+fn lock_keys(folder: &Path) -> Result<File> {
+    let path = folder.join(KEY_LOCK_FILE);
+    private().open(&path).and_then(|file| file.lock().map(|()| file)).map_err(at(&path))
 }
 
 /// A new folder's own name is durable only once its parent is synced.

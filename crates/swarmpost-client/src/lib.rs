@@ -27,6 +27,8 @@ mod home;
 mod options;
 pub mod social;
 mod store;
+#[cfg(test)]
+mod toy_swarm;
 
 pub use client::Client;
 pub use driver::instant_of;
@@ -35,7 +37,9 @@ pub use error::{Error, Result};
 pub use event::{Event, PageSeen};
 pub use home::Home;
 pub use options::{Observer, Options, WallClock};
-pub use store::{Draft, Entry, OUTBOX_MESSAGES_MAX, Row, State, Store, StoreMode, Summary, Tx, Usage};
+pub use store::{
+    Draft, Entry, OUTBOX_MESSAGES_MAX, Row, Salvage, State, Store, StoreMode, Summary, Tx, Usage,
+};
 pub use swarmpost_envelope::{Address, Destination, GroupKeys, Identity, MailboxKeys, Message};
 pub use swarmpost_map::Invite;
 pub use swarmpost_wire::mail::Refusal;

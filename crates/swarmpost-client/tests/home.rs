@@ -109,6 +109,15 @@ async fn a_client_hears_of_what_another_writes_to_the_same_home() {
     assert_eq!(watcher.read(|tx| tx.content(row)).unwrap(), message(0));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_store_is_closed_by_the_time_that_the_last_client_has_been_dropped() {
+    let (_folder, home) = new_home(None);
+    for _ in 0..200 {
+        queue(&open(&home).unwrap(), 0);
+        assert!(!home.path().join("mail.db-wal").exists());
+    }
+}
+
 #[test]
 fn a_store_is_not_set_aside_while_messages_could_still_be_queued_in_it() {
     let (_folder, home) = new_home(None);
@@ -166,9 +175,10 @@ async fn w11_damage_to_any_file_is_survived_or_reported_and_never_costs_the_key(
             Err(error) => {
                 assert!(name == "mail.db" && error.to_string().contains("the local store"), "{error}");
                 reported += 1;
-                home.rebuild(None).unwrap();
-                queue(&open(&home).unwrap(), 0);
-                assert_eq!(outbox(&home).unwrap(), [message(0)]);
+                let salvage = home.rebuild(None).unwrap();
+                queue(&open(&home).unwrap(), QUEUED);
+                let kept = outbox(&home).unwrap();
+                assert_eq!((kept.len() as u64, kept.last()), (salvage.unsent + 1, Some(&message(QUEUED))));
             }
         }
         assert_eq!(
@@ -177,4 +187,45 @@ async fn w11_damage_to_any_file_is_survived_or_reported_and_never_costs_the_key(
         );
     }
     assert!(reported > 60, "only {reported} of the damaged stores were noticed");
+}
+
+/// SQLite would take the damage for a torn end, and drop every later commit without a word.
+#[tokio::test]
+async fn w11_damage_to_the_log_after_a_power_cut_is_reported_and_later_mail_is_saved() {
+    let (_folder, home) = new_home(None);
+    let (client, mut random) = (open(&home).unwrap(), Random::seed_from_u64(11));
+    (0..QUEUED).for_each(|number| _ = queue(&client, number));
+    let before_last = fs::metadata(home.path().join("mail.db-wal")).unwrap().len() as usize;
+    queue(&client, QUEUED);
+    for at in (0..60).chain((0..60).map(|_| random.random_range(0..before_last - 4120))) {
+        let copy = copy_of(&home);
+        let mut bytes = fs::read(copy.path().join("mail.db-wal")).unwrap();
+        bytes[at] ^= 4;
+        fs::write(copy.path().join("mail.db-wal"), bytes).unwrap();
+        let home = Home::unlock(copy.path(), None).unwrap();
+        assert!(matches!(open(&home), Err(Error::Damaged(_))), "byte {at}");
+        let salvage = home.rebuild(None).unwrap();
+        assert_eq!(salvage.unsent as usize + salvage.failed.len(), QUEUED + 1, "byte {at}");
+    }
+}
+
+#[tokio::test]
+async fn no_rebuild_replaces_a_file_that_an_earlier_one_set_aside_and_one_cut_short_is_finished() {
+    let (_folder, home) = new_home(None);
+    queue(&open(&home).unwrap(), 0);
+    let [first, second] = [(); 2].map(|()| home.rebuild(None).unwrap().set_aside.unwrap());
+    assert!(first != second && first.exists() && second.exists());
+    fs::rename(home.path().join("mail.db"), home.path().join("mail.db.next")).unwrap();
+    assert!(home.rebuild(None).unwrap().is_whole());
+    assert_eq!(outbox(&home).unwrap(), [message(0)]);
+}
+
+#[tokio::test]
+async fn only_its_own_identity_reclaims_a_home_whose_key_is_lost() {
+    let (_folder, home) = new_home(Some("forgotten"));
+    queue(&open(&home).unwrap(), 0);
+    assert!(Home::reclaim(home.path(), Identity::from_seed([3; 32])).is_none());
+    fs::remove_file(home.path().join("invite")).unwrap();
+    Home::reclaim(home.path(), identity()).unwrap().set_passphrase(None).unwrap();
+    assert_eq!(outbox(&Home::unlock(home.path(), None).unwrap()).unwrap(), [message(0)]);
 }

@@ -125,7 +125,7 @@ pub enum PhraseError {
         found: usize,
     },
     /// A word is not on the list.
-    #[error("word {place} of the recovery phrase is misspelt")]
+    #[error("word {place} of the recovery phrase is misspelt, or is not part of it")]
     Word {
         /// Its place, from 1.
         place: usize,

@@ -70,11 +70,12 @@ fn decode(bytes: &[u8]) -> Result<KeyFile, KeyFileError> {
     })
 }
 
+/// Spaces around a passphrase cannot be seen, and editors add and drop them.
 fn stretch(passphrase: &str, salt: &[u8; 16]) -> Cipher {
     let mut key = Zeroizing::new([0; 32]);
     let cost = Params::new(MEMORY_KIB, PASSES, 1, None).expect("the costs are in range");
     Argon2::new(Algorithm::Argon2id, Version::V0x13, cost)
-        .hash_password_into(passphrase.as_bytes(), salt, key.as_mut())
+        .hash_password_into(passphrase.trim().as_bytes(), salt, key.as_mut())
         .expect("the salt and key lengths are in range");
     Cipher::new(&AES_256_GCM, key.as_ref())
 }

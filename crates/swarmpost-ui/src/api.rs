@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::MESSAGE_BYTES_MAX;
 use swarmpost_client::social::{Conversation, Line, Progress, parse_key};
 use swarmpost_client::{Client, Error, Message, Row, Tx};
-use swarmpost_envelope::Kind;
 use tokio::sync::watch;
 
 /// How long a request for the state waits for a change.
@@ -162,8 +161,7 @@ fn perform(tx: &Tx, action: Action) -> Result<Option<swarmpost_base::PublicKey>,
         }
         Action::LeaveGroup { key } => tx.leave_group(&parse_key(&key)?)?,
         Action::MarkRead { key, row } => tx.mark_read(&parse_key(&key)?, row)?,
-        Action::Cancel { row } if tx.entry(row)?.message.kind != Kind::CHAT => return Err(Error::NoMessage),
-        Action::Cancel { row } => drop(tx.cancel(row)?),
+        Action::Cancel { row } => drop(tx.withdraw(row)?),
         Action::Download { row } => tx.request_attachment(row)?,
         Action::LowData { on } => tx.set_low_data(on)?,
     }

@@ -121,7 +121,7 @@ impl Tx<'_> {
         Ok(self.column(sql, (key.0, person.as_bytes()))?.pop())
     }
 
-    fn listed_count(&self, key: &PublicKey) -> Result<u32> {
+    pub(super) fn listed_count(&self, key: &PublicKey) -> Result<u32> {
         self.value("SELECT count(*) FROM members WHERE conversation = ?", [key.0])
     }
 

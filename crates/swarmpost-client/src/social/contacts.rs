@@ -5,7 +5,7 @@ use swarmpost_base::PublicKey;
 use swarmpost_envelope::{Address, AddressError};
 
 use super::InputError;
-use crate::{Result, Row, Tx};
+use crate::{Error, Result, Row, Tx};
 
 /// The longest name of a contact or group.
 pub const NAME_CHARACTERS_MAX: usize = 48;
@@ -141,7 +141,13 @@ impl Tx<'_> {
 
     fn named(&self, name: &str) -> Result<Option<PublicKey>> {
         let sql = "SELECT key FROM conversations WHERE name = ?";
-        Ok(self.column(sql, [self.name_hash(name)])?.pop().map(PublicKey))
+        match self.column(sql, [self.name_hash(name)])?.pop().map(PublicKey) {
+            // The key comes from an index. With a bit flipped there, mail would be saved for nobody.
+            Some(key) if self.about(&key)?.is_none() => {
+                Err(Error::Damaged("a name has lost its address".into()))
+            }
+            key => Ok(key),
+        }
     }
 
     fn name_hash(&self, name: &str) -> [u8; 32] {

@@ -5,7 +5,7 @@ use swarmpost_envelope::{Destination, GroupKeys, MailboxKeys};
 
 use super::contacts::{About, Group};
 use super::{InputError, Membership};
-use crate::{Error, Result, Row, State, Tx};
+use crate::{Result, Row, State, Tx};
 
 /// The `stage` column of `epochs`.
 const WAITING: u8 = 0;
@@ -25,6 +25,10 @@ impl Epoch {
     /// Whether its posts are shown. Nothing is after its `Close`, so a removed member cannot be heard.
     pub(super) fn is_open(&self) -> bool {
         self.stage == OPEN
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        self.stage == CLOSED
     }
 }
 
@@ -79,7 +83,7 @@ impl Tx<'_> {
     pub(super) fn newest_epoch(&self, group: &PublicKey) -> Result<GroupKeys> {
         let sql = "SELECT sealed FROM epochs WHERE conversation = ? ORDER BY epoch DESC LIMIT 1";
         let sealed = self.column(sql, [group.0])?.pop();
-        self.unseal(sealed.ok_or_else(|| Error::Damaged("a group's keys are missing".into()))?)
+        self.unseal(sealed.ok_or(InputError::KeysLost)?)
     }
 
     /// Keeps an epoch's keys, and reads it as soon as its turn has come. Keys that are already here change nothing.
@@ -99,12 +103,16 @@ impl Tx<'_> {
     /// Stops reading and posting. The history stays, and so do the cursors, in case the worker is added again.
     pub(super) fn end_membership(&self, key: &PublicKey, group: Group, membership: Membership) -> Result<()> {
         self.put_group(key, Group { membership, ..group })?;
+        self.pause_epochs(key)?;
+        self.unechoed(key)?.into_iter().try_for_each(|row| self.cancel(row).map(drop))?;
+        self.execute("DELETE FROM unechoed WHERE conversation = ?", [key.0]).map(drop)
+    }
+
+    pub(super) fn pause_epochs(&self, key: &PublicKey) -> Result<()> {
         self.epochs(key)?
             .iter()
             .filter(|epoch| epoch.is_open())
-            .try_for_each(|epoch| self.set_stage(epoch, WAITING))?;
-        self.unechoed(key)?.into_iter().try_for_each(|row| self.cancel(row).map(drop))?;
-        self.execute("DELETE FROM unechoed WHERE conversation = ?", [key.0]).map(drop)
+            .try_for_each(|epoch| self.set_stage(epoch, WAITING))
     }
 
     /// The echoes of these posts may be what expired, and others have seen them. They must not be sent again.
@@ -154,7 +162,10 @@ impl Tx<'_> {
     fn move_posts(&self, group: &PublicKey, keys: &GroupKeys) -> Result<()> {
         let to = Destination::Group(keys.clone());
         for row in self.unechoed(group)? {
-            if !matches!(self.entry(row)?.state, State::Cancelled | State::Failed) {
+            let entry = self.entry(row)?;
+            // A repair can leave a saved post without its file.
+            let whole = self.parts_held(row)? == entry.parts;
+            if whole && !matches!(entry.state, State::Cancelled | State::Failed) {
                 self.reseal(row, &to)?;
             }
         }

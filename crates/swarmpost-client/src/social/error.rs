@@ -3,8 +3,9 @@
 use swarmpost_envelope::AddressError;
 
 use super::{GROUP_MEMBERS_MAX, GROUPS_MAX, NAME_CHARACTERS_MAX};
+use crate::Row;
 
-/// Why a request about a contact or group was turned down. Nothing was changed.
+/// Why a request about a contact, group or post was turned down. Nothing was changed.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InputError {
     /// It looks like an address, and is not a good one.
@@ -38,8 +39,19 @@ pub enum InputError {
     #[error("the admin cannot be removed; leaving closes the group for everyone")]
     AdminStays,
     /// A restored admin would lock out the members that their device no longer knows of.
-    #[error("this device was restored and lacks the group's member list; sync, or create a new group")]
+    #[error(
+        "this device was restored or repaired, and lacks the group's member list; sync, or create a new group"
+    )]
     MembersUnknown,
+    /// Notices must all go.
+    #[error("a change to a group cannot be cancelled: its members would disagree")]
+    NoticeStays,
+    /// It is too late to cancel the message, or it is somebody else's.
+    #[error("#{0} is not in the outbox")]
+    NotInOutbox(Row),
+    /// A repair could not save them.
+    #[error("this device has lost the group's keys; sync, or ask its admin to add you again")]
+    KeysLost,
     /// Past [`GROUPS_MAX`].
     #[error("a device can be in {GROUPS_MAX} groups; leave one first")]
     TooManyGroups,

@@ -226,7 +226,7 @@ impl Tx<'_> {
         let request = !entry.outgoing && self.is_request(&entry.conversation, &about)?;
         let to_person = entry.outgoing && entry.conversation == entry.mailbox.0;
         Ok(Line {
-            file: File::of(&entry),
+            file: File::of(&entry, entry.parts == 0 || self.parts_held(entry.row)? == entry.parts),
             row: entry.row,
             id: entry.message.label.unwrap_or_else(|| HEXLOWER.encode(&entry.id.0)),
             from: entry.from.to_string(),
@@ -244,12 +244,13 @@ impl Tx<'_> {
 }
 
 impl File {
-    fn of(entry: &Entry) -> Option<Self> {
+    fn of(entry: &Entry, whole: bool) -> Option<Self> {
         let name = entry.message.file_name.as_deref().or((entry.parts > 0).then_some("long message"))?;
         let (state, expires_at) = match entry.state {
             State::Downloading => (FileState::Fetching, None),
             State::Held { expires_at } => (FileState::Waiting, Some(expires_at)),
             State::Lost | State::Failed => (FileState::Lost, None),
+            _ if !whole => (FileState::Lost, None),
             _ => (FileState::Here, None),
         };
         // A long text counts only where it stands in for a file.

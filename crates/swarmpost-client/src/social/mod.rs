@@ -8,6 +8,7 @@ mod contacts;
 mod epochs;
 mod error;
 mod listing;
+mod mend;
 mod notices;
 mod progress;
 pub mod testing;
@@ -23,10 +24,12 @@ pub use error::InputError;
 pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, parse_key};
 pub use progress::Progress;
 
-use crate::{Draft, Result, Row, Tx};
+use crate::{Draft, Result, Row, State, Tx};
 
 /// This module's tables.
 pub(crate) const SCHEMA: &str = include_str!("schema.sql");
+/// The conversation that holds outgoing notices. It is of small order, so it is nobody's address.
+const NOTICES: PublicKey = PublicKey([0; 32]);
 
 impl Tx<'_> {
     /// Queues a message for the person or group that [`Tx::resolve`] found.
@@ -51,41 +54,50 @@ impl Tx<'_> {
             return self.queue(&Draft { id, ..Draft::to(Address(*conversation), message) });
         }
         self.active_group(conversation)?;
-        let keys = self.newest_epoch(conversation)?;
-        let (mailbox, to) = (keys.mailbox(), Destination::Group(keys));
+        let to = Destination::Group(self.newest_epoch(conversation)?);
         let draft = Draft { to, conversation: *conversation, message, id, gated: true };
         let row = self.queue(&draft)?;
-        let entry = self.entry(row)?;
-        if LineState::of(&entry.state).is_unsent() {
+        if LineState::of(&self.entry(row)?.state).is_unsent() {
             self.execute("INSERT OR IGNORE INTO unechoed VALUES (?, ?)", (row.0, conversation.0))?;
-            // A cancelled post that is queued again may date from an earlier epoch.
-            if entry.mailbox != mailbox {
-                self.reseal(row, &draft.to)?;
-            }
         }
         Ok(row)
     }
+
+    /// Takes what [`Tx::post`] queued out of the outbox. Returns whether an attempt may have stored it already.
+    pub fn withdraw(&self, row: Row) -> Result<bool> {
+        let entry = self.entry(row)?;
+        if entry.conversation == NOTICES {
+            Err(InputError::NoticeStays.into())
+        } else if self.cancel(row)? {
+            Ok(matches!(entry.state, State::Sending | State::Unknown))
+        } else {
+            Err(InputError::NotInOutbox(row).into())
+        }
+    }
 }
 
-/// What becomes of a message that has arrived.
-pub(crate) enum Admission {
-    /// It is stored and shown.
-    Keep { conversation: PublicKey },
-    /// It is passed over.
-    Discard,
+/// Where this device keeps what it writes to a conversation.
+pub(crate) fn conversation_of(kind: Kind, conversation: PublicKey) -> PublicKey {
+    if kind == Kind::GROUP { NOTICES } else { conversation }
 }
 
 /// Judges each new and authentic head, in the mailbox's order, inside the transaction that moves the cursor.
+/// Returns the conversation that shows it, or `None` if it is passed over.
 ///
 /// Whatever a sender wrote, this fails only if the store does: an error here would stop the cursor for good.
-pub(crate) fn admit(tx: &Tx, mailbox: &MailboxId, id: MessageId, opened: &Opened) -> Result<Admission> {
+pub(crate) fn admit(
+    tx: &Tx,
+    mailbox: &MailboxId,
+    id: MessageId,
+    opened: &Opened,
+) -> Result<Option<PublicKey>> {
     if *mailbox == tx.identity().mailbox() {
         return admit_personal(tx, opened);
     }
     // A mailbox that an integrator reads by its keys alone is a conversation of its own.
-    let Some(epoch) = tx.epoch_of(mailbox)? else { return Ok(Admission::Keep { conversation: mailbox.0 }) };
+    let Some(epoch) = tx.epoch_of(mailbox)? else { return Ok(Some(mailbox.0)) };
     if !epoch.is_open() {
-        return Ok(Admission::Discard);
+        return Ok(None);
     }
     if opened.message.kind == Kind::GROUP {
         tx.hear_in_group(&epoch, id, opened)?;
@@ -94,28 +106,28 @@ pub(crate) fn admit(tx: &Tx, mailbox: &MailboxId, id: MessageId, opened: &Opened
         && let Some(row) = tx.find(&epoch.group, id, true)?
     {
         tx.confirm_post(row)?;
-        return Ok(Admission::Discard);
+        return Ok(None);
     }
     let blocked = tx.about(&opened.from.0)?.is_some_and(|about| about.blocked);
     let shown = opened.message.kind == Kind::CHAT && !blocked;
-    Ok(if shown { Admission::Keep { conversation: epoch.group } } else { Admission::Discard })
+    Ok(shown.then_some(epoch.group))
 }
 
-fn admit_personal(tx: &Tx, opened: &Opened) -> Result<Admission> {
+fn admit_personal(tx: &Tx, opened: &Opened) -> Result<Option<PublicKey>> {
     let conversation = opened.from.0;
     match (opened.message.kind, tx.about(&conversation)?) {
-        (Kind::GROUP, _) => tx.hear_in_person(opened).map(|()| Admission::Discard),
-        (Kind::CHAT, Some(about)) if !about.blocked => Ok(Admission::Keep { conversation }),
+        (Kind::GROUP, _) => tx.hear_in_person(opened).map(|()| None),
+        (Kind::CHAT, Some(about)) if !about.blocked => Ok(Some(conversation)),
         (Kind::CHAT, None) => {
             tx.put_about(&conversation, &contacts::About::default())?;
-            Ok(Admission::Keep { conversation })
+            Ok(Some(conversation))
         }
-        _ => Ok(Admission::Discard),
+        _ => Ok(None),
     }
 }
 
 /// Hears that messages expired unread. Group notices may have been among them.
-pub(crate) fn missed(tx: &Tx, mailbox: &MailboxId, _count: u64) -> Result<()> {
+pub(crate) fn missed(tx: &Tx, mailbox: &MailboxId) -> Result<()> {
     if *mailbox == tx.identity().mailbox() {
         return tx.active_groups()?.iter().try_for_each(|(key, _)| tx.ask_for_keys(key));
     }

@@ -1,12 +1,13 @@
 //! The messages by which groups change, and what a device does on hearing each.
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MessageId, PublicKey, codec};
+use swarmpost_base::{MailboxId, MessageId, PublicKey, codec};
 use swarmpost_envelope::{Address, Destination, GroupId, GroupKeys, Kind, Message, Opened};
 
 use super::contacts::{About, Group};
 use super::epochs::Epoch;
-use super::{GROUPS_MAX, Membership};
+use super::{GROUPS_MAX, Membership, NOTICES};
+use crate::store::REFUSED;
 use crate::{Draft, Error, Result, Tx};
 
 const VERSION: u8 = 1;
@@ -14,8 +15,6 @@ const VERSION: u8 = 1;
 pub(super) const LISTED_MAX: usize = 200;
 /// Anyone can send a `Welcome`, and each costs a stream and whatever is posted there.
 const STRANGERS_GROUPS_MAX: usize = 8;
-/// The conversation that holds outgoing notices. It is of small order, so it is nobody's address.
-const NOTICES: PublicKey = PublicKey([0; 32]);
 
 /// New variants go at the end.
 #[derive(Serialize, Deserialize)]
@@ -47,11 +46,18 @@ pub(super) enum Notice {
     },
 }
 
+impl Notice {
+    /// The notice that a message holds, unless it is of another kind or malformed.
+    pub(super) fn of(message: &Message) -> Option<Self> {
+        codec::decode_versioned(VERSION, &message.data).ok().filter(|_| message.kind == Kind::GROUP)
+    }
+}
+
 impl Tx<'_> {
     /// How many notices of changes to groups are in the outbox, and how many of those are refused.
     pub fn unsent_notices(&self) -> Result<(u64, u64)> {
         let sql = "SELECT count(*) FROM outbox JOIN messages USING (row) WHERE conversation = ?";
-        let refused = format!("{sql} AND refusal NOT NULL AND NOT doubted AND attempts_open = 0");
+        let refused = format!("{sql} AND {REFUSED}");
         Ok((self.value::<u32>(sql, [NOTICES.0])?.into(), self.value::<u32>(&refused, [NOTICES.0])?.into()))
     }
 
@@ -64,16 +70,16 @@ impl Tx<'_> {
     /// Acts on a notice in this worker's own mailbox. One that is malformed or out of place is ignored.
     pub(super) fn hear_in_person(&self, opened: &Opened) -> Result<()> {
         let (me, from) = (self.identity().address(), opened.from);
-        let heard = match codec::decode_versioned(VERSION, &opened.message.data) {
-            Ok(Notice::Welcome { nonce, name, keys, joining }) => {
+        let heard = match Notice::of(&opened.message) {
+            Some(Notice::Welcome { nonce, name, keys, joining }) => {
                 self.hear_welcome(from, nonce, &name, &keys, joining)
             }
-            Ok(Notice::Leave { group }) => self.remove_members(&group, &[from]),
-            Ok(Notice::Ask { group: key, epoch }) => match self.group(&key)? {
+            Some(Notice::Leave { group }) => self.remove_members(&group, &[from]),
+            Some(Notice::Ask { group: key, epoch }) => match self.group(&key)? {
                 Some(group) if group.admin == me => self.answer(&key, group, &from, epoch),
                 _ => Ok(()),
             },
-            Ok(Notice::Out { group: key, closed }) => self.active_group(&key).and_then(|group| {
+            Some(Notice::Out { group: key, closed }) => self.active_group(&key).and_then(|group| {
                 let membership = if closed { Membership::Closed } else { Membership::Removed };
                 if group.admin == from { self.end_membership(&key, group, membership) } else { Ok(()) }
             }),
@@ -130,23 +136,41 @@ impl Tx<'_> {
     pub(super) fn hear_in_group(&self, epoch: &Epoch, id: MessageId, opened: &Opened) -> Result<()> {
         let key = &epoch.group;
         let Some(group) = self.group(key)?.filter(|group| group.admin == opened.from) else { return Ok(()) };
-        match codec::decode_versioned(VERSION, &opened.message.data) {
+        match Notice::of(&opened.message) {
             // The device that wrote a list may have a newer one by the time that it comes back.
-            Ok(Notice::Members { count, listed }) if self.find(&NOTICES, id, true)?.is_none() => {
+            Some(Notice::Members { count, listed }) if self.find(&NOTICES, id, true)?.is_none() => {
                 self.execute("DELETE FROM members WHERE conversation = ?", [key.0])?;
                 listed.iter().try_for_each(|member| self.list_member(key, member, epoch.number))?;
                 self.put_group(key, Group { member_count: count, ..group })
             }
-            Ok(Notice::Close { removed }) => {
-                self.close_epoch(epoch)?;
-                let added_again = self.newest_epoch(key)?.epoch() > epoch.number;
-                if removed.contains(&group.admin) {
-                    self.end_membership(key, group, Membership::Closed)
-                } else if removed.contains(&self.identity().address()) && !added_again {
-                    self.end_membership(key, group, Membership::Removed)
-                } else {
-                    Ok(())
-                }
+            Some(Notice::Close { removed }) => self.hear_close(epoch, group, &removed),
+            _ => Ok(()),
+        }
+    }
+
+    fn hear_close(&self, epoch: &Epoch, group: Group, removed: &[Address]) -> Result<()> {
+        let key = &epoch.group;
+        self.close_epoch(epoch)?;
+        let added_again = self.newest_epoch(key)?.epoch() > epoch.number;
+        if removed.contains(&group.admin) {
+            self.end_membership(key, group, Membership::Closed)
+        } else if removed.contains(&self.identity().address()) && !added_again {
+            self.end_membership(key, group, Membership::Removed)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Meets a notice for the second time, after a repair. It counts only if what it brought has been lost.
+    pub(crate) fn hear_again(&self, mailbox: &MailboxId, from: Address, message: &Message) -> Result<()> {
+        match Notice::of(message) {
+            Some(Notice::Welcome { nonce, name, keys, .. }) if *mailbox == self.identity().mailbox() => {
+                self.hear_welcome(from, nonce, &name, &keys, false)
+            }
+            Some(Notice::Close { removed }) => {
+                let Some(epoch) = self.epoch_of(mailbox)?.filter(Epoch::is_open) else { return Ok(()) };
+                let group = self.group(&epoch.group)?.filter(|group| group.admin == from);
+                group.map_or(Ok(()), |group| self.hear_close(&epoch, group, &removed))
             }
             _ => Ok(()),
         }

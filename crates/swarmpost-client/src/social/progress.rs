@@ -17,6 +17,8 @@ pub struct Progress {
     pub refused: u64,
     /// In the outbox, with an attempt unanswered.
     pub unknown: u64,
+    /// Damaged on this device before they were saved, and not sent again since.
+    pub failed: u64,
     /// Received, and not yet printed by `fetch`.
     pub new: u64,
     /// Still in the swarms, at the last page.
@@ -33,6 +35,8 @@ pub struct Progress {
     pub files_expire_at: Option<WallTime>,
     /// Messages that expired before they were fetched.
     pub expired: u64,
+    /// Items that could not be opened: rubbish, or mail from a later release.
+    pub unreadable: u64,
     /// When the worker's own mailbox was last read to its end.
     pub last_sync: Option<WallTime>,
     /// Data used, upward.
@@ -51,6 +55,7 @@ impl Tx<'_> {
             queued: all.outbox - all.refused - all.unknown,
             refused: all.refused,
             unknown: all.unknown,
+            failed: all.failed,
             new: all.new,
             messages_left: all.waiting,
             file_bytes_left: all.download_bytes,
@@ -62,24 +67,12 @@ impl Tx<'_> {
             files_waiting: all.held,
             files_expire_at: all.held_expires_at,
             expired: all.expired,
+            unreadable: all.unreadable,
             last_sync: all.last_sync,
             bytes_sent: all.usage.sent_bytes,
             bytes_received: all.usage.received_bytes,
             low_data: all.low_data,
         })
-    }
-
-    /// Opens every message, contact and key, which finds damage that [`Tx::check_integrity`] cannot see.
-    pub fn check_records(&self) -> Result<()> {
-        for row in self.column("SELECT row FROM messages", [])? {
-            self.entry(Row(row))?;
-        }
-        for (group, _) in self.active_groups()? {
-            self.keys_from(&group, 0)?;
-        }
-        self.conversations()?;
-        self.invite()?;
-        self.summary().map(drop)
     }
 
     /// The first `limit` messages that [`Tx::new_messages`] leaves out because their attachment is held or lost.

@@ -4,7 +4,8 @@ CREATE TABLE conversations (
     read_up_to INTEGER NOT NULL DEFAULT 0,
     -- A keyed hash of the name in lower case, so that a name is found without opening every row.
     name BLOB UNIQUE,
-    sealed BLOB NOT NULL
+    sealed BLOB NOT NULL,
+    sum AS (checksum('conversations', key, read_up_to, name, sealed)) STORED
 ) WITHOUT ROWID;
 
 -- Every epoch of every group whose keys this device has had.
@@ -15,6 +16,7 @@ CREATE TABLE epochs (
     -- 0 waiting for the one before to close, 1 being read, 2 closed.
     stage INTEGER NOT NULL,
     sealed BLOB NOT NULL,
+    sum AS (checksum('epochs', mailbox, conversation, epoch, stage, sealed)) STORED,
     UNIQUE (conversation, epoch)
 ) WITHOUT ROWID;
 
@@ -23,12 +25,21 @@ CREATE TABLE members (
     conversation BLOB NOT NULL,
     address BLOB NOT NULL,
     since_epoch INTEGER NOT NULL,
+    sum AS (checksum('members', conversation, address, since_epoch)) STORED,
     PRIMARY KEY (conversation, address)
 ) WITHOUT ROWID;
 
 -- This device's posts that it has not yet met in the group's mailbox.
-CREATE TABLE unechoed (row INTEGER PRIMARY KEY, conversation BLOB NOT NULL);
+CREATE TABLE unechoed (
+    row INTEGER PRIMARY KEY,
+    conversation BLOB NOT NULL,
+    sum AS (checksum('unechoed', row, conversation)) STORED
+);
 
 -- Attachments that a person has been told are waiting, or lost.
-CREATE TABLE noted (row INTEGER NOT NULL, lost INTEGER NOT NULL, PRIMARY KEY (row, lost)) WITHOUT ROWID;
-CREATE INDEX messages_lost ON messages (row) WHERE phase = 3 AND NOT outgoing;
+CREATE TABLE noted (
+    row INTEGER NOT NULL,
+    lost INTEGER NOT NULL,
+    sum AS (checksum('noted', row, lost)) STORED,
+    PRIMARY KEY (row, lost)
+) WITHOUT ROWID;

@@ -1,121 +1,17 @@
-//! Real stores and real envelopes, joined by mailboxes that are plain lists, so that each test chooses its own races.
-
-use std::cell::RefCell;
-use std::collections::BTreeMap;
-
 use proptest::prelude::*;
 use rand::{RngExt, SeedableRng};
-use swarmpost_base::{MailboxId, PublicKey, Random, WallTime, codec};
-use swarmpost_envelope::{Address, Destination, GroupKeys, Identity, Kind, MailboxKeys, Message};
-use swarmpost_map::testing::TestNetwork;
-use swarmpost_wire::mail::{Item, Page};
+use swarmpost_base::{PublicKey, Random, codec};
+use swarmpost_envelope::{Destination, GroupKeys, Kind, Message};
 
 use super::notices::Notice;
 use super::{InputError, Membership, listing::safe_file_name};
-use crate::{Draft, Error, Result, Store, Tx};
-
-/// Each mailbox's items, and how many of them have expired.
-#[derive(Default)]
-struct Swarm(RefCell<BTreeMap<MailboxId, (Vec<Item>, usize)>>);
-
-impl Swarm {
-    fn device(&self, seed: u8) -> Device<'_> {
-        let mut random = Random::seed_from_u64(u64::from(seed) << 32 | self.0.borrow().len() as u64);
-        let invite = TestNetwork::new(4, 1, 5, 1).invite;
-        let store = Store::in_memory(Identity::from_seed([seed; 32]), &invite, &mut random).unwrap();
-        Device { address: store.identity().address(), store, swarm: self }
-    }
-
-    fn expire_everything(&self) {
-        self.0.borrow_mut().values_mut().for_each(|(items, expired)| *expired = items.len());
-    }
-
-    /// The texts that anyone holding `keys` could open.
-    fn readable_with(&self, keys: &GroupKeys) -> Vec<String> {
-        let (mailboxes, keys) = (self.0.borrow(), MailboxKeys::Group(keys.clone()));
-        let opened = mailboxes
-            .values()
-            .flat_map(|(items, _)| items)
-            .flat_map(|item| swarmpost_envelope::open(&keys, item));
-        opened.filter(|opened| opened.message.kind == Kind::CHAT).map(|opened| opened.message.text).collect()
-    }
-}
-
-struct Device<'a> {
-    store: Store,
-    address: Address,
-    swarm: &'a Swarm,
-}
+use crate::Draft;
+use crate::toy_swarm::{Device, Swarm, sync_all};
 
 impl Device<'_> {
-    fn attempt<T>(&self, work: impl FnOnce(&Tx) -> Result<T>) -> Result<T> {
-        Ok(self.store.write(WallTime(0), work)?.0)
-    }
-
-    fn run<T>(&self, work: impl FnOnce(&Tx) -> Result<T>) -> T {
-        self.attempt(work).unwrap()
-    }
-
-    fn refusal<T>(&self, work: impl FnOnce(&Tx) -> Result<T>) -> InputError {
-        let Err(Error::Input(error)) = self.attempt(work) else { panic!("it was not turned down") };
-        error
-    }
-
-    fn post(&self, to: &PublicKey, text: &str) {
-        self.run(|tx| tx.post(to, Message::text(text), None));
-    }
-
-    fn texts(&self, conversation: &PublicKey) -> Vec<String> {
-        let entries = self.run(|tx| tx.history(conversation, None, 1000));
-        entries.into_iter().map(|entry| entry.message.text).collect()
-    }
-
     fn membership(&self, group: &PublicKey) -> Option<Membership> {
         self.run(|tx| tx.group(group)).map(|group| group.membership)
     }
-
-    /// Reads each mailbox once. Returns whether there was anything new.
-    fn fetch(&self) -> bool {
-        let mut news = false;
-        for mailbox in self.run(|tx| tx.mailboxes()) {
-            let (name, after) = (mailbox.keys.mailbox(), mailbox.cursor);
-            let (items, expired) = self.swarm.0.borrow().get(&name).cloned().unwrap_or_default();
-            let first = expired.max(after as usize);
-            let (items, expired, stored_at) = (items[first..].to_vec(), first as u64 - after, WallTime(0));
-            let heads = items.iter().map(|item| swarmpost_envelope::open(&mailbox.keys, item).ok()).collect();
-            let page =
-                Page { after, expired, items, remaining: 0, end: true, stored_at, expires_in_seconds: 0 };
-            news |= page.next() > after;
-            self.run(|tx| tx.store_page(&name, &page, heads));
-        }
-        news
-    }
-
-    /// Sends what the engine would once the mailboxes had been read. Returns whether there was anything.
-    fn send(&self) -> bool {
-        self.run(|tx| {
-            let reading: Vec<_> = tx.mailboxes()?.iter().map(|mailbox| mailbox.keys.mailbox()).collect();
-            let mut sent = false;
-            for mailbox in tx.outbox_mailboxes()? {
-                let queued = tx.ready_heads(&mailbox, 1000)?.into_iter();
-                for (place, _) in queued.take_while(|(_, gated)| !gated || reading.contains(&mailbox)) {
-                    let parcel = tx.head_parcel(&mailbox, place)?.unwrap();
-                    self.swarm.0.borrow_mut().entry(mailbox).or_default().0.push(parcel.item.clone());
-                    tx.mark_saved(&parcel)?;
-                    sent = true;
-                }
-            }
-            Ok(sent)
-        })
-    }
-
-    fn sync(&self) {
-        while self.fetch() || self.send() {}
-    }
-}
-
-fn sync_all(devices: &[&Device]) {
-    (0..3).for_each(|_| devices.iter().for_each(|device| device.sync()));
 }
 
 /// An admin and two members, all in step.
@@ -145,6 +41,19 @@ fn a_stranger_is_a_request_until_added_and_silent_while_blocked() {
     bob.run(|tx| tx.set_blocked(&alice.address, false));
     say("four");
     assert_eq!(bob.texts(&bob.run(|tx| tx.resolve(" aLICE "))), ["one", "two", "four"]);
+}
+
+#[test]
+fn withdrawing_a_post_says_whether_it_may_have_left_and_a_notice_cannot_be_withdrawn() {
+    let swarm = Swarm::default();
+    let [alice, bob] = [1, 2].map(|seed| swarm.device(seed));
+    let [leaving, queued] =
+        ["a", "b"].map(|text| alice.run(|tx| tx.post(&bob.address.0, Message::text(text), None)));
+    alice.run(|tx| tx.open_attempt(tx.head_parcel(&bob.address.mailbox(), 1)?.as_slice()));
+    assert_eq!([leaving, queued].map(|row| alice.run(|tx| tx.withdraw(row))), [true, false]);
+    assert_eq!(alice.refusal(|tx| tx.withdraw(queued)), InputError::NotInOutbox(queued));
+    let notice = alice.run(|tx| tx.create_group("team").and_then(|_| tx.outbox(1)))[0].row;
+    assert_eq!(alice.refusal(|tx| tx.withdraw(notice)), InputError::NoticeStays);
 }
 
 #[test]

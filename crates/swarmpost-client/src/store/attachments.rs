@@ -106,10 +106,16 @@ impl Tx<'_> {
         self.deliver(row, record, digest)
     }
 
-    fn lose(&self, row: Row) -> Result<()> {
-        self.execute("DELETE FROM downloads WHERE row = ?", [row.0])?;
-        self.execute("DELETE FROM parts WHERE row = ?", [row.0])?;
-        self.execute("DELETE FROM scraps WHERE row = ?", [row.0])?;
+    pub(super) fn lose(&self, row: Row) -> Result<()> {
+        self.drop_parts(row)?;
         self.set_phase(row, Phase::Failed)
+    }
+
+    /// Removes a message's parts, and ends their download.
+    pub(super) fn drop_parts(&self, row: Row) -> Result<()> {
+        self.changes.borrow_mut().downloads |=
+            self.execute("DELETE FROM downloads WHERE row = ?", [row.0])? > 0;
+        self.execute("DELETE FROM parts WHERE row = ?", [row.0])?;
+        self.execute("DELETE FROM scraps WHERE row = ?", [row.0]).map(drop)
     }
 }

@@ -105,8 +105,9 @@ impl Tx<'_> {
         let Some((row, tried)) = self.rows(sql, (place, index), read)?.pop() else { return Ok(None) };
         let intact = self.record(row).and_then(|record| {
             let body = self.part(row, index)?;
+            // Only a record that a repair has had to make up lacks its manifest.
             let opens =
-                record.opened.manifest.is_some_and(|manifest| manifest.open_part(index, &body).is_ok());
+                record.opened.manifest.is_none_or(|manifest| manifest.open_part(index, &body).is_ok());
             Ok(opens.then_some(Item { id: record.id, kind: ItemKind::Part { index }, body }))
         });
         match intact {
@@ -116,7 +117,7 @@ impl Tx<'_> {
         }
     }
 
-    fn fail(&self, row: Row) -> Result<()> {
+    pub(super) fn fail(&self, row: Row) -> Result<()> {
         self.announce(row, State::Failed)?;
         self.leave_outbox(row)?;
         self.set_phase(row, Phase::Failed)
@@ -221,7 +222,7 @@ impl Tx<'_> {
         let Some(first) = parcels.first() else { return Ok(()) };
         let changed = self.column(
             "UPDATE outbox SET refusal = ?1, settled = 1
-             WHERE mailbox = ?2 AND (parts > 0 OR ?3) AND place >= ?4 
+             WHERE mailbox = ?2 AND (parts > 0 OR ?3) AND place >= ?4
                  AND (refusal IS NOT ?1 OR NOT settled) RETURNING row",
             (codec::encode(refusal), mailbox.as_bytes(), first.is_head(), first.place),
         )?;

@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MailboxId, MessageId, WallTime};
-use swarmpost_envelope::{Address, MailboxKeys, Opened};
+use swarmpost_base::{MailboxId, PublicKey, WallTime};
+use swarmpost_envelope::{Address, Kind, MailboxKeys, Opened};
 use swarmpost_wire::mail::Page;
 
 use super::messages::{Phase, Record};
 use super::outbox::LABEL_ID_BYTES;
-use crate::social::{self, Admission};
-use crate::{Error, Event, Result, Row, Tx};
+use crate::{Error, Event, Result, Row, Tx, social};
+
+/// How much of a hash `seen` keeps.
+const NAME_BYTES: usize = 16;
 
 /// The sealed column of `mailboxes`. The cursor is in here because a flipped bit in it would skip mail.
 #[derive(Serialize, Deserialize)]
@@ -41,7 +43,7 @@ impl Tx<'_> {
     pub fn start_reading(&self, keys: &MailboxKeys) -> Result<()> {
         let fresh = Mailbox { keys: keys.clone(), cursor: 0, waiting: 0, expired: 0, unreadable: 0 };
         self.changes.borrow_mut().mailboxes = true;
-        let sql = "INSERT INTO mailboxes VALUES (?, 1, ?) ON CONFLICT DO UPDATE SET reading = 1";
+        let sql = "INSERT INTO mailboxes VALUES (?, 1, ?, 0) ON CONFLICT DO UPDATE SET reading = 1";
         self.execute(sql, (keys.mailbox().as_bytes(), self.seal(&fresh))).map(drop)
     }
 
@@ -49,12 +51,6 @@ impl Tx<'_> {
     pub fn stop_reading(&self, mailbox: &MailboxId) -> Result<()> {
         self.changes.borrow_mut().mailboxes = true;
         self.execute("UPDATE mailboxes SET reading = 0 WHERE mailbox = ?", [mailbox.as_bytes()]).map(drop)
-    }
-
-    /// Reads a mailbox again from its start. What was delivered before is not delivered again.
-    pub fn rewind(&self, mailbox: &MailboxId) -> Result<()> {
-        self.changes.borrow_mut().mailboxes = true;
-        self.put_mailbox(&Mailbox { cursor: 0, expired: 0, unreadable: 0, ..self.mailbox(mailbox)? })
     }
 
     /// How many of a sender's messages have been overtaken by later ones and are still missing.
@@ -74,7 +70,7 @@ impl Tx<'_> {
         self.unseal(sealed.ok_or_else(|| Error::Damaged("a mailbox's keys are missing".into()))?)
     }
 
-    fn put_mailbox(&self, mailbox: &Mailbox) -> Result<()> {
+    pub(super) fn put_mailbox(&self, mailbox: &Mailbox) -> Result<()> {
         let sql = "UPDATE mailboxes SET sealed = ? WHERE mailbox = ?";
         self.execute(sql, (self.seal(mailbox), mailbox.keys.mailbox().as_bytes())).map(drop)
     }
@@ -102,17 +98,24 @@ impl Tx<'_> {
         }
         // Another process may be ahead, so each number is judged against the stored cursor.
         let before_items = page.after.saturating_add(page.expired);
-        if before_items > mailbox.cursor {
-            mailbox.expired = mailbox.expired.saturating_add(before_items - mailbox.cursor);
-            self.unless_rejected(|| social::missed(self, name, before_items - mailbox.cursor))?;
+        let reached: i64 =
+            self.value("SELECT reached FROM mailboxes WHERE mailbox = ?", [name.as_bytes()])?;
+        let reached = mailbox.cursor.max(reached as u64);
+        if before_items > reached {
+            mailbox.expired = mailbox.expired.saturating_add(before_items - reached);
+            self.unless_rejected(|| social::missed(self, name))?;
         }
         let expires_at = self.wall + Duration::from_secs(page.expires_in_seconds.into());
         for ((place, item), opened) in (1..).zip(&page.items).zip(heads) {
             let number = before_items.saturating_add(place);
             match opened {
                 _ if number <= mailbox.cursor => {}
-                Some(opened) => self.take_head(name, number, item.id, opened, expires_at)?,
-                None => mailbox.unreadable += 1,
+                Some(opened) => {
+                    let record =
+                        Record { mailbox: *name, id: item.id, opened, to: None, stored_at: self.wall };
+                    self.take_head(&record, number, number <= reached, expires_at)?
+                }
+                None => mailbox.unreadable += u64::from(number > reached),
             }
         }
         if page.next() >= mailbox.cursor {
@@ -125,52 +128,54 @@ impl Tx<'_> {
         Ok(true)
     }
 
-    fn take_head(
-        &self,
-        mailbox: &MailboxId,
-        number: u64,
-        id: MessageId,
-        opened: Opened,
-        expires_at: WallTime,
-    ) -> Result<()> {
-        if !self.first_sight(mailbox, id)? {
+    /// Acts on one head. It comes `again` if a repair has set the cursor back.
+    fn take_head(&self, record: &Record, number: u64, again: bool, expires_at: WallTime) -> Result<()> {
+        let Record { mailbox, id, opened, .. } = record;
+        if again && opened.message.kind != Kind::CHAT {
+            return self.unless_rejected(|| self.hear_again(mailbox, opened.from, &opened.message)).map(drop);
+        }
+        if !self.first_sight(record)? {
             // If its parts were lost the first time, they have been stored again with this head.
             let sql = "SELECT row FROM messages WHERE id = ? AND NOT outgoing AND phase = ?";
             for row in self.column(sql, (id.0, Phase::Failed as u8))?.into_iter().map(Row) {
                 let is_same =
-                    |record: &Record| record.mailbox == *mailbox && record.opened.manifest == opened.manifest;
-                if let Some(record) = self.record(row).ok().filter(is_same) {
+                    |old: &Record| old.mailbox == *mailbox && old.opened.manifest == opened.manifest;
+                if let Some(old) = self.record(row).ok().filter(is_same) {
                     self.set_phase(row, Phase::UnderWay)?;
-                    self.await_parts(row, &record, number, expires_at)?;
+                    self.await_parts(row, &old, number, expires_at)?;
                 }
             }
             return Ok(());
         }
-        self.count_sequence(mailbox, &opened)?;
-        let admission = self.unless_rejected(|| social::admit(self, mailbox, id, &opened))?;
-        let Some(Admission::Keep { conversation }) = admission else { return Ok(()) };
+        if !again {
+            self.count_sequence(mailbox, opened)?;
+        }
+        match self.unless_rejected(|| social::admit(self, mailbox, *id, opened))?.flatten() {
+            Some(conversation) if !self.is_repeat(&conversation, record)? => {
+                let row = self.insert_message(None, &conversation, record)?;
+                self.remember_kept(&conversation, record, Some(row))?;
+                self.await_parts(row, record, number, expires_at)
+            }
+            _ => self.remember(record.name(), None),
+        }
+    }
+
+    /// Whether a conversation has had this message already, by another mailbox or ID.
+    fn is_repeat(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
         // A post may be stored in two of a group's mailboxes, one epoch after the other.
-        if let Some(earlier) = self.find(&conversation, id, false)?
-            && self.record(earlier).is_ok_and(|record| record.opened.from == opened.from)
-        {
-            return Ok(());
-        }
-        // A label has two IDs if a restored device used it for other content; see [`Tx::labelled_id`].
-        if let Some(label) = &opened.message.label
-            && !self.remember(blake3::keyed_hash(
-                &conversation.0,
-                &[opened.from.as_bytes(), &id.0[..LABEL_ID_BYTES], label.as_bytes()].concat(),
-            ))?
-        {
-            return Ok(());
-        }
-        let record = Record { mailbox: *mailbox, id, opened, to: None, stored_at: self.wall };
-        let row = self.insert_message(&conversation, &record)?;
-        self.await_parts(row, &record, number, expires_at)
+        let earlier = self.find(conversation, record.id, false)?.and_then(|row| self.record(row).ok());
+        Ok(earlier.is_some_and(|earlier| earlier.opened.from == record.opened.from)
+            || record.label_name(conversation).map_or(Ok(false), |name| self.is_seen(name))?)
     }
 
     /// Starts a message's download, or delivers it if it has no parts.
-    fn await_parts(&self, row: Row, record: &Record, number: u64, expires_at: WallTime) -> Result<()> {
+    pub(super) fn await_parts(
+        &self,
+        row: Row,
+        record: &Record,
+        number: u64,
+        expires_at: WallTime,
+    ) -> Result<()> {
         let Some(manifest) = record.opened.manifest else {
             return self.deliver(row, record, digest(&record.opened));
         };
@@ -206,13 +211,31 @@ impl Tx<'_> {
     }
 
     /// The safeguard behind "once": whether this ID is new to this mailbox.
-    fn first_sight(&self, mailbox: &MailboxId, id: MessageId) -> Result<bool> {
-        self.remember(blake3::keyed_hash(mailbox.as_bytes(), &id.0))
+    fn first_sight(&self, record: &Record) -> Result<bool> {
+        Ok(!self.is_seen(record.name())?)
     }
 
-    /// Returns whether the name is new.
-    fn remember(&self, name: blake3::Hash) -> Result<bool> {
-        Ok(self.execute("INSERT OR IGNORE INTO seen VALUES (?)", [&name.as_bytes()[..16]])? > 0)
+    fn is_seen(&self, name: blake3::Hash) -> Result<bool> {
+        self.value("SELECT EXISTS (SELECT 1 FROM seen WHERE name = ?)", [&name.as_bytes()[..NAME_BYTES]])
+    }
+
+    /// Records a received message as seen, under every name that it has.
+    pub(super) fn remember_kept(
+        &self,
+        conversation: &PublicKey,
+        record: &Record,
+        row: Option<Row>,
+    ) -> Result<()> {
+        record
+            .label_name(conversation)
+            .into_iter()
+            .chain([record.name()])
+            .try_for_each(|name| self.remember(name, row))
+    }
+
+    fn remember(&self, name: blake3::Hash, row: Option<Row>) -> Result<()> {
+        let values = (&name.as_bytes()[..NAME_BYTES], row.map(|row| row.0));
+        self.execute("INSERT OR REPLACE INTO seen VALUES (?, ?)", values).map(drop)
     }
 
     fn count_sequence(&self, mailbox: &MailboxId, opened: &Opened) -> Result<()> {
@@ -236,7 +259,21 @@ impl Tx<'_> {
 
     pub(super) fn deliver(&self, row: Row, record: &Record, digest: [u8; 32]) -> Result<()> {
         self.emit(Event::Delivered { row, mailbox: record.mailbox, id: record.id, digest });
-        self.execute("UPDATE messages SET phase = ?, new = 1 WHERE row = ?", (Phase::Done as u8, row.0))
-            .map(drop)
+        let sql = "UPDATE messages SET phase = ?1, new = 1 WHERE row = ?2 AND phase != ?1";
+        self.execute(sql, (Phase::Done as u8, row.0)).map(drop)
+    }
+}
+
+impl Record {
+    /// What `seen` knows it by.
+    fn name(&self) -> blake3::Hash {
+        blake3::keyed_hash(self.mailbox.as_bytes(), &self.id.0)
+    }
+
+    /// A label has two IDs if a restored device used it for other content; see [`Tx::labelled_id`].
+    fn label_name(&self, conversation: &PublicKey) -> Option<blake3::Hash> {
+        let label = self.opened.message.label.as_ref()?;
+        let subject = [self.opened.from.as_bytes(), &self.id.0[..LABEL_ID_BYTES], label.as_bytes()].concat();
+        Some(blake3::keyed_hash(&conversation.0, &subject))
     }
 }

@@ -169,20 +169,46 @@ impl Tx<'_> {
         Ok(message)
     }
 
+    /// Whether a stored message has this text and data. It needs none of the parts.
+    pub fn says(&self, row: Row, message: &Message) -> Result<bool> {
+        let Opened { message: head, manifest, .. } = self.record(row)?.opened;
+        let Some(manifest) = manifest else {
+            return Ok(head.text == message.text && head.data == message.data);
+        };
+        let (in_head, in_parts) =
+            if manifest.text_bytes > 0 { ("", &*message.text) } else { (&*message.text, "") };
+        let digest = blake3::Hasher::new().update(in_parts.as_bytes()).update(&message.data).finalize();
+        Ok(head.text == in_head
+            && manifest.text_bytes as usize == in_parts.len()
+            && digest == manifest.digest)
+    }
+
     /// Removes a message from the device, and from the outbox. One that was delivered is not delivered again.
     pub fn delete(&self, row: Row) -> Result<()> {
+        match self.entry(row) {
+            // Cut loose from its row, it is not something that a repair should bring back.
+            Ok(entry) if !entry.outgoing => {
+                self.remember_kept(&entry.conversation, &self.record(row)?, None)?
+            }
+            Ok(_) | Err(Error::Damaged(_) | Error::NoMessage) => {}
+            Err(error) => return Err(error),
+        }
         self.leave_outbox(row)?;
-        self.changes.borrow_mut().downloads |=
-            self.execute("DELETE FROM downloads WHERE row = ?", [row.0])? > 0;
-        self.execute("DELETE FROM parts WHERE row = ?", [row.0])?;
-        self.execute("DELETE FROM scraps WHERE row = ?", [row.0])?;
+        self.drop_parts(row)?;
         self.execute("DELETE FROM messages WHERE row = ?", [row.0]).map(drop)
     }
 
-    pub(super) fn insert_message(&self, conversation: &PublicKey, record: &Record) -> Result<Row> {
+    /// Stores a message at the given row, or else at a new one.
+    pub(super) fn insert_message(
+        &self,
+        row: Option<Row>,
+        conversation: &PublicKey,
+        record: &Record,
+    ) -> Result<Row> {
+        let (row, outgoing) = (row.map(|row| row.0), record.to.is_some());
         self.execute(
-            "INSERT INTO messages (conversation, outgoing, id, phase, sealed) VALUES (?, ?, ?, ?, ?)",
-            (conversation.0, record.to.is_some(), record.id.0, Phase::UnderWay as u8, self.seal(record)),
+            "INSERT INTO messages (row, conversation, outgoing, id, phase, sealed) VALUES (?, ?, ?, ?, ?, ?)",
+            (row, conversation.0, outgoing, record.id.0, Phase::UnderWay as u8, self.seal(record)),
         )?;
         Ok(Row(self.sql().last_insert_rowid()))
     }
@@ -206,7 +232,7 @@ impl Tx<'_> {
         body.map(Bytes::from).ok_or_else(|| Error::Damaged("a part is missing".into()))
     }
 
-    pub(super) fn parts_held(&self, row: Row) -> Result<u16> {
+    pub(crate) fn parts_held(&self, row: Row) -> Result<u16> {
         self.value("SELECT count(*) FROM parts WHERE row = ?", [row.0])
     }
 
@@ -225,7 +251,7 @@ impl Tx<'_> {
         Ok(states.pop())
     }
 
-    fn download_state(&self, row: Row) -> Result<Option<State>> {
+    pub(super) fn download_state(&self, row: Row) -> Result<Option<State>> {
         let mut states =
             self.rows("SELECT wanted, expires_at FROM downloads WHERE row = ?", [row.0], |found| {
                 let expires_at = WallTime(found.get::<_, i64>(1)? as u64);
@@ -250,7 +276,11 @@ impl Tx<'_> {
                         State::Saved
                     }
                 }
-                (false, phase) if phase == Phase::Done as u8 => State::Delivered,
+                (false, phase) if phase == Phase::Done as u8 && parts == 0 => State::Delivered,
+                // After a repair, the parts of a delivered message may be on their way again.
+                (false, phase) if phase == Phase::Done as u8 => {
+                    self.download_state(row)?.unwrap_or(State::Delivered)
+                }
                 (true, phase) if phase == Phase::Cancelled as u8 => State::Cancelled,
                 (true, _) => State::Failed,
                 (false, _) => State::Lost,
@@ -258,7 +288,7 @@ impl Tx<'_> {
             let parts_done = match state {
                 State::Saved | State::Delivered => parts,
                 State::Sending if !under_way => parts,
-                _ if !under_way || parts == 0 => 0,
+                _ if parts == 0 || (outgoing && !under_way) => 0,
                 _ if outgoing => {
                     parts.saturating_sub(self.value("SELECT count(*) FROM uploads WHERE row = ?", [row.0])?)
                 }

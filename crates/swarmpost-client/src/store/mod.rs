@@ -3,35 +3,42 @@
 mod attachments;
 mod attempts;
 mod inbox;
+mod layout;
 mod messages;
 mod outbox;
+mod salvage;
 mod settings;
 mod vault;
 
 use std::cell::RefCell;
 use std::{fs::File, path::Path, time::Duration};
 
-use rand::{RngExt, SeedableRng};
-use rusqlite::{Connection, OpenFlags, Params, Transaction, TransactionBehavior};
+use rand::SeedableRng;
+use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Transaction, TransactionBehavior};
 use swarmpost_base::{MailboxId, Random, WallTime};
-use swarmpost_envelope::{Identity, MailboxKeys};
+use swarmpost_envelope::Identity;
 use swarmpost_map::Invite;
 
 pub(crate) use attempts::{Parcel, Verdict};
 pub(crate) use inbox::digest;
 pub use messages::{Entry, Row, State};
 pub use outbox::{Draft, OUTBOX_MESSAGES_MAX};
+pub use salvage::Salvage;
+pub(crate) use salvage::{Log, Wreck};
 pub use settings::{Summary, Usage};
 use vault::Vault;
 
-use crate::{Error, Event, Result, social};
+use crate::{Error, Event, Result};
 
-const VERSION: u32 = 1;
+/// Which rows of `outbox` are [`State::Refused`].
+pub(crate) const REFUSED: &str = "refusal NOT NULL AND NOT doubted AND attempts_open = 0";
 /// How long to wait for another process's transaction.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 const STATEMENTS_CACHED: usize = 48;
-/// Small, because one process may hold thousands of stores and the system caches the file anyway.
-const PAGE_CACHE_KIB: i32 = 256;
+/// It fills only with use. With less, a catch-up writes the same pages of the indexes over and over.
+const PAGE_CACHE_KIB: i32 = 8192;
+/// One process may hold thousands of these stores.
+const SCRATCH_PAGE_CACHE_KIB: i32 = 256;
 
 /// How a store on disk is used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,19 +63,22 @@ pub struct Store {
 impl Store {
     /// A new store that lives only in memory.
     pub fn in_memory(identity: Identity, invite: &Invite, random: &mut Random) -> Result<Self> {
-        Self::around(Connection::open_in_memory()?, identity, random).founded(invite)
+        let store = Self::around(Connection::open_in_memory()?, identity, random)?;
+        store.write(WallTime(0), |tx| {
+            layout::create(tx.sql())?;
+            tx.start_afresh().and_then(|()| tx.set_invite(invite))
+        })?;
+        Ok(store)
     }
 
-    pub(crate) fn create(
-        path: &Path,
-        identity: Identity,
-        invite: &Invite,
-        random: &mut Random,
-    ) -> Result<Self> {
-        // Until the key file is written the home does not exist, and the caller syncs before that.
+    /// A new store on disk with only its empty tables. The caller syncs the file once it is filled and closed.
+    pub(crate) fn create(path: &Path, identity: Identity, random: &mut Random) -> Result<Self> {
         let connection = Connection::open(path)?;
+        connection.pragma_update(None, "page_size", salvage::PAGE_BYTES as u32)?;
         connection.execute_batch("PRAGMA synchronous = OFF; PRAGMA journal_mode = WAL")?;
-        Self::around(connection, identity, random).founded(invite)
+        let store = Self::around(connection, identity, random)?;
+        store.write(WallTime(0), |tx| layout::create(tx.sql()))?;
+        Ok(store)
     }
 
     pub(crate) fn open(
@@ -77,47 +87,56 @@ impl Store {
         mode: StoreMode,
         random: &mut Random,
     ) -> Result<Self> {
-        if !path.exists() {
-            return Err(Error::Damaged("its file is missing".into()));
+        // SQLite would take an empty file for a new store, and delete its log.
+        if !path.exists() || path.metadata().is_ok_and(|facts| facts.len() == 0) {
+            return Err(Error::Damaged("its file is missing or empty".into()));
         }
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let connection = Connection::open_with_flags(path, flags)?;
-        connection.busy_timeout(BUSY_TIMEOUT)?;
-        let pragmas = match mode {
+        let store = Self::around(Connection::open_with_flags(path, flags)?, identity, random)?;
+        store.connection.busy_timeout(BUSY_TIMEOUT)?;
+        let (pragmas, cache_kib) = match mode {
             // On macOS a plain fsync stops at the drive's cache.
-            StoreMode::Shared => "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON",
-            StoreMode::Scratch => "PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = OFF",
+            StoreMode::Shared => ("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON", PAGE_CACHE_KIB),
+            StoreMode::Scratch => {
+                ("PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = OFF", SCRATCH_PAGE_CACHE_KIB)
+            }
         };
-        let version = connection
-            .execute_batch(&format!("{pragmas}; PRAGMA cache_size = -{PAGE_CACHE_KIB}"))
-            .and_then(|()| connection.pragma_query_value(None, "user_version", |row| row.get(0)))?;
-        match version {
-            VERSION => Ok(Self::around(connection, identity, random)),
-            0 => Err(Error::Damaged("it is empty".into())),
-            other => Err(Error::StoreVersion(other)),
+        store.connection.execute_batch(&format!("{pragmas}; PRAGMA cache_size = -{cache_kib}"))?;
+        if !store.read(WallTime(0), |tx| tx.is_current())? {
+            store.write(WallTime(0), |tx| tx.upgrade())?;
         }
+        Ok(store)
     }
 
-    fn around(connection: Connection, identity: Identity, random: &mut Random) -> Self {
+    fn around(connection: Connection, identity: Identity, random: &mut Random) -> Result<Self> {
         connection.set_prepared_statement_cache_capacity(STATEMENTS_CACHED);
+        layout::prepare(&connection)?;
+        // Otherwise deleted rows would linger in the file, where a repair or a thief would find them.
+        connection.pragma_update(None, "secure_delete", true)?;
+        // What each statement would need to undo itself is otherwise written to a file outside the home.
+        connection.pragma_update(None, "temp_store", "MEMORY")?;
         let random = RefCell::new(Random::from_rng(random));
-        Self { connection, vault: Vault::new(&identity), identity, random, _in_use: None }
+        Ok(Self { connection, vault: Vault::new(&identity), identity, random, _in_use: None })
+    }
+
+    /// Closes a new store with all of it in its one file. Merely closing it would hide a full disk.
+    pub(crate) fn finish(self) -> Result<()> {
+        Ok(self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?)
+    }
+
+    /// [`Tx::check_integrity`], and that the file's header still allows writing.
+    pub(crate) fn check(&self) -> Result<()> {
+        self.read(WallTime(0), |tx| tx.check_integrity())?;
+        match self.begin(WallTime(0), TransactionBehavior::Immediate) {
+            Err(Error::Store(error)) if error.sqlite_error_code() == Some(ErrorCode::ReadOnly) => {
+                Err(Error::Damaged("it cannot be written".into()))
+            }
+            began => began.map(drop),
+        }
     }
 
     pub(crate) fn holding(self, in_use: Option<File>) -> Self {
         Self { _in_use: in_use, ..self }
-    }
-
-    fn founded(self, invite: &Invite) -> Result<Self> {
-        self.write(WallTime(0), |tx| {
-            tx.sql().execute_batch(include_str!("schema.sql"))?;
-            tx.sql().execute_batch(social::SCHEMA)?;
-            tx.sql().pragma_update(None, "user_version", VERSION)?;
-            tx.set_invite(invite)?;
-            tx.set_setting(settings::DEVICE, &tx.random(|random| random.random::<u32>()))?;
-            tx.start_reading(&MailboxKeys::Person(tx.identity().clone()))
-        })?;
-        Ok(self)
     }
 
     /// Whose store it is.
@@ -196,14 +215,6 @@ impl Tx<'_> {
     /// Lends the store's random generator.
     pub fn random<T>(&self, draw: impl FnOnce(&mut Random) -> T) -> T {
         draw(&mut self.store.random.borrow_mut())
-    }
-
-    /// Checks the database's structure, which reads all of it.
-    pub fn check_integrity(&self) -> Result<()> {
-        match self.value::<String>("PRAGMA integrity_check(1)", [])? {
-            report if report == "ok" => Ok(()),
-            report => Err(Error::Damaged(report)),
-        }
     }
 
     pub(crate) fn sql(&self) -> &Connection {

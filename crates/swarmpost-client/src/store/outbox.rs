@@ -7,7 +7,7 @@ use swarmpost_wire::mail::Item;
 
 use super::messages::{Phase, Record};
 use super::settings::DEVICE;
-use crate::{Error, Result, Row, State, Tx};
+use crate::{Entry, Error, Result, Row, State, Tx};
 
 /// The most messages that may wait in the outbox.
 pub const OUTBOX_MESSAGES_MAX: u32 = 100_000;
@@ -81,8 +81,12 @@ impl Tx<'_> {
         let id = draft.id.unwrap_or_else(|| MessageId(self.random(|random| random.random())));
         if let Some(row) = self.find(&draft.conversation, id, true)? {
             // Other content under a cancelled message's ID must not bring that message back.
-            if self.entry(row)?.state == State::Cancelled && self.content(row)? == draft.message {
-                self.resend(row)?;
+            let Entry { state, mailbox, .. } = self.entry(row)?;
+            if matches!(state, State::Cancelled | State::Failed) && self.says(row, &draft.message)? {
+                self.seal_again(row, &draft.to, &draft.message)?;
+                if mailbox != draft.to.mailbox() {
+                    self.doubt(row)?;
+                }
             }
             return Ok(row);
         }
@@ -102,7 +106,7 @@ impl Tx<'_> {
             swarmpost_envelope::seal(self.identity(), &draft.to, id, stamp, &draft.message)?;
         let record =
             Record { mailbox, id, opened, to: Some((draft.to.clone(), draft.gated)), stored_at: self.wall };
-        let row = self.insert_message(&draft.conversation, &record)?;
+        let row = self.insert_message(None, &draft.conversation, &record)?;
         self.enter_outbox(row, &mailbox, &items, draft.gated, false)?;
         Ok(row)
     }
@@ -123,13 +127,6 @@ impl Tx<'_> {
         Ok(())
     }
 
-    /// The messages in the outbox for one mailbox, in the order of sending.
-    pub fn unsent(&self, mailbox: &MailboxId) -> Result<Vec<Row>> {
-        let rows =
-            self.column("SELECT row FROM outbox WHERE mailbox = ? ORDER BY place", [mailbox.as_bytes()])?;
-        Ok(rows.into_iter().map(Row).collect())
-    }
-
     /// Puts a saved or cancelled message back in the outbox under its ID. The recipient still sees it once.
     pub fn resend(&self, row: Row) -> Result<()> {
         let (to, _) = self.record(row)?.to.ok_or(Error::NoMessage)?;
@@ -138,8 +135,13 @@ impl Tx<'_> {
 
     /// Seals an outgoing message again for another destination, under its ID, and puts it at the back of the outbox.
     pub fn reseal(&self, row: Row, to: &Destination) -> Result<()> {
-        let (old, message) = (self.record(row)?, self.content(row)?);
-        let (_, gated) = old.to.ok_or(Error::NoMessage)?;
+        self.seal_again(row, to, &self.content(row)?)
+    }
+
+    fn seal_again(&self, row: Row, to: &Destination, message: &Message) -> Result<()> {
+        let old = self.record(row)?;
+        // A record that a repair has had to make up has no sequence number, and not the real text.
+        let (_, gated) = old.to.filter(|_| old.opened.stamp.sequence > 0).ok_or(Error::NoMessage)?;
         let mailbox = to.mailbox();
         let moved = mailbox != old.mailbox;
         // What may have been stored once must never be called refused.
@@ -152,10 +154,10 @@ impl Tx<'_> {
             true => Stamp { written_at: old.opened.stamp.written_at, ..self.next_stamp(&mailbox)? },
             false => old.opened.stamp,
         };
-        let (opened, items) = swarmpost_envelope::seal(self.identity(), to, old.id, stamp, &message)?;
+        let (opened, items) = swarmpost_envelope::seal(self.identity(), to, old.id, stamp, message)?;
         let record = Record { mailbox, opened, to: Some((to.clone(), gated)), ..old };
         self.leave_outbox(row)?;
-        self.execute("DELETE FROM parts WHERE row = ?", [row.0])?;
+        self.drop_parts(row)?;
         self.execute("UPDATE messages SET sealed = ? WHERE row = ?", (self.seal(&record), row.0))?;
         self.set_phase(row, Phase::UnderWay)?;
         self.enter_outbox(row, &mailbox, &items, gated, doubted)
@@ -182,7 +184,7 @@ impl Tx<'_> {
         let (head, parts) = items.split_last().expect("sealing gives at least a head");
         for (index, part) in (0u16..).zip(parts) {
             self.execute("INSERT INTO parts VALUES (?, ?, ?)", (row.0, index, &part.body[..]))?;
-            self.execute("INSERT INTO uploads (row, part) VALUES (?, ?)", (row.0, index))?;
+            self.execute("INSERT OR REPLACE INTO uploads (row, part) VALUES (?, ?)", (row.0, index))?;
         }
         self.execute(
             "INSERT INTO outbox (row, mailbox, parts, gated, doubted, sealed) VALUES (?, ?, ?, ?, ?, ?)",

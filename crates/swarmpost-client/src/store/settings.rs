@@ -1,9 +1,12 @@
 //! Settings and totals.
 
+use rand::RngExt;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use swarmpost_base::WallTime;
+use swarmpost_envelope::MailboxKeys;
 use swarmpost_map::Invite;
 
+use super::REFUSED;
 use crate::{Error, Result, Tx};
 
 pub(super) const DEVICE: &str = "device";
@@ -30,6 +33,8 @@ pub struct Summary {
     pub refused: u64,
     /// Those of them whose outcome is unknown.
     pub unknown: u64,
+    /// Messages that have left it as [`crate::State::Failed`].
+    pub failed: u64,
     /// Parts that the swarm has yet to acknowledge.
     pub upload_parts: u64,
     /// Delivered messages that are not marked as shown.
@@ -59,16 +64,15 @@ pub struct Summary {
 impl Tx<'_> {
     /// Counts what is queued, waiting and used.
     pub fn summary(&self) -> Result<Summary> {
-        let count = |sql| Ok::<_, Error>(self.value::<i64>(sql, [])? as u64);
+        let count = |sql: &str| Ok::<_, Error>(self.value::<i64>(sql, [])? as u64);
         let first_expiry: Option<i64> =
             self.value("SELECT min(expires_at) FROM downloads WHERE NOT wanted", [])?;
         let mailboxes = self.mailboxes()?;
         Ok(Summary {
             outbox: count("SELECT count(*) FROM outbox")?,
-            refused: count(
-                "SELECT count(*) FROM outbox WHERE refusal NOT NULL AND NOT doubted AND attempts_open = 0",
-            )?,
+            refused: count(&format!("SELECT count(*) FROM outbox WHERE {REFUSED}"))?,
             unknown: count("SELECT count(*) FROM outbox WHERE doubted")?,
+            failed: count("SELECT count(*) FROM messages WHERE phase = 3 AND outgoing")?,
             upload_parts: count("SELECT count(*) FROM uploads")?,
             new: count("SELECT count(*) FROM messages WHERE new")?,
             waiting: mailboxes.iter().fold(0, |sum, mailbox| sum.saturating_add(mailbox.waiting)),
@@ -91,6 +95,13 @@ impl Tx<'_> {
 
     pub(crate) fn downloads_done(&self) -> Result<bool> {
         self.value("SELECT NOT EXISTS (SELECT 1 FROM downloads WHERE wanted)", [])
+    }
+
+    /// Makes this a new device that reads its own mailbox. Its sequence numbers can then repeat none from before.
+    pub(super) fn start_afresh(&self) -> Result<()> {
+        self.set_setting(DEVICE, &self.random(|random| random.random::<u32>()))?;
+        self.execute("DELETE FROM sequences WHERE outgoing", [])?;
+        self.start_reading(&MailboxKeys::Person(self.identity().clone()))
     }
 
     /// The invite in use.

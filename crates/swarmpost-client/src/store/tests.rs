@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use rand::SeedableRng;
 use swarmpost_base::MessageId;
-use swarmpost_envelope::{Destination, Message, Stamp};
+use swarmpost_envelope::{Destination, MailboxKeys, Message, Stamp};
 use swarmpost_map::testing::TestNetwork;
 use swarmpost_wire::mail::{Item, ItemKind, Page, Refusal};
 

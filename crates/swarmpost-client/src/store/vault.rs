@@ -16,12 +16,18 @@ impl Vault {
         Self(LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, &secret).expect("the key has 32 bytes")))
     }
 
+    pub(super) fn is_authentic(&self, sealed: &[u8]) -> bool {
+        self.decrypt(&mut sealed.to_vec()).is_some()
+    }
+
     fn open<T: DeserializeOwned>(&self, mut sealed: Vec<u8>) -> Result<T> {
-        let damaged = || Error::Damaged("a record fails its check".into());
-        let (ciphertext, nonce) = sealed.split_last_chunk_mut().ok_or_else(damaged)?;
-        let nonce = Nonce::assume_unique_for_key(*nonce);
-        let plaintext = self.0.open_in_place(nonce, Aad::empty(), ciphertext).map_err(|_| damaged())?;
-        codec::decode(plaintext).map_err(|_| damaged())
+        let value = self.decrypt(&mut sealed).and_then(|plaintext| codec::decode(plaintext).ok());
+        value.ok_or_else(|| Error::Damaged("a record fails its check".into()))
+    }
+
+    fn decrypt<'a>(&self, sealed: &'a mut [u8]) -> Option<&'a [u8]> {
+        let (ciphertext, nonce) = sealed.split_last_chunk_mut()?;
+        Some(self.0.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), ciphertext).ok()?)
     }
 }
 

@@ -1,15 +1,13 @@
 //! The identity: making, showing, protecting and restoring it.
 
-use std::io::{self, BufRead, IsTerminal, Read};
 use std::{path::Path, time::Duration};
 
 use clap::Args;
 use qrcode::{QrCode, render::unicode::Dense1x2};
 use serde_json::json;
-use swarmpost_client::{Client, Error, Home, Identity, Invite, Options, StoreMode};
-use swarmpost_envelope::PhraseError;
+use swarmpost_client::{Client, Error, Home, Identity, Invite, Options};
 
-use super::session::{SECRET_BYTES_MAX, Session, new_passphrase};
+use super::{secrets::Secrets, session::Session};
 use crate::exit::Exit;
 
 /// How long a new invite has to show which network it is for.
@@ -26,7 +24,13 @@ pub struct Join {
 }
 
 pub fn init(session: &Session, join: Join) -> anyhow::Result<()> {
-    create(session, join, || Ok(Identity::generate(&mut swarmpost_base::system_random())))?;
+    if Home::exists(&session.folder) {
+        return Err(Error::HomeExists(session.folder.clone()).into());
+    }
+    let invite = read_invite(&join.invite)?;
+    let passphrase = join.passphrase.then(|| Secrets::open()?.new_passphrase()).transpose()?;
+    let identity = Identity::generate(&mut swarmpost_base::system_random());
+    print_address(session, &Home::create(&session.folder, identity, &invite, passphrase.as_deref())?, false)?;
     session.output.note(
         "That is your address. Now write down the words from `swarmpost phrase`: only they can restore it.",
     );
@@ -34,42 +38,29 @@ pub fn init(session: &Session, join: Join) -> anyhow::Result<()> {
 }
 
 pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
-    create(session, join, read_phrase)?;
-    session.output.note("Restored. `swarmpost fetch` brings back the mail that has not expired.");
+    let (invite, mut secrets) = (read_invite(&join.invite)?, Secrets::open()?);
+    let identity = secrets.identity()?;
+    let passphrase = join.passphrase.then(|| secrets.new_passphrase()).transpose()?;
+    let (home, note) = match Home::reclaim(&session.folder, identity.clone()) {
+        Some(home) => {
+            home.set_passphrase(passphrase.as_deref())?;
+            let lock = if join.passphrase { "under the new passphrase" } else { "without a passphrase" };
+            (
+                home,
+                format!("The key is written anew, {lock}. Your mail, contacts and invite are as they were."),
+            )
+        }
+        None => (
+            Home::create(&session.folder, identity, &invite, passphrase.as_deref())?,
+            "Restored. `swarmpost fetch` brings back the mail that has not expired.".to_owned(),
+        ),
+    };
+    print_address(session, &home, false)?;
+    session.output.note(note);
     Ok(())
 }
 
-fn create(
-    session: &Session,
-    join: Join,
-    identity: impl FnOnce() -> anyhow::Result<Identity>,
-) -> anyhow::Result<()> {
-    if Home::exists(&session.folder) {
-        return Err(Error::HomeExists(session.folder.clone()).into());
-    }
-    let (invite, identity) = (read_invite(&join.invite)?, identity()?);
-    let passphrase = join.passphrase.then(new_passphrase).transpose()?;
-    let address =
-        Home::create(&session.folder, identity, &invite, passphrase.as_deref())?.identity().address();
-    session.output.result("address", &json!({ "address": address.to_string() }), address)
-}
-
-/// Reads lines until there are enough words, so that a pasted list works and a passphrase can follow it.
-fn read_phrase() -> anyhow::Result<Identity> {
-    if io::stdin().is_terminal() {
-        eprintln!("Type or paste the 24 words of your recovery phrase:");
-    }
-    let (mut input, mut typed) = (io::stdin().lock().take(SECRET_BYTES_MAX), String::new());
-    loop {
-        let ended = input.read_line(&mut typed).map_err(|error| Exit::BadInput.because(error))? == 0;
-        match Identity::from_phrase(&typed) {
-            Err(PhraseError::Count { found: ..24 }) if !ended => {}
-            identity => return identity.map_err(|error| Exit::BadInput.because(error)),
-        }
-    }
-}
-
-fn read_invite(file_or_text: &str) -> anyhow::Result<Invite> {
+pub fn read_invite(file_or_text: &str) -> anyhow::Result<Invite> {
     let file = Path::new(file_or_text);
     let invite = match file.exists() {
         true => swarmpost_node::files::read_text(file).and_then(|text| Ok(text.parse()?)),
@@ -79,7 +70,11 @@ fn read_invite(file_or_text: &str) -> anyhow::Result<Invite> {
 }
 
 pub fn address(session: &Session, qr: bool) -> anyhow::Result<()> {
-    let address = session.unlock()?.identity().address().to_string();
+    print_address(session, &session.unlock()?, qr)
+}
+
+fn print_address(session: &Session, home: &Home, qr: bool) -> anyhow::Result<()> {
+    let address = home.identity().address().to_string();
     let mut text = address.clone();
     if qr {
         // Capitals make a smaller code. Blocks are drawn in the text's colour, which is light in most terminals.
@@ -98,7 +93,7 @@ pub fn phrase(session: &Session) -> anyhow::Result<()> {
 
 pub fn passphrase(session: &Session, remove: bool) -> anyhow::Result<()> {
     let home = session.unlock()?;
-    home.set_passphrase((!remove).then(new_passphrase).transpose()?.as_deref())?;
+    home.set_passphrase((!remove).then(|| Secrets::open()?.new_passphrase()).transpose()?.as_deref())?;
     let text =
         if remove { "The passphrase is removed." } else { "Your key and mail now need the passphrase." };
     session.output.result("passphrase", &json!({ "set": !remove }), text)
@@ -120,28 +115,4 @@ pub async fn rejoin(session: &Session, invite: &str) -> anyhow::Result<()> {
     trial.close().await;
     client.write(|tx| tx.set_invite(&invite))?;
     session.output.result("rejoined", &json!({}), "The new invite works, and replaces the old one.")
-}
-
-pub fn repair(session: &Session, invite: Option<&str>) -> anyhow::Result<()> {
-    let (home, invite) = (session.unlock()?, invite.map(read_invite).transpose()?);
-    match check_store(&home) {
-        Err(Error::Damaged(_)) => home.rebuild(invite.as_ref())?,
-        Err(error) => return Err(error.into()),
-        Ok(()) => {
-            return session.output.result(
-                "repair",
-                &json!({ "rebuilt": false }),
-                "The store is sound. Nothing was changed.",
-            );
-        }
-    }
-    let text = "The damaged store is set aside. `swarmpost fetch` brings back the mail that has not expired.\n\
-                Add your contacts again, and send again whatever was still in the outbox.";
-    session.output.result("repair", &json!({ "rebuilt": true }), text)
-}
-
-/// Reads the whole store.
-pub fn check_store(home: &Home) -> Result<(), Error> {
-    home.store(StoreMode::Shared)?
-        .read(Default::default(), |tx| tx.check_integrity().and_then(|()| tx.check_records()))
 }

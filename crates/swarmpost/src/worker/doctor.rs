@@ -8,7 +8,7 @@ use swarmpost_client::{Client, Error, Options};
 use tokio::time::timeout;
 
 use super::words::{count, time};
-use super::{account, link::Patience, session::Session};
+use super::{link::Patience, session::Session};
 use crate::{exit::Exit, output::Output};
 
 /// The start of 2025. A clock before this has been reset.
@@ -47,7 +47,7 @@ pub async fn doctor(session: &Session, patience: Patience) -> anyhow::Result<()>
     let (home, mut report) = (session.unlock()?, Report { output: session.output, problems: 0 });
     report.add("key", permissions(home.path())?)?;
     report.add("disk", free_space(home.path())?)?;
-    let store = match account::check_store(&home) {
+    let store = match home.check() {
         Ok(()) => Finding::Ok("every record passes its check".into()),
         Err(error) => Finding::Problem(error.to_string()),
     };

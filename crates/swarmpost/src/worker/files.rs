@@ -71,6 +71,8 @@ pub fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<PathB
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
         file.write_all(data)?;
+        // Otherwise a power cut could leave it empty, with its message marked as printed.
+        file.as_file().sync_all()?;
         let mut number = 1;
         loop {
             let path = folder.join(numbered(name, number));

@@ -114,14 +114,21 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     status::warn(&client, output, before.expired)?;
 
     let outbox = |progress: &Progress| progress.queued + progress.refused + progress.unknown;
+    let failed = after.failed.saturating_sub(before.failed);
     let (sent, received) =
-        (outbox(&before).saturating_sub(outbox(&after)), after.new.saturating_sub(before.new));
+        (outbox(&before).saturating_sub(outbox(&after) + failed), after.new.saturating_sub(before.new));
     let bytes =
         (after.bytes_sent + after.bytes_received).saturating_sub(before.bytes_sent + before.bytes_received);
     let fields = json!({ "sent": sent, "received": received, "outbox": outbox(&after), "new": after.new, "bytes": bytes });
     let next = if after.new > 0 { " `swarmpost fetch` prints them." } else { "" };
     let text = format!("Sent {sent} and received {received}, in {}.{next}", indicatif::DecimalBytes(bytes));
     output.result("sync", &fields, text)?;
+    if failed > 0 {
+        let failed = count(failed, "message");
+        anyhow::bail!(
+            "{failed} damaged on this device and not sent; run `swarmpost repair`, and see `swarmpost history`"
+        );
+    }
     let exit = if after.unknown > 0 { Exit::Unknown } else { Exit::Refused };
     match after.refused + after.unknown {
         0 => Ok(()),

@@ -6,6 +6,8 @@ mod fetch;
 mod files;
 mod link;
 mod people;
+mod repair;
+mod secrets;
 mod send;
 mod session;
 mod status;
@@ -86,7 +88,7 @@ pub enum Command {
     },
     /// Check the key, the store, the clock and the link
     Doctor(Patience),
-    /// Set a damaged store aside, and start a new one with the same key
+    /// Rebuild a damaged store from all that is intact in it, and say what was lost
     Repair {
         /// An invite, if the stored one is damaged too
         #[arg(long, value_name = "FILE_OR_TEXT")]
@@ -128,7 +130,7 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::Passphrase { remove } => account::passphrase(session, remove),
         Command::Rejoin { invite } => account::rejoin(session, &invite).await,
         Command::Doctor(patience) => doctor::doctor(session, patience).await,
-        Command::Repair { invite } => account::repair(session, invite.as_deref()),
+        Command::Repair { invite } => repair::repair(session, invite.as_deref()),
     }
 }
 
@@ -148,7 +150,12 @@ async fn ui(session: &Session, port: u16) -> anyhow::Result<()> {
 fn with_exit_code(error: anyhow::Error) -> anyhow::Error {
     match error.downcast_ref() {
         Some(
-            Error::Input(_) | Error::Seal(_) | Error::NoMessage | Error::NoHome(_) | Error::HomeExists(_),
+            Error::Input(_)
+            | Error::Seal(_)
+            | Error::NoMessage
+            | Error::NoHome(_)
+            | Error::NoInvite
+            | Error::HomeExists(_),
         ) => Exit::BadInput.because(error),
         Some(Error::BadPass) => Exit::Refused.because(format!("{error}, and give it to `swarmpost rejoin`")),
         Some(Error::Declined(_)) => Exit::Refused.because(error),

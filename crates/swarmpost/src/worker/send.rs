@@ -6,7 +6,7 @@ use std::{fs::File, path::Path, path::PathBuf, time::Duration};
 use clap::Args;
 use swarmpost_base::limits::MESSAGE_BYTES_MAX;
 use swarmpost_client::social::{Line, LineState};
-use swarmpost_client::{Client, Error, Message, OUTBOX_MESSAGES_MAX, Row, State};
+use swarmpost_client::{Client, Error, Message, OUTBOX_MESSAGES_MAX, Row, State, Tx};
 use swarmpost_envelope::Kind;
 
 use super::{link, session::Session, words};
@@ -69,16 +69,11 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
     let client = session.offline()?;
     let (row, differs) = client.write(|tx| {
         let row = tx.post(&tx.resolve(&send.to)?, message.clone(), send.id.as_deref())?;
-        let queued = send.id.is_some().then(|| tx.content(row)).transpose()?;
-        Ok::<_, Error>((
-            row,
-            queued.is_some_and(|queued| (queued.text, queued.data) != (message.text, message.data)),
-        ))
+        Ok::<_, Error>((row, send.id.is_some() && !tx.says(row, &message)?))
     })?;
-    if differs && client.read(|tx| tx.entry(row))?.state == State::Cancelled {
-        return Err(
-            Exit::BadInput.because("that --id names another message, which was cancelled; choose a new --id")
-        );
+    if differs && matches!(client.read(|tx| tx.entry(row))?.state, State::Cancelled | State::Failed) {
+        return Err(Exit::BadInput
+            .because("that --id names another message, which was cancelled or damaged; choose a new --id"));
     }
     if differs {
         session
@@ -103,7 +98,7 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
     match line.state {
         LineState::Saved => Ok(()),
         LineState::Failed => {
-            anyhow::bail!("the message was damaged on this device; send it under another --id")
+            anyhow::bail!("the message was damaged on this device; send it again")
         }
         _ if !send.delivery.wait => Ok(()),
         LineState::Cancelled => {
@@ -153,19 +148,8 @@ pub fn outbox(session: &Session) -> anyhow::Result<()> {
 }
 
 pub fn cancel(session: &Session, row: Row) -> anyhow::Result<()> {
-    let (was, line) = session.offline()?.write(|tx| {
-        let entry = tx.entry(row)?;
-        if entry.message.kind != Kind::CHAT {
-            return Err(
-                Exit::BadInput.because("a change to a group cannot be cancelled: its members would disagree")
-            );
-        }
-        let was = tx.line(entry)?.state;
-        if !tx.cancel(row)? {
-            return Err(Exit::BadInput.because(format!("#{row} is not in the outbox")));
-        }
-        Ok((was, tx.line(tx.entry(row)?)?))
-    })?;
-    let doubt = if was == LineState::Unknown { ", but an earlier attempt may have arrived" } else { "" };
+    let withdraw = |tx: &Tx| Ok::<_, Error>((tx.withdraw(row)?, tx.line(tx.entry(row)?)?));
+    let (tried, line) = session.offline()?.write(withdraw)?;
+    let doubt = if tried { ", but an earlier attempt may have arrived" } else { "" };
     session.output.result("cancelled", &line, format!("#{row} cancelled{doubt}"))
 }

@@ -23,11 +23,15 @@ pub fn status(session: &Session) -> anyhow::Result<()> {
     }
     let client = session.offline()?;
     let (address, progress) = (client.address().to_string(), client.read(|tx| tx.progress())?);
-    let Progress { queued, refused, unknown, new, messages_left, expired, .. } = progress;
+    let Progress { queued, refused, unknown, failed, new, messages_left, expired, unreadable, .. } = progress;
+    let if_any =
+        |number: u64, what: &str| if number > 0 { format!(", {number} {what}") } else { String::new() };
+    let (failed, unreadable) =
+        (if_any(failed, "damaged and not sent"), if_any(unreadable, "that could not be opened"));
     let mut text = format!(
         "Address    {address}\n\
-         Outbox     {queued} queued, {refused} refused, {unknown} unknown\n\
-         Inbox      {new} not printed yet, {messages_left} still to fetch, {expired} expired before you fetched them\n\
+         Outbox     {queued} queued, {refused} refused, {unknown} unknown{failed}\n\
+         Inbox      {new} not printed yet, {messages_left} still to fetch, {expired} expired before you fetched them{unreadable}\n\
          Last sync  {}\n\
          Data used  {} sent, {} received\n\
          Low data   {}",

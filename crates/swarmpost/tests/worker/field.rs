@@ -80,9 +80,9 @@ fn a_phrase_restores_the_address_its_mail_and_its_groups() {
     let phrase = bob.ok(&["phrase"]);
 
     let (restored, restore) = (world.newcomer("restored"), ["restore", "--invite", &world.invite_file()]);
-    let ran = restored.run_with_input(&restore, &format!("xyzzy {}", phrase.split_once(' ').unwrap().1));
+    let ran = restored.run_with_input(&restore, format!("xyzzy {}", phrase.split_once(' ').unwrap().1));
     assert!(ran.code == 2 && ran.stderr.contains("word 1") && !restored.home.exists(), "{ran:?}");
-    let ran = restored.run_with_input(&restore, &phrase.to_uppercase().replace(' ', " \r\n"));
+    let ran = restored.run_with_input(&restore, phrase.to_uppercase().replace(' ', " \r\n"));
     assert_eq!(ran.stdout.trim(), bob.address);
     assert_eq!(restored.fetch(), ["before the loss", "to the team"]);
     restored.ok(&["send", &alice.address, "report", "--id", "7", "--wait"]);
@@ -140,6 +140,69 @@ fn doctor_names_what_is_wrong_and_repair_brings_the_mail_back() {
     fs::set_permissions(bob.home.join("key"), fs::Permissions::from_mode(0o644)).unwrap();
     world.network.down().unwrap();
     assert_eq!(problems("1"), (6, "key link".into()));
+}
+
+#[test]
+fn repair_saves_the_outbox_contacts_groups_and_history_and_says_what_it_could_not() {
+    let world = World::running();
+    let (alice, mut bob) = (world.worker("alice"), world.worker("bob"));
+    fs::write(world.path("passphrase"), "correct horse").unwrap();
+    bob.run_with_input(&["passphrase"], "correct horse");
+    bob.passphrase_file = Some(world.path("passphrase"));
+    bob.ok(&["contact", "add", "Alice", &alice.address]);
+    alice.ok(&["group", "create", "team", &bob.address, "--wait"]);
+    alice.send(&bob.address, "read before");
+    assert_eq!(bob.fetch(), ["read before"]);
+    let (photo, data) = world.file("pump.jpg", 100_000);
+    let send_photo = ["send", "Alice", "photo", "--file", &photo, "--id", "p", "--timeout", "0"];
+    for (to, text) in [("Alice", "one"), ("team", "two")] {
+        bob.ok(&["send", to, text, "--timeout", "0"]);
+    }
+    bob.ok(&send_photo);
+
+    // The header goes, and the end of the photo.
+    let mut store = fs::read(bob.home.join("mail.db")).unwrap();
+    store[..4096].fill(0xab);
+    store.truncate(store.len() - 20_000);
+    fs::write(bob.home.join("mail.db"), &store).unwrap();
+    let said = bob.ok(&["repair"]);
+    assert!(said.contains("Files of unsent messages: #4.") && said.lines().count() == 3, "{said}");
+    assert!(fs::read(bob.home.join("damaged-1-mail.db")).unwrap() == store);
+
+    bob.ok(&send_photo);
+    bob.ok(&["sync"]);
+    let mut fetched = alice.json(&["fetch"]);
+    fetched.sort_by_key(|line| line["text"].to_string());
+    assert_eq!(texts(&fetched), ["one", "photo", "two"]);
+    assert!(contents(&fetched[1]) == data && bob.fetch().is_empty());
+    assert_eq!(texts(&bob.json(&["history", "Alice"])), ["read before", "one", "photo"]);
+}
+
+#[test]
+fn a_flipped_bit_in_a_queued_file_is_found_by_doctor_and_fails_the_sync() {
+    let world = World::running();
+    let (bob, (photo, _)) = (world.worker("bob"), world.file("pump.jpg", 100_000));
+    bob.ok(&["send", &bob.address, "--file", &photo, "--timeout", "0"]);
+    let mut store = fs::read(bob.home.join("mail.db")).unwrap();
+    *store.iter_mut().nth_back(30_000).unwrap() ^= 1;
+    fs::write(bob.home.join("mail.db"), store).unwrap();
+    bob.fails(&["doctor"], 6, "1 problem");
+    bob.fails(&["sync"], 1, "1 message damaged");
+    assert_eq!(bob.status()["failed"], 1);
+}
+
+#[test]
+fn a_phrase_replaces_a_damaged_key_and_keeps_the_store() {
+    let world = World::stopped();
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    bob.ok(&["send", &alice.address, "queued", "--timeout", "0"]);
+    let [phrase, others] = [&bob, &alice].map(|worker| worker.ok(&["phrase"]));
+    ["key", "key.copy"].iter().for_each(|name| fs::write(bob.home.join(name), [1; 20]).unwrap());
+    bob.fails(&["outbox"], 1, "recovery phrase");
+    let restore = ["restore", "--invite", &world.invite_file()];
+    assert_eq!(bob.run_with_input(&restore, &others).code, 2);
+    assert_eq!(bob.run_with_input(&restore, &phrase).code, 0);
+    assert_eq!(texts(&bob.json(&["outbox"])), ["queued"]);
 }
 
 #[test]

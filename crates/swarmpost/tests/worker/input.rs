@@ -30,6 +30,22 @@ fn an_invite_and_an_address_work_however_they_were_pasted() {
 }
 
 #[test]
+fn a_phrase_and_a_passphrase_work_however_an_editor_saved_them() {
+    let world = World::stopped();
+    let (alice, mut restored) = (world.worker("alice"), world.newcomer("restored"));
+    let text = format!("\u{feff}{}\r\n\r\ncorrect horse\r\n", alice.ok(&["phrase"]).replace(' ', "\r\n"));
+    let from_notepad: Vec<_> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let ran =
+        restored.run_with_input(&["restore", "--invite", &world.invite_file(), "--passphrase"], from_notepad);
+    assert_eq!(ran.stdout.trim(), alice.address);
+    restored.passphrase_file = Some(world.path("passphrase"));
+    fs::write(world.path("passphrase"), "").unwrap();
+    restored.fails(&["address"], 1, "is empty");
+    fs::write(world.path("passphrase"), "\rcorrect horse  \r").unwrap();
+    assert_eq!(restored.ok(&["address"]).trim(), alice.address);
+}
+
+#[test]
 fn bad_input_is_named_and_changes_nothing() {
     let world = World::stopped();
     let swap = |text: &str| {

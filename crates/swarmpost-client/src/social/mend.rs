@@ -1,0 +1,136 @@
+//! What a repair does for contacts and groups, once the intact rows of a damaged store have been copied.
+
+use swarmpost_base::{MailboxId, PublicKey};
+use swarmpost_envelope::{GroupKeys, MailboxKeys};
+
+use super::contacts::{About, Group};
+use super::{Membership, NOTICES, notices::Notice};
+use crate::{Entry, Result, Row, Salvage, Tx};
+
+impl Tx<'_> {
+    /// The group whose mailbox this is, and the keys to it.
+    pub(crate) fn group_at(&self, mailbox: &MailboxId) -> Result<Option<(PublicKey, GroupKeys)>> {
+        let Some(epoch) = self.epoch_of(mailbox)? else { return Ok(None) };
+        Ok(Some((epoch.group, self.keys_from(&epoch.group, epoch.number)?.remove(0))))
+    }
+
+    /// Takes groups' keys from the other places that hold them.
+    pub(crate) fn remake_keys(&self, keys_whole: bool, members_whole: bool) -> Result<()> {
+        if !keys_whole {
+            self.remake_epochs()?;
+        }
+        self.remake_own_groups(members_whole)
+    }
+
+    /// Reads only the groups that are fit to be read, and names those that are not.
+    pub(crate) fn mend_groups(
+        &self,
+        keys_whole: bool,
+        members_whole: bool,
+        salvage: &mut Salvage,
+    ) -> Result<()> {
+        for key in self.column("SELECT DISTINCT conversation FROM epochs", [])?.into_iter().map(PublicKey) {
+            // Without its admin's key, a `Close` would go unheeded. The next `Welcome` opens the group again.
+            if self.group(&key)?.is_none() {
+                self.pause_epochs(&key)?;
+            }
+            for (epoch, keys) in self.epochs(&key)?.iter().zip(self.keys_from(&key, 0)?) {
+                self.start_reading(&MailboxKeys::Group(keys))?;
+                if !epoch.is_open() {
+                    self.stop_reading(&epoch.mailbox)?;
+                }
+            }
+        }
+        let sql =
+            "INSERT OR IGNORE INTO unechoed SELECT row, conversation FROM outbox JOIN messages USING (row)
+                   WHERE gated AND conversation IN (SELECT conversation FROM epochs)";
+        self.execute(sql, [])?;
+        self.list_nameless_people()?;
+
+        for key in self.column("SELECT key FROM conversations", [])?.into_iter().map(PublicKey) {
+            let Some(About { name: Some(name), group: Some(group), .. }) = self.about(&key)? else {
+                continue;
+            };
+            if group.membership != Membership::Active {
+                continue;
+            }
+            if !keys_whole && self.epochs(&key)?.iter().all(|epoch| epoch.is_closed()) {
+                self.ask_for_keys(&key)?;
+                salvage.lost_keys.push(name.clone());
+            }
+            let is_admin = group.admin == self.identity().address();
+            if !members_whole && is_admin && !self.remake_members(&key, group.member_count)? {
+                salvage.lost_members.push(name);
+            }
+        }
+        Ok(())
+    }
+
+    /// An epoch's keys are also with its cursor, and any of its posts says which group it is of.
+    fn remake_epochs(&self) -> Result<()> {
+        for mailbox in self.mailboxes()? {
+            let (name, MailboxKeys::Group(keys)) = (mailbox.keys.mailbox(), mailbox.keys) else { continue };
+            if self.epoch_of(&name)?.is_some() {
+                continue;
+            }
+            self.stop_reading(&name)?;
+            let sql = "SELECT row FROM messages WHERE conversation != ? ORDER BY row DESC";
+            for row in self.column(sql, [NOTICES.0])? {
+                let entry = self.entry(Row(row))?;
+                if entry.mailbox == name {
+                    self.learn_epoch(&entry.conversation, &keys)?;
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// An admin has kept every `Welcome` that they sent themselves, and each holds a group's name and keys.
+    fn remake_own_groups(&self, members_whole: bool) -> Result<()> {
+        let known = self.active_groups()?;
+        for entry in self.own_notices()? {
+            if entry.mailbox == entry.from.mailbox() {
+                self.hear_again(&entry.mailbox, entry.from, &entry.message)?;
+            }
+        }
+        for (key, group) in self.active_groups()? {
+            if members_whole && !known.iter().any(|(known, _)| *known == key) {
+                self.put_group(&key, Group { member_count: self.listed_count(&key)?, ..group })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether an admin's list is whole. Within an epoch it only grows, so one sent with that count is it.
+    fn remake_members(&self, key: &PublicKey, count: u32) -> Result<bool> {
+        let newest = self.epochs(key)?.pop().filter(|epoch| !epoch.is_closed());
+        for entry in self.own_notices()? {
+            if let Some(epoch) = newest.as_ref().filter(|epoch| epoch.mailbox == entry.mailbox)
+                && let Some(Notice::Members { listed, .. }) = Notice::of(&entry.message)
+                && listed.len() == count as usize
+            {
+                listed.iter().try_for_each(|member| self.list_member(key, member, epoch.number))?;
+            }
+        }
+        Ok(self.listed_count(key)? == count)
+    }
+
+    fn own_notices(&self) -> Result<Vec<Entry>> {
+        self.history(&NOTICES, None, u32::MAX)
+    }
+
+    /// Mail is listed only under a conversation, so people whose name was lost get one without.
+    fn list_nameless_people(&self) -> Result<()> {
+        let sql = "SELECT max(row), max(outgoing) FROM messages
+                   WHERE conversation NOT IN (SELECT key FROM conversations) GROUP BY conversation";
+        for (row, written_to) in self.rows(sql, [], |found| Ok((Row(found.get(0)?), found.get(1)?)))? {
+            let entry = self.entry(row)?;
+            let other = if entry.outgoing { entry.mailbox.0 } else { entry.from.0 };
+            if entry.conversation == other {
+                self.put_about(&other, &About { written_to, ..About::default() })?;
+            }
+        }
+        Ok(())
+    }
+}

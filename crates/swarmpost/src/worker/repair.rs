@@ -1,0 +1,95 @@
+//! `repair`, and its account of what a damaged store has lost.
+
+use serde::Serialize;
+use serde_json::json;
+use swarmpost_client::{Error, Row, Salvage};
+
+use super::{account::read_invite, session::Session, words::count};
+
+/// `--json` has all of the rows.
+const ROWS_LISTED_MAX: usize = 20;
+
+pub fn repair(session: &Session, invite: Option<&str>) -> anyhow::Result<()> {
+    #[derive(Serialize)]
+    struct Repaired<'a> {
+        rebuilt: bool,
+        #[serde(flatten)]
+        salvage: &'a Salvage,
+    }
+    let (home, invite) = (session.unlock()?, invite.map(read_invite).transpose()?);
+    match home.check() {
+        Err(Error::Damaged(_)) => {
+            let salvage = &home.rebuild(invite.as_ref())?;
+            session.output.result("repair", &Repaired { rebuilt: true, salvage }, describe(salvage))
+        }
+        Err(error) => Err(error.into()),
+        Ok(()) => session.output.result(
+            "repair",
+            &json!({ "rebuilt": false }),
+            "The store is sound. Nothing was changed.",
+        ),
+    }
+}
+
+fn describe(salvage: &Salvage) -> String {
+    let mut text = format!(
+        "The store is rebuilt, with {}, of which {} in the outbox.",
+        count(salvage.messages, "message"),
+        salvage.unsent
+    );
+    text += if salvage.is_whole() { " Nothing was lost." } else { " What could not be saved:" };
+    let amount = |lost: Option<u64>| match lost {
+        Some(0) => String::new(),
+        Some(lost) => lost.to_string(),
+        None => "an unknown number".to_owned(),
+    };
+    let history = salvage.lost_messages.map(|all| all.saturating_sub(salvage.lost_unsent.unwrap_or(0)));
+    let losses = [
+        ("Unsent messages", amount(salvage.lost_unsent), "Send again whatever `swarmpost history` lacks."),
+        (
+            "Files of unsent messages",
+            rows(&salvage.failed),
+            "Send these again; under the same --id they arrive once.",
+        ),
+        ("Your copy of unsent messages", rows(&salvage.unreadable), "They are still sent as you wrote them."),
+        (
+            "Messages in your history",
+            amount(history),
+            "`swarmpost fetch` prints again those that the swarm still has.",
+        ),
+        (
+            "Files that you received",
+            rows(&salvage.refetched_files),
+            "They are fetched again if the swarm still has them.",
+        ),
+        ("Other files", rows(&salvage.lost_files), "Their captions are kept."),
+        (
+            "Names and blocks of people and groups",
+            amount(salvage.lost_names),
+            "Sync, then add again those that are missing.",
+        ),
+        (
+            "Keys of groups",
+            salvage.lost_keys.join(", "),
+            "Sync; if they do not return, ask the admin to add you again.",
+        ),
+        (
+            "Members of your groups",
+            salvage.lost_members.join(", "),
+            "Posting works. To change who is in one, make a new group.",
+        ),
+    ];
+    for (what, which, advice) in losses.iter().filter(|(_, which, _)| !which.is_empty()) {
+        text += &format!("\n  {what}: {which}. {advice}");
+    }
+    text.extend(
+        salvage.set_aside.iter().map(|file| format!("\nThe damaged file is kept as {}.", file.display())),
+    );
+    text
+}
+
+fn rows(rows: &[Row]) -> String {
+    let mut listed: Vec<_> = rows.iter().take(ROWS_LISTED_MAX).map(|row| format!("#{row}")).collect();
+    listed.extend((rows.len() > listed.len()).then(|| format!("and {} more", rows.len() - ROWS_LISTED_MAX)));
+    listed.join(", ")
+}
