@@ -218,8 +218,11 @@ class Checker:
     def repairs(self) -> Iterator[Violation]:
         for repair in self.record.repairs:
             unnoticed = repair.rebuilt and not repair.doctor_complained
-            if unnoticed or any(repair.codes) or not repair.key_kept:
+            whole = repair.key_kept and repair.held == repair.received
+            if unnoticed or any(repair.codes) or not whole:
                 yield Violation("repair", str(repair))
+            if repair.repeats > repair.repeats_allowed:
+                yield Violation("once", f"mail that was not lost is shown again: {repair}")
             arrived = self.arrived(repair.reader, repair.labels)
             if arrived != tuple(label for label in repair.labels if label in arrived):
                 yield Violation("outbox", f"{repair} arrived as {arrived}")

@@ -6,17 +6,18 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
+from pathlib import Path
 
 from check import REPORT_SECONDS, VISIBLE_SECONDS
 from corners import lines
 from episodes import episode
 from faults import Faults
-from fleet import wait_until
+from fleet import Json, wait_until
 from outages import machines, without_udp
 from privacy import PLAINTEXT
 from record import Queue, Repair
 from wires import WORKERS, both_ways, dropping
-from workers import Device, Letter
+from workers import Device, Letter, digest
 
 PAGE_BYTES = 4096  # SQLite's
 
@@ -27,6 +28,12 @@ def pages(device: Device) -> list[bytes]:
         store.execute("PRAGMA wal_checkpoint(TRUNCATE)")
     data = (device.home / "mail.db").read_bytes()
     return [data[start : start + PAGE_BYTES] for start in range(0, len(data), PAGE_BYTES)]
+
+
+def lost(report: Json, field: str, at_most: int) -> int:
+    """`repair` gives null for a loss that it cannot count."""
+    count = report.get(field, 0)
+    return at_most if count is None else int(count)
 
 
 class Devices:
@@ -67,35 +74,42 @@ class Devices:
         self.damage(device, harm, {"old mail": old, "old page": old, "new mail": new}.get(harm))
 
         doctor, repair = device.run("doctor"), device.run("repair")
-        said = (repair.stdout + repair.stderr).decode()
-        rebuilt = any(row.get("rebuilt") for row in lines(repair.stdout))
-        if rebuilt:
-            device.name += ".repaired"  # It shows unexpired mail again, as a new device would.
+        report = next(iter(lines(repair.stdout)), {})
+        device.name += ".repaired"  # What it shows from here on is a repeat, and is counted apart.
         address = [row["address"] for row in lines(device.run("address").stdout)]
-        codes = [repair.returncode, device.run("sync").returncode, device.run("doctor").returncode]
+        codes = (repair.returncode, device.run("sync").returncode, device.run("doctor").returncode)
         if not any(codes):
             device.fetch(30)
-            if rebuilt:
-                self.record.queues.append(Queue(device.name, tuple(s.label for s in received)))
-            mail = lines(device.run("history", self.prober.address).stdout)
-            codes += [device.run("save", str(row["row"])).returncode for row in mail if row["file"]]
-        history = lines(device.run("history", reader.address).stdout)
-        failed = sum(row["state"] == "failed" for row in history)
+        sent = lines(device.run("history", reader.address).stdout)
+        failed = sum(row["state"] == "failed" for row in sent)
         self.record.repairs.append(
             Repair(
                 reader.name,
                 labels,
                 harm,
                 outbox_spared=harm in ("old mail", "old page", "key"),
-                admitted=failed + len(labels) * ("lost" in said),
+                admitted=failed + lost(report, "lost_unsent", len(labels)),
+                received=tuple(sorted(send.digest for send in received)),
+                held=self.held(device),
+                repeats=sum(shown.device == device.name for shown in self.record.shown),
+                repeats_allowed=lost(report, "lost_messages", len(received)),
                 doctor_complained=doctor.returncode != 0,
-                rebuilt=rebuilt,
+                rebuilt=report.get("rebuilt", False),
                 key_kept=address == [device.address],
-                codes=tuple(codes),
-                output=said,
+                codes=codes,
+                output=(repair.stdout + repair.stderr).decode(),
             )
         )
         return reader
+
+    def held(self, device: Device) -> tuple[str, ...]:
+        """The digests of its received mail, as `history` and `save` give it."""
+        digests = []
+        for row in lines(device.run("history", self.prober.address).stdout):
+            saved = lines(device.run("save", str(row["row"])).stdout) if row["file"] else []
+            file = Path(saved[0]["path"]).read_bytes() if saved else b""
+            digests.append(digest(row["text"], file))
+        return tuple(sorted(digests))
 
     def damage(self, device: Device, harm: str, among: list[int] | None) -> None:
         path = device.home / ("key" if harm == "key" else "mail.db")

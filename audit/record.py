@@ -112,10 +112,16 @@ class Repair:
     outbox_spared: bool = False
     # How many of them the worker was told that they may have to write again.
     admitted: int = 0
+    # The digests of the mail that it had received, and of what it holds afterwards.
+    received: tuple[str, ...] = ()
+    held: tuple[str, ...] = ()
+    # How many of those it showed again, and how many `repair` said were lost.
+    repeats: int = 0
+    repeats_allowed: int = 0
     doctor_complained: bool = True
     rebuilt: bool = True
     key_kept: bool = True
-    # Of `repair`, and then of `sync`, `doctor` and a `save` of each file that it had received.
+    # Of `repair`, and then of `sync` and `doctor`.
     codes: tuple[int, ...] = ()
     output: str = ""
 
