@@ -29,6 +29,10 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 
+/// The shipped binary's, so that the lab's nodes cost what real ones do.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 /// Runs Swarmpost under faults and load, and checks its promises.
 ///
 /// Exits with 0 if every check passed, 1 if one did not, and 2 if it could not get that far.
