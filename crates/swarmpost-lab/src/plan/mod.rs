@@ -7,6 +7,7 @@ mod faults;
 mod fleet;
 mod machines;
 mod population;
+mod processes;
 mod seed;
 mod traffic;
 

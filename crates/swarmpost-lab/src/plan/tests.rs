@@ -69,6 +69,15 @@ fn relays_keep_their_own_hosts_and_joiners_get_new_ones() {
 }
 
 #[test]
+fn every_worker_gets_one_process_and_large_classes_share_none() {
+    let (plan, workers) = (example(), Vec::from_iter(0..1300));
+    let processes = plan.population.processes(&workers, 4);
+    assert_eq!(Vec::from_iter(processes.iter().map(Vec::len)), [400, 400, 400, 50, 50]);
+    assert_eq!(processes[3], Vec::from_iter((1200..1300).step_by(2)));
+    assert_eq!(BTreeSet::from_iter(processes.concat()), BTreeSet::from_iter(workers));
+}
+
+#[test]
 fn machines_share_every_node_and_worker_out_once() {
     let plan = example();
     let text =

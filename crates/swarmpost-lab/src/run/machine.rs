@@ -23,10 +23,6 @@ use crate::{
 };
 
 const SERVING_LIMIT: Duration = Duration::from_secs(180);
-/// A worker may hold a database's three files and several sockets, and a process may open 20,000.
-const WORKERS_PER_PROCESS_MAX: usize = 1500;
-/// Each process has one thread, so more are started while there are cores for them.
-const WORKERS_PER_PROCESS_MIN: usize = 50;
 
 struct Machine {
     context: Rc<Context>,
@@ -148,11 +144,9 @@ impl Machine {
         let workers =
             context.brief.machines.workers_of(context.brief.index, context.plan.population.workers.len());
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        let spread = workers.len().div_ceil(WORKERS_PER_PROCESS_MIN).min((cores * 3).div_ceil(4));
-        let count = if wanted { spread.max(workers.len().div_ceil(WORKERS_PER_PROCESS_MAX)) } else { 0 };
-        self.feed.tell(Fact::Processes(count));
-        let supervise = async |process: usize| {
-            let workers = workers.iter().copied().skip(process - 1).step_by(count).collect();
+        let shares = if wanted { context.plan.population.processes(&workers, cores) } else { Vec::new() };
+        self.feed.tell(Fact::Processes(shares.len()));
+        let supervise = async |(process, workers)| {
             let share = codec::encode(&Share { brief: context.brief.clone(), process, workers });
             let mut child = process::own_subcommand("workers").spawn()?;
             let mut input = child.stdin.take().expect("it is piped");
@@ -170,7 +164,7 @@ impl Machine {
             }
             Ok(())
         };
-        try_join_all((1..=count).map(supervise)).await.map(drop)
+        try_join_all((1..).zip(shares).map(supervise)).await.map(drop)
     }
 
     async fn measure_cost(&self, from: f64, to: f64) {
