@@ -1,9 +1,10 @@
 //! The middle hop: peels a layer, passes the rest to a storage node, and wraps what comes back. It buffers nothing.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
-use swarmpost_base::NodeId;
+use swarmpost_base::{Moment, NodeId};
 use swarmpost_map::NodeRole;
 use swarmpost_onion::{MiddleCircuit, MiddleFailure, PeelError};
 use swarmpost_service::Context;
@@ -13,11 +14,16 @@ use crate::circuits::{Leg, back, forward, legs_with};
 use crate::{peers::Peers, role_of};
 
 const CIRCUITS_MAX: usize = 200_000;
+/// A member with this many onions unanswered for this long is behind. It cannot see that queue itself, so the middle pushes back.
+const OVERDUE_MAX: usize = 32;
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Middle {
     by_guard: BTreeMap<Leg, Leg>,
     by_member: BTreeMap<Leg, Circuit>,
+    /// When each circuit that has had no reply was opened. A member's are in that order.
+    unanswered: BTreeMap<Leg, Moment>,
     opened_total: u64,
     failed_total: u64,
     unreadable_total: u64,
@@ -46,6 +52,7 @@ impl Middle {
         let Back::Reply { sealed, last } = frame else { return self.fail(cx, member, MiddleFailure::Reset) };
         let Some(circuit) = self.by_member.get_mut(&member) else { return };
         back(cx, circuit.guard, Back::Reply { sealed: circuit.layer.wrap(&sealed), last });
+        self.unanswered.remove(&member);
         if last {
             self.remove(member);
         }
@@ -95,16 +102,23 @@ impl Middle {
         if role_of(cx, peeled.member) != Some(NodeRole::Storage) || !peers.usable(peeled.member) {
             return self.report(cx, guard, peeled.circuit, MiddleFailure::Unreachable);
         }
-        if self.by_member.len() >= CIRCUITS_MAX {
+        if self.by_member.len() >= CIRCUITS_MAX || self.is_behind(peeled.member, cx.now.moment) {
             return self.report(cx, guard, peeled.circuit, MiddleFailure::Busy);
         }
         self.opened_total += 1;
         let member = (peeled.member, CircuitId(self.opened_total));
         self.by_guard.insert(guard, member);
         self.by_member.insert(member, Circuit { guard, layer: Box::new(peeled.circuit) });
+        self.unanswered.insert(member, cx.now.moment);
         peers.watch(guard.0, cx.now.moment);
         peers.expect(member.0, cx.now.moment);
         forward(cx, member, Forward::Open { header: peeled.header, payload: peeled.payload });
+    }
+
+    fn is_behind(&self, member: NodeId, now: Moment) -> bool {
+        let overdue =
+            legs_with(&self.unanswered, member).take_while(|leg| now - self.unanswered[leg] >= OVERDUE_AFTER);
+        overdue.take(OVERDUE_MAX).count() == OVERDUE_MAX
     }
 
     fn close(&mut self, cx: &mut Context<'_>, guard: Leg) {
@@ -128,6 +142,7 @@ impl Middle {
     fn remove(&mut self, member: Leg) -> Option<Circuit> {
         let circuit = self.by_member.remove(&member)?;
         self.by_guard.remove(&circuit.guard);
+        self.unanswered.remove(&member);
         Some(circuit)
     }
 }

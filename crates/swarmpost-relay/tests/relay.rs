@@ -24,6 +24,7 @@ struct Bench {
     keyring: Keyring,
     random: Random,
     now: Moment,
+    circuits: u64,
 }
 
 #[derive(Debug, Default)]
@@ -55,6 +56,7 @@ impl Bench {
             keyring,
             random,
             now: Moment(0),
+            circuits: 0,
         };
         let hello = Hello { pass: bench.network.invite.pass, map_version: 0 };
         let greeted = bench.event(Event::Link(LINK, LinkEvent::Opened(hello)));
@@ -126,13 +128,14 @@ impl Bench {
 
     /// Makes this relay the middle of an onion from `guard` to `member`.
     fn pass_on(&mut self, guard: u32, member: u32) -> (Output, ReplyReader) {
+        self.circuits += 1;
         let key = self.keyring.newest();
         let path = Path { middle: Hop { node: ME, key }, member: Hop { node: NodeId(member), key } };
         let request = Request { mailbox: MailboxId(PublicKey([1; 32])), op: Op::Probe(Vec::new()) };
         let (mut onion, reader) =
             swarmpost_onion::seal(&request, None, &[path], false, &mut self.random).unwrap();
         let open = Forward::Open { header: onion.routes.remove(0).header, payload: onion.payload };
-        (self.event(Event::Peer(NodeId(guard), PeerFrame::Forward(CircuitId(1), open))), reader)
+        (self.event(Event::Peer(NodeId(guard), PeerFrame::Forward(CircuitId(self.circuits), open))), reader)
     }
 
     /// The worker comes back after `new_keys` onion keys have been published.
@@ -297,4 +300,34 @@ fn a_large_map_update_waits_a_second_at_most_and_a_small_one_not_at_all() {
     bench.come_back(400);
     assert!(matches!(bench.wait(1000).notices[..], [Notice::Map(_)]));
     assert!(matches!(Bench::new().come_back(1).notices[..], [Notice::Welcome { .. }, Notice::Map(_)]));
+}
+
+#[test]
+fn a_middle_pushes_back_for_a_member_that_is_behind_and_for_no_other() {
+    let mut bench = Bench::new();
+    let legs: Vec<_> = (0..32).map(|_| bench.pass_on(7, 1).0.opened()[0]).collect();
+    bench.wait(1000);
+    let (output, mut reader) = bench.pass_on(7, 1);
+    assert_eq!(failure_in(&output, &mut reader), ReadError::Middle(MiddleFailure::Busy));
+    assert_eq!(bench.pass_on(7, 2).0.opened().len(), 1);
+    bench.reply(legs[0], 128, false);
+    assert_eq!(bench.pass_on(7, 1).0.opened().len(), 1);
+}
+
+#[test]
+fn a_guard_with_too_much_unanswered_pushes_back_until_an_answer_comes() {
+    let mut bench = Bench::new();
+    let first = bench.ask(0, &[7]).opened()[0];
+    let hello = Hello { pass: bench.network.invite.pass, map_version: 0 };
+    let routes = vec![Route { middle: NodeId(7), header: Bytes::new() }];
+    let onion = Onion { bulk: false, routes, payload: vec![0; 512].into() };
+    for link in (2..4097).map(LinkId) {
+        bench.event(Event::Link(link, LinkEvent::Opened(hello.clone())));
+        assert!(
+            bench.event(Event::Link(link, LinkEvent::Onion(StreamId(0), onion.clone()))).downs.is_empty()
+        );
+    }
+    assert!(matches!(bench.ask(1, &[7]).downs[..], [Down::Broken(Breakage::Busy { .. })]));
+    bench.reply(first, 128, true);
+    assert_eq!(bench.ask(2, &[7]).opened().len(), 1);
 }
