@@ -15,8 +15,7 @@ use crate::circuits::{Leg, forward, legs_with};
 use crate::{NEVER, links::Allowance, peers::Peers, spare_timer::SpareTimer};
 
 const STREAMS_PER_LINK_MAX: usize = 256;
-/// What a relay at full speed has under way when answers take half a second. Any more would only wait in a queue.
-const UNANSWERED_MAX: usize = 4096;
+const UNANSWERED_MAX: usize = 32_768;
 const UNANSWERED_BYTES_MAX: usize = 64 << 20;
 /// Past this, the link with the most waiting is closed, so slow readers cannot exhaust the relay.
 const QUEUED_BYTES_MAX: u64 = 512 << 20;

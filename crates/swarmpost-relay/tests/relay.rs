@@ -321,7 +321,7 @@ fn a_guard_with_too_much_unanswered_pushes_back_until_an_answer_comes() {
     let hello = Hello { pass: bench.network.invite.pass, map_version: 0 };
     let routes = vec![Route { middle: NodeId(7), header: Bytes::new() }];
     let onion = Onion { bulk: false, routes, payload: vec![0; 512].into() };
-    for link in (2..4097).map(LinkId) {
+    for link in (2..=32_768).map(LinkId) {
         bench.event(Event::Link(link, LinkEvent::Opened(hello.clone())));
         assert!(
             bench.event(Event::Link(link, LinkEvent::Onion(StreamId(0), onion.clone()))).downs.is_empty()
