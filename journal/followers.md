@@ -46,6 +46,8 @@ The last was caused by the pulses themselves: a sign of life that needs no answe
   overload. Only the guard's own word that it lost a middle counts.
 - That one wait would do for a guard that reaches no middle. With both middles of a small network down, a worker swapped guards 59 times in 20 minutes. The wait now
   doubles to three minutes.
+- That any relay may replace a guard that reaches no middle. With six relays of eight dead, the worker made its last live middle a guard, and had no path left (one simulated seed
+  in 300). Now only a middle that the guard has failed to reach may replace it, since reaching that one proves the guard to be at fault.
 
 ## Left alone
 With four relays, a worker whose two middles are both down waits, though its other guard could carry the mail. Using a guard as a middle would weaken the choice of paths for

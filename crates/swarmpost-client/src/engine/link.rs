@@ -1,8 +1,9 @@
 //! One link to a relay, and the signs that it has stopped working.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use swarmpost_base::Moment;
+use swarmpost_base::{Moment, NodeId};
 use swarmpost_map::Contact;
 use swarmpost_wire::link::{LinkId, probe_after};
 
@@ -15,7 +16,7 @@ const DRY_MIN: Duration = Duration::from_millis(1500);
 const MUTE_SLACK: Duration = Duration::from_secs(3);
 /// Requests in a row that a guard may take without a word, not even of a spare route.
 const MUTE_REQUESTS: u32 = 3;
-/// Lost middles after which a further onion buys the guard no more time.
+/// Onions lost short of a middle, after which a further onion buys the guard no more time.
 const STRANDED_LOSSES: u32 = 3;
 /// More than acknowledgments and keep-alives amount to between two looks.
 const BUSY_BYTES: u64 = 1000;
@@ -53,11 +54,13 @@ pub(super) struct Link {
     pub heard_at: Moment,
     /// When data, and not only acknowledgments, last arrived.
     pub busy_at: Moment,
+    /// The middles that the guard has failed to reach since it last reached any. It may be cut off from them all.
+    pub lost_middles: BTreeSet<NodeId>,
     received_bytes: u64,
     keeps_alive: bool,
     /// When the first of the requests that were met by silence ran out of time, and how many have.
     unanswered: Option<(Moment, u32)>,
-    /// Since when, and how often, the guard has lost middles with none heard from. It may be cut off from them all.
+    /// Since when, and for how many onions, it has been losing them.
     stranded: Option<(Moment, u32)>,
 }
 
@@ -76,6 +79,7 @@ impl Link {
             leaving: false,
             heard_at: now,
             busy_at: Moment::default(),
+            lost_middles: BTreeSet::new(),
             received_bytes: 0,
             keeps_alive: false,
             unanswered: None,
@@ -94,9 +98,11 @@ impl Link {
     /// A frame has come that a middle sealed, so the guard does reach the network.
     pub(super) fn note_middle_heard(&mut self) {
         self.stranded = None;
+        self.lost_middles.clear();
     }
 
-    pub(super) fn note_middle_lost(&mut self, now: Moment) {
+    pub(super) fn note_middles_lost(&mut self, now: Moment, routes: &[[NodeId; 2]]) {
+        self.lost_middles.extend(routes.iter().map(|[middle, _]| middle));
         self.stranded.get_or_insert((now, 0)).1 += 1;
     }
 
@@ -144,10 +150,10 @@ impl Link {
             _ => None,
         };
         let mute = mute_since.map(|since| since.max(self.busy_at) + (4 * self.rtt + MUTE_SLACK) * patience);
+        // A subscription that stays open shows that the guard still reaches some middle.
+        let is_telling = |losses| !owed.following && (losses >= STRANDED_LOSSES || owed.unsent.is_none());
         // If the middles themselves are down, no guard does better, so this wait keeps doubling.
-        let stranded =
-            self.stranded.filter(|&(_, losses)| losses >= STRANDED_LOSSES || owed.unsent.is_none());
-        let stranded = stranded.map(|(since, _)| {
+        let stranded = self.stranded.filter(|&(_, losses)| is_telling(losses)).map(|(since, _)| {
             since.max(self.busy_at) + (2 * self.rtt + STALL_SLACK) * (1 << doublings.min(8))
         });
         // An upload holds up a probe, and has a rule of its own.

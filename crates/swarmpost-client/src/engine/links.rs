@@ -274,9 +274,15 @@ impl Links {
 
     /// Half of the scouts come from the invite, which may be newer than the map.
     fn choose_scout(&mut self, world: &mut World, guards: &[Contact]) -> Option<Contact> {
+        // Only a relay that the guard cannot reach, and the worker can, shows that the guard is to blame. Any other
+        // may be the last live middle, which a new guard would use up.
+        let may_succeed = |link: &Link, contact: &Contact| match link.is_stranded() {
+            true => node_of(world.atlas, contact).is_some_and(|node| link.lost_middles.contains(&node)),
+            false => link.contact != *contact,
+        };
         let free = |contact: &Contact| {
             !guards.contains(contact)
-                && self.active.as_ref().is_none_or(|link| link.contact != *contact)
+                && self.active.as_ref().is_none_or(|link| may_succeed(link, contact))
                 && self.held.get(&contact.key).is_none_or(|&until| until <= world.now)
                 && self.dials.iter().all(|link| link.contact != *contact)
         };
@@ -298,7 +304,8 @@ impl Links {
         let fresh =
             pools.into_iter().find_map(|pool| pool.iter().copied().filter(is_fresh).choose(world.random));
         scouted.extend(fresh.map(|contact| contact.key));
-        fresh.or_else(|| invited.iter().copied().filter(|_| guards.is_empty()).choose(world.random))
+        let is_desperate = guards.is_empty() && self.active.is_none();
+        fresh.or_else(|| invited.iter().copied().filter(|_| is_desperate).choose(world.random))
     }
 
     fn dial(&mut self, world: &mut World, contact: Contact, persist: bool) {
@@ -325,7 +332,7 @@ impl Links {
     fn judge_scout(&mut self, world: &mut World, owed: Owed) {
         let Some((link, grace)) = self.scout.take() else { return };
         let current = link.welcome.is_some_and(|version| version <= world.atlas.verified.version());
-        let usable = current && !link.leaving && node_of(world.atlas, &link).is_some();
+        let usable = current && !link.leaving && node_of(world.atlas, &link.contact).is_some();
         if usable && world.now >= grace {
             self.adopt(world, link);
         } else if world.now >= grace && world.now >= scout_silent_at(&link) {
@@ -337,7 +344,7 @@ impl Links {
     }
 
     fn adopt(&mut self, world: &mut World, link: Link) {
-        if let Some((node, map)) = node_of(world.atlas, &link).zip(world.atlas.map()) {
+        if let Some((node, map)) = node_of(world.atlas, &link.contact).zip(world.atlas.map()) {
             self.guards.promote(node, map);
         }
         if let Some(race) = &mut self.race {
@@ -353,7 +360,7 @@ impl Links {
     }
 
     fn is_guard(&self, atlas: &Atlas, link: &Link) -> bool {
-        node_of(atlas, link).is_some_and(|node| self.guards.nodes().contains(&node))
+        node_of(atlas, &link.contact).is_some_and(|node| self.guards.nodes().contains(&node))
     }
 
     fn guard_contacts(&mut self, world: &World) -> Vec<Contact> {
@@ -372,9 +379,9 @@ impl Race {
     }
 }
 
-/// The number of the relay at the far end, if the map lists it.
-pub(super) fn node_of(atlas: &Atlas, link: &Link) -> Option<NodeId> {
-    atlas.map()?.relays.iter().find(|(_, relay)| relay.contact.key == link.contact.key).map(|(&node, _)| node)
+/// A relay's number, if the map lists it.
+pub(super) fn node_of(atlas: &Atlas, contact: &Contact) -> Option<NodeId> {
+    atlas.map()?.relays.iter().find(|(_, relay)| relay.contact.key == contact.key).map(|(&node, _)| node)
 }
 
 fn scout_silent_at(link: &Link) -> Moment {

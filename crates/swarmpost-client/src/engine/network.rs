@@ -109,7 +109,7 @@ impl Network {
                 link.note_word(now);
                 if let Some(answered) = self.requests.on_down(now, link, stream, down, &mut self.out) {
                     let [middle, member] = answered.hops;
-                    if let Some(guard) = node_of(&self.atlas, link) {
+                    if let Some(guard) = node_of(&self.atlas, &link.contact) {
                         let (mailbox, started) = (answered.mailbox, answered.started);
                         self.emit(Event::Path { mailbox, hops: [guard, middle, member], started });
                     }
@@ -215,9 +215,10 @@ impl Network {
         }
         let trip = Trip {
             map,
-            guard: node_of(&self.atlas, link),
+            guard: node_of(&self.atlas, &link.contact),
             guards: self.links.guards.nodes(),
             former_guards: self.links.guards.former(),
+            lost_middles: &link.lost_middles,
             mailbox: &ask.request.mailbox,
             aim: ask.aim,
             routes: if ask.spare || retry.failures() > 0 { 2 } else { 1 },
@@ -307,7 +308,7 @@ impl Network {
     pub(super) fn report(&self) -> Option<LinkReport> {
         let link = self.links.active.as_ref().filter(|link| link.spoke)?;
         Some(LinkReport {
-            guard: node_of(&self.atlas, link)?,
+            guard: node_of(&self.atlas, &link.contact)?,
             contact: link.contact,
             guards: self.guards().to_vec(),
             rtt: link.rtt,

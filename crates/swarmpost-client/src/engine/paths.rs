@@ -1,6 +1,6 @@
 //! The choice of middles and members, and the memory of which ones failed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -33,6 +33,7 @@ pub(super) struct Trip<'a> {
     pub guard: Option<NodeId>,
     pub guards: &'a [NodeId],
     pub former_guards: &'a [NodeId],
+    pub lost_middles: &'a BTreeSet<NodeId>,
     pub mailbox: &'a MailboxId,
     pub aim: Aim,
     pub routes: usize,
@@ -58,7 +59,8 @@ impl Paths {
     ) -> Vec<Path> {
         let (mut middles, members) =
             (self.middles(now, trip, random), self.members(now, trip, retry, random));
-        middles.sort_by_key(|hop| (self.is_shunned(now, hop.node), Some(hop.node) == retry.last_middle()));
+        middles
+            .sort_by_key(|hop| (self.is_failing(now, trip, hop.node), Some(hop.node) == retry.last_middle()));
         if middles.is_empty() || members.is_empty() {
             return Vec::new();
         }
@@ -81,7 +83,7 @@ impl Paths {
             .filter(|(node, relay)| !trip.guards.contains(node) && Some(relay.host) != guard_host);
         let (mut sound, mut shunned): (Vec<_>, Vec<_>) = allowed
             .filter_map(|(&node, _)| Hop::from_map(trip.map, node))
-            .partition(|hop| !self.is_shunned(now, hop.node));
+            .partition(|hop| !self.is_failing(now, trip, hop.node));
         let is_stranger = |hop: &Hop| !trip.former_guards.contains(&hop.node);
         if sound.iter().any(is_stranger) {
             sound.retain(is_stranger);
@@ -111,6 +113,10 @@ impl Paths {
             (retry.has_tried(hop.node), self.is_shunned(now, hop.node), unhinted, follower)
         });
         members
+    }
+
+    fn is_failing(&self, now: Moment, trip: &Trip, middle: NodeId) -> bool {
+        self.is_shunned(now, middle) || trip.lost_middles.contains(&middle)
     }
 
     fn is_shunned(&self, now: Moment, node: NodeId) -> bool {

@@ -251,8 +251,11 @@ impl Requests {
                     }
                     Breakage::Lost => (Failure::Middle, false),
                 };
-                if failure == Failure::Middle {
-                    link.note_middle_lost(now);
+                let routes = &flight.request.routes;
+                match breakage {
+                    Breakage::NoRoute => link.note_middles_lost(now, routes),
+                    Breakage::Lost => link.note_middles_lost(now, &routes[flight.route..=flight.route]),
+                    Breakage::Busy { .. } => {}
                 }
                 self.end(stream, failure, harmless);
                 return None;
@@ -267,7 +270,9 @@ impl Requests {
         flight.spares = flight.spares.max(route.into());
         let read = flight.request.reader.read(route, &sealed);
         match read {
-            Err(ReadError::Damaged) => link.note_middle_lost(now),
+            Err(ReadError::Damaged) => {
+                link.note_middles_lost(now, &flight.request.routes[flight.route..=flight.route])
+            }
             _ => link.note_middle_heard(),
         }
         let replies = match read {

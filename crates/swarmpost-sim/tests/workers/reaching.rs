@@ -282,3 +282,19 @@ fn a_follower_gets_round_a_middle_that_reaches_no_member() {
         wait(&mut world, "the message", 5 * SECOND, |world| delivered(world, alice) == [id]);
     }
 }
+
+#[test]
+fn a_sound_guard_is_kept_while_it_searches_for_the_last_live_middle() {
+    for seed in 400..420 {
+        let mut world = world(seed, 16, 5);
+        let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+        let (kept, before) = (guard(&world, alice), guards(&world, alice));
+        let relays = world.nodes(NodeRole::Relay);
+        let last = relays.iter().copied().find(|relay| !before.contains(relay));
+        let dead = relays.into_iter().filter(|&relay| relay != kept && Some(relay) != last);
+        dead.for_each(|relay| world.kill(relay));
+        let id = text(&mut world, alice, bob);
+        wait(&mut world, "the send", MINUTE, |world| is_saved(world, alice, id));
+        assert_eq!(guards(&world, alice), before);
+    }
+}
