@@ -229,6 +229,10 @@ fn a_network_starts_from_its_directory_and_takes_only_admitted_nodes() {
     site.fails("network admit mixed", 3, "relay host for good");
     assert_eq!(site.json("node list").len(), 12);
     assert_eq!(site.json("network set --replace-after 5m")[0]["replace_after_seconds"], 300);
+    site.fails("network set --retention 14m", 3, "--yes");
+    assert_eq!(site.json("network set")[0]["retention_seconds"], 14 * 86_400);
+    assert_eq!(site.json("network set --retention 15d")[0]["retention_seconds"], 15 * 86_400);
+    assert_eq!(site.json("network set --retention 14d --yes")[0]["retention_seconds"], 14 * 86_400);
     site.fails("network set --mailbox-bytes 0", 3, "above zero");
 
     site.node(8).stop().unwrap();

@@ -54,7 +54,13 @@ pub enum NetworkCommand {
     /// Replace operator.key with a new key, and print an invite with a new pass
     ReplaceKey,
     /// Show the network's settings, after changing any that are given
-    Set(setup::Settings),
+    Set {
+        #[command(flatten)]
+        settings: setup::Settings,
+        /// Go ahead with a shorter retention, which deletes older mail that is still waiting
+        #[arg(long)]
+        yes: bool,
+    },
     /// Give a verdict, and then only the exceptions
     Status {
         /// Wait this long for every node to be ready and every move to end, such as 2m
@@ -134,7 +140,7 @@ async fn run_network(folder: &Folder, command: NetworkCommand, output: Output) -
         NetworkCommand::Invite => passes::invite(folder.open()?, output).await,
         NetworkCommand::Pass(command) => passes::run(folder.open()?, command, output).await,
         NetworkCommand::ReplaceKey => key::replace(folder.open()?, output).await,
-        NetworkCommand::Set(settings) => setup::set(folder.open()?, settings, output).await,
+        NetworkCommand::Set { settings, yes } => setup::set(folder.open()?, settings, yes, output).await,
         NetworkCommand::Status { wait } => health::status(folder.open()?, wait, output).await,
         NetworkCommand::AcceptLoss { group, yes } => loss::accept(folder.open()?, group, yes, output).await,
     }

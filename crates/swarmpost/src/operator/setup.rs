@@ -139,9 +139,24 @@ pub async fn admit(mut session: Session, cards: &Cards, output: Output) -> anyho
     Ok(())
 }
 
-pub async fn set(mut session: Session, settings: Settings, output: Output) -> anyhow::Result<()> {
+pub async fn set(
+    mut session: Session,
+    settings: Settings,
+    confirmed: bool,
+    output: Output,
+) -> anyhow::Result<()> {
     let Settings { retention, replace_after, mailbox_bytes: mailbox_bytes_max, copy_bytes_per_second } =
         settings;
+    if let Some(wanted) = retention.filter(|_| !confirmed) {
+        let present = session.network().await?.roster.policy.retention;
+        if wanted < present {
+            return Err(Exit::Refused.because(format!(
+                "mail now waits for {}. All that is older than {} would be deleted, read or not. To accept that, add --yes.",
+                words::time(present),
+                words::time(wanted),
+            )));
+        }
+    }
     session
         .ask(Request::SetPolicy { retention, replace_after, mailbox_bytes_max, copy_bytes_per_second })
         .await?;
