@@ -25,6 +25,8 @@ sync delivered exactly 558, and sent all 50 that were queued. Fetching that whol
 - Merging two partial indexes into one made `fetch` scan the table for each batch: 15 s against 1.7.
 - Only the mailboxes being read were set back to their start. A seeded cut kept a group's cursor and lost its keys, so its posts never came back.
 - Setting a cursor back would have reported all mail that ever expired as missed. A mailbox now remembers how far it had been read.
+- One kind of damage at a time was expected to cover it. Lost pages, flips and a cut together showed that a repair could reseal queued posts for an
+  old epoch, which a removed member can read; leave an admin with an old list of members; and pass over a `Welcome` as seen though its keys were lost.
 - Nobody had thought of the log. SQLite treats a bad frame as its torn end, so one flipped bit after a crash silently undid every later commit.
   A second commit beyond the bad frame proves that it had been fsynced, and that is now looked for before SQLite opens the file.
 - Commands were assumed to close the store. A test that flipped a byte of `mail.db` missed now and then, because 66 of 300 sends exited while another thread
@@ -32,5 +34,6 @@ sync delivered exactly 558, and sent all 50 that were queued. Fetching that whol
 
 ## Left as it is
 - Reading again costs all unexpired text, however few messages were lost. Their numbers in the mailbox are lost with them.
+- If the counts are lost, the next message is numbered a million higher, so that no number is used twice.
 - A row that is damaged in a plain column and then updated gets a fresh checksum. Sealed columns still fail.
 - A damaged store of version 1 has no checksums, so nothing is salvaged from it. A sound one is upgraded when opened, in 1.1 s for 100,000 messages.

@@ -47,7 +47,7 @@ impl Home {
         if lock.try_lock().is_err() || Self::exists(&home.path) {
             return Err(Error::HomeExists(home.path));
         }
-        home.start_store(&Wreck::default(), Some(invite))?;
+        home.start_store(None, Some(invite))?;
         home.set_passphrase(passphrase)?;
         Ok(home)
     }
@@ -151,10 +151,11 @@ impl Home {
             // A rebuild was cut short between its renames.
             self.swap_stores()?;
         }
-        self.start_store(&Wreck::new(&path, &self.path.join(LOG_FILE)).map_err(at(&path))?, invite)
+        let wreck = Wreck::new(&path, &self.path.join(LOG_FILE)).map_err(at(&path))?;
+        self.start_store(Some(&wreck), invite)
     }
 
-    fn start_store(&self, wreck: &Wreck, invite: Option<&Invite>) -> Result<Salvage> {
+    fn start_store(&self, wreck: Option<&Wreck>, invite: Option<&Invite>) -> Result<Salvage> {
         let next = self.path.join(NEXT_STORE_FILE);
         for stale in self.store_files(NEXT_STORE_FILE).iter().filter(|file| file.exists()) {
             fs::remove_file(stale).map_err(at(stale))?;
@@ -163,7 +164,10 @@ impl Home {
         let file = private().open(&next).map_err(at(&next))?;
         let store = Store::create(&next, self.identity.clone(), &mut system_random())?;
         let ((salvage, sealed_invite), _) = store.write((Options::default().wall_clock)(), |tx| {
-            let salvage = tx.salvage(wreck)?;
+            let salvage = match wreck {
+                Some(wreck) => tx.salvage(wreck)?,
+                None => tx.start_afresh().map(|()| Salvage::default())?,
+            };
             let invite = tx.invite().or_else(|_| invite.cloned().map_or_else(|| self.spare_invite(), Ok))?;
             tx.set_invite(&invite)?;
             Ok::<_, Error>((salvage, tx.seal(&invite)))

@@ -51,12 +51,7 @@ impl Tx<'_> {
             }
             self.member_since(key, person)?.ok_or(InputError::NotAMember)?;
         }
-        for person in people {
-            self.execute(
-                "DELETE FROM members WHERE conversation = ? AND address = ?",
-                (key.0, person.as_bytes()),
-            )?;
-        }
+        people.iter().try_for_each(|person| self.unlist_member(key, person))?;
         let old = self.newest_epoch(key)?;
         let new = self.random(|random| GroupKeys::generate(old.epoch() + 1, random));
         // Those past the end of the list are shut out all the same; their devices just cannot say why.
@@ -114,6 +109,11 @@ impl Tx<'_> {
             (key.0, person.as_bytes(), since_epoch),
         )
         .map(drop)
+    }
+
+    pub(super) fn unlist_member(&self, key: &PublicKey, person: &Address) -> Result<()> {
+        let sql = "DELETE FROM members WHERE conversation = ? AND address = ?";
+        self.execute(sql, (key.0, person.as_bytes())).map(drop)
     }
 
     fn member_since(&self, key: &PublicKey, person: &Address) -> Result<Option<u32>> {

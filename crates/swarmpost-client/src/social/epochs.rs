@@ -88,11 +88,16 @@ impl Tx<'_> {
 
     /// Keeps an epoch's keys, and reads it as soon as its turn has come. Keys that are already here change nothing.
     pub(super) fn learn_epoch(&self, group: &PublicKey, keys: &GroupKeys) -> Result<()> {
+        self.keep_epoch(group, keys)?;
+        self.open_next_epochs(group)
+    }
+
+    pub(super) fn keep_epoch(&self, group: &PublicKey, keys: &GroupKeys) -> Result<()> {
         self.execute(
             "INSERT OR IGNORE INTO epochs VALUES (?, ?, ?, ?, ?)",
             (keys.mailbox().as_bytes(), group.0, keys.epoch(), WAITING, self.seal(keys)),
-        )?;
-        self.open_next_epochs(group)
+        )
+        .map(drop)
     }
 
     pub(super) fn close_epoch(&self, epoch: &Epoch) -> Result<()> {
@@ -137,7 +142,7 @@ impl Tx<'_> {
         self.execute("DELETE FROM unechoed WHERE row = ?", [row.0]).map(drop)
     }
 
-    fn open_next_epochs(&self, group: &PublicKey) -> Result<()> {
+    pub(super) fn open_next_epochs(&self, group: &PublicKey) -> Result<()> {
         let epochs = self.epochs(group)?;
         for (place, epoch) in epochs.iter().enumerate() {
             // After a gap in the numbers there is no `Close` to wait for.
@@ -163,9 +168,10 @@ impl Tx<'_> {
         let to = Destination::Group(keys.clone());
         for row in self.unechoed(group)? {
             let entry = self.entry(row)?;
-            // A repair can leave a saved post without its file.
-            let whole = self.parts_held(row)? == entry.parts;
-            if whole && !matches!(entry.state, State::Cancelled | State::Failed) {
+            // A repair can leave a saved post without its file, or newer than all the keys that are left.
+            let movable = self.parts_held(row)? == entry.parts
+                && self.group_keys_of(row)?.is_some_and(|old| old.epoch() <= keys.epoch());
+            if movable && !matches!(entry.state, State::Cancelled | State::Failed) {
                 self.reseal(row, &to)?;
             }
         }

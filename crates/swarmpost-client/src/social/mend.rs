@@ -1,11 +1,12 @@
 //! What a repair does for contacts and groups, once the intact rows of a damaged store have been copied.
 
 use swarmpost_base::{MailboxId, PublicKey};
-use swarmpost_envelope::{GroupKeys, MailboxKeys};
+use swarmpost_envelope::{GroupId, GroupKeys, MailboxKeys};
 
 use super::contacts::{About, Group};
-use super::{Membership, NOTICES, notices::Notice};
-use crate::{Entry, Result, Row, Salvage, Tx};
+use super::notices::Notice;
+use super::{Membership, NOTICES};
+use crate::{Result, Row, Salvage, Tx};
 
 impl Tx<'_> {
     /// The group whose mailbox this is, and the keys to it.
@@ -19,7 +20,8 @@ impl Tx<'_> {
         if !keys_whole {
             self.remake_epochs()?;
         }
-        self.remake_own_groups(members_whole)
+        self.remake_own_groups(members_whole)?;
+        self.active_groups()?.iter().try_for_each(|(key, _)| self.open_next_epochs(key))
     }
 
     /// Reads only the groups that are fit to be read, and names those that are not.
@@ -59,15 +61,25 @@ impl Tx<'_> {
                 salvage.lost_keys.push(name.clone());
             }
             let is_admin = group.admin == self.identity().address();
-            if !members_whole && is_admin && !self.remake_members(&key, group.member_count)? {
+            // The count that a list is checked against is in the group's own row, and in its last notice.
+            let unsure = salvage.lost_names != Some(0) && salvage.lost_messages != Some(0);
+            if !members_whole && is_admin && (!self.remake_members(&key, group)? || unsure) {
                 salvage.lost_members.push(name);
             }
         }
         Ok(())
     }
 
-    /// An epoch's keys are also with its cursor, and any of its posts says which group it is of.
+    /// An epoch's keys are also with each unsent post, and with its cursor, whose group any of its posts names.
     fn remake_epochs(&self) -> Result<()> {
+        let sql =
+            "SELECT row FROM messages WHERE outgoing AND phase = 0 AND conversation != ? ORDER BY row DESC";
+        for row in self.column(sql, [NOTICES.0])?.into_iter().map(Row) {
+            let (entry, keys) = (self.entry(row)?, self.group_keys_of(row)?);
+            if let Some(keys) = keys.filter(|_| entry.conversation != entry.mailbox.0) {
+                self.keep_epoch(&entry.conversation, &keys)?;
+            }
+        }
         for mailbox in self.mailboxes()? {
             let (name, MailboxKeys::Group(keys)) = (mailbox.keys.mailbox(), mailbox.keys) else { continue };
             if self.epoch_of(&name)?.is_some() {
@@ -78,7 +90,7 @@ impl Tx<'_> {
             for row in self.column(sql, [NOTICES.0])? {
                 let entry = self.entry(Row(row))?;
                 if entry.mailbox == name {
-                    self.learn_epoch(&entry.conversation, &keys)?;
+                    self.keep_epoch(&entry.conversation, &keys)?;
                     break;
                 }
             }
@@ -89,8 +101,14 @@ impl Tx<'_> {
     /// An admin has kept every `Welcome` that they sent themselves, and each holds a group's name and keys.
     fn remake_own_groups(&self, members_whole: bool) -> Result<()> {
         let known = self.active_groups()?;
-        for entry in self.own_notices()? {
-            if entry.mailbox == entry.from.mailbox() {
+        for entry in self.history(&NOTICES, None, u32::MAX)?.into_iter().rev() {
+            // An epoch that ended long ago must not be opened again: its `Close` has expired.
+            if let Some(Notice::Welcome { nonce, keys, .. }) = Notice::of(&entry.message)
+                && entry.mailbox == entry.from.mailbox()
+                && self
+                    .keys_from(&GroupId::new(&entry.from, &nonce).conversation(), keys.epoch() + 1)?
+                    .is_empty()
+            {
                 self.hear_again(&entry.mailbox, entry.from, &entry.message)?;
             }
         }
@@ -102,22 +120,16 @@ impl Tx<'_> {
         Ok(())
     }
 
-    /// Returns whether an admin's list is whole. Within an epoch it only grows, so one sent with that count is it.
-    fn remake_members(&self, key: &PublicKey, count: u32) -> Result<bool> {
-        let newest = self.epochs(key)?.pop().filter(|epoch| !epoch.is_closed());
-        for entry in self.own_notices()? {
-            if let Some(epoch) = newest.as_ref().filter(|epoch| epoch.mailbox == entry.mailbox)
-                && let Some(Notice::Members { listed, .. }) = Notice::of(&entry.message)
-                && listed.len() == count as usize
-            {
-                listed.iter().try_for_each(|member| self.list_member(key, member, epoch.number))?;
-            }
+    /// Returns whether an admin's list is whole.
+    fn remake_members(&self, key: &PublicKey, mut group: Group) -> Result<bool> {
+        if let Some(epoch) = self.epochs(key)?.pop().filter(|epoch| !epoch.is_closed())
+            && let Some((count, listed)) = self.longest_list_sent(&epoch)?
+        {
+            listed.iter().try_for_each(|member| self.list_member(key, member, epoch.number))?;
+            group.member_count = group.member_count.max(count);
+            self.put_group(key, group)?;
         }
-        Ok(self.listed_count(key)? == count)
-    }
-
-    fn own_notices(&self) -> Result<Vec<Entry>> {
-        self.history(&NOTICES, None, u32::MAX)
+        Ok(self.listed_count(key)? == group.member_count)
     }
 
     /// Mail is listed only under a conversation, so people whose name was lost get one without.

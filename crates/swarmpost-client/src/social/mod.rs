@@ -100,7 +100,7 @@ pub(crate) fn admit(
         return Ok(None);
     }
     if opened.message.kind == Kind::GROUP {
-        tx.hear_in_group(&epoch, id, opened)?;
+        tx.hear_in_group(&epoch, opened)?;
     }
     if opened.from == tx.identity().address()
         && let Some(row) = tx.find(&epoch.group, id, true)?

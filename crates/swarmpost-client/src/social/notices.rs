@@ -1,18 +1,20 @@
 //! The messages by which groups change, and what a device does on hearing each.
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MailboxId, MessageId, PublicKey, codec};
+use swarmpost_base::{MailboxId, PublicKey, codec};
 use swarmpost_envelope::{Address, Destination, GroupId, GroupKeys, Kind, Message, Opened};
 
 use super::contacts::{About, Group};
 use super::epochs::Epoch;
-use super::{GROUPS_MAX, Membership, NOTICES};
+use super::{GROUP_MEMBERS_MAX, GROUPS_MAX, Membership, NOTICES};
 use crate::store::REFUSED;
 use crate::{Draft, Error, Result, Tx};
 
 const VERSION: u8 = 1;
 /// The most addresses in one notice, so that it fits a head.
 pub(super) const LISTED_MAX: usize = 200;
+/// An admin may have sent one to each of 20,000 members, many times over.
+const NOTICES_AT_ONCE: u32 = 256;
 /// Anyone can send a `Welcome`, and each costs a stream and whatever is posted there.
 const STRANGERS_GROUPS_MAX: usize = 8;
 
@@ -133,18 +135,51 @@ impl Tx<'_> {
     }
 
     /// Acts on a notice in an open epoch's mailbox. Only the admin's count.
-    pub(super) fn hear_in_group(&self, epoch: &Epoch, id: MessageId, opened: &Opened) -> Result<()> {
+    pub(super) fn hear_in_group(&self, epoch: &Epoch, opened: &Opened) -> Result<()> {
         let key = &epoch.group;
         let Some(group) = self.group(key)?.filter(|group| group.admin == opened.from) else { return Ok(()) };
         match Notice::of(&opened.message) {
-            // The device that wrote a list may have a newer one by the time that it comes back.
-            Some(Notice::Members { count, listed }) if self.find(&NOTICES, id, true)?.is_none() => {
-                self.execute("DELETE FROM members WHERE conversation = ?", [key.0])?;
-                listed.iter().try_for_each(|member| self.list_member(key, member, epoch.number))?;
-                self.put_group(key, Group { member_count: count, ..group })
-            }
+            Some(Notice::Members { count, listed }) => self.hear_members(epoch, group, count, listed),
             Some(Notice::Close { removed }) => self.hear_close(epoch, group, &removed),
             _ => Ok(()),
+        }
+    }
+
+    fn hear_members(&self, epoch: &Epoch, group: Group, count: u32, listed: Vec<Address>) -> Result<()> {
+        let (key, mut list) = (&epoch.group, (count, listed));
+        // By the time that a list comes back, its admin may have a later one, by which the next keys must go.
+        if group.admin == self.identity().address() {
+            if self.newest_epoch(key)?.epoch() > epoch.number {
+                return Ok(());
+            }
+            let kept = self.longest_list_sent(epoch)?;
+            list = kept.filter(|kept| kept.0 > count).unwrap_or(list);
+            if list.0 as usize > LISTED_MAX && self.listed_count(key)? >= list.0 {
+                return Ok(());
+            }
+        }
+        let (member_count, listed) = list;
+        for member in self.members(key, GROUP_MEMBERS_MAX)?.iter().filter(|member| !listed.contains(member)) {
+            self.unlist_member(key, member)?;
+        }
+        listed.iter().try_for_each(|member| self.list_member(key, member, epoch.number))?;
+        self.put_group(key, Group { member_count, ..group })
+    }
+
+    /// The latest count and list of members that this device has sent to an epoch, within which they only grow.
+    pub(super) fn longest_list_sent(&self, epoch: &Epoch) -> Result<Option<(u32, Vec<Address>)>> {
+        let mut before = None;
+        loop {
+            let mut notices = self.history(&NOTICES, before, NOTICES_AT_ONCE)?;
+            before = notices.first().map(|first| first.row);
+            notices.retain(|entry| entry.mailbox == epoch.mailbox);
+            let list = notices.iter().rev().find_map(|entry| match Notice::of(&entry.message) {
+                Some(Notice::Members { count, listed }) => Some((count, listed)),
+                _ => None,
+            });
+            if list.is_some() || before.is_none() {
+                return Ok(list);
+            }
         }
     }
 
@@ -161,17 +196,21 @@ impl Tx<'_> {
         }
     }
 
-    /// Meets a notice for the second time, after a repair. It counts only if what it brought has been lost.
+    /// Meets a notice for the second time, after a repair. Only those that can do no harm twice are acted on.
     pub(crate) fn hear_again(&self, mailbox: &MailboxId, from: Address, message: &Message) -> Result<()> {
-        match Notice::of(message) {
-            Some(Notice::Welcome { nonce, name, keys, .. }) if *mailbox == self.identity().mailbox() => {
-                self.hear_welcome(from, nonce, &name, &keys, false)
-            }
-            Some(Notice::Close { removed }) => {
-                let Some(epoch) = self.epoch_of(mailbox)?.filter(Epoch::is_open) else { return Ok(()) };
-                let group = self.group(&epoch.group)?.filter(|group| group.admin == from);
-                group.map_or(Ok(()), |group| self.hear_close(&epoch, group, &removed))
-            }
+        let (me, notice) = (self.identity().address(), Notice::of(message));
+        if let Some(Notice::Welcome { nonce, name, keys, .. }) = &notice
+            && *mailbox == me.mailbox()
+        {
+            return self.hear_welcome(from, *nonce, name, keys, false);
+        }
+        let Some(epoch) = self.epoch_of(mailbox)?.filter(Epoch::is_open) else { return Ok(()) };
+        let Some(group) = self.group(&epoch.group)?.filter(|group| group.admin == from) else {
+            return Ok(());
+        };
+        match notice {
+            Some(Notice::Members { count, listed }) => self.hear_members(&epoch, group, count, listed),
+            Some(Notice::Close { removed }) => self.hear_close(&epoch, group, &removed),
             _ => Ok(()),
         }
     }

@@ -210,6 +210,20 @@ fn only_the_admin_changes_a_group() {
 }
 
 #[test]
+fn an_admin_keeps_a_list_that_is_too_long_to_be_posted() {
+    let swarm = Swarm::default();
+    let (group, [admin, _bob, carol]) = team(&swarm);
+    let more: Vec<_> = (10..=220).map(|seed| crate::Identity::from_seed([seed; 32]).address()).collect();
+    for people in more.chunks(100) {
+        admin.run(|tx| tx.add_members(&group, people));
+    }
+    admin.sync();
+    admin.run(|tx| tx.remove_members(&group, &[carol.address]));
+    admin.sync();
+    assert_eq!(admin.run(|tx| tx.members(&group, 1000)).len(), 2 + more.len());
+}
+
+#[test]
 fn a_restored_admin_finds_the_group_and_can_still_change_it() {
     let swarm = Swarm::default();
     let (group, [_lost, bob, carol]) = team(&swarm);

@@ -131,21 +131,12 @@ impl Tx<'_> {
     /// Acts on one head. It comes `again` if a repair has set the cursor back.
     fn take_head(&self, record: &Record, number: u64, again: bool, expires_at: WallTime) -> Result<()> {
         let Record { mailbox, id, opened, .. } = record;
-        if again && opened.message.kind != Kind::CHAT {
+        let is_new = self.first_sight(record)?;
+        if opened.message.kind != Kind::CHAT && (again || !is_new) {
             return self.unless_rejected(|| self.hear_again(mailbox, opened.from, &opened.message)).map(drop);
         }
-        if !self.first_sight(record)? {
-            // If its parts were lost the first time, they have been stored again with this head.
-            let sql = "SELECT row FROM messages WHERE id = ? AND NOT outgoing AND phase = ?";
-            for row in self.column(sql, (id.0, Phase::Failed as u8))?.into_iter().map(Row) {
-                let is_same =
-                    |old: &Record| old.mailbox == *mailbox && old.opened.manifest == opened.manifest;
-                if let Some(old) = self.record(row).ok().filter(is_same) {
-                    self.set_phase(row, Phase::UnderWay)?;
-                    self.await_parts(row, &old, number, expires_at)?;
-                }
-            }
-            return Ok(());
+        if !is_new {
+            return self.await_lost_parts(record, number, expires_at);
         }
         if !again {
             self.count_sequence(mailbox, opened)?;
@@ -158,6 +149,22 @@ impl Tx<'_> {
             }
             _ => self.remember(record.name(), None),
         }
+    }
+
+    /// If a message has lost its parts, the swarm may have them now that its head has come again.
+    fn await_lost_parts(&self, head: &Record, number: u64, expires_at: WallTime) -> Result<()> {
+        let Some(manifest) = head.opened.manifest else { return Ok(()) };
+        let sql = "SELECT row FROM messages INDEXED BY messages_by_id
+                   WHERE id = ? AND NOT outgoing AND row NOT IN (SELECT row FROM downloads)";
+        for row in self.column(sql, [head.id.0])?.into_iter().map(Row) {
+            let is_same = |old: Record| old.mailbox == head.mailbox && old.opened.manifest == Some(manifest);
+            if self.record(row).is_ok_and(is_same) && self.parts_held(row)? < manifest.parts() {
+                let sql = "UPDATE messages SET phase = ? WHERE row = ? AND phase = ?";
+                self.execute(sql, (Phase::UnderWay as u8, row.0, Phase::Failed as u8))?;
+                self.await_parts(row, head, number, expires_at)?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether a conversation has had this message already, by another mailbox or ID.

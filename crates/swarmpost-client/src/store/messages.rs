@@ -5,7 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime, codec};
-use swarmpost_envelope::{Address, Destination, Message, Opened, Stamp};
+use swarmpost_envelope::{Address, Destination, GroupKeys, Message, Opened, Stamp};
 use swarmpost_wire::mail::Refusal;
 
 use crate::{Error, Result, Tx};
@@ -167,6 +167,11 @@ impl Tx<'_> {
         }
         manifest.complete(&mut message, plaintext.into()).map_err(damaged)?;
         Ok(message)
+    }
+
+    /// The keys that a post was sealed with.
+    pub(crate) fn group_keys_of(&self, row: Row) -> Result<Option<GroupKeys>> {
+        Ok(if let Some((Destination::Group(keys), _)) = self.record(row)?.to { Some(keys) } else { None })
     }
 
     /// Whether a stored message has this text and data. It needs none of the parts.

@@ -98,7 +98,7 @@ impl Tx<'_> {
     }
 
     /// Makes this a new device that reads its own mailbox. Its sequence numbers can then repeat none from before.
-    pub(super) fn start_afresh(&self) -> Result<()> {
+    pub(crate) fn start_afresh(&self) -> Result<()> {
         self.set_setting(DEVICE, &self.random(|random| random.random::<u32>()))?;
         self.execute("DELETE FROM sequences WHERE outgoing", [])?;
         self.start_reading(&MailboxKeys::Person(self.identity().clone()))

@@ -74,9 +74,9 @@ fn describe(salvage: &Salvage) -> String {
             "Sync; if they do not return, ask the admin to add you again.",
         ),
         (
-            "Members of your groups",
+            "Perhaps some members of your groups",
             salvage.lost_members.join(", "),
-            "Posting works. To change who is in one, make a new group.",
+            "Sync, and check `swarmpost group members`. If any is missing, make a new group.",
         ),
     ];
     for (what, which, advice) in losses.iter().filter(|(_, which, _)| !which.is_empty()) {

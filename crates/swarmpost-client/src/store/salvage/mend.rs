@@ -107,10 +107,14 @@ impl Tx<'_> {
             if entry.outgoing {
                 salvage.lost_files.push(row);
             } else if self.mailbox(&record.mailbox).is_err() {
-                self.lose(row)?;
+                let sql = "SELECT phase = ? AND NOT new FROM messages WHERE row = ?";
+                match self.value(sql, (Phase::Done as u8, row.0))? {
+                    // One that has been shown stays done, so that it is not shown again if its file comes back.
+                    true => self.drop_parts(row)?,
+                    false => self.lose(row)?,
+                }
                 salvage.lost_files.push(row);
             } else if self.download_state(row)?.is_none() {
-                // One that has been shown stays done, so that it is not shown again.
                 let sql = "UPDATE messages SET phase = ?, new = 0 WHERE row = ? AND new";
                 self.execute(sql, (Phase::UnderWay as u8, row.0))?;
                 self.await_parts(row, &record, 0, record.stored_at + RETENTION_USUAL)?;

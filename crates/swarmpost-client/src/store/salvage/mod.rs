@@ -18,6 +18,9 @@ pub(crate) use pages::Wreck;
 
 use crate::{Error, Result, Row, Tx};
 
+/// Left unused if it is not known how many messages are gone, so that none of their rows is used twice.
+const ROWS_SKIPPED: u64 = 1_000_000;
+
 /// What a repair kept and lost. A count of losses is `None` if the store's own count was lost too.
 ///
 /// The field names are the JSON of `swarmpost repair`.
@@ -46,7 +49,7 @@ pub struct Salvage {
     pub refetched_files: Vec<Row>,
     /// The names of groups whose keys are lost.
     pub lost_keys: Vec<String>,
-    /// The names of groups that this worker administers, and whose list of members is no longer whole.
+    /// The names of groups that this worker administers, and whose list of members may not be whole.
     pub lost_members: Vec<String>,
 }
 
@@ -85,7 +88,7 @@ impl Tx<'_> {
                        SELECT row FROM messages UNION ALL SELECT row FROM outbox
                        UNION ALL SELECT row FROM seen UNION ALL SELECT row FROM parts
                    )";
-        self.use_rows_after(self.value::<i64>(sql, [])? + messages.unwrap_or(0) as i64)?;
+        self.use_rows_after(self.value::<i64>(sql, [])? + messages.unwrap_or(ROWS_SKIPPED) as i64)?;
         self.start_afresh()?;
         self.remake_keys(keys_whole, members_whole)?;
         let remade = self.remake_records(&mut salvage)?;

@@ -22,7 +22,6 @@ const INDEX_LEAF: u8 = 10;
 const TABLE_LEAF: u8 = 13;
 
 /// A damaged store's files, which are only read.
-#[derive(Default)]
 pub(crate) struct Wreck {
     file: Option<File>,
     log: Option<Log>,

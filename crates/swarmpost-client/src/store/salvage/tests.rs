@@ -210,6 +210,13 @@ impl Scene {
         let was_shown = |row: &&Row| after.messages.contains_key(row) && !self.before.new.contains(row);
         assert_eq!(synced.new.iter().find(was_shown), None);
         assert_eq!(owner.run(|tx| tx.summary()).expired, 0);
+        // A change to the admin's group is either turned down, or made to its true members.
+        let added = |tx: &crate::Tx| {
+            tx.add_members(&self.groups[1], &[crate::Address(key(9))])?;
+            tx.members(&self.groups[1], 10)
+        };
+        let members = owner.attempt(added).ok();
+        assert!(members.as_ref().is_none_or(|members| members.len() == 3), "{members:?} after {report:?}");
         assert!(["Mine", "Theirs"].iter().all(|name| synced.names.contains(&name.to_string())));
     }
 
@@ -282,6 +289,26 @@ fn w11_a_store_that_is_cut_short_keeps_what_lay_before_the_cut() {
             kept.is_sorted() && kept[kept.len() - 1] as usize > scene.before.messages.len() * 3 / 4,
             "{kept:?}"
         );
+    }
+}
+
+#[test]
+fn w11_lost_pages_flipped_bits_and_a_cut_together_are_accounted_for() {
+    let (scene, mut random) = (Scene::new(None), Random::seed_from_u64(11));
+    let pages = scene.store_bytes() / PAGE_BYTES;
+    for _ in 0..300 {
+        let report = scene.survives(edit(|bytes| {
+            for _ in 0..random.random_range(1..12) {
+                // The small tables, which hold keys and cursors, lie near the start.
+                let among = if random.random() { pages / 4 } else { pages };
+                let start = random.random_range(0..among) * PAGE_BYTES;
+                random.fill(&mut bytes[start..start + PAGE_BYTES]);
+            }
+            (0..random.random_range(0..400))
+                .for_each(|_| bytes[random.random_range(0..pages * PAGE_BYTES)] ^= 8);
+            bytes.truncate(random.random_range(0..3 * pages * PAGE_BYTES));
+        }));
+        assert!(report.is_some());
     }
 }
 
