@@ -10,7 +10,8 @@ from pathlib import Path
 
 from privacy import WORKER_IP
 
-OPERATOR_IP = "10.66.0.1"
+# 198.18.0.0/15 is reserved for tests.
+OPERATOR_IP = "198.18.1.1"
 
 
 @dataclass(frozen=True)
@@ -39,7 +40,7 @@ def start_router() -> None:
 
 def new_machine(number: int) -> Machine:
     """Connections from here to its public address, and no others, come from WORKER_IP."""
-    private, public, wire = f"10.77.0.{number}", f"10.88.0.{number}", f"wire{number}"
+    private, public, wire = f"198.18.0.{number}", f"198.19.0.{number}", f"wire{number}"
     holder = os.posix_spawnp("unshare", ["unshare", "--net", "sleep", "infinity"], os.environ)
     namespace = Path(f"/proc/{holder}/ns/net")
     while namespace.readlink() == Path("/proc/self/ns/net").readlink():
