@@ -27,6 +27,8 @@ sync delivered exactly 558, and sent all 50 that were queued. Fetching that whol
 - Setting a cursor back would have reported all mail that ever expired as missed. A mailbox now remembers how far it had been read.
 - One kind of damage at a time was expected to cover it. Lost pages, flips and a cut together showed that a repair could reseal queued posts for an
   old epoch, which a removed member can read; leave an admin with an old list of members; and pass over a `Welcome` as seen though its keys were lost.
+- SQLite's `integrity_check` was trusted. It passes an empty index whose page has turned into a branch, which left 2 of 1,040 damaged devices unable to
+  work while `repair` called them sound. Each index is now also used once.
 - Nobody had thought of the log. SQLite treats a bad frame as its torn end, so one flipped bit after a crash silently undid every later commit.
   A second commit beyond the bad frame proves that it had been fsynced, and that is now looked for before SQLite opens the file.
 - Commands were assumed to close the store. A test that flipped a byte of `mail.db` missed now and then, because 66 of 300 sends exited while another thread

@@ -14,8 +14,8 @@ use crate::{Error, Options, Result, Salvage, Store, StoreMode};
 
 /// Two copies, so that damage to one file cannot cost the key.
 const KEY_FILES: [&str; 2] = ["key", "key.copy"];
-/// Held while the two are rewritten.
-const KEY_LOCK_FILE: &str = "key.lock";
+/// Locked while the key files are rewritten, the log is checked or the store is rebuilt.
+const TURN_FILE: &str = "turn.lock";
 const STORE_FILE: &str = "mail.db";
 const LOG_FILE: &str = "mail.db-wal";
 /// A store that is being made. It is whole before the one that it replaces is touched.
@@ -77,7 +77,7 @@ impl Home {
         let (mut copies, mut _lock) = (read()?, None);
         if !copies.is_empty() && !are_alike(&copies) {
             // They also differ while a passphrase is being set, and mending them then would undo it.
-            _lock = Some(lock_keys(&path)?);
+            _lock = Some(take_turn(&path)?);
             copies = read()?;
         }
         let alike = are_alike(&copies);
@@ -112,7 +112,7 @@ impl Home {
     /// Sets, changes or removes the passphrase.
     pub fn set_passphrase(&self, passphrase: Option<&str>) -> Result<()> {
         let bytes = self.identity.to_key_file(passphrase, &mut system_random());
-        let _lock = lock_keys(&self.path)?;
+        let _lock = take_turn(&self.path)?;
         KEY_FILES.iter().try_for_each(|name| self.replace(name, &bytes))
     }
 
@@ -126,8 +126,11 @@ impl Home {
 
     /// Takes a shared lock on the folder. Whoever is first sees that SQLite is not about to drop commits from the log.
     fn share(&self) -> Result<File> {
-        let (folder, log) = (File::open(&self.path).map_err(at(&self.path))?, self.path.join(LOG_FILE));
-        if log.exists() && folder.try_lock().is_ok() && Log::read(&log).is_some_and(|log| log.damaged) {
+        let log = self.path.join(LOG_FILE);
+        // With the turn, a lock that is held can only be that of someone who has found the log sound.
+        let turn = log.exists().then(|| take_turn(&self.path)).transpose()?;
+        let folder = File::open(&self.path).map_err(at(&self.path))?;
+        if turn.is_some() && folder.try_lock().is_ok() && Log::read(&log).is_some_and(|log| log.damaged) {
             return Err(Error::Damaged("its log fails its check".into()));
         }
         folder.lock_shared().map_err(at(&self.path))?;
@@ -144,6 +147,7 @@ impl Home {
     /// An `invite` is used only if the store's own is lost; without one, the spare is. It is refused while the store is open
     /// anywhere, since whatever was queued there would go into the file that is set aside.
     pub fn rebuild(&self, invite: Option<&Invite>) -> Result<Salvage> {
+        let _turn = take_turn(&self.path)?;
         let folder = File::open(&self.path).map_err(at(&self.path))?;
         folder.try_lock().map_err(|_| Error::HomeInUse(self.path.clone()))?;
         let path = self.path.join(STORE_FILE);
@@ -220,8 +224,8 @@ impl Home {
     }
 }
 
-fn lock_keys(folder: &Path) -> Result<File> {
-    let path = folder.join(KEY_LOCK_FILE);
+fn take_turn(folder: &Path) -> Result<File> {
+    let path = folder.join(TURN_FILE);
     private().open(&path).and_then(|file| file.lock().map(|()| file)).map_err(at(&path))
 }
 

@@ -203,7 +203,13 @@ async fn w11_damage_to_the_log_after_a_power_cut_is_reported_and_later_mail_is_s
         bytes[at] ^= 4;
         fs::write(copy.path().join("mail.db-wal"), bytes).unwrap();
         let home = Home::unlock(copy.path(), None).unwrap();
-        assert!(matches!(open(&home), Err(Error::Damaged(_))), "byte {at}");
+        // Neither of two commands that start together may get as far as SQLite.
+        let gate = std::sync::Barrier::new(2);
+        let start = || {
+            gate.wait();
+            assert!(matches!(home.store(Default::default()), Err(Error::Damaged(_))), "byte {at}");
+        };
+        std::thread::scope(|scope| _ = [scope.spawn(start), scope.spawn(start)]);
         let salvage = home.rebuild(None).unwrap();
         assert_eq!(salvage.unsent as usize + salvage.failed.len(), QUEUED + 1, "byte {at}");
     }

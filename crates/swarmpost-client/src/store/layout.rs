@@ -80,6 +80,17 @@ impl Tx<'_> {
         if report != "ok" {
             return damaged(&report);
         }
+        // That check passes an empty index whose page has turned from a leaf into a branch. Using the index does not.
+        let sql = "SELECT tbl_name, name, coalesce(sql, '') FROM sqlite_schema WHERE type = 'index'";
+        for (table, index, sql) in
+            self.rows(sql, [], |found| Ok(<(String, String, String)>::try_from(found)?))?
+        {
+            let filter = sql.split_once(" WHERE ").map_or("1", |(_, filter)| filter);
+            self.value::<bool>(
+                &format!("SELECT EXISTS (SELECT 1 FROM {table} INDEXED BY {index} WHERE {filter})"),
+                [],
+            )?;
+        }
         for table in self.tables()? {
             let mut statement = self.sql().prepare(&format!("SELECT * FROM {}", table.name))?;
             let mut rows = statement.query([])?;

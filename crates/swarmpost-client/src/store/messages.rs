@@ -94,6 +94,13 @@ pub(super) struct Record {
     pub stored_at: WallTime,
 }
 
+impl Record {
+    /// Whether it only stands in for an outgoing one that a repair could not save. Real ones are numbered from 1.
+    pub(super) fn is_made_up(&self) -> bool {
+        self.to.is_some() && self.opened.stamp.sequence == 0
+    }
+}
+
 /// The `phase` column of `messages`.
 #[derive(Clone, Copy)]
 pub(super) enum Phase {

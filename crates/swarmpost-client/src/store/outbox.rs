@@ -140,8 +140,8 @@ impl Tx<'_> {
 
     fn seal_again(&self, row: Row, to: &Destination, message: &Message) -> Result<()> {
         let old = self.record(row)?;
-        // A record that a repair has had to make up has no sequence number, and not the real text.
-        let (_, gated) = old.to.filter(|_| old.opened.stamp.sequence > 0).ok_or(Error::NoMessage)?;
+        let made_up = old.is_made_up();
+        let (_, gated) = old.to.filter(|_| !made_up).ok_or(Error::NoMessage)?;
         let mailbox = to.mailbox();
         let moved = mailbox != old.mailbox;
         // What may have been stored once must never be called refused.

@@ -38,7 +38,7 @@ impl Tx<'_> {
         self.execute(&format!("DELETE FROM outbox WHERE row NOT IN ({under_way})"), [])?;
         for row in self.column(&format!("{under_way} ORDER BY row"), [])?.into_iter().map(Row) {
             let record = self.record(row)?;
-            if self.lacks_parts(row, &record)? {
+            if self.lacks_parts(row, &record)? || (record.is_made_up() && self.outbox_state(row)?.is_none()) {
                 self.fail(row)?;
                 salvage.failed.push(row);
             } else if let (None, Some((to, _))) = (self.outbox_state(row)?, &record.to) {

@@ -39,7 +39,7 @@ pub struct Salvage {
     pub lost_unsent: Option<u64>,
     /// People and groups whose name, and any block, is lost.
     pub lost_names: Option<u64>,
-    /// Messages that were in the outbox and lost some of their parts, so that they are now [`crate::State::Failed`].
+    /// Messages that were in the outbox and lost a part or their last copy, so that they are now [`crate::State::Failed`].
     pub failed: Vec<Row>,
     /// Messages in the outbox of which only the ciphertext is left. They are still sent.
     pub unreadable: Vec<Row>,

@@ -323,6 +323,32 @@ fn w11_no_one_page_holds_the_only_copy_of_a_queued_text() {
 }
 
 #[test]
+fn w11_a_page_that_changes_its_type_is_noticed_even_if_it_is_empty() {
+    let scene = Scene::new(None);
+    let owner = scene.swarm.device_on(scene.home.store(StoreMode::Scratch).unwrap());
+    let roots = owner.run(|tx| tx.column::<u32>("SELECT rootpage FROM sqlite_schema WHERE rootpage > 0", []));
+    drop(owner);
+    for (root, bit) in roots.into_iter().flat_map(|root| (0..8).map(move |bit| (root as usize, bit))) {
+        let report = scene.survives(edit(|bytes| bytes[(root - 1) * PAGE_BYTES] ^= 1 << bit));
+        assert!(report.is_some(), "bit {bit} of page {root}");
+    }
+}
+
+#[test]
+fn a_message_that_loses_one_copy_at_each_of_two_repairs_is_reported_as_failed() {
+    let scene = Scene::new(None);
+    let (_copy, home, _) = scene.damaged(|_| {});
+    let (row, _) = scene.before.outbox[0];
+    let [first, second] = ["messages", "outbox"].map(|table| {
+        let owner = scene.swarm.device_on(home.store(StoreMode::Scratch).unwrap());
+        owner.run(|tx| tx.execute(&format!("DELETE FROM {table} WHERE row = ?"), [row.0]));
+        drop(owner);
+        home.rebuild(None).unwrap()
+    });
+    assert_eq!((first.unreadable, second.failed), (vec![row], vec![row]));
+}
+
+#[test]
 fn w11_damage_to_the_header_or_the_schema_costs_nothing() {
     let (scene, mut random) = (Scene::new(None), Random::seed_from_u64(1));
     let bytes = fs::read(scene.home.path().join("mail.db")).unwrap();
