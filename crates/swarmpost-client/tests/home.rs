@@ -176,9 +176,16 @@ async fn w11_damage_to_any_file_is_survived_or_reported_and_never_costs_the_key(
                 assert!(name == "mail.db" && error.to_string().contains("the local store"), "{error}");
                 reported += 1;
                 let salvage = home.rebuild(None).unwrap();
+                let rows = open(&home).unwrap().read(|tx| tx.outbox(100)).unwrap();
+                let rows: Vec<_> = rows.into_iter().map(|entry| entry.row).collect();
+                let lost = (QUEUED - rows.len() - salvage.failed.len()) as u64;
+                assert!(rows.is_sorted() && salvage.lost_unsent.is_none_or(|reported| reported == lost));
                 queue(&open(&home).unwrap(), QUEUED);
-                let kept = outbox(&home).unwrap();
-                assert_eq!((kept.len() as u64, kept.last()), (salvage.unsent + 1, Some(&message(QUEUED))));
+                let mut kept = outbox(&home).unwrap();
+                assert_eq!((kept.pop(), kept.len()), (Some(message(QUEUED)), rows.len()));
+                for (row, kept) in rows.iter().zip(kept) {
+                    assert_eq!(kept == message(row.0 as usize - 1), !salvage.unreadable.contains(row));
+                }
             }
         }
         assert_eq!(
