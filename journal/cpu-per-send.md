@@ -58,5 +58,37 @@ The peers' figures were taken on a Xeon, and the EPYC figures above turned out t
 one gave 211 to 212 µs at 2 KiB, which meets the target, and 395 to 430 µs at 11 KiB, which does not. The rates were 1.03 to 1.11 and
 1.83 to 2.45 times NATS's. Since the 2 KiB rate already matches NATS with separate logs for each shard, fsyncs were not the limit.
 
+## Copies were the wrong guess at 11 KiB
+The miss at 11 KiB was put down to bodies being copied as they are decoded. Three profiles of all servers, on a busy machine, say otherwise.
+
+| | share of an 11 KiB send |
+|---|---|
+| the kernel finding and clearing pages for the logs' writes | 28% on memory that the virtual machine had never touched; under 6% in a later run |
+| HPKE, at the middle and the member | 17% |
+| writing to and reading from links between nodes, TLS included | 14% |
+| fsync | 4 to 8% |
+| every `memmove` in every node | 4 to 8% |
+| of which decoding | about 2% |
+| the ledger and the ID check | 5% |
+
+The first row moves the total more than anything in the code: one binary took 449 and 530 µs on fresh memory, and 346 µs was seen later.
+
+| option | expected | outcome |
+|---|---|---|
+| Hash tables in the ledger, and frame buffers that grow in fewer steps | 3% | Built, and dropped. See below. |
+| Decoding without copies | 2 to 4% | Not built. Every body field in three crates needs its own decoder, and a slice keeps its whole frame alive. |
+| Our own HPKE, which keeps the node's public key | 5% at 2 KiB | Not built, as before. |
+| Dropping closed segments from the page cache, so that the kernel reuses warm pages | up to 28% on a fresh machine | Not built. It gains nothing once a host's cache is full, and readers would wait for the disk. |
+
+Six runs of 5 s for each, in turn, on a quiet EPYC machine. Median µs for each send, and the range:
+
+| | 2 KiB | 11 KiB |
+|---|---|---|
+| before | 300 (279–323) | 550 (466–653) |
+| with the hash tables and buffers, and [the node's bound on what is uncommitted](push-back.md) | 301 (268–324) | 535 (500–578) |
+
+At 1,000 sends a second, fsync is 16%, writes to sockets 13%, waiting and waking 14% and more, and HPKE 6%. Nothing in the member reaches 1%.
+
 ## Not tried
-A write-ahead log shared by all shards, which would cut fsyncs and thread wake-ups; and decoding bodies without copying them.
+A write-ahead log shared by all shards, which would cut fsyncs and thread wake-ups; and letting the news of a commit wait for the next append,
+which would save a third of the frames between members at low rates, and delay pushes.
