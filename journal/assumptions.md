@@ -46,11 +46,11 @@ mismatch was found that loses acknowledged mail. Three could lose a queued messa
 - In WAL mode with `synchronous = FULL` each commit syncs the log, and a new log's folder is synced too.
 - Closing any handle on `mail.db` drops the process's POSIX locks on it. The one other handle is closed after the connection.
 - A failed fsync may leave pages marked clean. The log never tries again: it is reopened, rewrites its unsynced tail, and is a suspect.
+- A bad sector fails the read of its whole 4 KiB page with `EIO`, and so does a write to part of that page. The disk in memory does the same.
+  No real failing disk was tried.
 - A name is durable only once its folder is synced. The log syncs segments, then the folder, then renames the base, syncs again, and only then deletes.
 
 ## Left as they are
 
 - WAL needs shared memory, so a home on a network file system is not safe for two processes. Nothing checks.
-- A sector that returns `EIO` in a log's tail makes opening fail each second, where bad bytes would be repaired from a peer. The other copies
-  serve, and the operator sees the reason.
 - Only a rebuild is kept from an open store. Deleting or replacing `mail.db` by hand is not.

@@ -40,6 +40,28 @@ In three paired lab runs of a join, the p99 wait of sends to a moving shard went
 Each is the worst of about 75 sends on a busy machine, so the gain is small and uncertain. Other sends had a p99 of 253 and 266 ms in the
 two quieter runs: the ratio is 1.55, against a target of 1.5. What remains is the vote and the new term's first commit.
 
+## Measured again, with enough sends
+That ratio rested on 70 sends. With `scenarios/moving.toml`, about 350 a run, it was really 1.8. The table has the p99 of sends to a moving
+shard, in ms, for seeds 1 to 3. Other sends have a p99 of about 235, and of about 205 before any node joins. Brackets mark runs in which other
+work on the machine lifted the p99 of all sends above 300.
+
+| build | p99 |
+|---|---|
+| as above | 439, (730), (964) |
+| the nearest heir; the old leader votes last; the heir proposes behind its first entry | (942), 377, 994 |
+| and old members are told at once that the move is over | 473, (608), (481) |
+| and the member uses the early lead, forwards without a timer, and remembers who answered | 374, 350, 352 |
+| a prototype of that, in which the map also keeps the heir as the preferred leader | 365, 263, (302) |
+
+- The waits of a second were an old member that had asked too early whether it might delete its copy, and asked again only after 0.9 s.
+  Meanwhile the lead had passed on again, and it kept forwarding to the first heir.
+- The replica's changes alone showed no gain, against expectation. The member's wait for the term's first commit, and its 20 ms polling, hid them.
+- Not built: having voters vote on the old leader's word, which saves half a round trip to a heir that is near anyway; and counting the old
+  term's entries as committed from the ballots, which would be a new commit rule for the sake of one percentile.
+
+A paused leader once cost a send 2.25 s. It is not the election, which took 1.19 to 1.25 s even in a run whose longest wait was 3.5 s.
+Waits over 2 s came only after a slow spell had stretched the retry timers. Shortening the 1.2 s of silence would not have helped them.
+
 ## What went wrong
 - A leader with a full disk handed over. With three of five full, nobody could record a vote, and old mail became unreadable. It now
   leaves only if a majority has room. That first fix still failed: disks that fill together say so up to a tick apart. It now waits a tick.

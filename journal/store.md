@@ -36,6 +36,22 @@ These were settled by reasoning, not by trial.
   compaction would then have made a segment, and a quiet shard would have kept hundreds.
 - **Offset tables are loaded on demand**, and are not synced. Opening reads the last segment of each log and nothing else.
 
+## Unreadable sectors, and disks with nothing left
+
+A read error in the tail used to fail the opening, which was retried for ever. Three ways out were weighed, and the last was built.
+
+| option | against |
+|---|---|
+| call the whole log unreadable | one sector costs a recopy of gigabytes, and makes a bad disk of a nearly good one |
+| read the bad page as zeros | a record that ends in zeros would pass its checksum, and the next append would fail on that page for ever |
+| scan only the stretches that can be read | none found: a record that touches the page is simply not there, which recovery already handles |
+
+The first model failed single sectors. Linux fails pages, and the mismatch made a correct log look wrong.
+
+A disk filled to the last byte could never free itself: expiry needs a new base, and deleting a copy needs a tombstone. Keeping followers
+out of the reserve would not help when something else fills the disk, and a ballast file would be eaten by the next append. So a log that
+is about to be replaced or deleted gives up its own oldest segments. Compaction does not, because its counters must be durable first.
+
 ## Measured
 
 With 14 logs of 2.3 million entries of 11,400 bytes in all (26.3 GB, about 6,300 files): 1.004 bytes on disk for each byte, 48 to 50 ms
