@@ -51,7 +51,8 @@ work on the machine lifted the p99 of all sends above 300.
 | the nearest heir; the old leader votes last; the heir proposes behind its first entry | (942), 377, 994 |
 | and old members are told at once that the move is over | 473, (608), (481) |
 | and the member uses the early lead, forwards without a timer, and remembers who answered | 374, 350, 352 |
-| a prototype of that, in which the map also keeps the heir as the preferred leader | 365, 263, (302) |
+| and the map keeps the heir as the preferred leader, as a prototype | 365, 263, (302) |
+| the same, as built | (668), 292, 341; and on a quiet machine 325, 229, 301 |
 
 - The waits of a second were an old member that had asked too early whether it might delete its copy, and asked again only after 0.9 s.
   Meanwhile the lead had passed on again, and it kept forwarding to the first heir.

@@ -130,7 +130,12 @@ impl Draft {
             let swarm = layout.shards[shard];
             settled.push(plan.target == layout.swarms[&swarm] && has_arrived(plan, &views[shard], fleet));
             if settled[shard] {
-                self.map.shards[shard].swarm = swarm;
+                let placement = &mut self.map.shards[shard];
+                placement.swarm = swarm;
+                // Whoever inherited the lead in a move keeps it, which spares the shard a second handover.
+                if !plan.target.contains(&placement.leader) {
+                    placement.leader = views[shard].leader.unwrap_or(placement.leader);
+                }
             }
         }
         let listed_before = std::mem::take(&mut self.map.swarms);

@@ -161,6 +161,20 @@ fn a_swarm_gives_four_shards_at_a_time_and_workers_hear_only_of_finished_moves()
 }
 
 #[test]
+fn the_member_that_inherits_the_lead_in_a_move_becomes_the_preferred_leader() {
+    let mut bench = Bench::new(6, 24);
+    bench.admit(14..20);
+    bench.run(20);
+    let shard = bench.moving()[0];
+    let config = &mut bench.configs[shard];
+    config.voters = bench.state.network.roster.shards[shard].target.clone();
+    config.voters.rotate_left(3);
+    config.config_index += 1;
+    bench.run(2);
+    assert_eq!(bench.state.network.map.shards[shard].leader, bench.configs[shard].voters[0]);
+}
+
+#[test]
 fn a_retiring_node_stays_until_a_majority_of_the_new_voters_have_the_final_configuration() {
     let mut bench = Bench::new(6, 1);
     let leaver = NodeId(FIRST_STORAGE);
