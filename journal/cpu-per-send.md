@@ -85,7 +85,7 @@ Six runs of 5 s for each, in turn, on a quiet EPYC machine. Median µs for each 
 | | 2 KiB | 11 KiB |
 |---|---|---|
 | before | 300 (279–323) | 550 (466–653) |
-| with the hash tables and buffers, and [the node's bound on what is uncommitted](push-back.md) | 301 (268–324) | 535 (500–578) |
+| with the hash tables and buffers, and [the node's bound on what is uncommitted](member-backlog.md) | 301 (268–324) | 535 (500–578) |
 
 At 1,000 sends a second, fsync is 16%, writes to sockets 13%, waiting and waking 14% and more, and HPKE 6%. Nothing in the member reaches 1%.
 

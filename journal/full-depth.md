@@ -39,7 +39,7 @@ share, and which real members do not. The default pace was left alone. All five 
 ## Memory follows load, not depth
 2.3 million small messages peaked at 92 to 123 MB, and a quarter as many of 11 KiB at 248 and 282 MB. Both fell to about 70 MB when idle in
 the last runs. Twelve shards may each keep 16 MiB of recent entries, which is 200 MB, and that was taken for the cause. With 8 MiB the
-peak was 250 MB, inside the earlier spread, so the change was dropped. No heap profile was taken. [Push-back](push-back.md) has what came of it.
+peak was 250 MB, inside the earlier spread, so the change was dropped. No heap profile was taken. [Push-back](member-backlog.md) has what came of it.
 
 ## Expiry looked like a leak
 Over eight retentions, space and memory rose a little in each. Thirty retentions of small messages, where the index matters most, showed a

@@ -1,44 +1,29 @@
-# Push-back at a member
+# Push-back: where the queue stands past saturation
 
 ## Problem
-Past saturation, waits grew to seconds and no node pushed back. Each shard's buffers were bounded but their sum was not, and a member
-peaked at 282 MB against a target of 256.
-
-## Where the queue is
-The guess was that it stood in the members. Timers from peeling to acknowledgment, in one run of each, showed that this depends on the size.
-
-| `capacity` | sender's median wait | mean inside one busy member | that member's peak |
-|---|---|---|---|
-| 2 KiB, 100,000 a second scheduled | 2.1 s | 0.1 s | 122 MB |
-| 11 KiB, 16,384 in flight | 0.41 s | 0.3 to 0.4 s | 379 MB |
-
-At 2 KiB the relays are short of CPU, and the queue is in front of them. No rule in a member can see it.
+Past saturation, sends waited for seconds and nothing refused them. Timers inside a member showed that of a median wait of 2.1 s, 0.1 s was spent there. The queue stands in
+front of the member, which cannot see it, and by the time it could say "busy" three quarters of the send's CPU is spent.
 
 ## Options
-| option | why not, or why |
-|---|---|
-| A lower most for each shard | A node with 240 shards still has no bound, and one hot shard loses rate. |
-| One most for the node, refusing everything past it | Two shards that are stuck would shut all the others. |
-| 16 MiB for the node, past which only shards with an even share or more are refused | Chosen. The total stays under double that, and a quiet shard is always served. |
-| Refuse whenever a commit takes 0.5 s | A slow disk with ten sends waiting would turn away work that the next batch takes for nothing. |
-| The same, only with 64 or more waiting | Chosen. |
-| Ping each middle, and shed its onions when the pong is late | It sees the queue on that link, but each refusal still costs the member an HPKE. The middle can refuse for less, and does. |
+All runs are `swarmpost-lab capacity --bytes 2048`, on a machine with a load average of 30 to 60 from other work. The load never backs off, as real workers would.
 
-## Result
-Three runs of each, in turn, on a quiet EPYC machine; median and range. "After" also has the replicas' bound on entries in memory, and in the
-last five rows the middle's push-back, so the gains are not the member's alone.
+With the members as the limit (all five held to one core with `taskset`, `--rate 14000`), two runs each:
 
-| | before | after |
+| | saved a second | p99 wait | sends that never left the sender |
+|---|---|---|---|
+| only members push back | 6,466 and 7,342 | 4.4 and 5.3 s | 32,531 and 45,440 |
+| **a middle also does, once a member has left 32 onions unanswered for a second** | 9,295 and 7,589 | 1.6 and 2.1 s | none |
+
+With the relays as the limit (`--overload 3`):
+
+| a guard's unanswered onions | share of the peak rate | median wait |
 |---|---|---|
-| 11 KiB fill: worst member's peak, MB | 185 (161–270) | 149 (143–182) |
-| 11 KiB, 16,384 in flight: acknowledged a second | 11,600 (7,000–12,300) | 10,200 (9,700–12,900) |
-| the same: p99 wait, s | 1.90 (1.47–2.53) | 1.57 (1.38–1.59) |
-| the same: peak of all nodes, MB | 1,630 (1,530–1,670) | 1,320 (1,230–1,370) |
-| 2 KiB, `--overload 3`: share of the peak acknowledged | 1.27 (1.16–1.28) | 1.08 (1.06–1.19) |
-| the same: median wait, s | 2.16 (1.94–2.19) | 2.23 (2.18–2.36) |
+| **32,768** (three runs) | 0.99 to 1.14 | 1.7 to 2.1 s |
+| 4,096, half a second of its work (commit `b064baf`; one run, in which one link got no answer for 10 s) | 0.82 | 2.3 s |
 
-The overloaded rate fell, from 24,200 (24,100–28,600) to 21,800 (21,100–23,800). Nothing was pushed back in any of those six runs, so the new
-rules did not cause it. The later commit's runs waited 3 to 14 s for the host's processors, against 0.2 to 1.3 s, which may have.
+The middle is the one hop that knows the member and comes before its costly work, so it can shed one swarm and leave the others alone. It counts overdue onions, and not the age of
+the oldest, because a single lost one must not close a member off.
 
-## What is left
-When relays are the limit, senders still wait two seconds and get no push-back.
+## Wrong guess
+That a shorter queue at the guard would give quick refusals. A guard short of CPU reads its socket late, QUIC slows its senders, and the queue forms at the workers, where each
+holds only its own mail. Refusing costs the guard the same packets as serving. So overloaded relays still give long waits and no refusals, with bounded memory and no loss of rate.
