@@ -47,7 +47,12 @@ The last was caused by the pulses themselves: a sign of life that needs no answe
 - That one wait would do for a guard that reaches no middle. With both middles of a small network down, a worker swapped guards 59 times in 20 minutes. The wait now
   doubles to three minutes.
 - That any relay may replace a guard that reaches no middle. With six relays of eight dead, the worker made its last live middle a guard, and had no path left (one simulated seed
-  in 300). Now only a middle that the guard has failed to reach may replace it, since reaching that one proves the guard to be at fault.
+  in 300). Now only a middle that the guard has failed to reach may replace it, since reaching that one nearly proves the guard to be at fault.
+- That it quite proves it. A review showed that a middle which has just restarted passes the same test (2 seeds in 20). The stranded guard is now the one replaced, so it can stand in as a
+  middle. The same review found a guard that died while stranded holding its worker for over two minutes, since the rule outlived the guard's last word.
+
+The test for that found an older bug. A second unacknowledged onion shortens the wait for a silent guard, and could move it into the past just after the worker had looked. No timer was then
+set, and a client with nothing else to wake it sat until the transport gave up, two minutes later.
 
 ## Left alone
 With four relays, a worker whose two middles are both down waits, though its other guard could carry the mail. Using a guard as a middle would weaken the choice of paths for

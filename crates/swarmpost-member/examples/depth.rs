@@ -140,7 +140,11 @@ impl Worker {
             .middle
             .peel_middle(&onion.routes[0].header, onion.payload, &mut self.random)
             .expect("it is ours");
-        (Forward::Open { header: peeled.header, payload: peeled.payload }, peeled.circuit, reader)
+        (
+            Forward::Open { header: peeled.header, payload: peeled.payload, is_hedge: false },
+            peeled.circuit,
+            reader,
+        )
     }
 }
 

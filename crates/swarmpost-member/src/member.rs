@@ -187,7 +187,9 @@ impl Role for Member {
     fn handle(&mut self, cx: &mut Context<'_>, event: Event) {
         match self.shards.replicas.handle(cx.now, event) {
             Some(Event::Peer(from, PeerFrame::Forward(circuit, forward))) => match forward {
-                Forward::Open { header, payload } => self.open_circuit(cx, (from, circuit), &header, payload),
+                Forward::Open { header, payload, .. } => {
+                    self.open_circuit(cx, (from, circuit), &header, payload)
+                }
                 Forward::Credit(bytes) => self.reads.credit((from, circuit), bytes),
                 Forward::Close => self.reads.remove((from, circuit)),
             },

@@ -267,7 +267,8 @@ impl Guard {
             self.legs.insert(leg, Attempt { stream: key, route, sent_at: now });
             asking.legs.push(leg);
             peers.expect(middle, now);
-            forward(cx, leg, Forward::Open { header, payload: asking.payload.clone() });
+            let is_hedge = asking.legs.len() > 1;
+            forward(cx, leg, Forward::Open { header, payload: asking.payload.clone(), is_hedge });
             if !asking.untried.is_empty() {
                 wait = peers.round_trip(middle) + self.spare_timer.wait(asking.payload.len());
             }

@@ -38,7 +38,9 @@ struct Circuit {
 impl Middle {
     pub fn on_forward(&mut self, cx: &mut Context<'_>, peers: &mut Peers, guard: Leg, frame: Forward) {
         match frame {
-            Forward::Open { header, payload } => self.open(cx, peers, guard, &header, payload),
+            Forward::Open { header, payload, is_hedge } => {
+                self.open(cx, peers, guard, &header, payload, is_hedge)
+            }
             Forward::Credit(_) => {
                 if let Some(&member) = self.by_guard.get(&guard) {
                     forward(cx, member, frame);
@@ -87,7 +89,15 @@ impl Middle {
         ]
     }
 
-    fn open(&mut self, cx: &mut Context<'_>, peers: &mut Peers, guard: Leg, header: &[u8], payload: Bytes) {
+    fn open(
+        &mut self,
+        cx: &mut Context<'_>,
+        peers: &mut Peers,
+        guard: Leg,
+        header: &[u8],
+        payload: Bytes,
+        is_hedge: bool,
+    ) {
         self.close(cx, guard);
         let peeled = match cx.keyring.peel_middle(header, payload, cx.random) {
             Ok(peeled) => peeled,
@@ -103,7 +113,11 @@ impl Middle {
             return self.report(cx, guard, peeled.circuit, MiddleFailure::Unreachable);
         }
         if self.by_member.len() >= CIRCUITS_MAX || self.is_behind(peeled.member, cx.now.moment) {
-            return self.report(cx, guard, peeled.circuit, MiddleFailure::Busy);
+            // The guard would take this for the answer, and close the route that is being served.
+            if !is_hedge {
+                self.report(cx, guard, peeled.circuit, MiddleFailure::Busy);
+            }
+            return;
         }
         self.opened_total += 1;
         let member = (peeled.member, CircuitId(self.opened_total));
@@ -112,7 +126,11 @@ impl Middle {
         self.unanswered.insert(member, cx.now.moment);
         peers.watch(guard.0, cx.now.moment);
         peers.expect(member.0, cx.now.moment);
-        forward(cx, member, Forward::Open { header: peeled.header, payload: peeled.payload });
+        forward(
+            cx,
+            member,
+            Forward::Open { header: peeled.header, payload: peeled.payload, is_hedge: false },
+        );
     }
 
     fn is_behind(&self, member: NodeId, now: Moment) -> bool {

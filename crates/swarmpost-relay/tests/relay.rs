@@ -128,13 +128,17 @@ impl Bench {
 
     /// Makes this relay the middle of an onion from `guard` to `member`.
     fn pass_on(&mut self, guard: u32, member: u32) -> (Output, ReplyReader) {
+        self.pass_on_as(guard, member, false)
+    }
+
+    fn pass_on_as(&mut self, guard: u32, member: u32, is_hedge: bool) -> (Output, ReplyReader) {
         self.circuits += 1;
         let key = self.keyring.newest();
         let path = Path { middle: Hop { node: ME, key }, member: Hop { node: NodeId(member), key } };
         let request = Request { mailbox: MailboxId(PublicKey([1; 32])), op: Op::Probe(Vec::new()) };
         let (mut onion, reader) =
             swarmpost_onion::seal(&request, None, &[path], false, &mut self.random).unwrap();
-        let open = Forward::Open { header: onion.routes.remove(0).header, payload: onion.payload };
+        let open = Forward::Open { header: onion.routes.remove(0).header, payload: onion.payload, is_hedge };
         (self.event(Event::Peer(NodeId(guard), PeerFrame::Forward(CircuitId(self.circuits), open))), reader)
     }
 
@@ -309,6 +313,7 @@ fn a_middle_pushes_back_for_a_member_that_is_behind_and_for_no_other() {
     bench.wait(1000);
     let (output, mut reader) = bench.pass_on(7, 1);
     assert_eq!(failure_in(&output, &mut reader), ReadError::Middle(MiddleFailure::Busy));
+    assert!(bench.pass_on_as(7, 1, true).0.sent.is_empty());
     assert_eq!(bench.pass_on(7, 2).0.opened().len(), 1);
     bench.reply(legs[0], 128, false);
     assert_eq!(bench.pass_on(7, 1).0.opened().len(), 1);
@@ -330,4 +335,20 @@ fn a_guard_with_too_much_unanswered_pushes_back_until_an_answer_comes() {
     assert!(matches!(bench.ask(1, &[7]).downs[..], [Down::Broken(Breakage::Busy { .. })]));
     bench.reply(first, 128, true);
     assert_eq!(bench.ask(2, &[7]).opened().len(), 1);
+}
+
+#[test]
+fn only_a_spare_beside_an_open_route_is_marked_as_a_hedge() {
+    let is_hedge = |output: Output| {
+        output
+            .sent
+            .iter()
+            .any(|sent| matches!(sent.1, PeerFrame::Forward(_, Forward::Open { is_hedge: true, .. })))
+    };
+    let mut bench = Bench::new();
+    assert!(!is_hedge(bench.ask(1, &[7, 8])));
+    assert!(is_hedge(bench.wait(400)));
+    bench.ask(2, &[9, 8]);
+    let failed_over = bench.event(Event::PeerDown(NodeId(9)));
+    assert!(failed_over.opened().len() == 1 && !is_hedge(failed_over));
 }

@@ -74,6 +74,7 @@ impl World {
         match (worker, &event) {
             (Some(worker), LinkEvent::Onion(stream, onion)) => {
                 let radio = self.radio(worker);
+                radio.open.insert((link, *stream));
                 radio.bulk.extend(onion.bulk.then_some((link, *stream)));
                 (radio.traffic.onions, bytes) = (radio.traffic.onions + 1, encoded_len(onion));
             }
@@ -120,6 +121,9 @@ impl World {
                 encoded_len(&frame),
                 false,
                 move |world, owner, guard| {
+                    if let Some(worker) = world.radio_user(link).filter(|_| frame.ends_stream()) {
+                        world.radio(worker).open.remove(&(link, stream));
+                    }
                     if let Down::Reply { sealed, .. } = &frame {
                         world
                             .links

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use swarmpost_base::NodeId;
-use swarmpost_wire::link::{LinkId, Onion, PULSE_GAP, StreamId};
+use swarmpost_wire::link::{KEEP_ALIVE_GAP, LinkId, Onion, PULSE_GAP, StreamId};
 
 use crate::{Worker, World};
 
@@ -68,6 +68,8 @@ pub(crate) struct Radio {
     pub profile: Profile,
     pub traffic: Traffic,
     pub bulk: BTreeSet<(LinkId, StreamId)>,
+    /// Streams that have not ended, for which the guard sends pulses.
+    pub open: BTreeSet<(LinkId, StreamId)>,
     pub keeps_onion: Option<OnionFilter>,
     is_dark: bool,
     /// Down, then up.
@@ -100,6 +102,7 @@ impl World {
             profile,
             traffic: Traffic::default(),
             bulk: BTreeSet::new(),
+            open: BTreeSet::new(),
             keeps_onion: None,
             is_dark: false,
             directions: Default::default(),
@@ -166,18 +169,31 @@ impl World {
         self.after(wait, move |world| world.try_handshake(worker, guard, number + 1, done));
     }
 
-    /// Sends a link's pulses, and times it out. None is lost, since a probe would make up for it.
+    /// Sends a link's pulses and probes, and times it out.
     pub(crate) fn keep_alive(&mut self, worker: Worker, link: LinkId) {
         let (now, is_clear) = (self.elapsed, self.is_clear(worker, link));
-        let (heard_at, _) = self.radio(worker).heard.entry(link).or_insert((now, 0));
-        if is_clear {
-            *heard_at = now;
+        let radio = self.radio(worker);
+        let (heard_at, _) = *radio.heard.entry(link).or_insert((now, 0));
+        let (Profile { rtt, loss, .. }, is_open) =
+            (radio.profile, radio.open.iter().any(|open| open.0 == link));
+        if is_clear && is_open && !self.random.random_bool(loss) {
+            self.hear(worker, link, 0);
+        } else if is_clear
+            && (is_open || now - heard_at >= KEEP_ALIVE_GAP)
+            && self.random.random_bool((1.0 - loss).powi(2))
+        {
+            self.after(rtt, move |world| world.hear(worker, link, 0));
         }
-        if now - *heard_at >= IDLE_TIMEOUT {
+        if now - heard_at >= IDLE_TIMEOUT {
             self.break_link(link);
         } else if self.guard_of(link).is_some() {
             self.after(PULSE_GAP, move |world| world.keep_alive(worker, link));
         }
+    }
+
+    fn hear(&mut self, worker: Worker, link: LinkId, bytes: u64) {
+        let now = self.elapsed;
+        self.radio(worker).heard.entry(link).and_modify(|heard| *heard = (now, heard.1 + bytes));
     }
 
     /// How long a link has been silent, and how many bytes it has brought.
@@ -220,6 +236,7 @@ impl World {
 
     /// Drops what is queued in one direction for a stream that has been given up.
     pub(crate) fn withdraw(&mut self, worker: Worker, link: LinkId, up: bool, stream: StreamId) {
+        self.radio(worker).open.remove(&(link, stream));
         let frames = &mut self.radio(worker).directions[usize::from(up)].frames;
         frames.retain(|frame| (frame.link, frame.stream) != (link, Some(stream)));
     }
@@ -249,14 +266,7 @@ impl World {
             } else {
                 // A packet going up is heard of by its acknowledgment.
                 let (delay, brought) = if up { (rtt, 0) } else { (rtt / 2, bytes) };
-                self.after(busy_for + delay, move |world| {
-                    let now = world.elapsed;
-                    world
-                        .radio(worker)
-                        .heard
-                        .entry(link)
-                        .and_modify(|heard| *heard = (now, heard.1 + brought));
-                });
+                self.after(busy_for + delay, move |world| world.hear(worker, link, brought));
                 frame.bytes_left -= payload;
                 if frame.bytes_left == 0 {
                     let Frame { stream, not_before, arrive, .. } = direction.frames.remove(place);

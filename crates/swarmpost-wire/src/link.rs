@@ -100,6 +100,13 @@ pub enum Down {
     },
 }
 
+impl Down {
+    /// Whether nothing follows it on its stream.
+    pub fn ends_stream(&self) -> bool {
+        matches!(self, Self::Reply { last: true, .. } | Self::Broken(_))
+    }
+}
+
 /// Why a guard gave up on a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Breakage {

@@ -44,6 +44,8 @@ pub enum Forward {
         header: Bytes,
         /// The request, under the layers that remain.
         payload: Bytes,
+        /// Whether the guard is still waiting for another route of the same onion. A middle passes on `false`.
+        is_hedge: bool,
     },
     /// The worker's link has taken this many more bytes. A member sends a frame only while it has credit left.
     Credit(u32),

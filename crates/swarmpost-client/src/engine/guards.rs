@@ -71,10 +71,11 @@ impl Guards {
         self.unsaved |= self.nodes != before;
     }
 
-    /// Puts a relay that works first. If it is new, it takes the place of the one that has not worked for longest.
-    pub(super) fn promote(&mut self, node: NodeId, map: &Map) {
+    /// Puts a relay that works first. If it is new, it takes the place of `blamed`, or else of the one that has not worked for longest.
+    pub(super) fn promote(&mut self, node: NodeId, blamed: Option<NodeId>, map: &Map) {
         if self.nodes.first() != Some(&node) {
             self.nodes.retain(|&other| other != node);
+            self.nodes.sort_by_key(|&other| Some(other) == blamed);
             self.nodes.insert(0, node);
             self.trim(map);
             self.unsaved = true;

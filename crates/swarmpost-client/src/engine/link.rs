@@ -56,11 +56,13 @@ pub(super) struct Link {
     pub busy_at: Moment,
     /// The middles that the guard has failed to reach since it last reached any. It may be cut off from them all.
     pub lost_middles: BTreeSet<NodeId>,
+    /// As [`Link::judge`] last found.
+    pub is_stranded: bool,
     received_bytes: u64,
     keeps_alive: bool,
     /// When the first of the requests that were met by silence ran out of time, and how many have.
     unanswered: Option<(Moment, u32)>,
-    /// Since when, and for how many onions, it has been losing them.
+    /// Since when, and for how many onions, it has been losing middles.
     stranded: Option<(Moment, u32)>,
 }
 
@@ -80,6 +82,7 @@ impl Link {
             heard_at: now,
             busy_at: Moment::default(),
             lost_middles: BTreeSet::new(),
+            is_stranded: false,
             received_bytes: 0,
             keeps_alive: false,
             unanswered: None,
@@ -114,10 +117,6 @@ impl Link {
         }
     }
 
-    pub(super) fn is_stranded(&self) -> bool {
-        self.stranded.is_some()
-    }
-
     pub(super) fn note_status(&mut self, now: Moment, silent_for: Duration, received_bytes: u64) {
         let heard_at = Moment(now.0.saturating_sub(silent_for.as_micros() as u64));
         // The handshake's bytes are no sign of a download.
@@ -136,6 +135,24 @@ impl Link {
     ///
     /// `doublings` lengthen the waits, so that a link that is slower than it seems is not replaced for ever.
     pub(super) fn suspect_at(&self, owed: Owed, doublings: u32) -> Option<Moment> {
+        self.silent_at(owed, doublings).into_iter().chain(self.stranded_at(owed, doublings)).min()
+    }
+
+    /// Notes whether all that is wrong with the guard is that it reaches no middle.
+    pub(super) fn judge(&mut self, now: Moment, owed: Owed, doublings: u32) {
+        self.is_stranded =
+            self.stranded.is_some() && self.silent_at(owed, doublings).is_none_or(|at| at > now);
+    }
+
+    fn stranded_at(&self, owed: Owed, doublings: u32) -> Option<Moment> {
+        let (since, losses) = self.stranded?;
+        // A subscription that stays open shows that the guard still reaches some middle.
+        let is_telling = !owed.following && (losses >= STRANDED_LOSSES || owed.unsent.is_none());
+        // If the middles themselves are down, no guard does better, so this wait keeps doubling.
+        is_telling.then(|| since.max(self.busy_at) + (2 * self.rtt + STALL_SLACK) * (1 << doublings.min(8)))
+    }
+
+    fn silent_at(&self, owed: Owed, doublings: u32) -> Option<Moment> {
         let patience = 1 << doublings.min(3);
         let stalled = owed.unsent.map(|(since, bytes)| {
             let upload = if self.tcp { TCP_BYTE_TIME * bytes as u32 } else { Duration::ZERO };
@@ -150,16 +167,10 @@ impl Link {
             _ => None,
         };
         let mute = mute_since.map(|since| since.max(self.busy_at) + (4 * self.rtt + MUTE_SLACK) * patience);
-        // A subscription that stays open shows that the guard still reaches some middle.
-        let is_telling = |losses| !owed.following && (losses >= STRANDED_LOSSES || owed.unsent.is_none());
-        // If the middles themselves are down, no guard does better, so this wait keeps doubling.
-        let stranded = self.stranded.filter(|&(_, losses)| is_telling(losses)).map(|(since, _)| {
-            since.max(self.busy_at) + (2 * self.rtt + STALL_SLACK) * (1 << doublings.min(8))
-        });
         // An upload holds up a probe, and has a rule of its own.
         let following = owed.following && owed.unsent.is_none();
         let probe_wait = 3 * self.rtt + if following { PROBE_SLACK * patience } else { IDLE_PROBE_SLACK };
         let idle = self.keeps_alive.then(|| self.heard_at + probe_after(self.rtt, following) + probe_wait);
-        [stalled, dry, mute, stranded, idle, self.leaving.then_some(self.up_at)].into_iter().flatten().min()
+        [stalled, dry, mute, idle, self.leaving.then_some(self.up_at)].into_iter().flatten().min()
     }
 }

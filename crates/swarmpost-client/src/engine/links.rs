@@ -212,6 +212,8 @@ impl Links {
         if !self.online {
             return;
         }
+        let doublings = self.doublings();
+        self.active.iter_mut().for_each(|link| link.judge(world.now, owed, doublings));
         if let Some(link) = &self.active
             && self.suspect_at(owed).is_none_or(|at| at > world.now)
         {
@@ -237,12 +239,18 @@ impl Links {
                 suspect_at.into_iter().chain(proven_at).min()
             }
             (_, Some((link, grace)), _) => Some(if *grace > now { *grace } else { scout_silent_at(link) }),
+            // A request made since the last look can put the link in doubt at once.
+            (Some(_), _, None) => Some(now),
             (_, _, race) => race.as_ref().map(|race| race.next_at),
         }
     }
 
     fn suspect_at(&self, owed: Owed) -> Option<Moment> {
-        self.active.as_ref()?.suspect_at(owed, self.fruitless.saturating_sub(1))
+        self.active.as_ref()?.suspect_at(owed, self.doublings())
+    }
+
+    fn doublings(&self) -> u32 {
+        self.fruitless.saturating_sub(1)
     }
 
     fn dial_next(&mut self, world: &mut World) {
@@ -276,7 +284,7 @@ impl Links {
     fn choose_scout(&mut self, world: &mut World, guards: &[Contact]) -> Option<Contact> {
         // Only a relay that the guard cannot reach, and the worker can, shows that the guard is to blame. Any other
         // may be the last live middle, which a new guard would use up.
-        let may_succeed = |link: &Link, contact: &Contact| match link.is_stranded() {
+        let may_succeed = |link: &Link, contact: &Contact| match link.is_stranded {
             true => node_of(world.atlas, contact).is_some_and(|node| link.lost_middles.contains(&node)),
             false => link.contact != *contact,
         };
@@ -345,7 +353,9 @@ impl Links {
 
     fn adopt(&mut self, world: &mut World, link: Link) {
         if let Some((node, map)) = node_of(world.atlas, &link.contact).zip(world.atlas.map()) {
-            self.guards.promote(node, map);
+            // A stranded guard is the one to go. If it was sound after all, and the scout the last live middle, it can stand in.
+            let stranded = self.active.as_ref().filter(|link| link.is_stranded);
+            self.guards.promote(node, stranded.and_then(|link| node_of(world.atlas, &link.contact)), map);
         }
         if let Some(race) = &mut self.race {
             race.turn = 1;
@@ -367,7 +377,7 @@ impl Links {
         self.held.retain(|_, until| *until > world.now);
         let relays = self.guards.nodes().iter().filter_map(|node| world.atlas.map()?.relays.get(node));
         // A guard that is cut off from the network would answer a dial, and so keep any other from taking over.
-        let stranded = self.active.as_ref().filter(|link| link.is_stranded()).map(|link| link.contact);
+        let stranded = self.active.as_ref().filter(|link| link.is_stranded).map(|link| link.contact);
         let is_free = |contact: &Contact| !self.held.contains_key(&contact.key) && Some(*contact) != stranded;
         relays.map(|relay| relay.contact).filter(is_free).collect()
     }

@@ -275,7 +275,10 @@ impl Network {
         [middle, member]: [NodeId; 2],
     ) {
         self.budget.fail(now, retry, failure, &mut self.random);
-        retry.note_middle(middle);
+        // What a member says is sealed, and must not show in the choice of middles.
+        if matches!(failure, Failure::Middle | Failure::Member | Failure::Silence) {
+            retry.note_middle(middle);
+        }
         match failure {
             Failure::Middle => self.paths.shun(now, middle),
             // One silence is most likely chance.

@@ -90,7 +90,8 @@ mod tests {
         let mut hops = Hops { failure: 0.1, ..Hops::new(Seed(1).random("hops", 0)) };
         let (mut unseen, mut unanswered) = (0, 0);
         for circuit in (0..20_000).map(CircuitId) {
-            let open = Forward::Open { header: Default::default(), payload: Default::default() };
+            let open =
+                Forward::Open { header: Default::default(), payload: Default::default(), is_hedge: false };
             let reply = Back::Reply { sealed: Default::default(), last: true };
             unseen += u32::from(!hops.admits(&Event::Peer(NodeId(1), PeerFrame::Forward(circuit, open))));
             unanswered += u32::from(!hops.releases(&Action::Send(

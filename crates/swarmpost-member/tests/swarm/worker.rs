@@ -161,7 +161,7 @@ impl Fleet {
         };
         let circuit = CircuitId(self.streams.open.len() as u64);
         let (replies, frame_bytes) = Default::default();
-        let opening = Forward::Open { header: peeled.header, payload: peeled.payload };
+        let opening = Forward::Open { header: peeled.header, payload: peeled.payload, is_hedge: false };
         let stream =
             Stream { replies, frame_bytes, ended: false, opening, member, middle: peeled.circuit, reader };
         self.streams.open.insert(circuit, stream);

@@ -274,9 +274,9 @@ impl Session {
             MuxEvent::Data(stream, bytes) => {
                 let Some(deframer) = self.streams.get_mut(&stream) else { return Ok(()) };
                 let mut ended = false;
-                deframer.feed(&bytes, DOWN_BYTES_MAX, |down| {
+                deframer.feed(&bytes, DOWN_BYTES_MAX, |down: Down| {
                     if !ended {
-                        ended = super::ends_stream(&down);
+                        ended = down.ends_stream();
                         news.push(GuardEvent::Down(StreamId(stream - 1), down));
                     }
                 })?;

@@ -19,7 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use super::outbox::Class;
 use super::quic;
 use super::tcp::TcpMux;
-use super::{CONTROL_STREAM, End, MuxEvent, Wire, ends_stream};
+use super::{CONTROL_STREAM, End, MuxEvent, Wire};
 use crate::frame::Deframer;
 use crate::lobby::Lobby;
 use crate::{lock, violation};
@@ -326,7 +326,7 @@ impl Session {
         let Some(&Stream::Answering(class)) = self.streams.get(&id) else { return };
         let credit = if let Down::Reply { sealed, .. } = down { sealed.len() as u32 } else { 0 };
         self.wire.outbox.push(id, class, down, credit);
-        if ends_stream(down) {
+        if down.ends_stream() {
             self.wire.outbox.finish(id);
             self.streams.insert(id, Stream::Ending);
         }

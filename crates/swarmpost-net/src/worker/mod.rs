@@ -22,7 +22,6 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use swarmpost_wire::link::Down;
 
 pub use dialer::{Dialer, GuardEvent, GuardLink, LinkStatus};
 pub use guard::WorkerLinks;
@@ -104,8 +103,4 @@ impl Wire {
         self.outbox.forget(stream);
         self.mux.cancel(stream);
     }
-}
-
-fn ends_stream(down: &Down) -> bool {
-    matches!(down, Down::Reply { last: true, .. } | Down::Broken(_))
 }

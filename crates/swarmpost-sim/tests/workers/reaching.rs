@@ -298,3 +298,32 @@ fn a_sound_guard_is_kept_while_it_searches_for_the_last_live_middle() {
         assert_eq!(guards(&world, alice), before);
     }
 }
+
+#[test]
+fn a_worker_that_mistakes_a_restarted_middle_for_a_better_guard_still_has_a_path() {
+    for (seed, outage) in (500..520).flat_map(|seed| [(seed, MINUTE), (seed, 3 * MINUTE)]) {
+        let mut world = world(seed, 4, 5);
+        let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+        let (kept, before) = (guard(&world, alice), guards(&world, alice));
+        let relays = world.nodes(NodeRole::Relay);
+        relays.iter().filter(|&&relay| relay != kept).for_each(|&relay| world.kill(relay));
+        let id = text(&mut world, alice, bob);
+        world.run(outage);
+        world.start(relays.into_iter().find(|relay| !before.contains(relay)).unwrap());
+        wait(&mut world, "the send", 3 * MINUTE, |world| is_saved(world, alice, id));
+    }
+}
+
+#[test]
+fn guards_that_fall_silent_just_after_a_middle_was_lost_are_replaced_as_quickly_as_ever() {
+    for (seed, gap_ms) in (600..610).flat_map(|seed| [100, 200, 300].map(|gap_ms| (seed, gap_ms))) {
+        let mut world = world(seed, 10, 5);
+        let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+        world.run(10 * SECOND);
+        world.kill(last_path(&world, alice)[1]);
+        world.run(Duration::from_millis(gap_ms));
+        guards(&world, alice).into_iter().for_each(|guard| world.set_paused(guard, true));
+        let id = text(&mut world, alice, bob);
+        wait(&mut world, "the send", 20 * SECOND, |world| is_saved(world, alice, id));
+    }
+}

@@ -100,7 +100,7 @@ impl Nodes {
         );
         let (onion, mut reader) = sealed.unwrap();
         let mut peeled = keyring.peel_middle(&onion.routes[0].header, onion.payload, random).unwrap();
-        let open = Forward::Open { header: peeled.header, payload: peeled.payload };
+        let open = Forward::Open { header: peeled.header, payload: peeled.payload, is_hedge: false };
         self.events.push((member, Event::Peer(middle.node, PeerFrame::Forward(CircuitId(1), open))));
         let mut items = Vec::new();
         for action in self.run(Duration::from_secs(1)) {

@@ -63,7 +63,7 @@ impl Target for RelayEvents {
         let routes = [7, 8, 9].map(|node| Route { middle: NodeId(node), header: "header".into() });
         let onion = Onion { bulk: false, routes: routes.into(), payload: "payload".into() };
         let reply = |last| PeerFrame::Back(CircuitId(2), Back::Reply { sealed: "reply".into(), last });
-        let open = Forward::Open { header: "header".into(), payload: "payload".into() };
+        let open = Forward::Open { header: "header".into(), payload: "payload".into(), is_hedge: false };
         vec![script(&[
             Step::Onion(StreamId(1), onion.clone()),
             Step::Wait { milliseconds: 1000 },
