@@ -1,4 +1,4 @@
-# Push-back: where the queue stands past saturation
+# Push-back at relays
 
 ## Problem
 Past saturation, sends waited for seconds and nothing refused them. Timers inside a member showed that of a median wait of 2.1 s, 0.1 s was spent there. The queue stands in
@@ -23,6 +23,9 @@ With the relays as the limit (`--overload 3`):
 
 The middle is the one hop that knows the member and comes before its costly work, so it can shed one swarm and leave the others alone. It counts overdue onions, and not the age of
 the oldest, because a single lost one must not close a member off.
+
+A review found that the first version's "busy" on a spare route beat the real answer on the first route, so that a saved send was asked for again. The load above has one route, and could not
+show it. Spares are now marked, and dropped in silence.
 
 ## Wrong guess
 That a shorter queue at the guard would give quick refusals. A guard short of CPU reads its socket late, QUIC slows its senders, and the queue forms at the workers, where each
