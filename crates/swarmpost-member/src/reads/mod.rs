@@ -31,9 +31,9 @@ const RETRY_AFTER_MS: u32 = 1000;
 const FLUSH_BYTES: usize = 512 * 1024;
 /// A turn is charged this much beside its bytes.
 const TURN_BYTES: usize = 2048;
-/// How long subscriptions outlast their shard's freshness. With the 2 s of that, it is enough for an election, and leaves a
-/// reader 2 s of the promised 5 to get its mail elsewhere.
-const STALE_SUBSCRIPTION_MAX: Duration = Duration::from_secs(1);
+/// How long subscriptions last once a review has found their shard stale, which is within 2.25 s of a cut. It is enough for
+/// an election, or to recover from a stall, and leaves a reader 2 s of the promised 5 to get its mail elsewhere.
+const STALE_SUBSCRIPTION_MAX: Duration = Duration::from_millis(750);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -48,20 +48,14 @@ pub struct Reads {
 }
 
 /// The readers that wait on one shard.
+#[derive(Default)]
 struct Audience {
     followers: BTreeSet<(MailboxId, CircuitKey)>,
     /// May name streams that have since ended.
     awaiting_freshness: Vec<CircuitKey>,
     /// The newest read index when they began to wait: when it was asked for, and whether it had been applied.
     awaited: Option<(Moment, bool)>,
-    /// When a review last found the shard fresh, or when the first of these readers came.
-    fresh_at: Moment,
-}
-
-impl Audience {
-    fn new(now: Moment) -> Self {
-        Self { followers: BTreeSet::new(), awaiting_freshness: Vec::new(), awaited: None, fresh_at: now }
-    }
+    stale_since: Option<Moment>,
 }
 
 impl Reads {
@@ -89,11 +83,7 @@ impl Reads {
         let key = circuit.key;
         self.remove(key);
         if task.follows() {
-            self.audiences
-                .entry(shard)
-                .or_insert_with(|| Audience::new(cx.now.moment))
-                .followers
-                .insert((mailbox, key));
+            self.audiences.entry(shard).or_default().followers.insert((mailbox, key));
         }
         let stream = Stream {
             circuit,
@@ -195,8 +185,7 @@ impl Reads {
                 Next::AwaitMail => break,
                 Next::AwaitFreshness => {
                     stream.awaiting_freshness_since.get_or_insert(cx.now.moment);
-                    let audience =
-                        self.audiences.entry(stream.shard).or_insert_with(|| Audience::new(cx.now.moment));
+                    let audience = self.audiences.entry(stream.shard).or_default();
                     audience.awaited = read_index_state(shards, stream.shard);
                     audience.awaiting_freshness.push(key);
                     break;
@@ -229,8 +218,8 @@ impl Reads {
             woken.append(&mut audience.awaiting_freshness);
             let applied = shards.held.get(&shard).and_then(Shard::serving).map(|ledger| ledger.applied());
             match applied.map(|applied| shards.replicas.freshness(cx.now, shard, applied)) {
-                Some(Freshness::Fresh) => audience.fresh_at = now,
-                Some(Freshness::Checking) if now - audience.fresh_at < STALE_SUBSCRIPTION_MAX => {}
+                Some(Freshness::Fresh) => audience.stale_since = None,
+                Some(_) if now - *audience.stale_since.get_or_insert(now) < STALE_SUBSCRIPTION_MAX => {}
                 _ => closed.extend(audience.followers.iter().map(|&(_, key)| key)),
             }
         }

@@ -57,6 +57,7 @@ pub struct Node {
     boots: u64,
     last_job: JobId,
     wake_at: Moment,
+    paused_until: Moment,
 }
 
 pub fn nodes<const N: usize>(numbers: [u32; N]) -> [NodeId; N] {
@@ -87,6 +88,7 @@ impl Fleet {
                 boots: 0,
                 last_job: JobId(0),
                 wake_at: Moment(0),
+                paused_until: Moment(0),
             };
             (NodeId(id), node)
         };
@@ -152,6 +154,13 @@ impl Fleet {
         node.boots += 1;
         self.streams.member_lost(id);
         self.running().into_iter().for_each(|peer| self.post(peer, Event::PeerDown(id)));
+    }
+
+    /// Freezes a node. What is sent to it meanwhile arrives afterwards.
+    pub fn pause(&mut self, id: NodeId, duration: Duration) {
+        self.run_until("the node has taken all that is on its way", |fleet| fleet.queue.is_empty());
+        let until = self.now + duration;
+        (self.node(id).paused_until, self.node(id).wake_at) = (until, until);
     }
 
     /// Kills a node, and forgets what proves that its disk is not behind.
@@ -236,7 +245,8 @@ impl Fleet {
 
     fn enqueue(&mut self, to: NodeId, work: Work) {
         self.queued += 1;
-        self.queue.insert((self.now + LATENCY, self.queued), (to, self.nodes[&to].boots, work));
+        let at = self.now.max(self.nodes[&to].paused_until) + LATENCY;
+        self.queue.insert((at, self.queued), (to, self.nodes[&to].boots, work));
     }
 
     fn call(&mut self, id: NodeId, work: impl FnOnce(&mut Member, &mut Context<'_>)) {

@@ -132,6 +132,24 @@ fn a_subscription_is_closed_within_three_seconds_of_losing_the_swarm_or_only_the
 }
 
 #[test]
+fn a_subscription_outlasts_a_stall_of_its_own_member() {
+    for (tenths, phase) in
+        [9, 12, 15, 20].into_iter().flat_map(|tenths| (0..16).map(move |phase| (tenths, phase)))
+    {
+        for member in [LEADER, FOLLOWER] {
+            let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+            let circuit = subscribe(&mut fleet, member, &ada);
+            fleet.run_for(SECOND / 10 * phase);
+            fleet.pause(member, SECOND / 10 * tenths);
+            fleet.run_for(5 * SECOND);
+            fleet.store(NodeId(3), &ada, &[text(1)]);
+            assert!(!fleet.stream(circuit).ended, "{member} for {tenths} tenths, at phase {phase}");
+            assert_eq!(received(&fleet, circuit), [text(1)]);
+        }
+    }
+}
+
+#[test]
 fn a_subscription_outlasts_a_leader_that_falls_silent() {
     for phase in 0..16 {
         let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
