@@ -51,7 +51,8 @@ The history does not say when a client gave an attachment up, so the checker has
 | before the link's floor had passed | no real client meets the floor, with loss, a failed hop and other downloads |
 | before 5 s, four round trips and twice the link time had passed, counting only time in which it could fetch | chosen |
 
-The 5 s and the factor of two are judgement, not measurement.
+The 5 s and the factor of two are judgement, not measurement. A fault on a relay stops that clock for 5 s only, unless it leaves the
+reader no path: to stop it for the whole fault would pass a client that never went round a dead relay.
 
 ## What went wrong
 

@@ -182,6 +182,32 @@ fn only_time_in_which_the_reader_could_not_fetch_extends_that_excuse() {
     assert!(report(lines).passed);
 }
 
+/// Whether `b`, whose middles are `n3` and `n4`, may lose that attachment when `down` are paused from 30 s to 90 s.
+fn excused_by_relays(relays: usize, down: &[&str], expiry: f64) -> bool {
+    let node = |n| json!({"op": "node", "node": format!("n{n}"), "host": format!("h{n}"), "relay": true});
+    let path = |middle| json!({"op": "path", "client": "b", "mailbox": "m", "hops": ["n1", middle, "s"], "holders": ["s"], "start": 19.0});
+    let fault = |node| json!({"op": "fault", "action": "pause", "nodes": [node], "start": 30.0, "end": 90.0});
+    let mut lines = lost_attachment(expiry);
+    lines.retain(|line| line["op"] != "path");
+    lines.extend((1..=relays).map(node).chain(["n3", "n4"].map(path)).chain(down.iter().map(fault)));
+    let report = report(lines);
+    assert_eq!(report.passed, report.promises[&Promise::Saved].violations == 0, "{report}");
+    report.passed
+}
+
+#[test]
+fn a_fault_on_relays_excuses_five_seconds_unless_it_leaves_the_reader_no_path() {
+    // Without a fault, the attachment is due at 48 s.
+    for (relays, down) in
+        [(4, &["n1"][..]), (4, &["n3"]), (4, &["n1", "n2"]), (4, &["n1", "n3"]), (5, &["n3", "n4"])]
+    {
+        assert!(excused_by_relays(relays, down, 52.0), "{down:?}");
+        assert!(!excused_by_relays(relays, down, 54.0), "{down:?}");
+    }
+    assert!(excused_by_relays(4, &["n3", "n4"], 90.0));
+    assert!(excused_by_relays(4, &["n1", "n2", "n3"], 90.0));
+}
+
 #[test]
 fn a_reader_may_not_skip_stop_early_or_store_what_it_never_fetched() {
     assert_breaks(Promise::Ordered, sound_with(read("c", 2, &[], 100.0)));

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use super::relays::RelayFaults;
 use crate::history::{History, Mailbox, Name, Page};
 use crate::record::Run;
 
@@ -14,13 +15,13 @@ const USEFUL_SHARE: f64 = 0.5;
 const LAN_KBIT: f64 = 8000.0;
 
 /// From when to when.
-type Stretch = (f64, f64);
+pub type Stretch = (f64, f64);
 
 pub struct Downloads<'a> {
     history: &'a History,
     /// For each reader, each message that it fetched: its size, and when it was wanted from the link.
     wanted: HashMap<Name, Vec<(u64, Stretch)>>,
-    relay_faults: Vec<Stretch>,
+    relay_faults: RelayFaults<'a>,
 }
 
 impl<'a> Downloads<'a> {
@@ -38,10 +39,7 @@ impl<'a> Downloads<'a> {
                 }));
             }
         }
-        let faults = history.faults.iter().filter(|fault| fault.action != "clock");
-        let on_relays = faults.filter(|fault| fault.nodes.iter().any(|node| history.relays.contains(node)));
-        let relay_faults = on_relays.filter_map(|fault| Some((fault.start, fault.end?))).collect();
-        Self { history, wanted, relay_faults }
+        Self { history, wanted, relay_faults: RelayFaults::of(history) }
     }
 
     /// Whether the reader of `page` could have fetched all that it wanted between then and `expiry`.
@@ -51,13 +49,14 @@ impl<'a> Downloads<'a> {
         let kbit = worker.map(|worker| worker.down_kbit).filter(|&kbit| kbit > 0.0).unwrap_or(LAN_KBIT);
         let start_seconds = START_SECONDS + START_ROUND_TRIPS * worker.map_or(0.0, |worker| worker.rtt);
 
-        let mut open = vec![(page.end, expiry)];
-        for &(from, to) in mailbox.unreachable.iter().chain(&self.relay_faults).chain(&self.away(page.client))
-        {
-            let split = open.iter().flat_map(|&(start, end)| [(start, end.min(from)), (start.max(to), end)]);
-            open = split.filter(|(start, end)| start < end).collect();
-        }
-        let seconds: f64 = open.iter().map(|(start, end)| (end - start - start_seconds).max(0.0)).sum();
+        let (away, no_path) =
+            (self.away(page.client), self.relay_faults.without_path(self.history.names.text(page.client)));
+        let open = without((page.end, expiry), mailbox.unreachable.iter().chain(&no_path).chain(&away));
+        let useful = |stretch| {
+            let clear = without(stretch, &self.relay_faults.detours);
+            (clear.iter().map(|(start, end)| end - start).sum::<f64>() - start_seconds).max(0.0)
+        };
+        let seconds: f64 = open.into_iter().map(useful).sum();
         let wanted = self.wanted[&page.client].iter();
         let meanwhile = wanted.filter(|&&(_, (from, to))| from <= expiry && page.end <= to);
         let bytes: u64 = meanwhile.map(|(bytes, _)| bytes).sum();
@@ -71,4 +70,12 @@ impl<'a> Downloads<'a> {
         spells.sort_by(|a, b| a.0.total_cmp(&b.0));
         spells.array_windows().map(|[first, second]| (first.1, second.0)).collect()
     }
+}
+
+/// What is left of `whole`.
+fn without<'a>(whole: Stretch, gaps: impl IntoIterator<Item = &'a Stretch>) -> Vec<Stretch> {
+    gaps.into_iter().fold(vec![whole], |left, &(from, to)| {
+        let split = left.iter().flat_map(|&(start, end)| [(start, end.min(from)), (start.max(to), end)]);
+        split.filter(|(start, end)| start < end).collect()
+    })
 }

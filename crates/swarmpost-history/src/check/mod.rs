@@ -5,6 +5,7 @@ mod kept;
 mod layout;
 mod order;
 mod readers;
+mod relays;
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashMap, HashSet};

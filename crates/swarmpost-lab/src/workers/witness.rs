@@ -23,6 +23,8 @@ use crate::{
 };
 
 const PATH_SHARE: f64 = 0.01;
+/// The first path through each of this many relays is always written, so that the checker knows a worker's middles.
+const FIRST_RELAYS: usize = 3;
 /// A client that has made no progress for this long is stuck, and is no longer waited for.
 pub const STALL_SECONDS: f64 = 120.0;
 
@@ -42,6 +44,8 @@ struct Seen {
     /// The mailboxes that have been read to the end in this spell online.
     ended: HashSet<MailboxId>,
     guard: Option<NodeId>,
+    /// The first guards and the first middles that it has used.
+    relays: [HashSet<NodeId>; 2],
     drain_from: f64,
     last_progress: f64,
     random: Random,
@@ -62,6 +66,7 @@ impl Witness {
             saved: Vec::new(),
             ended: HashSet::new(),
             guard: None,
+            relays: Default::default(),
             drain_from: f64::INFINITY,
             last_progress: 0.0,
             random,
@@ -191,7 +196,11 @@ impl Witness {
             }
             Event::Path { mailbox, hops, started } => {
                 seen.guard = Some(hops[0]);
-                if seen.random.random_bool(PATH_SHARE) {
+                let mut is_written = seen.random.random_bool(PATH_SHARE);
+                for (used, relay) in seen.relays.iter_mut().zip(hops) {
+                    is_written |= used.len() < FIRST_RELAYS && used.insert(relay);
+                }
+                if is_written {
                     self.feed.tell(Fact::Path { client, mailbox, hops, start: self.time_of(started) });
                 }
                 return;
