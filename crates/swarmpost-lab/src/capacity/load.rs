@@ -28,6 +28,7 @@ use tokio::{
 
 use super::{
     bench::{Counts, MAILBOXES, Window, recipients},
+    overdue::{Overdue, Trip},
     resets::{Layer, Tally},
 };
 
@@ -36,8 +37,8 @@ pub const STREAMS_MAX: usize = 128;
 /// A guard takes 1,000 onions a second from one link, so the load needs many.
 pub const LINKS_MAX: usize = 128;
 const OPEN_LOOP_RATE_PER_LINK: f64 = 100.0;
-/// A busy middle names no wait, so this is the one that a client takes.
-const MIDDLE_BUSY_WAIT_MS: u32 = 50;
+/// A busy middle names no wait. This one only keeps the load from spinning: it need not be a client's, and no check uses it.
+const SPIN_PAUSE_MS: u32 = 50;
 const AUDIT_LINKS: usize = 32;
 const AUDIT_LIMIT: Duration = Duration::from_secs(60);
 
@@ -50,6 +51,7 @@ pub struct Target {
     recipients: WeightedIndex<f64>,
     stopped: AtomicBool,
     pub tally: Tally,
+    pub overdue: Arc<Overdue>,
 }
 
 /// What is asked for.
@@ -103,6 +105,7 @@ struct Asked {
     /// The cursor of a fetch.
     after: u64,
     due: Instant,
+    trip: Trip,
 }
 
 impl Work {
@@ -165,6 +168,7 @@ impl Target {
             work,
             mailboxes: (0..MAILBOXES).map(mailbox).collect(),
             recipients: recipients(),
+            overdue: Arc::default(),
             stopped: false.into(),
             tally: Tally::default(),
         })
@@ -182,6 +186,7 @@ impl Target {
             work,
             mailboxes,
             recipients,
+            overdue: self.overdue.clone(),
             stopped: false.into(),
             tally: Tally::default(),
         })
@@ -246,7 +251,10 @@ impl Target {
                 }
             }
         }
-        link.open.keys().for_each(|_| counts.fail(|| "no answer came".into()));
+        for (_, asked) in link.open.values() {
+            self.overdue.note_wait(asked.trip, None);
+            counts.fail(|| "no answer came".into());
+        }
         Ok(counts)
     }
 
@@ -364,8 +372,9 @@ impl Link {
         )?;
         self.streams_total += 1;
         self.target.tally.count_onion();
+        let trip = Trip { middle: path.middle.node, member: member.node, sent: Instant::now() };
         self.link.open(StreamId(self.streams_total), onion);
-        self.open.insert(StreamId(self.streams_total), (reader, Asked { mailbox: index, after, due }));
+        self.open.insert(StreamId(self.streams_total), (reader, Asked { mailbox: index, after, due, trip }));
         Ok(())
     }
 
@@ -382,9 +391,13 @@ impl Link {
                 self.target.tally.count_reset(layer);
                 Answer::Lost
             };
+            let mut got_past_relays = true;
             let answer = match down {
                 Down::Spare | Down::Taken { .. } => continue,
-                Down::Broken(Breakage::Busy { retry_after_ms }) => Answer::Busy(retry_after_ms),
+                Down::Broken(Breakage::Busy { retry_after_ms }) => {
+                    got_past_relays = false;
+                    Answer::Busy(retry_after_ms)
+                }
                 Down::Broken(Breakage::Lost) => reset(Layer::Middle),
                 Down::Broken(breakage) => Answer::Failed(format!("{breakage:?}")),
                 Down::Reply { route, sealed, .. } => {
@@ -399,11 +412,18 @@ impl Link {
                         )) => Answer::Busy(retry_after_ms),
                         Ok(Some(reply)) => Answer::Reply(reply),
                         Err(ReadError::Middle(MiddleFailure::Reset)) => reset(Layer::Member),
-                        Err(ReadError::Middle(MiddleFailure::Busy)) => Answer::Busy(MIDDLE_BUSY_WAIT_MS),
+                        Err(ReadError::Middle(MiddleFailure::Busy)) => {
+                            got_past_relays = false;
+                            self.target.overdue.note_busy(asked.trip, Instant::now());
+                            Answer::Busy(SPIN_PAUSE_MS)
+                        }
                         Err(error) => Answer::Failed(error.to_string()),
                     }
                 }
             };
+            if got_past_relays {
+                self.target.overdue.note_wait(asked.trip, Some(Instant::now()));
+            }
             self.open.remove(&stream);
             return Ok((asked, answer));
         }

@@ -4,6 +4,7 @@ pub mod bench;
 pub mod gauges;
 pub mod load;
 mod nats;
+mod overdue;
 mod resets;
 pub mod rig;
 

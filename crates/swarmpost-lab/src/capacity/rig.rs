@@ -80,9 +80,10 @@ impl Rig {
         self.accounts.settle(&target.tally, &mut self.network)
     }
 
-    /// Checks that each mailbox holds as many messages as were acknowledged for it.
+    /// Checks that each mailbox holds as many messages as were acknowledged for it, and that no middle was busy without cause.
     pub async fn audit(&mut self, target: &Arc<Target>) -> Result<()> {
         target.read_back().await?;
+        target.overdue.judge()?;
         self.explain_resets(target).context("while reading back")
     }
 }

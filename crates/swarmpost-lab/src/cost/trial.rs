@@ -167,6 +167,7 @@ impl Trial {
         );
         ensure!(counts.is_clean(), "{label}: {}", counts.first_failure.unwrap_or_default());
         self.rig.explain_resets(&load.target).with_context(|| label.to_owned())?;
+        load.target.overdue.judge().with_context(|| label.to_owned())?;
         Ok(waits)
     }
 }
