@@ -7,7 +7,7 @@ use std::{
     path::PathBuf,
     process::{ExitStatus, Stdio},
     rc::Rc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context as _, Result};
@@ -31,6 +31,8 @@ use crate::{
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node that ends by itself is started again after this, as its service manager would.
 const RESTART_WAIT: Duration = Duration::from_secs(1);
+/// A node that has met a full disk may still be on its way out this long after there is room again.
+const FULL_DISK_GRACE: Duration = Duration::from_secs(2);
 
 /// What one fault does to a node until it is undone.
 #[derive(Clone, Debug, PartialEq)]
@@ -65,12 +67,27 @@ struct State {
     ending: bool,
     /// Whether a fault has given it good reason to refuse to go on.
     may_fail: bool,
-    /// Whether the running process has met a full disk. It may end just after there is room again.
-    met_full_disk: bool,
+    /// When a full disk was last given room, if that was since the latest process started.
+    disk_freed: Option<Instant>,
     has_crashed: bool,
     sighting: Sighting,
     /// Of earlier processes, apart from the peak memory.
     cost: Cost,
+}
+
+impl State {
+    fn release(&mut self, strike: usize, now: Instant) {
+        if self.holds.remove(&strike) == Some(Hold::DiskFull) {
+            self.disk_freed = Some(now);
+        }
+    }
+
+    fn full_disk_explains(&self, last_words: &str, now: Instant) -> bool {
+        let was_full = self.holds.values().any(|hold| *hold == Hold::DiskFull)
+            || self.disk_freed.is_some_and(|freed| now - freed <= FULL_DISK_GRACE);
+        let errors = [rustix::io::Errno::NOSPC.to_string(), "the disk is full".into()];
+        was_full && errors.iter().any(|error| last_words.contains(error))
+    }
 }
 
 #[derive(Clone)]
@@ -109,7 +126,7 @@ impl Node {
     }
 
     pub fn release(self: &Rc<Self>, strike: usize) -> Result<()> {
-        self.state.borrow_mut().holds.remove(&strike);
+        self.state.borrow_mut().release(strike, Instant::now());
         self.reconcile()
     }
 
@@ -193,14 +210,12 @@ impl Node {
     /// Makes the process match the holds.
     fn reconcile(self: &Rc<Self>) -> Result<()> {
         let (running, paused) = (self.running.borrow().clone(), self.is_held(&Hold::Paused));
-        let is_full = self.is_held(&Hold::DiskFull);
         if let Some(process) = running {
-            self.state.borrow_mut().met_full_disk |= is_full;
             self.state.borrow_mut().unheard += 1;
             let _ = process.input.send(serde_json::to_string(&self.conditions())?);
             self.signal(if paused && !self.state.borrow().ending { Signal::STOP } else { Signal::CONT });
         } else if self.state.borrow().wanted && !paused && !self.is_held(&Hold::Stopped) {
-            self.state.borrow_mut().met_full_disk = is_full;
+            self.state.borrow_mut().disk_freed = None;
             self.spawn().with_context(|| format!("cannot start {}", self.name()))?;
         }
         Ok(())
@@ -281,9 +296,10 @@ impl Node {
         if ending && status.code().is_none_or(|code| code == 0) {
             return Ok(());
         }
+        let (now, words) = (Instant::now(), last_words(self.folder.log()));
         let excused = status.code() == Some(EXIT_FAILED.into())
-            && (self.state.borrow().may_fail || self.state.borrow().met_full_disk);
-        let text = format!("{name} ended by itself ({status}): {}", last_words(self.folder.log()));
+            && (self.state.borrow().may_fail || self.state.borrow().full_disk_explains(&words, now));
+        let text = format!("{name} ended by itself ({status}): {words}");
         if excused {
             self.feed.note(text);
         } else if !std::mem::replace(&mut self.state.borrow_mut().has_crashed, true) {
@@ -304,4 +320,30 @@ fn last_words(log: PathBuf) -> String {
         None => last_run.lines().last().unwrap_or("its log is empty").into(),
     };
     words.chars().take(300).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_disk_excuses_only_an_exit_that_names_it_and_comes_at_once() {
+        let (mut state, now) = (State::default(), Instant::now());
+        let full = format!("error: cannot start: {}", std::io::Error::from(rustix::io::Errno::NOSPC));
+        let other = "failed: the index cannot be written";
+        state.holds.extend([(0, Hold::Paused), (1, Hold::SlowDisk(Duration::ZERO))]);
+        state.release(0, now);
+        assert!(!state.full_disk_explains(&full, now));
+
+        state.holds.insert(2, Hold::DiskFull);
+        assert!(
+            state.full_disk_explains(&full, now) && state.full_disk_explains("failed: the disk is full", now)
+        );
+        assert!(!state.full_disk_explains(other, now));
+
+        state.release(2, now);
+        assert!(state.full_disk_explains(&full, now + Duration::from_millis(2000)));
+        assert!(!state.full_disk_explains(&full, now + Duration::from_millis(2001)));
+        assert!(!state.full_disk_explains(other, now));
+    }
 }
