@@ -473,18 +473,31 @@ fn a_request_that_waits_behind_the_replacement_of_its_key_is_refused() {
 
 #[test]
 fn a_shard_restored_from_before_its_last_change_of_members_can_elect_and_move_again() {
-    restore_one_old_copy(31, 0);
-    restore_one_old_copy(36, 3);
+    for depart in [retire_for_good, destroy_and_declare_lost] {
+        restore_one_old_copy(31, 0, depart);
+        restore_one_old_copy(36, 3, depart);
+    }
 }
 
-/// Every disk of a swarm is lost, and `destroyed` of its members with them.
-fn restore_one_old_copy(seed: u64, destroyed: usize) {
+/// It leaves the roster, so it cannot be declared lost later.
+fn retire_for_good(world: &mut World, member: NodeId) {
+    world.retire(member);
+    world.wait_for_status("the retirement", MINUTE, |status| status.node(member).is_none());
+}
+
+fn destroy_and_declare_lost(world: &mut World, member: NodeId) {
+    world.destroy(member);
+    world.admin(Request::DeclareLost(vec![member])).unwrap();
+    world.wait_for_status("the replacement", MINUTE, |status| status.node(member).unwrap().shards_held == 0);
+}
+
+/// One member is made to `depart` after the backup. Then every disk of the swarm is lost, and `destroyed` of its members with them.
+fn restore_one_old_copy(seed: u64, destroyed: usize, depart: fn(&mut World, NodeId)) {
     let (mut world, members) = calm_swarm(seed);
     let (mailbox, backup) = (world.mailbox_in(ShardId(0)), world.backup(members[0]));
     world.save_many(&mailbox, 100);
     let joined = world.join(NodeRole::Storage);
-    world.retire(members[4]);
-    world.wait_for_status("the retirement", MINUTE, |status| status.node(members[4]).is_none());
+    depart(&mut world, members[4]);
     let members = [&members[..4], &[joined]].concat();
     for &member in &members {
         world.power_cut(member);
