@@ -218,7 +218,9 @@ class Checker:
     def repairs(self) -> Iterator[Violation]:
         for repair in self.record.repairs:
             unnoticed = repair.rebuilt and not repair.doctor_complained
-            whole = repair.key_kept and repair.held == repair.received
+            # Lost mail is fetched again, and so may come after what was kept.
+            arrange = sorted if repair.repeats_allowed else list
+            whole = repair.key_kept and arrange(repair.held) == arrange(repair.received)
             if unnoticed or any(repair.codes) or not whole:
                 yield Violation("repair", str(repair))
             if repair.repeats > repair.repeats_allowed:

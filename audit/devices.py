@@ -89,7 +89,7 @@ class Devices:
                 harm,
                 outbox_spared=harm in ("old mail", "old page", "key"),
                 admitted=failed + lost(report, "lost_unsent", len(labels)),
-                received=tuple(sorted(send.digest for send in received)),
+                received=tuple(send.digest for send in received),
                 held=self.held(device),
                 repeats=sum(shown.device == device.name for shown in self.record.shown),
                 repeats_allowed=lost(report, "lost_messages", len(received)),
@@ -103,13 +103,13 @@ class Devices:
         return reader
 
     def held(self, device: Device) -> tuple[str, ...]:
-        """The digests of its received mail, as `history` and `save` give it."""
+        """The digests of its received mail, in order, as `history` and `save` give it."""
         digests = []
         for row in lines(device.run("history", self.prober.address).stdout):
             saved = lines(device.run("save", str(row["row"])).stdout) if row["file"] else []
             file = Path(saved[0]["path"]).read_bytes() if saved else b""
             digests.append(digest(row["text"], file))
-        return tuple(sorted(digests))
+        return tuple(digests)
 
     def damage(self, device: Device, harm: str, among: list[int] | None) -> None:
         path = device.home / ("key" if harm == "key" else "mail.db")

@@ -67,6 +67,7 @@ def forgeries(record: Record) -> Iterator[tuple[str, Record]]:
     yield "repair", Record(repairs=[Repair(device, (), "", key_kept=False)])
     yield "repair", Record(repairs=[Repair(device, (), "", codes=(0, 1, 0))])
     yield "repair", Record(repairs=[Repair(device, (), "", received=(first.digest,))])
+    yield "repair", Record(repairs=[Repair(device, (), "", received=("a", "b"), held=("b", "a"))])
     yield "once", Record(repairs=[Repair(device, (), "", repeats=1)])
     yield "quota", Record(sends=[send], bans=[Ban("quota", send.device, 0, send.ended + 1)])
     yield "revoked", Record(shown=[first], bans=[Ban("revoked", device, 0, first.at + 1)])

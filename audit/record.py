@@ -112,7 +112,7 @@ class Repair:
     outbox_spared: bool = False
     # How many of them the worker was told that they may have to write again.
     admitted: int = 0
-    # The digests of the mail that it had received, and of what it holds afterwards.
+    # The digests, in order, of the mail that it had received, and of what it holds afterwards.
     received: tuple[str, ...] = ()
     held: tuple[str, ...] = ()
     # How many of those it showed again, and how many `repair` said were lost.

@@ -17,6 +17,7 @@ from pathlib import Path
 
 import plants
 from check import VISIBLE_SECONDS, Checker
+from controls import Controls
 from corners import Corners
 from devices import Devices
 from episodes import episodes_of
@@ -47,7 +48,7 @@ def exercise(fleet: Fleet, seed: int, seconds: float, only: list[str], once: boo
     crashes = list(episodes_of(faults).values())
     usual = [*faults.draw.sample(crashes, len(crashes)), *episodes_of(Corners(crew, seed)).values()]
     named = {episode.__name__: episode for episode in (*usual, faults.every_disk_old)}
-    for kind in (Outages, Verdicts, Shortages, Devices):
+    for kind in (Outages, Verdicts, Shortages, Devices, Controls):
         named |= episodes_of(kind(faults))
     chosen = [named[name] for name in only] or usual
     crew.start()
