@@ -87,17 +87,23 @@ impl Group {
     /// Says whether `id` is being sent a copy.
     pub(super) fn start_copy_if_behind(&mut self, node: &Node, id: NodeId) -> bool {
         let Some(next) = self.progress(id).map(|progress| progress.next_idx) else { return false };
-        // A member whose disk is full ignores appends, so what it was sent is no guide. A snapshot may free its disk.
-        let matched = self.matched(id);
-        let has_only_expired =
-            !node.has_room(node.now, id) && (1..self.log().snapshot().index).contains(&matched);
-        let next = if has_only_expired { matched + 1 } else { next };
-        if self.member(id).is_some_and(|member| member.copy.is_none() && member.standing.is_some())
+        if self.is_full_of_expired(node, id) {
+            self.copy_from_scratch(node, id);
+        } else if self.member(id).is_some_and(|member| member.copy.is_none() && member.standing.is_some())
             && next < self.raft.store().first_recent()
         {
             self.start_copy(node, id, next);
         }
         self.member(id).is_some_and(|member| member.copy.is_some())
+    }
+
+    /// Whether the snapshot would free a member's disk. It gives up its log only if that lacks the snapshot's last entry.
+    ///
+    /// A full member ignores appends, so after an election or a reboot only its answers to heartbeats say what it holds.
+    fn is_full_of_expired(&self, node: &Node, id: NodeId) -> bool {
+        let Some(member) = self.member(id).filter(|member| member.standing.is_some()) else { return false };
+        let held = self.matched(id).max(member.reported_commit);
+        !node.has_room(node.now, id) && (1..self.log().snapshot().index).contains(&held)
     }
 
     pub(super) fn copy_from_scratch(&mut self, node: &Node, id: NodeId) {

@@ -85,7 +85,8 @@ impl Group {
             return self.halt_as_diverged();
         }
         self.learn_commit(position);
-        if position.index > self.raft.raft_log.committed {
+        let cannot_write_it = self.disk.is_refusing && position.index > self.log().last_index();
+        if position.index > self.raft.raft_log.committed || cannot_write_it {
             let result = self.reset_to(snapshot, membership);
             if !self.survive(result) {
                 return;

@@ -52,6 +52,8 @@ pub struct Member {
     pub barrier: Option<(u64, u64)>,
     pub is_told_cleared: bool,
     pub told_commit: u64,
+    /// Its commit index when it last answered a heartbeat. That may not be fsynced, so it never counts as a copy.
+    pub reported_commit: u64,
     /// When it was sent a heartbeat that it has not answered.
     pub asked_at: Option<Moment>,
     pub answering_at: Moment,

@@ -84,6 +84,8 @@ impl Group {
             MessageType::MsgHeartbeat => self.send_heartbeat(node, to),
             MessageType::MsgHeartbeatResponse => {
                 let read_round = read_round(&message.context);
+                // The leader judges from this whether a snapshot would free a full disk, so only what is written counts.
+                let commit = commit.min(self.log().last_index());
                 self.send(node, to, Body::Following { term, commit, read_round });
             }
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => self.canvass(node, to, term),

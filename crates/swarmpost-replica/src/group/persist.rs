@@ -275,6 +275,8 @@ impl Group {
         (restored.mut_metadata().index, restored.mut_metadata().term) = (snapshot.index, snapshot.term);
         let (index, state) = (snapshot.index, HardState { extra: recorded.encode(), ..self.hard_state() });
         let ticket = self.raft.mut_store().reset(snapshot, state)?;
+        // Entries that a full disk refused go too, committed or not. They were never acknowledged or applied.
+        self.raft.raft_log.committed = self.raft.raft_log.committed.min(index);
         self.raft.raft_log.restore(restored);
         self.raft.raft_log.stable_snap(index);
         *self.disk.record() = recorded;

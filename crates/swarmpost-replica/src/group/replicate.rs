@@ -97,6 +97,9 @@ impl Group {
         let Some(member) = self.member_mut(from).filter(|_| is_this_term) else { return };
         let has_news = member.standing.replace(standing) != Some(standing);
         (member.asked_at, member.answering_at) = (None, node.now);
+        if let Body::Following { commit, .. } = reply {
+            member.reported_commit = commit;
+        }
         if let Some(nonce) =
             standing.nonce().filter(|nonce| member.barrier.is_none_or(|(known, _)| known != *nonce))
         {

@@ -310,6 +310,68 @@ fn a_disk_that_its_log_has_filled_takes_a_snapshot_once_that_log_has_expired() {
     cluster.until("node 2", secs(10), |cluster| cluster.has_everything(2, GROUP));
 }
 
+fn hand_lead_to_node_3(cluster: &mut Cluster) {
+    cluster.plan(GROUP, 1..=5, Some(3));
+    cluster.until("node 3", secs(20), |cluster| cluster.leader(GROUP) == Some(3));
+    cluster.save();
+    cluster.run(secs(2));
+}
+
+/// Expires the log up to `index` on all but node 2, and goes on saving for five minutes.
+fn expire_on_the_others(cluster: &mut Cluster, index: u64) {
+    for id in [1, 3, 4, 5] {
+        cluster.act(id, |replicas, _| replicas.compact(GROUP, index, "state".into()));
+    }
+    for _ in 0..30 {
+        cluster.save();
+        cluster.run(secs(10));
+    }
+}
+
+#[test]
+fn a_disk_that_its_log_has_filled_frees_itself_under_the_same_leader() {
+    let (mut cluster, last) = with_a_disk_full_of_log();
+    cluster.save();
+    cluster.run(secs(2));
+    expire_on_the_others(&mut cluster, last);
+    assert!(cluster.has_everything(2, GROUP), "{:?}", cluster.report(2, GROUP));
+}
+
+#[test]
+fn a_disk_that_its_log_has_filled_frees_itself_after_a_change_of_leader() {
+    let (mut cluster, last) = with_a_disk_full_of_log();
+    hand_lead_to_node_3(&mut cluster);
+    expire_on_the_others(&mut cluster, last);
+    assert_eq!(cluster.node(3).snapshot(GROUP).unwrap().index, last);
+    assert!(cluster.has_everything(2, GROUP), "{:?}", cluster.report(2, GROUP));
+}
+
+#[test]
+fn a_disk_that_its_log_has_filled_frees_itself_after_a_reboot() {
+    // The reboot lets it take the entries up to `last` into memory, where they stay.
+    for unexpired in [0, 1] {
+        let (mut cluster, last) = with_a_disk_full_of_log();
+        cluster.power_off([2]);
+        cluster.run(secs(2));
+        cluster.start([2]);
+        cluster.save();
+        cluster.run(secs(5));
+        expire_on_the_others(&mut cluster, last - unexpired);
+        assert!(cluster.has_everything(2, GROUP), "{:?}", cluster.report(2, GROUP));
+    }
+}
+
+#[test]
+fn a_full_disk_keeps_its_log_while_any_of_it_is_live() {
+    let (mut cluster, last) = with_a_disk_full_of_log();
+    hand_lead_to_node_3(&mut cluster);
+    let files = cluster.machines[&2].data.files();
+    expire_on_the_others(&mut cluster, last - 3);
+    assert_eq!(cluster.node(3).snapshot(GROUP).unwrap().index, last - 3);
+    assert_eq!(cluster.machines[&2].data.files(), files);
+    assert!(cluster.node(2).log(GROUP).unwrap().entry(last - 2).is_ok());
+}
+
 #[test]
 fn a_disk_that_its_log_has_filled_is_emptied_once_the_group_has_moved_away() {
     let (mut cluster, _) = with_a_disk_full_of_log();
