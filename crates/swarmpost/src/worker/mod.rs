@@ -157,7 +157,7 @@ fn with_exit_code(error: anyhow::Error) -> anyhow::Error {
             | Error::NoInvite
             | Error::HomeExists(_),
         ) => Exit::BadInput.because(error),
-        Some(Error::BadPass) => Exit::Refused.because(format!("{error}, and give it to `swarmpost rejoin`")),
+        Some(Error::BadPass) => Exit::Refused.because(words::bad_pass()),
         Some(Error::Declined(_)) => Exit::Refused.because(error),
         _ => error,
     }

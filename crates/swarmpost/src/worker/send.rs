@@ -81,11 +81,15 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
             .note("That --id already names another message, which stands. This one was not queued.");
     }
     let look = || client.read(|tx| tx.line(tx.entry(row)?));
+    let mut is_turned_away = false;
     if look()?.state.is_unsent() {
-        let client = &client;
-        send.delivery
-            .attempt(client, |limit| async move { Ok(client.wait_saved(row, limit).await?) })
-            .await?;
+        let wait = async |limit| {
+            client.wait_saved(row, limit).await?;
+            let link = tokio::time::timeout(Duration::ZERO, client.connected()).await;
+            is_turned_away = matches!(link, Ok(Err(Error::BadPass)));
+            Ok(())
+        };
+        send.delivery.attempt(&client, wait).await?;
     }
     let line = look()?;
     let outcome = words::state(&line);
@@ -99,6 +103,14 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
         LineState::Saved => Ok(()),
         LineState::Failed => {
             anyhow::bail!("the message was damaged on this device; send it again")
+        }
+        // Not a refusal: an attempt from before the pass was revoked may have arrived.
+        LineState::Queued | LineState::Unknown if is_turned_away && send.delivery.wait => {
+            Err(Exit::Unknown.because(words::bad_pass()))
+        }
+        state if state.is_unsent() && is_turned_away && !send.delivery.wait => {
+            session.output.note(format!("Warning: {}.", words::bad_pass()));
+            Ok(())
         }
         _ if !send.delivery.wait => Ok(()),
         LineState::Cancelled => {

@@ -3,6 +3,7 @@
 use indicatif::DecimalBytes;
 use jiff::{Timestamp, tz::TimeZone};
 use swarmpost_base::WallTime;
+use swarmpost_client::Error;
 use swarmpost_client::social::{FileState, Line, LineState};
 
 /// A heading, and under it the text. That is indented, so that nothing in it can pass for another message's heading.
@@ -43,6 +44,10 @@ pub fn state(line: &Line) -> String {
         LineState::Failed => "damaged on this device",
     }
     .to_owned()
+}
+
+pub fn bad_pass() -> String {
+    format!("{}, and give it to `swarmpost rejoin`", Error::BadPass)
 }
 
 /// In the device's time zone. A sender's clock may say anything.

@@ -206,6 +206,28 @@ fn a_phrase_replaces_a_damaged_key_and_keeps_the_store() {
 }
 
 #[test]
+fn a_send_with_a_revoked_invite_says_so_and_stays_queued() {
+    let world = World::running();
+    let (alice, network) = (world.worker("alice"), world.path("network"));
+    alice.send(&alice.address, "before");
+    let invite = alice.json(&["network", "--dir", &network, "pass", "rotate"]).remove(0);
+    let old = (invite["pass"].as_u64().unwrap() - 1).to_string();
+    alice.ok(&["network", "--dir", &network, "pass", "revoke", &old]);
+    eventually(|| alice.run(&["sync"]).stderr.contains("swarmpost rejoin"));
+
+    let advice =
+        "no longer accepts this invite; ask the operator for a new one, and give it to `swarmpost rejoin`";
+    alice.fails(&["send", &alice.address, "waited", "--wait", "--timeout", "5"], 4, advice);
+    let brief = alice.run(&["send", &alice.address, "brief"]);
+    assert!(brief.code == 0 && brief.stderr.contains(advice), "{brief:?}");
+    assert_eq!(texts(&alice.json(&["outbox"])), ["waited", "brief"]);
+
+    alice.ok(&["rejoin", "--invite", invite["invite"].as_str().unwrap()]);
+    alice.send(&alice.address, "after");
+    assert_eq!(alice.fetch(), ["before", "waited", "brief", "after"]);
+}
+
+#[test]
 fn a_revoked_invite_is_replaced_only_by_one_for_the_same_network() {
     let (world, elsewhere) = (World::running(), World::running());
     let (alice, network) = (world.worker("alice"), world.path("network"));
