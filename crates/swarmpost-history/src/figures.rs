@@ -247,7 +247,9 @@ impl Measurer<'_> {
                     let expired = message.start + self.run.retention <= self.run.measure_to;
                     let stored =
                         activity.delivered.get(&(name, id)).copied().or((!expired).then_some(f64::INFINITY));
-                    waiting.extend(stored.filter(|&end| end > start).map(|end| (message.bytes, end)));
+                    let was_waiting =
+                        |&end: &f64| end > start && !self.came_by_resend(mailbox, id, start, end);
+                    waiting.extend(stored.filter(was_waiting).map(|end| (message.bytes, end)));
                 }
             }
             for (seconds, multiple, bytes_max) in [
@@ -270,6 +272,19 @@ impl Measurer<'_> {
                 samples.wait(multiple, swarm, (end - start) / floor);
             }
         }
+    }
+
+    /// Whether a message had expired by `online`, and was sent anew between then and its delivery.
+    fn came_by_resend(&self, mailbox: &Mailbox, id: Name, online: f64, delivered: f64) -> bool {
+        let (message, retention) = (&mailbox.messages[&id], self.run.retention);
+        let has_expired = |stored: f64| stored + retention <= online;
+        // A resend within the first life is a duplicate, and does not lengthen it.
+        let renewals =
+            || mailbox.sends.iter().filter(|send| send.id == id && send.end >= message.start + retention);
+        delivered.is_finite()
+            && message.acked.is_some_and(has_expired)
+            && renewals().all(|send| send.end > online || has_expired(send.end))
+            && renewals().any(|send| send.end > online && send.start < delivered)
     }
 
     fn delivery_waits(&mut self, worker: &Worker, spells: &[Spell], activity: &Activity<'_>) {

@@ -83,6 +83,23 @@ fn a_sound_history_passes_with_the_right_figures() {
 }
 
 #[test]
+fn catch_up_leaves_out_mail_that_had_expired_and_was_sent_anew() {
+    // The reader comes online at 18 s and has its other mail at 21 s. It is given `z` at 61 s.
+    let catch_up = |retention: f64, resent_at: &[f64]| {
+        let sends = [1.0].iter().chain(resent_at).map(|&start| send("z", start, "acked"));
+        let mut lines = sound_with(sends.chain(read("b", 2, &["z"], 60.0)));
+        lines[0]["retention"] = json!(retention);
+        report(lines).figures.classes["b"].waits["catch_up"].max
+    };
+    assert_eq!(catch_up(10.0, &[59.0]), 3.0);
+    assert_eq!(catch_up(10.0, &[9.0, 59.0]), 3.0);
+    // Still live, stored anew before the reader came, and never resent.
+    assert_eq!(catch_up(1000.0, &[59.0]), 43.0);
+    assert_eq!(catch_up(10.0, &[15.0, 59.0]), 43.0);
+    assert_eq!(catch_up(10.0, &[]), 43.0);
+}
+
+#[test]
 fn saved_fails_on_loss_damage_and_early_expiry() {
     assert_breaks(Promise::Saved, history(&["x"]));
     assert_breaks(Promise::Saved, sound_with([send("z", 98.0, "acked")]));
