@@ -178,6 +178,7 @@ async fn w11_damage_to_any_file_is_survived_or_reported_and_never_costs_the_key(
                 let salvage = home.rebuild(None).unwrap();
                 let rows = open(&home).unwrap().read(|tx| tx.outbox(100)).unwrap();
                 let rows: Vec<_> = rows.into_iter().map(|entry| entry.row).collect();
+                assert_eq!(rows.len() as u64, salvage.unsent);
                 let lost = (QUEUED - rows.len() - salvage.failed.len()) as u64;
                 assert!(rows.is_sorted() && salvage.lost_unsent.is_none_or(|reported| reported == lost));
                 queue(&open(&home).unwrap(), QUEUED);
