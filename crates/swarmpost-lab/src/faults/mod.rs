@@ -260,9 +260,6 @@ impl Injector {
             self.context.plan.seed.random("damage", (number << 32) | node.index),
         );
         node.stop(if action == FaultAction::Restart { Signal::TERM } else { Signal::KILL }).await?;
-        if action == FaultAction::Corrupt {
-            node.excuse_failure();
-        }
         on_disk(node, move |folder| match action {
             FaultAction::PowerLoss => folder.cut_power(),
             FaultAction::Wipe => folder.wipe(),

@@ -65,8 +65,6 @@ struct State {
     unheard: usize,
     /// Whether the lab has told the running process to end.
     ending: bool,
-    /// Whether a fault has given it good reason to refuse to go on.
-    may_fail: bool,
     /// When a full disk was last given room, if that was since the latest process started.
     disk_freed: Option<Instant>,
     has_crashed: bool,
@@ -142,10 +140,6 @@ impl Node {
         while self.pid().is_some_and(is_free) {
             sleep(Duration::from_millis(2)).await;
         }
-    }
-
-    pub fn excuse_failure(&self) {
-        self.state.borrow_mut().may_fail = true;
     }
 
     /// Sends `signal` and waits for the process to end.
@@ -297,8 +291,8 @@ impl Node {
             return Ok(());
         }
         let (now, words) = (Instant::now(), last_words(self.folder.log()));
-        let excused = status.code() == Some(EXIT_FAILED.into())
-            && (self.state.borrow().may_fail || self.state.borrow().full_disk_explains(&words, now));
+        let excused =
+            status.code() == Some(EXIT_FAILED.into()) && self.state.borrow().full_disk_explains(&words, now);
         let text = format!("{name} ended by itself ({status}): {words}");
         if excused {
             self.feed.note(text);
