@@ -226,6 +226,16 @@ fn a_fault_on_relays_excuses_five_seconds_unless_it_leaves_the_reader_no_path() 
 }
 
 #[test]
+fn a_relays_slow_disk_or_wrong_clock_excuses_nothing() {
+    for action in ["slow-disk", "clock"] {
+        let mut lines = lost_attachment(49.0);
+        lines.push(json!({"op": "node", "node": "n1", "host": "h1", "relay": true}));
+        lines.push(json!({"op": "fault", "action": action, "nodes": ["n1"], "start": 30.0, "end": 90.0}));
+        assert_breaks(Promise::Saved, lines);
+    }
+}
+
+#[test]
 fn a_reader_may_not_skip_stop_early_or_store_what_it_never_fetched() {
     assert_breaks(Promise::Ordered, sound_with(read("c", 2, &[], 100.0)));
     assert_breaks(Promise::Saved, sound_with(read("c", 0, &["x"], 3.0).into_iter().skip(1)));

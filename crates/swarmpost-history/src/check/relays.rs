@@ -24,8 +24,9 @@ pub struct RelayFaults<'a> {
 impl<'a> RelayFaults<'a> {
     pub fn of(history: &'a History) -> Self {
         let on_relay = |fault: &&Fault| fault.nodes.iter().any(|node| history.relays.contains(node));
-        let faults: Vec<_> =
-            history.faults.iter().filter(on_relay).filter(|fault| fault.action != "clock").collect();
+        // With a wrong clock or a slow disk, a relay still relays.
+        let hinders = |fault: &&Fault| !["clock", "slow-disk"].contains(&fault.action.as_str());
+        let faults: Vec<_> = history.faults.iter().filter(on_relay).filter(hinders).collect();
         let detour = |fault: &&Fault| Some((fault.start, fault.end?.min(fault.start + DETOUR_SECONDS)));
 
         let mut changes: Vec<f64> =
@@ -72,8 +73,8 @@ impl<'a> RelayFaults<'a> {
 
 fn has_nodes_down(fault: &Fault, at: f64) -> bool {
     let lasts = match (fault.action.as_str(), fault.end) {
-        // With a slow disk a relay still relays, and these three boot it again at once if they have no end.
-        ("slow-disk", _) | ("wipe" | "rollback" | "corrupt", None) => false,
+        // These three boot it again at once if they have no end.
+        ("wipe" | "rollback" | "corrupt", None) => false,
         (_, end) => end.is_none_or(|end| at < end),
     };
     fault.start <= at && lasts
