@@ -66,6 +66,9 @@ Waits over 2 s came only after a slow spell had stretched the retry timers. Shor
 ## What went wrong
 - A leader with a full disk handed over. With three of five full, nobody could record a vote, and old mail became unreadable. It now
   leaves only if a majority has room. That first fix still failed: disks that fill together say so up to a tick apart. It now waits a tick.
+- A member whose log had filled its disk was to free itself by taking a snapshot, once that log had expired. That worked only under the leader that had
+  seen it fill: a full member ignores appends, so a new leader never learned what it held. The answer to a heartbeat now says so. After a reboot it still
+  failed, because the member had taken the missing entries into memory, could not write them, and declined the snapshot as no news. Only written entries count now.
 - Peers' clocks ride on frames. After a suspension, queued frames made every peer's clock look old, and the simulator found mail
   that expired early. A reading now counts only if the frame's echo of our own timer proves it under a second old.
 - A short-circuiting `||` kept a leader with anything else to do from ever reviewing its plan.

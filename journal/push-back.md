@@ -30,3 +30,7 @@ show it. Spares are now marked, and dropped in silence.
 ## Wrong guess
 That a shorter queue at the guard would give quick refusals. A guard short of CPU reads its socket late, QUIC slows its senders, and the queue forms at the workers, where each
 holds only its own mail. Refusing costs the guard the same packets as serving. So overloaded relays still give long waits and no refusals, with bounded memory and no loss of rate.
+
+## Left as it is
+A dropped spare looks open to the guard. If the first route then dies, the guard does not report the request lost, and the worker waits for its own timer.
+Answering the spare with a reset would end that wait, but a reset is not sealed: the guard would learn that this worker's member is overloaded, which hints at its swarm.

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 use crate::nodes::Nodes;
 
-const RELEASES: [&str; 1] = ["0.1.0"];
+const RELEASES: [&str; 2] = ["0.1.0-pre", "0.1.0"];
 
 fn unpack(release: &str) -> TempDir {
     let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/releases/{release}.tar.gz"));
