@@ -47,6 +47,7 @@ class Checker:
             *self.outboxes(),
             *self.repairs(),
             *self.bans(),
+            *self.detours(),
         ]
 
     def spells(self, *kinds: str) -> list[Spell]:
@@ -243,3 +244,12 @@ class Checker:
         for dropped, counted in self.record.drops:
             if dropped != counted:
                 yield Violation("expired", f"{dropped} were dropped, and {counted} reported")
+
+    def detours(self) -> Iterator[Violation]:
+        """Of four relays, two are a worker's guards. It is stranded if the other two are down."""
+        for detour in self.record.detours:
+            has_path = not set(detour.guards).isdisjoint(detour.down)
+            if len(detour.guards) != 2:
+                yield Violation("guards", str(detour))
+            elif detour.succeeded != has_path:
+                yield Violation("detour" if has_path else "guard-as-middle", str(detour))

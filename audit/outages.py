@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager
@@ -13,7 +14,7 @@ from check import IDLE_SECONDS, VISIBLE_SECONDS, Checker
 from episodes import episode
 from faults import Faults
 from fleet import Fleet, Node
-from record import Send, now
+from record import Detour, Send, now
 from wires import WORKERS, Drop, Machine, both_ways, dropping, one_way
 from workers import Device, Letter
 
@@ -70,6 +71,14 @@ class Crowd:
         node = max(gains, key=gains.__getitem__)
         self.record.expect(gains[node] > 0, "audit", f"no {role} node serves the followers")
         return node
+
+    def guards(self) -> dict[Device, tuple[str, ...]]:
+        """Cuts workers off from each relay in turn, so that each falls back on its other guard."""
+        devices, rounds = [self.poster, *self.senders, *self.followers], []
+        for relay in self.crew.fleet.of("relay"):
+            with dropping(both_ways([relay.machine], [WORKERS])):
+                rounds.append(list(self.pool.map(Device.guard, devices)))
+        return {d: tuple(sorted(set(names))) for d, *names in zip(devices, *rounds, strict=True)}
 
     def letters(self) -> list[Letter]:
         """A post, and then a letter for each follower."""
@@ -297,10 +306,32 @@ class Outages:
 
     @episode
     def two_of_four_relays(self) -> None:
-        """Workers with no middle left may wait. Their mail must move once one relay is back."""
+        """Only workers with no middle left wait. Their mail must move once one relay is back."""
         killed, stalled = self.faults.draw.sample(self.fleet.of("relay"), 2)
-        with self.crowd() as crowd, paused([stalled]):
-            with self.fleet.killed([killed]):
-                earlier = crowd.letters()
-                crowd.send(earlier, 10)
-            crowd.expect_shown(earlier + crowd.write("once one of two relays is back"))
+        down = (self.fleet.name(killed), self.fleet.name(stalled))
+        with self.crowd() as crowd:
+            guards, earlier = crowd.guards(), crowd.letters()
+            # The senders dial afresh, while the followers lose the links that they have open.
+            writers = [crowd.poster, *crowd.senders, *crowd.followers]
+            replies = [self.faults.letter() for _ in crowd.followers]
+
+            def note(device: Device, task: str, succeeded: bool) -> None:
+                self.record.detours.append(
+                    Detour(device.name, task, guards[device], down, succeeded)
+                )
+
+            with paused([stalled]):
+                with self.fleet.killed([killed]):
+                    send = partial(Device.send, seconds=30)
+                    sends = list(crowd.pool.map(send, writers, earlier + replies))
+                    time.sleep(VISIBLE_SECONDS)
+                    checker = Checker(self.record)
+                for writer, sent in zip(writers, sends, strict=True):
+                    note(writer, f"send {sent.label}", sent.code == 0)
+                for follower in crowd.followers:
+                    for sent in checker.owed(follower.name, follower.mailboxes):
+                        shown = (follower.name, sent.label) in checker.first_shown
+                        note(follower, f"show {sent.label}", shown)
+                by_guards = Counter(len(set(down) & set(guards[writer])) for writer in writers)
+                print(f"          workers by guards down: {sorted(by_guards.items())}", flush=True)
+                crowd.expect_shown(earlier + crowd.write("once one of two relays is back"))

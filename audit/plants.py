@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from check import Checker
-from record import Answer, Ban, Fetch, Queue, Record, Removal, Repair, Spell
+from record import Answer, Ban, Detour, Fetch, Queue, Record, Removal, Repair, Spell
 
 
 def forgeries(record: Record) -> Iterator[tuple[str, Record]]:
@@ -72,6 +72,14 @@ def forgeries(record: Record) -> Iterator[tuple[str, Record]]:
     yield "quota", Record(sends=[send], bans=[Ban("quota", send.device, 0, send.ended + 1)])
     yield "revoked", Record(shown=[first], bans=[Ban("revoked", device, 0, first.at + 1)])
     yield "expired", Record(drops=[(1, 0)])
+
+    for rule, guards, succeeded in (
+        ("detour", ("n4", "n5"), False),
+        ("detour", ("n4", "n6"), False),
+        ("guard-as-middle", ("n6", "n7"), True),
+        ("guards", ("n6",), False),
+    ):
+        yield rule, Record(detours=[Detour(device, "send", guards, ("n4", "n5"), succeeded)])
 
 
 def caught(record: Record) -> list[tuple[str, bool]]:

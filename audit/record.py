@@ -137,6 +137,17 @@ class Ban:
 
 
 @dataclass(frozen=True)
+class Detour:
+    """With two relays of four down, a device ran `send --wait` or waited for saved mail."""
+
+    device: str
+    task: str
+    guards: tuple[str, ...]
+    down: tuple[str, ...]
+    succeeded: bool
+
+
+@dataclass(frozen=True)
 class Violation:
     rule: str
     detail: str
@@ -153,6 +164,7 @@ class Record:
     queues: list[Queue] = field(default_factory=list)
     repairs: list[Repair] = field(default_factory=list)
     bans: list[Ban] = field(default_factory=list)
+    detours: list[Detour] = field(default_factory=list)
     # For each `drop`, the messages dropped and the number that a new device was told had expired.
     drops: list[tuple[int, int]] = field(default_factory=list)
     # Labels that were refused, and then cancelled before anything could try them again.

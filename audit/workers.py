@@ -3,6 +3,7 @@
 import hashlib
 import json
 import random
+import re
 import subprocess
 import threading
 from collections.abc import Callable
@@ -60,6 +61,13 @@ class Device:
         return Device(
             self.crew, f"{self.owner}.{suffix}", json.loads(self.must("phrase"))["phrase"]
         )
+
+    def guard(self) -> str:
+        """The name of the relay through which `doctor` connects."""
+        report = self.run("doctor").stdout.decode()
+        if not (named := re.search(r"guard (n\d+) answers", report)):
+            raise StuckError(f"{self.name} reaches no guard: {report}")
+        return named[1]
 
     def send(self, letter: Letter, seconds: int = 4) -> Send:
         to = self.crew.addresses.get(letter.to, letter.to)
