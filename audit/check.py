@@ -48,6 +48,9 @@ class Checker:
             *self.repairs(),
             *self.bans(),
             *self.detours(),
+            *self.unwanted(),
+            *self.tallies(),
+            *self.strays(),
         ]
 
     def spells(self, *kinds: str) -> list[Spell]:
@@ -60,7 +63,9 @@ class Checker:
     def owed(self, device: str, mailboxes: tuple[str, ...]) -> Iterator[Send]:
         """Saved mail that a device must show. `fetch` does not print its owner's own posts."""
         owner = device.partition(".")[0]
-        return (s for s in self.saved.values() if s.to in mailboxes and s.sender != owner)
+        unwanted = {mail.label for mail in self.record.unwanted if mail.device == device}
+        theirs = (s for s in self.saved.values() if s.to in mailboxes and s.sender != owner)
+        return (send for send in theirs if send.label not in unwanted)
 
     def saved_mail_is_shown(self) -> Iterator[Violation]:
         """A fetch that succeeds has shown all that was saved 5 s before it began."""
@@ -253,3 +258,15 @@ class Checker:
                 yield Violation("guards", str(detour))
             elif detour.succeeded != has_path:
                 yield Violation("detour" if has_path else "guard-as-middle", str(detour))
+
+    def unwanted(self) -> Iterator[Violation]:
+        for mail in self.record.unwanted:
+            if shown := self.first_shown.get((mail.device, mail.label)):
+                yield Violation(mail.rule, f"shown all the same: {shown}")
+
+    def tallies(self) -> Iterator[Violation]:
+        return (Violation(t.rule, str(t)) for t in self.record.tallies if t.held != t.owed)
+
+    def strays(self) -> Iterator[Violation]:
+        for count in filter(None, self.record.strays):
+            yield Violation("relays-only", f"workers sent {count} packets past the relays")

@@ -10,7 +10,9 @@ from pathlib import Path
 from check import VISIBLE_SECONDS
 from episodes import episode
 from fleet import Json
-from workers import Crew, Device
+from privacy import PLAINTEXT
+from record import Queue, Tally, Unwanted
+from workers import Crew, Device, Letter, digest
 
 
 def lines(output: bytes) -> list[Json]:
@@ -45,6 +47,70 @@ class Corners:
 
     def device(self) -> Device:
         return self.crew.guest("guest")
+
+    def save(self, sender: Device, to: str, file_bytes: int = 0) -> Letter:
+        label = f"m{next(self.crew.labels)}"
+        letter = Letter(to, label, f"{PLAINTEXT} {label}", self.draw.randbytes(file_bytes))
+        send = sender.send(letter, 30)
+        self.record.expect(send.code == 0, "available", str(send))
+        return letter
+
+    @episode
+    def shared_id(self) -> None:
+        """Two senders each use one ID for two readers and a group. None of that is a resend."""
+        senders, readers = [self.device(), self.device()], [self.device(), self.device()]
+        readers[0].must("group", "create", "same", *(d.address for d in senders), "--wait")
+        places = [*(reader.address for reader in readers), "same"]
+        for sender in senders:
+            sender.must("sync")
+            for place in places:
+                sender.must("send", place, f"{sender.name} to {place}", "--id", "same", "--wait")
+        time.sleep(VISIBLE_SECONDS)
+        shown = [row["text"] for reader in readers for row in lines(reader.must("fetch"))]
+        sent = [f"{sender.name} to {place}" for sender in senders for place in places]
+        self.record.tallies.append(Tally("shared-id", tuple(sorted(sent)), tuple(sorted(shown))))
+
+    @episode
+    def careful_drop(self) -> None:
+        """`drop` spares mail that the device has not fetched, and a file that it left behind."""
+        sender, reader = self.device(), self.device()
+        reader.must("low-data", "on")
+        text, file, after = (self.save(sender, reader.name, size) for size in (0, 100_000, 0))
+        time.sleep(VISIBLE_SECONDS)
+        reader.must("sync")
+        unfetched = self.save(sender, reader.name)
+        reader.must("drop")
+        waiting = lines(reader.must("history", "--waiting"))
+        paths = [lines(reader.must("save", str(row["row"])))[0]["path"] for row in waiting]
+        held = tuple(digest("", Path(path).read_bytes()) for path in paths)
+        self.record.tallies.append(Tally("low-data", (digest("", file.file),), held))
+        time.sleep(VISIBLE_SECONDS)
+        restored = reader.restore("later")
+        restored.fetch(30)
+        self.record.unwanted.append(Unwanted("dropped", restored.name, text.label))
+        self.record.queues.append(Queue(restored.name, (file.label, after.label, unfetched.label)))
+
+    @episode
+    def silenced_senders(self) -> None:
+        """One member of a group is blocked, and one who is away is removed. Both post on."""
+        admin, reader, blocked, removed = (self.device() for _ in range(4))
+        group, members = f"quiet{next(self.crew.labels)}", (reader, blocked, removed)
+        admin.must("group", "create", group, *(member.address for member in members), "--wait")
+        for member in members:
+            member.must("sync")
+        reader.must("contact", "block", blocked.address)
+        admin.must("group", "remove", group, removed.address, "--wait")
+        late = Letter(group, f"m{next(self.crew.labels)}", "after the removal")
+        removed.must("send", group, late.text, "--id", late.label, "--timeout", "0")
+        removed.run("sync")
+        letter, post = self.save(blocked, reader.name), self.save(blocked, group)
+        welcome = self.save(admin, group)
+        time.sleep(VISIBLE_SECONDS)
+        for device, wanted in ((admin, post), (reader, welcome)):
+            self.record.unwanted.append(Unwanted("removed", device.name, late.label))
+            self.record.queues.append(Queue(device.name, (wanted.label,)))
+            device.fetch(30)
+        self.record.unwanted += [Unwanted("blocked", reader.name, x.label) for x in (letter, post)]
 
     @episode
     def reused_id(self) -> None:

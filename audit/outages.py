@@ -15,13 +15,15 @@ from episodes import episode
 from faults import Faults
 from fleet import Fleet, Node
 from record import Detour, Send, now
-from wires import WORKERS, Drop, Machine, both_ways, dropping, one_way
+from wires import WORKERS, Drop, Machine, both_ways, counting_strays, dropping, one_way, roaming
 from workers import Device, Letter
 
 # Enough that every relay is somebody's guard and somebody's middle, and every member has a reader.
 FOLLOWERS = 24
 # How long a fault is left in place for late mail, so that a failure says how late it was.
 PATIENCE_SECONDS = 60
+# The longest that `fetch` waits between dials.
+REDIAL_SECONDS = 8
 GUARD, MIDDLE = "swarmpost_worker_links", "swarmpost_middle_circuits"
 MEMBER = "swarmpost_member_subscriptions"
 
@@ -205,6 +207,31 @@ class Outages:
         with self.idle_crowd() as crowd:
             member = crowd.busiest("storage", MEMBER)
             self.serve(crowd, "a member unplugged", self.unplugged(member))
+
+    @episode
+    def idle_address_changed(self) -> None:
+        with self.idle_crowd() as crowd:
+            self.serve(crowd, "at a new address", roaming(machines(self.fleet.of("relay"))))
+
+    @episode
+    def no_way_round_relays(self) -> None:
+        """Workers could reach every node. They must try only relays, even when none answers."""
+        relays = self.fleet.of("relay")
+
+        def work(device: Device, seconds: int) -> None:
+            device.send(self.faults.letter(), seconds)
+            device.fetch(seconds)
+            device.run("doctor")
+
+        with counting_strays(machines(relays)) as strays:
+            known = self.crew.guest("known")
+            work(known, 4)
+            with dropping(both_ways(machines(relays), [WORKERS])), ThreadPoolExecutor() as pool:
+                list(pool.map(work, [known, self.crew.guest("newcomer")], [15, 15]))
+            self.record.strays.append(before := strays())
+            self.fleet.must("node", "list")
+            self.record.expect(strays() > before, "audit", "the operator's dial was not counted")
+        time.sleep(REDIAL_SECONDS)
 
     def partition(self, when: str, drops: list[Drop]) -> None:
         with self.crowd() as crowd:

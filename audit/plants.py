@@ -4,7 +4,19 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from check import Checker
-from record import Answer, Ban, Detour, Fetch, Queue, Record, Removal, Repair, Spell
+from record import (
+    Answer,
+    Ban,
+    Detour,
+    Fetch,
+    Queue,
+    Record,
+    Removal,
+    Repair,
+    Spell,
+    Tally,
+    Unwanted,
+)
 
 
 def forgeries(record: Record) -> Iterator[tuple[str, Record]]:
@@ -72,6 +84,11 @@ def forgeries(record: Record) -> Iterator[tuple[str, Record]]:
     yield "quota", Record(sends=[send], bans=[Ban("quota", send.device, 0, send.ended + 1)])
     yield "revoked", Record(shown=[first], bans=[Ban("revoked", device, 0, first.at + 1)])
     yield "expired", Record(drops=[(1, 0)])
+    yield "shared-id", Record(tallies=[Tally("shared-id", ("a", "b"), ("a",))])
+    yield "low-data", Record(tallies=[Tally("low-data", (first.digest,), ())])
+    yield "relays-only", Record(strays=[1])
+    for rule in ("blocked", "removed", "dropped"):
+        yield rule, Record(shown=[first], unwanted=[Unwanted(rule, device, first.label)])
 
     for rule, guards, succeeded in (
         ("detour", ("n4", "n5"), False),

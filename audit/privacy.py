@@ -10,6 +10,8 @@ from pathlib import Path
 from record import Violation
 
 WORKER_IP = IPv4Address("10.213.57.91")
+ROAMING_IP = IPv4Address("10.147.88.203")
+WORKER_IPS = (WORKER_IP, ROAMING_IP)
 PLAINTEXT = "confidential-field-note"
 BECH32 = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 
@@ -20,10 +22,15 @@ def public_key(address: str) -> bytes:
     return int(bits[8:264], 2).to_bytes(32, "big")
 
 
-def spellings(address: str) -> list[bytes]:
+def stored_keys(segment: bytes) -> set[bytes]:
+    """The mailboxes that a log has mail for (docs/protocol/storage.md and mail.md)."""
+    return set(re.findall(rb"(?s)E\0.{3}\0{5}.{2}\0{6}.{2}\0{2}.{4}\x01\0(.{32})", segment))
+
+
+def spellings(key: bytes) -> list[bytes]:
     """The start of a key as a program might write it, so that abbreviations are found too."""
-    key = public_key(address)
-    texts = [address[:16], key[:6].hex(), key[:6].hex().upper(), str(list(key[:6]))[1:-1]]
+    letters = "".join(BECH32[int.from_bytes(b"\1" + key[:8]) >> n & 31] for n in range(67, 6, -5))
+    texts = [f"sp1{letters}", key[:6].hex(), key[:6].hex().upper(), str(list(key[:6]))[1:-1]]
     return [
         key[:8],
         base64.b64encode(key[:9]),
@@ -38,18 +45,21 @@ class Secrets:
     mailboxes: list[str] = field(default_factory=list)
     # Workers that nobody writes to, so a storage node has no reason to store their keys.
     senders: list[str] = field(default_factory=list)
+    # No command prints a group's key. These are the stored mailboxes that are no worker's.
+    groups: set[bytes] = field(default_factory=set)
     ports: set[int] = field(default_factory=set)
 
     def search(self, role: str, place: str, name: str, data: bytes) -> Iterator[Violation]:
         """`place` is log, metrics, disk or memory."""
-        keys = self.mailboxes + self.senders
+        keys = [*map(public_key, self.mailboxes + self.senders), *self.groups]
         if role == "storage" and place in ("disk", "memory"):
-            keys = self.senders if place == "disk" else []
-        found = [f"the key of {key}" for key in keys if any(s in data for s in spellings(key))]
+            keys = [*map(public_key, self.senders)] if place == "disk" else []
+        found = [f"the key {key.hex()}" for key in keys if any(s in data for s in spellings(key))]
         if PLAINTEXT.encode() in data:
             found.append("plaintext")
         # A guard has to know a worker's address while it serves it.
-        if (role, place) != ("relay", "memory") and self.has_address(role, place, data):
+        may_know = (role, place) == ("relay", "memory")
+        if not may_know and any(self.has_address(ip, role, place, data) for ip in WORKER_IPS):
             found.append("a worker's address")
         return (Violation("unlinked", f"{name} ({role}, {place}) holds {what}") for what in found)
 
@@ -57,9 +67,9 @@ class Secrets:
         if PLAINTEXT.encode() in data:
             yield Violation("sealed", f"{name} holds plaintext")
 
-    def has_address(self, role: str, place: str, data: bytes) -> bool:
-        packed = WORKER_IP.packed
-        texts = [str(WORKER_IP), str(list(packed))[1:-1], packed.hex(), str(int(WORKER_IP))]
+    def has_address(self, ip: IPv4Address, role: str, place: str, data: bytes) -> bool:
+        packed = ip.packed
+        texts = [str(ip), str(list(packed))[1:-1], packed.hex(), str(int(ip))]
         if any(text.encode() in data for text in texts):
             return True
         if place in ("log", "metrics"):
@@ -79,6 +89,9 @@ class Secrets:
             ("relay", "metrics", f'links{{port="{max(self.ports)}"}} 1'.encode()),
             ("relay", "disk", WORKER_IP.packed + b"\x9c\x40"),
             ("relay", "memory", mailbox),
+            ("relay", "memory", min(self.groups, default=b"")),
+            ("relay", "log", self.mailboxes[0].encode()),
+            ("relay", "log", f"now at {ROAMING_IP}".encode()),
             ("directory", "disk", mailbox),
             ("storage", "log", mailbox.hex().encode()),
             ("storage", "disk", sender),

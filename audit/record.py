@@ -137,6 +137,24 @@ class Ban:
 
 
 @dataclass(frozen=True)
+class Unwanted:
+    """Mail that a device must never show. `rule` says why."""
+
+    rule: str
+    device: str
+    label: str
+
+
+@dataclass(frozen=True)
+class Tally:
+    """What readers must end up with, and what they have, where a label cannot name it."""
+
+    rule: str
+    owed: tuple[str, ...]
+    held: tuple[str, ...]
+
+
+@dataclass(frozen=True)
 class Detour:
     """With two relays of four down, a device ran `send --wait` or waited for saved mail."""
 
@@ -165,6 +183,10 @@ class Record:
     repairs: list[Repair] = field(default_factory=list)
     bans: list[Ban] = field(default_factory=list)
     detours: list[Detour] = field(default_factory=list)
+    unwanted: list[Unwanted] = field(default_factory=list)
+    tallies: list[Tally] = field(default_factory=list)
+    # For each watch, how many packets workers sent to anything but a relay.
+    strays: list[int] = field(default_factory=list)
     # For each `drop`, the messages dropped and the number that a new device was told had expired.
     drops: list[tuple[int, int]] = field(default_factory=list)
     # Labels that were refused, and then cancelled before anything could try them again.

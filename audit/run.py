@@ -51,6 +51,7 @@ def exercise(fleet: Fleet, seed: int, seconds: float, only: list[str], once: boo
     for kind in (Outages, Verdicts, Shortages, Devices, Controls):
         named |= episodes_of(kind(faults))
     chosen = [named[name] for name in only] or usual
+    crew.find_groups()
     crew.start()
     try:
         rest(fleet)
@@ -63,6 +64,7 @@ def exercise(fleet: Fleet, seed: int, seconds: float, only: list[str], once: boo
             rest(fleet)
             faults.expect_placement()
             faults.count_copies()
+        crew.find_groups()
         for node in fleet.nodes:
             fleet.search_running(node)
     finally:

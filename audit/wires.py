@@ -1,14 +1,15 @@
 """A network namespace for each node, routed through the audit's own, which holds the workers."""
 
 import os
+import re
 import subprocess
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from privacy import WORKER_IP
+from privacy import ROAMING_IP, WORKER_IP, WORKER_IPS
 
 # 198.18.0.0/15 is reserved for tests.
 OPERATOR_IP = "198.18.1.1"
@@ -28,13 +29,13 @@ class Machine:
         self.run("ip -batch -", "\n".join(commands))
 
 
-WORKERS = Machine((str(WORKER_IP),))
+WORKERS = Machine(tuple(map(str, WORKER_IPS)))
 # The machine at which packets are dropped, and an nftables expression that picks them.
 Drop = tuple[Machine, str]
 
 
 def start_router() -> None:
-    WORKERS.ip("link set lo up", *(f"address add {ip} dev lo" for ip in (WORKER_IP, OPERATOR_IP)))
+    WORKERS.ip("link set lo up", *(f"address add {ip} dev lo" for ip in (*WORKER_IPS, OPERATOR_IP)))
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
 
 
@@ -84,3 +85,35 @@ def dropping(drops: list[Drop]) -> Iterator[None]:
     finally:
         for machine in machines:
             machine.run("nft -f -", f"delete table {table}\n")
+
+
+@contextmanager
+def roaming(relays: list[Machine]) -> Iterator[None]:
+    """Workers' packets come from another address, and those to the old one are lost."""
+    publics = [relay.addresses[1] for relay in relays]
+    routes = [f"route replace {ip} dev wire{ip.rpartition('.')[2]}" for ip in publics]
+    with dropping([(WORKERS, f"ip daddr {WORKER_IP}")]):
+        WORKERS.ip(*(f"{route} src {ROAMING_IP}" for route in routes))
+        try:
+            yield
+        finally:
+            WORKERS.ip(*(f"{route} src {WORKER_IP}" for route in routes))
+
+
+@contextmanager
+def counting_strays(relays: list[Machine]) -> Iterator[Callable[[], int]]:
+    """Counts the datagrams and dials that leave here for anywhere but a relay's public address."""
+    elsewhere = f"ip daddr != {{ {', '.join(relay.addresses[1] for relay in relays)} }}"
+    kinds = ("ip protocol udp", "tcp flags & (syn | ack) == syn")
+    rules = "".join(f"{elsewhere} {kind} counter\n" for kind in kinds)
+    chain = f"chain leaving {{\ntype filter hook output priority 0\n{rules}}}"
+
+    def count() -> int:
+        table = subprocess.check_output(["nft", "list table ip strays"], text=True)
+        return sum(map(int, re.findall(r"packets (\d+)", table)))
+
+    WORKERS.run("nft -f -", f"table ip strays {{\n{chain}\n}}\n")
+    try:
+        yield count
+    finally:
+        WORKERS.run("nft -f -", "delete table ip strays\n")

@@ -12,9 +12,10 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import count
 from pathlib import Path
+from signal import SIGCONT, SIGSTOP
 
 from fleet import Fleet, StuckError, wait_until
-from privacy import PLAINTEXT, udp_ports
+from privacy import PLAINTEXT, public_key, stored_keys, udp_ports
 from record import Fetch, Removal, Send, Shown, now
 
 GROUP = "team"
@@ -203,6 +204,17 @@ class Crew:
             reader.fetch(draw.uniform(5, 30), follow=True, kill=draw.random() < 0.5)
         else:
             reader.fetch()
+
+    def find_groups(self) -> None:
+        workers = {public_key(address) for address in self.addresses.copy().values()}
+        stored: set[bytes] = set()
+        for node in self.fleet.of("storage"):
+            node.signal(SIGSTOP)  # A move could delete a segment meanwhile.
+            for path in node.folder.glob("data/groups/*/*.segment"):
+                stored |= stored_keys(path.read_bytes())
+            node.signal(SIGCONT)
+        self.fleet.record.expect(bool(stored & workers), "audit", "no worker's key is in any log")
+        self.fleet.secrets.groups |= stored - workers
 
     def remove_a_member(self) -> None:
         if self.members[-1] not in self.readers[:4]:
