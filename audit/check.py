@@ -12,6 +12,7 @@ IDLE_SECONDS = 60.0
 # Members notice silence in 1.2 s. Nodes report at least every 5 s, and a change within 1 s.
 REPORT_SECONDS = 7.0
 OK_TO_STOP_SECONDS = 3.0
+REVOKED = "no longer accepts this invite"
 
 
 class Checker:
@@ -47,6 +48,7 @@ class Checker:
             *self.outboxes(),
             *self.repairs(),
             *self.bans(),
+            *self.lockouts(),
             *self.detours(),
             *self.unwanted(),
             *self.tallies(),
@@ -249,6 +251,11 @@ class Checker:
         for dropped, counted in self.record.drops:
             if dropped != counted:
                 yield Violation("expired", f"{dropped} were dropped, and {counted} reported")
+
+    def lockouts(self) -> Iterator[Violation]:
+        for send in self.record.lockouts:
+            if send.code != (4 if send.waited else 0) or REVOKED not in send.said or not send.kept:
+                yield Violation("revoked-send", str(send))
 
     def detours(self) -> Iterator[Violation]:
         """Of four relays, two are a worker's guards. It is stranded if the other two are down."""

@@ -15,7 +15,7 @@ from faults import Faults
 from fleet import Json, wait_until
 from outages import machines, without_udp
 from privacy import PLAINTEXT
-from record import Queue, Repair
+from record import Lockout, Queue, Repair
 from wires import WORKERS, both_ways, dropping
 from workers import Device, Letter, digest
 
@@ -191,6 +191,12 @@ class Devices:
         self.record.expect(code == 0, "available", f"a send with the new pass gave {code}")
         held = max(row["pass"] for row in self.fleet.ask("network", "pass", "list"))
         self.fleet.must("network", "pass", "rotate")
+        letter = self.letter(reader)
+
+        def note(waited: bool, code: int, said: str) -> None:
+            kept = [row["id"] for row in lines(holder.must("outbox"))] == [letter.label]
+            self.record.lockouts.append(Lockout(waited, code, said, kept))
+
         with ThreadPoolExecutor(1) as pool:
             follower = pool.submit(holder.fetch, REPORT_SECONDS + 10, follow=True)
             time.sleep(2)
@@ -199,8 +205,14 @@ class Devices:
             time.sleep(REPORT_SECONDS)
             with self.record.ban("revoked", holder.name):
                 unread = self.prober.send(self.letter(holder), 30)
-                unsent = holder.send(self.letter(reader), 6)
+                unsent = holder.send(letter, 6)
+                note(True, unsent.code, unsent.said)
                 follower.result()
+                # That may have run beside the follower. These have the device to themselves.
+                again = holder.send(letter, 6)
+                note(True, again.code, again.said)
+                plain = holder.run("send", reader.address, letter.text, "--id", letter.label)
+                note(False, plain.returncode, plain.stderr.decode())
         holder.must("rejoin", "--invite", str(self.fleet.invite))
         holder.is_revoked = False
         holder.must("sync")

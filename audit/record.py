@@ -27,6 +27,7 @@ class Send:
     ended: float
     code: int
     state: str
+    said: str
 
 
 @dataclass(frozen=True)
@@ -137,6 +138,16 @@ class Ban:
 
 
 @dataclass(frozen=True)
+class Lockout:
+    """One run of `send` with a revoked invite, and whether `outbox` listed the message after it."""
+
+    waited: bool
+    code: int
+    said: str
+    kept: bool
+
+
+@dataclass(frozen=True)
 class Unwanted:
     """Mail that a device must never show. `rule` says why."""
 
@@ -182,6 +193,7 @@ class Record:
     queues: list[Queue] = field(default_factory=list)
     repairs: list[Repair] = field(default_factory=list)
     bans: list[Ban] = field(default_factory=list)
+    lockouts: list[Lockout] = field(default_factory=list)
     detours: list[Detour] = field(default_factory=list)
     unwanted: list[Unwanted] = field(default_factory=list)
     tallies: list[Tally] = field(default_factory=list)

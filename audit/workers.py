@@ -83,7 +83,8 @@ class Device:
         attachment.unlink(missing_ok=True)
         state = json.loads(done.stdout)["state"] if done.stdout else done.stderr.decode()
         what = (letter.to, letter.label, digest(letter.text, letter.file))
-        send = Send(self.name, self.owner, *what, began, ended, done.returncode, state)
+        outcome = (done.returncode, state, done.stderr.decode())
+        send = Send(self.name, self.owner, *what, began, ended, *outcome)
         self.record.sends.append(send)
         return send
 
