@@ -269,3 +269,30 @@ fn frames_that_waited_for_a_suspended_node_do_not_set_its_peers_clocks_back() {
     cluster
         .until("a reading", secs(2), |cluster| cluster.node(1).clock(cluster.time(1), NodeId(2)).is_some());
 }
+
+#[test]
+fn all_groups_together_keep_32_mib_of_saved_entries_in_memory() {
+    const ENTRY_BYTES: usize = 256 * 1024;
+    let (mut cluster, groups) = (Cluster::empty(1, 3, 3), [0, 1, 2, 3].map(ShardId));
+    for group in groups {
+        cluster.found(group, 1..=3);
+        cluster.plan(group, 1..=3, Some(1));
+    }
+    cluster.run(secs(2));
+    // The ledger would hold every entry too.
+    cluster.applies = false;
+
+    // 12 MiB for each group, which is under its own limit, and too quickly for ticks to drop any.
+    let mut proposed = Vec::new();
+    for group in groups.repeat(6) {
+        let mut last = None;
+        for _ in 0..8 {
+            let data = Bytes::from(vec![7; ENTRY_BYTES]);
+            last = Some(cluster.act(1, |replicas, now| replicas.propose(now, group, data.clone())).unwrap());
+            proposed.push(data);
+        }
+        cluster.until("the commit", ms(10), |cluster| cluster.node(1).committed(group) == last);
+    }
+    let kept = proposed.iter().filter(|data| !data.is_unique()).count();
+    assert_eq!(kept * ENTRY_BYTES, 32 << 20);
+}
