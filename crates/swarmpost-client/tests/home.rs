@@ -89,6 +89,51 @@ async fn a_passphrase_can_be_changed_and_removed_without_losing_the_store() {
     assert_eq!(outbox(&Home::unlock(home.path(), None).unwrap()).unwrap(), [message(0)]);
 }
 
+/// Starts `command` while the home's turn is taken, and runs `meanwhile` once it waits for that turn or has ended.
+#[cfg(target_os = "linux")]
+fn during_anothers_turn<T: Send>(
+    home: &Home,
+    command: impl FnOnce() -> T + Send,
+    meanwhile: impl FnOnce(),
+) -> T {
+    use std::os::unix::fs::MetadataExt;
+
+    std::thread::scope(|scope| {
+        let turn = fs::File::create(home.path().join("turn.lock")).unwrap();
+        turn.lock().unwrap();
+        let (process, file) =
+            (format!(" {} ", std::process::id()), format!(":{} ", turn.metadata().unwrap().ino()));
+        let is_waiter = |line: &str| line.contains("->") && line.contains(&process) && line.contains(&file);
+        let command = scope.spawn(command);
+        while !command.is_finished() && !fs::read_to_string("/proc/locks").unwrap().lines().any(is_waiter) {
+            std::thread::yield_now();
+        }
+        meanwhile();
+        drop(turn);
+        command.join().unwrap()
+    })
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_concurrent_command_cannot_undo_a_change_of_passphrase() {
+    let (_folder, home) = new_home(None);
+    let [key, copy] = ["key", "key.copy"].map(|name| home.path().join(name));
+    let (old, is_locked) =
+        (fs::read(&key).unwrap(), |result| matches!(result, Err(Error::Key(KeyFileError::Locked))));
+
+    let is_untouched = || assert_eq!(fs::read(&key).unwrap(), old);
+    during_anothers_turn(&home, || home.set_passphrase(Some("new")), is_untouched).unwrap();
+
+    // Halfway through that change, the old copy still opens without a passphrase.
+    let new = fs::read(&key).unwrap();
+    fs::write(&copy, &old).unwrap();
+    let finish_change = || fs::write(&copy, &new).unwrap();
+    let concurrent = during_anothers_turn(&home, || Home::unlock(home.path(), None), finish_change);
+    assert!(is_locked(Home::unlock(home.path(), None)), "the passphrase is gone");
+    assert!(is_locked(concurrent));
+}
+
 #[test]
 fn an_identity_is_never_overwritten() {
     let (_folder, home) = new_home(None);
