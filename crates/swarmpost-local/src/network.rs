@@ -7,14 +7,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use swarmpost_base::limits::{RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
 use swarmpost_base::{NodeId, SigningKey, system_random};
-use swarmpost_directory::admin::Status;
-use swarmpost_map::{DIRECTORY_NODES_MIN, Genesis, Invite, NodeCard, NodeRole, Policy};
+use swarmpost_directory::admin::{AdminError, Status};
+use swarmpost_map::{DIRECTORY_NODES_MIN, Genesis, Invite, NodeCard, NodeRole, Pass, Policy};
 use swarmpost_node::Config;
 use swarmpost_node::files::{self, NETWORK_FILE};
 
 use crate::{LocalNode, Operator};
 
 const INVITE_FILE: &str = "invite";
+const NEXT_INVITE_FILE: &str = "invite.new";
 const READY_WAIT: Duration = Duration::from_secs(90);
 const LOOK_GAP: Duration = Duration::from_millis(100);
 
@@ -101,6 +102,25 @@ impl LocalNetwork {
     /// The file that holds the invite.
     pub fn invite_file(&self) -> PathBuf {
         self.folder.join(INVITE_FILE)
+    }
+
+    /// Puts the running network's newest invite in [`LocalNetwork::invite_file`].
+    pub async fn refresh_invite_file(&mut self) -> anyhow::Result<()> {
+        let start = Instant::now();
+        let network = loop {
+            match self.operator.network().await {
+                Err(AdminError::Unavailable(_)) if start.elapsed() < READY_WAIT => {
+                    tokio::time::sleep(LOOK_GAP).await
+                }
+                answer => break answer?,
+            }
+        };
+        let invite = network.invite(Pass::derive(&self.operator.key, network.roster.newest_pass_epoch()));
+        let next = self.folder.join(NEXT_INVITE_FILE);
+        // A crash may have left one.
+        std::fs::remove_file(&next).ok();
+        files::write_text(&next, &format!("{invite}\n"))?;
+        files::replace(&next, &self.invite_file())
     }
 
     /// The network's first invite.

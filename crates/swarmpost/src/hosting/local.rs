@@ -57,8 +57,12 @@ async fn up(folder: &Path, program: &Path, nodes: Option<usize>, output: Output)
     if nodes.is_some_and(|nodes| nodes != relays + storage) {
         output.note(format!("This network already has {} nodes, so --nodes is ignored.", relays + storage));
     }
+    let starting = async {
+        let status = network.up().await?;
+        network.refresh_invite_file().await.map(|()| status)
+    };
     let status = tokio::select! {
-        status = network.up() => status?,
+        status = starting => status?,
         () = interrupted => bail!("interrupted; the network is stopped"),
     };
     let (swarms, invite) = (status.swarms.len(), network.invite_file());

@@ -56,6 +56,17 @@ async fn a_local_network_resumes_with_its_mail() {
 }
 
 #[test]
+fn local_up_offers_the_newest_invite() {
+    let folder = tempfile::tempdir().unwrap();
+    succeeds("local up --nodes 9", folder.path());
+    let network = LocalNetwork::open(folder.path(), PROGRAM.as_ref()).unwrap();
+    let newest = succeeds("network pass rotate", folder.path());
+    succeeds("network pass revoke 1", folder.path());
+    succeeds("local up", folder.path());
+    assert_eq!(fs::read_to_string(network.invite_file()).unwrap(), newest);
+}
+
+#[test]
 fn a_node_is_set_up_once_and_mistakes_are_named() {
     let (folder, fleet) = (tempfile::tempdir().unwrap(), Fleet::create("info"));
     let node = folder.path().join("node");
