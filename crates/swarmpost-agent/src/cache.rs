@@ -4,6 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use swarmpost_base::Moment;
+use swarmpost_disk::Disk;
 use swarmpost_map::{Network, Signers};
 use swarmpost_service::{Action, Disks, JobId};
 
@@ -28,10 +29,7 @@ impl Cache {
     /// The newer of the copies that still verify, or a blank network.
     pub fn load(disks: &Disks, first_signers: Signers) -> (Self, Network) {
         let blank = Network::blank(first_signers);
-        let [main, spare] = [&disks.data, &disks.keys].map(|disk| {
-            let bytes = disk.read(FILE).ok()??;
-            blank.updated(&bytes).inspect_err(|error| tracing::warn!(%error, "ignoring a cached map")).ok()?
-        });
+        let [main, spare] = [&disks.data, &disks.keys].map(|disk| read(disk.as_ref(), &blank));
         let in_step = matches!((&main, &spare), (Some(main), Some(spare)) if !outdates(main, spare));
         let cache = Self {
             main_is_stale: !in_step && (main.is_some() || spare.is_some()),
@@ -97,6 +95,12 @@ impl Cache {
         self.next_write = now + WRITE_GAP;
         NEVER
     }
+}
+
+/// The copy on `disk`, if it has one that verifies.
+pub(crate) fn read(disk: &(dyn Disk + 'static), blank: &Network) -> Option<Network> {
+    let bytes = disk.read(FILE).ok()??;
+    blank.updated(&bytes).inspect_err(|error| tracing::warn!(%error, "ignoring a cached map")).ok()?
 }
 
 /// Whether `new` differs from `old` in what the spare is for.

@@ -12,6 +12,7 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, codec};
+use swarmpost_disk::Disk;
 use swarmpost_map::{Genesis, Network, NodeRole, UpdateError};
 use swarmpost_onion::Keyring;
 use swarmpost_service::{
@@ -368,11 +369,25 @@ impl<R: Role> Service for Agent<R> {
 
 /// Fails unless the node was admitted in `role`. Its settings may have been edited since.
 pub fn expect_role(cx: &Context<'_>, role: NodeRole) -> io::Result<()> {
-    match cx.network.roster.nodes[&cx.me].role {
+    expect_role_in(cx.network, cx.me, role)
+}
+
+/// As [`expect_role`], before the node starts, by the map that is cached on `disk`. It passes if there is none.
+pub fn expect_cached_role(
+    disk: &(dyn Disk + 'static),
+    genesis: &Genesis,
+    key: PublicKey,
+    role: NodeRole,
+) -> io::Result<()> {
+    let Some(network) = cache::read(disk, &Network::blank(genesis.signers())) else { return Ok(()) };
+    network.node_with(key).map_or(Ok(()), |node| expect_role_in(&network, node, role))
+}
+
+fn expect_role_in(network: &Network, node: NodeId, role: NodeRole) -> io::Result<()> {
+    match network.roster.nodes[&node].role {
         admitted if admitted == role => Ok(()),
         admitted => Err(io::Error::other(format!(
-            "{} is a {admitted} node for good, but its settings say {role}",
-            cx.me
+            "{node} is a {admitted} node for good, but its settings say {role}"
         ))),
     }
 }

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use serde::Deserialize;
+use swarmpost_agent::expect_cached_role;
 use swarmpost_base::{PublicKey, SigningKey};
+use swarmpost_disk::RealDisk;
 use swarmpost_map::{Contact, Genesis, NodeCard, NodeRole};
 
 use crate::files::{self, NETWORK_FILE};
@@ -117,9 +119,13 @@ impl Config {
     /// Checks all that [`crate::run`] reads before it starts, and returns the node's card.
     pub fn check(&self) -> anyhow::Result<NodeCard> {
         let card = self.card(self.key()?.public())?;
-        if let Some(first) = self.genesis()?.nodes.iter().find(|first| first.contact.key == card.contact.key)
-        {
+        let genesis = self.genesis()?;
+        if let Some(first) = genesis.nodes.iter().find(|first| first.contact.key == card.contact.key) {
             ensure!(first.role == card.role, "the network file has this node as {}, for good", first.role);
+        }
+        // A node that was admitted later is only in the map. A check must not create the folders.
+        for folder in [self.data_folder(), self.keys_folder()].iter().filter(|folder| folder.is_dir()) {
+            expect_cached_role(&RealDisk::new(folder)?, &genesis, card.contact.key, card.role)?;
         }
         runtime_folder::check(self, card.contact.key)?;
         Ok(card)

@@ -238,6 +238,13 @@ fn a_network_starts_from_its_directory_and_takes_only_admitted_nodes() {
     site.node(8).stop().unwrap();
     let settings = std::fs::read_to_string(site.path("h8/node.toml")).unwrap();
     std::fs::write(site.path("h8/node.toml"), settings.replace("\"storage\"", "\"relay\"")).unwrap();
+    site.fails("config check --dir h8", 2, "n8 is a storage node for good");
+    site.fails("node run --dir h8", 2, "n8 is a storage node for good");
+    std::fs::remove_dir_all(site.path("h8/data")).unwrap();
+    site.fails("config check --dir h8", 2, "n8 is a storage node for good");
+    assert!(!site.path("h8/data").exists());
+    // With no map left in the folder, only the network can tell.
+    std::fs::remove_file(site.path("h8/keys/map")).unwrap();
     site.fails("node run --dir h8", 1, "n8 is a storage node for good");
 }
 
