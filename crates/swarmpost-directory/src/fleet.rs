@@ -20,6 +20,8 @@ pub(crate) struct Fleet {
     suspects_itself: bool,
     patience: Duration,
     sightings: BTreeMap<NodeId, Sighting>,
+    /// When this leader first saw each node in the roster. Nothing was expected of it before.
+    listed_since: BTreeMap<NodeId, Moment>,
     /// For each lost node, a version of the network that says so.
     lost_in: BTreeMap<NodeId, u64>,
     /// Requests a second, for each shard.
@@ -48,6 +50,7 @@ impl Fleet {
             suspects_itself: false,
             patience: patience(roster),
             sightings: BTreeMap::new(),
+            listed_since: roster.nodes.keys().map(|&node| (node, now)).collect(),
             lost_in: BTreeMap::new(),
             loads: vec![0.0; shard_count as usize],
         }
@@ -107,6 +110,7 @@ impl Fleet {
         self.now = now;
         self.patience = patience(roster);
         self.sightings.retain(|node, _| roster.nodes.contains_key(node));
+        self.listed_since = roster.nodes.keys().map(|&node| (node, self.listed_since(node))).collect();
         let lost = roster.nodes.iter().filter(|(_, record)| record.state == NodeState::Lost);
         self.lost_in =
             lost.map(|(node, _)| (*node, *self.lost_in.get(node).unwrap_or(&network.version))).collect();
@@ -192,7 +196,11 @@ impl Fleet {
     }
 
     pub fn silence(&self, node: NodeId) -> Duration {
-        self.now - self.sightings.get(&node).map_or(self.listening_since, |sighting| sighting.heard)
+        self.now - self.sightings.get(&node).map_or(self.listed_since(node), |sighting| sighting.heard)
+    }
+
+    fn listed_since(&self, node: NodeId) -> Moment {
+        self.listed_since.get(&node).copied().unwrap_or(self.now)
     }
 
     /// The part of a node's silence that can be blamed on the node.

@@ -66,7 +66,7 @@ pub struct NodeStatus {
     pub up: bool,
     /// Whether it is up and can serve.
     pub ready: bool,
-    /// Time since its last report, or since this leader began to listen.
+    /// Time since its last report, or else since it was admitted or this leader began to listen, whichever is later.
     pub silent_for: Duration,
     /// Its software's version, once it has reported to this leader.
     pub release: Option<String>,

@@ -31,7 +31,6 @@ pub(crate) struct Steward {
     stock: (Vec<NodeId>, usize),
     stock_changed: Moment,
     unplanned_since: Option<Moment>,
-    first_seen: BTreeMap<NodeId, Moment>,
     unneeded_since: BTreeMap<NodeId, Moment>,
     pace: Pace,
 }
@@ -121,16 +120,14 @@ impl Steward {
     }
 
     /// Declares lost whoever has been away for `replace_after`, and takes back whoever has returned.
-    fn judge_absences(&mut self, draft: &mut Draft, fleet: &Fleet) {
+    fn judge_absences(&self, draft: &mut Draft, fleet: &Fleet) {
         let roster = &mut draft.roster;
-        self.first_seen.retain(|node, _| roster.nodes.contains_key(node));
         for node in roster.nodes.keys().copied().collect::<Vec<_>>() {
-            let admitted_for = fleet.now() - *self.first_seen.entry(node).or_insert(fleet.now());
             let lost = roster.nodes[&node].state == NodeState::Lost;
             let state = if lost && fleet.has_returned(node) {
                 if draft.ledger.leaving.contains(&node) { NodeState::Retiring } else { NodeState::Active }
             } else if !lost
-                && fleet.absence(node).min(admitted_for) >= roster.policy.replace_after
+                && fleet.absence(node) >= roster.policy.replace_after
                 && !would_be_third_bad_disk(roster, fleet, node)
             {
                 NodeState::Lost

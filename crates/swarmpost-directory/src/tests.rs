@@ -266,6 +266,23 @@ fn nodes_that_are_admitted_and_never_start_do_not_stop_a_repair() {
 }
 
 #[test]
+fn a_new_node_is_away_only_since_its_admission() {
+    let (mut bench, node) = (Bench::new(6, 1), NodeId(14));
+    bench.replace_after(60);
+    bench.run(200);
+    bench.silent.insert(node);
+    bench.admit(14..15);
+    for seconds in 0..60 {
+        bench.decide(None).unwrap();
+        let status =
+            survey::status(NodeId(1), &bench.state.network, &bench.state.ledger, &bench.fleet, false);
+        assert_eq!((status.node(node).unwrap().silent_for, bench.lost()), (SECOND * seconds, 0));
+        bench.run(1);
+    }
+    assert_eq!(bench.lost(), 1);
+}
+
+#[test]
 fn a_passing_storm_moves_nothing_and_a_lasting_one_moves_the_neighbours() {
     let mut bench = Bench::new(24, 48);
     let storm = |bench: &mut Bench, seconds| {
