@@ -92,8 +92,11 @@ pub enum KeyFileError {
     /// It was cut short or changed.
     #[error("the key file is damaged; restore it from the recovery phrase")]
     Damaged,
-    /// Written by a later release.
-    #[error("the key file is of version {found}, which needs a newer Swarmpost")]
+    /// Written by a later release, or damaged in its first byte. Nothing tells the two apart.
+    #[error(
+        "the key file is damaged, or from a newer Swarmpost (file version {found}); if a newer one has used it, \
+         upgrade, and otherwise run `swarmpost restore` with the recovery phrase"
+    )]
     Version {
         /// The version in the file.
         found: u8,

@@ -206,6 +206,21 @@ fn a_phrase_replaces_a_damaged_key_and_keeps_the_store() {
 }
 
 #[test]
+fn a_key_of_an_unknown_version_gets_both_remedies_and_is_left_alone() {
+    let world = World::stopped();
+    let bob = world.worker("bob");
+    let (phrase, files) = (bob.ok(&["phrase"]), ["key", "key.copy"].map(|name| bob.home.join(name)));
+    files.iter().for_each(|file| fs::write(file, "junk\n").unwrap());
+    for words in ["damaged, or from a newer Swarmpost", "upgrade", "swarmpost restore"] {
+        bob.fails(&["doctor"], 1, words);
+    }
+    bob.fails(&["init", "--invite", &world.invite_file()], 2, "already holds an identity");
+    assert!(files.iter().all(|file| fs::read(file).unwrap() == b"junk\n"));
+    assert_eq!(bob.run_with_input(&["restore", "--invite", &world.invite_file()], &phrase).code, 0);
+    assert_eq!(bob.ok(&["phrase"]), phrase);
+}
+
+#[test]
 fn a_send_with_a_revoked_invite_says_so_and_stays_queued() {
     let world = World::running();
     let (alice, network) = (world.worker("alice"), world.path("network"));
