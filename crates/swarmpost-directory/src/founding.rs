@@ -44,12 +44,20 @@ pub(crate) fn absentees<'a>(roster: &'a Roster, fleet: &'a Fleet) -> impl Iterat
 
 /// What the smallest network needs and this one lacks.
 pub(crate) fn shortage(roster: &Roster, fleet: &Fleet) -> Option<String> {
-    [(NodeRole::Storage, SWARM_MEMBERS_MIN), (NodeRole::Relay, RELAY_HOSTS_MIN)].into_iter().find_map(
-        |(role, least)| {
-            let running = roster
-                .with_role(role)
-                .filter(|(node, record)| record.state == NodeState::Active && fleet.is_up(*node));
-            let hosts = running.map(|(_, record)| record.host).collect::<BTreeSet<_>>().len();
+    let running_hosts = |role| {
+        let running = roster
+            .with_role(role)
+            .filter(|(node, record)| record.state == NodeState::Active && fleet.is_up(*node));
+        running.map(|(_, record)| record.host).collect::<BTreeSet<_>>().len()
+    };
+    shortages(running_hosts).next()
+}
+
+/// Each thing that the smallest network needs and a network lacks, given how many hosts it has in each role.
+pub fn shortages(hosts_with: impl Fn(NodeRole) -> usize) -> impl Iterator<Item = String> {
+    [(NodeRole::Storage, SWARM_MEMBERS_MIN), (NodeRole::Relay, RELAY_HOSTS_MIN)].into_iter().filter_map(
+        move |(role, least)| {
+            let hosts = hosts_with(role);
             (hosts < least).then(|| format!("{role} nodes on {least} hosts; {hosts} so far"))
         },
     )

@@ -29,6 +29,8 @@ use swarmpost_map::{Genesis, Network, NodeRole};
 use swarmpost_service::{Action, Disks, Event, Service};
 use swarmpost_wire::report::RoleReport;
 
+pub use founding::shortages;
+
 use crate::{seat::Seat, state::State};
 
 /// One directory node. Like any node it has an agent, which enrols it, caches its map and reports on it.

@@ -203,6 +203,28 @@ fn bad_input_to_network_init_is_named_and_writes_nothing() {
 }
 
 #[test]
+fn network_init_says_what_the_smallest_network_still_needs() {
+    let mut site = Site::empty();
+    let init = |site: &Site, folder: &str, cards: &str| {
+        let Ran { code, errors, .. } = site.run(&format!("network init --dir {folder} {cards}"));
+        assert_eq!(code, 0, "{errors}");
+        errors
+    };
+    let mut cards = site.add("directory", 3);
+    let said = init(&site, "bare", &cards);
+    assert!(said.contains("storage nodes on 5 hosts; 0 so far"), "{said}");
+    assert!(said.contains("relay nodes on 4 hosts; 0 so far"), "{said}");
+
+    cards += &(site.add("relay", 4) + &site.add("storage", 4));
+    cards += &site.ok("node init --dir twin --role storage --host h8 --address 127.0.0.1:9");
+    let said = init(&site, "short", &cards);
+    assert!(said.contains("storage nodes on 5 hosts; 4 so far") && !said.contains("relay"), "{said}");
+
+    cards += &site.add("storage", 1);
+    assert_eq!(init(&site, "whole", &cards), "");
+}
+
+#[test]
 fn a_network_starts_from_its_directory_and_takes_only_admitted_nodes() {
     let mut site = Site::empty();
     site.add("directory", 3);

@@ -1,12 +1,13 @@
 //! `network init`, `network admit` and `network set`.
 
-use std::{io, path::Path, time::Duration};
+use std::{collections::BTreeSet, io, path::Path, time::Duration};
 
 use anyhow::Context;
 use clap::Args;
 use serde_json::json;
 use swarmpost_base::{SigningKey, system_random};
 use swarmpost_directory::admin::{CARDS_MAX, Request, Response};
+use swarmpost_directory::shortages;
 use swarmpost_local::Operator;
 use swarmpost_map::{Genesis, NodeCard, NodeRole};
 use swarmpost_node::files::{self, NETWORK_FILE};
@@ -101,6 +102,11 @@ pub fn init(folder: &Path, init: Init, output: Output) -> anyhow::Result<()> {
         return Err(Exit::BadInput.because(format!("{} already holds a network", folder.display())));
     }
     let nodes = genesis.nodes.len();
+    let hosts_with = |role| {
+        let cards = genesis.nodes.iter().filter(|card| card.role == role);
+        cards.map(|card| &card.host).collect::<BTreeSet<_>>().len()
+    };
+    let missing: Vec<_> = shortages(hosts_with).collect();
     Operator::new(key, genesis).save(folder)?;
     let file = folder.join(NETWORK_FILE);
     output.result(
@@ -112,7 +118,13 @@ pub fn init(folder: &Path, init: Init, output: Output) -> anyhow::Result<()> {
              Back up operator.key, beside it, and keep it secret: nothing else can administer this network.",
             file.display()
         ),
-    )
+    )?;
+    for shortage in missing {
+        output.note(format!(
+            "It takes no mail until it has {shortage}. Add more with `swarmpost network admit`."
+        ));
+    }
+    Ok(())
 }
 
 pub async fn admit(mut session: Session, cards: &Cards, output: Output) -> anyhow::Result<()> {
