@@ -212,6 +212,9 @@ impl Replay {
         if end > base.synced {
             let extra = state.extra.as_ref().unwrap_or(&self.hard_state.extra).clone();
             self.hard_state = HardState { term: state.term, vote: state.vote, commit: state.commit, extra };
+        } else {
+            // The base's commit index is for the log as it was then. An earlier state may have entries that were overridden since.
+            self.hard_state.commit = if end == base.synced { base.hard_state.commit } else { state.commit };
         }
         Ok(())
     }

@@ -281,3 +281,24 @@ fn a_change_of_the_hard_state_that_damage_has_hidden_is_never_passed_over() {
     disk.flip_bit("log/1-00000001-2.segment", closed_bytes - 1);
     assert!(matches!(Log::open(disk.shared(), "log", CONFIG), Err(Error::Unreadable(_))));
 }
+
+#[test]
+fn a_cut_that_brings_back_overridden_entries_does_not_call_them_committed() {
+    let disk = MemoryDisk::new();
+    let mut log = create(&disk);
+    log.append(&[entry(2, 1, 100), entry(3, 1, 100), entry(4, 1, 100)], state(1, 2)).unwrap();
+    log.append(&[entry(4, 2, 100)], state(2, 4)).unwrap();
+    sync(&mut log).unwrap();
+    // This puts the commit index in the base.
+    log.compact(snapshot(2, 1)).unwrap();
+    sync(&mut log).unwrap();
+    assert_eq!(open(&disk).hard_state().commit, 4);
+
+    disk.break_sector("log/1-00000002-4.segment", 0);
+    for _ in 0..2 {
+        let log = open(&disk);
+        assert_eq!((log.cut_tail(), log.term(4).unwrap()), (true, 1));
+        assert_eq!(log.hard_state(), &state(2, 2));
+        disk.power_cut();
+    }
+}
