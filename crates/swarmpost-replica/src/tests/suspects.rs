@@ -376,3 +376,27 @@ fn an_override_given_to_a_sound_group_lapses() {
     cluster.start([3]);
     assert_waits(&mut cluster);
 }
+
+#[test]
+fn a_deposed_leader_does_not_take_members_that_have_left_for_the_two_bad_disks() {
+    let mut cluster = Cluster::new(5, 7);
+    let backups = [2, 3].map(|id| cluster.backup(id));
+    cluster.isolate(&[1]);
+    cluster.plan(GROUP, [1, 2, 3, 6, 7], None);
+    let has_moved =
+        |cluster: &mut Cluster| cluster.report(4, GROUP).is_none() && cluster.report(5, GROUP).is_none();
+    cluster.until("the move", secs(3), has_moved);
+    cluster.save();
+    cluster.report_to_map(GROUP);
+    cluster.power_off([4, 5]);
+    cluster.declare_lost([4, 5]);
+    [2, 3].iter().zip(&backups).for_each(|(id, backup)| cluster.roll_back(*id, backup));
+    cluster.heal();
+    cluster.isolate(&[1, 2, 3]);
+    cluster.start([2, 3]);
+    cluster.run(ms(300));
+    assert_eq!(cluster.node(2).last_index(GROUP), cluster.node(1).last_index(GROUP));
+    assert!(cluster.propose_at(1, GROUP, 0).is_err() && !cluster.node(2).is_current(GROUP));
+    cluster.heal();
+    assert_heals(&mut cluster);
+}
