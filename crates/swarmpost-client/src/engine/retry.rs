@@ -73,6 +73,7 @@ pub(super) fn is_final(refusal: &Refusal) -> bool {
 pub(super) struct Retry {
     failures: u32,
     silences: u32,
+    damaged_copies: usize,
     first_failure_at: Moment,
     due_at: Moment,
     /// Where the last attempt went.
@@ -217,7 +218,12 @@ impl Budget {
         }
         let doubled = (BACKOFF_FIRST * (1 << (retry.failures - 1).min(8))).min(BACKOFF_DOUBLES_TO);
         let floor = if in_budget { least } else { least.max(BACKOFF_WITHOUT_BUDGET) };
-        let ceiling = doubled.max(floor).max((now - retry.first_failure_at) / 4).min(BACKOFF_MAX);
+        // The swarm is up, and its next member may be sound, however long it was down before.
+        let is_damaged = *failure == Failure::Declined(Refusal::Damaged);
+        retry.damaged_copies += usize::from(is_damaged);
+        let has_members_left = is_damaged && retry.damaged_copies <= SWARM_MEMBERS_MAX;
+        let failing_for = if has_members_left { Duration::ZERO } else { now - retry.first_failure_at };
+        let ceiling = doubled.max(floor).max(failing_for / 4).min(BACKOFF_MAX);
         retry.due_at = now + least.min(BACKOFF_MAX) + random.random_range(Duration::ZERO..=ceiling);
     }
 }
@@ -280,6 +286,21 @@ mod tests {
         assert_eq!(quick.count(), 20);
         (0..RETRY_COST).for_each(|_| budget.succeed(&mut Retry::default()));
         assert!(waits(&mut budget, &Failure::Silence, 1, 1)[0].is_zero());
+    }
+
+    #[test]
+    fn damaged_copies_found_after_an_outage_are_passed_over_within_seconds() {
+        let (mut budget, mut retry, mut random) =
+            (Budget::default(), Retry::default(), Random::seed_from_u64(1));
+        (0..10).for_each(|_| budget.fail(Moment(1), &mut retry, &Failure::Member, &mut random));
+        let now = Moment(1) + Duration::from_hours(1);
+        let waits = [(); 3 * SWARM_MEMBERS_MAX].map(|()| {
+            budget.fail(now, &mut retry, &Failure::Declined(Refusal::Damaged), &mut random);
+            retry.due_at - now
+        });
+        let (first, rest) = waits.split_at(SWARM_MEMBERS_MAX);
+        assert!(first.iter().all(|wait| *wait <= BACKOFF_DOUBLES_TO), "{waits:?}");
+        assert!(rest.iter().any(|wait| *wait > BACKOFF_DOUBLES_TO), "{waits:?}");
     }
 
     #[test]
