@@ -279,8 +279,10 @@ impl Measurer<'_> {
         let (message, retention) = (&mailbox.messages[&id], self.run.retention);
         let has_expired = |stored: f64| stored + retention <= online;
         // A resend within the first life is a duplicate, and does not lengthen it.
-        let renewals =
-            || mailbox.sends.iter().filter(|send| send.id == id && send.end >= message.start + retention);
+        let may_renew = |send: &&Send| {
+            send.id == id && send.result != SendResult::Refused && send.end >= message.start + retention
+        };
+        let renewals = || mailbox.sends.iter().filter(may_renew);
         delivered.is_finite()
             && message.acked.is_some_and(has_expired)
             && renewals().all(|send| send.end > online || has_expired(send.end))

@@ -264,3 +264,15 @@ fn a_resend_does_not_let_one_more_message_expire() {
     lines.push(page);
     assert_breaks(Promise::Saved, lines);
 }
+
+#[test]
+fn a_refused_resend_takes_no_mail_out_of_catch_up() {
+    let catch_up = |resends: &[Value]| {
+        let sends = [send("z", 1.0, "acked")].into_iter().chain(resends.iter().cloned());
+        let mut lines = sound_with(sends.chain(read("b", 2, &["z"], 60.0)));
+        lines[0]["retention"] = json!(10.0);
+        report(lines).figures.classes["b"].waits["catch_up"].max
+    };
+    // A refusal stores nothing, so what came at 61 s was the first copy, and was waiting at 18 s.
+    assert_eq!(catch_up(&[send("z", 45.0, "refused")]), catch_up(&[]));
+}
