@@ -20,6 +20,8 @@ const WINDOW_BYTES: usize = 4 * 1024 * 1024;
 const SNAPSHOT_PART_BYTES: usize = 1024 * 1024;
 /// Frames of a copy may be lost without notice, so one that makes no progress for this long looks for its place again.
 const STALL: Duration = Duration::from_secs(3);
+/// A snapshot that keeps stalling may not fit on the member's disk. The rest between offers doubles up to this.
+const SNAPSHOT_REST_MAX: Duration = Duration::from_secs(30);
 
 /// One member's copy.
 pub struct Copying {
@@ -29,6 +31,9 @@ pub struct Copying {
     /// The last index and the size of each unacknowledged frame.
     in_flight: VecDeque<(u64, usize)>,
     deadline: Moment,
+    /// How long to rest after the snapshot next stalls.
+    rest: Duration,
+    rests_until: Moment,
     /// Whether anything has gone on the connection for copies, which the rest must not overtake.
     has_begun: bool,
 }
@@ -124,6 +129,8 @@ impl Group {
                 stage,
                 in_flight: VecDeque::new(),
                 deadline: node.now + STALL,
+                rest: Duration::ZERO,
+                rests_until: Moment::default(),
                 has_begun: false,
             });
         }
@@ -158,6 +165,17 @@ impl Group {
             copy.enter(Stage::Probing);
         }
         true
+    }
+
+    /// Notes how far a member's log is written and committed. A full disk can say so, though it cannot acknowledge.
+    pub(super) fn commit_reported(&mut self, node: &Node, id: NodeId, commit: u64) {
+        let Some(member) = self.member_mut(id) else { return };
+        member.reported_commit = commit;
+        let is_needless =
+            |copy: &Copying| matches!(copy.stage, Stage::Snapshot { index, .. } if index <= commit);
+        if member.copy.as_ref().is_some_and(is_needless) && !node.has_room(node.now, id) {
+            self.probe_from_end(id);
+        }
     }
 
     pub(super) fn snapshot_acknowledged(&mut self, id: NodeId, index: u64, received: u64) {
@@ -198,6 +216,10 @@ impl Group {
         let Some(copy) = self.copy_mut(id) else { return };
         if node.now >= copy.deadline && !copy.in_flight.is_empty() {
             copy.in_flight.clear();
+            if matches!(copy.stage, Stage::Snapshot { .. }) {
+                copy.rests_until = node.now + copy.rest;
+                copy.rest = (2 * copy.rest).clamp(STALL, SNAPSHOT_REST_MAX);
+            }
             if copy.stage == Stage::Streaming {
                 (copy.stage, copy.next) = (Stage::Probing, matched + 1);
             }
@@ -211,6 +233,9 @@ impl Group {
     /// Sends the next frame, if one is due, and returns its size.
     fn send_copy_frame(&mut self, node: &mut Node, id: NodeId, is_paced: bool) -> Option<usize> {
         let copy = self.member(id)?.copy.as_ref()?;
+        if node.now < copy.rests_until && matches!(copy.stage, Stage::Snapshot { .. }) {
+            return None;
+        }
         let (term, commit, first_recent) =
             (self.raft.term, self.raft.raft_log.committed, self.raft.store().first_recent());
         let append =

@@ -146,9 +146,14 @@ impl Group {
     /// Tells the leader, unasked, how this copy stands.
     pub(super) fn report_to_leader(&self, node: &mut Node) {
         if let Some(leader) = self.leader().filter(|leader| *leader != self.me) {
-            let (term, commit) = (self.raft.term, self.raft.raft_log.committed);
-            self.send(node, leader, Body::Following { term, commit, read_round: None });
+            self.say_following(node, leader, None);
         }
+    }
+
+    pub(super) fn say_following(&self, node: &mut Node, leader: NodeId, read_round: Option<u64>) {
+        // The leader judges from this whether a snapshot would free a full disk, so only what is written counts.
+        let commit = self.raft.raft_log.committed.min(self.log().last_index());
+        self.send(node, leader, Body::Following { term: self.raft.term, commit, read_round });
     }
 
     pub(super) fn tick_follower(&mut self, node: &mut Node) {

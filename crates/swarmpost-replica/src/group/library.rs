@@ -82,12 +82,7 @@ impl Group {
                 self.send_once_synced(to, Body::Appended { term, index, commit })
             }
             MessageType::MsgHeartbeat => self.send_heartbeat(node, to),
-            MessageType::MsgHeartbeatResponse => {
-                let read_round = read_round(&message.context);
-                // The leader judges from this whether a snapshot would free a full disk, so only what is written counts.
-                let commit = commit.min(self.log().last_index());
-                self.send(node, to, Body::Following { term, commit, read_round });
-            }
+            MessageType::MsgHeartbeatResponse => self.say_following(node, to, read_round(&message.context)),
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => self.canvass(node, to, term),
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
                 let trial = message.msg_type == MessageType::MsgRequestPreVoteResponse;

@@ -97,9 +97,6 @@ impl Group {
         let Some(member) = self.member_mut(from).filter(|_| is_this_term) else { return };
         let has_news = member.standing.replace(standing) != Some(standing);
         (member.asked_at, member.answering_at) = (None, node.now);
-        if let Body::Following { commit, .. } = reply {
-            member.reported_commit = commit;
-        }
         if let Some(nonce) =
             standing.nonce().filter(|nonce| member.barrier.is_none_or(|(known, _)| known != *nonce))
         {
@@ -119,6 +116,7 @@ impl Group {
                 self.on_rejected(node, from, index, hint)
             }
             Body::Following { commit, read_round, .. } => {
+                self.commit_reported(node, from, commit);
                 let context = read_context(read_round.filter(|_| confirms_reads(standing)));
                 self.step(
                     node,
@@ -181,7 +179,7 @@ impl Group {
         self.probe_from_end(id);
     }
 
-    fn probe_from_end(&mut self, id: NodeId) {
+    pub(super) fn probe_from_end(&mut self, id: NodeId) {
         let last = self.last_index();
         if let Some(member) = self.member_mut(id) {
             (member.copy, member.told_commit) = (None, 0);

@@ -1,8 +1,11 @@
 //! Full, failing, slow and damaged disks cost availability at most.
 
+use std::{cell::Cell, rc::Rc};
+
 use swarmpost_disk::{Disk, PAGE_BYTES};
 
 use super::cluster::{Cluster, GROUP, ids, ms, secs};
+use crate::wire::Body;
 use crate::{Freshness, Lead, ReadError};
 
 fn fill(cluster: &mut Cluster, id: u32) {
@@ -396,4 +399,90 @@ fn an_unreadable_end_makes_the_copy_a_suspect_though_it_cost_no_entry() {
     assert!(cluster.node(2).last_index(GROUP) == Some(index) && !cluster.node(2).is_current(GROUP));
     cluster.heal();
     cluster.until("the barrier", secs(2), |cluster| cluster.node(2).is_current(GROUP));
+}
+
+/// Snapshots sent to node 2 in a minute.
+fn snapshots_sent_to_node_2(cluster: &mut Cluster) -> usize {
+    let count = Rc::new(Cell::new(0));
+    let seen = count.clone();
+    cluster.lose(move |_, to, note| {
+        seen.set(seen.get() + usize::from(to == 2 && matches!(note.body, Body::SnapshotPart(_))));
+        false
+    });
+    cluster.run(secs(60));
+    count.get()
+}
+
+fn with_a_live_tail_that_is_not_known_to_be_committed() -> (Cluster, u64) {
+    let mut cluster = Cluster::new(5, 6);
+    for _ in 0..6 {
+        cluster.save_many(GROUP, 40, 2048);
+    }
+    cluster.run(secs(2));
+    // Node 2 writes these, but its disk fills and the power fails before it records that they are committed.
+    let last = cluster.save_many(GROUP, 10, 2048);
+    cluster.run(ms(2));
+    fill(&mut cluster, 2);
+    cluster.power_off([2]);
+    fill(&mut cluster, 2);
+    hand_lead_to_node_3(&mut cluster);
+    cluster.start([2]);
+    cluster.run(secs(5));
+    assert_eq!(cluster.node(2).log(GROUP).unwrap().last_index(), last);
+    for id in [1, 3, 4, 5] {
+        cluster.act(id, |replicas, _| replicas.compact(GROUP, last - 5, "state".into()));
+    }
+    (cluster, last)
+}
+
+#[test]
+fn a_full_member_that_is_offered_a_snapshot_keeps_its_live_tail() {
+    let (mut cluster, last) = with_a_live_tail_that_is_not_known_to_be_committed();
+    let files = cluster.machines[&2].data.files();
+    cluster.run(secs(10));
+    assert_eq!(cluster.machines[&2].data.files(), files);
+    assert!(cluster.node(2).log(GROUP).unwrap().entry(last).is_ok());
+}
+
+#[test]
+fn a_full_member_that_declines_a_snapshot_is_not_sent_it_for_ever() {
+    let (mut cluster, last) = with_a_live_tail_that_is_not_known_to_be_committed();
+    let sent = [(); 3].map(|()| snapshots_sent_to_node_2(&mut cluster));
+    assert!(cluster.node(2).log(GROUP).unwrap().entry(last).is_ok());
+    assert!(sent[2] == 0, "snapshots in each minute: {sent:?}");
+}
+
+#[test]
+fn a_snapshot_that_cannot_fit_is_not_sent_for_ever() {
+    let (mut cluster, last) = with_a_disk_full_of_log();
+    hand_lead_to_node_3(&mut cluster);
+    for id in [1, 3, 4, 5] {
+        cluster.act(id, |replicas, _| replicas.compact(GROUP, last, vec![1; 900_000].into()));
+    }
+    let sent = [(); 3].map(|()| snapshots_sent_to_node_2(&mut cluster));
+    assert!(sent[2] <= 2, "snapshots in each minute: {sent:?}");
+}
+
+#[test]
+fn an_ex_leader_frees_its_full_disk() {
+    for unexpired in 0..4 {
+        let mut cluster = Cluster::new(5, 6);
+        for _ in 0..6 {
+            cluster.save_many(GROUP, 40, 2048);
+        }
+        cluster.run(secs(2));
+        fill(&mut cluster, 1);
+        let last = (0..5).map(|_| cluster.propose_at(1, GROUP, 100).unwrap()).last().unwrap();
+        cluster.run(secs(10));
+        cluster.save();
+        cluster.run(secs(1));
+        assert_ne!(cluster.leader(GROUP), Some(1));
+        for id in 2..=5 {
+            cluster.act(id, |replicas, _| replicas.compact(GROUP, last - unexpired, "state".into()));
+        }
+        cluster.until("node 1", secs(5), |cluster| {
+            cluster.read(1, GROUP);
+            cluster.has_everything(1, GROUP)
+        });
+    }
 }
