@@ -32,6 +32,8 @@ pub(crate) struct Office {
     steward: Steward,
     last_round: Moment,
     has_news: bool,
+    /// The version that the last draft makes, which may not be committed yet.
+    drafted_version: u64,
     requests: Vec<Waiting>,
     roll_calls: Vec<RollCall>,
     signatures: Signatures,
@@ -67,6 +69,7 @@ impl Office {
             steward: Steward::default(),
             last_round: Moment::default(),
             has_news: true,
+            drafted_version: 0,
             requests: Vec::new(),
             roll_calls: Vec::new(),
             signatures: Signatures::default(),
@@ -146,10 +149,13 @@ impl Office {
     }
 
     fn status(&self, cx: &Context<'_>, state: &State) -> Status {
-        let planning = self.steward.is_waiting_to_plan() || !self.requests.is_empty();
+        // A leader plans nothing until it has listened, so it cannot know that nothing is left to plan.
+        let planning = self.steward.is_waiting_to_plan()
+            || !self.requests.is_empty()
+            || !self.fleet.has_listened(&state.network.roster);
         let mut status = survey::status(cx.me, &state.network, &state.ledger, &self.fleet, planning);
         status.version = cx.network.version;
-        status.settled &= cx.network.version == state.network.version;
+        status.settled &= cx.network.version == state.network.version.max(self.drafted_version);
         status
     }
 
@@ -239,10 +245,10 @@ impl Office {
         draft.handover = self.signatures.handover(cx.now.moment, state);
         self.steward.tend(&mut draft, &self.fleet, state.network.signers(), voters);
         let entry = state.entry_for(draft);
-        let version = state.network.version + u64::from(entry.is_some());
+        self.drafted_version = state.network.version + u64::from(entry.is_some());
         for (call, response) in responses {
             if let Some(waiting) = self.requests.iter_mut().find(|waiting| waiting.asked.call == call) {
-                waiting.granted = Some((version, response));
+                waiting.granted = Some((self.drafted_version, response));
             }
         }
         entry

@@ -565,3 +565,17 @@ fn a_node_that_has_only_just_stalled_can_be_declared_lost() {
     world.admin(Request::DeclareLost(vec![members[0]])).unwrap();
     assert_eq!(state(&world.status(), members[0]), Some(NodeState::Lost));
 }
+
+#[test]
+fn the_network_is_not_settled_while_a_plan_is_being_written() {
+    let (mut world, _) = calm_swarm(1);
+    for node in world.nodes(NodeRole::Directory) {
+        world.slow_disk(node, Duration::from_millis(300));
+    }
+    let joined = world.join(NodeRole::Storage);
+    world.wait_for_status("the node to report", MINUTE, |status| {
+        status.node(joined).is_some_and(|node| node.up) && !status.settled
+    });
+    let status = settle(&mut world);
+    assert!(status.swarms[0].members.contains(&joined), "{:?}", status.swarms);
+}
