@@ -103,7 +103,7 @@ fn open_service(
             calls: calls.expect("a directory node takes calls"),
         }),
         NodeRole::Relay => Box::new(Agent::open(key.public(), genesis, disks, random, |cx| {
-            expect_role(cx, NodeRole::Relay).map(|()| Relay::default())
+            expect_role(cx, NodeRole::Relay).map(|()| Relay::new(cx.random))
         })?),
         NodeRole::Storage => {
             let index = Arc::new(FjallIndex::open(&config.data_folder().join("index"))?);

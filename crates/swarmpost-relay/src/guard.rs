@@ -40,6 +40,7 @@ pub struct Guard {
     spare_debt: u32,
     unanswered_bytes: usize,
     queued_bytes: u64,
+    circuit_base: u64,
     circuits_total: u64,
     spares_total: u64,
     busy_total: u64,
@@ -87,6 +88,10 @@ impl Stream {
 }
 
 impl Guard {
+    pub fn new(circuit_base: u64) -> Self {
+        Self { circuit_base, ..Self::default() }
+    }
+
     pub fn open(
         &mut self,
         cx: &mut Context<'_>,
@@ -263,7 +268,7 @@ impl Guard {
             std::iter::from_fn(|| asking.untried.pop()).find(usable)
         {
             self.circuits_total += 1;
-            let leg = (middle, CircuitId(self.circuits_total));
+            let leg = (middle, CircuitId(self.circuit_base + self.circuits_total));
             self.legs.insert(leg, Attempt { stream: key, route, sent_at: now });
             asking.legs.push(leg);
             peers.expect(middle, now);

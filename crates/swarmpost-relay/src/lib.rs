@@ -13,7 +13,8 @@ mod token_bucket;
 
 use std::time::Duration;
 
-use swarmpost_base::{Moment, NodeId, Now};
+use rand::RngExt;
+use swarmpost_base::{Moment, NodeId, Now, Random};
 use swarmpost_map::NodeRole;
 use swarmpost_service::{Action, Context, Event, Exit, LinkEvent, Role};
 use swarmpost_wire::link::LinkId;
@@ -27,7 +28,6 @@ const STOP_WAIT: Duration = Duration::from_secs(1);
 const NEVER: Moment = Moment(u64::MAX);
 
 /// A relay.
-#[derive(Default)]
 pub struct Relay {
     links: Links,
     guard: Guard,
@@ -37,6 +37,17 @@ pub struct Relay {
 }
 
 impl Relay {
+    /// A peer may still hold replies for the last process's circuits, so each starts its numbers somewhere else.
+    pub fn new(random: &mut Random) -> Self {
+        Self::numbering_circuits_after(random.random())
+    }
+
+    /// A relay whose circuits have known numbers.
+    pub fn numbering_circuits_after(base: u32) -> Self {
+        let (guard, middle) = (Guard::new(base.into()), Middle::new(base.into()));
+        Self { links: Links::default(), guard, middle, peers: Peers::default(), exit_by: None }
+    }
+
     fn on_frame(&mut self, cx: &mut Context<'_>, from: NodeId, frame: PeerFrame) {
         self.peers.heard(from, cx.now.moment, frame == PeerFrame::Pong);
         match (role_of(cx, from), frame) {

@@ -24,6 +24,7 @@ pub struct Middle {
     by_member: BTreeMap<Leg, Circuit>,
     /// When each circuit that has had no reply was opened. A member's are in that order.
     unanswered: BTreeMap<Leg, Moment>,
+    circuit_base: u64,
     opened_total: u64,
     failed_total: u64,
     unreadable_total: u64,
@@ -36,6 +37,10 @@ struct Circuit {
 }
 
 impl Middle {
+    pub fn new(circuit_base: u64) -> Self {
+        Self { circuit_base, ..Self::default() }
+    }
+
     pub fn on_forward(&mut self, cx: &mut Context<'_>, peers: &mut Peers, guard: Leg, frame: Forward) {
         match frame {
             Forward::Open { header, payload, is_hedge } => {
@@ -120,7 +125,7 @@ impl Middle {
             return;
         }
         self.opened_total += 1;
-        let member = (peeled.member, CircuitId(self.opened_total));
+        let member = (peeled.member, CircuitId(self.circuit_base + self.opened_total));
         self.by_guard.insert(guard, member);
         self.by_member.insert(member, Circuit { guard, layer: Box::new(peeled.circuit) });
         self.unanswered.insert(member, cx.now.moment);

@@ -51,7 +51,7 @@ impl Bench {
         let mut random = Random::seed_from_u64(1);
         let keyring = Keyring::open(MemoryDisk::new().shared(), &mut random).unwrap();
         let mut bench = Self {
-            relay: Relay::default(),
+            relay: Relay::new(&mut random),
             network: TestNetwork::new(4, 1, 5, 4),
             keyring,
             random,
@@ -335,6 +335,23 @@ fn a_guard_with_too_much_unanswered_pushes_back_until_an_answer_comes() {
     assert!(matches!(bench.ask(1, &[7]).downs[..], [Down::Broken(Breakage::Busy { .. })]));
     bench.reply(first, 128, true);
     assert_eq!(bench.ask(2, &[7]).opened().len(), 1);
+}
+
+#[test]
+fn a_reply_meant_for_a_relays_last_life_reaches_no_worker_of_this_one() {
+    let mut bench = Bench::new();
+    let mut open_circuits = || {
+        bench.relay = Relay::new(&mut bench.random);
+        let hello = Hello { pass: bench.network.invite.pass, map_version: 0 };
+        bench.event(Event::Link(LINK, LinkEvent::Opened(hello)));
+        [bench.ask(1, &[7]).opened()[0], bench.pass_on(8, 1).0.opened()[0]]
+    };
+    let (old, _) = (open_circuits(), open_circuits());
+    for leg in old {
+        let output = bench.reply(leg, 128, true);
+        assert!(output.downs.is_empty());
+        assert!(output.sent.iter().all(|(_, frame)| !matches!(frame, PeerFrame::Back(..))));
+    }
 }
 
 #[test]

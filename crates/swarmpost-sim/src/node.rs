@@ -198,7 +198,7 @@ impl World {
         let key = node.key.public();
         Ok(match node.card.role {
             NodeRole::Relay => {
-                Logic::Relay(Agent::open(key, genesis, disks, random, |_| Ok(Relay::default()))?.into())
+                Logic::Relay(Agent::open(key, genesis, disks, random, |cx| Ok(Relay::new(cx.random)))?.into())
             }
             NodeRole::Directory => Logic::Directory(
                 Directory::open(node.key.clone(), genesis, disks, random, self.now(id))?.into(),

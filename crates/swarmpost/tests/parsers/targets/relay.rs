@@ -80,7 +80,8 @@ impl Target for RelayEvents {
 
     fn run(input: &[u8]) -> bool {
         let (steps, is_whole) = steps::<Step>(input);
-        let (mut relay, mut random, mut out) = (Relay::default(), Random::seed_from_u64(1), Vec::new());
+        let (mut relay, mut random, mut out) =
+            (Relay::numbering_circuits_after(0), Random::seed_from_u64(1), Vec::new());
         let cx = &mut Context {
             now: Now { moment: Moment(0), wall: WallTime(0) },
             me: ME,
