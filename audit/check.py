@@ -13,6 +13,7 @@ IDLE_SECONDS = 60.0
 REPORT_SECONDS = 7.0
 OK_TO_STOP_SECONDS = 3.0
 REVOKED = "no longer accepts this invite"
+REVOKED_CODES = {"send": 0, "send --wait": 4, "fetch": 3, "fetch --follow": 3, "sync": 3}
 
 
 class Checker:
@@ -253,9 +254,9 @@ class Checker:
                 yield Violation("expired", f"{dropped} were dropped, and {counted} reported")
 
     def lockouts(self) -> Iterator[Violation]:
-        for send in self.record.lockouts:
-            if send.code != (4 if send.waited else 0) or REVOKED not in send.said or not send.kept:
-                yield Violation("revoked-send", str(send))
+        for run in self.record.lockouts:
+            if run.code != REVOKED_CODES[run.command] or REVOKED not in run.said or not run.kept:
+                yield Violation("lockout", str(run))
 
     def detours(self) -> Iterator[Violation]:
         """Of four relays, two are a worker's guards. It is stranded if the other two are down."""

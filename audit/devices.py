@@ -193,9 +193,9 @@ class Devices:
         self.fleet.must("network", "pass", "rotate")
         letter = self.letter(reader)
 
-        def note(waited: bool, code: int, said: str) -> None:
+        def note(command: str, code: int, said: str) -> None:
             kept = [row["id"] for row in lines(holder.must("outbox"))] == [letter.label]
-            self.record.lockouts.append(Lockout(waited, code, said, kept))
+            self.record.lockouts.append(Lockout(command, code, said, kept))
 
         with ThreadPoolExecutor(1) as pool:
             follower = pool.submit(holder.fetch, REPORT_SECONDS + 10, follow=True)
@@ -206,13 +206,16 @@ class Devices:
             with self.record.ban("revoked", holder.name):
                 unread = self.prober.send(self.letter(holder), 30)
                 unsent = holder.send(letter, 6)
-                note(True, unsent.code, unsent.said)
-                follower.result()
+                note("send --wait", unsent.code, unsent.said)
+                note("fetch --follow", follower.result(), (holder.home / "stderr").read_text())
                 # That may have run beside the follower. These have the device to themselves.
                 again = holder.send(letter, 6)
-                note(True, again.code, again.said)
+                note("send --wait", again.code, again.said)
                 plain = holder.run("send", reader.address, letter.text, "--id", letter.label)
-                note(False, plain.returncode, plain.stderr.decode())
+                note("send", plain.returncode, plain.stderr.decode())
+                for command in ("fetch", "sync"):
+                    done = holder.run(command)
+                    note(command, done.returncode, done.stderr.decode())
         holder.must("rejoin", "--invite", str(self.fleet.invite))
         holder.is_revoked = False
         holder.must("sync")

@@ -85,12 +85,13 @@ def forgeries(record: Record) -> Iterator[tuple[str, Record]]:
     yield "quota", Record(sends=[send], bans=[Ban("quota", send.device, 0, send.ended + 1)])
     yield "revoked", Record(shown=[first], bans=[Ban("revoked", device, 0, first.at + 1)])
     for lockout in (
-        Lockout(True, 3, REVOKED, True),
-        Lockout(False, 4, REVOKED, True),
-        Lockout(True, 4, "no answer came", True),
-        Lockout(True, 4, REVOKED, False),
+        Lockout("send --wait", 3, REVOKED, True),
+        Lockout("send", 4, REVOKED, True),
+        Lockout("fetch", 5, REVOKED, True),
+        Lockout("send --wait", 4, "no answer came", True),
+        Lockout("send --wait", 4, REVOKED, False),
     ):
-        yield "revoked-send", Record(lockouts=[lockout])
+        yield "lockout", Record(lockouts=[lockout])
     yield "expired", Record(drops=[(1, 0)])
     yield "shared-id", Record(tallies=[Tally("shared-id", ("a", "b"), ("a",))])
     yield "low-data", Record(tallies=[Tally("low-data", (first.digest,), ())])

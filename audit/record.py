@@ -139,9 +139,9 @@ class Ban:
 
 @dataclass(frozen=True)
 class Lockout:
-    """One run of `send` with a revoked invite, and whether `outbox` listed the message after it."""
+    """A command run with a revoked invite, and whether the message was in `outbox` after it."""
 
-    waited: bool
+    command: str
     code: int
     said: str
     kept: bool
