@@ -24,6 +24,8 @@ FOLLOWERS = 24
 PATIENCE_SECONDS = 60
 # The longest that `fetch` waits between dials.
 REDIAL_SECONDS = 8
+# Larger messages go in parts.
+WHOLE_BYTES = 8000
 GUARD, MIDDLE = "swarmpost_worker_links", "swarmpost_middle_circuits"
 MEMBER = "swarmpost_member_subscriptions"
 
@@ -361,4 +363,10 @@ class Outages:
                         note(follower, f"show {sent.label}", shown)
                 by_guards = Counter(len(set(down) & set(guards[writer])) for writer in writers)
                 print(f"          workers by guards down: {sorted(by_guards.items())}", flush=True)
-                crowd.expect_shown(earlier + crowd.write("once one of two relays is back"))
+                later = crowd.write("once one of two relays is back")
+                # `send` ends once its own message is saved, and that overtakes one in parts.
+                whole = [x for x in earlier if len(x.text.encode() + x.file) <= WHOLE_BYTES]
+                crowd.expect_shown(whole + later)
+                list(crowd.pool.map(lambda device: device.must("sync"), writers))
+                time.sleep(VISIBLE_SECONDS)
+                crowd.expect_shown(earlier)
