@@ -165,7 +165,9 @@ impl Replay {
         let mut previous = None;
         for Scan { segment, records } in scans {
             let whole = previous.replace(segment).filter(|previous| previous.end() == self.end);
-            let continues = segment.number <= base.synced.segment
+            // A segment that has left no state may have overridden the terms that are known so far.
+            let skips_none = self.end == Position::default() || self.end.segment + 1 == segment.number;
+            let continues = (segment.number <= base.synced.segment && skips_none)
                 || whole.is_some_and(|previous| previous.number + 1 == segment.number);
             let mut next_offset = 0;
             let mut batch_sum = 0u32;
