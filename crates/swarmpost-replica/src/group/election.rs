@@ -336,10 +336,10 @@ impl Group {
             && rule::is_majority(&self.membership, |voter| campaign.granted.contains_key(&voter));
         let answer = |voter| match campaign.granted.get(&voter) {
             Some(standing) => Answer::Yes(*standing),
-            None if self.is_known_bad(node, voter) && !campaign.refused.contains(&voter) => Answer::Bad,
+            None if node.lost.contains(&voter) && !campaign.refused.contains(&voter) => Answer::Bad,
             None => Answer::Silent,
         };
-        if overridden || rule::suffices(&self.membership, answer) {
+        if overridden || rule::suffices(&self.membership, |voter| self.weigh(voter, answer(voter))) {
             let kind = if campaign.trial {
                 MessageType::MsgRequestPreVoteResponse
             } else {

@@ -156,23 +156,24 @@ impl Group {
         let answer = |id| match self.answering(node, now, id) {
             Some(standing) if counts(id) => Answer::Yes(standing),
             Some(Standing::Refilling(_)) => Answer::Bad,
-            None if self.is_known_bad(node, id) => Answer::Bad,
+            None if node.lost.contains(&id) => Answer::Bad,
             _ => Answer::Silent,
         };
-        rule::suffices(&self.membership, answer)
+        rule::suffices(&self.membership, |id| self.weigh(id, answer(id)))
             || (self.accepting_loss
                 && rule::is_majority(&self.membership, |id| matches!(answer(id), Answer::Yes(_))))
     }
 
-    /// Whether `voter` is declared lost, and so is one of the two bad disks that the rule for suspects allows for.
+    /// A voter's part in a count. One that the group has moved away from counts only while it is current: if it could
+    /// pass for a bad disk, it would use up the allowance for the two that may be among the members that remain.
     ///
-    /// One that the group has since moved away from is not: the two may then be among the members that remain.
-    /// Outgoing voters can still count, since the other half of their configuration must suffice too.
-    pub(super) fn is_known_bad(&self, node: &Node, voter: NodeId) -> bool {
+    /// Outgoing voters are exempt, since the other half of their configuration must suffice too.
+    pub(super) fn weigh(&self, voter: NodeId, answer: Answer) -> Answer {
         let was_left_behind = self.membership.index < self.plan.config_index
             && self.membership.voters.contains(&voter)
             && !self.plan.holders.contains(&voter);
-        node.lost.contains(&voter) && !was_left_behind
+        let counts = !was_left_behind || self.accepting_loss || answer == Answer::Yes(Standing::Current);
+        if counts { answer } else { Answer::Silent }
     }
 
     /// Whether a majority of current members is answering, so that an election would succeed too.

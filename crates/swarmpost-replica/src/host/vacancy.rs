@@ -36,6 +36,11 @@ impl Replicas {
         self.tombstones.get(&id).is_some_and(|tombstone| tombstone.membership.index >= config_index)
     }
 
+    fn has_left_after(&self, id: GroupId, index: u64) -> bool {
+        let me = self.node.settings.me;
+        self.plans.get(&id).is_some_and(|plan| plan.config_index > index && !plan.holders.contains(&me))
+    }
+
     pub(super) fn answer_without_copy(&mut self, from: NodeId, id: GroupId, body: Body) {
         let config_index = match body {
             _ if self.has_parked_copy(id) => return,
@@ -48,6 +53,8 @@ impl Replicas {
         let answer = match body {
             // A tombstone never votes.
             _ if self.is_buried(id, config_index) => Body::Where(self.tombstones[&id].whereabouts()),
+            // Nor does a node that the map shows to have left, for a candidate that lacks that configuration.
+            Body::Canvass(Canvass { last, .. }) if self.has_left_after(id, last.index) => return,
             // An empty member need not remember its vote: it is counted as one of the bad disks.
             Body::Canvass(Canvass { trial, term, round, .. }) => Body::Ballot(Ballot {
                 trial,

@@ -2,9 +2,10 @@
 
 use std::{cell::RefCell, rc::Rc};
 
+use swarmpost_disk::MemoryDisk;
 use swarmpost_wire::report::CopyHealth;
 
-use super::cluster::{Cluster, GROUP, ms, secs};
+use super::cluster::{Cluster, GROUP, ids, ms, secs};
 use crate::wire::{Body, Note};
 use crate::{Freshness, Lead};
 
@@ -377,10 +378,11 @@ fn an_override_given_to_a_sound_group_lapses() {
     assert_waits(&mut cluster);
 }
 
-#[test]
-fn a_deposed_leader_does_not_take_members_that_have_left_for_the_two_bad_disks() {
+/// Node 1 sleeps through a move from 4 and 5 to 6 and 7. Then 2 and 3 go back in time: the swarm's only two bad disks.
+/// `spoil` acts on the disks of 4 and 5, which are in other swarms by then. Every node has the newest map.
+fn assert_deposed_leader_commits_nothing(spoil: impl Fn(&mut Cluster, u32, &MemoryDisk)) {
     let mut cluster = Cluster::new(5, 7);
-    let backups = [2, 3].map(|id| cluster.backup(id));
+    let backups = [2, 3, 4, 5].map(|id| cluster.backup(id));
     cluster.isolate(&[1]);
     cluster.plan(GROUP, [1, 2, 3, 6, 7], None);
     let has_moved =
@@ -388,15 +390,62 @@ fn a_deposed_leader_does_not_take_members_that_have_left_for_the_two_bad_disks()
     cluster.until("the move", secs(3), has_moved);
     cluster.save();
     cluster.report_to_map(GROUP);
-    cluster.power_off([4, 5]);
-    cluster.declare_lost([4, 5]);
     [2, 3].iter().zip(&backups).for_each(|(id, backup)| cluster.roll_back(*id, backup));
     cluster.heal();
-    cluster.isolate(&[1, 2, 3]);
+    cluster.isolate(&[1, 2, 3, 4, 5]);
+    [4, 5].iter().zip(&backups[2..]).for_each(|(id, backup)| spoil(&mut cluster, *id, backup));
     cluster.start([2, 3]);
     cluster.run(ms(300));
     assert_eq!(cluster.node(2).last_index(GROUP), cluster.node(1).last_index(GROUP));
     assert!(cluster.propose_at(1, GROUP, 0).is_err() && !cluster.node(2).is_current(GROUP));
     cluster.heal();
-    assert_heals(&mut cluster);
+    cluster.until("the move", secs(20), |cluster| cluster.is_settled(GROUP, &ids([1, 2, 3, 6, 7])));
+    cluster.save();
+}
+
+#[test]
+fn a_deposed_leader_does_not_take_lost_members_that_have_left_for_the_two_bad_disks() {
+    assert_deposed_leader_commits_nothing(|cluster, id, _| {
+        cluster.power_off([id]);
+        cluster.declare_lost([id]);
+    });
+}
+
+#[test]
+fn a_deposed_leader_does_not_take_emptied_members_that_have_left_for_the_two_bad_disks() {
+    assert_deposed_leader_commits_nothing(|cluster, id, _| {
+        cluster.wipe([id]);
+        cluster.start([id]);
+    });
+}
+
+#[test]
+fn a_deposed_leader_does_not_count_restored_members_that_have_left() {
+    assert_deposed_leader_commits_nothing(|cluster, id, backup| {
+        cluster.roll_back(id, backup);
+        cluster.start([id]);
+    });
+}
+
+/// Node 1 was off through the move, and 2 and 3 went back in time with their maps. Only 4 and 5 have the newest map.
+#[test]
+fn emptied_members_that_have_left_elect_nobody_under_the_old_configuration() {
+    let mut cluster = Cluster::new(5, 7);
+    let (backups, old_plans) = ([2, 3].map(|id| cluster.backup(id)), cluster.plans.clone());
+    cluster.kill([1]);
+    cluster.plan(GROUP, [1, 2, 3, 6, 7], None);
+    let has_moved =
+        |cluster: &mut Cluster| cluster.report(4, GROUP).is_none() && cluster.report(5, GROUP).is_none();
+    cluster.until("the move", secs(3), has_moved);
+    cluster.save();
+    cluster.report_to_map(GROUP);
+    [2, 3].iter().zip(&backups).for_each(|(id, backup)| cluster.roll_back(*id, backup));
+    cluster.wipe([4, 5]);
+    cluster.isolate(&[1, 2, 3, 4, 5]);
+    cluster.start(1..=5);
+    for id in 1..=3 {
+        cluster.act(id, |replicas, _| replicas.set_plan(GROUP, old_plans[&GROUP].clone()));
+    }
+    cluster.run(secs(10));
+    assert!(!cluster.node(2).is_current(GROUP));
 }
