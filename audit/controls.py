@@ -6,10 +6,11 @@ import time
 from check import REPORT_SECONDS
 from episodes import episode
 from faults import Faults
-from fleet import wait_until
 from record import now
 
-ACCEPT = ("network", "accept-loss", "directory", "--yes")
+ACCEPT = ("network", "accept-loss", "directory")
+BRIEFLY = ("--timeout", "3s")
+REFUSED, UNKNOWN, UNREACHABLE = 3, 4, 5
 
 
 class Controls:
@@ -21,7 +22,7 @@ class Controls:
         """Had the refused second taken hold, the last reading would miss mail."""
         usual = self.retention()
         for words, code, seconds in (
-            (["1s"], 3, usual),
+            (["1s"], REFUSED, usual),
             (["1h", "--yes"], 0, 3600),
             ([f"{usual}s"], 0, usual),
         ):
@@ -41,13 +42,16 @@ class Controls:
         for name in ("operator.key", "network.toml"):
             shutil.copy(self.fleet.root / name, old)
 
-        def try_old_key(when: str, *words: str) -> None:
-            done = self.fleet.command(*words, "--dir", old, "--timeout", "3s")
-            self.record.expect(done.returncode != 0, "old-key", f"{when}: {done}")
+        def try_old_key(when: str, codes: tuple[int, ...], *words: str) -> None:
+            done = self.fleet.command(*words, "--dir", old, *BRIEFLY)
+            self.record.expect(done.returncode in codes, "old-key", f"{when}: {done}")
 
         def expect_new_key_only(when: str) -> None:
+            before = self.settings_and_passes()
             for words in ("set --replace-after 31m", "pass rotate", "invite", "replace-key"):
-                try_old_key(when, "network", *words.split())
+                try_old_key(when, (REFUSED,), "network", *words.split())
+            after = self.settings_and_passes()
+            self.record.expect(after == before, "old-key", f"{when}: {before} became {after}")
             self.fleet.must("network", "set", "--replace-after", "30m")
             self.faults.expect_service(when)
             self.faults.expect_newcomer(when)
@@ -60,10 +64,25 @@ class Controls:
         for node in directory:
             self.faults.spoil(node, "old" if node is directory[0] else "empty")
         self.faults.reboot(directory)
-        began = now()
-        while now() < began + REPORT_SECONDS:
-            try_old_key(f"{now() - began:.1f} s after the restore", *ACCEPT)
-            time.sleep(0.1)
-        wait_until("accept-loss", lambda: self.fleet.command(*ACCEPT).returncode == 0)
+        # With no leader to refuse it, the command may time out. Only its effect tells.
+        for when in ("as the directory starts", "once the directory is stranded"):
+            deadline = now() + REPORT_SECONDS
+            while now() < deadline:
+                try_old_key(when, (REFUSED, UNKNOWN), *ACCEPT, "--yes")
+                time.sleep(0.1)
+            self.expect_stranded_directory(f"after the old key's accept-loss, {when}")
+        # The same command, tried once, must work with the new key. So the key made the difference.
+        self.fleet.must(*ACCEPT, "--yes", *BRIEFLY)
         self.fleet.settle()
         expect_new_key_only("after the restore")
+
+    def settings_and_passes(self) -> str:
+        return self.fleet.must("network", "set") + self.fleet.must("network", "pass", "list")
+
+    def expect_stranded_directory(self, when: str) -> None:
+        """It does not answer the present key, and `accept-loss` still offers to act."""
+        status = self.fleet.command("network", "status", *BRIEFLY)
+        offer = self.fleet.command(*ACCEPT, *BRIEFLY)
+        found = (status.returncode, offer.returncode, "--yes" in offer.stderr)
+        is_stranded = found == (UNREACHABLE, REFUSED, True)
+        self.record.expect(is_stranded, "old-key", f"not stranded {when}: {status}, {offer}")
