@@ -87,3 +87,18 @@ LATER/target/release/swarmpost-lab capacity --bytes 11264 --seconds 5 --program 
 
 Every later median lies inside the baseline's range, except CPU at 11 KiB, where the ranges overlap. No gain is claimed.
 These runs were noisy: the virtual cores waited for the host's for 0.5, 55 and 0.1 s in the baseline's runs, and 39, 37 and 0.5 s in the later ones.
+
+## The price of quicker followers: `6bfd6d8` against `716055e`
+[Pulses](followers.md) and [push-back](push-back.md) came between these. `peak` ran three times for each, in turn, on the same kind of machine. Cells give the range.
+
+| figure | before | after |
+|---|---|---|
+| `mobile` send wait, p99, s | 0.986 to 1.012 | 0.992 to 1.019 |
+| `geo` send wait, p99, s | 2.24 to 2.37 | 2.21 to 2.23 |
+| `edge` send wait, p99, s | 2.52 to 2.59 | 2.57 to 2.60 |
+| `mobile` delivery wait, p99, s | 1.71 to 1.78 | 1.69 to 1.80 |
+| attempts | 1.096 to 1.097 | 1.096 to 1.097 |
+| an idle hour, kB | 17.3 | 35.8 |
+| nodes' CPU, s | 258 to 270 | 272 to 300 |
+
+Waits did not move. Idle bytes doubled, as planned. CPU rose by 5 to 11%, but the lab's nodes changed allocator in between, so not all of that is the product's.

@@ -27,7 +27,7 @@ only the wall clocks would make a clock reading taken just before the leap look 
 
 ## What it found
 
-None of these lost or reordered mail. Seed numbers are those of the day; any change to the code reshuffles them.
+None of the first finds lost or reordered mail; [later ones](#a-million-seeds) could have. Seed numbers are those of the day; any change to the code reshuffles them.
 
 | seen in | fault | cause |
 |---|---|---|
@@ -59,3 +59,31 @@ After the last changes to replication and moves, the same 100,000 seeds failed o
 then its last report arrived, two seconds late. The directory took that for its return, so the swarm stayed a member short until `replace_after`
 ran out again. No mail was at risk, but a swarm that was waiting for that declaration would have gone on waiting. A lost node now returns only
 by reporting a version of the network in which it is lost. Twenty thousand other seeds had passed on nearly the same code.
+
+## A million seeds
+
+Unreadable sectors were added as a fault, and the code moved on. Then 4 of the same 100,000 seeds failed, two of them on a bug that had been there
+all along. Any change reshuffles the seeds, so one passing run is one sample, and a bug that shows once in 100,000 slips through a third of the time.
+The next 800,000 seeds found two more bugs.
+
+| seeds | what happened | cause | fix |
+|---|---|---|---|
+| 43922 | **a deposed leader committed over saved entries** | two members had retired and left the map, so it counted them as the two bad disks. The real ones were two rolled-back members that followed it | a member that the map shows to have left counts only while it is current |
+| 35982, 92113 | **a copy took overridden entries for committed**, and halted when it met the leader's | a bad sector cut the log short of an overriding segment, and the commit index came from the base, which was written later | the commit index comes from the last state that is kept |
+| 58544 | mail came over two minutes late | after a long outage the worker waited half a minute for each of six damaged indexes | the first seven such refusals are retried within 3 s |
+| 560045 and three more | a worker got a reply that it could not open | a restarted relay numbered its circuits from 1 again, and met a reply queued for its last process | numbers start at random |
+| 534088 | a shard was stranded | the directory said "settled" between drafting a plan and committing it, so the simulator began new faults with two disks still bad | a draft counts as unsettled |
+
+The last looked like a fault of the simulator, and could have been hidden there. But `network status --wait` gave an operator the same wrong answer.
+
+For the first, refusing every lost voter under an older configuration was simpler. It would strand a joint configuration whose ending only a
+wiped leader knew of, so outgoing voters are exempt: the new half must suffice as well, and that is the map's own.
+
+**Each safety bug had siblings that 900,000 further seeds did not show.** A review that asked only "how else could this happen?" found them in minutes:
+
+- Former members that were emptied or restored, and not lost, used up the same allowance. That takes four bad disks in the fleet, and the simulator allows two.
+- A deleted overriding segment, with the next one's opening damaged, brought old entries back with no cut at all. A random test of the log alone, with pairs of
+  harms, met it twice in 20,000 seeds, and not in 500,000 after the fix. The simulator never deletes a file.
+
+One sibling stays, as a stated limit. If every old member has missed the map as well, nothing tells them that the move happened. The directory is always in that position,
+since its own configuration's index is in no map.
