@@ -1,6 +1,6 @@
 //! Finding damaged entries, and fetching them again from peers.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use rand::seq::IndexedRandom;
 use swarmpost_base::NodeId;
@@ -39,7 +39,11 @@ impl Group {
                 self.stand_down(node);
             }
         }
-        let live: Vec<_> = self.others().into_iter().filter(|id| node.is_live(node.now, *id)).collect();
+        // The damage may hide the very entries that name the present members.
+        let known = self.membership.members().chain(self.plan.holders.iter().copied()).chain(self.leader());
+        let live = Vec::from_iter(BTreeSet::from_iter(
+            known.filter(|id| *id != self.me && node.is_live(node.now, *id)),
+        ));
         let Some(peer) = live.choose(&mut node.random).copied() else { return };
         for index in damaged.sample(&mut node.random, FETCHES_MAX).copied().collect::<Vec<_>>() {
             self.send(node, peer, Body::Fetch(self.position(index)));

@@ -486,3 +486,24 @@ fn an_ex_leader_frees_its_full_disk() {
         });
     }
 }
+
+#[test]
+fn a_damaged_entry_is_fetched_from_members_that_the_damage_hides() {
+    let mut cluster = Cluster::new(5, 9);
+    // Node 5 never records that this is committed, so it cannot search past it for the new members.
+    cluster.lose(|_, _, note| matches!(note.body, Body::Appended { .. }));
+    let [hidden, _] = [(); 2].map(|()| {
+        let index = cluster.propose_at(1, GROUP, 100).unwrap();
+        cluster.run(ms(10));
+        index
+    });
+    cluster.power_off([5]);
+    damage(&cluster, 5, hidden);
+    cluster.heal();
+    cluster.plan(GROUP, 5..=9, None);
+    cluster.until("the move", secs(10), |cluster| (1..=4).all(|id| cluster.report(id, GROUP).is_none()));
+    cluster.report_to_map(GROUP);
+    cluster.power_off(1..=4);
+    cluster.start([5]);
+    cluster.until("node 5", secs(10), |cluster| cluster.is_settled(GROUP, &ids(5..=9)));
+}
