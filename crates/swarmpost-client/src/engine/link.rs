@@ -58,7 +58,7 @@ pub(super) struct Link {
     pub lost_middles: BTreeSet<NodeId>,
     /// As [`Link::judge`] last found.
     pub is_stranded: bool,
-    received_bytes: u64,
+    pub received_bytes: u64,
     keeps_alive: bool,
     /// When the first of the requests that were met by silence ran out of time, and how many have.
     unanswered: Option<(Moment, u32)>,

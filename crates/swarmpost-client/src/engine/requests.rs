@@ -1,7 +1,7 @@
 //! Onions in flight: their replies, and the timers that tell a lost request from a slow link.
 //!
 //! A timer starts only once the guard has the whole onion, unless the onion is one packet on an idle link. A read is not late while the link is busy bringing data,
-//! unless that data is of streams that the guard would have served after it.
+//! unless that data is of streams that the guard would have served after it, or is only a trickle.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -97,6 +97,17 @@ struct Flight {
     /// The last sign of life.
     clock: Moment,
     overtaken: u8,
+    /// Whether it is a subscription that has caught up, so that all it brings now is pushed.
+    has_rested: bool,
+    trickle: Option<Trickle>,
+}
+
+/// Pushes, and small answers to later requests, that have come while a read waited. They keep a link busy but not full.
+struct Trickle {
+    since: Moment,
+    /// All that the link had brought by then.
+    link_bytes: u64,
+    bytes: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -159,6 +170,8 @@ impl Requests {
                 awaits_receipt,
                 clock,
                 overtaken: 0,
+                has_rested: false,
+                trickle: None,
             },
         );
         stream
@@ -178,6 +191,7 @@ impl Requests {
     pub(super) fn rest(&mut self, stream: StreamId, resting: bool) {
         if let Some(flight) = self.flights.get_mut(&stream) {
             flight.stage = if resting { Stage::Resting } else { Stage::Flowing };
+            flight.has_rested |= resting;
         }
     }
 
@@ -307,11 +321,17 @@ impl Requests {
         if let Some((id, index, body)) = Reply::part_so_far(flight.request.reader.unfinished()) {
             self.reports.push_back(flight.report(stream, News::Scrap { id, index, body: body.to_vec() }));
         }
+        let is_pushed = flight.has_rested;
         if last {
             self.end(stream, Failure::Unsettled, false);
         }
         if sealed.len() >= SMALL_BYTES {
             self.note_overtaking(now, class, stream);
+        }
+        for (_, other) in self.flights.iter_mut().filter(|(other, _)| **other != stream) {
+            if is_pushed || (sealed.len() < SMALL_BYTES && answered.started > other.clock) {
+                other.note_trickle(now, link, sealed.len());
+            }
         }
         first.then_some(answered)
     }
@@ -363,6 +383,22 @@ impl Flight {
     fn report(&self, stream: StreamId, news: News) -> (Owner, Report) {
         let Request { owner, started, routes, .. } = &self.request;
         (*owner, Report { stream, started: *started, hops: routes[self.route], news })
+    }
+
+    /// Makes a read late if, for a whole wait, most of what the link has brought was a trickle.
+    fn note_trickle(&mut self, now: Moment, link: &Link, bytes: usize) {
+        if !matches!(self.stage, Stage::Asked | Stage::Flowing) {
+            return;
+        }
+        let fresh = || Trickle { since: now, link_bytes: link.received_bytes, bytes: 0 };
+        let mut trickle =
+            self.trickle.take().filter(|trickle| trickle.since >= self.clock).unwrap_or_else(fresh);
+        trickle.bytes += bytes as u64;
+        if now - trickle.since < self.request.wait + 2 * link.rtt {
+            self.trickle = Some(trickle);
+        } else if 2 * trickle.bytes >= link.received_bytes.saturating_sub(trickle.link_bytes) {
+            self.overtaken = OVERTAKING_FRAMES;
+        }
     }
 
     fn deadline(&self, link: &Link) -> Option<Moment> {

@@ -122,6 +122,23 @@ fn a_slow_download_is_never_taken_for_a_lost_one() {
 }
 
 #[test]
+fn a_lost_read_is_tried_again_though_other_mail_never_lets_the_link_fall_quiet() {
+    for profile in [Profile::MOBILE, Profile::GEO] {
+        let mut world = world(34, 6, 5);
+        let (alice, bob) = (worker_on(&mut world, profile), writer(&mut world));
+        let mut is_first = true;
+        world.filter_onions(alice, move |_, onion| !(onion.bulk && std::mem::take(&mut is_first)));
+        let (photo, _) = file(&mut world, bob, alice, 20_000);
+        let address = world.address(alice);
+        for _ in 0..40 {
+            world.queue(bob, address, Message::text("x".repeat(1500)));
+            world.run(SECOND / 4);
+        }
+        assert!(delivered(&world, alice).contains(&photo));
+    }
+}
+
+#[test]
 fn push_carries_on_when_the_member_that_serves_it_hangs() {
     let mut world = world(32, 6, 5);
     let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
