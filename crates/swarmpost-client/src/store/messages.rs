@@ -145,6 +145,11 @@ impl Tx<'_> {
         )
     }
 
+    /// Every message in the outbox, without opening any.
+    pub fn outbox_rows(&self) -> Result<Vec<Row>> {
+        Ok(self.column("SELECT row FROM outbox ORDER BY place", [])?.into_iter().map(Row).collect())
+    }
+
     /// The first `limit` messages whose parts are downloading or held.
     pub fn downloads(&self, limit: u32) -> Result<Vec<Entry>> {
         self.entries(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use swarmpost_client::{Client, Error, Receive, Tx, social::Progress};
+use swarmpost_client::{Client, Error, Receive, Row, State, Tx, social::Progress};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
@@ -107,19 +107,24 @@ fn describe(progress: &Progress) -> String {
 
 pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let (client, output) = (session.offline()?, session.output);
-    let before = client.read(|tx| tx.progress())?;
+    let (before, unsent) = client.read(|tx| Ok::<_, Error>((tx.progress()?, tx.outbox_rows()?)))?;
     client.set_online(true);
     patience.run(&client, progress_bar(output), async { Ok(client.sync().await?) }).await?;
     let after = client.read(|tx| tx.progress())?;
     status::warn(&client, output, before.expired)?;
 
-    let outbox = |progress: &Progress| progress.queued + progress.refused + progress.unknown;
+    // A message also leaves the outbox when it is damaged, or its author turns out to have been removed from the group.
+    let sent = client.read(|tx| {
+        let is_saved = |row: &&Row| tx.entry(**row).is_ok_and(|entry| entry.state == State::Saved);
+        Ok::<_, Error>(unsent.iter().filter(is_saved).count())
+    })?;
+    let outbox = after.queued + after.refused + after.unknown;
     let failed = after.failed.saturating_sub(before.failed);
-    let (sent, received) =
-        (outbox(&before).saturating_sub(outbox(&after) + failed), after.new.saturating_sub(before.new));
+    let received = after.new.saturating_sub(before.new);
     let bytes =
         (after.bytes_sent + after.bytes_received).saturating_sub(before.bytes_sent + before.bytes_received);
-    let fields = json!({ "sent": sent, "received": received, "outbox": outbox(&after), "new": after.new, "bytes": bytes });
+    let fields =
+        json!({ "sent": sent, "received": received, "outbox": outbox, "new": after.new, "bytes": bytes });
     let next = if after.new > 0 { " `swarmpost fetch` prints them." } else { "" };
     let text = format!("Sent {sent} and received {received}, in {}.{next}", indicatif::DecimalBytes(bytes));
     output.result("sync", &fields, text)?;

@@ -61,3 +61,17 @@ fn a_removed_member_is_shut_out_and_an_absent_one_catches_up() {
         former.fails(&["send", "team", "hello?"], 2, "no longer in that group");
     }
 }
+
+#[test]
+fn sync_does_not_count_a_removed_members_post_as_sent() {
+    let world = World::running();
+    let [admin, carol] = ["admin", "carol"].map(|name| world.worker(name));
+    admin.ok(&["group", "create", "team"]);
+    admin.ok(&["group", "add", "team", &carol.address, "--wait"]);
+    carol.ok(&["sync"]);
+    carol.ok(&["send", "team", "too late", "--timeout", "0"]);
+    carol.ok(&["send", &admin.address, "in time", "--timeout", "0"]);
+    admin.ok(&["group", "remove", "team", &carol.address, "--wait"]);
+    assert_eq!(carol.json(&["sync"])[0]["sent"], 1);
+    assert_eq!(admin.fetch(), ["in time"]);
+}
