@@ -102,3 +102,20 @@ These runs were noisy: the virtual cores waited for the host's for 0.5, 55 and 0
 | nodes' CPU, s | 258 to 270 | 272 to 300 |
 
 Waits did not move. Idle bytes doubled, as planned. CPU rose by 5 to 11%, but the lab's nodes changed allocator in between, so not all of that is the product's.
+
+## `6bfd6d8` against `8eeada5`
+Three runs of each, in turn, each with its own lab. The host was busy: the virtual cores waited 2, 8 and 53 s in the earlier commit's runs, and 14, 16 and 28 s in the later one's.
+
+| figure | before | after | |
+|---|---|---|---|
+| 2 KiB, CPU for each, µs | 323, 283, 340 | 305, 292, 360 | |
+| 11 KiB, CPU for each, µs | 779, 486, 640 | 619, 513, 585 | |
+| 11 KiB, peak memory, MB | 1103, 1103, 918 | 733, 837, 774 | better |
+| `hot-group`: catch-up, p99, s | 10.7, 11.3, 10.7 | 12.4, 13.2, 11.2 | worse |
+| delivery of a post, p99, s | 6.1, 3.9, 7.0 | 10.5, 11.9, 8.4 | worse |
+| send wait of those waking, p99, s | 9.0, 7.8, 7.4 | 9.0, 10.6, 9.3 | worse |
+| send wait of those online, p99, s | 1.77, 1.77, 1.73 | 1.50, 1.59, 1.31 | better |
+| nodes' peak memory, MB | 3086, 3255, 3272 | 3726, 3952, 3510 | worse |
+
+The delivery figure looked like slower fan-out, and is not: it is one post, whose sender woke in the storm. So on a saturated machine, waiting has moved from those online to those who wake.
+Push-back would do that, but so might the changes to the lab's own processes. The two were not told apart.

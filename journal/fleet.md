@@ -16,8 +16,9 @@ was meant to find the next one's bugs cheaply.
 | `hot-group.toml` | 43 | Catch-up p99 11.4 s, with the relays at 85% of a core each for 7 s |
 | `fleet.toml` at 7a8e327, new seed, a relay's power cut too | 226 | Passed. Catch-up 1.116 and text 1.84, but send wait p99 1.68 s and 15.1 ms of CPU |
 | Steps to 60,000 | 225 | Peaked at 55,000. One swarm acknowledged nothing for 17 s. The driver ran late, so the run is invalid |
+| `fleet.toml` at 8eeada5, new seed, two hosts to a machine | 126 | Passed. Catch-up 1.110, text 1.82, send wait p99 1.34 s and 11.6 ms of CPU. Pulses to 10,000 followers cost nothing that showed |
 
-Between the two fleet runs came quicker failover from a silent guard, the guard's receipt and a change to the congestion window. They differ in seed, faults and machines too, so
+Between the first two fleet runs came quicker failover from a silent guard, the guard's receipt and a change to the congestion window. They differ in seed, faults and machines too, so
 neither the better text nor the worse send wait can be laid to the code alone.
 
 ## The choice of machines
@@ -36,4 +37,4 @@ median machine was at 50% CPU and 24% memory from outside. That choice is what c
 
 - A worker who wakes in the storm with ten messages waiting takes four times its floor, against 1.3 times in `homecoming-short` on one machine. Some driver processes were saturated in those seconds, and their share is not known.
 - Past saturation, waits grow to tens of seconds instead of meeting quick push-back.
-- The second run had 9,489 fetches declined for want of a quorum, and its worst send waits were in one swarm. That was not traced.
+- The second run had 9,489 fetches declined for want of a quorum, and its worst send waits were in one swarm. That was not traced. The third had 35.

@@ -37,3 +37,17 @@ because it shortens the tail on `mobile` and `edge`, repairs two thirds of losse
 - That reads could share the writes' short timer. When 4,000 workers woke at once, answers took over a second, and restarting them only added load. Reads now wait a second.
 - That a high percentile is a good timer for the guard. With few samples it is the maximum, and one election spoils it.
 - That back-off for each message is enough. Eighty jobs retrying one dead swarm held up mail to the others, so tries are now paced for each swarm.
+
+## A trickle that hid a lost read
+"A read is not late while the link is bringing data" was meant for a link that is full. But any kilobyte counted, so a follower of two busy groups never repeated a lost read. The independent check
+found mail unseen for 63 s, on a link 2% full, in runs that the lab passed: it checks what a fetch returns, and not that one is made. `busy-groups.toml` shows it.
+
+| option | why not |
+|---|---|
+| a fixed cap on the excuse | a slow link's real backlog would have every waiting read restarted |
+| add up the quiet gaps | pushes closer than a round trip leave none |
+| compare the bytes with the link's rate | a link that has only trickled has shown no rate |
+| **late if, for one whole wait, half of the bytes were pushes or small answers to later requests** | kept; the others were only reasoned |
+
+The longest group delivery went from 26 to 36 s to 2.7 s (5.6 s on another seed), and waits over 10 s from 39 and 54 to none. A poller still needs about three rounds to pass the test, probably because its answers are
+small beside the transport's own bytes; its longest try was 11.4 s. That was left, and is in the manual.

@@ -62,9 +62,9 @@ by reporting a version of the network in which it is lost. Twenty thousand other
 
 ## A million seeds
 
-Unreadable sectors were added as a fault, and the code moved on. Then 4 of the same 100,000 seeds failed, two of them on a bug that had been there
-all along. Any change reshuffles the seeds, so one passing run is one sample, and a bug that shows once in 100,000 slips through a third of the time.
-The next 800,000 seeds found two more bugs.
+Unreadable sectors were added as a fault, and the code moved on. Then 4 of the same 100,000 seeds failed, and the worst of them needed none of the
+new faults. Any change reshuffles the seeds, so one passing run is one sample, and a bug that shows once in 100,000 slips through a third of the time.
+The next 800,000 seeds found two more bugs, and 285,000 after those one more.
 
 | seeds | what happened | cause | fix |
 |---|---|---|---|
@@ -73,8 +73,9 @@ The next 800,000 seeds found two more bugs.
 | 58544 | mail came over two minutes late | after a long outage the worker waited half a minute for each of six damaged indexes | the first seven such refusals are retried within 3 s |
 | 560045 and three more | a worker got a reply that it could not open | a restarted relay numbered its circuits from 1 again, and met a reply queued for its last process | numbers start at random |
 | 534088 | a shard was stranded | the directory said "settled" between drafting a plan and committing it, so the simulator began new faults with two disks still bad | a draft counts as unsettled |
+| 1167267 | a copy stayed behind for good | damage hid the entries that named the present members, so it asked only departed nodes for repairs | it also asks its leader and the map's holders |
 
-The last looked like a fault of the simulator, and could have been hidden there. But `network status --wait` gave an operator the same wrong answer.
+Seed 534088 looked like a fault of the simulator, and could have been hidden there. But `network status --wait` gave an operator the same wrong answer.
 
 For the first, refusing every lost voter under an older configuration was simpler. It would strand a joint configuration whose ending only a
 wiped leader knew of, so outgoing voters are exempt: the new half must suffice as well, and that is the map's own.
