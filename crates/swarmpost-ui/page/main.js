@@ -28,6 +28,15 @@ const draw = attempt(async () => {
 
 window.onhashchange = document.onvisibilitychange = find("input", "search").oninput = draw;
 
+// `hashchange` comes a moment after the click. What was typed or attached meanwhile would go to the conversation before.
+document.onclick = (event) => {
+  const link = event.target instanceof Element && event.target.closest('a[href^="#"]');
+  if (!(link instanceof HTMLAnchorElement) || event.ctrlKey || event.metaKey || event.shiftKey) return;
+  event.preventDefault();
+  location.hash = link.hash;
+  draw();
+};
+
 document.onkeydown = (event) => {
   if (event.key !== "Escape" || document.querySelector("dialog[open], :popover-open")) return;
   location.hash = "";
