@@ -237,7 +237,7 @@ test("a refusal shows its reason, and the message can be cancelled", async () =>
 
 test("mail that expired unread is counted", async () => {
   const absent = Array.from({ length: 12 }, (_, number) => world.worker(`absent${number}`));
-  run("network", "--dir", world.network, "set", "--retention", "2s");
+  run("network", "--dir", world.network, "set", "--retention", "2s", "--yes");
   absent.forEach((worker) => amina.run("send", worker.address, "too late", "--wait"));
   // A fetch before the expiry would take the message, so each look is through a new recipient.
   for (const worker of absent) {
