@@ -14,6 +14,9 @@ use swarmpost_map::Pass;
 pub const PULSE_GAP: Duration = Duration::from_secs(4);
 /// How often a worker sends something, which is enough to hold a NAT's mapping open.
 pub const KEEP_ALIVE_GAP: Duration = Duration::from_secs(25);
+/// The most that is committed to a TCP link at once, and so the most that a small message waits behind. The other end
+/// can read none of it before it has it all.
+pub const TCP_BATCH_BYTES: usize = 4096;
 const PULSE_LATENESS: Duration = Duration::from_millis(80);
 
 /// How long a worker lets its guard be silent before it asks whether it is there.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use swarmpost_base::{Moment, NodeId};
 use swarmpost_map::Contact;
-use swarmpost_wire::link::{LinkId, probe_after};
+use swarmpost_wire::link::{LinkId, TCP_BATCH_BYTES, probe_after};
 
 /// What a probe is allowed beyond three round trips, while mail may be waiting on it, and otherwise.
 const PROBE_SLACK: Duration = Duration::from_millis(300);
@@ -20,7 +20,7 @@ const MUTE_REQUESTS: u32 = 3;
 const STRANDED_LOSSES: u32 = 3;
 /// More than acknowledgments and keep-alives amount to between two looks.
 const BUSY_BYTES: u64 = 1000;
-/// What a TCP upload is allowed for each byte, since nothing is heard meanwhile: that of a 16 kbit/s link.
+/// What each byte of a TCP batch is allowed, since only a whole one is acknowledged: the time of a 16 kbit/s link.
 const TCP_BYTE_TIME: Duration = Duration::from_micros(500);
 
 /// What a link owes the worker.
@@ -155,8 +155,10 @@ impl Link {
     fn silent_at(&self, owed: Owed, doublings: u32) -> Option<Moment> {
         let patience = 1 << doublings.min(3);
         let stalled = owed.unsent.map(|(since, bytes)| {
-            let upload = if self.tcp { TCP_BYTE_TIME * bytes as u32 } else { Duration::ZERO };
-            let round_trips = self.rtt + self.least_rtt * if owed.several { 1 } else { 2 };
+            let batch = if owed.several { TCP_BATCH_BYTES } else { bytes.min(TCP_BATCH_BYTES) };
+            let upload = if self.tcp { TCP_BYTE_TIME * batch as u32 } else { Duration::ZERO };
+            // Over TCP, one lost packet holds up every onion.
+            let round_trips = self.rtt + self.least_rtt * if owed.several && !self.tcp { 1 } else { 2 };
             since.max(self.heard_at) + (round_trips + STALL_SLACK) * patience + upload
         });
         let dry = (owed.mid_stream && self.keeps_alive)

@@ -58,7 +58,7 @@ pub enum Input {
         silent_for: Duration,
         /// All bytes received on the link.
         received_bytes: u64,
-        /// Whether it is TCP, on which [`Input::Delivered`] means only that the onion has left.
+        /// Whether it is TCP, on which an upload is acknowledged in larger steps.
         tcp: bool,
     },
     /// The link ended, or the dial failed.

@@ -123,7 +123,7 @@ impl Network {
 
     fn on_delivered(&mut self, now: Moment, id: LinkId, stream: StreamId) {
         let Some(link) = self.links.active.as_mut().filter(|link| link.id == id) else { return };
-        let Some(request) = self.requests.on_delivered(now, link, stream) else { return };
+        let Some(request) = self.requests.on_delivered(now, stream) else { return };
         link.note_delivery(now);
         if 2 * request.bytes >= self.batch_bytes {
             let fitting = request.bytes as f64 * BATCH_TIME.as_secs_f64()

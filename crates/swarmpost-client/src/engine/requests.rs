@@ -211,11 +211,11 @@ impl Requests {
     }
 
     /// Returns the request, if this is news.
-    pub(super) fn on_delivered(&mut self, now: Moment, link: &Link, stream: StreamId) -> Option<&Request> {
+    pub(super) fn on_delivered(&mut self, now: Moment, stream: StreamId) -> Option<&Request> {
         let flight = self.flights.get_mut(&stream).filter(|flight| !flight.delivered)?;
         flight.delivered = true;
         if flight.stage != Stage::Late {
-            (flight.stage, flight.clock) = (Stage::Asked, if link.tcp { now + 2 * link.rtt } else { now });
+            (flight.stage, flight.clock) = (Stage::Asked, now);
         }
         Some(&flight.request)
     }

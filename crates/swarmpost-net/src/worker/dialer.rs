@@ -48,7 +48,7 @@ pub enum GuardEvent {
     },
     /// The guard said something unasked.
     Notice(Notice),
-    /// The guard has acknowledged the whole onion. Over TCP it means only that the onion has left.
+    /// The guard has acknowledged the whole onion.
     Delivered(StreamId),
     /// A frame on an onion's stream.
     Down(StreamId, Down),

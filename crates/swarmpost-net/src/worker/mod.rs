@@ -65,7 +65,7 @@ enum MuxEvent {
     End(u64),
     /// A message with this much credit has left the outbox.
     Taken(u64, u32),
-    /// Everything written to the stream has arrived.
+    /// Everything written to the stream has arrived. A guard over TCP knows only that it has left.
     Delivered(u64),
     /// The other end abandoned the stream.
     Cancelled(u64),

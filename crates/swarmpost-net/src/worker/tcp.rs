@@ -1,6 +1,9 @@
 //! Streams over one TLS connection, for networks that block UDP.
+//!
+//! The kernel keeps TCP's acknowledgments to itself, so the guard sends its own. Without them a worker could tell
+//! neither a slow upload from a dead guard, nor when an onion had arrived.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -8,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_wire::link::KEEP_ALIVE_GAP;
+use swarmpost_wire::link::{KEEP_ALIVE_GAP, TCP_BATCH_BYTES};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -16,32 +19,38 @@ use super::{End, Mux, MuxEvent, Outbox, SILENCE_MAX, STREAMS_MAX};
 use crate::frame::{self, Deframer};
 use crate::violation;
 
-/// The most that is committed to the connection at once, and so the most that a small message waits behind.
-const BATCH_BYTES: usize = 4096;
-const SLICE_BYTES_MAX: usize = BATCH_BYTES + 32;
+const SLICE_BYTES_MAX: usize = TCP_BATCH_BYTES + 32;
 /// The most slices that are read in one pass, so that one link cannot hold up the thread.
 const SLICES_READ_MAX: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 enum Slice {
-    Data { stream: u64, last: bool, bytes: Bytes },
+    Data {
+        stream: u64,
+        last: bool,
+        bytes: Bytes,
+    },
     Cancel(u64),
     Ping,
     Pong,
+    /// How many `Data` slices the guard has read in all.
+    Read(u64),
 }
 
 pub struct TcpMux<S> {
     connection: S,
     end: End,
     deframer: Deframer,
-    /// Streams that the worker has begun, and that the guard has not finished.
-    open: BTreeSet<u64>,
+    /// Streams that the worker has begun, and that the guard has not finished. The worker keeps the number of each
+    /// one's last slice, from writing it until the guard has read it.
+    open: BTreeMap<u64, Option<u64>>,
+    /// The worker's `Data` slices, as written or as read.
+    slices_up: u64,
     /// Slices that go before any data.
     signals: Vec<u8>,
     pong_owed: bool,
+    count_owed: bool,
     writing: Bytes,
-    /// Streams whose last slice is in `writing`.
-    finishing: Vec<u64>,
     heard: Instant,
     pinged: Option<Instant>,
     rtt: Duration,
@@ -54,11 +63,12 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
             connection,
             end,
             deframer: Deframer::default(),
-            open: BTreeSet::new(),
+            open: BTreeMap::new(),
+            slices_up: 0,
             signals: Vec::new(),
             pong_owed: false,
+            count_owed: false,
             writing: Bytes::new(),
-            finishing: Vec::new(),
             heard: Instant::now(),
             pinged: None,
             rtt,
@@ -88,20 +98,32 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
         match slice {
             Slice::Data { stream, last, bytes } => {
                 match self.end {
-                    End::Guard if self.open.insert(stream) && self.open.len() > STREAMS_MAX + 1 => {
-                        return Err(violation("too many streams"));
+                    End::Guard => {
+                        (self.slices_up, self.count_owed) = (self.slices_up + 1, true);
+                        self.open.insert(stream, None);
+                        if self.open.len() > STREAMS_MAX + 1 {
+                            return Err(violation("too many streams"));
+                        }
                     }
                     End::Worker if last => drop(self.open.remove(&stream)),
-                    _ => {}
+                    End::Worker => {}
                 }
                 events.push(MuxEvent::Data(stream, bytes));
                 events.extend(last.then_some(MuxEvent::End(stream)));
             }
             Slice::Cancel(stream) => {
-                events.extend(self.open.remove(&stream).then_some(MuxEvent::Cancelled(stream)));
+                events.extend(self.open.remove(&stream).map(|_| MuxEvent::Cancelled(stream)));
             }
             Slice::Ping => self.pong_owed = true,
             Slice::Pong => self.rtt = self.pinged.take().map_or(self.rtt, |pinged| pinged.elapsed()),
+            Slice::Read(_) if self.end == End::Guard => return Err(violation("only a guard counts slices")),
+            Slice::Read(count) => {
+                for (&stream, last_slice) in &mut self.open {
+                    if last_slice.take_if(|number| *number <= count).is_some() {
+                        events.push(MuxEvent::Delivered(stream));
+                    }
+                }
+            }
         }
         Ok(())
     }
@@ -130,27 +152,32 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
         if std::mem::take(&mut self.pong_owed) {
             frame::append(&Slice::Pong, &mut batch);
         }
+        if std::mem::take(&mut self.count_owed) {
+            frame::append(&Slice::Read(self.slices_up), &mut batch);
+        }
         for (_, stream) in outbox.turns() {
-            let room = BATCH_BYTES.saturating_sub(batch.len());
+            let room = TCP_BATCH_BYTES.saturating_sub(batch.len());
             if room == 0 {
                 break;
             }
-            if self.end == End::Worker && !self.open.contains(&stream) {
-                if self.open.len() > STREAMS_MAX {
-                    continue;
-                }
-                self.open.insert(stream);
+            if self.end == End::Worker && !self.open.contains_key(&stream) && self.open.len() > STREAMS_MAX {
+                continue;
             }
             let mut bytes = Vec::new();
             let last = outbox.drain(stream, events, |message| {
                 bytes.extend_from_slice(&message.split_to(message.len().min(room - bytes.len())));
             });
             frame::append(&Slice::Data { stream, last, bytes: bytes.into() }, &mut batch);
-            if last {
-                self.finishing.push(stream);
-                if self.end == End::Guard {
-                    self.open.remove(&stream);
+            match self.end {
+                End::Worker => {
+                    self.slices_up += 1;
+                    self.open.insert(stream, last.then_some(self.slices_up));
                 }
+                End::Guard if last => {
+                    self.open.remove(&stream);
+                    events.push(MuxEvent::Delivered(stream));
+                }
+                End::Guard => {}
             }
         }
         batch
@@ -167,7 +194,6 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> Mux for TcpMux<S> {
         self.read(cx, events)?;
         self.keep_alive(cx)?;
         while let Poll::Ready(()) = frame::poll_write_all(cx, &mut self.connection, &mut self.writing)? {
-            events.extend(self.finishing.drain(..).map(MuxEvent::Delivered));
             self.writing = self.next_batch(outbox, events).into();
             if self.writing.is_empty() {
                 break;
@@ -177,7 +203,7 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> Mux for TcpMux<S> {
     }
 
     fn cancel(&mut self, stream: u64) {
-        if self.open.remove(&stream) {
+        if self.open.remove(&stream).is_some() {
             frame::append(&Slice::Cancel(stream), &mut self.signals);
         }
     }

@@ -5,5 +5,6 @@ mod fleet;
 mod guards;
 mod nodes;
 mod promises;
+mod tcp;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_swarmpost");

@@ -39,10 +39,16 @@ impl Target for LinkFrames {
         let (hello, cancel, ping) =
             (Hello { pass: Pass([1; 16]), map_version: 1 }, frame(&(1u8, 1u64)), frame(&2u8));
         let reply = Down::Reply { route: 0, sealed: "reply".into(), last: true };
+        let read = frame(&(4u8, 1u64));
         vec![
             [data(1, true, &onion()), data(0, false, &hello), data(2, true, &onion()), cancel, ping].concat(),
-            [data(0, false, &Notice::Map("map".into())), data(1, false, &Down::Spare), data(1, true, &reply)]
-                .concat(),
+            [
+                read,
+                data(0, false, &Notice::Map("map".into())),
+                data(1, false, &Down::Spare),
+                data(1, true, &reply),
+            ]
+            .concat(),
         ]
     }
 

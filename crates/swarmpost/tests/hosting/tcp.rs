@@ -1,0 +1,100 @@
+//! Uploads where UDP is blocked: a silent guard is left quickly, and a slow link is not taken for one.
+
+use std::future::pending;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use rand::RngExt;
+use swarmpost_base::system_random;
+use swarmpost_client::{Client, Draft, Message, Options, State};
+use swarmpost_net::quinn::AsyncUdpSocket;
+use swarmpost_net::{ByteStream, Connecting, Dialer, Sockets, SystemSockets};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, duplex, split};
+
+use crate::fleet::{Fleet, id, letter, person, save};
+
+/// An uplink behind a deep buffer, so that writing to it says nothing about what has arrived.
+struct Uplink {
+    byte_time: Duration,
+    dials: AtomicUsize,
+    /// A guard that nothing reaches any more.
+    unplugged: Arc<OnceLock<SocketAddr>>,
+}
+
+impl Sockets for Uplink {
+    fn packet_socket(&self, _: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+        Err(io::ErrorKind::PermissionDenied.into())
+    }
+
+    fn connect(&self, guard: SocketAddr) -> Connecting {
+        self.dials.fetch_add(1, Ordering::Relaxed);
+        let (byte_time, unplugged) = (self.byte_time, self.unplugged.clone());
+        let is_unplugged = move || unplugged.get() == Some(&guard);
+        Box::pin(async move {
+            let (mut from_guard, to_guard) = split(SystemSockets::default().connect(guard).await?);
+            let (near, far) = duplex(32 * 1024);
+            let (from_worker, mut to_worker) = split(far);
+            tokio::spawn(async move {
+                tokio::try_join!(
+                    pace(from_worker, to_guard, byte_time, is_unplugged),
+                    copy(&mut from_guard, &mut to_worker)
+                )
+            });
+            Ok(Box::new(near) as Box<dyn ByteStream>)
+        })
+    }
+}
+
+async fn pace(
+    mut from: impl AsyncRead + Unpin,
+    mut to: impl AsyncWrite + Unpin,
+    byte_time: Duration,
+    is_unplugged: impl Fn() -> bool,
+) -> io::Result<()> {
+    let mut packet = [0; 1400];
+    while let length @ 1.. = from.read(&mut packet).await? {
+        if is_unplugged() {
+            pending::<()>().await;
+        }
+        tokio::time::sleep(byte_time * length as u32).await;
+        to.write_all(&packet[..length]).await?;
+    }
+    Ok(())
+}
+
+/// A sender whose link is up.
+async fn sender(fleet: &Fleet, byte_time: Duration) -> (Client, Arc<Uplink>) {
+    let uplink = Arc::new(Uplink { byte_time, dials: AtomicUsize::new(0), unplugged: Arc::default() });
+    let options = Options { dialer: Dialer::new(uplink.clone()), ..Options::default() };
+    let client = Client::in_memory(person(1), &fleet.network.invite(), options).unwrap();
+    save(&client, &letter(&person(2), 1)).await;
+    (client, uplink)
+}
+
+fn file(bytes: usize) -> Draft {
+    let mut data = vec![0; bytes];
+    system_random().fill(&mut data[..]);
+    Draft::to(person(2).address(), Message::file("photo.jpg", data)).with_id(id(2))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_file_gets_round_a_silent_guard_within_seconds() {
+    let fleet = Fleet::start().await;
+    let (client, uplink) = sender(&fleet, Duration::ZERO).await;
+    uplink.unplugged.set(client.link().unwrap().contact.address).unwrap();
+    let row = client.send(&file(150_000)).unwrap();
+    assert_eq!(client.wait_saved(row, Duration::from_secs(10)).await.unwrap(), State::Saved);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_file_crosses_a_20_kbit_uplink_once_and_costs_no_dial() {
+    let fleet = Fleet::start().await;
+    let (client, uplink) = sender(&fleet, Duration::from_micros(400)).await;
+    let (dials, row) = (uplink.dials.load(Ordering::Relaxed), client.send(&file(40_000)).unwrap());
+    // The file alone takes 16 s.
+    assert_eq!(client.wait_saved(row, Duration::from_secs(24)).await.unwrap(), State::Saved);
+    assert_eq!(uplink.dials.load(Ordering::Relaxed), dials);
+}
