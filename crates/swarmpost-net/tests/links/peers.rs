@@ -57,8 +57,11 @@ impl Node {
 
 fn pair(warm: bool) -> (Node, Node) {
     let (a, b) = (Node::start(1), Node::start(2));
-    a.admit(b.id, b.contact, warm);
-    b.admit(a.id, a.contact, warm);
+    // Both admit before either dials, since a dial that comes first is rightly refused.
+    for warm in [false, warm] {
+        a.admit(b.id, b.contact, warm);
+        b.admit(a.id, a.contact, warm);
+    }
     (a, b)
 }
 
