@@ -378,18 +378,23 @@ fn an_override_given_to_a_sound_group_lapses() {
     assert_waits(&mut cluster);
 }
 
-/// Node 1 sleeps through a move from 4 and 5 to 6 and 7. Then 2 and 3 go back in time: the swarm's only two bad disks.
-/// `spoil` acts on the disks of 4 and 5, which are in other swarms by then. Every node has the newest map.
-fn assert_deposed_leader_commits_nothing(spoil: impl Fn(&mut Cluster, u32, &MemoryDisk)) {
-    let mut cluster = Cluster::new(5, 7);
-    let backups = [2, 3, 4, 5].map(|id| cluster.backup(id));
-    cluster.isolate(&[1]);
+/// Moves their copies to 6 and 7, and saves an entry that 4 and 5 never see.
+fn replace_4_and_5(cluster: &mut Cluster) {
     cluster.plan(GROUP, [1, 2, 3, 6, 7], None);
     let has_moved =
         |cluster: &mut Cluster| cluster.report(4, GROUP).is_none() && cluster.report(5, GROUP).is_none();
     cluster.until("the move", secs(3), has_moved);
     cluster.save();
     cluster.report_to_map(GROUP);
+}
+
+/// Node 1 sleeps through a move from 4 and 5 to 6 and 7. Then 2 and 3 go back in time: the swarm's only two bad disks.
+/// `spoil` acts on the disks of 4 and 5, which are in other swarms by then. Every node has the newest map.
+fn assert_deposed_leader_commits_nothing(spoil: impl Fn(&mut Cluster, u32, &MemoryDisk)) {
+    let mut cluster = Cluster::new(5, 7);
+    let backups = [2, 3, 4, 5].map(|id| cluster.backup(id));
+    cluster.isolate(&[1]);
+    replace_4_and_5(&mut cluster);
     [2, 3].iter().zip(&backups).for_each(|(id, backup)| cluster.roll_back(*id, backup));
     cluster.heal();
     cluster.isolate(&[1, 2, 3, 4, 5]);
@@ -433,12 +438,7 @@ fn emptied_members_that_have_left_elect_nobody_under_the_old_configuration() {
     let mut cluster = Cluster::new(5, 7);
     let (backups, old_plans) = ([2, 3].map(|id| cluster.backup(id)), cluster.plans.clone());
     cluster.kill([1]);
-    cluster.plan(GROUP, [1, 2, 3, 6, 7], None);
-    let has_moved =
-        |cluster: &mut Cluster| cluster.report(4, GROUP).is_none() && cluster.report(5, GROUP).is_none();
-    cluster.until("the move", secs(3), has_moved);
-    cluster.save();
-    cluster.report_to_map(GROUP);
+    replace_4_and_5(&mut cluster);
     [2, 3].iter().zip(&backups).for_each(|(id, backup)| cluster.roll_back(*id, backup));
     cluster.wipe([4, 5]);
     cluster.isolate(&[1, 2, 3, 4, 5]);
