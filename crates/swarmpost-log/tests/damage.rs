@@ -1,6 +1,6 @@
 //! Whatever is damaged, a log that opens never calls a wrong entry committed.
 
-#[allow(dead_code)]
+#[expect(dead_code, reason = "a damaged log cannot be read whole, so `all_entries` is of no use here")]
 mod common;
 
 use std::collections::BTreeMap;
