@@ -203,6 +203,20 @@ fn bad_input_to_network_init_is_named_and_writes_nothing() {
 }
 
 #[test]
+fn node_init_does_not_pass_over_the_network_file_that_it_is_given() {
+    let mut site = Site::empty();
+    site.add("directory", 3);
+    site.ok("network init h1 h2 h3");
+    site.ok("network init h1 h2 h3 --dir other");
+    std::fs::create_dir(site.path("new")).unwrap();
+    std::fs::copy(site.path("network.toml"), site.path("new/network.toml")).unwrap();
+    let init = "node init --dir new --role storage --address 127.0.0.1:9 --network";
+    site.fails(&format!("{init} other/network.toml"), 2, "another network");
+    assert!(!site.path("new/node.key").exists());
+    site.ok(&format!("{init} network.toml"));
+}
+
+#[test]
 fn network_init_says_what_the_smallest_network_still_needs() {
     let mut site = Site::empty();
     let init = |site: &Site, folder: &str, cards: &str| {

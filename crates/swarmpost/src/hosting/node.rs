@@ -67,8 +67,14 @@ pub fn init(init: Init, output: Output) -> anyhow::Result<()> {
     let mut config = Config::new(init.folder.dir, role, host, init.address);
     (config.public_address, config.listen, config.metrics) = (init.public_address, init.listen, init.metrics);
     let genesis = init.network.as_deref().map(files::read_network).transpose().map_err(bad_input)?;
-    let card = config.create(&SigningKey::generate(&mut system_random())).map_err(bad_input)?;
     let network_file = config.network_file();
+    if let Some(given) = &genesis
+        && network_file.exists()
+        && config.genesis().map_err(bad_input)?.salt != given.salt
+    {
+        return Err(Exit::BadInput.because(format!("{} is for another network", network_file.display())));
+    }
+    let card = config.create(&SigningKey::generate(&mut system_random())).map_err(bad_input)?;
     match genesis {
         _ if network_file.exists() => {}
         Some(genesis) => files::write_text(&network_file, &genesis.to_toml())?,
