@@ -123,6 +123,13 @@ impl Site {
         }
     }
 
+    fn copy_operator_to(&self, folder: &str) {
+        std::fs::create_dir(self.path(folder)).unwrap();
+        for file in ["operator.key", "network.toml"] {
+            std::fs::copy(self.path(file), self.path(folder).join(file)).unwrap();
+        }
+    }
+
     /// Takes n1's data away as a backup.
     fn back_up_directory(&mut self) {
         self.node(1).stop().unwrap();
@@ -431,10 +438,7 @@ fn a_directory_that_lost_every_disk_comes_back_from_one_old_backup() {
 fn a_replaced_key_stays_shut_out_even_by_a_directory_restored_from_before() {
     let mut site = Site::up(5);
     let first = site.ok("network invite");
-    std::fs::create_dir(site.path("old")).unwrap();
-    for file in ["operator.key", "network.toml"] {
-        std::fs::copy(site.path(file), site.path("old").join(file)).unwrap();
-    }
+    site.copy_operator_to("old");
     site.back_up_directory();
 
     let second = site.ok("network replace-key");
@@ -455,4 +459,15 @@ fn a_replaced_key_stays_shut_out_even_by_a_directory_restored_from_before() {
     site.fails("network pass rotate --dir old", 3, "only the operator's key");
     site.ok("network pass revoke 1");
     site.ok("check");
+}
+
+#[test]
+fn a_replaced_key_is_not_invited_to_accept_the_directorys_loss() {
+    let mut site = Site::up(5);
+    site.copy_operator_to("old");
+    site.ok("network replace-key");
+    site.settle();
+    (1..=2).for_each(|node| site.node(node).switch_off().unwrap());
+    site.until("network accept-loss directory", "add --yes");
+    site.fails("network accept-loss directory --dir old", 5, "operator.key has been replaced");
 }

@@ -37,6 +37,13 @@ async fn in_directory(mut session: Session, confirmed: bool, output: Output) -> 
         return Err(Exit::Refused.because("the directory has a leader, so there is no loss to accept"));
     }
     if !confirmed {
+        // Only a leader refuses a wrong key, but any node gives the right one its map.
+        if session.operator.ask(&Request::Network { from_version: 0 }).await.is_err() {
+            return Err(Exit::Unreachable.because(
+                "no directory node answers this key. Start them; if they are running, check whether \
+                 operator.key has been replaced.",
+            ));
+        }
         return Err(Exit::Refused.because(
             "the directory would go on from the best log that it still has, and from the fleet's newest map.\n\
              No mail is at stake, but it may forget recent hosts' names and roles, and which keys were retired.\n\
