@@ -149,10 +149,17 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
             (group, "Left", delivery)
         }
     };
-    let client = &client;
-    let announce =
-        |limit| async move { Ok(tokio::time::timeout(limit, client.flush()).await.unwrap_or(Ok(()))?) };
-    delivery.attempt(client, announce).await?;
+    let mut is_turned_away = false;
+    let announce = async |limit| {
+        match tokio::time::timeout(limit, client.flush()).await {
+            // Not a refusal: the change is made on this device, and goes out after `rejoin`.
+            Ok(Err(Error::BadPass)) => is_turned_away = true,
+            Ok(flushed) => flushed?,
+            Err(_) => {}
+        }
+        Ok(())
+    };
+    delivery.attempt(&client, announce).await?;
     let (unsent, refused) = client.read(|tx| tx.unsent_notices())?;
     let later = if unsent > 0 { " The others are told when you next connect." } else { "" };
     output.result(
@@ -160,6 +167,9 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
         &json!({ "name": name, "unsent": unsent }),
         format!("{done} {name}.{later}"),
     )?;
+    if is_turned_away {
+        output.note(format!("Warning: {}.", words::bad_pass()));
+    }
     let exit = if refused == unsent { Exit::Refused } else { Exit::Unknown };
     match delivery.wait && unsent > 0 {
         true => {

@@ -243,6 +243,25 @@ fn a_send_with_a_revoked_invite_says_so_and_stays_queued() {
 }
 
 #[test]
+fn a_change_to_a_group_with_a_revoked_invite_stands_and_is_not_called_refused() {
+    let world = World::running();
+    let (alice, bob, network) = (world.worker("alice"), world.worker("bob"), world.path("network"));
+    let invite = alice.json(&["network", "--dir", &network, "pass", "rotate"]).remove(0);
+    alice.ok(&["network", "--dir", &network, "pass", "revoke", "1"]);
+    eventually(|| alice.run(&["sync"]).stderr.contains("swarmpost rejoin"));
+
+    let brief = alice.run(&["group", "create", "one", &bob.address, "--timeout", "60"]);
+    assert!(brief.code == 0 && brief.stderr.contains("swarmpost rejoin"), "{brief:?}");
+    alice.fails(&["group", "create", "two", &bob.address, "--wait"], 4, "swarmpost rejoin");
+
+    for worker in [&alice, &bob] {
+        worker.ok(&["rejoin", "--invite", invite["invite"].as_str().unwrap()]);
+        worker.ok(&["sync"]);
+        assert_eq!(worker.json(&["group", "list"]).len(), 2);
+    }
+}
+
+#[test]
 fn a_revoked_invite_is_replaced_only_by_one_for_the_same_network() {
     let (world, elsewhere) = (World::running(), World::running());
     let (alice, network) = (world.worker("alice"), world.path("network"));
