@@ -50,12 +50,15 @@ pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
         return link::until_interrupted::<()>(&client, following).await.map(drop);
     }
     // What was queued offline goes on the same link, but only the fetch decides the exit code.
+    let mut is_fetched = false;
     let fetching = async {
         printer.print_while(client.fetch()).await?;
+        is_fetched = true;
         let _ = tokio::time::timeout(super::send::BRIEF_WAIT, client.flush()).await;
         Ok(())
     };
-    let fetched = fetch.patience.run(&client, None, fetching).await;
+    let ended = fetch.patience.run(&client, None, fetching).await;
+    let fetched = if is_fetched { Ok(()) } else { ended };
     printer.print_new()?;
     status::warn(&client, session.output, expired)?;
     if fetched.is_ok() && printer.printed == 0 && !session.output.is_json() {

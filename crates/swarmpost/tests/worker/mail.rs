@@ -71,6 +71,19 @@ fn without_a_quorum_a_send_is_refused_and_stays_queued() {
 }
 
 #[test]
+fn a_finished_fetch_succeeds_though_the_outbox_is_stuck() {
+    let world = World::running();
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    alice.send(&bob.address, "in");
+    bob.ok(&["send", &alice.address, "out", "--timeout", "0"]);
+    // As if a suspended command had the job of sending.
+    let lock = std::fs::File::open(bob.home.join("transfers.lock")).unwrap();
+    lock.lock().unwrap();
+    assert_eq!(texts(&bob.json(&["fetch", "--timeout", "3"])), ["in"]);
+    assert_eq!(texts(&bob.json(&["outbox"])), ["out"]);
+}
+
+#[test]
 fn commands_work_while_fetch_follows_and_the_page_is_served() {
     let world = World::running();
     let (alice, bob) = (world.worker("alice"), world.worker("bob"));
