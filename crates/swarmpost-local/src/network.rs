@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use swarmpost_base::limits::{RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
 use swarmpost_base::{NodeId, SigningKey, system_random};
 use swarmpost_directory::admin::{AdminError, Status};
-use swarmpost_map::{DIRECTORY_NODES_MIN, Genesis, Invite, NodeCard, NodeRole, Pass, Policy};
+use swarmpost_map::{DIRECTORY_NODES_MIN, Genesis, Invite, NodeCard, NodeRole, Policy};
 use swarmpost_node::Config;
 use swarmpost_node::files::{self, NETWORK_FILE};
 
@@ -115,7 +115,7 @@ impl LocalNetwork {
                 answer => break answer?,
             }
         };
-        let invite = network.invite(Pass::derive(&self.operator.key, network.roster.newest_pass_epoch()));
+        let invite = network.invite(self.operator.newest_pass(&network));
         let next = self.folder.join(NEXT_INVITE_FILE);
         // A crash may have left one.
         std::fs::remove_file(&next).ok();

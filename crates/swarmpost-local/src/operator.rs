@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::ensure;
 use swarmpost_base::{SigningKey, system_random};
 use swarmpost_directory::admin::{self, AdminError, Request, Response, Status};
-use swarmpost_map::{Contact, Genesis, Network, PassRecord};
+use swarmpost_map::{Contact, Genesis, Network, Pass, PassRecord};
 use swarmpost_node::files::{self, NETWORK_FILE};
 
 const KEY_FILE: &str = "operator.key";
@@ -79,6 +79,11 @@ impl Operator {
             (Err(AdminError::Refused(_)), Err(error)) => Err(error),
             _ => Err(AdminError::Unavailable("it has not confirmed the new key".to_owned())),
         }
+    }
+
+    /// The pass that goes in new invites.
+    pub fn newest_pass(&self, network: &Network) -> Pass {
+        Pass::derive(&self.key, network.roster.newest_pass_epoch())
     }
 
     /// Tries each directory node once. After [`AdminError::Unavailable`] it is safe to ask again.

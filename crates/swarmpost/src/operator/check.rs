@@ -19,7 +19,7 @@ use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemKind, Lane, NotSaved, Op, Re
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 
-use super::{passes, session::Session, words};
+use super::{session::Session, words};
 use crate::{exit::Exit, output::Output};
 
 const SWARMS_AT_ONCE: usize = 32;
@@ -33,7 +33,7 @@ pub async fn run(mut session: Session, output: Output) -> anyhow::Result<()> {
     if !network.roster.founded {
         return Err(Exit::Unhealthy.because("the network is not founded yet; see `swarmpost network status`"));
     }
-    let pass = passes::newest_pass(&session, &network);
+    let pass = session.operator.newest_pass(&network);
     let mut prober = Prober { map: network.map, pass, patience: session.timeout / ATTEMPTS };
     let silent_relays = prober.drop_silent_relays().await;
     if !silent_relays.is_empty() {

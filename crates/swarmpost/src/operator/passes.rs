@@ -3,7 +3,7 @@
 use clap::Subcommand;
 use serde_json::json;
 use swarmpost_directory::admin::Request;
-use swarmpost_map::{Network, Pass, PassRecord};
+use swarmpost_map::PassRecord;
 
 use super::session::Session;
 use crate::{exit::Exit, output::Output};
@@ -46,7 +46,7 @@ pub async fn run(mut session: Session, command: Command, output: Output) -> anyh
 
 pub async fn invite(mut session: Session, output: Output) -> anyhow::Result<()> {
     let network = session.network().await?;
-    let invite = network.invite(newest_pass(&session, &network));
+    let invite = network.invite(session.operator.newest_pass(&network));
     if invite.relays.is_empty() {
         return Err(Exit::Unhealthy.because("no relay has started yet; see `swarmpost network status`"));
     }
@@ -55,8 +55,4 @@ pub async fn invite(mut session: Session, output: Output) -> anyhow::Result<()> 
         &json!({ "invite": invite.to_string(), "pass": network.roster.newest_pass_epoch() }),
         invite,
     )
-}
-
-pub fn newest_pass(session: &Session, network: &Network) -> Pass {
-    Pass::derive(&session.operator.key, network.roster.newest_pass_epoch())
 }
