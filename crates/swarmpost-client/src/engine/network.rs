@@ -101,6 +101,9 @@ impl Network {
                     link.tcp = tcp;
                     link.note_rtt(rtt);
                     link.note_status(now, silent_for, received_bytes);
+                    if self.carrier == Some(id) {
+                        self.requests.note_traffic(link);
+                    }
                 }
             }
             Input::Delivered(stream) => self.on_delivered(now, id, stream),

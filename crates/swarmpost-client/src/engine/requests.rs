@@ -99,15 +99,17 @@ struct Flight {
     overtaken: u8,
     /// Whether it is a subscription that has caught up, so that all it brings now is pushed.
     has_rested: bool,
-    trickle: Option<Trickle>,
+    excuse: Excuse,
 }
 
-/// Pushes, and small answers to later requests, that have come while a read waited. They keep a link busy but not full.
-struct Trickle {
-    since: Moment,
-    /// All that the link had brought by then.
+/// How long a busy link explains a read's wait.
+#[derive(Default)]
+struct Excuse {
+    until: Moment,
+    /// All that the link had brought when `until` was set.
     link_bytes: u64,
-    bytes: u64,
+    /// Pushes, and small answers to later requests, since then. They keep a link busy but not full.
+    trickle_bytes: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -171,7 +173,7 @@ impl Requests {
                 clock,
                 overtaken: 0,
                 has_rested: false,
-                trickle: None,
+                excuse: Excuse { link_bytes: link.received_bytes, ..Excuse::default() },
             },
         );
         stream
@@ -316,6 +318,7 @@ impl Requests {
             self.timers[usize::from(class == Class::Write)].observe(now - flight.clock);
         }
         (flight.stage, flight.clock, flight.overtaken) = (Stage::Flowing, now, 0);
+        flight.excuse.trickle_bytes = 0;
         self.reports
             .extend(replies.into_iter().map(|reply| flight.report(stream, News::Reply { reply, alone })));
         if let Some((id, index, body)) = Reply::part_so_far(flight.request.reader.unfinished()) {
@@ -329,11 +332,21 @@ impl Requests {
             self.note_overtaking(now, class, stream);
         }
         for (_, other) in self.flights.iter_mut().filter(|(other, _)| **other != stream) {
-            if is_pushed || (sealed.len() < SMALL_BYTES && answered.started > other.clock) {
-                other.note_trickle(now, link, sealed.len());
+            let is_trickle = is_pushed || (sealed.len() < SMALL_BYTES && answered.started > other.clock);
+            if is_trickle && matches!(other.stage, Stage::Asked | Stage::Flowing) {
+                other.excuse.trickle_bytes += sealed.len() as u64;
             }
         }
         first.then_some(answered)
+    }
+
+    /// Gives reads more time for what the link has brought, unless most of that was a trickle.
+    pub(super) fn note_traffic(&mut self, link: &Link) {
+        for Flight { excuse, .. } in self.flights.values_mut() {
+            if link.received_bytes.saturating_sub(excuse.link_bytes) >= 2 * excuse.trickle_bytes {
+                *excuse = Excuse { until: link.busy_at, link_bytes: link.received_bytes, trickle_bytes: 0 };
+            }
+        }
     }
 
     fn note_overtaking(&mut self, now: Moment, class: Class, stream: StreamId) {
@@ -385,22 +398,6 @@ impl Flight {
         (*owner, Report { stream, started: *started, hops: routes[self.route], news })
     }
 
-    /// Makes a read late if, for a whole wait, most of what the link has brought was a trickle.
-    fn note_trickle(&mut self, now: Moment, link: &Link, bytes: usize) {
-        if !matches!(self.stage, Stage::Asked | Stage::Flowing) {
-            return;
-        }
-        let fresh = || Trickle { since: now, link_bytes: link.received_bytes, bytes: 0 };
-        let mut trickle =
-            self.trickle.take().filter(|trickle| trickle.since >= self.clock).unwrap_or_else(fresh);
-        trickle.bytes += bytes as u64;
-        if now - trickle.since < self.request.wait + 2 * link.rtt {
-            self.trickle = Some(trickle);
-        } else if 2 * trickle.bytes >= link.received_bytes.saturating_sub(trickle.link_bytes) {
-            self.overtaken = OVERTAKING_FRAMES;
-        }
-    }
-
     fn deadline(&self, link: &Link) -> Option<Moment> {
         let wait = self.request.wait;
         // Behind other data, or in mid-stream, an answer also waits for queues and for packets sent again.
@@ -417,8 +414,8 @@ impl Flight {
             Stage::Asked if self.awaits_receipt && self.delivered => Some(self.clock + RECEIPT_WAIT + queued),
             Stage::Asked if self.request.class == Class::Write => Some(self.clock + wait + queued),
             _ if self.overtaken >= OVERTAKING_FRAMES => Some(self.clock),
-            Stage::Asked => Some(self.clock.max(link.busy_at) + wait + 2 * queued),
-            Stage::Flowing => Some(self.clock.max(link.busy_at) + wait + 2 * link.rtt),
+            Stage::Asked => Some(self.clock.max(self.excuse.until) + wait + 2 * queued),
+            Stage::Flowing => Some(self.clock.max(self.excuse.until) + wait + 2 * link.rtt),
         }
     }
 }

@@ -139,6 +139,23 @@ fn a_lost_read_is_tried_again_though_other_mail_never_lets_the_link_fall_quiet()
 }
 
 #[test]
+fn pushes_that_are_seconds_apart_do_not_put_off_the_repeat_of_a_lost_read() {
+    for seed in 35..40 {
+        let mut world = world(seed, 6, 5);
+        let (alice, bob) = (worker_on(&mut world, Profile { loss: 0.0, ..Profile::GEO }), writer(&mut world));
+        let mut is_first = true;
+        world.filter_onions(alice, move |_, onion| !(onion.bulk && std::mem::take(&mut is_first)));
+        let (photo, _) = file(&mut world, bob, alice, 20_000);
+        let address = world.address(alice);
+        for gap in [2, 2, 2, 1] {
+            world.queue(bob, address, Message::text("x".repeat(1500)));
+            world.run(gap * SECOND);
+        }
+        assert!(delivered(&world, alice).contains(&photo));
+    }
+}
+
+#[test]
 fn push_carries_on_when_the_member_that_serves_it_hangs() {
     let mut world = world(32, 6, 5);
     let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
