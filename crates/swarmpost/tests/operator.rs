@@ -471,3 +471,15 @@ fn a_replaced_key_is_not_invited_to_accept_the_directorys_loss() {
     site.until("network accept-loss directory", "add --yes");
     site.fails("network accept-loss directory --dir old", 5, "operator.key has been replaced");
 }
+
+#[test]
+fn status_waits_as_long_as_it_was_told_for_a_directory_that_starts_late() {
+    let mut site = Site::up(5);
+    (1..=3).for_each(|node| site.node(node).stop().unwrap());
+    let mut waiting = Command::new(PROGRAM);
+    waiting.args(["network", "status", "--wait", "2m", "--timeout", "8s"]).current_dir(&site.folder);
+    let mut waiting = waiting.spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(9));
+    (1..=3).for_each(|node| site.node(node).start().unwrap());
+    assert!(waiting.wait().unwrap().success());
+}

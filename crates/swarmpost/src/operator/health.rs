@@ -198,8 +198,11 @@ impl Findings {
 }
 
 pub async fn status(mut session: Session, wait: Option<Duration>, output: Output) -> anyhow::Result<()> {
-    let start = Instant::now();
+    let (start, timeout) = (Instant::now(), session.timeout);
+    // The directory's own nodes may be the ones that have yet to start.
+    session.timeout = timeout.max(wait.unwrap_or_default());
     let mut status = session.status().await?;
+    session.timeout = timeout;
     let waits = |status: &Status| {
         !(status.ready && status.settled) && wait.is_some_and(|wait| start.elapsed() < wait)
     };

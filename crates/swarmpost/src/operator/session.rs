@@ -1,5 +1,6 @@
 //! One command's talk with the directory, which it retries through an election.
 
+use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -102,7 +103,8 @@ impl Session {
             draft.write_all(genesis.to_toml().as_bytes())?;
             draft.as_file().set_permissions(path.metadata()?.permissions())?;
             draft.as_file().sync_all()?;
-            anyhow::Ok(draft.persist(&path).map(drop)?)
+            draft.persist(&path)?;
+            anyhow::Ok(File::open(&self.folder)?.sync_all()?)
         };
         write().with_context(|| format!("cannot update {}", path.display()))
     }

@@ -18,7 +18,7 @@ const LOCK_FILE: &str = "printing.lock";
 
 #[derive(Args)]
 pub struct Fetch {
-    /// Stay connected, and print messages as they arrive
+    /// Stay connected, and print messages as they arrive. It never times out
     #[arg(long)]
     follow: bool,
     /// Where to write files [default: downloads in your --home; with a passphrase, nowhere]

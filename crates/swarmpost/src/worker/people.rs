@@ -69,7 +69,7 @@ pub struct Change {
 pub struct History {
     /// A contact, group or address. Without one, conversations are listed
     with: Option<String>,
-    /// How many messages to show
+    /// How many messages to show. A list of conversations is always whole
     #[arg(long, default_value_t = 50, value_name = "COUNT")]
     limit: u32,
     /// Show messages from before this number
