@@ -24,6 +24,8 @@ FOLLOWERS = 24
 PATIENCE_SECONDS = 60
 # The longest that `fetch` waits between dials.
 REDIAL_SECONDS = 8
+# TCP's timer doubles from 0.2 s, so it resends after about 6.5 s and 13 s. This ends in between.
+SHORT_CUT_SECONDS = 7.5
 # Larger messages go in parts.
 WHOLE_BYTES = 8000
 GUARD, MIDDLE = "swarmpost_worker_links", "swarmpost_middle_circuits"
@@ -264,6 +266,17 @@ class Outages:
         self.partition("a member cut off from two others", both_ways([a], [b, c]))
         self.partition("two members cut off from relays", both_ways([a, b], relays))
         self.partition("a relay cut off from storage", both_ways(relays[:1], storage))
+
+    @episode
+    def one_relay_after_another(self) -> None:
+        """Only one is ever cut off. For some followers, the two are their only middles."""
+        relays = self.faults.draw.sample(self.fleet.of("relay"), 4)
+        for first, second in (relays[:2], relays[2:]):
+            with self.crowd() as crowd:
+                with self.unplugged(first):
+                    time.sleep(SHORT_CUT_SECONDS)
+                self.serve(crowd, "a relay unplugged as another returns", self.unplugged(second))
+            self.fleet.settle()
 
     @episode
     def no_majority(self) -> None:

@@ -26,6 +26,7 @@ from fleet import Fleet, StuckError
 from outages import Outages
 from record import Record, Spell, Violation, now
 from shortages import Shortages
+from transfers import Transfers
 from verdicts import Verdicts
 from wires import start_router
 from workers import Crew
@@ -48,7 +49,7 @@ def exercise(fleet: Fleet, seed: int, seconds: float, only: list[str], once: boo
     crashes = list(episodes_of(faults).values())
     usual = [*faults.draw.sample(crashes, len(crashes)), *episodes_of(Corners(crew, seed)).values()]
     named = {episode.__name__: episode for episode in (*usual, faults.every_disk_old)}
-    for kind in (Outages, Verdicts, Shortages, Devices, Controls):
+    for kind in (Outages, Transfers, Verdicts, Shortages, Devices, Controls):
         named |= episodes_of(kind(faults))
     chosen = [named[name] for name in only] or usual
     crew.find_groups()

@@ -13,6 +13,8 @@ from privacy import ROAMING_IP, WORKER_IP, WORKER_IPS
 
 # 198.18.0.0/15 is reserved for tests.
 OPERATOR_IP = "198.18.1.1"
+# Machines below this number are nodes.
+FIRST_LINK = 100
 
 
 @dataclass(frozen=True)
@@ -60,6 +62,40 @@ def new_machine(number: int) -> Machine:
         f"route add default via {OPERATOR_IP} dev eth0 onlink src {private}",
     )
     return machine
+
+
+class Link:
+    """A machine for one worker, on a wire with a rate and a tenth of a second of queue."""
+
+    def __init__(self, number: int) -> None:
+        self.machine, self.wire = new_machine(FIRST_LINK + number), f"wire{FIRST_LINK + number}"
+
+    def limit(self, bytes_per_second: float) -> None:
+        shape = f"root tbf rate {bytes_per_second:.0f}bps burst 8k latency 100ms"
+        for end, device in ((WORKERS, self.wire), (self.machine, "eth0")):
+            end.run("tc -batch -", f"qdisc replace dev {device} {shape}\n")
+
+    def carried(self, direction: str) -> int:
+        """Bytes so far, `up` from the worker or `down` to it."""
+        counts = Path("/proc/net/dev").read_text().partition(f"{self.wire}:")[2].split()
+        return int(counts[0 if direction == "up" else 8])
+
+    @contextmanager
+    def counting(self, senders: list[Machine]) -> Iterator[Callable[[], list[int]]]:
+        """Counts the bytes that reach the worker from each of these."""
+        rules = "".join(f"ip saddr {sender.addresses[1]} counter\n" for sender in senders)
+        chain = f"chain arriving {{\ntype filter hook input priority 0\n{rules}}}"
+
+        def counts() -> list[int]:
+            line = [*self.machine.enter, "nft", "list table ip heard"]
+            table = subprocess.check_output(line, text=True)
+            return [int(count) for count in re.findall(r"bytes (\d+)", table)]
+
+        self.machine.run("nft -f -", f"table ip heard {{\n{chain}\n}}\n")
+        try:
+            yield counts
+        finally:
+            self.machine.run("nft -f -", "delete table ip heard\n")
 
 
 def one_way(senders: Iterable[Machine], receivers: Iterable[Machine], only: str = "") -> list[Drop]:
