@@ -100,7 +100,7 @@ impl Door {
                 calls.serve(tls::proven_key(session)?, stream).await
             }
             (_, Services { peers, .. }) => {
-                peer::keep_alive(socket)?;
+                peer::keep_alive(socket, *purpose)?;
                 let channel = if *purpose == Purpose::Live { Channel::Live } else { Channel::Copy };
                 peers.greet(tls::proven_key(session)?, channel, Box::new(stream.into())).await
             }

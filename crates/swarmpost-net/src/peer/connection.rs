@@ -22,9 +22,13 @@ const CONNECT_WAIT: Duration = Duration::from_secs(3);
 const HANDSHAKE_WAIT: Duration = Duration::from_secs(10);
 const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(30);
 const KEEP_ALIVE_GAP: Duration = Duration::from_secs(5);
-/// How long sent bytes may go unacknowledged. It also caps TCP's back-off, and so the wait after a partition heals.
+/// How long sent bytes may go unacknowledged. It caps TCP's back-off, by which a connection stays dead after a
+/// partition for up to as long again.
 #[cfg(target_os = "linux")]
-const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(15);
+const LIVE_UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
+/// No request waits on a copy, and its reader may pause for its disk.
+#[cfg(target_os = "linux")]
+const COPY_UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(15);
 
 pub type Stream = tokio_rustls::TlsStream<TcpStream>;
 
@@ -53,10 +57,15 @@ impl Local {
 }
 
 /// Has the kernel notice a machine that vanished without closing its connections.
-pub fn keep_alive(socket: &TcpStream) -> io::Result<()> {
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub fn keep_alive(socket: &TcpStream, purpose: Purpose) -> io::Result<()> {
     let socket = SockRef::from(socket);
     #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
+    socket.set_tcp_user_timeout(Some(if purpose == Purpose::Live {
+        LIVE_UNACKNOWLEDGED_MAX
+    } else {
+        COPY_UNACKNOWLEDGED_MAX
+    }))?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE_AFTER).with_interval(KEEP_ALIVE_GAP))
 }
 
@@ -67,7 +76,7 @@ impl Link {
         let stamp = self.local.stamp();
         let socket = within(CONNECT_WAIT, TcpStream::connect(contact.address)).await?;
         socket.set_nodelay(true)?;
-        keep_alive(&socket)?;
+        keep_alive(&socket, purpose)?;
         within(HANDSHAKE_WAIT, async {
             let config = tls::client_config(purpose, Some(&self.local.identity), contact.key);
             let mut stream = Box::new(Stream::from(tls::connect(config, socket).await?));
