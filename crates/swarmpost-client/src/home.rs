@@ -229,8 +229,8 @@ fn take_turn(folder: &Path) -> Result<File> {
     private().open(&path).and_then(|file| file.lock().map(|()| file)).map_err(at(&path))
 }
 
-/// Creates a private folder, and any above it, durably: a new folder's own name lasts only once its parent is synced.
-pub fn create_folders(path: &Path) -> io::Result<()> {
+/// A new folder's own name is durable only once its parent is synced.
+fn create_folders(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
     DirBuilder::new().recursive(true).mode(0o700).create(&path)?;

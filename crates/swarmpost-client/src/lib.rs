@@ -35,7 +35,7 @@ pub use driver::instant_of;
 pub use engine::{LinkReport, MapMemo, Receive};
 pub use error::{Error, Result};
 pub use event::{Event, PageSeen};
-pub use home::{Home, create_folders};
+pub use home::Home;
 pub use options::{Observer, Options, WallClock};
 pub use store::{
     Draft, Entry, OUTBOX_MESSAGES_MAX, Row, Salvage, State, Store, StoreMode, Summary, Tx, Usage,

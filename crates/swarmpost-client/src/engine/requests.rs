@@ -21,6 +21,8 @@ const SMALL_BYTES: usize = 8 * 1024;
 const PACKET_PAYLOAD_BYTES: usize = 1024;
 /// Large frames of later streams that show an earlier one to be lost.
 const OVERTAKING_FRAMES: u8 = 3;
+/// So much other data shows a full link, however large a burst of pushes came before it.
+const TRICKLE_MARGIN_BYTES: u64 = 3000;
 /// A late read is given up and started again, which only adds to the queues when a crowd has just woken.
 const READ_WAIT_MIN: Duration = Duration::from_secs(1);
 /// How long a guard may take to say that it has passed a small send on, once its transport has it.
@@ -343,7 +345,8 @@ impl Requests {
     /// Gives reads more time for what the link has brought, unless most of that was a trickle.
     pub(super) fn note_traffic(&mut self, link: &Link) {
         for Flight { excuse, .. } in self.flights.values_mut() {
-            if link.received_bytes.saturating_sub(excuse.link_bytes) >= 2 * excuse.trickle_bytes {
+            let needed = excuse.trickle_bytes + excuse.trickle_bytes.min(TRICKLE_MARGIN_BYTES);
+            if link.received_bytes.saturating_sub(excuse.link_bytes) >= needed {
                 *excuse = Excuse { until: link.busy_at, link_bytes: link.received_bytes, trickle_bytes: 0 };
             }
         }

@@ -1,13 +1,14 @@
 //! Writing attachments out of the store.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use clap::Args;
 use serde_json::json;
-use swarmpost_client::{Row, State, create_folders, social::FileState};
+use swarmpost_client::{Row, State, social::FileState};
 
 use super::link::{self, Patience};
 use super::{session::Session, words};
@@ -67,10 +68,10 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
 /// Writes `data` under a safe `name`, or under that name and a number. It replaces nothing, and follows no link.
 pub fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<PathBuf> {
     let write = || {
-        create_folders(folder)?;
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
         file.write_all(data)?;
-        // Otherwise a power cut could leave it empty or nameless, with its message marked as printed.
+        // Otherwise a power cut could leave it empty, with its message marked as printed.
         file.as_file().sync_all()?;
         let mut number = 1;
         loop {
@@ -84,8 +85,10 @@ pub fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<PathB
             }
         }
     };
-    let durably = |path| File::open(folder)?.sync_all().map(|()| path);
-    write().and_then(durably).with_context(|| format!("cannot write to {}", folder.display()))
+    let path = write().with_context(|| format!("cannot write to {}", folder.display()))?;
+    // Some folders cannot be synced. That must not hold up the mail, and the store keeps the file for `save`.
+    File::open(folder).and_then(|folder| folder.sync_all()).ok();
+    Ok(path)
 }
 
 fn numbered(name: &str, number: u64) -> String {
