@@ -23,6 +23,9 @@ const BUSY_BYTES: u64 = 1000;
 /// What each byte of a TCP batch is allowed, since only a whole one is acknowledged: the time of a 16 kbit/s link.
 const TCP_BYTE_TIME: Duration = Duration::from_micros(500);
 
+/// How long a false alarm lengthens the waits of a transfer.
+const FALSE_ALARM_MEMORY: Duration = Duration::from_secs(30);
+
 /// What a link owes the worker.
 #[derive(Clone, Copy)]
 pub(super) struct Owed {
@@ -64,6 +67,9 @@ pub(super) struct Link {
     unanswered: Option<(Moment, u32)>,
     /// Since when, and for how many onions, it has been losing middles.
     stranded: Option<(Moment, u32)>,
+    is_in_doubt: bool,
+    /// When it last proved alive after being doubted, and how often it has lately.
+    false_alarms: (Moment, u32),
 }
 
 impl Link {
@@ -87,6 +93,8 @@ impl Link {
             keeps_alive: false,
             unanswered: None,
             stranded: None,
+            is_in_doubt: false,
+            false_alarms: (now, 0),
         }
     }
 
@@ -140,8 +148,14 @@ impl Link {
 
     /// Notes whether all that is wrong with the guard is that it reaches no middle.
     pub(super) fn judge(&mut self, now: Moment, owed: Owed, doublings: u32) {
-        self.is_stranded =
-            self.stranded.is_some() && self.silent_at(owed, doublings).is_none_or(|at| at > now);
+        let is_silent = self.silent_at(owed, doublings).is_some_and(|at| at <= now);
+        self.is_stranded = self.stranded.is_some() && !is_silent;
+        let (last, count) = self.false_alarms;
+        if std::mem::replace(&mut self.is_in_doubt, is_silent) && !is_silent {
+            self.false_alarms = (now, count + 1);
+        } else if now > last + FALSE_ALARM_MEMORY {
+            self.false_alarms.1 = 0;
+        }
     }
 
     fn stranded_at(&self, owed: Owed, doublings: u32) -> Option<Moment> {
@@ -154,15 +168,16 @@ impl Link {
 
     fn silent_at(&self, owed: Owed, doublings: u32) -> Option<Moment> {
         let patience = 1 << doublings.min(3);
+        let transfer_patience = 1 << doublings.max(self.false_alarms.1).min(3);
         let stalled = owed.unsent.map(|(since, bytes)| {
             let batch = if owed.several { TCP_BATCH_BYTES } else { bytes.min(TCP_BATCH_BYTES) };
             let upload = if self.tcp { TCP_BYTE_TIME * batch as u32 } else { Duration::ZERO };
             // Over TCP, one lost packet holds up every onion.
             let round_trips = self.rtt + self.least_rtt * if owed.several && !self.tcp { 1 } else { 2 };
-            since.max(self.heard_at) + (round_trips + STALL_SLACK) * patience + upload
+            since.max(self.heard_at) + (round_trips + STALL_SLACK) * transfer_patience + upload
         });
         let dry = (owed.mid_stream && self.keeps_alive)
-            .then(|| self.heard_at + (self.rtt + self.least_rtt).max(DRY_MIN) * patience);
+            .then(|| self.heard_at + (self.rtt + self.least_rtt).max(DRY_MIN) * transfer_patience);
         let mute_since = match self.unanswered {
             _ if !self.spoke => Some(self.up_at),
             Some((since, requests)) if requests >= MUTE_REQUESTS => Some(since),

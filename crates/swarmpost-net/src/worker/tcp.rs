@@ -15,7 +15,7 @@ use swarmpost_wire::link::{KEEP_ALIVE_GAP, TCP_BATCH_BYTES};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::{End, Mux, MuxEvent, Outbox, SILENCE_MAX, STREAMS_MAX};
+use super::{CONTROL_STREAM, End, Mux, MuxEvent, Outbox, SILENCE_MAX, STREAMS_MAX};
 use crate::frame::{self, Deframer};
 use crate::violation;
 
@@ -172,6 +172,10 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
                 End::Worker => {
                     self.slices_up += 1;
                     self.open.insert(stream, last.then_some(self.slices_up));
+                    // An upload's own queue can make the round trip many times what it was.
+                    if !last && stream != CONTROL_STREAM {
+                        self.probe(outbox);
+                    }
                 }
                 End::Guard if last => {
                     self.open.remove(&stream);
