@@ -46,13 +46,15 @@ pub struct TcpMux<S> {
     open: BTreeMap<u64, Option<u64>>,
     /// The worker's `Data` slices, as written or as read.
     slices_up: u64,
+    slices_acknowledged: u64,
     /// Slices that go before any data.
     signals: Vec<u8>,
     pong_owed: bool,
     count_owed: bool,
     writing: Bytes,
     heard: Instant,
-    pinged: Option<Instant>,
+    /// When the oldest unanswered ping was sent, and whether it went behind data.
+    pinged: Option<(Instant, bool)>,
     rtt: Duration,
     timer: Pin<Box<Sleep>>,
 }
@@ -65,6 +67,7 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
             deframer: Deframer::default(),
             open: BTreeMap::new(),
             slices_up: 0,
+            slices_acknowledged: 0,
             signals: Vec::new(),
             pong_owed: false,
             count_owed: false,
@@ -115,9 +118,17 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
                 events.extend(self.open.remove(&stream).map(|_| MuxEvent::Cancelled(stream)));
             }
             Slice::Ping => self.pong_owed = true,
-            Slice::Pong => self.rtt = self.pinged.take().map_or(self.rtt, |pinged| pinged.elapsed()),
+            Slice::Pong => {
+                let Some((pinged, was_queued)) = self.pinged.take() else { return Ok(()) };
+                self.rtt = pinged.elapsed();
+                // That figure must not outlast the queue.
+                if was_queued {
+                    self.ping();
+                }
+            }
             Slice::Read(_) if self.end == End::Guard => return Err(violation("only a guard counts slices")),
             Slice::Read(count) => {
+                self.slices_acknowledged = count;
                 for (&stream, last_slice) in &mut self.open {
                     if last_slice.take_if(|number| *number <= count).is_some() {
                         events.push(MuxEvent::Delivered(stream));
@@ -144,7 +155,7 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
 
     fn ping(&mut self) {
         frame::append(&Slice::Ping, &mut self.signals);
-        self.pinged.get_or_insert_with(Instant::now);
+        self.pinged.get_or_insert((Instant::now(), self.slices_up > self.slices_acknowledged));
     }
 
     fn next_batch(&mut self, outbox: &mut Outbox, events: &mut Vec<MuxEvent>) -> Vec<u8> {
