@@ -17,7 +17,7 @@ use swarmpost_service::{Action, CallId, Event, Peers};
 use super::control::{Partition, Setting};
 use crate::scenario::Span;
 
-/// How long a connection makes no progress before it is reset: the user timeout on nodes' real sockets.
+/// How long a connection makes no progress before it is reset: the longest user timeout on nodes' real sockets.
 const STALL_MAX: Duration = Duration::from_secs(15);
 /// The round trips that TCP and TLS take before a connection carries anything.
 const HANDSHAKE_ROUND_TRIPS: u32 = 2;
