@@ -49,5 +49,19 @@ found mail unseen for 63 s, on a link 2% full, in runs that the lab passed: it c
 | compare the bytes with the link's rate | a link that has only trickled has shown no rate |
 | **late if, for one whole wait, half of the bytes were pushes or small answers to later requests** | kept; the others were only reasoned |
 
-The longest group delivery went from 26 to 36 s to 2.7 s (5.6 s on another seed), and waits over 10 s from 39 and 54 to none. A poller still needs about three rounds to pass the test, probably because its answers are
-small beside the transport's own bytes; its longest try was 11.4 s. That was left, and is in the manual.
+The longest group delivery went from 26 to 36 s to 2.7 s (5.6 s on another seed), and waits over 10 s from 39 and 54 to none.
+
+A poller still waited up to 11.4 s. The guess was that its answers are small beside the transport's own bytes. It was wrong: the wait began at the first later answer, and could end only at
+another, so it lasted two polls. Now a trickle simply does not move the read's deadline. These are lost reads that lasted over 6 s on a link under a quarter full, of about 3,300, in
+`pollers.toml` and two scenarios like it, one run each:
+
+| | |
+|---|---|
+| before | 161 |
+| 256 bytes of overhead counted for each answer | 138 |
+| a trickle does not move the deadline | 28 |
+| **and 3 kB of other data does, however large the trickle** | 38 |
+
+The last came from a review: after one burst of pushes, a healthy download on a 40 kbit/s link was restarted until it had brought as much again, and took up to 17% longer.
+
+The first comparison showed waits of 75 s on both sides. `cargo build` alone builds only the shipped binary, and the lab beside it was hours old.
