@@ -52,13 +52,13 @@ found mail unseen for 63 s, on a link 2% full, in runs that the lab passed: it c
 The longest group delivery went from 26 to 36 s to 2.7 s (5.6 s on another seed), and waits over 10 s from 39 and 54 to none.
 
 A poller still waited up to 11.4 s. The guess was that its answers are small beside the transport's own bytes. It was wrong: the wait began at the first later answer, and could end only at
-another, so it lasted two polls. Now a trickle simply does not move the read's deadline. These are lost reads that lasted over 6 s on a link under a quarter full, of about 3,300, in
+another, so it lasted two polls. Now a trickle simply does not move the read's deadline. These are lost reads that lasted over 6 s on a link under a quarter full, of about 3,500, in
 `pollers.toml` and two scenarios like it, one run each:
 
 | | |
 |---|---|
-| before | 161 |
-| 256 bytes of overhead counted for each answer | 138 |
+| before | 160 |
+| 256 bytes of overhead counted for each answer | 134 |
 | a trickle does not move the deadline | 28 |
 | **and 3 kB of other data does, however large the trickle** | 38 |
 
