@@ -22,8 +22,6 @@ const STRANDED_LOSSES: u32 = 3;
 const BUSY_BYTES: u64 = 1000;
 /// What each byte of a TCP batch is allowed, since only a whole one is acknowledged: the time of a 16 kbit/s link.
 const TCP_BYTE_TIME: Duration = Duration::from_micros(500);
-/// For this long after a false alarm, a transfer is given as much silence as a subscription.
-const FALSE_ALARM_MEMORY: Duration = Duration::from_secs(30);
 
 /// What a link owes the worker.
 #[derive(Clone, Copy)]
@@ -66,10 +64,6 @@ pub(super) struct Link {
     unanswered: Option<(Moment, u32)>,
     /// Since when, and for how many onions, it has been losing middles.
     stranded: Option<(Moment, u32)>,
-    /// As [`Link::judge`] last found.
-    is_silent: bool,
-    /// When it last proved to be alive after all.
-    false_alarm_at: Option<Moment>,
 }
 
 impl Link {
@@ -93,8 +87,6 @@ impl Link {
             keeps_alive: false,
             unanswered: None,
             stranded: None,
-            is_silent: false,
-            false_alarm_at: None,
         }
     }
 
@@ -146,13 +138,10 @@ impl Link {
         self.silent_at(owed, doublings).into_iter().chain(self.stranded_at(owed, doublings)).min()
     }
 
-    /// Notes a false alarm, and whether all that is wrong with the guard is that it reaches no middle.
+    /// Notes whether all that is wrong with the guard is that it reaches no middle.
     pub(super) fn judge(&mut self, now: Moment, owed: Owed, doublings: u32) {
-        let is_silent = self.silent_at(owed, doublings).is_some_and(|at| at <= now);
-        if std::mem::replace(&mut self.is_silent, is_silent) && !is_silent {
-            self.false_alarm_at = Some(now);
-        }
-        self.is_stranded = self.stranded.is_some() && !is_silent;
+        self.is_stranded =
+            self.stranded.is_some() && self.silent_at(owed, doublings).is_none_or(|at| at > now);
     }
 
     fn stranded_at(&self, owed: Owed, doublings: u32) -> Option<Moment> {
@@ -165,22 +154,15 @@ impl Link {
 
     fn silent_at(&self, owed: Owed, doublings: u32) -> Option<Moment> {
         let patience = 1 << doublings.min(3);
-        // On a link that is merely slow, each needless dial makes the next silence longer.
-        let least = match self.false_alarm_at {
-            Some(at) if self.heard_at < at + FALSE_ALARM_MEMORY => {
-                probe_after(self.rtt, true) + 3 * self.rtt + PROBE_SLACK
-            }
-            _ => Duration::ZERO,
-        };
         let stalled = owed.unsent.map(|(since, bytes)| {
             let batch = if owed.several { TCP_BATCH_BYTES } else { bytes.min(TCP_BATCH_BYTES) };
             let upload = if self.tcp { TCP_BYTE_TIME * batch as u32 } else { Duration::ZERO };
             // Over TCP, one lost packet holds up every onion.
             let round_trips = self.rtt + self.least_rtt * if owed.several && !self.tcp { 1 } else { 2 };
-            since.max(self.heard_at) + ((round_trips + STALL_SLACK) * patience + upload).max(least)
+            since.max(self.heard_at) + (round_trips + STALL_SLACK) * patience + upload
         });
         let dry = (owed.mid_stream && self.keeps_alive)
-            .then(|| self.heard_at + ((self.rtt + self.least_rtt).max(DRY_MIN) * patience).max(least));
+            .then(|| self.heard_at + (self.rtt + self.least_rtt).max(DRY_MIN) * patience);
         let mute_since = match self.unanswered {
             _ if !self.spoke => Some(self.up_at),
             Some((since, requests)) if requests >= MUTE_REQUESTS => Some(since),

@@ -22,6 +22,8 @@ use crate::violation;
 const SLICE_BYTES_MAX: usize = TCP_BATCH_BYTES + 32;
 /// The most slices that are read in one pass, so that one link cannot hold up the thread.
 const SLICES_READ_MAX: usize = 64;
+/// What two samples of one round trip may differ by, beyond half of it.
+const JITTER: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
 enum Slice {
@@ -55,7 +57,9 @@ pub struct TcpMux<S> {
     heard: Instant,
     /// When the oldest unanswered ping was sent, and whether it went behind data.
     pinged: Option<(Instant, bool)>,
+    /// The lesser of the last two samples.
     rtt: Duration,
+    last_sample: Duration,
     timer: Pin<Box<Sleep>>,
 }
 
@@ -75,6 +79,7 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
             heard: Instant::now(),
             pinged: None,
             rtt,
+            last_sample: rtt,
             timer: Box::pin(sleep(KEEP_ALIVE_GAP)),
         }
     }
@@ -120,9 +125,11 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
             Slice::Ping => self.pong_owed = true,
             Slice::Pong => {
                 let Some((pinged, was_queued)) = self.pinged.take() else { return Ok(()) };
-                self.rtt = pinged.elapsed();
-                // That figure must not outlast the queue.
-                if was_queued {
+                let (sample, last) = (pinged.elapsed(), self.last_sample);
+                // A ping that sat through an outage must not put off the search for another guard.
+                (self.rtt, self.last_sample) = (sample.min(last), sample);
+                // Nor may a figure outlast the queue or the outage behind it.
+                if was_queued || sample.abs_diff(last) > self.rtt / 2 + JITTER {
                     self.ping();
                 }
             }
@@ -231,5 +238,32 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> Mux for TcpMux<S> {
 
     fn rtt(&self) -> Duration {
         self.rtt
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{BufReader, duplex};
+    use tokio::time::timeout;
+
+    use super::super::Wire;
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn one_outage_does_not_count_as_the_round_trip_and_a_lasting_change_does() {
+        const USUAL: Duration = Duration::from_millis(100);
+        let (near, far) = duplex(1024);
+        let [mut worker, mut guard] = [(near, End::Worker), (far, End::Guard)]
+            .map(|(stream, end)| Wire::new(TcpMux::new(BufReader::new(stream), end, USUAL)));
+        worker.mux.probe(&mut worker.outbox);
+        // Each later ping is one that the worker sends by itself.
+        for (delay, expected) in [(40, 1), (1, 1), (8, 1), (8, 8)] {
+            timeout(Duration::ZERO, worker.next_events()).await.ok();
+            sleep(USUAL * delay).await;
+            for wire in [&mut guard, &mut worker] {
+                timeout(Duration::ZERO, wire.next_events()).await.ok();
+            }
+            assert_eq!(worker.mux.rtt(), USUAL * expected);
+        }
     }
 }
