@@ -32,11 +32,17 @@ doubted healthy guards, and each dial's handshake made the next silence longer. 
 | before | 408, 438 | 195, 175 | 467, 436 | 190, 194 |
 | a ping goes with the upload, so the round trip includes its queue | 315, 315 | 88, 85 | 443, 412 | 173, 169 |
 | and each false alarm doubles the wait, up to 8 times (commit `45147a2`) | 273, 321 | 65, 79 | 402, 386 | 70, 67 |
-| **and after a false alarm the wait is a follower's** | 281, 295 | 81, 71 | 422, 433 | 54, 63 |
+| or after a false alarm the wait is a follower's (commit `2c7c39e`) | 281, 295 | 81, 71 | 422, 433 | 54, 63 |
+| **the ping, and the lesser of its last two samples counts** | 385, 388 | 143, 156 | 405, 440 | 185, 200 |
 | almost never doubt, as a bound (one run) | 249 | 32 | 408 | 0 |
 
-Doubling did as well or slightly better, but could keep an uploading follower on a dead guard past promise 2's five seconds. Doubling without the ping cut dials and no time. The downloads' cost
-remains with no dial at all, so it is probably the kernel's resending. Uploads over QUIC gained nothing, and at worst took five times their ideal.
+The quicker rows all broke promise 2, so most of the gain was given back. I capped the doubling at a follower's wait and thought that safe. But a download is heard until the instant that its guard dies, so
+it always meets the worst case: the next check blacked a link out for 2 to 4 s, then silenced its guard, and mail came 5.4 s late. Over TCP it came up to 26 s late, since a ping that
+had sat through the blackout was believed until the next, 25 s on. With no memory of false alarms, and no single sample believed, the worst wait in the same episodes is 4.3 s.
+
+A slow link and a dead guard look the same for the first seconds, and the promise decides which to assume. Untried: dial as early as now, but keep the old link until the new one has shown that it is quicker.
+
+Doubling without the ping cut dials and no time. The downloads' cost remains with no dial at all, so it is probably the kernel's resending. Uploads over QUIC gained nothing from any of this.
 
 ## Between nodes
 
@@ -50,3 +56,6 @@ relay's connections stayed dead for 6 s after the cut ended. The lab and the sim
 | **give a live connection up after 3 s unacknowledged, not 15** | kept; the others were only reasoned |
 
 `one_relay_after_another` went from 10 and 15 late messages to none in three seeds, the worst wait being 3.9 s. The price is that a peer which leaves a full socket unread for 3 s is also cut off.
+
+Paired runs on a busy host, three of each, show no cost under load. In `hot-group` the p99 catch-up was 22.1, 14.5 and 14.3 s before, and 15.4, 16.2 and 13.8 s after. At three times the saturating
+load of 11 kB sends, 1.07 to 1.37 times the peak rate was acknowledged before, and 1.06 to 1.21 after.
