@@ -25,7 +25,10 @@ PHOTO_BYTES, VIDEO_BYTES = 150_000, 2_000_000
 CROSSING_SECONDS = 3
 # What headers and padding add to a file.
 OVERHEAD = 1.15
-WAYS = list(product(("QUIC", "TCP"), ("up", "down")))
+# Around the time at which a worker gives up on a stalled download and dials another guard.
+BLACKOUT_SECONDS = (1.7, 2.0, 2.3, 2.6, 3.0, 4.0)
+TRANSPORTS = ("QUIC", "TCP")
+WAYS = list(product(TRANSPORTS, ("up", "down")))
 CUTS: dict[str, Callable[[list[Machine], list[Machine]], list[Drop]]] = {
     "unplugged": both_ways,
     "deaf": one_way,
@@ -155,6 +158,34 @@ class Transfers:
             waits = dict(zip(cases, pool.map(self.lose_guard, transfers), strict=True))
         for way in WAYS:
             report(" ".join(way), [waits[c] for c in cases if (c.transport, c.direction) == way])
+
+    def black_out(self, transfer: Transfer, seconds: float) -> None:
+        """Its own link fails under a file and a text, and returns. Both must arrive."""
+        relays = machines(self.fleet.of("relay"))
+        transfer.guard(relays)
+        file = transfer.start()
+        with dropping(both_ways([transfer.link.machine], relays)):
+            text = transfer.pool.submit(transfer.send)
+            time.sleep(seconds)
+        for send in (text.result(), file.result()):
+            lost = f"after a blackout of {seconds} s, {transfer.case}: {send}"
+            self.record.expect(transfer.shown_at(send) < inf, "available", lost)
+
+    @episode
+    def guard_lost_after_blackout(self) -> None:
+        """What a follower learns from a false alarm must not slow it when its guard does die."""
+
+        def suffer(transfer: Transfer, seconds: float) -> Waits:
+            self.black_out(transfer, seconds)
+            return self.lose_guard(transfer)
+
+        # Only a few of the slow links meet the worst timing, so there are twice as many.
+        plan = list(product(TRANSPORTS, (PHOTO_BYTES, PHOTO_BYTES, VIDEO_BYTES), BLACKOUT_SECONDS))
+        cases = [Case(transport, "down", size, cut="unplugged") for transport, size, _ in plan]
+        with self.online(cases) as (transfers, pool):
+            waits = list(pool.map(suffer, transfers, [seconds for *_, seconds in plan]))
+        for name in TRANSPORTS:
+            report(name, [w for c, w in zip(cases, waits, strict=True) if c.transport == name])
 
     def unplugged(self, nodes: list[Node]) -> Fault:
         workers = [WORKERS, *(link.machine for link in self.links)]
