@@ -121,14 +121,18 @@ fn a_slow_download_is_never_taken_for_a_lost_one() {
     assert!(share < 1.22, "{share}");
 }
 
+fn photo_whose_first_read_is_lost(world: &mut World, from: Worker, to: Worker) -> MessageId {
+    let mut is_first = true;
+    world.filter_onions(to, move |_, onion| !(onion.bulk && std::mem::take(&mut is_first)));
+    file(world, from, to, 20_000).0
+}
+
 #[test]
 fn a_lost_read_is_tried_again_though_other_mail_never_lets_the_link_fall_quiet() {
     for profile in [Profile::MOBILE, Profile::GEO] {
         let mut world = world(34, 6, 5);
         let (alice, bob) = (worker_on(&mut world, profile), writer(&mut world));
-        let mut is_first = true;
-        world.filter_onions(alice, move |_, onion| !(onion.bulk && std::mem::take(&mut is_first)));
-        let (photo, _) = file(&mut world, bob, alice, 20_000);
+        let photo = photo_whose_first_read_is_lost(&mut world, bob, alice);
         let address = world.address(alice);
         for _ in 0..40 {
             world.queue(bob, address, Message::text("x".repeat(1500)));
@@ -143,9 +147,7 @@ fn pushes_that_are_seconds_apart_do_not_put_off_the_repeat_of_a_lost_read() {
     for seed in 35..40 {
         let mut world = world(seed, 6, 5);
         let (alice, bob) = (worker_on(&mut world, Profile { loss: 0.0, ..Profile::GEO }), writer(&mut world));
-        let mut is_first = true;
-        world.filter_onions(alice, move |_, onion| !(onion.bulk && std::mem::take(&mut is_first)));
-        let (photo, _) = file(&mut world, bob, alice, 20_000);
+        let photo = photo_whose_first_read_is_lost(&mut world, bob, alice);
         let address = world.address(alice);
         for gap in [2, 2, 2, 1] {
             world.queue(bob, address, Message::text("x".repeat(1500)));

@@ -1,6 +1,5 @@
 //! One command's talk with the directory, which it retries through an election.
 
-use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -10,7 +9,7 @@ use clap::Args;
 use swarmpost_directory::admin::{AdminError, Outlook, Request, Response, Status};
 use swarmpost_local::Operator;
 use swarmpost_map::{Network, NodeRole};
-use swarmpost_node::files::NETWORK_FILE;
+use swarmpost_node::files::{self, NETWORK_FILE};
 
 use crate::exit::Exit;
 
@@ -103,8 +102,7 @@ impl Session {
             draft.write_all(genesis.to_toml().as_bytes())?;
             draft.as_file().set_permissions(path.metadata()?.permissions())?;
             draft.as_file().sync_all()?;
-            draft.persist(&path)?;
-            anyhow::Ok(File::open(&self.folder)?.sync_all()?)
+            files::replace(draft.path(), &path)
         };
         write().with_context(|| format!("cannot update {}", path.display()))
     }
