@@ -78,10 +78,9 @@ impl Device<'_> {
             let (name, after) = (mailbox.keys.mailbox(), mailbox.cursor);
             let (items, expired) = self.swarm.0.borrow().get(&name).cloned().unwrap_or_default();
             let first = expired.max(after as usize);
-            let (items, expired, stored_at) = (items[first..].to_vec(), first as u64 - after, WallTime(0));
+            let (items, expired) = (items[first..].to_vec(), first as u64 - after);
             let heads = items.iter().map(|item| swarmpost_envelope::open(&mailbox.keys, item).ok()).collect();
-            let page =
-                Page { after, expired, items, remaining: 0, end: true, stored_at, expires_in_seconds: 0 };
+            let page = Page { after, expired, items, end: true, ..Page::default() };
             news |= page.next() > after;
             self.run(|tx| tx.store_page(&name, &page, heads));
         }

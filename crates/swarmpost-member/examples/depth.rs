@@ -119,9 +119,7 @@ impl Worker {
     /// Reads the oldest mail, which is never in memory once the store is deep.
     fn fetch(&mut self) -> Sealed {
         let lane = Lane::Main;
-        self.seal(|mailbox| {
-            Op::Fetch(Fetch { lane, cursor: Cursor::new(mailbox, lane, 0), limit: Some(10), follow: false })
-        })
+        self.seal(|_| Op::Fetch(Fetch { lane, cursor: Cursor::default(), limit: Some(10), follow: false }))
     }
 
     fn seal(&mut self, op: impl FnOnce(&MailboxId) -> Op) -> Sealed {

@@ -104,7 +104,7 @@ impl Member {
             }
             Op::Fetch(fetch) => Task::pages(fetch),
             Op::Parts(ranges) => Task::Parts(ranges.into()),
-            Op::Send(_) | Op::Probe(_) | Op::Drop(_) => {
+            Op::Send(_) | Op::Probe(_) | Op::Drop { .. } => {
                 return self.errands.start(cx, &mut self.shards, &mut self.totals, circuit, (shard, request));
             }
         };

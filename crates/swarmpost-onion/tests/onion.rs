@@ -12,7 +12,7 @@ use swarmpost_onion::{
     seal,
 };
 use swarmpost_wire::link::Onion;
-use swarmpost_wire::mail::{Cursor, Item, ItemKind, Lane, Op, Refusal, Reply, Request};
+use swarmpost_wire::mail::{Cursor, Item, ItemKind, Op, Refusal, Reply, Request};
 use swarmpost_wire::peer::Back;
 
 const SAVED: Reply = Reply::Sent { saved: 1, rest: None };
@@ -143,7 +143,7 @@ fn a_backlog_flows_in_full_frames_within_its_credit() {
 fn only_the_owner_may_read_or_drop() {
     let mut world = World::new();
     let mailbox = MailboxId(owner().public());
-    let request = Request { mailbox, op: Op::Drop(Cursor::new(&mailbox, Lane::Main, 1)) };
+    let request = Request { mailbox, op: Op::Drop { through: 1, cursor: Cursor::untagged(1) } };
     let stranger = SigningKey::from_seed([4; 32]);
     for (signer, expected) in [
         (Some(&owner()), Ok(request.clone())),

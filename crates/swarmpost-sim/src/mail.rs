@@ -25,7 +25,7 @@ pub struct Mailbox {
 impl Mailbox {
     /// The main lane's cursor after message `number`.
     pub fn cursor(&self, number: u64) -> Cursor {
-        Cursor::new(&self.id, Lane::Main, number)
+        Cursor::untagged(number)
     }
 }
 
@@ -169,7 +169,7 @@ impl World {
             match reply {
                 Reply::Page(page) => {
                     fetched.ids.extend(page.items.iter().map(|item| item.id));
-                    fetched.expired += page.expired;
+                    fetched.expired += page.gone();
                     (fetched.next, fetched.end) = (page.next(), page.end);
                 }
                 Reply::Declined(why) => fetched.refusal = Some(why.clone()),

@@ -7,7 +7,7 @@ use swarmpost_base::{NodeId, SigningKey};
 use swarmpost_onion::{Hop, Path, ReadError, ReplyReader};
 use swarmpost_service::LinkEvent;
 use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, StreamId};
-use swarmpost_wire::mail::{Fetch, Item, ItemKind, Lane, NotSaved, Op, Page, Refusal, Reply, Request};
+use swarmpost_wire::mail::{Fetch, Item, ItemKind, Lane, NotSaved, Op, Refusal, Reply, Request};
 
 use crate::ledger::{Reading, Verdict};
 use crate::links::{Arrival, Owner};
@@ -51,9 +51,9 @@ impl World {
                     self.ledger.attempt(mailbox, item.id, pieces, Some(digest(&item.body)), now);
                 }
             }
-            Op::Drop(cursor) => {
+            Op::Drop { through, .. } => {
                 let account = self.ledger.account(mailbox);
-                account.dropped_through = account.dropped_through.max(cursor.number);
+                account.dropped_through = account.dropped_through.max(*through);
             }
             _ => {}
         }
@@ -158,14 +158,14 @@ impl World {
                 }
                 let messages: Vec<_> =
                     page.items.iter().map(|item| (item.id, Some(digest(&item.body)))).collect();
-                let Page { after, expired, end, .. } = *page;
+                let (after, expired, end) = (page.after, page.gone(), page.end);
                 self.ledger
                     .page(mailbox, &Reading { after, expired, messages: &messages, end, time: witness.time })
             }
-            (Op::Fetch(Fetch { lane: Lane::Main, cursor, .. }), Reply::Declined(Refusal::FutureCursor))
+            (Op::Fetch(Fetch { lane: Lane::Main, cursor, .. }), Reply::Declined(Refusal::Diverged))
                 if cursor.number <= probe.known_number =>
             {
-                Err(format!("ordered: cursor {} was handed out, and is now called future", cursor.number))
+                Err(format!("ordered: cursor {} was handed out, and is now said to diverge", cursor.number))
             }
             (_, Reply::Part { id, index, body: None }) => {
                 self.ledger.part_missing(mailbox, *id, *index, witness.time)

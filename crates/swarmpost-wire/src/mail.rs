@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, HEAD_BYTES_MAX, PART_BYTES_MAX, PARTS_MAX};
 use swarmpost_base::padding::padded_len;
-use swarmpost_base::{MailboxId, MessageId, NodeId, WallTime, codec};
+use swarmpost_base::{MailboxId, MessageId, NodeId, codec};
 
 /// One onion's request. It names one mailbox.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,18 +19,14 @@ impl Request {
     /// Checks all that can be checked without the mailbox's contents.
     pub fn check(&self) -> Result<(), Refusal> {
         let is_batch = |len| (1..=BATCH_ITEMS_MAX).contains(&len);
-        let (valid, refusal) = match &self.op {
-            Op::Send(items) => {
-                (is_batch(items.len()) && items.iter().all(Item::is_valid), Refusal::Malformed)
-            }
-            Op::Probe(items) => (is_batch(items.len()), Refusal::Malformed),
-            Op::Parts(ranges) => {
-                (is_batch(ranges.len()) && ranges.iter().all(PartRange::is_valid), Refusal::Malformed)
-            }
-            Op::Fetch(fetch) => (fetch.cursor.belongs_to(&self.mailbox, fetch.lane), Refusal::ForeignCursor),
-            Op::Drop(cursor) => (cursor.belongs_to(&self.mailbox, Lane::Main), Refusal::ForeignCursor),
+        let valid = match &self.op {
+            Op::Send(items) => is_batch(items.len()) && items.iter().all(Item::is_valid),
+            Op::Probe(items) => is_batch(items.len()),
+            Op::Parts(ranges) => is_batch(ranges.len()) && ranges.iter().all(PartRange::is_valid),
+            Op::Fetch(_) => true,
+            Op::Drop { through, cursor } => *through <= cursor.number,
         };
-        if valid { Ok(()) } else { Err(refusal) }
+        if valid { Ok(()) } else { Err(Refusal::Malformed) }
     }
 }
 
@@ -45,8 +41,13 @@ pub enum Op {
     Fetch(Fetch),
     /// Reads parts by name. Answered by one [`Reply::Part`] for each, in the order asked. Owner only.
     Parts(Vec<PartRange>),
-    /// Drops main-lane mail up to a cursor, with its parts. Answered by [`Reply::Dropped`]. Owner only.
-    Drop(Cursor),
+    /// Drops main-lane mail, with its parts. Answered by [`Reply::Dropped`]. Owner only.
+    Drop {
+        /// The number of the last item to go.
+        through: u64,
+        /// The reader's cursor, at or past `through`. It shows that the reader has seen this history's items.
+        cursor: Cursor,
+    },
 }
 
 impl Op {
@@ -156,25 +157,29 @@ impl PartRange {
     }
 }
 
-/// A place in one lane of one mailbox. It is valid at any member, in any later swarm.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Random bytes that a leader drew for one item. Equal tags mean the same item, and the same items before it.
+///
+/// Items that were stored before there were tags have the default, all zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tag(pub [u8; 8]);
+
+/// Random bytes that a shard drew when its operator last accepted a loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LossMark(pub [u8; 8]);
+
+/// A place in one lane of one mailbox. It is valid at any member that has the same history. The default is the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
-    /// Ties the cursor to its mailbox and lane.
-    pub check: [u8; 8],
     /// The number of the last item passed. Items are numbered from 1, without gaps.
     pub number: u64,
+    /// That item's tag. It is not looked at once the item is gone.
+    pub tag: Tag,
 }
 
 impl Cursor {
-    /// The cursor just after item `number`; 0 is the start.
-    pub fn new(mailbox: &MailboxId, lane: Lane, number: u64) -> Self {
-        let hash = blake3::keyed_hash(mailbox.as_bytes(), &[lane as u8]);
-        Self { check: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes"), number }
-    }
-
-    /// Whether it was made for this mailbox and lane.
-    pub fn belongs_to(&self, mailbox: &MailboxId, lane: Lane) -> bool {
-        *self == Self::new(mailbox, lane, self.number)
+    /// The cursor just after item `number`, which was stored before there were tags.
+    pub fn untagged(number: u64) -> Self {
+        Self { number, tag: Tag::default() }
     }
 }
 
@@ -243,28 +248,44 @@ pub enum NotSaved {
 }
 
 /// A run of consecutive items.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
     /// The cursor number that this page continues.
     pub after: u64,
-    /// How many items between `after` and the first one here have expired or been dropped.
+    /// How many items, next after `after`, the owner has dropped.
+    pub dropped: u64,
+    /// How many items, between those and the first one here, have expired.
     pub expired: u64,
     /// The items, in the swarm's order.
     pub items: Vec<Item>,
+    /// The tag of the cursor after this page.
+    pub tag: Tag,
     /// How many more the member holds, for progress bars.
     pub remaining: u64,
     /// Whether the page claims, on a fresh read index, to reach the end.
     pub end: bool,
-    /// When the swarm stored the first item, to about a thousandth of the retention. Zero on an empty page.
-    pub stored_at: WallTime,
-    /// Seconds until the first item expires, by the member's clock, so that a reader can warn of it.
+    /// If this differs from the mark that the reader saw last, mail may have been given up in between.
+    pub loss: Option<LossMark>,
+    /// The first item has waited at least this long. Zero on an empty page.
+    pub age_seconds: u32,
+    /// Seconds until the first item may expire, so that a reader can warn of it. Zero on an empty page.
     pub expires_in_seconds: u32,
 }
 
 impl Page {
+    /// How many items between `after` and the first one here are gone.
+    pub fn gone(&self) -> u64 {
+        self.dropped.saturating_add(self.expired)
+    }
+
     /// The cursor number after this page.
     pub fn next(&self) -> u64 {
-        self.after.saturating_add(self.expired).saturating_add(self.items.len() as u64)
+        self.after.saturating_add(self.gone()).saturating_add(self.items.len() as u64)
+    }
+
+    /// The cursor after this page.
+    pub fn cursor(&self) -> Cursor {
+        Cursor { number: self.next(), tag: self.tag }
     }
 }
 
@@ -298,12 +319,9 @@ pub enum Refusal {
     /// The onion was not signed with the mailbox's key.
     #[error("only the mailbox's owner may do that")]
     NotOwner,
-    /// See [`Cursor::belongs_to`].
-    #[error("the cursor belongs to another mailbox")]
-    ForeignCursor,
-    /// The cursor is past the last item, judged after a fresh read index.
-    #[error("the cursor is past the end of the mailbox")]
-    FutureCursor,
+    /// The cursor is not of the mailbox's present history, judged after a fresh read index. Read again from the start.
+    #[error("the mailbox's history has changed since it was last read")]
+    Diverged,
     /// Past a limit, badly padded, or of an unknown version.
     #[error("the request is malformed or too large")]
     Malformed,

@@ -2,7 +2,7 @@
 
 use swarmpost_base::Moment;
 use swarmpost_wire::link::StreamId;
-use swarmpost_wire::mail::{Cursor, Lane, Op, Refusal, Reply, Request};
+use swarmpost_wire::mail::{Cursor, Op, Refusal, Reply, Request};
 
 use super::network::{Ask, Network};
 use super::paths::Aim;
@@ -38,10 +38,10 @@ impl Dropper {
     pub(super) fn advance(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<()> {
         if network.link().is_some() && self.timer().is_some_and(|at| at <= now) {
             let mailbox = tx.identity().mailbox();
-            let cursor = Cursor::new(&mailbox, Lane::Main, tx.fetched_up_to(&mailbox)?);
+            let cursor = Cursor::untagged(tx.fetched_up_to(&mailbox)?);
             let ask = Ask {
                 owner: Owner::Dropper,
-                request: Request { mailbox, op: Op::Drop(cursor) },
+                request: Request { mailbox, op: Op::Drop { through: cursor.number, cursor } },
                 key: Some(tx.identity().signing_key()),
                 class: Class::Write,
                 bulk: false,

@@ -289,12 +289,7 @@ impl Reading {
         }
         let mailbox = self.keys.mailbox();
         let cursor = tx.mailbox(&mailbox)?.cursor;
-        let fetch = Fetch {
-            lane: Lane::Main,
-            cursor: Cursor::new(&mailbox, Lane::Main, cursor),
-            limit: None,
-            follow,
-        };
+        let fetch = Fetch { lane: Lane::Main, cursor: Cursor::untagged(cursor), limit: None, follow };
         let routine = self.wanted_since.is_none() && self.finished_at(network).is_some();
         let ask = Ask {
             owner: Owner::Reader(mailbox),
@@ -319,7 +314,7 @@ impl Reading {
             mailbox,
             cursor: page.after,
             next: page.next(),
-            expired: page.expired,
+            expired: page.gone(),
             end: page.end,
             pushed: open.resting_since.is_some(),
             started: open.started,

@@ -65,7 +65,7 @@ impl fmt::Display for Failure {
 
 /// Whether no member, at any later time, would answer an owner's request differently.
 pub(super) fn is_final(refusal: &Refusal) -> bool {
-    matches!(refusal, Refusal::FutureCursor | Refusal::ForeignCursor | Refusal::NotOwner | Refusal::Malformed)
+    matches!(refusal, Refusal::Diverged | Refusal::NotOwner | Refusal::Malformed)
 }
 
 /// One piece of work's history of failure. The default has none, and is due at once.

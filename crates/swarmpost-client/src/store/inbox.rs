@@ -97,7 +97,7 @@ impl Tx<'_> {
             return Ok(false);
         }
         // Another process may be ahead, so each number is judged against the stored cursor.
-        let before_items = page.after.saturating_add(page.expired);
+        let before_items = page.after.saturating_add(page.gone());
         let reached: i64 =
             self.value("SELECT reached FROM mailboxes WHERE mailbox = ?", [name.as_bytes()])?;
         let reached = mailbox.cursor.max(reached as u64);

@@ -43,8 +43,8 @@ impl Device {
     fn page(&self, tx: &Tx, after: u64, expired: u64, items: &[Item]) -> Result<bool> {
         let keys = MailboxKeys::Person(self.store.identity.clone());
         let heads = items.iter().map(|item| swarmpost_envelope::open(&keys, item).ok()).collect();
-        let (items, stored_at) = (items.to_vec(), WallTime(0));
-        let page = Page { after, expired, items, remaining: 0, end: true, stored_at, expires_in_seconds: 60 };
+        let items = items.to_vec();
+        let page = Page { after, expired, items, end: true, expires_in_seconds: 60, ..Page::default() };
         tx.store_page(&self.mailbox(), &page, heads)
     }
 

@@ -290,12 +290,7 @@ impl Target {
 
 impl Mailbox {
     fn fetch(&self, after: u64, limit: Option<u32>) -> Op {
-        Op::Fetch(Fetch {
-            lane: Lane::Main,
-            cursor: Cursor::new(&self.id, Lane::Main, after),
-            limit,
-            follow: false,
-        })
+        Op::Fetch(Fetch { lane: Lane::Main, cursor: Cursor::untagged(after), limit, follow: false })
     }
 }
 

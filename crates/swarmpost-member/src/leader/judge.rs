@@ -1,7 +1,7 @@
 //! The leader's decisions on sends, probes and drops.
 
 use swarmpost_base::{MailboxId, MessageId, limits::PART_GRACE};
-use swarmpost_wire::mail::{Item, ItemId, ItemKind, Lane, NotSaved, Refusal, Reply};
+use swarmpost_wire::mail::{Cursor, Item, ItemId, ItemKind, Lane, NotSaved, Refusal, Reply};
 
 use super::{Desk, Verdict};
 use crate::clocks::SwarmTime;
@@ -55,9 +55,14 @@ impl Desk<'_> {
         Ok(verdict(Reply::Probed(held)))
     }
 
-    pub(super) fn judge_drop(&mut self, mailbox: &MailboxId, number: u64) -> Result<Verdict, Fault> {
-        if number > self.last_number(mailbox, Lane::Main) {
-            return Ok(Verdict::OnCommit(Reply::Declined(Refusal::FutureCursor)));
+    pub(super) fn judge_drop(
+        &mut self,
+        mailbox: &MailboxId,
+        number: u64,
+        cursor: Cursor,
+    ) -> Result<Verdict, Fault> {
+        if cursor.number > self.last_number(mailbox, Lane::Main) {
+            return Ok(Verdict::OnCommit(Reply::Declined(Refusal::Diverged)));
         }
         if number > 0 {
             let through = Lanes { main: number, bulk: self.last_unneeded_part(mailbox, number)? };

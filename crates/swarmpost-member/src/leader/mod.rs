@@ -112,7 +112,7 @@ impl Desk<'_> {
         let verdict = match &request.op {
             Op::Send(items) => self.judge_send(&request.mailbox, items)?,
             Op::Probe(items) => self.judge_probe(&request.mailbox, items)?,
-            Op::Drop(cursor) => self.judge_drop(&request.mailbox, cursor.number)?,
+            Op::Drop { through, cursor } => self.judge_drop(&request.mailbox, *through, *cursor)?,
             Op::Fetch(_) | Op::Parts(_) => Verdict::Now(Reply::Declined(Refusal::Malformed)),
         };
         let reply = match verdict {

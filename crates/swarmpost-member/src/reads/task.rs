@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use swarmpost_base::{MailboxId, Moment, Now, ShardId};
 use swarmpost_replica::{Freshness, ReadError, Replicas};
-use swarmpost_wire::mail::{Fetch, Item, ItemId, Lane, Page, PartRange, Refusal, Reply};
+use swarmpost_wire::mail::{Fetch, Item, ItemId, Lane, Page, PartRange, Refusal, Reply, Tag};
 
 use super::cache::Cache;
 use crate::ledger::{Fault, Ledger, Slot};
@@ -96,7 +96,7 @@ impl Pages {
         let (gone, last) = sequence.map_or((0, 0), |sequence| (sequence.gone, sequence.last));
         if self.asked_after > last {
             // The cursor may come from a member that was ahead of this one.
-            return source.once_certain(Next::Last(Reply::Declined(Refusal::FutureCursor)));
+            return source.once_certain(Next::Last(Reply::Declined(Refusal::Diverged)));
         }
         if self.after > last {
             // The ledger is being rebuilt, and has yet to reach what this stream was already sent.
@@ -133,11 +133,15 @@ impl Pages {
         let items = slots.into_iter().map(|(number, slot)| source.slot_item(self.lane, number, slot));
         let page = Reply::Page(Page {
             after: self.after,
+            dropped: 0,
+            tag: Tag::default(),
+            loss: None,
             expired: gone.saturating_sub(self.after),
             items: items.collect::<Result<_, _>>()?,
             remaining: last - next,
             end,
-            stored_at: stored_at.unwrap_or_default(),
+            age_seconds: stored_at
+                .map_or(0, |at| (source.now.wall - at).as_secs().try_into().unwrap_or(u32::MAX)),
             expires_in_seconds: expires_at
                 .map_or(0, |at| (at - source.now.wall).as_secs().try_into().unwrap_or(u32::MAX)),
         });

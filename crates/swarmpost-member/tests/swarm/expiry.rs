@@ -79,7 +79,7 @@ fn a_member_that_joins_between_the_two_lanes_expiries_counts_alike() {
     fleet.store(LEADER, &ada, &[part(301, 0), head(301, 1)]);
     fleet.age(DAY);
     fleet.store(LEADER, &ada, &texts(302..=304));
-    assert_eq!(fleet.ask(LEADER, &ada, Op::Drop(ada.cursor(1))), Reply::Dropped);
+    assert_eq!(fleet.ask(LEADER, &ada, ada.drop(1)), Reply::Dropped);
     fleet.age(DAY * 13 + DAY / 2);
     fleet.move_to(&nodes([6, 2, 3, 4, 5]));
     assert_eq!(fleet.read(NodeId(6), &ada, 0), Mail::after_expired(301, texts(302..=304)));

@@ -1,7 +1,7 @@
 //! Kinds of fault that users and operators of other messengers have reported.
 
 use swarmpost_base::{NodeId, WallTime};
-use swarmpost_wire::mail::{Cursor, Fetch, Op, Refusal};
+use swarmpost_wire::mail::{Fetch, Op, Refusal};
 use swarmpost_wire::peer::Forward;
 
 use crate::fleet::{DAY, Fleet, SECOND, nodes};
@@ -116,16 +116,11 @@ fn s4_paging_through_changing_members_and_a_move_gives_one_order() {
 
 #[test]
 fn s5_bad_cursors_get_clear_errors_and_an_expired_one_resumes() {
-    let (mut fleet, ada, other) = (Fleet::new(5), Owner::new(1), Owner::new(2));
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
     fleet.store(LEADER, &ada, &texts(1..=5));
     fleet.age(DAY * 15);
     fleet.store(LEADER, &ada, &[text(6)]);
-    let cases = [
-        (Cursor { check: *b"whatever", number: 1 }, Refusal::ForeignCursor),
-        (other.cursor(1), Refusal::ForeignCursor),
-        (ada.cursor(7), Refusal::FutureCursor),
-        (ada.cursor(u64::MAX), Refusal::FutureCursor),
-    ];
+    let cases = [(ada.cursor(7), Refusal::Diverged), (ada.cursor(u64::MAX), Refusal::Diverged)];
     for member in nodes([1, 2]) {
         for (cursor, refusal) in cases.clone() {
             assert_eq!(fleet.pages(member, &ada, Fetch { cursor, ..ada.fetch(0) }), Err(refusal));

@@ -56,9 +56,8 @@ fn a_backlog_stops_at_the_window_and_resumes_with_credit() {
 fn the_bulk_lane_has_its_own_order_and_cursor() {
     let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
     fleet.store(LEADER, &ada, &[part(1, 1), text(2), part(1, 0), head(1, 2)]);
-    let bulk = Fetch { lane: Lane::Bulk, cursor: Cursor::new(&ada.mailbox(), Lane::Bulk, 1), ..ada.fetch(0) };
+    let bulk = Fetch { lane: Lane::Bulk, cursor: Cursor::untagged(1), ..ada.fetch(0) };
     assert_eq!(fleet.pages(FOLLOWER, &ada, bulk).unwrap()[0].items, [part(1, 0)]);
-    assert_eq!(fleet.pages(FOLLOWER, &ada, Fetch { lane: Lane::Main, ..bulk }), Err(Refusal::ForeignCursor));
 }
 
 #[test]

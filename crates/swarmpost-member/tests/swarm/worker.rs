@@ -72,7 +72,11 @@ impl Owner {
     }
 
     pub fn cursor(&self, number: u64) -> Cursor {
-        Cursor::new(&self.mailbox(), Lane::Main, number)
+        Cursor::untagged(number)
+    }
+
+    pub fn drop(&self, through: u64) -> Op {
+        Op::Drop { through, cursor: self.cursor(through) }
     }
 
     pub fn fetch(&self, after: u64) -> Fetch {
@@ -219,7 +223,7 @@ impl Fleet {
     pub fn read(&mut self, member: NodeId, owner: &Owner, after: u64) -> Result<Mail, Refusal> {
         let pages = self.pages(member, owner, owner.fetch(after))?;
         assert!(pages.last().unwrap().end);
-        let expired = pages.iter().map(|page| page.expired).sum();
+        let expired = pages.iter().map(Page::gone).sum();
         Ok(Mail { expired, items: pages.into_iter().flat_map(|page| page.items).collect() })
     }
 

@@ -73,7 +73,8 @@ impl Traffic {
             (5, _) if self.drops => {
                 let (member, known) =
                     (choose_member(world, &mailbox), world.ledger.account(mailbox.id).highest_number);
-                let op = Op::Drop(mailbox.cursor(world.random.random_range(0..=known)));
+                let through = world.random.random_range(0..=known);
+                let op = Op::Drop { through, cursor: mailbox.cursor(through) };
                 world.ask(member, Request { mailbox: mailbox.id, op }, Some(&mailbox.key))
             }
             (4..10, _) => {

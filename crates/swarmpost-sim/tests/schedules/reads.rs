@@ -67,7 +67,7 @@ fn a_cursor_ahead_of_a_slow_member_is_not_an_error() {
     world.hold_jobs(e, false);
     world.run(seconds(1));
     assert_eq!((world.fetched(fetch).ids, world.fetched(fetch).refusal), (vec![items[1].id], None));
-    assert_eq!(world.fetch(e, &mailbox, mailbox.cursor(4), None).refusal, Some(Refusal::FutureCursor));
+    assert_eq!(world.fetch(e, &mailbox, mailbox.cursor(4), None).refusal, Some(Refusal::Diverged));
 }
 
 #[test]

@@ -137,26 +137,21 @@ impl Prober {
         let (writer, wait, ()) =
             self.insist(key, shard, None, Op::Send(vec![canary.clone()]), saved).await.context("send")?;
 
-        let fetch = Fetch {
-            lane: Lane::Main,
-            cursor: Cursor::new(&mailbox, Lane::Main, 0),
-            limit: None,
-            follow: false,
-        };
+        let fetch = Fetch { lane: Lane::Main, cursor: Cursor::default(), limit: None, follow: false };
         let found = |replies: &[Reply]| {
-            let number = replies.iter().find_map(|reply| match reply {
-                Reply::Page(page) => Some(
-                    page.after + page.expired + page.items.iter().position(|item| *item == canary)? as u64,
-                ),
+            let tidy = replies.iter().find_map(|reply| match reply {
+                Reply::Page(page) => {
+                    let place = page.items.iter().position(|item| *item == canary)? as u64;
+                    Some(Op::Drop { through: page.after + page.gone() + place, cursor: page.cursor() })
+                }
                 _ => None,
             });
-            number.context("the canary was saved but has not been served")
+            tidy.context("the canary was saved but has not been served")
         };
-        let (_, _, before) =
+        let (_, _, tidy) =
             self.insist(key, shard, Some(writer), Op::Fetch(fetch), found).await.context("fetch")?;
 
         // Dropping earlier checks' canaries keeps the next fetch short.
-        let tidy = Op::Drop(Cursor::new(&mailbox, Lane::Main, before));
         self.insist(key, shard, None, tidy, |_| Ok(())).await.context("drop")?;
         Ok(wait)
     }

@@ -107,8 +107,8 @@ fn send(number: u8) -> Op {
     Op::Send(vec![Item { id: id(number), kind: ItemKind::Head { parts: 0 }, body: vec![0; 128].into() }])
 }
 
-fn fetch(owner: &Identity, lane: Lane) -> Op {
-    Op::Fetch(Fetch { lane, cursor: Cursor::new(&owner.mailbox(), lane, 0), limit: None, follow: false })
+fn fetch(lane: Lane) -> Op {
+    Op::Fetch(Fetch { lane, cursor: Cursor::default(), limit: None, follow: false })
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -126,7 +126,7 @@ async fn a_worker_gets_nowhere_without_the_pass_the_mailboxs_key_a_fresh_onion_a
     assert_eq!(link.ask(onion).await, Down::Broken(Breakage::Lost), "a replay");
 
     for signer in [None, Some(&eve)] {
-        for op in [fetch(&bob, Lane::Main), Op::Drop(Cursor::new(&bob.mailbox(), Lane::Main, 1))] {
+        for op in [fetch(Lane::Main), Op::Drop { through: 1, cursor: Cursor::untagged(1) }] {
             let replies = link.replies(seal(path, &bob, op, signer)).await;
             assert_eq!(replies, Ok(vec![Reply::Declined(Refusal::NotOwner)]));
         }
@@ -146,7 +146,7 @@ async fn a_worker_gets_nowhere_without_the_pass_the_mailboxs_key_a_fresh_onion_a
     oversized.open(Onion { payload: vec![0; 64 << 20].into(), ..seal(path, &bob, send(5), None).0 });
     oversized.notices_until_closed().await;
 
-    let replies = link.replies(seal(path, &bob, fetch(&bob, Lane::Main), Some(&bob))).await.unwrap();
+    let replies = link.replies(seal(path, &bob, fetch(Lane::Main), Some(&bob))).await.unwrap();
     let [Reply::Page(page), ..] = &replies[..] else { panic!("{replies:?}") };
     assert_eq!(page.items.iter().map(|item| item.id).collect::<Vec<_>>(), [id(2)]);
 }
@@ -175,7 +175,7 @@ async fn readers_that_take_nothing_are_shed_and_exhaust_neither_their_guard_nor_
     for _ in 0..LINKS {
         let mut link = rig.dial();
         for _ in 0..swarmpost_net::STREAMS_MAX {
-            link.open(seal(rig.path, &eve, fetch(&eve, Lane::Bulk), Some(&eve)).0);
+            link.open(seal(rig.path, &eve, fetch(Lane::Bulk), Some(&eve)).0);
         }
         // A link that is not read sends nothing either, so it is read until the guard has every onion, and then never.
         let mut arrived = BTreeSet::new();

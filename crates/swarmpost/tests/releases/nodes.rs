@@ -89,8 +89,7 @@ impl Nodes {
         let middle = Hop { node: *self.network.map.relays.keys().next().unwrap(), key: keyring.newest() };
         let path =
             swarmpost_onion::Path { middle, member: Hop::from_map(&self.network.map, member).unwrap() };
-        let op =
-            Op::Fetch(Fetch { lane, cursor: Cursor::new(&mailbox, lane, 0), limit: None, follow: false });
+        let op = Op::Fetch(Fetch { lane, cursor: Cursor::default(), limit: None, follow: false });
         let sealed = swarmpost_onion::seal(
             &Request { mailbox, op },
             Some(owner.signing_key()),

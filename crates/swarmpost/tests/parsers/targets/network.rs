@@ -161,7 +161,7 @@ pub struct Requests;
 
 impl Target for Requests {
     fn samples() -> Vec<Vec<u8>> {
-        let (id, cursor) = (MessageId([1; 16]), |number| Cursor { check: [0; 8], number });
+        let (id, cursor) = (MessageId([1; 16]), Cursor::untagged);
         let item = |kind| Item { id, kind, body: Bytes::new() };
         let fetch = |lane| Op::Fetch(Fetch { lane, cursor: cursor(0), limit: Some(5), follow: false });
         let ops = [
@@ -170,7 +170,7 @@ impl Target for Requests {
             fetch(Lane::Main),
             fetch(Lane::Bulk),
             Op::Parts(vec![PartRange { id, first: 0, count: 1, skip_bytes: 5 }]),
-            Op::Drop(cursor(2)),
+            Op::Drop { through: 2, cursor: cursor(2) },
             fetch(Lane::Main),
         ];
         vec![script(&(0u8..).zip(ops).map(|(member, op)| (member, true, op)).collect::<Vec<_>>())]
@@ -180,12 +180,9 @@ impl Target for Requests {
         let ((steps, is_whole), (mut world, mailbox)) = (steps::<(u8, bool, Op)>(input), world());
         let members = world.members(&mailbox);
         for (member, is_signed, mut op) in steps.into_iter().take(STEPS_MAX) {
-            match &mut op {
-                // The simulator's checks take one ID to stand for one body.
-                Op::Send(items) => items.iter_mut().for_each(|item| item.body = item.id.0.repeat(8).into()),
-                Op::Fetch(fetch) => fetch.cursor = Cursor::new(&mailbox.id, fetch.lane, fetch.cursor.number),
-                Op::Drop(cursor) => *cursor = mailbox.cursor(cursor.number),
-                Op::Probe(_) | Op::Parts(_) => {}
+            // The simulator's checks take one ID to stand for one body.
+            if let Op::Send(items) = &mut op {
+                items.iter_mut().for_each(|item| item.body = item.id.0.repeat(8).into());
             }
             let is_forbidden = op.is_owner_only() && !is_signed;
             let request = Request { mailbox: mailbox.id, op };

@@ -3,7 +3,7 @@
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use rand::SeedableRng;
-use swarmpost_base::{MailboxId, MessageId, NodeId, Random, SigningKey, WallTime, codec};
+use swarmpost_base::{MailboxId, MessageId, NodeId, Random, SigningKey, codec};
 use swarmpost_disk::MemoryDisk;
 use swarmpost_onion::{Hop, Keyring, Path};
 use swarmpost_wire::mail::{Item, ItemId, ItemKind, Op, Page, Refusal, Reply, Request};
@@ -66,9 +66,16 @@ pub struct ReplyStreams;
 
 impl Target for ReplyStreams {
     fn samples() -> Vec<Vec<u8>> {
-        let (items, stored_at) = (vec![item(); 20], WallTime(1));
-        let page =
-            Page { after: 1, expired: 2, items, remaining: 3, end: true, stored_at, expires_in_seconds: 4 };
+        let items = vec![item(); 20];
+        let page = Page {
+            after: 1,
+            expired: 2,
+            items,
+            remaining: 3,
+            end: true,
+            expires_in_seconds: 4,
+            ..Page::default()
+        };
         let replies = [
             Reply::Sent { saved: 1, rest: None },
             Reply::Probed(vec![true, false]),
