@@ -9,8 +9,8 @@ use swarmpost_base::{WallTime, system_random};
 use swarmpost_envelope::{Identity, KeyFileError};
 use swarmpost_map::Invite;
 
-use crate::store::{Log, Wreck};
 use crate::{Error, Options, Result, Salvage, Store, StoreMode};
+use swarmpost_mail::store::{Log, Wreck};
 
 /// Two copies, so that damage to one file cannot cost the key.
 const KEY_FILES: [&str; 2] = ["key", "key.copy"];

@@ -20,26 +20,21 @@
 
 mod client;
 mod driver;
-pub mod engine;
-mod error;
-mod event;
 mod home;
 mod options;
-pub mod social;
-mod store;
 #[cfg(test)]
-mod toy_swarm;
+mod salvage_tests;
 
 pub use client::Client;
 pub use driver::instant_of;
 pub use engine::{LinkReport, MapMemo, Receive};
-pub use error::{Error, Result};
-pub use event::{Event, PageSeen};
 pub use home::Home;
 pub use options::{Observer, Options, WallClock};
-pub use store::{
-    Draft, Entry, OUTBOX_MESSAGES_MAX, Row, Salvage, State, Store, StoreMode, Summary, Tx, Usage,
-};
+pub use swarmpost_engine as engine;
 pub use swarmpost_envelope::{Address, Destination, GroupKeys, Identity, MailboxKeys, Message};
+pub use swarmpost_mail::{
+    Draft, Entry, Error, Event, OUTBOX_MESSAGES_MAX, PageSeen, Result, Row, Salvage, State, Store, StoreMode,
+    Summary, Tx, Usage, social,
+};
 pub use swarmpost_map::Invite;
 pub use swarmpost_wire::mail::Refusal;

@@ -1,0 +1,395 @@
+//! All of a worker's protocol logic, with no socket, clock or randomness of its own.
+//!
+//! Feed an [`Engine`] each [`Input`], then call [`Engine::flush`] and carry out its [`Output`]s. Call it again after any
+//! other method, and at the moment that it returns. One flush is one transaction, and nothing leaves before it commits.
+
+mod downloads;
+mod dropper;
+mod guards;
+mod link;
+mod links;
+mod map_cache;
+mod network;
+mod paths;
+mod reader;
+mod requests;
+mod retry;
+mod sender;
+
+use std::time::Duration;
+
+use swarmpost_base::{Moment, NodeId, Now, Random, WallTime};
+use swarmpost_map::{Contact, WorkerMap};
+use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, StreamId};
+
+use downloads::Downloads;
+use dropper::Dropper;
+pub use map_cache::MapMemo;
+use network::Network;
+use reader::Reader;
+use requests::Owner;
+use sender::Sender;
+
+use swarmpost_mail::store::Changes;
+use swarmpost_mail::{Error, Event, Result, Store, Tx};
+
+/// How long to leave a store alone after it has failed.
+const TROUBLE_WAIT: Duration = Duration::from_secs(2);
+
+/// Something that happened on a link.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// The handshake is done.
+    Up {
+        /// The first estimate of the round trip.
+        rtt: Duration,
+    },
+    /// The guard said something unasked.
+    Notice(Notice),
+    /// The guard has the whole onion. A request's timer starts only now.
+    Delivered(StreamId),
+    /// A frame on an onion's stream.
+    Down(StreamId, Down),
+    /// What the transport knows. Give it before each flush; without it, a guard that hangs is noticed only when used.
+    Status {
+        /// The smoothed round trip.
+        rtt: Duration,
+        /// The time since any packet arrived, keep-alives included.
+        silent_for: Duration,
+        /// All bytes received on the link.
+        received_bytes: u64,
+        /// Whether it is TCP, on which an upload is acknowledged in larger steps.
+        tcp: bool,
+    },
+    /// The link ended, or the dial failed.
+    Closed,
+}
+
+/// Something for the driver to do.
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Opens a link. [`Input::Up`] or [`Input::Closed`] should follow.
+    Dial {
+        /// Its name from now on.
+        link: LinkId,
+        /// The relay.
+        guard: Contact,
+        /// The first words.
+        hello: Hello,
+        /// Whether to make several attempts, on both transports, rather than one.
+        persist: bool,
+    },
+    /// Sends an onion on a new stream.
+    Open {
+        /// A link that is up.
+        link: LinkId,
+        /// Higher than any before.
+        stream: StreamId,
+        /// The onion.
+        onion: Onion,
+    },
+    /// Gives a stream up.
+    Cancel {
+        /// The link.
+        link: LinkId,
+        /// The stream.
+        stream: StreamId,
+    },
+    /// Hangs up, or forgets a link that has ended.
+    Close {
+        /// The link.
+        link: LinkId,
+    },
+    /// Tells whoever is listening.
+    Event(Event),
+}
+
+/// When a client that is online fetches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Receive {
+    /// It keeps a stream open to each mailbox, and new mail comes at once.
+    Push,
+    /// On connecting, and then at this interval.
+    Poll(Duration),
+    /// Only when asked.
+    Manual,
+}
+
+/// The link to the guard.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LinkReport {
+    /// The guard in use.
+    pub guard: NodeId,
+    /// Its address and key.
+    pub contact: Contact,
+    /// All of this worker's guards.
+    pub guards: Vec<NodeId>,
+    /// The smoothed round trip to it.
+    pub rtt: Duration,
+    /// Whether the link is TCP, because UDP did not get through.
+    pub tcp: bool,
+    /// The version of the worker's map.
+    pub map_version: u64,
+}
+
+/// Where an engine's map comes from and goes.
+pub struct Settings {
+    /// Used if it is newer than the stored one.
+    pub map: Option<WorkerMap>,
+    /// Shared with other engines in the process.
+    pub map_memo: MapMemo,
+    /// Whether to write each new map to the store.
+    pub store_map: bool,
+}
+
+/// One worker. It starts offline, and fetches only when asked.
+pub struct Engine {
+    store: Store,
+    work: Work,
+    events: Vec<Event>,
+    trouble: Option<(Moment, Error)>,
+    revision: u64,
+}
+
+struct Work {
+    network: Network,
+    reader: Reader,
+    sender: Sender,
+    downloads: Downloads,
+    dropper: Dropper,
+    transfers: bool,
+    /// The link at the last run.
+    link: Option<LinkId>,
+}
+
+impl Engine {
+    /// An engine on `store`, which carries on from whatever state an earlier one left.
+    pub fn new(store: Store, random: Random) -> Result<Self> {
+        Self::with_settings(
+            store,
+            random,
+            Settings { map: None, map_memo: MapMemo::default(), store_map: true },
+        )
+    }
+
+    /// The same, with a map from elsewhere.
+    pub fn with_settings(store: Store, random: Random, settings: Settings) -> Result<Self> {
+        let network = store.read(WallTime(0), |tx| Network::load(tx, settings, random))?;
+        let work = Work {
+            network,
+            reader: Reader::new(),
+            sender: Sender::new(),
+            downloads: Downloads::new(),
+            dropper: Dropper::default(),
+            transfers: true,
+            link: None,
+        };
+        Ok(Self { store, work, events: Vec::new(), trouble: None, revision: 0 })
+    }
+
+    /// Ends the engine as a crash would, and leaves what it had committed.
+    pub fn into_store(self) -> Store {
+        self.store
+    }
+
+    /// The store, for reading.
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// Runs `work` in one transaction, which commits if it succeeds.
+    pub fn write<T, E: From<Error>>(
+        &mut self,
+        wall: WallTime,
+        work: impl FnOnce(&Tx) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let (value, changes) = self.store.write(wall, work)?;
+        self.take_changes(changes);
+        Ok(value)
+    }
+
+    /// Connects, or hangs up.
+    pub fn set_online(&mut self, now: Moment, online: bool) {
+        self.work.network.set_online(now, online);
+    }
+
+    /// Chooses when to fetch.
+    pub fn set_receive(&mut self, receive: Receive) {
+        self.work.reader.set_receive(&mut self.work.network, receive);
+    }
+
+    /// Reads every mailbox to its end, with requests made from now on. See [`Engine::is_fetched`].
+    pub fn fetch(&mut self, now: Moment) {
+        self.work.network.hurry(now);
+        self.work.reader.fetch(now);
+    }
+
+    /// Whether the last [`Engine::fetch`] is done, attachments aside. An error says why waiting will not help.
+    pub fn is_fetched(&self) -> Result<bool> {
+        self.check_health()?;
+        self.work.reader.is_fetched()
+    }
+
+    /// Drops from the device's own mailbox what it has fetched. See [`Engine::is_dropped`].
+    pub fn drop_fetched(&mut self) {
+        self.work.dropper.request();
+    }
+
+    /// Whether the last [`Engine::drop_fetched`] is done. An error says why waiting will not help.
+    pub fn is_dropped(&self) -> Result<bool> {
+        self.check_health()?;
+        self.work.dropper.is_done()
+    }
+
+    /// Fails if guards are turning this worker away, or if the store has failed.
+    pub fn check_health(&self) -> Result<()> {
+        match &self.trouble {
+            Some((_, Error::Damaged(what))) => Err(Error::Damaged(what.clone())),
+            Some((_, error)) => Err(Error::Stalled(error.to_string())),
+            None if self.work.network.is_turned_away() => Err(Error::BadPass),
+            None => Ok(()),
+        }
+    }
+
+    /// The link, once a guard has let this worker in and there is a map.
+    pub fn link(&self) -> Option<LinkReport> {
+        self.work.network.report()
+    }
+
+    /// This worker's guards, the last one to have worked first.
+    pub fn guards(&self) -> &[NodeId] {
+        self.work.network.guards()
+    }
+
+    /// Whether the last link that worked was TCP, perhaps in an earlier process.
+    pub fn used_tcp(&self) -> bool {
+        self.work.network.used_tcp()
+    }
+
+    /// The newest verified map.
+    pub fn map(&self) -> &WorkerMap {
+        self.work.network.map()
+    }
+
+    /// Whether this engine sends the outbox and downloads attachments. It may be turned off only while offline.
+    pub fn set_transfers(&mut self, transfers: bool) {
+        (self.work.transfers, self.work.sender, self.work.downloads) =
+            (transfers, Sender::new(), Downloads::new());
+    }
+
+    /// Looks at the whole store again, after another process has changed it.
+    pub fn reload(&mut self) {
+        self.revision += 1;
+        self.take_changes(Changes {
+            retry: true,
+            mailboxes: true,
+            downloads: true,
+            invite: true,
+            ..Changes::default()
+        });
+    }
+
+    /// A number that changes whenever the store or the link has.
+    pub fn revision(&self) -> u64 {
+        self.revision + self.store.own_version() + self.work.network.revision()
+    }
+
+    /// Takes one input. The work that it calls for waits for [`Engine::flush`].
+    pub fn handle(&mut self, now: Moment, link: LinkId, input: Input) {
+        self.work.network.handle(now, link, input);
+    }
+
+    /// Does all that is due, and returns when there will be more.
+    pub fn flush(&mut self, now: Now, out: &mut Vec<Output>) -> Option<Moment> {
+        if self.trouble.as_ref().is_none_or(|(until, _)| now.moment >= *until) {
+            match self.work_through(now, out) {
+                Ok(()) => self.trouble = None,
+                Err(error) => {
+                    // Nothing of the failed transaction may leave, and all that is in memory may be ahead of the store.
+                    self.work.forget(now.moment);
+                    self.events.push(Event::Trouble(error.to_string()));
+                    self.trouble = Some((now.moment + TROUBLE_WAIT, error));
+                    self.revision += 1;
+                }
+            }
+        }
+        self.work.network.take_outputs(out);
+        out.extend(self.events.drain(..).map(Output::Event));
+        match self.trouble {
+            Some((until, _)) => Some(until),
+            None => self.work.next_timer(now.moment),
+        }
+    }
+
+    fn work_through(&mut self, now: Now, out: &mut Vec<Output>) -> Result<()> {
+        loop {
+            let ((), changes) = self.store.write(now.wall, |tx| self.work.run(tx, now.moment))?;
+            self.work.network.take_outputs(out);
+            let again =
+                changes.mailboxes || changes.downloads || changes.invite || !changes.outbox.is_empty();
+            self.take_changes(changes);
+            if !again {
+                return Ok(());
+            }
+        }
+    }
+
+    fn take_changes(&mut self, changes: Changes) {
+        self.events.extend(changes.events);
+        changes.outbox.into_iter().for_each(|mailbox| self.work.sender.wake(mailbox));
+        self.work.sender.stale |= changes.retry;
+        self.work.reader.stale |= changes.mailboxes;
+        self.work.downloads.stale |= changes.downloads;
+        self.work.network.invite_stale |= changes.invite;
+    }
+}
+
+impl Work {
+    fn run(&mut self, tx: &Tx, now: Moment) -> Result<()> {
+        let Self { network, reader, sender, downloads, dropper, transfers, link } = self;
+        network.advance(tx, now)?;
+        while let Some((owner, report)) = network.next_report() {
+            match owner {
+                Owner::Sender(job) => sender.hear(tx, network, now, job, report)?,
+                Owner::Reader(mailbox) => {
+                    if reader.hear(tx, network, now, mailbox, report)? {
+                        sender.wake(mailbox);
+                    }
+                }
+                Owner::Downloads(job) => downloads.hear(tx, network, now, job, report)?,
+                Owner::Dropper => dropper.hear(network, now, report),
+            }
+        }
+        if std::mem::replace(link, network.link()) != *link {
+            let retries = reader.retries().chain(sender.retries()).chain(downloads.retries());
+            retries.for_each(|retry| retry.on_new_link(now));
+        }
+        // In this order, so that the small requests that start a download are ahead of any upload.
+        reader.advance(tx, network, now)?;
+        dropper.advance(tx, network, now)?;
+        if *transfers {
+            downloads.advance(tx, network, now)?;
+            sender.advance(tx, network, reader, now)?;
+        }
+        Ok(())
+    }
+
+    fn forget(&mut self, now: Moment) {
+        self.network.forget_requests();
+        self.reader.forget(now);
+        self.dropper.forget();
+        (self.sender, self.downloads) = (Sender::new(), Downloads::new());
+    }
+
+    fn next_timer(&self, now: Moment) -> Option<Moment> {
+        // A job that is due but has no link, or no room, goes when an input brings one.
+        let jobs = self
+            .sender
+            .timers()
+            .chain(self.downloads.timers())
+            .chain(self.dropper.timer())
+            .filter(|&at| at > now);
+        let reads = self.reader.timers(&self.network).map(|at| at.max(now));
+        jobs.chain(reads).chain(self.network.next_timer()).min()
+    }
+}

@@ -1,0 +1,95 @@
+//! The worker's copy of the map, and the invite that it is trusted by.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use swarmpost_base::codec;
+use swarmpost_map::{Invite, Map, UpdateError, WorkerMap};
+use swarmpost_wire::link::Hello;
+
+use crate::Settings;
+use swarmpost_mail::{Error, Result, Tx};
+
+const MAP: &str = "map";
+const MEMO_MAPS: usize = 16;
+
+/// Remembers what recent updates led to, so that many clients in one process verify and hold each map once.
+#[derive(Clone, Default)]
+pub struct MapMemo(Arc<Mutex<VecDeque<(blake3::Hash, WorkerMap)>>>);
+
+impl MapMemo {
+    fn remembered<E>(
+        &self,
+        name: blake3::Hash,
+        make: impl FnOnce() -> Result<WorkerMap, E>,
+    ) -> Result<WorkerMap, E> {
+        let mut maps = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, map)) = maps.iter().find(|(known, _)| *known == name) {
+            return Ok(map.clone());
+        }
+        let map = make()?;
+        // A client that has the memo to itself would only be keeping old maps alive.
+        maps.truncate(if Arc::strong_count(&self.0) > 1 { MEMO_MAPS - 1 } else { 0 });
+        maps.push_front((name, map.clone()));
+        Ok(map)
+    }
+}
+
+pub(crate) struct MapCache {
+    pub invite: Invite,
+    pub verified: WorkerMap,
+    memo: MapMemo,
+    store_map: bool,
+    unsaved: bool,
+}
+
+impl MapCache {
+    pub(crate) fn load(
+        tx: &Tx,
+        Settings { map: given, map_memo: memo, store_map }: Settings,
+    ) -> Result<Self> {
+        let invite = tx.invite()?;
+        let stored = match tx.setting::<Vec<u8>>(MAP) {
+            // Any relay can replace a damaged map.
+            Err(Error::Damaged(_)) => None,
+            stored => stored?.and_then(|bytes| {
+                memo.remembered(blake3::hash(&bytes), || WorkerMap::from_bytes(&bytes)).ok()
+            }),
+        };
+        let stored = stored.unwrap_or_else(|| WorkerMap::new(invite.signers.clone()));
+        let verified = given.filter(|given| given.version() >= stored.version()).unwrap_or(stored);
+        Ok(Self { invite, verified, memo, store_map, unsaved: false })
+    }
+
+    pub(crate) fn map(&self) -> Option<&Map> {
+        self.verified.map().map(Arc::as_ref)
+    }
+
+    pub(crate) fn hello(&self) -> Hello {
+        Hello { pass: self.invite.pass, map_version: self.verified.version() }
+    }
+
+    /// Returns whether the map is now newer.
+    pub(crate) fn apply(&mut self, update: &[u8]) -> Result<bool, UpdateError> {
+        let before = self.verified.version();
+        let name = blake3::Hasher::new()
+            .update(&codec::encode(&(&self.invite.signers, before)))
+            .update(update)
+            .finalize();
+        self.verified = self.memo.remembered(name, || {
+            let mut next = self.verified.clone();
+            next.apply(update).map(|_| next)
+        })?;
+        let newer = self.verified.version() > before;
+        self.unsaved |= newer && self.store_map;
+        Ok(newer)
+    }
+
+    pub(crate) fn save(&mut self, tx: &Tx) -> Result<()> {
+        if std::mem::take(&mut self.unsaved) {
+            tx.set_setting(MAP, &self.verified.to_bytes())
+        } else {
+            Ok(())
+        }
+    }
+}

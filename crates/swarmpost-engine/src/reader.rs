@@ -1,0 +1,347 @@
+//! Follows the main lane of each mailbox. One request carries a whole backlog, and with push all that comes after it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swarmpost_base::{MailboxId, Moment};
+use swarmpost_envelope::MailboxKeys;
+use swarmpost_wire::link::{LinkId, StreamId};
+use swarmpost_wire::mail::{Cursor, Fetch, Lane, Op, Page, Refusal, Reply, Request};
+
+use crate::Receive;
+use crate::network::{Ask, Network};
+use crate::paths::Aim;
+use crate::requests::{Class, News, Owner, Report};
+use crate::retry::{Failure, Retry, is_final};
+use swarmpost_mail::store::digest;
+use swarmpost_mail::{Error, Event, PageSeen, Result, Row, Tx};
+
+/// Each hop watches the next, but a subscription is still opened again after this much silence, in case one has only dropped it.
+const RESUBSCRIBE_AFTER: Duration = Duration::from_mins(30);
+/// Mailboxes past this many are polled even with push, which leaves streams on the link for everything else.
+const SUBSCRIPTIONS_MAX: usize = 48;
+const OVERFLOW_POLL_INTERVAL: Duration = Duration::from_secs(60);
+/// A read that starts this long after an acknowledgment cannot reach the end without that message.
+const VISIBLE_AFTER: Duration = Duration::from_secs(5);
+const ECHO_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_INTERVAL_MIN: Duration = Duration::from_millis(10);
+
+pub(crate) struct Reader {
+    /// Whether the store's list of mailboxes may have changed.
+    pub stale: bool,
+    receive: Receive,
+    readings: BTreeMap<MailboxId, Reading>,
+    /// When all mailboxes were last asked for, until the first of them have been loaded.
+    fetch_at_load: Option<Moment>,
+}
+
+struct Reading {
+    keys: MailboxKeys,
+    open: Option<Open>,
+    retry: Retry,
+    /// It is to be read to its end by a request made at this moment or later.
+    wanted_since: Option<Moment>,
+    /// The link on which it was last read to its end, and when that request was made.
+    finished: Option<(LinkId, Moment)>,
+    /// A refusal that trying again will not cure.
+    stuck: Option<Refusal>,
+    echo: Option<Echo>,
+}
+
+/// This device's posts that are stored, and that wait for something to be read from this mailbox.
+struct Echo {
+    rows: Vec<Row>,
+    since: Moment,
+    next_look: Moment,
+}
+
+struct Open {
+    stream: StreamId,
+    started: Moment,
+    follow: bool,
+    /// The number after which the next page must start.
+    cursor: u64,
+    /// When the last page came, once the stream has reached the end.
+    resting_since: Option<Moment>,
+}
+
+impl Reader {
+    pub(crate) fn new() -> Self {
+        Self { stale: true, receive: Receive::Manual, readings: BTreeMap::new(), fetch_at_load: None }
+    }
+
+    pub(crate) fn set_receive(&mut self, network: &mut Network, receive: Receive) {
+        if std::mem::replace(&mut self.receive, receive) != receive {
+            for reading in self.readings.values_mut() {
+                if let Some(open) = reading.open.take_if(|open| open.follow) {
+                    network.close(open.stream);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn fetch(&mut self, now: Moment) {
+        self.fetch_at_load = self.readings.is_empty().then_some(now);
+        for reading in self.readings.values_mut() {
+            (reading.wanted_since, reading.retry, reading.stuck) = (Some(now), Retry::default(), None);
+        }
+    }
+
+    pub(crate) fn is_fetched(&self) -> Result<bool> {
+        let wanted = || self.readings.values().filter(|reading| reading.wanted_since.is_some());
+        if self.stale || wanted().any(|reading| reading.stuck.is_none()) {
+            return Ok(false);
+        }
+        wanted()
+            .find_map(|reading| reading.stuck.clone())
+            .map_or(Ok(true), |refusal| Err(Error::Declined(refusal)))
+    }
+
+    /// Whether a mailbox has been read to its end on the present link. If not, it soon will be.
+    pub(crate) fn freshen(&mut self, network: &Network, now: Moment, mailbox: &MailboxId) -> bool {
+        // The word to start reading a mailbox may be waiting in any of the others.
+        let is_read = self.readings.contains_key(mailbox);
+        for (_, reading) in self.readings.iter_mut().filter(|(name, _)| !is_read || *name == mailbox) {
+            if reading.finished_at(network).is_none() && reading.open.is_none() {
+                reading.wanted_since.get_or_insert(now);
+            }
+        }
+        self.readings.get(mailbox).is_some_and(|reading| reading.finished_at(network).is_some())
+    }
+
+    /// Starts afresh from the store, which may be behind what has been heard.
+    pub(crate) fn forget(&mut self, now: Moment) {
+        self.stale = true;
+        for reading in self.readings.values_mut() {
+            (reading.open, reading.finished) = (None, None);
+            reading.wanted_since.get_or_insert(now);
+        }
+    }
+
+    pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
+        self.readings.values_mut().map(|reading| &mut reading.retry)
+    }
+
+    pub(crate) fn timers<'a>(&'a self, network: &'a Network) -> impl Iterator<Item = Moment> + 'a {
+        let readings = self.readings.values().enumerate().filter(|_| network.link().is_some());
+        readings.filter_map(|(place, reading)| reading.due_at(network, self.mode(place, reading)))
+    }
+
+    fn mode(&self, place: usize, reading: &Reading) -> Receive {
+        let overflows = place >= SUBSCRIPTIONS_MAX && matches!(reading.keys, MailboxKeys::Group(_));
+        if self.receive == Receive::Push && overflows {
+            Receive::Poll(OVERFLOW_POLL_INTERVAL)
+        } else {
+            self.receive
+        }
+    }
+
+    pub(crate) fn advance(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<()> {
+        if std::mem::take(&mut self.stale) {
+            self.reload(tx, network, now)?;
+        }
+        if network.link().is_none() {
+            return Ok(());
+        }
+        let modes: Vec<_> =
+            self.readings.values().enumerate().map(|(place, reading)| self.mode(place, reading)).collect();
+        for (reading, mode) in self.readings.values_mut().zip(modes) {
+            if reading.due_at(network, mode).is_some_and(|at| at <= now) {
+                reading.ask(tx, network, now, mode == Receive::Push)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn reload(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<()> {
+        let mut old = std::mem::take(&mut self.readings);
+        // A mailbox that is joined during a fetch is part of that fetch.
+        let wanted_since = if old.is_empty() { self.fetch_at_load } else { Some(now) };
+        for stored in tx.mailboxes().inspect_err(|_| self.readings = std::mem::take(&mut old))? {
+            let (name, keys) = (stored.keys.mailbox(), stored.keys);
+            let new = || Reading {
+                keys,
+                open: None,
+                retry: Retry::default(),
+                wanted_since,
+                finished: None,
+                stuck: None,
+                echo: None,
+            };
+            let mut reading = old.remove(&name).unwrap_or_else(new);
+            if let Some(rewound) = reading.open.take_if(|open| open.cursor > stored.cursor) {
+                network.close(rewound.stream);
+                reading.wanted_since.get_or_insert(now);
+            }
+            self.readings.insert(name, reading);
+        }
+        old.into_values().filter_map(|reading| reading.open).for_each(|open| network.close(open.stream));
+        for (mailbox, row) in tx.awaited_echoes()? {
+            // If its epoch has closed, the keys to the next will come to the worker's own mailbox.
+            let name = if self.readings.contains_key(&mailbox) { mailbox } else { tx.identity().mailbox() };
+            let Some(reading) = self.readings.get_mut(&name) else { continue };
+            let echo = reading.echo.get_or_insert(Echo { rows: Vec::new(), since: now, next_look: now });
+            if !echo.rows.contains(&row) {
+                echo.rows.push(row);
+                (echo.since, echo.next_look) = (now, now);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the mailbox has now been read to its end for the first time on this link.
+    pub(crate) fn hear(
+        &mut self,
+        tx: &Tx,
+        network: &mut Network,
+        now: Moment,
+        mailbox: MailboxId,
+        report: Report,
+    ) -> Result<bool> {
+        let Some(reading) = self.readings.get_mut(&mailbox) else { return Ok(false) };
+        let Some(mut open) = reading.open.take_if(|open| open.stream == report.stream) else {
+            return Ok(false);
+        };
+        let failure = match report.news {
+            News::Spare => {
+                reading.open = Some(open);
+                return Ok(false);
+            }
+            News::Reply { reply: Reply::Page(page), .. } if page.after == open.cursor => {
+                if reading.store(tx, network, &open, &page)? {
+                    open.cursor = page.next();
+                    if page.end {
+                        reading.check_echoes(tx, now, open.started)?;
+                    }
+                    let was_fresh = reading.finished_at(network).is_some();
+                    reading.continue_after(network, now, open, page.end);
+                    return Ok(page.end && !was_fresh);
+                }
+                Failure::Unsettled
+            }
+            News::Reply { reply: Reply::Declined(refusal), .. } => Failure::Declined(refusal),
+            News::Reply { .. } | News::Scrap { .. } => Failure::Unsettled,
+            News::Late => Failure::Silence,
+            News::Ended { failure, .. } => failure,
+        };
+        network.close(open.stream);
+        // A subscription that ends after it has caught up was no failed fetch.
+        if open.resting_since.is_none() {
+            network.emit(Event::FetchFailed {
+                mailbox,
+                cursor: open.cursor,
+                started: report.started,
+                cause: failure.to_string(),
+            });
+        }
+        if let Failure::Declined(refusal) = &failure
+            && is_final(refusal)
+        {
+            reading.stuck = Some(refusal.clone());
+        }
+        network.fail(now, &mut reading.retry, &failure, report.hops);
+        Ok(false)
+    }
+}
+
+impl Reading {
+    fn finished_at(&self, network: &Network) -> Option<Moment> {
+        self.finished.filter(|(link, _)| Some(*link) == network.link()).map(|(_, at)| at)
+    }
+
+    /// When the next request should be made.
+    fn due_at(&self, network: &Network, mode: Receive) -> Option<Moment> {
+        if let Some(open) = &self.open {
+            let resting_since = open.resting_since?;
+            let echo = self.echo.as_ref().map(|echo| echo.since + VISIBLE_AFTER);
+            return Some(self.wanted_since.or(echo).unwrap_or(resting_since + RESUBSCRIBE_AFTER));
+        }
+        let at = match (mode, self.finished_at(network)) {
+            (Receive::Poll(interval), Some(last)) if self.wanted_since.is_none() => {
+                Some(last + interval.max(POLL_INTERVAL_MIN))
+            }
+            (Receive::Manual, _) => self.wanted_since,
+            _ => Some(Moment::default()),
+        };
+        let at = at.into_iter().chain(self.echo.as_ref().map(|echo| echo.next_look)).min()?;
+        Some(at.max(self.retry.due_at()))
+    }
+
+    /// At the mailbox's end, decides whether to keep looking for this device's own posts.
+    fn check_echoes(&mut self, tx: &Tx, now: Moment, asked_at: Moment) -> Result<()> {
+        let Some(mut echo) = self.echo.take() else { return Ok(()) };
+        let mut awaited = tx.awaited_echoes()?;
+        awaited.retain(|(_, row)| echo.rows.contains(row));
+        if asked_at >= echo.since + VISIBLE_AFTER {
+            // The swarm had them before, under the same IDs, and they are behind the cursor.
+            awaited.retain(|(mailbox, _)| *mailbox == self.keys.mailbox());
+            return awaited.into_iter().try_for_each(|(_, row)| tx.confirm_post(row));
+        }
+        (echo.rows, echo.next_look) =
+            (awaited.into_iter().map(|(_, row)| row).collect(), now + ECHO_INTERVAL);
+        self.echo = Some(echo).filter(|echo| !echo.rows.is_empty());
+        Ok(())
+    }
+
+    fn ask(&mut self, tx: &Tx, network: &mut Network, now: Moment, follow: bool) -> Result<()> {
+        if let Some(open) = self.open.take() {
+            network.close(open.stream);
+        }
+        let mailbox = self.keys.mailbox();
+        let cursor = tx.mailbox(&mailbox)?.cursor;
+        let fetch = Fetch { lane: Lane::Main, cursor: Cursor::untagged(cursor), limit: None, follow };
+        let routine = self.wanted_since.is_none() && self.finished_at(network).is_some();
+        let ask = Ask {
+            owner: Owner::Reader(mailbox),
+            request: Request { mailbox, op: Op::Fetch(fetch) },
+            key: Some(self.keys.signing_key()),
+            class: Class::Mail,
+            bulk: false,
+            aim: if matches!(self.keys, MailboxKeys::Group(_)) { Aim::Any } else { Aim::Leader },
+            spare: !routine,
+        };
+        let stream = network.ask(now, ask, &mut self.retry);
+        self.open = stream.map(|stream| Open { stream, started: now, follow, cursor, resting_since: None });
+        Ok(())
+    }
+
+    /// Returns `false` if the page does not join up with the stored cursor.
+    fn store(&self, tx: &Tx, network: &mut Network, open: &Open, page: &Page) -> Result<bool> {
+        let mailbox = self.keys.mailbox();
+        let heads: Vec<_> =
+            page.items.iter().map(|item| swarmpost_envelope::open(&self.keys, item).ok()).collect();
+        network.emit(Event::Page(PageSeen {
+            mailbox,
+            cursor: page.after,
+            next: page.next(),
+            expired: page.gone(),
+            end: page.end,
+            pushed: open.resting_since.is_some(),
+            started: open.started,
+            messages: page
+                .items
+                .iter()
+                .zip(&heads)
+                .map(|(item, head)| (item.id, head.as_ref().map(digest)))
+                .collect(),
+        }));
+        tx.store_page(&mailbox, page, heads)
+    }
+
+    fn continue_after(&mut self, network: &mut Network, now: Moment, mut open: Open, end: bool) {
+        network.succeed(&mut self.retry);
+        self.stuck = None;
+        if end {
+            self.wanted_since.take_if(|since| *since <= open.started);
+            self.finished = network.link().map(|link| (link, open.started));
+        }
+        if end && !open.follow {
+            return network.close(open.stream);
+        }
+        if end || open.resting_since.is_some() {
+            open.resting_since = Some(now);
+            network.rest(open.stream, true);
+        }
+        self.open = Some(open);
+    }
+}

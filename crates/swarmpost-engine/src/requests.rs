@@ -1,0 +1,424 @@
+//! Onions in flight: their replies, and the timers that tell a lost request from a slow link.
+//!
+//! A timer starts only once the guard has the whole onion, unless the onion is one packet on an idle link. A read is not late while the link is busy bringing data,
+//! unless that data is of streams that the guard would have served after it, or is only a trickle.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use swarmpost_base::{MailboxId, MessageId, Moment, NodeId};
+use swarmpost_onion::{MiddleFailure, ReadError, ReplyReader};
+use swarmpost_wire::link::{Breakage, Down, StreamId};
+use swarmpost_wire::mail::Reply;
+
+use crate::Output;
+use crate::link::{Link, Owed};
+use crate::retry::{ANSWER_WAIT_MAX, ANSWER_WAIT_MIN, AnswerTimer, Failure};
+
+/// Payloads past this take time of their own beyond the guard, and teach the timer nothing.
+const SMALL_BYTES: usize = 8 * 1024;
+/// A payload that fits in one packet with its routes.
+const PACKET_PAYLOAD_BYTES: usize = 1024;
+/// Large frames of later streams that show an earlier one to be lost.
+const OVERTAKING_FRAMES: u8 = 3;
+/// So much other data shows a full link, however large a burst of pushes came before it.
+const TRICKLE_MARGIN_BYTES: u64 = 3000;
+/// A late read is given up and started again, which only adds to the queues when a crowd has just woken.
+const READ_WAIT_MIN: Duration = Duration::from_secs(1);
+/// How long a guard may take to say that it has passed a small send on, once its transport has it.
+const RECEIPT_WAIT: Duration = Duration::from_millis(200);
+/// What a worker adds to the guard's own timer, so that word of the spare route comes first.
+const SPARE_MARGIN: Duration = Duration::from_millis(20);
+/// How long a late request's answer is still welcome. A member answers a send within 4 s.
+const LATE_GRACE: Duration = Duration::from_secs(5);
+const MIDDLE_BUSY_WAIT: Duration = Duration::from_millis(50);
+
+/// Who is told what becomes of a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Owner {
+    Sender(u64),
+    Reader(MailboxId),
+    Downloads(u64),
+    Dropper,
+}
+
+/// What a request's answer is like, in the order in which the guard serves answers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Class {
+    /// One small answer, to a request that may be large.
+    Write,
+    /// Pages.
+    Mail,
+    /// Parts.
+    Bulk,
+}
+
+/// News of one request.
+pub(crate) struct Report {
+    pub stream: StreamId,
+    pub started: Moment,
+    /// The middle and member of the route that answered, or else of the first.
+    pub hops: [NodeId; 2],
+    pub news: News,
+}
+
+pub(crate) enum News {
+    /// The guard has tried one more route.
+    Spare,
+    /// `alone` says that no other route has been tried.
+    Reply { reply: Reply, alone: bool },
+    /// The start of a part, whose rest is on its way.
+    Scrap { id: MessageId, index: u16, body: Vec<u8> },
+    /// The timer has run out. An answer may still come.
+    Late,
+    /// The stream is over, and its owner had not closed it. `harmless` says that no member can have seen the request.
+    Ended { failure: Failure, harmless: bool },
+}
+
+pub(crate) struct Request {
+    pub owner: Owner,
+    pub mailbox: MailboxId,
+    pub class: Class,
+    pub bulk: bool,
+    pub bytes: usize,
+    pub routes: Vec<[NodeId; 2]>,
+    pub reader: ReplyReader,
+    pub wait: Duration,
+    pub started: Moment,
+}
+
+struct Flight {
+    request: Request,
+    route: usize,
+    spares: u32,
+    stage: Stage,
+    /// Whether the guard is known to have the whole onion.
+    delivered: bool,
+    /// Whether a receipt is expected soon after that, and has not come.
+    awaits_receipt: bool,
+    /// The last sign of life.
+    clock: Moment,
+    overtaken: u8,
+    /// Whether it is a subscription that has caught up, so that all it brings now is pushed.
+    has_rested: bool,
+    excuse: Excuse,
+}
+
+/// How long a busy link explains a read's wait.
+#[derive(Default)]
+struct Excuse {
+    until: Moment,
+    /// All that the link had brought when `until` was set.
+    link_bytes: u64,
+    /// Pushes, and small answers to later requests, since then. They keep a link busy but not full.
+    trickle_bytes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Unsent,
+    Asked,
+    Late,
+    Flowing,
+    /// A subscription with nothing more to say for now.
+    Resting,
+}
+
+/// A request's first answer.
+pub(crate) struct Answered {
+    pub mailbox: MailboxId,
+    pub hops: [NodeId; 2],
+    pub started: Moment,
+}
+
+#[derive(Default)]
+pub(crate) struct Requests {
+    flights: BTreeMap<StreamId, Flight>,
+    pub reports: VecDeque<(Owner, Report)>,
+    streams_made: u64,
+    /// For reads, and for writes, which also wait for replication.
+    timers: [AnswerTimer; 2],
+}
+
+impl Requests {
+    /// How long to wait for a first answer.
+    pub(crate) fn wait(&self, class: Class, bytes: usize, silences: u32) -> Duration {
+        let timer = &self.timers[usize::from(class == Class::Write)];
+        match class {
+            // A late write stays open beside its retry, so one early retry costs only its bytes.
+            Class::Write => timer.wait(silences.saturating_sub(1)) * if bytes > SMALL_BYTES { 2 } else { 1 },
+            Class::Mail | Class::Bulk => timer.wait(silences).max(READ_WAIT_MIN * (1 << silences.min(3))),
+        }
+    }
+
+    pub(crate) fn open(&mut self, request: Request, link: &Link, is_first_try: bool) -> StreamId {
+        self.streams_made += 1;
+        let (stream, now) = (StreamId(self.streams_made), request.started);
+        // A lone packet cannot be slow, only lost, and a transport that has sent little takes long to decide that.
+        let is_idle = link.spoke
+            && !link.tcp
+            && now > link.busy_at + link.rtt
+            && self.unsent_requests().next().is_none();
+        let is_lone =
+            is_idle && is_first_try && request.class == Class::Write && request.bytes <= PACKET_PAYLOAD_BYTES;
+        let (stage, clock) = if is_lone { (Stage::Asked, now + link.rtt) } else { (Stage::Unsent, now) };
+        let awaits_receipt = is_lone && request.routes.len() > 1;
+        self.flights.insert(
+            stream,
+            Flight {
+                request,
+                route: 0,
+                spares: 0,
+                stage,
+                delivered: false,
+                awaits_receipt,
+                clock,
+                overtaken: 0,
+                has_rested: false,
+                excuse: Excuse { link_bytes: link.received_bytes, ..Excuse::default() },
+            },
+        );
+        stream
+    }
+
+    /// Returns whether the stream was still open.
+    pub(crate) fn close(&mut self, stream: StreamId) -> bool {
+        self.flights.remove(&stream).is_some()
+    }
+
+    pub(crate) fn close_all(&mut self) -> impl Iterator<Item = StreamId> {
+        self.reports.clear();
+        std::mem::take(&mut self.flights).into_keys()
+    }
+
+    /// Stops a subscription's timer, or starts it again.
+    pub(crate) fn rest(&mut self, stream: StreamId, resting: bool) {
+        if let Some(flight) = self.flights.get_mut(&stream) {
+            flight.stage = if resting { Stage::Resting } else { Stage::Flowing };
+            flight.has_rested |= resting;
+        }
+    }
+
+    pub(crate) fn owed(&self) -> Owed {
+        let unsent = self.unsent_requests().map(|request| (request.started, request.bytes));
+        Owed {
+            unsent: unsent
+                .reduce(|(at, bytes), (other_at, other_bytes)| (at.min(other_at), bytes.max(other_bytes))),
+            several: self.unsent_requests().nth(1).is_some(),
+            mid_stream: self.flights.values().any(|flight| flight.stage == Stage::Flowing),
+            following: self.flights.values().any(|flight| flight.stage == Stage::Resting),
+        }
+    }
+
+    pub(crate) fn unsent_requests(&self) -> impl Iterator<Item = &Request> {
+        self.flights.values().filter(|flight| !flight.delivered).map(|flight| &flight.request)
+    }
+
+    /// Returns the request, if this is news.
+    pub(crate) fn on_delivered(&mut self, now: Moment, stream: StreamId) -> Option<&Request> {
+        let flight = self.flights.get_mut(&stream).filter(|flight| !flight.delivered)?;
+        flight.delivered = true;
+        if flight.stage != Stage::Late {
+            (flight.stage, flight.clock) = (Stage::Asked, now);
+        }
+        Some(&flight.request)
+    }
+
+    pub(crate) fn on_down(
+        &mut self,
+        now: Moment,
+        link: &mut Link,
+        stream: StreamId,
+        down: Down,
+        out: &mut Vec<Output>,
+    ) -> Option<Answered> {
+        let flight = self.flights.get_mut(&stream)?;
+        let was_delivered = std::mem::replace(&mut flight.delivered, true);
+        let was_awaited = std::mem::take(&mut flight.awaits_receipt);
+        let (route, sealed, last) = match down {
+            Down::Taken { spare_after_ms } => {
+                if matches!(flight.stage, Stage::Unsent | Stage::Asked) {
+                    // The guard's timer has seen far more requests than this worker's. Only a first try trusts it to be shorter.
+                    let least = if was_awaited { ANSWER_WAIT_MIN } else { flight.request.wait };
+                    flight.request.wait =
+                        (Duration::from_millis(spare_after_ms.into()) + link.rtt / 16 + SPARE_MARGIN)
+                            .clamp(least, ANSWER_WAIT_MAX.max(least));
+                    (flight.stage, flight.clock) = (Stage::Asked, now);
+                }
+                return None;
+            }
+            Down::Reply { route, sealed, last } => (route, sealed, last),
+            Down::Spare => {
+                flight.spares += 1;
+                // The guard, which has seen far more requests, waited longer than the worker did.
+                if flight.stage == Stage::Late && flight.request.bytes <= SMALL_BYTES {
+                    self.timers[usize::from(flight.request.class == Class::Write)]
+                        .observe(now - flight.clock);
+                }
+                if matches!(flight.stage, Stage::Unsent | Stage::Asked) {
+                    (flight.stage, flight.clock, flight.overtaken) = (Stage::Asked, now, 0);
+                }
+                self.reports.push_back(flight.report(stream, News::Spare));
+                return None;
+            }
+            Down::Broken(breakage) => {
+                let (failure, harmless) = match breakage {
+                    Breakage::NoRoute => (Failure::Middle, true),
+                    Breakage::Busy { retry_after_ms } => {
+                        (Failure::Busy(Duration::from_millis(retry_after_ms.into())), true)
+                    }
+                    Breakage::Lost => (Failure::Middle, false),
+                };
+                let routes = &flight.request.routes;
+                match breakage {
+                    Breakage::NoRoute => link.note_middles_lost(now, routes),
+                    Breakage::Lost => link.note_middles_lost(now, &routes[flight.route..=flight.route]),
+                    Breakage::Busy { .. } => {}
+                }
+                self.end(stream, failure, harmless);
+                return None;
+            }
+        };
+
+        let first = !matches!(flight.stage, Stage::Flowing | Stage::Resting);
+        if first {
+            flight.route = usize::from(route).min(flight.request.routes.len() - 1);
+        }
+        // A later route's answer shows that an earlier one may have been tried, whatever the guard has said.
+        flight.spares = flight.spares.max(route.into());
+        let read = flight.request.reader.read(route, &sealed);
+        match read {
+            Err(ReadError::Damaged) => {
+                link.note_middles_lost(now, &flight.request.routes[flight.route..=flight.route])
+            }
+            _ => link.note_middle_heard(),
+        }
+        let replies = match read {
+            Ok(replies) => replies,
+            Err(error) => {
+                if !last {
+                    out.push(Output::Cancel { link: link.id, stream });
+                }
+                let (failure, harmless) = match error {
+                    ReadError::Middle(MiddleFailure::Unreachable) => (Failure::Member, first),
+                    ReadError::Middle(MiddleFailure::Lost | MiddleFailure::Reset) => (Failure::Member, false),
+                    ReadError::Middle(MiddleFailure::Busy) => (Failure::Busy(MIDDLE_BUSY_WAIT), first),
+                    ReadError::Damaged => (Failure::Middle, false),
+                };
+                self.end(stream, failure, harmless);
+                return None;
+            }
+        };
+        let (Request { class, bytes, mailbox, started, .. }, alone) = (&flight.request, flight.spares == 0);
+        let (class, answered) = (
+            *class,
+            Answered { mailbox: *mailbox, hops: flight.request.routes[flight.route], started: *started },
+        );
+        let timely =
+            alone && *bytes <= SMALL_BYTES && sealed.len() <= SMALL_BYTES / 8 && link.busy_at <= *started;
+        if timely && was_delivered && matches!(flight.stage, Stage::Asked | Stage::Late) {
+            self.timers[usize::from(class == Class::Write)].observe(now - flight.clock);
+        }
+        (flight.stage, flight.clock, flight.overtaken) = (Stage::Flowing, now, 0);
+        flight.excuse.trickle_bytes = 0;
+        self.reports
+            .extend(replies.into_iter().map(|reply| flight.report(stream, News::Reply { reply, alone })));
+        if let Some((id, index, body)) = Reply::part_so_far(flight.request.reader.unfinished()) {
+            self.reports.push_back(flight.report(stream, News::Scrap { id, index, body: body.to_vec() }));
+        }
+        let is_pushed = flight.has_rested;
+        if last {
+            self.end(stream, Failure::Unsettled, false);
+        }
+        if sealed.len() >= SMALL_BYTES {
+            self.note_overtaking(now, class, stream);
+        }
+        for (_, other) in self.flights.iter_mut().filter(|(other, _)| **other != stream) {
+            let is_trickle = is_pushed || (sealed.len() < SMALL_BYTES && answered.started > other.clock);
+            if is_trickle && matches!(other.stage, Stage::Asked | Stage::Flowing) {
+                other.excuse.trickle_bytes += sealed.len() as u64;
+            }
+        }
+        first.then_some(answered)
+    }
+
+    /// Gives reads more time for what the link has brought, unless most of that was a trickle.
+    pub(crate) fn note_traffic(&mut self, link: &Link) {
+        for Flight { excuse, .. } in self.flights.values_mut() {
+            let needed = excuse.trickle_bytes + excuse.trickle_bytes.min(TRICKLE_MARGIN_BYTES);
+            if link.received_bytes.saturating_sub(excuse.link_bytes) >= needed {
+                *excuse = Excuse { until: link.busy_at, link_bytes: link.received_bytes, trickle_bytes: 0 };
+            }
+        }
+    }
+
+    fn note_overtaking(&mut self, now: Moment, class: Class, stream: StreamId) {
+        for (&other, flight) in &mut self.flights {
+            if (flight.request.class, other) < (class, stream) && now > flight.clock + flight.request.wait {
+                flight.overtaken = flight.overtaken.saturating_add(1);
+            }
+        }
+    }
+
+    pub(crate) fn on_link_lost(&mut self) {
+        while let Some((&stream, _)) = self.flights.first_key_value() {
+            self.end(stream, Failure::LinkLost, false);
+        }
+    }
+
+    pub(crate) fn run_timers(&mut self, now: Moment, link: &mut Link, out: &mut Vec<Output>) {
+        let is_due = |flight: &Flight| flight.deadline(link).is_some_and(|at| at <= now);
+        let due: Vec<_> =
+            self.flights.iter().filter(|(_, flight)| is_due(flight)).map(|(&stream, _)| stream).collect();
+        for stream in due {
+            let Some(flight) = self.flights.get_mut(&stream) else { continue };
+            if flight.stage == Stage::Late {
+                out.push(Output::Cancel { link: link.id, stream });
+                self.end(stream, Failure::Silence, false);
+            } else {
+                flight.stage = Stage::Late;
+                link.note_late_request(now);
+                self.reports.push_back(flight.report(stream, News::Late));
+            }
+        }
+    }
+
+    pub(crate) fn next_timer(&self, link: &Link) -> Option<Moment> {
+        self.flights.values().filter_map(|flight| flight.deadline(link)).min()
+    }
+
+    fn end(&mut self, stream: StreamId, failure: Failure, harmless: bool) {
+        if let Some(flight) = self.flights.remove(&stream) {
+            let harmless = harmless && flight.spares == 0;
+            self.reports.push_back(flight.report(stream, News::Ended { failure, harmless }));
+        }
+    }
+}
+
+impl Flight {
+    fn report(&self, stream: StreamId, news: News) -> (Owner, Report) {
+        let Request { owner, started, routes, .. } = &self.request;
+        (*owner, Report { stream, started: *started, hops: routes[self.route], news })
+    }
+
+    fn deadline(&self, link: &Link) -> Option<Moment> {
+        let wait = self.request.wait;
+        // Behind other data, or in mid-stream, an answer also waits for queues and for packets sent again.
+        let queued = if link.busy_at > self.request.started { link.rtt } else { Duration::ZERO };
+        match self.stage {
+            Stage::Unsent | Stage::Resting => None,
+            Stage::Late => Some(
+                self.clock.max(link.busy_at.min(self.clock + LATE_GRACE)) + wait + 3 * link.rtt + LATE_GRACE,
+            ),
+            // Nobody waits on one part, and the others keep the link full meanwhile.
+            Stage::Asked if self.request.class == Class::Write && self.request.bulk => {
+                Some(self.clock + wait + 2 * link.rtt)
+            }
+            Stage::Asked if self.awaits_receipt && self.delivered => Some(self.clock + RECEIPT_WAIT + queued),
+            Stage::Asked if self.request.class == Class::Write => Some(self.clock + wait + queued),
+            _ if self.overtaken >= OVERTAKING_FRAMES => Some(self.clock),
+            Stage::Asked => Some(self.clock.max(self.excuse.until) + wait + 2 * queued),
+            Stage::Flowing => Some(self.clock.max(self.excuse.until) + wait + 2 * link.rtt),
+        }
+    }
+}

@@ -1,0 +1,417 @@
+//! Empties the outbox.
+//!
+//! Each mailbox has one job at a time for its heads, which always starts with the oldest, so that no retry can change
+//! their order. Parts go in jobs of their own, on bulk streams, enough at once to keep the link full.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use swarmpost_base::limits::{BATCH_ITEMS_MAX, PART_BYTES_MAX};
+use swarmpost_base::{MailboxId, Moment};
+use swarmpost_wire::link::StreamId;
+use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply, Request};
+
+use crate::network::{Ask, Network};
+use crate::paths::Aim;
+use crate::reader::Reader;
+use crate::requests::{Class, News, Owner, Report};
+use crate::retry::{Failure, Retry};
+use swarmpost_mail::store::{Parcel, Verdict};
+use swarmpost_mail::{Result, Tx};
+
+const HEAD_JOBS_IN_FLIGHT: usize = 48;
+const PART_JOBS_IN_FLIGHT: usize = 24;
+/// One on the link and two behind it.
+const UNSENT_UPLOADS: usize = 3;
+/// Jobs that only wait for their next try hold no bodies, so there can be many.
+const JOBS_MAX: usize = 4096;
+/// A late attempt is kept beside its retry, and the first answer wins.
+const ATTEMPTS_OPEN: usize = 2;
+/// Past this, asking whether a body was saved is cheaper than sending it again.
+const PROBE_ABOVE_BYTES: usize = 12 * 1024;
+
+pub(crate) struct Sender {
+    jobs: BTreeMap<u64, Job>,
+    jobs_made: u64,
+    /// Mailboxes that may have heads, or parts, that no job has taken.
+    heads: Line,
+    parts: Line,
+    started: bool,
+    /// Whether the whole outbox needs another look.
+    pub stale: bool,
+}
+
+struct Job {
+    mailbox: MailboxId,
+    /// The place and indexes of its parts, or `None` for the mailbox's heads.
+    parts: Option<(i64, Vec<u16>)>,
+    attempts: Vec<Attempt>,
+    retry: Retry,
+    routes: u32,
+    just_probed: bool,
+    /// Whether the swarm has turned it down for want of room or members.
+    refused: bool,
+}
+
+struct Attempt {
+    stream: StreamId,
+    parcels: Vec<Parcel>,
+    probe: bool,
+    late: bool,
+}
+
+impl Sender {
+    pub(crate) fn new() -> Self {
+        Self {
+            jobs: BTreeMap::new(),
+            jobs_made: 0,
+            heads: Line::default(),
+            parts: Line::default(),
+            started: false,
+            stale: true,
+        }
+    }
+
+    pub(crate) fn wake(&mut self, mailbox: MailboxId) {
+        self.heads.join(mailbox);
+        self.parts.join(mailbox);
+    }
+
+    pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
+        self.jobs.values_mut().map(|job| &mut job.retry)
+    }
+
+    pub(crate) fn timers(&self) -> impl Iterator<Item = Moment> {
+        self.jobs.values().filter(|job| !job.is_in_flight()).map(|job| job.retry.due_at())
+    }
+
+    pub(crate) fn advance(
+        &mut self,
+        tx: &Tx,
+        network: &mut Network,
+        reader: &mut Reader,
+        now: Moment,
+    ) -> Result<()> {
+        if !std::mem::replace(&mut self.started, true) {
+            tx.abandon_attempts()?;
+        }
+        if network.link().is_none() {
+            return Ok(());
+        }
+        if std::mem::take(&mut self.stale) {
+            tx.outbox_mailboxes()?.into_iter().for_each(|mailbox| self.wake(mailbox));
+            for job in self.jobs.values_mut() {
+                if tx.is_retry_wanted(&job.mailbox)? {
+                    job.retry.hurry(now);
+                }
+            }
+        }
+        let is_due = |job: &Job| !job.is_in_flight() && job.retry.due_at() <= now;
+        let due: Vec<_> = self
+            .jobs
+            .iter()
+            .filter(|(_, job)| is_due(job))
+            .map(|(&id, job)| (id, job.parts.is_some()))
+            .collect();
+        for (id, bulk) in due {
+            if self.has_room(network, bulk) {
+                self.try_job(tx, network, reader, now, id)?;
+            }
+        }
+        while !self.heads.is_empty() && self.jobs.len() < JOBS_MAX && self.has_room(network, false) {
+            let mailbox = self.heads.leave().expect("it is not empty");
+            if !self.jobs.values().any(|job| job.mailbox == mailbox && job.parts.is_none()) {
+                let id = self.add_job(mailbox, None);
+                self.try_job(tx, network, reader, now, id)?;
+            }
+        }
+        while let Some(mailbox) =
+            self.parts.first().filter(|_| self.jobs.len() < JOBS_MAX && self.has_room(network, true))
+        {
+            match self.untaken_parts(tx, network, reader, now, &mailbox)? {
+                Some(parts) => {
+                    let id = self.add_job(mailbox, Some(parts));
+                    self.try_job(tx, network, reader, now, id)?;
+                }
+                None => drop(self.parts.leave()),
+            }
+        }
+        Ok(())
+    }
+
+    fn has_room(&self, network: &Network, bulk: bool) -> bool {
+        let in_flight =
+            self.jobs.values().filter(|job| job.parts.is_some() == bulk && job.is_in_flight()).count();
+        match bulk {
+            true => {
+                network.takes_uploads()
+                    && in_flight < PART_JOBS_IN_FLIGHT
+                    && network.unsent_uploads() < UNSENT_UPLOADS
+            }
+            false => in_flight < HEAD_JOBS_IN_FLIGHT,
+        }
+    }
+
+    fn add_job(&mut self, mailbox: MailboxId, parts: Option<(i64, Vec<u16>)>) -> u64 {
+        self.jobs_made += 1;
+        let job = Job {
+            mailbox,
+            parts,
+            attempts: Vec::new(),
+            retry: Retry::default(),
+            routes: 0,
+            just_probed: false,
+            refused: false,
+        };
+        self.jobs.insert(self.jobs_made, job);
+        self.jobs_made
+    }
+
+    /// The next few parts of one message, unless the mailbox's swarm is turning parts down already.
+    fn untaken_parts(
+        &self,
+        tx: &Tx,
+        network: &Network,
+        reader: &mut Reader,
+        now: Moment,
+        mailbox: &MailboxId,
+    ) -> Result<Option<(i64, Vec<u16>)>> {
+        let mut taken = BTreeSet::new();
+        for job in self.jobs.values().filter(|job| job.mailbox == *mailbox) {
+            let Some((place, indexes)) = &job.parts else { continue };
+            if job.refused || job.retry.due_at() > now {
+                return Ok(None);
+            }
+            taken.extend(indexes.iter().map(|&index| (*place, index)));
+        }
+        let count = (network.batch_bytes() / PART_BYTES_MAX).max(1);
+        let mut uploads = tx.unsaved_parts(mailbox, taken.len() + count)?;
+        uploads.retain(|upload| !taken.contains(&(upload.place, upload.index)));
+        let first = uploads.first().filter(|first| !first.gated || reader.freshen(network, now, mailbox));
+        Ok(first.map(|first| {
+            let same = uploads.iter().take_while(|upload| upload.place == first.place);
+            (first.place, same.take(count).map(|upload| upload.index).collect())
+        }))
+    }
+
+    /// Makes a job's next attempt, or ends the job if nothing is left of it.
+    fn try_job(
+        &mut self,
+        tx: &Tx,
+        network: &mut Network,
+        reader: &mut Reader,
+        now: Moment,
+        id: u64,
+    ) -> Result<()> {
+        let job = self.jobs.get_mut(&id).expect("the caller has just seen it");
+        let parcels = job.load(tx, network, reader, now)?;
+        if parcels.is_empty() {
+            return self.end_job(tx, network, id);
+        }
+        if job.attempts.len() >= ATTEMPTS_OPEN {
+            job.attempts.remove(0).abandon(tx, network)?;
+        }
+        let in_doubt = parcels.iter().filter(|parcel| parcel.tried || !job.attempts.is_empty());
+        let bytes: usize = in_doubt.map(|parcel| parcel.item.body.len()).sum();
+        let worth_asking = if job.retry.is_persistent() { PROBE_ABOVE_BYTES / 4 } else { PROBE_ABOVE_BYTES };
+        let probe = !job.just_probed && bytes > worth_asking;
+        let op = match probe {
+            true => Op::Probe(parcels.iter().map(|parcel| parcel.item.item_id()).collect()),
+            false => Op::Send(parcels.iter().map(|parcel| parcel.item.clone()).collect()),
+        };
+        let ask = Ask {
+            owner: Owner::Sender(id),
+            request: Request { mailbox: job.mailbox, op },
+            key: None,
+            class: Class::Write,
+            bulk: job.parts.is_some() && !probe,
+            aim: Aim::Leader,
+            spare: true,
+        };
+        let Some(stream) = network.ask(now, ask, &mut job.retry) else { return Ok(()) };
+        if !probe {
+            tx.open_attempt(&parcels)?;
+        }
+        (job.routes, job.just_probed) = (job.routes + 1, false);
+        tx.count_route(&parcels, job.routes)?;
+        job.attempts.push(Attempt { stream, parcels, probe, late: false });
+        Ok(())
+    }
+
+    fn end_job(&mut self, tx: &Tx, network: &mut Network, id: u64) -> Result<()> {
+        let Some(job) = self.jobs.remove(&id) else { return Ok(()) };
+        if job.routes > 0 {
+            self.wake(job.mailbox);
+        }
+        job.attempts.into_iter().try_for_each(|attempt| attempt.abandon(tx, network))
+    }
+
+    /// While a mailbox's parts are refused, one part alone keeps trying, since every try is paid for by the byte.
+    fn narrow(&mut self, tx: &Tx, network: &mut Network, id: u64) -> Result<()> {
+        let mailbox = self.jobs[&id].mailbox;
+        let is_taken =
+            self.jobs.iter().any(|(&other, job)| other != id && job.mailbox == mailbox && job.refused);
+        match self.jobs.get_mut(&id) {
+            Some(Job { parts: Some(_), .. }) if is_taken => return self.end_job(tx, network, id),
+            Some(Job { parts: Some((_, indexes)), refused, .. }) => {
+                indexes.truncate(1);
+                *refused = true;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(crate) fn hear(
+        &mut self,
+        tx: &Tx,
+        network: &mut Network,
+        now: Moment,
+        id: u64,
+        report: Report,
+    ) -> Result<()> {
+        let Some(job) = self.jobs.get_mut(&id) else { return Ok(()) };
+        let Some(place) = job.attempts.iter().position(|attempt| attempt.stream == report.stream) else {
+            return Ok(());
+        };
+        let (saved, failure, certain) = match report.news {
+            News::Spare => {
+                job.routes += 1;
+                return tx.count_route(&job.attempts[place].parcels, job.routes);
+            }
+            News::Scrap { .. } => (Vec::new(), Some(Failure::Unsettled), false),
+            News::Late => {
+                job.attempts[place].late = true;
+                network.fail(now, &mut job.retry, &Failure::Silence, report.hops);
+                return Ok(());
+            }
+            News::Ended { failure, harmless } => (Vec::new(), Some(failure), harmless),
+            News::Reply { reply, alone } => {
+                let (saved, failure) = job.attempts[place].interpret(reply);
+                let certain = alone && matches!(failure, Some(Failure::Declined(_)));
+                (saved, failure, certain)
+            }
+        };
+        let attempt = job.attempts.remove(place);
+        network.close(attempt.stream);
+        let mut unsaved = Vec::new();
+        for (index, parcel) in attempt.parcels.into_iter().enumerate() {
+            match saved.get(index) {
+                Some(true) => tx.mark_saved(&parcel)?,
+                _ => unsaved.push(parcel),
+            }
+        }
+        if unsaved.is_empty() {
+            network.succeed(&mut job.retry);
+            // The swarm takes this mailbox's mail, so its other jobs need not sit out their back-off.
+            let mailbox = job.mailbox;
+            self.jobs.values_mut().filter(|job| job.mailbox == mailbox).for_each(|job| job.retry.hurry(now));
+            return self.end_job(tx, network, id);
+        }
+        if !attempt.probe {
+            tx.close_attempt(&unsaved, if certain { Verdict::NotStored } else { Verdict::Unknown })?;
+        }
+        let Some(failure) = failure else {
+            job.just_probed = true;
+            return Ok(());
+        };
+        // A late attempt has been counted as a failure already, and its retry may be under way.
+        if !attempt.late {
+            network.fail(now, &mut job.retry, &failure, report.hops);
+        }
+        let persistent = job.retry.is_persistent();
+        let mailbox = job.mailbox;
+        match failure {
+            Failure::Declined(Refusal::PartsMissing) => {
+                self.parts.join(mailbox);
+                tx.upload_again(&unsaved[0])
+            }
+            Failure::Declined(Refusal::Elsewhere(_) | Refusal::Damaged) if !persistent => Ok(()),
+            Failure::Declined(refusal) => {
+                tx.mark_refused(&mailbox, &unsaved, &refusal)?;
+                self.narrow(tx, network, id)
+            }
+            Failure::Member if persistent => tx.mark_refused(&mailbox, &unsaved, &Refusal::NoQuorum),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Job {
+    fn is_in_flight(&self) -> bool {
+        self.attempts.iter().any(|attempt| !attempt.late)
+    }
+
+    /// What is left to send. Beside an open attempt it takes nothing new, so that either answer ends the job.
+    fn load(&self, tx: &Tx, network: &Network, reader: &mut Reader, now: Moment) -> Result<Vec<Parcel>> {
+        if let Some((place, indexes)) = &self.parts {
+            return indexes.iter().filter_map(|&index| tx.part_parcel(*place, index).transpose()).collect();
+        }
+        let heads = match self.attempts.last() {
+            Some(open) => open.parcels.iter().map(|parcel| (parcel.place, false)).collect(),
+            None => tx.ready_heads(&self.mailbox, BATCH_ITEMS_MAX)?,
+        };
+        let (mut parcels, mut bytes) = (Vec::new(), 0);
+        for (place, gated) in heads {
+            if gated && !reader.freshen(network, now, &self.mailbox) {
+                break;
+            }
+            let Some(parcel) = tx.head_parcel(&self.mailbox, place)? else { continue };
+            bytes += parcel.item.body.len();
+            if bytes > network.batch_bytes() && !parcels.is_empty() {
+                break;
+            }
+            parcels.push(parcel);
+        }
+        Ok(parcels)
+    }
+}
+
+impl Attempt {
+    /// Which parcels a reply shows to be saved, and what went wrong for the others.
+    fn interpret(&self, reply: Reply) -> (Vec<bool>, Option<Failure>) {
+        match reply {
+            Reply::Sent { saved, rest } if !self.probe => {
+                let failure = match rest {
+                    Some(NotSaved::Refused(refusal)) => Failure::Declined(refusal),
+                    Some(NotSaved::Unknown) | None => Failure::Unsettled,
+                };
+                (vec![true; saved.into()], Some(failure))
+            }
+            Reply::Probed(saved) if self.probe => (saved, None),
+            Reply::Declined(refusal) => (Vec::new(), Some(Failure::Declined(refusal))),
+            _ => (Vec::new(), Some(Failure::Unsettled)),
+        }
+    }
+
+    fn abandon(self, tx: &Tx, network: &mut Network) -> Result<()> {
+        network.close(self.stream);
+        if self.probe { Ok(()) } else { tx.close_attempt(&self.parcels, Verdict::Unknown) }
+    }
+}
+
+/// Mailboxes waiting their turn, each at most once.
+#[derive(Default)]
+struct Line {
+    order: VecDeque<MailboxId>,
+    members: BTreeSet<MailboxId>,
+}
+
+impl Line {
+    fn join(&mut self, mailbox: MailboxId) {
+        if self.members.insert(mailbox) {
+            self.order.push_back(mailbox);
+        }
+    }
+
+    fn first(&self) -> Option<MailboxId> {
+        self.order.front().copied()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.order.is_empty()
+    }
+
+    fn leave(&mut self) -> Option<MailboxId> {
+        self.order.pop_front().inspect(|mailbox| _ = self.members.remove(mailbox))
+    }
+}
