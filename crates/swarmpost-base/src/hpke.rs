@@ -2,10 +2,9 @@
 
 use std::fmt;
 
-use aws_lc_rs::agreement::{PrivateKey, X25519};
-use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_128 as SUITE;
-use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePrivateKey, HpkePublicKey};
 use serde::{Deserialize, Serialize};
+
+use crate::crypto::{HpkeSecret, hpke_seal};
 
 /// The one-use public key that starts a sealed message.
 pub const ENCAPSULATED_BYTES: usize = 32;
@@ -19,10 +18,7 @@ pub struct SealingKey(pub [u8; 32]);
 impl SealingKey {
     /// Returns the encapsulated key followed by the ciphertext. Fails only for a small-order key.
     pub fn seal(&self, info: &[u8], plaintext: &[u8]) -> Result<Vec<u8>, HpkeError> {
-        let (EncapsulatedSecret(mut sealed), ciphertext) =
-            SUITE.seal(info, &[], plaintext, &HpkePublicKey(self.0.to_vec())).map_err(|_| HpkeError)?;
-        sealed.extend_from_slice(&ciphertext);
-        Ok(sealed)
+        hpke_seal(&self.0, info, plaintext).ok_or(HpkeError)
     }
 }
 
@@ -33,29 +29,23 @@ impl fmt::Debug for SealingKey {
 }
 
 /// An X25519 secret key, wiped when dropped.
-pub struct OpeningKey(HpkePrivateKey);
+pub struct OpeningKey(HpkeSecret);
 
 impl OpeningKey {
     /// The key for a secret scalar.
     pub fn from_secret(secret: [u8; 32]) -> Self {
-        Self(secret.to_vec().into())
+        Self(HpkeSecret::new(secret))
     }
 
     /// The public half.
     pub fn public(&self) -> SealingKey {
-        let public = PrivateKey::from_private_key(&X25519, self.0.secret_bytes())
-            .ok()
-            .and_then(|key| key.compute_public_key().ok())
-            .expect("any 32 bytes are an X25519 key");
-        SealingKey(public.as_ref().try_into().expect("X25519 keys have 32 bytes"))
+        SealingKey(self.0.public())
     }
 
     /// Opens what [`SealingKey::seal`] returned.
     pub fn open(&self, info: &[u8], sealed: &[u8]) -> Result<Vec<u8>, HpkeError> {
         let (encapsulated, ciphertext) = sealed.split_at_checked(ENCAPSULATED_BYTES).ok_or(HpkeError)?;
-        SUITE
-            .open(&EncapsulatedSecret(encapsulated.to_vec()), info, &[], ciphertext, &self.0)
-            .map_err(|_| HpkeError)
+        self.0.open(encapsulated, info, ciphertext).ok_or(HpkeError)
     }
 }
 

@@ -2,15 +2,16 @@
 
 use std::{fmt, sync::Arc};
 
-use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use curve25519_dalek::{EdwardsPoint, edwards::CompressedEdwardsY};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::crypto::{Ed25519, ed25519_verify};
+
 /// A secret key. Clones share one copy, which is wiped with the last of them.
 #[derive(Clone)]
-pub struct SigningKey(Arc<(Zeroizing<[u8; 32]>, Ed25519KeyPair)>);
+pub struct SigningKey(Arc<(Zeroizing<[u8; 32]>, Ed25519)>);
 
 impl SigningKey {
     /// A new key.
@@ -20,7 +21,7 @@ impl SigningKey {
 
     /// The key that `seed` stands for.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        let pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
+        let pair = Ed25519::from_seed(&seed);
         Self(Arc::new((Zeroizing::new(seed), pair)))
     }
 
@@ -31,13 +32,13 @@ impl SigningKey {
 
     /// The public half.
     pub fn public(&self) -> PublicKey {
-        PublicKey(self.0.1.public_key().as_ref().try_into().expect("Ed25519 keys have 32 bytes"))
+        PublicKey(self.0.1.public())
     }
 
     /// Signs `message` for one `purpose`, so that the signature is useless for any other.
     pub fn sign(&self, purpose: &'static str, message: &[u8]) -> Signature {
         let signature = self.0.1.sign(&digest(purpose, message));
-        let (halves, _) = signature.as_ref().as_chunks();
+        let (halves, _) = signature.as_chunks();
         Signature([halves[0], halves[1]])
     }
 }
@@ -66,9 +67,9 @@ impl PublicKey {
         signature: &Signature,
     ) -> Result<(), BadSignature> {
         self.point().ok_or(BadSignature)?;
-        UnparsedPublicKey::new(&ED25519, &self.0)
-            .verify(&digest(purpose, message), signature.0.as_flattened())
-            .map_err(|_| BadSignature)
+        ed25519_verify(&self.0, &digest(purpose, message), signature.0.as_flattened())
+            .then_some(())
+            .ok_or(BadSignature)
     }
 }
 

@@ -3,6 +3,7 @@
 //! Nothing here touches a socket, a disk or a clock.
 
 pub mod codec;
+pub mod crypto;
 pub mod hpke;
 mod ids;
 mod keys;

@@ -2,12 +2,11 @@
 
 use std::fmt;
 
-use aws_lc_rs::aead::AES_256_GCM_SIV;
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MailboxId, PublicKey, SigningKey};
+use swarmpost_base::{MailboxId, PublicKey, SigningKey, crypto::Cipher};
 
-use crate::{Address, cipher::Cipher};
+use crate::Address;
 
 /// Names a group through all of its epochs. It commits to the admin's key, so nobody else can claim the group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -60,7 +59,7 @@ impl GroupKeys {
 
     /// Posts take their nonce from their ID. With GCM-SIV, a repeated one shows at most that two posts are equal.
     pub(crate) fn cipher(&self) -> Cipher {
-        Cipher::new(&AES_256_GCM_SIV, &self.write)
+        Cipher::aes_256_gcm_siv(&self.write)
     }
 }
 

@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use swarmpost_base::crypto::TAG_BYTES;
 use swarmpost_base::limits::HEAD_BYTES_MAX;
 use swarmpost_base::{
     MailboxId, MessageId, Signature, SigningKey, WallTime, codec, hpke, padding::padded_len,
 };
 use swarmpost_wire::mail::{Item, ItemKind};
 
-use crate::cipher::TAG_BYTES;
 use crate::{Address, GroupKeys, Identity, Manifest, Message, OpenError, SealError, Stamp};
 
 const VERSION: u8 = 1;

@@ -2,11 +2,10 @@
 
 use std::{fmt, sync::Arc};
 
-use aws_lc_rs::digest::{SHA512, digest};
 use bip39::{Language, Mnemonic};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MailboxId, MessageId, PublicKey, SigningKey, hpke::OpeningKey};
+use swarmpost_base::{MailboxId, MessageId, PublicKey, SigningKey, crypto::sha512, hpke::OpeningKey};
 use zeroize::Zeroizing;
 
 use crate::Address;
@@ -30,7 +29,7 @@ impl Identity {
     /// The identity that `seed` stands for.
     pub fn from_seed(seed: [u8; 32]) -> Self {
         // Ed25519's secret scalar is the first half of this hash (RFC 8032, 5.1.5); X25519 clamps it the same way.
-        let scalar = *digest(&SHA512, &seed).as_ref().first_chunk().expect("SHA-512 has 64 bytes");
+        let scalar = *sha512(&seed).first_chunk().expect("SHA-512 has 64 bytes");
         Self { signing: SigningKey::from_seed(seed), opening: Arc::new(OpeningKey::from_secret(scalar)) }
     }
 

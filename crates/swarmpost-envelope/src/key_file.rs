@@ -1,13 +1,12 @@
 //! An identity as it rests on disk, with or without a passphrase.
 
 use argon2::{Algorithm, Argon2, Params, Version};
-use aws_lc_rs::aead::AES_256_GCM;
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{PublicKey, codec};
+use swarmpost_base::{PublicKey, codec, crypto::Cipher};
 use zeroize::Zeroizing;
 
-use crate::{Address, Identity, cipher::Cipher};
+use crate::{Address, Identity};
 
 const VERSION: u8 = 1;
 /// RFC 9106's choice for machines with little memory. Another cost needs another file version.
@@ -77,7 +76,7 @@ fn stretch(passphrase: &str, salt: &[u8; 16]) -> Cipher {
     Argon2::new(Algorithm::Argon2id, Version::V0x13, cost)
         .hash_password_into(passphrase.trim().as_bytes(), salt, key.as_mut())
         .expect("the salt and key lengths are in range");
-    Cipher::new(&AES_256_GCM, key.as_ref())
+    Cipher::aes_256_gcm(&key)
 }
 
 /// Why a key file gave no identity.

@@ -4,7 +4,6 @@
 //! Nothing here touches a socket, a disk or a clock, or knows how items travel.
 
 mod address;
-mod cipher;
 mod group;
 mod head;
 mod identity;

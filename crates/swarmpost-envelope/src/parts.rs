@@ -2,14 +2,13 @@
 
 use std::fmt;
 
-use aws_lc_rs::aead::AES_128_GCM;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use swarmpost_base::crypto::{Cipher, TAG_BYTES};
 use swarmpost_base::limits::{MESSAGE_BYTES_MAX, PART_BYTES_MAX};
 use swarmpost_base::{MailboxId, MessageId, codec, padding::padded_len};
 use swarmpost_wire::mail::{Item, ItemKind};
 
-use crate::cipher::{Cipher, TAG_BYTES};
 use crate::{Identity, Message, OpenError};
 
 /// The plaintext in every part but the last.
@@ -103,7 +102,7 @@ impl Manifest {
     }
 
     fn cipher(&self) -> Cipher {
-        Cipher::new(&AES_128_GCM, &self.key)
+        Cipher::aes_128_gcm(&self.key)
     }
 }
 

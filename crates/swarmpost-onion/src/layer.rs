@@ -1,7 +1,7 @@
 //! The keys of one hop's layer, and the ciphers made from them.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rand::{CryptoRng, RngExt};
+use swarmpost_base::crypto::{self, Nonce};
 use swarmpost_base::hpke::ENCAPSULATED_BYTES;
 use zeroize::Zeroizing;
 
@@ -9,7 +9,7 @@ pub const MIDDLE_INFO: &[u8] = b"swarmpost onion 1 middle";
 pub const MEMBER_INFO: &[u8] = b"swarmpost onion 1 member";
 pub const OWNER_PURPOSE: &str = "swarmpost onion 1 owner";
 
-pub const TAG_BYTES: usize = 16;
+pub const TAG_BYTES: usize = crypto::TAG_BYTES;
 const SALT_BYTES: usize = 16;
 
 /// A layer's secret, which a header carries to its hop. All routes of one onion share it, and so share the payload.
@@ -26,7 +26,7 @@ pub fn header_name(header: &[u8]) -> Option<HeaderName> {
 
 /// AES-GCM under one key, with the count of messages as the nonce.
 pub struct Cipher {
-    key: LessSafeKey,
+    key: crypto::Cipher,
     count: u64,
 }
 
@@ -38,30 +38,26 @@ impl Cipher {
 
     fn derive(purpose: &str, material: &[u8]) -> Self {
         let key = Zeroizing::new(blake3::derive_key(purpose, material));
-        Self {
-            key: LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &*key).expect("the key has 32 bytes")),
-            count: 0,
-        }
+        Self { key: crypto::Cipher::aes_256_gcm(&key), count: 0 }
     }
 
     /// Encrypts `buffer[from..]` and appends the tag.
     pub fn seal(&mut self, buffer: &mut Vec<u8>, from: usize) {
         let nonce = self.next_nonce();
-        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut buffer[from..]);
-        buffer.extend_from_slice(tag.expect("frames are far below AES-GCM's limit").as_ref());
+        self.key.seal_in_place(nonce, &[], buffer, from);
     }
 
     /// Decrypts in place and returns the plaintext.
     pub fn open<'a>(&mut self, sealed: &'a mut [u8]) -> Option<&'a mut [u8]> {
         let nonce = self.next_nonce();
-        self.key.open_in_place(nonce, Aad::empty(), sealed).ok()
+        self.key.open_in_place(nonce, &[], sealed)
     }
 
     fn next_nonce(&mut self) -> Nonce {
         let mut nonce = [0; 12];
         nonce[4..].copy_from_slice(&self.count.to_be_bytes());
         self.count += 1;
-        Nonce::assume_unique_for_key(nonce)
+        nonce
     }
 }
 

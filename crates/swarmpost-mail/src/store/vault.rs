@@ -1,19 +1,21 @@
 //! Encryption of what rests in the store. Its key comes from the identity, so a passphrase on that covers both.
 
-use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rand::RngExt;
 use serde::{Serialize, de::DeserializeOwned};
-use swarmpost_base::codec;
+use swarmpost_base::{
+    codec,
+    crypto::{Cipher, Nonce},
+};
 use swarmpost_envelope::Identity;
 
 use crate::{Error, Result, Store, Tx};
 
-pub(super) struct Vault(LessSafeKey);
+pub(super) struct Vault(Cipher);
 
 impl Vault {
     pub(super) fn new(identity: &Identity) -> Self {
         let secret = identity.derive_secret("swarmpost 1 local store", &[]);
-        Self(LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, &secret).expect("the key has 32 bytes")))
+        Self(Cipher::aes_256_gcm_siv(&secret))
     }
 
     pub(super) fn is_authentic(&self, sealed: &[u8]) -> bool {
@@ -27,18 +29,15 @@ impl Vault {
 
     fn decrypt<'a>(&self, sealed: &'a mut [u8]) -> Option<&'a [u8]> {
         let (ciphertext, nonce) = sealed.split_last_chunk_mut()?;
-        Some(self.0.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), ciphertext).ok()?)
+        Some(self.0.open_in_place(*nonce, &[], ciphertext)?)
     }
 }
 
 impl Tx<'_> {
     /// Encodes and encrypts a value for a column.
     pub fn seal<T: Serialize + ?Sized>(&self, value: &T) -> Vec<u8> {
-        let nonce: [u8; NONCE_LEN] = self.random(|random| random.random());
-        let mut sealed = codec::encode(value);
-        (self.store.vault.0)
-            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut sealed)
-            .expect("a record is far below the cipher's limit");
+        let nonce: Nonce = self.random(|random| random.random());
+        let mut sealed = self.store.vault.0.seal(nonce, &[], codec::encode(value));
         sealed.extend(nonce);
         sealed
     }

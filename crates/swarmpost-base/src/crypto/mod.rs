@@ -1,0 +1,63 @@
+//! The one module that names a library of ciphers, so that a platform needs one backend and no other change.
+
+mod aws_lc;
+
+use aws_lc as backend;
+pub use backend::sha512;
+pub(crate) use backend::{Ed25519, HpkeSecret, ed25519_verify, hpke_seal};
+
+/// What a [`Cipher`] adds to a plaintext.
+pub const TAG_BYTES: usize = 16;
+
+/// A [`Cipher`]'s nonce.
+pub type Nonce = [u8; 12];
+
+/// One key for authenticated encryption. Callers say why their nonces are safe.
+pub struct Cipher(backend::Aead);
+
+impl Cipher {
+    /// AES-128-GCM.
+    pub fn aes_128_gcm(key: &[u8; 16]) -> Self {
+        Self(backend::Aead::aes_128_gcm(key))
+    }
+
+    /// AES-256-GCM.
+    pub fn aes_256_gcm(key: &[u8; 32]) -> Self {
+        Self(backend::Aead::aes_256_gcm(key))
+    }
+
+    /// AES-256-GCM-SIV, with which a repeated nonce shows at most that two plaintexts are equal.
+    pub fn aes_256_gcm_siv(key: &[u8; 32]) -> Self {
+        Self(backend::Aead::aes_256_gcm_siv(key))
+    }
+
+    /// Returns the ciphertext and then the tag, which also covers `context`.
+    pub fn seal(&self, nonce: Nonce, context: &[u8], mut plaintext: Vec<u8>) -> Vec<u8> {
+        self.seal_in_place(nonce, context, &mut plaintext, 0);
+        plaintext
+    }
+
+    /// Encrypts `buffer[from..]` and appends the tag.
+    pub fn seal_in_place(&self, nonce: Nonce, context: &[u8], buffer: &mut Vec<u8>, from: usize) {
+        let tag = self.0.seal(nonce, context, &mut buffer[from..]);
+        buffer.extend_from_slice(&tag);
+    }
+
+    /// Opens what [`Cipher::seal`] returned.
+    pub fn open(&self, nonce: Nonce, context: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
+        let mut bytes = sealed.to_vec();
+        let len = self.open_in_place(nonce, context, &mut bytes)?.len();
+        bytes.truncate(len);
+        Some(bytes)
+    }
+
+    /// Decrypts in place, and returns the plaintext.
+    pub fn open_in_place<'a>(
+        &self,
+        nonce: Nonce,
+        context: &[u8],
+        sealed: &'a mut [u8],
+    ) -> Option<&'a mut [u8]> {
+        self.0.open(nonce, context, sealed)
+    }
+}
