@@ -113,7 +113,7 @@ impl Rig {
 
     /// Handles `event`, flushes, and runs jobs. The next wake-up must be in the future, or the node would spin.
     fn step(&mut self, event: Option<Event>) -> Vec<Action> {
-        let (now, mut out, mut rest) = (Now { moment: self.now, wall: WallTime(0) }, Vec::new(), Vec::new());
+        let (now, mut out, mut rest) = (Now::new(self.now, WallTime(0)), Vec::new(), Vec::new());
         event.into_iter().for_each(|event| self.agent.handle(now, event, &mut out));
         assert!(self.agent.flush(now, &mut out) > self.now);
         for action in out {

@@ -5,16 +5,25 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Both clocks, read together.
+/// A machine's clocks, read together.
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
-    /// For every timer.
+    /// For every timer. It counts suspended time.
     pub moment: Moment,
-    /// For retention and key rotation only. It may be wrong, and may jump.
+    /// For the age of mail. It stands still in a suspension, and no time service or wall clock can hurry it.
+    pub running: Moment,
+    /// For display only. It may be wrong, and may jump.
     pub wall: WallTime,
 }
 
-/// Microseconds on a clock that never goes back and counts suspended time. It means nothing on another machine.
+impl Now {
+    /// The clocks of a machine that is never suspended, or that keeps no mail for others.
+    pub fn new(moment: Moment, wall: WallTime) -> Self {
+        Self { moment, running: moment, wall }
+    }
+}
+
+/// Microseconds on a clock that never goes back. It means nothing on another machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Moment(pub u64);
 

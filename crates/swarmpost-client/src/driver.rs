@@ -108,7 +108,7 @@ impl Driver {
     }
 
     pub(crate) fn now(&self) -> Now {
-        Now { moment: moment(), wall: (self.wall_clock)() }
+        Now::new(moment(), (self.wall_clock)())
     }
 
     pub(crate) fn changes(&self) -> watch::Receiver<()> {

@@ -80,7 +80,7 @@ impl Bench {
             ready: true,
             shards: self.configs.iter().filter(|config| config.voters.contains(&node)).map(copy).collect(),
         };
-        self.fleet.hear(Now { moment: self.now, wall: WallTime(0) }, node, report);
+        self.fleet.hear(Now::new(self.now, WallTime(0)), node, report);
     }
 
     fn decide(&mut self, request: Option<Request>) -> Result<Response, String> {
@@ -233,7 +233,7 @@ fn a_report_from_before_a_node_was_declared_lost_does_not_bring_it_back() {
     bench.silent.insert(node);
     bench.run(30);
     bench.decide(Some(Request::DeclareLost(vec![node]))).unwrap();
-    bench.fleet.hear(Now { moment: bench.now, wall: WallTime(0) }, node, delayed);
+    bench.fleet.hear(Now::new(bench.now, WallTime(0)), node, delayed);
     bench.run(2);
     assert_eq!(bench.lost(), 1);
     bench.silent.clear();

@@ -174,7 +174,7 @@ impl Node {
         };
         let index = Arc::new(FjallIndex::open(&folder.join("data/index"))?);
         let settings = Settings { voters_min: 1, ..Settings::new(ME) };
-        let now = Now { moment: Moment(0), wall: WallTime(0) };
+        let now = Now::new(Moment(0), WallTime(0));
         let mut node = Self {
             member: Member::with_settings(settings, now, &mut random, &disks, index)?,
             keyring: Keyring::open(disks.keys, &mut random)?,
@@ -194,7 +194,7 @@ impl Node {
     }
 
     fn now(&self) -> Now {
-        Now { moment: Moment(0) + self.started.elapsed(), wall: WallTime(0) + self.started.elapsed() }
+        Now::new(Moment(0) + self.started.elapsed(), WallTime(0) + self.started.elapsed())
     }
 
     fn is_serving(&self) -> bool {

@@ -1,4 +1,4 @@
-//! The machine's two clocks.
+//! The machine's clocks.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -13,6 +13,12 @@ const STEADY: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const STEADY: ClockId = ClockId::Monotonic;
 
+/// The clock that is never slewed, and takes nothing from the hardware's wall clock after a suspension.
+#[cfg(target_os = "linux")]
+const RUNNING: ClockId = ClockId::MonotonicRaw;
+#[cfg(not(target_os = "linux"))]
+const RUNNING: ClockId = ClockId::Monotonic;
+
 #[derive(Clone)]
 pub struct Clock {
     wall_offset_ms: Arc<AtomicI64>,
@@ -24,11 +30,16 @@ impl Clock {
     }
 
     pub fn now(&self) -> Now {
-        let steady = clock_gettime(STEADY);
         let wall_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         Now {
-            moment: Moment(steady.tv_sec as u64 * 1_000_000 + steady.tv_nsec as u64 / 1000),
+            moment: read(STEADY),
+            running: read(RUNNING),
             wall: WallTime(wall_ms.saturating_add_signed(self.wall_offset_ms.load(Ordering::Relaxed))),
         }
     }
+}
+
+fn read(clock: ClockId) -> Moment {
+    let time = clock_gettime(clock);
+    Moment(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000)
 }

@@ -67,7 +67,7 @@ impl Bench {
     fn step(&mut self, act: impl FnOnce(&mut Relay, &mut Context<'_>)) -> Output {
         let mut out = Vec::new();
         let cx = &mut Context {
-            now: Now { moment: self.now, wall: WallTime(0) },
+            now: Now::new(self.now, WallTime(0)),
             me: ME,
             network: &self.network.network,
             keyring: &mut self.keyring,
@@ -157,7 +157,7 @@ impl Bench {
     }
 
     fn metric(&self, name: &str) -> u64 {
-        let report = self.relay.report(Now { moment: self.now, wall: WallTime(0) });
+        let report = self.relay.report(Now::new(self.now, WallTime(0)));
         report.metrics.iter().find(|metric| metric.0 == name).unwrap().1
     }
 }

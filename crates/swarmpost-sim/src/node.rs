@@ -271,7 +271,7 @@ impl World {
     fn now(&self, id: NodeId) -> Now {
         let node = self.node(id);
         let wall = WallTime(self.wall().0.saturating_add_signed(node.clock_error_ms));
-        Now { moment: node.moment_origin + self.time(), wall }
+        Now::new(node.moment_origin + self.time(), wall)
     }
 
     fn step(&mut self, id: NodeId) {

@@ -195,10 +195,7 @@ impl World {
     }
 
     fn device_now(&self, worker: Worker) -> Now {
-        Now {
-            moment: Moment(0) + self.time(),
-            wall: WallTime(0) + self.devices[worker.0].clock + self.time(),
-        }
+        Now::new(Moment(0) + self.time(), WallTime(0) + self.devices[worker.0].clock + self.time())
     }
 
     fn may_have_expired(&self, letter: &Letter) -> bool {

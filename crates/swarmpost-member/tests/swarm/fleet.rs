@@ -126,7 +126,7 @@ impl Fleet {
     }
 
     fn now_at(&self, id: NodeId) -> Now {
-        Now { moment: self.now, wall: self.nodes[&id].wall_at_start + (self.now - Moment(0)) }
+        Now::new(self.now, self.nodes[&id].wall_at_start + (self.now - Moment(0)))
     }
 
     pub fn start(&mut self, id: NodeId) {

@@ -179,7 +179,7 @@ impl Cluster {
     }
 
     pub fn time(&self, id: u32) -> Now {
-        Now { moment: self.now, wall: WallTime(self.now.0 / 1000) + self.machines[&id].clock_error }
+        Now::new(self.now, WallTime(self.now.0 / 1000) + self.machines[&id].clock_error)
     }
 
     /// Calls a running node, which then flushes before time moves on.

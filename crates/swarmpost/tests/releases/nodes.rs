@@ -35,8 +35,7 @@ impl Nodes {
     pub fn open(folder: &Path, role: NodeRole) -> Self {
         let operator = Operator::open(folder).unwrap();
         let made = folder.join("invite").metadata().unwrap().modified().unwrap();
-        let now =
-            Now { moment: Moment(1), wall: WallTime(60_000) + made.duration_since(UNIX_EPOCH).unwrap() };
+        let now = Now::new(Moment(1), WallTime(60_000) + made.duration_since(UNIX_EPOCH).unwrap());
         let (mut services, mut network) = (BTreeMap::new(), Network::blank(operator.genesis.signers()));
         for (node, _) in operator.genesis.numbered_nodes().filter(|(_, card)| card.role == role) {
             let config = Config::load(&folder.join(format!("nodes/{node}"))).unwrap();
@@ -130,7 +129,7 @@ impl Nodes {
     fn run(&mut self, duration: Duration) -> Vec<Action> {
         let (end, all, mut rest) = (self.now.moment + duration, self.all(), Vec::new());
         while self.now.moment < end {
-            self.now = Now { moment: self.now.moment + STEP, wall: self.now.wall + STEP };
+            self.now = Now::new(self.now.moment + STEP, self.now.wall + STEP);
             let mut events = std::mem::take(&mut self.events);
             for (&node, service) in &mut self.services {
                 let mut out = Vec::new();

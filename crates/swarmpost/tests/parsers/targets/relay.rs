@@ -83,7 +83,7 @@ impl Target for RelayEvents {
         let (mut relay, mut random, mut out) =
             (Relay::numbering_circuits_after(0), Random::seed_from_u64(1), Vec::new());
         let cx = &mut Context {
-            now: Now { moment: Moment(0), wall: WallTime(0) },
+            now: Now::new(Moment(0), WallTime(0)),
             me: ME,
             network: &NETWORK.network,
             keyring: &mut Keyring::open(MemoryDisk::new().shared(), &mut random).unwrap(),
