@@ -19,8 +19,11 @@ use swarmpost_service::{
     Action, Context, Disks, Event, Exit, JobId, LinkAction, LinkEvent, Peers, Role, Service,
 };
 use swarmpost_wire::link::Notice;
+use swarmpost_wire::machine::Machine;
 use swarmpost_wire::peer::{Channel, PeerFrame};
-use swarmpost_wire::report::{Control, Enrolment, FEATURE_LEVEL, NodeReport, Order, RoleReport};
+use swarmpost_wire::report::{
+    Control, Enrolment, FEATURE_LEVEL, NodeReport, Order, RoleReport, disk_failure,
+};
 
 use crate::{cache::Cache, gossip::Gossip, liaison::Liaison};
 
@@ -50,6 +53,7 @@ pub struct Agent<R> {
     cache: Cache,
     gossip: Gossip,
     liaison: Liaison,
+    machine: Machine,
 }
 
 impl<R: Role> Agent<R> {
@@ -81,6 +85,7 @@ impl<R: Role> Agent<R> {
             leaving: None,
             cache,
             gossip: Gossip::default(),
+            machine: Machine::default(),
         })
     }
 
@@ -211,7 +216,9 @@ impl<R: Role> Agent<R> {
     }
 
     fn role_report(&self, now: Now) -> RoleReport {
-        self.role.as_ref().map(|role| role.report(now)).unwrap_or_default()
+        let mut report = self.role.as_ref().map(|role| role.report(now)).unwrap_or_default();
+        report.ready &= !self.machine.displaced && disk_failure(&self.machine, &report.shards).is_none();
+        report
     }
 
     fn update(&mut self, now: Now, update: &[u8], out: &mut Vec<Action>) -> Result<(), UpdateError> {
@@ -262,7 +269,7 @@ impl<R: Role> Agent<R> {
         let connected: Vec<_> = self.gossip.connected().collect();
         self.with_role(now, out, |slot, cx| match build(cx) {
             Ok(role) => {
-                tracing::info!(node = %cx.me, version = cx.network.version, "in service");
+                tracing::info!(node = %cx.me, version = cx.network.version, "on the roster");
                 let role = slot.insert(role);
                 role.network_changed(cx);
                 connected.into_iter().for_each(|peer| role.handle(cx, Event::PeerUp(peer)));
@@ -299,6 +306,7 @@ impl<R: Role> Agent<R> {
                 onion_key: Some(self.keyring.newest()),
                 ready,
                 shards,
+                machine: self.machine.clone(),
             };
             send(out, to, &Control::Report(Box::new(report)));
         }
@@ -336,6 +344,10 @@ impl<R: Role> Service for Agent<R> {
             }
             Event::JobDone(job, result) if self.cache.owns(job) => self.cache.written(now.moment, result),
             Event::Answered(_, answer) => self.enrolled(now, answer, out),
+            Event::Machine(machine) => {
+                self.machine = *machine;
+                self.liaison.report_now(now.moment);
+            }
             Event::Stop => self.leave(now, Exit::Stopped, out),
             event => self.pass_to_role(now, event, out),
         }

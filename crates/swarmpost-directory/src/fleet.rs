@@ -38,6 +38,8 @@ pub(crate) struct Sighting {
     /// Since when it has called each of these copies stranded, without a break.
     stranded_since: BTreeMap<ShardId, Moment>,
     heard: Moment,
+    /// When it last reported with a disk that worked.
+    heard_sound: Moment,
     connected: bool,
 }
 
@@ -71,12 +73,15 @@ impl Fleet {
         let since = |shard| old.and_then(|old| old.stranded_since.get(&shard).copied()).unwrap_or(now.moment);
         let stranded = report.shards.iter().filter(|copy| copy.health.is_stranded());
         let stranded_since = stranded.map(|copy| (copy.shard, since(copy.shard))).collect();
+        let heard_sound =
+            if report.disk_failure().is_some() { self.last_heard_sound(node) } else { now.moment };
         let sighting = Sighting {
             report,
             clock_offset_ms,
             version_sent,
             stranded_since,
             heard: now.moment,
+            heard_sound,
             connected: true,
         };
         self.sightings.entry(node).insert_entry(sighting).into_mut()
@@ -122,7 +127,7 @@ impl Fleet {
     fn doubt(&mut self, Network { map, roster, .. }: &Network) {
         let expected = (roster.nodes.iter())
             .filter(|(node, record)| record.state != NodeState::Lost && map.onion_keys.contains_key(node));
-        let silent = expected.clone().filter(|(node, _)| !self.is_up(**node)).count();
+        let silent = expected.clone().filter(|(node, _)| self.fresh_report(**node).is_none()).count();
         self.suspects_itself = silent > (expected.count() / 3).max(SILENT_NODES_BELIEVED);
         if self.suspects_itself {
             self.trusted_since = self.now;
@@ -161,8 +166,13 @@ impl Fleet {
         self.sightings.get(&node)
     }
 
-    /// The last report of a node that is up.
+    /// The last report of a node that is up: it is reporting, and its disk works.
     pub fn report(&self, node: NodeId) -> Option<&NodeReport> {
+        self.fresh_report(node).filter(|report| report.disk_failure().is_none())
+    }
+
+    /// The last report of a node that is reporting, whatever its disk does.
+    pub fn fresh_report(&self, node: NodeId) -> Option<&NodeReport> {
         let sighting = self.sightings.get(&node)?;
         (sighting.connected && self.now - sighting.heard < self.patience).then_some(&sighting.report)
     }
@@ -195,8 +205,13 @@ impl Fleet {
             .map(|(&node, sighting)| (node, sighting))
     }
 
+    /// The time since a node last reported with a disk that worked.
     pub fn silence(&self, node: NodeId) -> Duration {
-        self.now - self.sightings.get(&node).map_or(self.listed_since(node), |sighting| sighting.heard)
+        self.now - self.last_heard_sound(node)
+    }
+
+    fn last_heard_sound(&self, node: NodeId) -> Moment {
+        self.sightings.get(&node).map_or(self.listed_since(node), |sighting| sighting.heard_sound)
     }
 
     fn listed_since(&self, node: NodeId) -> Moment {

@@ -71,6 +71,7 @@ impl Bench {
             ShardReport { leads_in_term: leads.then_some(1), ..config.clone() }
         };
         let report = NodeReport {
+            machine: Default::default(),
             version: self.state.network.version,
             release: String::new(),
             feature_level: (self.feature_level)(node),

@@ -12,6 +12,7 @@ use swarmpost_base::{Moment, NodeId, Now, PublicKey};
 use swarmpost_disk::Disk;
 use swarmpost_map::Contact;
 use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, StreamId};
+use swarmpost_wire::machine::Machine;
 use swarmpost_wire::peer::{Channel, PeerFrame};
 use swarmpost_wire::report::RoleReport;
 
@@ -51,6 +52,8 @@ pub enum Event {
     },
     /// The end of an [`Action::Call`].
     Answered(CallId, io::Result<Bytes>),
+    /// What the process sees of its surroundings has changed.
+    Machine(Box<Machine>),
     /// The node was asked to stop. It hands its work over, then emits [`Action::Exit`].
     Stop,
 }

@@ -3,9 +3,10 @@
 //! - [`mail`]: worker and swarm member, inside the onion.
 //! - [`link`]: worker and guard.
 //! - [`peer`]: node and node.
-//! - [`report`]: node and directory.
+//! - [`report`] and [`machine`]: node and directory.
 
 pub mod link;
+pub mod machine;
 pub mod mail;
 pub mod peer;
 pub mod report;

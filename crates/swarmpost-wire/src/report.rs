@@ -8,7 +8,7 @@ use swarmpost_base::codec::{self, DecodeError};
 use swarmpost_base::{NodeId, ShardId, WallTime};
 use swarmpost_map::{Endorsement, OnionKey, Policy};
 
-use crate::peer::PeerFrame;
+use crate::{machine::Machine, peer::PeerFrame};
 
 /// The highest feature level that this release has.
 pub const FEATURE_LEVEL: u32 = 1;
@@ -104,6 +104,24 @@ pub struct NodeReport {
     pub ready: bool,
     /// See [`RoleReport::shards`].
     pub shards: Vec<ShardReport>,
+    /// What its process sees.
+    pub machine: Machine,
+}
+
+impl NodeReport {
+    /// See [`disk_failure`].
+    pub fn disk_failure(&self) -> Option<&str> {
+        disk_failure(&self.machine, &self.shards)
+    }
+}
+
+/// Why a node's disk keeps nothing safe just now. Such a node is not ready, and counts as away however well it answers.
+pub fn disk_failure<'a>(machine: &'a Machine, copies: &'a [ShardReport]) -> Option<&'a str> {
+    let of_a_copy = copies.iter().find_map(|copy| match &copy.health {
+        CopyHealth::Failing(reason) => Some(reason.as_str()),
+        _ => None,
+    });
+    machine.disk_failure.as_deref().or(of_a_copy)
 }
 
 /// What a node's role knows of itself. It names no mailbox and no worker.
@@ -150,6 +168,8 @@ pub enum CopyHealth {
     CatchingUp,
     /// Unable to go on, for the reason given.
     Waiting(String),
+    /// Its writes fail, or have hung for [`crate::machine::DISK_STALL`].
+    Failing(String),
 }
 
 /// Why a copy waits when nothing but [`Order::AcceptLoss`] can help it.

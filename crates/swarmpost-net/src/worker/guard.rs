@@ -64,11 +64,25 @@ struct Table {
 impl WorkerLinks {
     /// Binds the UDP socket for [`WorkerLinks::new`].
     pub fn bind(address: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+        let socket = Self::unbound_socket(address)?;
+        socket.bind(&address.into())?;
+        TokioRuntime.wrap_udp_socket(socket.into())
+    }
+
+    /// The buffer that the kernel gives such a socket, and the one that it asks for, if that is larger.
+    pub fn capped_buffer_bytes(address: SocketAddr) -> io::Result<Option<(u64, u64)>> {
+        let socket = Self::unbound_socket(address)?;
+        // Linux doubles what it grants, for its own bookkeeping.
+        let overhead = if cfg!(target_os = "linux") { 2 } else { 1 };
+        let granted = socket.recv_buffer_size()?.min(socket.send_buffer_size()?) / overhead;
+        Ok((granted < SOCKET_BUFFER_BYTES).then_some((granted as u64, SOCKET_BUFFER_BYTES as u64)))
+    }
+
+    fn unbound_socket(address: SocketAddr) -> io::Result<Socket> {
         let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
         socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-        socket.bind(&address.into())?;
-        TokioRuntime.wrap_udp_socket(socket.into())
+        Ok(socket)
     }
 
     /// Starts to accept QUIC on `socket`. Links over TCP come by way of a [`crate::Listener`].

@@ -205,8 +205,17 @@ fn a_seized_relay_cannot_keep_a_map_from_being_signed_or_make_a_shard_look_hot()
     let report = |requests_total| {
         let shards = vec![ShardReport { requests_total, ..copy.clone() }];
         let (release, feature_level, free_bytes, onion_key) = (String::new(), 1, 0, None);
-        let report =
-            NodeReport { version, release, feature_level, wall, free_bytes, onion_key, ready: true, shards };
+        let report = NodeReport {
+            version,
+            release,
+            feature_level,
+            wall,
+            free_bytes,
+            onion_key,
+            ready: true,
+            shards,
+            machine: Default::default(),
+        };
         Control::Report(Box::new(report))
     };
     let signature = swarmpost_base::Signature([[0; 32]; 2]);
