@@ -3,13 +3,19 @@
 //! A worker [`seal`]s a request and reads the answer with a [`ReplyReader`]. A node peels its layer with its
 //! [`Keyring`], and answers through a [`MiddleCircuit`] or a [`ReplyWriter`]. This crate chooses no paths and opens no sockets.
 
+// Without a keyring nothing peels, and the two halves share their formats' files.
+#![cfg_attr(not(feature = "keyring"), allow(dead_code, unused_imports))]
+
+#[cfg(feature = "keyring")]
 mod keyring;
 mod layer;
 mod member;
 mod middle;
+#[cfg(feature = "keyring")]
 mod replay;
 mod worker;
 
+#[cfg(feature = "keyring")]
 pub use keyring::Keyring;
 pub use member::{Opened, ReplyWriter};
 pub use middle::{MiddleCircuit, MiddleFailure, Peeled};

@@ -10,6 +10,7 @@ use swarmpost_wire::peer::Back;
 
 use crate::layer::{HeaderName, LayerSealer, MEMBER_INFO, OWNER_PURPOSE, reply_overhead};
 use crate::middle::middle_overhead;
+#[cfg(feature = "keyring")]
 use crate::{Keyring, PeelError};
 
 /// Set in a frame's length prefix when the stream ends with it.
@@ -44,6 +45,7 @@ pub struct Opened {
     pub writer: ReplyWriter,
 }
 
+#[cfg(feature = "keyring")]
 impl Keyring {
     /// Peels the last layer.
     pub fn peel_member(

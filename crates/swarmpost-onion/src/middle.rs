@@ -5,6 +5,7 @@ use rand::CryptoRng;
 use swarmpost_base::{NodeId, padding::padded_len};
 
 use crate::layer::{LayerSealer, MIDDLE_INFO, reply_overhead};
+#[cfg(feature = "keyring")]
 use crate::{Keyring, PeelError};
 
 /// The first plaintext byte of a frame that the member wrote. Other values are a [`MiddleFailure`].
@@ -27,6 +28,7 @@ pub struct Peeled {
     pub circuit: MiddleCircuit,
 }
 
+#[cfg(feature = "keyring")]
 impl Keyring {
     /// Peels the middle's layer.
     pub fn peel_middle(
