@@ -1,7 +1,7 @@
 //! Writing attachments out of the store.
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
@@ -11,7 +11,7 @@ use serde_json::json;
 use swarmpost_client::{Row, State, social::FileState};
 
 use super::link::{self, Patience};
-use super::{session::Session, words};
+use super::{session::Session, unfinished::Unfinished, words};
 use crate::exit::Exit;
 
 /// Leaves room for a number within the usual limit of 255 bytes.
@@ -69,19 +69,17 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
 pub fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<PathBuf> {
     let write = || {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(data)?;
-        // Otherwise a power cut could leave it empty, with its message marked as printed.
-        file.as_file().sync_all()?;
+        let mut file = Unfinished::create(folder)?;
+        file.write_synced(data)?;
         let mut number = 1;
         loop {
             let path = folder.join(numbered(name, number));
             let is_same = |facts: fs::Metadata| facts.is_file() && facts.len() == data.len() as u64;
-            match file.persist_noclobber(&path) {
-                Ok(_) => return Ok(path),
-                Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => return Err(failure.error),
+            match file.name(&path) {
+                Ok(()) => return Ok(path),
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
                 Err(_) if is_same(path.symlink_metadata()?) && fs::read(&path)? == data => return Ok(path),
-                Err(failure) => (file, number) = (failure.file, number + 1),
+                Err(_) => number += 1,
             }
         }
     };

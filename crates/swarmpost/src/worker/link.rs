@@ -44,6 +44,10 @@ pub async fn until_interrupted<T>(
     result
 }
 
+pub fn interrupted() -> anyhow::Error {
+    anyhow::anyhow!("interrupted; what was done so far is kept")
+}
+
 impl Patience {
     /// Runs `work` for as long as mail is moving, then hangs up. Without a `bar`, it shows nothing.
     pub async fn run<T>(
@@ -61,7 +65,7 @@ impl Patience {
         };
         let result = until_interrupted(client, watched).await;
         bar.finish_and_clear();
-        result?.ok_or_else(|| anyhow::anyhow!("interrupted; what was done so far is kept"))
+        result?.ok_or_else(interrupted)
     }
 
     /// Moves the bar, and ends only with an error.

@@ -6,11 +6,13 @@ mod fetch;
 mod files;
 mod link;
 mod people;
+mod printer;
 mod repair;
 mod secrets;
 mod send;
 mod session;
 mod status;
+mod unfinished;
 mod words;
 
 use std::path::PathBuf;

@@ -6,3 +6,4 @@ mod input;
 mod mail;
 mod oversized;
 mod people;
+mod printing;

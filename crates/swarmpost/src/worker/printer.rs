@@ -1,0 +1,161 @@
+//! Printing each new message once, whichever process received it.
+
+use std::fs::{File, TryLockError};
+use std::{os::unix::fs::OpenOptionsExt, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Context, bail};
+use serde::Serialize;
+use swarmpost_client::{Client, Entry, Error, State, social::Line};
+use tokio::{sync::watch, task::JoinSet, time::Instant};
+
+use super::{files, session::Session, words};
+use crate::output::{self, Output};
+
+/// Messages are printed and then marked, this many to a commit. A kill between the two repeats them, and loses none.
+const BATCH_MESSAGES: u32 = 256;
+const BATCH_TEXT_BYTES: usize = 32 * 1024;
+const LOCK_FILE: &str = "printing.lock";
+const LOCK_RETRY: Duration = Duration::from_millis(20);
+/// After a signal, how long the batch under way has to be printed and marked.
+const LAST_BATCH_WAIT: Duration = Duration::from_secs(2);
+
+/// Prints on another thread, since a pager can hold up a write for as long as it likes.
+pub struct Printer {
+    writer: Arc<Writer>,
+    /// How long to wait while another `fetch` is printing.
+    turn_wait: Duration,
+    under_way: JoinSet<anyhow::Result<usize>>,
+    printed: usize,
+}
+
+impl Printer {
+    pub fn new(
+        session: &Session,
+        client: &Client,
+        downloads: Option<PathBuf>,
+        turn_wait: Duration,
+    ) -> anyhow::Result<Self> {
+        let lock =
+            File::options().append(true).create(true).mode(0o600).open(session.folder.join(LOCK_FILE))?;
+        let writer = Arc::new(Writer { client: client.clone(), output: session.output, downloads, lock });
+        Ok(Self { writer, turn_wait, under_way: JoinSet::new(), printed: 0 })
+    }
+
+    /// Prints what arrives until `work` ends, and then what is left.
+    pub async fn print_while<T>(&mut self, work: impl Future<Output = T>) -> anyhow::Result<T> {
+        let (end, mut ended) = watch::channel(false);
+        let working = async {
+            let result = work.await;
+            end.send_replace(true);
+            Ok(result)
+        };
+        let printing = async {
+            let mut changes = self.writer.client.changes();
+            loop {
+                let is_last = *ended.borrow_and_update();
+                self.print_new().await?;
+                if is_last {
+                    return anyhow::Ok(());
+                }
+                tokio::select! {
+                    _ = ended.changed() => {}
+                    Ok(()) = changes.changed() => {}
+                }
+            }
+        };
+        Ok(tokio::try_join!(working, printing)?.0)
+    }
+
+    /// Lets a batch that a signal cut into end, so that it is not repeated. Returns how many messages were printed.
+    pub async fn finish(mut self) -> usize {
+        let _ = tokio::time::timeout(LAST_BATCH_WAIT, self.under_way.join_next()).await;
+        self.printed
+    }
+
+    async fn print_new(&mut self) -> anyhow::Result<()> {
+        self.take_turn().await?;
+        loop {
+            let writer = self.writer.clone();
+            self.under_way.spawn_blocking(move || writer.print_batch());
+            match self.under_way.join_next().await.expect("one was just started")?? {
+                0 => return Ok(self.writer.lock.unlock()?),
+                printed => self.printed += printed,
+            }
+        }
+    }
+
+    async fn take_turn(&self) -> anyhow::Result<()> {
+        let started = Instant::now();
+        loop {
+            match self.writer.lock.try_lock() {
+                Err(TryLockError::WouldBlock) if started.elapsed() < self.turn_wait => {
+                    tokio::time::sleep(LOCK_RETRY).await;
+                }
+                Err(TryLockError::WouldBlock) => bail!(
+                    "another `fetch` is still printing, perhaps into a pager; close it and fetch again. Nothing is lost"
+                ),
+                locked => return Ok(locked?),
+            }
+        }
+    }
+}
+
+struct Writer {
+    client: Client,
+    output: Output,
+    downloads: Option<PathBuf>,
+    /// Keeps two `fetch`es from printing the same batch, without holding up the store while a pipe is full.
+    lock: File,
+}
+
+#[derive(Serialize)]
+struct Printed {
+    #[serde(flatten)]
+    line: Line,
+    path: Option<String>,
+}
+
+impl Writer {
+    /// Returns how many were printed.
+    fn print_batch(&self) -> anyhow::Result<usize> {
+        let mut entries = self.client.read(|tx| {
+            Ok::<_, Error>([tx.new_messages(BATCH_MESSAGES)?, tx.unnoted_files(BATCH_MESSAGES)?].concat())
+        })?;
+        entries.sort_by_key(|entry| entry.row);
+        let (mut lines, mut bytes) = (Vec::new(), 0);
+        for entry in entries.iter().take(BATCH_MESSAGES as usize) {
+            lines.push(self.render(entry)?);
+            bytes += lines[lines.len() - 1].len();
+            if bytes > BATCH_TEXT_BYTES {
+                break;
+            }
+        }
+        if lines.is_empty() {
+            return Ok(0);
+        }
+        output::print_line(&lines.join("\n"))?;
+        self.client.write(|tx| {
+            entries[..lines.len()].iter().try_for_each(|entry| match entry.state {
+                State::Delivered => tx.mark_shown(entry.row).map(drop),
+                _ => tx.note_file(entry),
+            })
+        })?;
+        Ok(lines.len())
+    }
+
+    fn render(&self, entry: &Entry) -> anyhow::Result<String> {
+        let line = self.client.read(|tx| tx.line(entry.clone()))?;
+        let whole = entry.state == State::Delivered;
+        let path = match (&self.downloads, &line.file) {
+            (Some(folder), Some(file)) if whole => {
+                let data = self.client.read(|tx| tx.content(entry.row))?.data;
+                let path = files::write_new(folder, &file.name, &data)
+                    .context("choose another folder with --downloads")?;
+                Some(path.to_string_lossy().into_owned())
+            }
+            _ => None,
+        };
+        let text = words::message(&line, path.as_deref());
+        Ok(self.output.render(if whole { "message" } else { "preview" }, &Printed { line, path }, text))
+    }
+}

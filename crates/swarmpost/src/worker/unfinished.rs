@@ -1,0 +1,97 @@
+//! A file that gets its name only when it is whole, so that a killed command leaves no plain text lying about.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
+use std::path::Path;
+
+use rustix::fs::{AtFlags, CWD, Mode, OFlags};
+use tempfile::NamedTempFile;
+
+/// No sender's file has this name, since theirs never start with a dot.
+const STAND_IN_NAME: &str = ".swarmpost-unfinished";
+
+pub enum Unfinished {
+    Nameless(File),
+    /// For FAT and the like, where every file has a name. There is only one, and the next write removes it.
+    StandIn {
+        file: Option<NamedTempFile>,
+        _locked_folder: File,
+    },
+}
+
+impl Unfinished {
+    pub fn create(folder: &Path) -> io::Result<Self> {
+        let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+        match rustix::fs::open(folder, flags, Mode::RUSR | Mode::WUSR) {
+            Ok(file) => Ok(Self::Nameless(file.into())),
+            Err(_) => Self::stand_in(folder),
+        }
+    }
+
+    fn stand_in(folder: &Path) -> io::Result<Self> {
+        let _locked_folder = File::open(folder)?;
+        _locked_folder.lock()?;
+        fs::remove_file(folder.join(STAND_IN_NAME)).ok();
+        let file = tempfile::Builder::new().prefix(STAND_IN_NAME).rand_bytes(0).tempfile_in(folder)?;
+        Ok(Self::StandIn { file: Some(file), _locked_folder })
+    }
+
+    /// Without the sync, a power cut could leave it empty, with its message marked as printed.
+    pub fn write_synced(&self, data: &[u8]) -> io::Result<()> {
+        let mut file = match self {
+            Self::Nameless(file) => file,
+            Self::StandIn { file, .. } => file.as_ref().expect("it is written before it is named").as_file(),
+        };
+        file.write_all(data)?;
+        file.sync_all()
+    }
+
+    /// Fails if the name is taken, and can then be tried with another.
+    pub fn name(&mut self, path: &Path) -> io::Result<()> {
+        match self {
+            Self::Nameless(file) => {
+                let open = format!("/proc/self/fd/{}", file.as_raw_fd());
+                Ok(rustix::fs::linkat(CWD, open, CWD, path, AtFlags::SYMLINK_FOLLOW)?)
+            }
+            Self::StandIn { file, .. } => {
+                let named = file.take().expect("it is named once").persist_noclobber(path);
+                named.map(drop).map_err(|failure| {
+                    *file = Some(failure.file);
+                    failure.error
+                })
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn names(folder: &Path) -> Vec<String> {
+        fs::read_dir(folder).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap()).collect()
+    }
+
+    #[test]
+    fn nothing_is_in_the_folder_until_the_file_is_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut file = Unfinished::create(folder.path()).unwrap();
+        file.write_synced(b"plain").unwrap();
+        assert!(names(folder.path()).is_empty());
+        file.name(&folder.path().join("a")).unwrap();
+        assert_eq!(fs::read(folder.path().join("a")).unwrap(), b"plain");
+    }
+
+    #[test]
+    fn a_stand_in_that_a_kill_left_goes_with_the_next_write() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join(STAND_IN_NAME), b"left by a kill").unwrap();
+        let mut file = Unfinished::stand_in(folder.path()).unwrap();
+        file.write_synced(b"plain").unwrap();
+        assert_eq!(file.name(folder.path()).unwrap_err().kind(), io::ErrorKind::AlreadyExists);
+        file.name(&folder.path().join("a")).unwrap();
+        assert_eq!(names(folder.path()), ["a"]);
+        assert_eq!(fs::read(folder.path().join("a")).unwrap(), b"plain");
+    }
+}
