@@ -4,6 +4,7 @@ use argon2::{Algorithm, Argon2, Params, Version};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, codec, crypto::Cipher};
+use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use crate::{Address, Identity};
@@ -38,7 +39,7 @@ impl Identity {
                 let salt = random.random();
                 Secret::Locked {
                     salt,
-                    sealed: stretch(passphrase, &salt).seal(NONCE, &public.0, seed.to_vec()),
+                    sealed: stretch(&spellings(passphrase)[0], &salt).seal(NONCE, &public.0, seed.to_vec()),
                 }
             }
         };
@@ -51,9 +52,10 @@ impl Identity {
         let seed = match file.secret {
             Secret::Plain(seed) => seed,
             Secret::Locked { salt, sealed } => {
-                let cipher = stretch(passphrase.ok_or(KeyFileError::Locked)?, &salt);
-                let seed =
-                    cipher.open(NONCE, &file.public.0, &sealed).ok_or(KeyFileError::WrongPassphrase)?;
+                let seed = spellings(passphrase.ok_or(KeyFileError::Locked)?)
+                    .iter()
+                    .find_map(|spelling| stretch(spelling, &salt).open(NONCE, &file.public.0, &sealed))
+                    .ok_or(KeyFileError::WrongPassphrase)?;
                 Zeroizing::new(seed).as_slice().try_into().map_err(|_| KeyFileError::Damaged)?
             }
         };
@@ -67,6 +69,19 @@ fn decode(bytes: &[u8]) -> Result<KeyFile, KeyFileError> {
         codec::DecodeError::Malformed => KeyFileError::Damaged,
         codec::DecodeError::Version { found, .. } => KeyFileError::Version { found },
     })
+}
+
+/// Keyboards give one text in several Unicode forms. A file is written under the first of these, but version 0.1.0
+/// wrote it under the form that was typed.
+fn spellings(typed: &str) -> Vec<Zeroizing<String>> {
+    let forms = [typed.nfkc().collect(), typed.to_owned(), typed.nfc().collect(), typed.nfd().collect()];
+    let mut distinct = Vec::new();
+    for form in forms.map(Zeroizing::new) {
+        if !distinct.contains(&form) {
+            distinct.push(form);
+        }
+    }
+    distinct
 }
 
 /// Spaces around a passphrase cannot be seen, and editors add and drop them.

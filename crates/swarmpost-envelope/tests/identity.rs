@@ -76,6 +76,27 @@ fn a_locked_key_file_opens_only_with_its_passphrase() {
 }
 
 #[test]
+fn a_passphrase_opens_in_any_unicode_form() {
+    let file = alice().to_key_file(Some("cafe\u{301} \u{fb01}n"), &mut Random::seed_from_u64(1));
+    for typed in ["caf\u{e9} fin", "caf\u{e9}\u{a0}\u{fb01}n"] {
+        assert_eq!(Identity::from_key_file(&file, Some(typed)).unwrap().address(), alice().address());
+    }
+    assert_eq!(Identity::from_key_file(&file, Some("cafe fin")).unwrap_err(), KeyFileError::WrongPassphrase);
+}
+
+#[test]
+fn a_released_key_file_opens_under_the_form_that_was_typed_and_under_its_equal() {
+    // Written by dcf1e50, under the first of the passphrases.
+    let file = "01274c960836f88ed995ee1a5de498173e55d9bd74c0cadde190ae617ac24b243701b7fe5a0d8a582a7ceeffa38a59d6eca9\
+                30043d70b02e46e520230a2de7eb72c78c0733039d7b4087ae1bf5196baf7e28cad4d9e7317a4f806a3e9f07518936c7ad";
+    let file = data_encoding::HEXLOWER.decode(file.as_bytes()).unwrap();
+    for typed in ["cafe\u{301} \u{fb01}n", "caf\u{e9} \u{fb01}n"] {
+        let address = Identity::from_key_file(&file, Some(typed)).unwrap().address();
+        assert_eq!(address.to_string(), "sp1qyn5e9sgxmugakv4acd9meyczul9tkdawnqv4h0pjzhxz7kzfvjrwzxgc9n");
+    }
+}
+
+#[test]
 fn a_damaged_key_file_is_never_read_as_somebody_else() {
     let file = alice().to_key_file(None, &mut Random::seed_from_u64(1));
     assert_eq!(Identity::from_key_file(&file, None).unwrap().address(), alice().address());
