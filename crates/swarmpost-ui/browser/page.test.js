@@ -27,6 +27,8 @@ await page.goto(url);
 
 /** @param {string} name */
 const button = (name) => page.getByRole("button", { name, exact: true });
+/** @param {string} name */
+const answer = (name) => page.getByRole("alertdialog").getByRole("button", { name, exact: true }).click();
 /** @param {string} text */
 const message = (text) => page.locator(".message", { hasText: text });
 /** @param {string} text */
@@ -95,6 +97,7 @@ test("a stranger is a request, whose markup stays text, and can be blocked", asy
   );
   await screenshot("request");
   await button("Block").click();
+  await answer("Block");
   await page.getByText("You blocked this sender.").waitFor();
   stranger.run("send", me.address, "again", "--wait");
   assert.ok(!fetched(me).includes("again"));
@@ -127,6 +130,64 @@ test("a group is made, and shows photos and right-to-left text", async () => {
       .evaluate((text) => getComputedStyle(text).direction),
     "rtl",
   );
+});
+
+test("a stray click or Enter removes and blocks nobody", async () => {
+  const members = () => me.run("group", "members", "Well team").length;
+  await button("Details").click();
+  await page.keyboard.press("Enter");
+  await button("Details").click();
+  await page.locator("#details li", { hasText: "Jonas" }).getByRole("button", { name: "Remove" }).click();
+  await page.getByRole("alertdialog").getByText("Jonas").waitFor();
+  await screenshot("question");
+  await page.keyboard.press("Enter");
+  await page.getByRole("alertdialog").waitFor({ state: "hidden" });
+  await page.keyboard.press("Escape");
+  assert.equal(members(), 3);
+
+  await open("Jonas");
+  await button("Details").click();
+  await page.keyboard.press("Enter");
+  await button("Details").click();
+  await button("Block").click();
+  await answer("Cancel");
+  await page.keyboard.press("Escape");
+  assert.ok(me.run("contact", "list").every((contact) => contact.name !== "Jonas" || !contact.blocked));
+});
+
+test("adding a known address asks before it renames that contact", async () => {
+  const name = () => me.run("contact", "list").find((contact) => contact.address === jonas.address).name;
+  await button("+ Contact").click();
+  await page.locator("#contact-name").fill("Driver");
+  await page.locator("#contact-address").fill(jonas.address);
+  await button("Add").click();
+  await answer("Cancel");
+  assert.equal(name(), "Jonas");
+  await button("Add").click();
+  await answer("Rename");
+  await page.getByRole("heading", { name: "Driver" }).waitFor();
+  me.run("contact", "add", "Jonas", jonas.address);
+});
+
+test("Escape and a failed send keep an attached file with its caption", async () => {
+  await open("Amina");
+  await page.locator("#file").setInputFiles(photo);
+  await page.keyboard.type("The new pump");
+  await page.keyboard.press("Escape");
+  await open("Jonas");
+  assert.ok(await page.locator("#chosen").isHidden());
+  await open("Amina");
+  await page.locator("#chosen", { hasText: "pump.png" }).waitFor();
+
+  const refuse = /** @param {import("playwright-core").Route} route */ (route) =>
+    route.fulfill({ status: 500, body: "No room" });
+  await page.route(/conversations\/\w+$/, refuse, { times: 1 });
+  await button("Send").click();
+  await page.getByRole("alert").getByText("No room").waitFor();
+  await button("Send").click();
+  await message("The new pump").getByText("Saved").waitFor();
+  const received = amina.run("fetch").find((line) => line.text === "The new pump");
+  assert.deepEqual(readFileSync(received.path), readFileSync(photo));
 });
 
 test("a file goes out whole, and in low-data mode comes in only on request", async () => {

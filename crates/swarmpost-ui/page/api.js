@@ -87,6 +87,14 @@ export function history(key, { limit, before }) {
 }
 
 /**
+ * @param {string} address
+ * @returns {Promise<string | null>} What the worker calls that person, if they are a contact.
+ */
+export function contactName(address) {
+  return ask(`contact-name?${new URLSearchParams({ address })}`);
+}
+
+/**
  * @param {string} key
  * @param {string} text
  * @param {File | undefined} file

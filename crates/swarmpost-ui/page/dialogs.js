@@ -1,8 +1,8 @@
 // Contacts, groups and one's own address.
 
-import { act } from "./api.js";
-import { attempt, find, make, showAll } from "./dom.js";
-import { count, nameOr } from "./format.js";
+import { act, contactName } from "./api.js";
+import { ask, attempt, find, make, showAll } from "./dom.js";
+import { count, isolated, nameOr } from "./format.js";
 
 /** @import { Conversation, Group, State } from "./api.js" */
 
@@ -19,10 +19,16 @@ export function showDialogs(state, open) {
 
   const { key, name, address, blocked, group } = open;
   const isAdmin = group?.admin === state.address && group.state === "active";
+  const groupEnding = isAdmin ? "Close group" : "Leave group";
   const part = attempt(async () => {
-    const question = isAdmin ? "Close this group for everyone?" : "Leave this group?";
-    if (!group) await act("block", { address, blocked: !blocked });
-    else if (confirm(question)) await act("leave_group", { key });
+    const title = isolated(nameOr(name, address));
+    if (group) {
+      if (!(await ask(isAdmin ? `Close ${title} for everyone?` : `Leave ${title}?`, groupEnding))) return;
+      await act("leave_group", { key });
+    } else {
+      if (!blocked && !(await ask(`Block ${title}? What they send meanwhile is never shown.`, "Block"))) return;
+      await act("block", { address, blocked: !blocked });
+    }
     find("dialog", "details").close();
   });
   find("button", "reject").onclick = part;
@@ -32,7 +38,6 @@ export function showDialogs(state, open) {
   };
 
   find("h2", "details-title").textContent = nameOr(name, address);
-  const groupEnding = isAdmin ? "Close group" : "Leave group";
   Object.assign(find("button", "part"), {
     hidden: !!group && group.state !== "active",
     textContent: group ? groupEnding : blocked ? "Unblock" : "Block",
@@ -60,6 +65,11 @@ export function showDialogs(state, open) {
  */
 function drawMembers(state, key, { admin, members, member_count }, isAdmin) {
   const names = new Map(state.conversations.map(({ address, name }) => [address, name])).set(state.address, "You");
+  /** @param {string} member */
+  const remove = async (member) => {
+    const question = `Remove ${isolated(nameOr(names.get(member), member))} from this group?`;
+    if (await ask(question, "Remove")) await act("remove_member", { key, member });
+  };
   const rows = members.map((member) =>
     make(
       "li",
@@ -67,7 +77,7 @@ function drawMembers(state, key, { admin, members, member_count }, isAdmin) {
       make("bdi", {}, nameOr(names.get(member), member)),
       member === admin
         ? make("span", { className: "tag" }, "admin")
-        : isAdmin && make("button", { onclick: attempt(() => act("remove_member", { key, member })) }, "Remove"),
+        : isAdmin && make("button", { onclick: attempt(() => remove(member)) }, "Remove"),
     ),
   );
   const unlisted = member_count - members.length;
@@ -81,15 +91,21 @@ function drawMembers(state, key, { admin, members, member_count }, isAdmin) {
 function opensConversation(id, create) {
   const form = find("form", id);
   form.onsubmit = attempt(async () => {
-    location.hash = (await create()) ?? "";
+    const key = await create();
+    if (key === null) return;
+    location.hash = key;
     form.reset();
     form.closest("dialog")?.close();
   });
 }
 
-opensConversation("contact-form", () =>
-  act("add_contact", { name: find("input", "contact-name").value, address: find("textarea", "contact-address").value }),
-);
+opensConversation("contact-form", async () => {
+  const [name, address] = [find("input", "contact-name").value, find("textarea", "contact-address").value];
+  const known = await contactName(address);
+  const question = `That address is your contact ${isolated(known ?? "")}. Rename them to ${isolated(name)}?`;
+  if (known !== null && known !== name && !(await ask(question, "Rename"))) return null;
+  return act("add_contact", { name, address });
+});
 opensConversation("group-form", () => act("create_group", { name: find("input", "group-name").value }));
 
 lowData.onchange = attempt(() => act("low_data", { on: lowData.checked }));

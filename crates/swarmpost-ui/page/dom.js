@@ -69,3 +69,21 @@ export function attempt(work) {
     }
   };
 }
+
+/**
+ * Asks before something that is hard to undo. The focus starts on "Cancel", so a stray Enter does nothing.
+ * @param {string} question
+ * @param {string} verb What the button that agrees says.
+ * @returns {Promise<boolean>}
+ */
+export function ask(question, verb) {
+  const dialog = find("dialog", "question");
+  find("p", "question-text").textContent = question;
+  const agree = find("button", "agree");
+  agree.textContent = verb;
+  // The second click of a double click may land on it.
+  agree.onclick = (event) => event.detail < 2 && dialog.close("agreed");
+  dialog.returnValue = "";
+  dialog.showModal();
+  return new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue === "agreed")));
+}

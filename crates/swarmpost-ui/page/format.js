@@ -32,3 +32,11 @@ export function count(number, noun) {
 export function nameOr(name, address) {
   return name ?? `${address?.slice(0, 12)}…${address?.slice(-6)}`;
 }
+
+/**
+ * A name in quotes, whose direction cannot reorder the sentence around it.
+ * @param {string} name
+ */
+export function isolated(name) {
+  return `“\u2068${name}\u2069”`;
+}

@@ -33,16 +33,23 @@ let view = { limit: PAGE_MESSAGES };
 let shown = [];
 /** Counts loads, so that a slow one cannot replace a later one. */
 let loads = 0;
-/** @type {Map<string, string>} */
+/**
+ * What is written and attached in each conversation, and not yet queued.
+ * @type {Map<string, {text: string, file?: File}>}
+ */
 const drafts = new Map();
+/**
+ * The open conversation's attachment.
+ * @type {File | undefined}
+ */
+let chosen;
 
 /** @param {Conversation | undefined} conversation */
 export async function showThread(conversation) {
   const switched = conversation?.key !== open?.key;
   if (switched) {
-    if (open) drafts.set(open.key, text.value);
-    text.value = drafts.get(conversation?.key ?? "") ?? "";
-    chooseNoFile();
+    if (open) drafts.set(open.key, { text: text.value, file: chosen });
+    showDraft(drafts.get(conversation?.key ?? ""));
     view = { limit: PAGE_MESSAGES };
     messages.replaceChildren();
   }
@@ -88,9 +95,17 @@ async function showLatest() {
   scroller.scrollTop = 0;
 }
 
-function chooseNoFile() {
-  file.value = "";
-  find("p", "chosen").hidden = true;
+/** @param {{text: string, file?: File}} [draft] */
+function showDraft(draft) {
+  text.value = draft?.text ?? "";
+  choose(draft?.file);
+}
+
+/** @param {File} [attachment] */
+function choose(attachment) {
+  chosen = attachment;
+  find("p", "chosen").hidden = !chosen;
+  if (chosen) find("bdi", "chosen-name").textContent = `${chosen.name} (${size(chosen.size)})`;
 }
 
 find("button", "earlier").onclick = attempt(async () => {
@@ -102,17 +117,15 @@ find("button", "earlier").onclick = attempt(async () => {
 });
 find("button", "latest").onclick = attempt(showLatest);
 find("button", "attach").onclick = () => file.click();
-find("button", "unchoose").onclick = chooseNoFile;
+find("button", "unchoose").onclick = () => choose();
 
 file.onchange = attempt(() => {
-  const chosen = file.files?.[0];
-  if (!chosen) return chooseNoFile();
-  if (chosen.size > FILE_BYTES_MAX) {
-    chooseNoFile();
-    throw new Error(`That file has ${size(chosen.size)}, and the limit is 25 MiB.`);
-  }
-  find("bdi", "chosen-name").textContent = `${chosen.name} (${size(chosen.size)})`;
-  find("p", "chosen").hidden = false;
+  const picked = file.files?.[0];
+  // So that picking the same file again is a change too.
+  file.value = "";
+  if (!picked) return;
+  if (picked.size > FILE_BYTES_MAX) throw new Error(`That file has ${size(picked.size)}, and the limit is 25 MiB.`);
+  choose(picked);
   text.focus();
 });
 
@@ -126,15 +139,16 @@ text.addEventListener("keydown", (event) => {
 let posting = Promise.resolve();
 
 composer.onsubmit = attempt(async () => {
-  const [key, written, chosen] = [open?.key, text.value, file.files?.[0]];
-  if (!key || (!written.trim() && !chosen)) return;
-  text.value = "";
-  chooseNoFile();
-  const posted = posting.then(() => post(key, written, chosen));
+  const [key, written, attached] = [open?.key, text.value, chosen];
+  if (!key || (!written.trim() && !attached)) return;
+  showDraft();
+  const posted = posting.then(() => post(key, written, attached));
   posting = posted.catch(() => {
-    // Nothing was queued, so the words go back where they were written.
-    if (key === open?.key) text.value = written + text.value;
-    else drafts.set(key, written);
+    // Nothing was queued, so the words and the file go back where they were written.
+    const since = key === open?.key ? { text: text.value, file: chosen } : drafts.get(key);
+    const draft = { text: [written, since?.text].filter(Boolean).join("\n"), file: attached ?? since?.file };
+    if (key === open?.key) showDraft(draft);
+    else drafts.set(key, draft);
   });
   await posted;
   await showLatest();

@@ -44,6 +44,7 @@ pub(crate) fn routes(client: Client) -> (Router, impl Future<Output = ()>) {
         .route("/address.svg", get(address_code))
         .route("/api/state", get(state))
         .route("/api/conversations/{key}", get(history).post(send))
+        .route("/api/contact-name", get(contact_name))
         .route("/api/actions", post(act))
         .route("/api/files/{row}", get(file))
         .layer(DefaultBodyLimit::max(MESSAGE_BYTES_MAX + FORM_OVERHEAD_BYTES))
@@ -105,6 +106,18 @@ async fn history(
         Ok(line)
     });
     lines.collect::<Result<_, _>>().map(Json)
+}
+
+#[derive(Deserialize)]
+struct Person {
+    address: String,
+}
+
+async fn contact_name(
+    State(app): Shared,
+    Query(person): Query<Person>,
+) -> Result<Json<Option<String>>, Failure> {
+    Ok(Json(app.client.read(|tx| tx.name_of(&tx.resolve_person(&person.address)?))?))
 }
 
 async fn send(
