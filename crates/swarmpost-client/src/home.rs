@@ -88,7 +88,7 @@ impl Home {
                 Ok(identity) => {
                     let home = Self { path, identity };
                     if !alike {
-                        KEY_FILES.iter().try_for_each(|name| home.replace(name, bytes))?;
+                        home.write_key(bytes)?;
                     }
                     return Ok(home);
                 }
@@ -113,7 +113,28 @@ impl Home {
     pub fn set_passphrase(&self, passphrase: Option<&str>) -> Result<()> {
         let bytes = self.identity.to_key_file(passphrase, &mut system_random());
         let _lock = take_turn(&self.path)?;
-        KEY_FILES.iter().try_for_each(|name| self.replace(name, &bytes))
+        self.write_key(&bytes)
+    }
+
+    /// Writes over the old key where it lies, since a renamed-away file would leave a plain seed in free blocks. A copy
+    /// that a crash tears is mended from the other.
+    fn write_key(&self, bytes: &[u8]) -> Result<()> {
+        for name in KEY_FILES {
+            let path = self.path.join(name);
+            let old = fs::read(&path).ok();
+            if old.is_none() {
+                self.replace(name, bytes)?;
+            } else if old.as_deref() != Some(bytes) {
+                let write = || {
+                    let mut file = private().open(&path)?;
+                    file.write_all(bytes)?;
+                    file.set_len(bytes.len() as u64)?;
+                    file.sync_all()
+                };
+                write().map_err(at(&path))?;
+            }
+        }
+        Ok(())
     }
 
     /// Opens the store.

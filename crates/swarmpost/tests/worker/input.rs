@@ -104,3 +104,19 @@ fn a_senders_text_cannot_steer_the_terminal_or_leave_the_download_folder() {
     assert!(!shown.contains(|c: char| c != '\n' && (c.is_control() || c == '\u{202e}')), "{shown:?}");
     assert_eq!(shown.lines().filter(|line| line.starts_with('#')).count(), 7);
 }
+
+#[test]
+fn setting_a_passphrase_overwrites_the_plain_seed_where_it_lay() {
+    let world = World::stopped();
+    let alice = world.worker("alice");
+    let seed = *Identity::from_phrase(&alice.ok(&["phrase"])).unwrap().signing_key().seed();
+    // A second name keeps the old blocks readable, as a tool that reads the raw disk would find them.
+    let old_blocks = ["key", "key.copy"].map(|name| {
+        fs::hard_link(alice.home.join(name), world.path(name)).unwrap();
+        world.path(name)
+    });
+    let holds_seed = |path: &String| fs::read(path).unwrap().windows(32).any(|window| window == seed);
+    assert!(old_blocks.iter().all(holds_seed));
+    assert_eq!(alice.run_with_input(&["passphrase"], "correct horse").code, 0);
+    assert!(!old_blocks.iter().any(holds_seed));
+}
