@@ -8,9 +8,9 @@ use std::task::{Context, Poll, ready};
 use std::{error::Error, net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 
 use swarmpost_client::{Client, Draft, Identity, Message, Options, Receive};
-use swarmpost_net::quinn::udp::{RecvMeta, Transmit};
-use swarmpost_net::quinn::{AsyncUdpSocket, UdpPoller};
-use swarmpost_net::{Connecting, Dialer, Sockets, SystemSockets};
+use swarmpost_link::quinn::udp::{RecvMeta, Transmit};
+use swarmpost_link::quinn::{AsyncUdpSocket, UdpPoller};
+use swarmpost_link::{Connecting, Dialer, Sockets, SystemSockets};
 
 const ROUNDS: u32 = 40;
 /// Long enough for delayed acknowledgments, which would otherwise ride on the next request.

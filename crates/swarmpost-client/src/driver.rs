@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use swarmpost_base::{Moment, Now};
-use swarmpost_net::{Dialer, GuardEvent, GuardLink};
+use swarmpost_link::{Dialer, GuardEvent, GuardLink};
 use swarmpost_wire::link::LinkId;
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 

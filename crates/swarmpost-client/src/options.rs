@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use swarmpost_base::WallTime;
+use swarmpost_link::Dialer;
 use swarmpost_map::WorkerMap;
-use swarmpost_net::Dialer;
 
 use crate::{Event, MapMemo, Receive, StoreMode};
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use swarmpost_link::{Dialer, GuardEvent};
 use swarmpost_map::{Invite, WorkerMap};
-use swarmpost_net::{Dialer, GuardEvent};
 use swarmpost_wire::link::{Hello, LinkId, Notice};
 use tokio::{
     sync::mpsc,

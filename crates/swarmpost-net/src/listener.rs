@@ -13,7 +13,7 @@ use tokio_rustls::LazyConfigAcceptor;
 
 use crate::lobby::Lobby;
 use crate::tls::{self, Identity, Purpose};
-use crate::{Calls, PeerLinks, WorkerLinks, peer, violation, worker};
+use crate::{Calls, PeerLinks, WorkerLinks, peer, violation};
 
 const BACKLOG: u32 = 4096;
 /// The wait after `accept` fails, as it does when file handles run out.
@@ -52,6 +52,7 @@ impl Listener {
         let offers = [Purpose::Live, Purpose::Copy]
             .into_iter()
             .chain(services.workers.is_some().then_some(Purpose::Worker))
+            .chain(services.workers.is_some().then_some(Purpose::FirstWorker))
             .chain(services.calls.is_some().then_some(Purpose::Call))
             .map(|purpose| (purpose, identity.server_config(purpose)))
             .collect();
@@ -92,9 +93,9 @@ impl Door {
         let stream = start.into_stream(config.clone()).await?;
         let (socket, session) = stream.get_ref();
         match (purpose, &self.services) {
-            (Purpose::Worker, Services { workers: Some(workers), .. }) => {
-                worker::tune_for_bad_links(socket)?;
-                workers.greet_tcp(stream).await
+            (Purpose::Worker | Purpose::FirstWorker, Services { workers: Some(workers), .. }) => {
+                swarmpost_link::tune_for_bad_links(socket)?;
+                workers.greet_tcp(stream, *purpose).await
             }
             (Purpose::Call, Services { calls: Some(calls), .. }) => {
                 calls.serve(tls::proven_key(session)?, stream).await

@@ -12,4 +12,4 @@ pub mod peer;
 pub mod report;
 
 /// The version of these formats. Links negotiate it by ALPN, and each onion's payload starts with it.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 use swarmpost_base::SigningKey;
 use swarmpost_directory::admin::{AdminError, Request};
+use swarmpost_link::{Dialer, GuardEvent};
 use swarmpost_local::{LocalNode, Operator};
 use swarmpost_map::Invite;
-use swarmpost_net::{Dialer, GuardEvent};
 use swarmpost_wire::link::{Hello, LinkId, Notice};
 use tempfile::TempDir;
 

@@ -14,8 +14,8 @@ use futures_util::future::try_join_all;
 use rand::{RngExt, distr::weighted::WeightedIndex, seq::IndexedRandom};
 use swarmpost_base::{MailboxId, MessageId, NodeId, Random, SigningKey, system_random};
 use swarmpost_envelope::{Destination, Identity, Message, Stamp};
+use swarmpost_link::{Dialer, GuardEvent, GuardLink};
 use swarmpost_map::{Map, Pass};
-use swarmpost_net::{Dialer, GuardEvent, GuardLink};
 use swarmpost_onion::{Hop, MiddleFailure, Path, ReadError, ReplyReader};
 use swarmpost_wire::{
     link::{Breakage, Down, Hello, LinkId, StreamId},

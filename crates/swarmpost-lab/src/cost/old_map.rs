@@ -11,9 +11,9 @@ use futures_util::future::try_join_all;
 use swarmpost_base::system_random;
 use swarmpost_client::{Client, Draft, Identity, Message, Options, State};
 use swarmpost_history::Spread;
+use swarmpost_link::Dialer;
 use swarmpost_local::Plan;
 use swarmpost_map::{Invite, NodeRole, WorkerMap};
-use swarmpost_net::Dialer;
 use tokio::time::{sleep, timeout};
 
 use super::trial::{LOOK_GAP, Setup, join};

@@ -12,7 +12,7 @@ use std::{
 
 use quinn::AsyncUdpSocket;
 use swarmpost_base::Random;
-use swarmpost_net::{ByteStream, Connecting, Sockets};
+use swarmpost_link::{ByteStream, Connecting, Sockets};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep_until},

@@ -8,7 +8,7 @@ use swarmpost_base::{MessageId, WallTime};
 use swarmpost_client::{Client, Draft, Home, Options, Receive, StoreMode};
 use swarmpost_envelope::{Identity, MailboxKeys, Message};
 use swarmpost_history::record;
-use swarmpost_net::Dialer;
+use swarmpost_link::Dialer;
 
 use super::{
     Site,

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 use anyhow::Result;
 use swarmpost_client::{Home, Row};
 use swarmpost_history::{Record, record};
-use swarmpost_net::Dialer;
+use swarmpost_link::Dialer;
 use tokio::time::timeout;
 
 use super::{

@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::Random;
+use swarmpost_link::quinn::udp::{RecvMeta, Transmit};
+use swarmpost_link::quinn::{AsyncUdpSocket, UdpPoller};
+use swarmpost_link::{Connecting, Dialer, Sockets};
 use swarmpost_map::Contact;
-use swarmpost_net::quinn::udp::{RecvMeta, Transmit};
-use swarmpost_net::quinn::{AsyncUdpSocket, UdpPoller};
-use swarmpost_net::{Connecting, Dialer, Sockets, WorkerLinks};
+use swarmpost_net::WorkerLinks;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 

@@ -4,8 +4,9 @@ use std::collections::HashMap;
 
 use swarmpost_base::NodeId;
 use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, REPLY_FRAME_BYTES_MAX};
+use swarmpost_link::{Dialer, GuardEvent, GuardLink};
 use swarmpost_map::{Contact, Pass};
-use swarmpost_net::{Dialer, GuardEvent, GuardLink, WorkerLinks};
+use swarmpost_net::WorkerLinks;
 use swarmpost_service::{Event, LinkAction, LinkEvent};
 use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, Route, StreamId};
 use tokio::sync::mpsc;

@@ -5,6 +5,7 @@ mod controller;
 mod guard;
 mod peers;
 mod pulses;
+mod versions;
 mod workers;
 
 use std::time::Duration;

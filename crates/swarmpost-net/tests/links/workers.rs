@@ -4,12 +4,10 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use swarmpost_link::quinn::AsyncUdpSocket;
+use swarmpost_link::{Connecting, Dialer, GuardEvent, STREAMS_MAX, Sockets, SystemSockets};
 use swarmpost_map::{Contact, Pass};
-use swarmpost_net::quinn::AsyncUdpSocket;
-use swarmpost_net::{
-    Connecting, Dialer, GuardEvent, Listener, PeerLinks, STREAMS_MAX, Services, Sockets, SystemSockets,
-    WorkerLinks,
-};
+use swarmpost_net::{Listener, PeerLinks, Services, WorkerLinks};
 use swarmpost_service::LinkEvent;
 use swarmpost_wire::link::{Notice, StreamId};
 use tokio::sync::mpsc;
@@ -18,9 +16,9 @@ use crate::guard::{self, PASS, Worker};
 use crate::{key, next};
 
 /// Sends packets to one port and connections to another, so that a test need not find a port that is free for both.
-struct Detour {
-    udp_allowed: bool,
-    tcp: SocketAddr,
+pub struct Detour {
+    pub udp_allowed: bool,
+    pub tcp: SocketAddr,
 }
 
 impl Sockets for Detour {
@@ -37,16 +35,22 @@ impl Sockets for Detour {
 }
 
 fn start(udp_allowed: bool) -> (Dialer, Contact, mpsc::Receiver<LinkEvent>) {
+    let (contact, tcp, endings) = start_guard();
+    (Dialer::new(Arc::new(Detour { udp_allowed, tcp })), contact, endings)
+}
+
+/// Returns the guard's contact for UDP, and its address for TCP.
+pub fn start_guard() -> (Contact, SocketAddr, mpsc::Receiver<LinkEvent>) {
     let any = SocketAddr::from(([127, 0, 0, 1], 0));
     let (socket, listener) = (WorkerLinks::bind(any).unwrap(), Listener::bind(any).unwrap());
     let contact = Contact { key: key(1).public(), address: socket.local_addr().unwrap() };
-    let dialer = Dialer::new(Arc::new(Detour { udp_allowed, tcp: listener.address().unwrap() }));
+    let tcp = listener.address().unwrap();
     let (sender, events) = mpsc::channel(64);
     let links = WorkerLinks::new(&key(1), socket, 8, sender.clone()).unwrap();
     let services =
         Services { peers: PeerLinks::new(&key(1), sender), workers: Some(links.clone()), calls: None };
     tokio::spawn(listener.serve(key(1), services, 16));
-    (dialer, contact, guard::serve(links, events))
+    (contact, tcp, guard::serve(links, events))
 }
 
 #[tokio::test]

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use swarmpost_base::{NodeId, system_random};
 use swarmpost_client::{Draft, Identity, Message};
+use swarmpost_link::{Dialer, GuardEvent, GuardLink};
 use swarmpost_map::{Contact, Network, NodeRole, Pass};
-use swarmpost_net::{Dialer, GuardEvent, GuardLink};
 use swarmpost_onion::{Hop, MiddleFailure, Path, ReadError, ReplyReader};
 use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Onion, StreamId};
 use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemKind, Lane, Op, Refusal, Reply, Request};
@@ -174,12 +174,12 @@ async fn readers_that_take_nothing_are_shed_and_exhaust_neither_their_guard_nor_
     let (guard, member, mut links) = (rig.guard, rig.path.member.node, Vec::new());
     for _ in 0..LINKS {
         let mut link = rig.dial();
-        for _ in 0..swarmpost_net::STREAMS_MAX {
+        for _ in 0..swarmpost_link::STREAMS_MAX {
             link.open(seal(rig.path, &eve, fetch(Lane::Bulk), Some(&eve)).0);
         }
         // A link that is not read sends nothing either, so it is read until the guard has every onion, and then never.
         let mut arrived = BTreeSet::new();
-        while arrived.len() < swarmpost_net::STREAMS_MAX {
+        while arrived.len() < swarmpost_link::STREAMS_MAX {
             if let GuardEvent::Delivered(stream) | GuardEvent::Down(stream, _) = link.next().await {
                 arrived.insert(stream);
             }
@@ -189,7 +189,7 @@ async fn readers_that_take_nothing_are_shed_and_exhaust_neither_their_guard_nor_
         eventually("the member takes the requests", || is_served(&mut rig.fleet)).await;
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    let (fleet, readers) = (&mut rig.fleet, (LINKS * swarmpost_net::STREAMS_MAX) as u64);
+    let (fleet, readers) = (&mut rig.fleet, (LINKS * swarmpost_link::STREAMS_MAX) as u64);
     eventually("every reader is passed on", || fleet.metric(guard, "guard_circuits_opened_total") >= readers)
         .await;
     eventually("the guard sheds a link", || fleet.metric(guard, "worker_links_turned_away_total") > 0).await;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use data_encoding::HEXLOWER;
 use swarmpost_client::{Client, Draft, Message, Options, Refusal, State};
+use swarmpost_link::{Dialer, SystemSockets};
 use swarmpost_map::NodeRole;
-use swarmpost_net::{Dialer, SystemSockets};
 use tokio::time::sleep;
 
 use crate::fleet::{Fleet, PATIENCE, eventually, id, letter, person, save};

@@ -10,8 +10,8 @@ use std::time::Duration;
 use rand::RngExt;
 use swarmpost_base::system_random;
 use swarmpost_client::{Client, Draft, Message, Options, State};
-use swarmpost_net::quinn::AsyncUdpSocket;
-use swarmpost_net::{ByteStream, Connecting, Dialer, Sockets, SystemSockets};
+use swarmpost_link::quinn::AsyncUdpSocket;
+use swarmpost_link::{ByteStream, Connecting, Dialer, Sockets, SystemSockets};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, duplex, split};
 
 use crate::fleet::{Fleet, id, letter, person, save};

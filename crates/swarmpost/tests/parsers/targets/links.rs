@@ -4,9 +4,10 @@ use std::sync::LazyLock;
 
 use serde::Serialize;
 use swarmpost_base::{NodeId, codec};
+use swarmpost_link::GuardEvent;
+use swarmpost_link::testing::read_as_worker;
 use swarmpost_map::Pass;
-use swarmpost_net::GuardEvent;
-use swarmpost_net::testing::{read_as_guard, read_as_worker};
+use swarmpost_net::read_as_guard;
 use swarmpost_service::LinkEvent;
 use swarmpost_wire::link::{Down, Hello, Notice, Onion, Route, StreamId};
 use tokio::runtime::{Builder, Runtime};

@@ -1,4 +1,4 @@
-//! The guard's end. A worker's address is known only to the socket and to quinn.
+//! The guard's end of workers' links. A worker's address is known only to the socket and to quinn.
 
 use std::collections::HashMap;
 use std::io;
@@ -11,16 +11,14 @@ use quinn::{AsyncUdpSocket, Endpoint, Runtime, ServerConfig, TokioRuntime};
 use socket2::{Domain, Socket, Type};
 use swarmpost_base::SigningKey;
 use swarmpost_base::limits::PAYLOAD_BYTES_MAX;
+use swarmpost_link::frame::Deframer;
+use swarmpost_link::tls::Purpose;
+use swarmpost_link::transport::{CONTROL_STREAM, Class, End, MuxEvent, TcpMux, Wire, quic};
 use swarmpost_service::{Event, LinkAction, LinkEvent};
 use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, StreamId};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::outbox::Class;
-use super::quic;
-use super::tcp::TcpMux;
-use super::{CONTROL_STREAM, End, MuxEvent, Wire};
-use crate::frame::Deframer;
 use crate::lobby::Lobby;
 use crate::{lock, violation};
 
@@ -130,7 +128,10 @@ impl WorkerLinks {
                 incoming.retry().ok();
             } else if let Ok(connecting) = quic::accept(incoming, server.clone(), socket.clone()) {
                 let links = self.clone();
-                lobby.enter(async move { links.greet(Wire::new(connecting.await?), None).await });
+                lobby.enter(async move {
+                    let (wire, purpose) = connecting.await?;
+                    links.greet(wire, purpose, None).await
+                });
             }
             // A handshake is costly, and workers who are already in come first.
             tokio::task::yield_now().await;
@@ -140,11 +141,25 @@ impl WorkerLinks {
     pub(crate) async fn greet_tcp(
         &self,
         stream: impl AsyncBufRead + AsyncWrite + Send + Unpin + 'static,
+        purpose: Purpose,
     ) -> io::Result<()> {
-        self.greet(Wire::new(TcpMux::new(stream, End::Guard, Duration::ZERO)), Some(&self.tcp_handles)).await
+        self.greet(
+            Wire::new(TcpMux::new(stream, End::Guard, Duration::ZERO)),
+            purpose,
+            Some(&self.tcp_handles),
+        )
+        .await
     }
 
-    async fn greet(&self, mut wire: Wire, handles: Option<&Arc<Semaphore>>) -> io::Result<()> {
+    async fn greet(
+        &self,
+        mut wire: Wire,
+        purpose: Purpose,
+        handles: Option<&Arc<Semaphore>>,
+    ) -> io::Result<()> {
+        if purpose == Purpose::FirstWorker {
+            return refuse_first_version(wire).await;
+        }
         let (hello, early) = read_hello(&mut wire).await?;
         let handle = handles.map(|handles| handles.clone().try_acquire_owned());
         let handle = handle.transpose().map_err(io::Error::other)?;
@@ -207,17 +222,44 @@ impl WorkerLinks {
         if close_gently && place.is_ok() {
             // The relay has stopped counting these replies, and may have closed the link to be rid of them.
             session.streams.drain().for_each(|(stream, _)| session.wire.outbox.forget(stream));
-            // The worker hangs up when it has read the notices. Closing first could destroy them on the way.
-            session.wire.outbox.finish(CONTROL_STREAM);
-            let hung_up = async { while session.wire.next_events().await.is_ok() {} };
-            tokio::time::timeout(LINGER, hung_up).await.ok();
+            linger(session.wire).await;
         }
         lock(&self.table).links.remove(&id);
     }
 }
 
+/// The worker hangs up when it has read the notices. Closing first could destroy them on the way.
+async fn linger(mut wire: Wire) {
+    wire.outbox.finish(CONTROL_STREAM);
+    let hung_up = async { while wire.next_events().await.is_ok() {} };
+    tokio::time::timeout(LINGER, hung_up).await.ok();
+}
+
+/// A client of wire version 1 would pass over mail that it cannot open. A failed handshake is a dead link to it, but a bad
+/// pass keeps its outbox and sends its user to the operator.
+async fn refuse_first_version(mut wire: Wire) -> io::Result<()> {
+    const BAD_PASS: u8 = 2;
+    while !wire.next_events().await?.iter().any(|event| matches!(event, MuxEvent::Data(CONTROL_STREAM, _))) {}
+    wire.outbox.push(CONTROL_STREAM, Class::Notice, &BAD_PASS, 0);
+    linger(wire).await;
+    Ok(())
+}
+
+/// A way in for fuzzers: what a guard hears of `bytes` over TCP, until they end or break a rule.
+pub async fn read_as_guard(bytes: &[u8]) -> Vec<LinkEvent> {
+    let mut wire = swarmpost_link::testing::wire(bytes, End::Guard);
+    let Ok((hello, mut happened)) = read_hello(&mut wire).await else { return Vec::new() };
+    let (mut session, mut news) = (Session::new(wire, Arc::default(), None), vec![LinkEvent::Opened(hello)]);
+    while happened.into_iter().try_for_each(|event| session.handle(event, &mut news)).is_ok()
+        && let Ok(more) = session.wire.next_events().await
+    {
+        happened = more;
+    }
+    news
+}
+
 /// Returns the hello, and whatever overtook it.
-pub(super) async fn read_hello(wire: &mut Wire) -> io::Result<(Hello, Vec<MuxEvent>)> {
+async fn read_hello(wire: &mut Wire) -> io::Result<(Hello, Vec<MuxEvent>)> {
     let (mut deframer, mut hello) = (Deframer::default(), None);
     let (mut early, mut early_bytes) = (Vec::new(), 0);
     loop {
@@ -267,8 +309,8 @@ impl Drop for Partial {
     }
 }
 
-pub(super) struct Session {
-    pub wire: Wire,
+struct Session {
+    wire: Wire,
     streams: HashMap<u64, Stream>,
     partial: Partial,
     _handle: Option<OwnedSemaphorePermit>,
@@ -282,16 +324,12 @@ enum Stream {
 }
 
 impl Session {
-    pub fn new(
-        wire: Wire,
-        all_partial_bytes: Arc<AtomicUsize>,
-        handle: Option<OwnedSemaphorePermit>,
-    ) -> Self {
+    fn new(wire: Wire, all_partial_bytes: Arc<AtomicUsize>, handle: Option<OwnedSemaphorePermit>) -> Self {
         let partial = Partial { bytes: 0, all: all_partial_bytes };
         Self { wire, streams: HashMap::new(), partial, _handle: handle }
     }
 
-    pub fn handle(&mut self, event: MuxEvent, news: &mut Vec<LinkEvent>) -> io::Result<()> {
+    fn handle(&mut self, event: MuxEvent, news: &mut Vec<LinkEvent>) -> io::Result<()> {
         match event {
             // Probes are empty frames, and the transport's acknowledgment is their answer.
             MuxEvent::Data(CONTROL_STREAM, bytes) if bytes.iter().all(|&byte| byte == 0) => {}

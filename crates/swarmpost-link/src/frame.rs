@@ -20,12 +20,14 @@ pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
     codec::encode_onto(&(len as u64, value), bytes);
 }
 
+/// `value` as one frame.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::new();
     append(value, &mut bytes);
     bytes
 }
 
+/// Writes and flushes one frame.
 pub async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> io::Result<()> {
     stream.write_all(&encode(value)).await?;
     stream.flush().await
@@ -118,6 +120,7 @@ impl Deframer {
         Poll::Ready(Ok(()))
     }
 
+    /// The size of the incomplete frame.
     pub fn held_bytes(&self) -> usize {
         self.partial.len()
     }

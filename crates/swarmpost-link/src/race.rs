@@ -8,11 +8,10 @@ use std::time::Duration;
 use swarmpost_map::Contact;
 use tokio::time::{Instant, sleep};
 
-use super::meter::{Meter, Metered};
-use super::tcp::TcpMux;
-use super::{End, Sockets, Wire, quic};
-use crate::lock;
+use crate::meter::{Meter, Metered};
 use crate::tls::{self, Purpose};
+use crate::transport::{End, TcpMux, Wire, quic};
+use crate::{Sockets, lock};
 
 /// On a lossy link a fresh handshake beats one that has backed off a few times.
 const QUIC_RETRY_GAP: Duration = Duration::from_secs(8);
@@ -90,7 +89,7 @@ impl Race<'_> {
             sleep(QUIC_RETRY_GAP * attempt).await;
         }
         let socket = Metered(self.sockets.packet_socket(self.guard.address)?, self.meter.clone());
-        Box::pin(quic::connect(Arc::new(socket), self.guard)).await.map(Wire::new)
+        Box::pin(quic::connect(Arc::new(socket), self.guard, Purpose::Worker)).await.and_then(current)
     }
 
     async fn tcp_unless_udp_works(&self) -> io::Result<Wire> {
@@ -111,6 +110,12 @@ impl Race<'_> {
         let config = tls::client_config(Purpose::Worker, None, self.guard.key);
         let stream = Box::pin(tls::connect(config, stream)).await?;
         lock(&self.meter.link).is_tcp = true;
-        Ok(Wire::new(TcpMux::new(stream, End::Worker, start.elapsed())))
+        let purpose = Purpose::of_worker(stream.get_ref().1.alpn_protocol());
+        current((Wire::new(TcpMux::new(stream, End::Worker, start.elapsed())), purpose))
     }
+}
+
+fn current((wire, purpose): (Wire, Purpose)) -> io::Result<Wire> {
+    let older = || io::Error::new(io::ErrorKind::Unsupported, "the network runs an older release");
+    (purpose == Purpose::Worker).then_some(wire).ok_or_else(older)
 }

@@ -42,21 +42,39 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 /// What a connection is for. It is named by ALPN, with the wire version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
+    /// What nodes wait for from each other.
     Live,
+    /// Copies for new members.
     Copy,
+    /// One request and its answer.
     Call,
+    /// A worker's link.
     Worker,
+    /// A worker's link in wire version 1. Both ends still agree to it, only to learn who must upgrade.
+    FirstWorker,
 }
 
 impl Purpose {
+    /// Its name.
     pub fn alpn(self) -> Vec<u8> {
         let name = match self {
             Self::Live => "live",
             Self::Copy => "copy",
             Self::Call => "call",
             Self::Worker => "worker",
+            Self::FirstWorker => return b"sp1-worker".to_vec(),
         };
         format!("sp{}-{name}", swarmpost_wire::VERSION).into_bytes()
+    }
+
+    /// Which of a worker's two offers a handshake agreed on.
+    pub fn of_worker(agreed: Option<&[u8]>) -> Self {
+        if agreed == Some(&Self::Worker.alpn()) { Self::Worker } else { Self::FirstWorker }
+    }
+
+    fn offers(self) -> Vec<Vec<u8>> {
+        let older = (self == Self::Worker).then_some(Self::FirstWorker);
+        [self].into_iter().chain(older).map(Self::alpn).collect()
     }
 }
 
@@ -65,6 +83,7 @@ impl Purpose {
 pub struct Identity(Arc<CertifiedKey>);
 
 impl Identity {
+    /// Wraps `key`.
     pub fn new(key: &SigningKey) -> Self {
         let secret = Zeroizing::new([SECRET_KEY_PREFIX, key.seed()].concat());
         let signer = aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(secret.as_slice()))
@@ -79,18 +98,19 @@ impl Identity {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3 suites");
         let builder = match purpose {
-            Purpose::Worker => builder.with_no_client_auth(),
+            Purpose::Worker | Purpose::FirstWorker => builder.with_no_client_auth(),
             _ => builder.with_client_cert_verifier(Arc::new(AnyKey)),
         };
         let mut config =
             builder.with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.0.clone())));
-        config.alpn_protocols = vec![purpose.alpn()];
+        config.alpn_protocols = purpose.offers();
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         Arc::new(config)
     }
 }
 
+/// Settings that accept only `server`, and prove `me` if it is given.
 pub fn client_config(purpose: Purpose, me: Option<&Identity>, server: PublicKey) -> Arc<ClientConfig> {
     let builder = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])
@@ -103,11 +123,12 @@ pub fn client_config(purpose: Purpose, me: Option<&Identity>, server: PublicKey)
         }
         None => builder.with_no_client_auth(),
     };
-    config.alpn_protocols = vec![purpose.alpn()];
+    config.alpn_protocols = purpose.offers();
     config.resumption = Resumption::disabled();
     Arc::new(config)
 }
 
+/// Makes the handshake on `stream`.
 pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
     config: Arc<ClientConfig>,
     stream: S,

@@ -13,8 +13,11 @@ use crate::frame;
 pub enum Class {
     /// An onion's stream with little waiting: a text, an acknowledgment, a poll, a request for parts.
     Small,
+    /// Any other stream that is not bulk.
     Ordinary,
+    /// Notices, which may hold a whole map.
     Notice,
+    /// Parts of attachments.
     Bulk,
 }
 

@@ -39,6 +39,7 @@ enum Slice {
     Read(u64),
 }
 
+/// Streams over one byte stream.
 pub struct TcpMux<S> {
     connection: S,
     end: End,
@@ -64,6 +65,7 @@ pub struct TcpMux<S> {
 }
 
 impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
+    /// `rtt` is a first estimate.
     pub fn new(connection: S, end: End, rtt: Duration) -> Self {
         Self {
             connection,

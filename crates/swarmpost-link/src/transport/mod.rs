@@ -1,19 +1,13 @@
-//! The link between a worker and its guard.
+//! What both ends of a link share.
 //!
 //! Both ends speak in numbered streams through a [`Mux`], which is QUIC or, where UDP is blocked, TLS over TCP. Stream 0
 //! carries the hello and the notices, and each onion has another.
 
 mod controller;
-mod dialer;
-mod guard;
-mod meter;
 mod outbox;
 mod pulse;
-mod quic;
-mod race;
-mod sockets;
+pub mod quic;
 mod tcp;
-pub mod testing;
 mod window;
 
 use std::future::poll_fn;
@@ -23,26 +17,28 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub use dialer::{Dialer, GuardEvent, GuardLink, LinkStatus};
-pub use guard::WorkerLinks;
+pub use outbox::Class;
 use outbox::Outbox;
-pub(crate) use sockets::tune_for_bad_links;
-pub use sockets::{ByteStream, Connecting, Sockets, SystemSockets};
+pub use tcp::TcpMux;
 
 /// Onions that one link carries at a time. More wait their turn at the worker.
 pub const STREAMS_MAX: usize = 128;
-const CONTROL_STREAM: u64 = 0;
+/// The stream of the hello and the notices.
+pub const CONTROL_STREAM: u64 = 0;
 /// Long enough for a keep-alive to be sent again several times.
 const SILENCE_MAX: Duration = Duration::from_secs(120);
 
+/// One end of a link.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum End {
+pub enum End {
+    /// The one that dials.
     Worker,
+    /// The one that answers.
     Guard,
 }
 
 /// Many byte streams on one connection. The worker opens a stream by writing to it.
-trait Mux: Send {
+pub trait Mux: Send {
     /// Moves bytes both ways as far as it can. Unless it adds to `events`, it arranges to be woken.
     fn advance(
         &mut self,
@@ -54,12 +50,15 @@ trait Mux: Send {
     fn cancel(&mut self, stream: u64);
     /// Sends something that a live guard's transport answers.
     fn probe(&mut self, outbox: &mut Outbox);
+    /// The smoothed round trip.
     fn rtt(&self) -> Duration;
     /// The worker has shown a good pass, and may now have more on its way.
     fn welcome(&self) {}
 }
 
-enum MuxEvent {
+/// Something that happened on one stream.
+pub enum MuxEvent {
+    /// Its next bytes have come.
     Data(u64, Bytes),
     /// The other end has written its last.
     End(u64),
@@ -72,20 +71,23 @@ enum MuxEvent {
 }
 
 /// A connection, and what waits to go out on it.
-struct Wire {
-    mux: Box<dyn Mux>,
-    outbox: Outbox,
+pub struct Wire {
+    /// The connection.
+    pub mux: Box<dyn Mux>,
+    /// What waits.
+    pub outbox: Outbox,
     /// Held back until the events that came before it have been handled.
     failure: Option<io::Error>,
 }
 
 impl Wire {
-    fn new(mux: impl Mux + 'static) -> Self {
+    /// With nothing waiting.
+    pub fn new(mux: impl Mux + 'static) -> Self {
         Self { mux: Box::new(mux), outbox: Outbox::default(), failure: None }
     }
 
-    /// Cancel safe.
-    async fn next_events(&mut self) -> io::Result<Vec<MuxEvent>> {
+    /// Moves bytes until something happens. Cancel safe.
+    pub async fn next_events(&mut self) -> io::Result<Vec<MuxEvent>> {
         poll_fn(|cx| {
             let mut events = Vec::new();
             if self.failure.is_none() {
@@ -99,7 +101,8 @@ impl Wire {
         .await
     }
 
-    fn cancel(&mut self, stream: u64) {
+    /// Abandons a stream, and what waits on it.
+    pub fn cancel(&mut self, stream: u64) {
         self.outbox.forget(stream);
         self.mux.cancel(stream);
     }

@@ -13,12 +13,11 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep_until};
 
-use super::meter::Meter;
-use super::outbox::Class;
-use super::race::{Effort, Experience, Race};
-use super::{CONTROL_STREAM, MuxEvent, Sockets, SystemSockets, Wire};
 use crate::frame::Deframer;
-use crate::lock;
+use crate::meter::Meter;
+use crate::race::{Effort, Experience, Race};
+use crate::transport::{CONTROL_STREAM, Class, MuxEvent, Wire};
+use crate::{Sockets, SystemSockets, lock};
 
 const NOTICE_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX;
 const DOWN_BYTES_MAX: usize = REPLY_FRAME_BYTES_MAX + 64;
@@ -71,7 +70,7 @@ pub struct LinkStatus {
     pub is_tcp: bool,
 }
 
-pub(super) enum Command {
+pub(crate) enum Command {
     Open(StreamId, Onion),
     Cancel(StreamId),
 }
@@ -176,7 +175,7 @@ impl Drop for GuardLink {
     }
 }
 
-pub(super) struct Session {
+pub(crate) struct Session {
     pub wire: Wire,
     notices: Deframer,
     /// Until then it may still be reading the hello, and takes no probe.

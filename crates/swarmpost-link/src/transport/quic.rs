@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use aws_lc_rs::hmac;
 use bytes::Buf;
-use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use quinn::{
     AsyncUdpSocket, Connection, ConnectionError, Endpoint, EndpointConfig, Incoming, ReadError, RecvStream,
     SendStream, ServerConfig, StoppedError, TokioRuntime, TransportConfig, VarInt,
@@ -22,7 +22,7 @@ use swarmpost_wire::link::{KEEP_ALIVE_GAP, PULSE_GAP};
 use super::outbox::{Class, Outbox};
 use super::pulse::Pulse;
 use super::window::{SMALL_EXTRA_PACKETS, Window};
-use super::{CONTROL_STREAM, End, Mux, MuxEvent, SILENCE_MAX, STREAMS_MAX};
+use super::{CONTROL_STREAM, End, Mux, MuxEvent, SILENCE_MAX, STREAMS_MAX, Wire};
 use crate::tls::{self, Identity, Purpose};
 
 const PACKET_BYTES: u16 = 1400;
@@ -67,6 +67,7 @@ fn transport(end: End, window: &Arc<Window>) -> Arc<TransportConfig> {
     Arc::new(config)
 }
 
+/// A guard's endpoint, and the settings that [`accept`] needs.
 pub fn guard_endpoint(
     key: &SigningKey,
     socket: Arc<dyn AsyncUdpSocket>,
@@ -96,29 +97,34 @@ pub fn accept(
     incoming: Incoming,
     mut server: ServerConfig,
     socket: Arc<dyn AsyncUdpSocket>,
-) -> io::Result<impl Future<Output = io::Result<QuicMux>> + use<>> {
+) -> io::Result<impl Future<Output = io::Result<(Wire, Purpose)>> + use<>> {
     let window = Arc::new(Window::new(End::Guard));
     server.transport_config(transport(End::Guard, &window));
     let connecting = incoming.accept_with(Arc::new(server))?;
-    Ok(async move { Ok(QuicMux::new(connecting.await?, End::Guard, window, socket)) })
+    Ok(async move { Ok(QuicMux::start(connecting.await?, End::Guard, window, socket)) })
 }
 
-pub async fn connect(socket: Arc<dyn AsyncUdpSocket>, guard: Contact) -> io::Result<QuicMux> {
+/// Makes one handshake with `guard`.
+pub async fn connect(
+    socket: Arc<dyn AsyncUdpSocket>,
+    guard: Contact,
+    purpose: Purpose,
+) -> io::Result<(Wire, Purpose)> {
     let mut config = EndpointConfig::default();
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0)));
     let endpoint = Endpoint::new_with_abstract_socket(config, None, socket.clone(), Arc::new(TokioRuntime))?;
-    let crypto = QuicClientConfig::try_from(tls::client_config(Purpose::Worker, None, guard.key));
+    let crypto = QuicClientConfig::try_from(tls::client_config(purpose, None, guard.key));
     let mut client = quinn::ClientConfig::new(Arc::new(crypto.map_err(io::Error::other)?));
     let window = Arc::new(Window::new(End::Worker));
     client.transport_config(transport(End::Worker, &window));
     let connecting = endpoint.connect_with(client, guard.address, &tls::UNUSED_NAME.to_string());
-    Ok(QuicMux::new(connecting.map_err(io::Error::other)?.await?, End::Worker, window, socket))
+    Ok(QuicMux::start(connecting.map_err(io::Error::other)?.await?, End::Worker, window, socket))
 }
 
 type Later<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 type Opened = Result<(SendStream, RecvStream), ConnectionError>;
 
-pub struct QuicMux {
+struct QuicMux {
     connection: Connection,
     end: End,
     window: Arc<Window>,
@@ -137,9 +143,17 @@ struct Stream {
 }
 
 impl QuicMux {
-    fn new(connection: Connection, end: End, window: Arc<Window>, socket: Arc<dyn AsyncUdpSocket>) -> Self {
+    fn start(
+        connection: Connection,
+        end: End,
+        window: Arc<Window>,
+        socket: Arc<dyn AsyncUdpSocket>,
+    ) -> (Wire, Purpose) {
+        let agreed =
+            connection.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok()?.protocol);
         let pulse = Pulse::new(socket, if end == End::Guard { PULSE_GAP } else { KEEP_ALIVE_GAP });
-        Self { connection, end, window, pulse, streams: BTreeMap::new(), next: None }
+        let mux = Self { connection, end, window, pulse, streams: BTreeMap::new(), next: None };
+        (Wire::new(mux), Purpose::of_worker(agreed.as_deref()))
     }
 
     fn poll_next_stream(&mut self, cx: &mut Context<'_>) -> io::Result<Option<Stream>> {
