@@ -50,6 +50,8 @@ impl Role for Recorder {
         let copy = |(shard, health)| ShardReport {
             shard: ShardId(shard),
             leads_in_term: None,
+            history: 0,
+            synced: 0,
             config_index: 1,
             voters: Vec::new(),
             learners: Vec::new(),

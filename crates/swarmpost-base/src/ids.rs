@@ -43,6 +43,10 @@ numbered!(
     SwarmId, "swarm"
 );
 
+/// Tells one network's data from another's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NetworkId(pub [u8; 8]);
+
 /// A mailbox, named by the key that may read it. It has no `Display`, so that it cannot reach a log.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct MailboxId(pub PublicKey);

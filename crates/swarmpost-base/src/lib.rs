@@ -11,7 +11,7 @@ pub mod limits;
 pub mod padding;
 mod time;
 
-pub use ids::{HostId, MailboxId, MessageId, NodeId, ShardId, SwarmId};
+pub use ids::{HostId, MailboxId, MessageId, NetworkId, NodeId, ShardId, SwarmId};
 pub use keys::{BadSignature, PublicKey, Signature, SigningKey};
 pub use time::{Moment, Now, WallTime};
 

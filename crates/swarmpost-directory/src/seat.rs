@@ -50,7 +50,7 @@ impl Seat {
         let settings = Settings {
             voters_min: DIRECTORY_NODES_MIN,
             segment_bytes: SEGMENT_BYTES,
-            ..Settings::new(cx.me)
+            ..Settings::new(cx.me, genesis.network.map.network_id())
         };
         let mut replicas = Replicas::open(settings, disks.data, disks.runtime, Random::from_rng(cx.random))?;
         // A node that has ever seen a signed map has one beside its keys, so a wiped node does not found again.
@@ -164,7 +164,8 @@ impl Seat {
                 self.name_the_lost(cx);
                 // Not while it is only electing, or waits for a node that may have the best log.
                 if self.replicas.reports(cx.now).iter().any(|copy| copy.health.is_stranded()) {
-                    self.replicas.accept_loss(GROUP);
+                    let history = self.replicas.history(GROUP).unwrap_or_default();
+                    self.replicas.accept_loss(GROUP, cx.network.version.max(history.number + 1));
                 }
                 Answer::Elsewhere(None)
             }
@@ -239,6 +240,7 @@ impl Seat {
             preferred: holders.first().copied().filter(|_| cx.network.version == GENESIS_VERSION),
             holders,
             config_index: 0,
+            history: 0,
         };
         if plan != self.plan {
             self.replicas.set_plan(GROUP, plan.clone());

@@ -50,6 +50,8 @@ impl Bench {
         let found = |(shard, plan): (u32, &ShardPlan)| ShardReport {
             shard: ShardId(shard),
             leads_in_term: None,
+            history: 0,
+            synced: 0,
             config_index: 1,
             voters: plan.target.clone(),
             learners: Vec::new(),

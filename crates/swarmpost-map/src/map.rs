@@ -25,6 +25,11 @@ pub struct Map {
 }
 
 impl Map {
+    /// The network's name on disks. The salt is random, and no network ever changes it.
+    pub fn network_id(&self) -> swarmpost_base::NetworkId {
+        swarmpost_base::NetworkId(*self.salt.first_chunk().expect("a salt has 32 bytes"))
+    }
+
     /// The shard that holds `mailbox`.
     pub fn shard_of(&self, mailbox: &MailboxId) -> ShardId {
         let hash = blake3::keyed_hash(&self.salt, mailbox.as_bytes());

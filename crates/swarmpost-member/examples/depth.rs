@@ -173,7 +173,7 @@ impl Node {
             runtime: Arc::new(RealDisk::new(folder.join("runtime"))?),
         };
         let index = Arc::new(FjallIndex::open(&folder.join("data/index"))?);
-        let settings = Settings { voters_min: 1, ..Settings::new(ME) };
+        let settings = Settings { voters_min: 1, ..Settings::new(ME, Default::default()) };
         let now = Now::new(Moment(0), WallTime(0));
         let mut node = Self {
             member: Member::with_settings(settings, now, &mut random, &disks, index)?,

@@ -53,12 +53,13 @@ impl Member {
     /// Opens the shards on `disks`. `index` may be empty, old, damaged, or another node's.
     pub fn open(
         me: NodeId,
+        network: swarmpost_base::NetworkId,
         now: Now,
         random: &mut Random,
         disks: &Disks,
         index: Arc<dyn Index>,
     ) -> io::Result<Self> {
-        Self::with_settings(Settings::new(me), now, random, disks, index)
+        Self::with_settings(Settings::new(me, network), now, random, disks, index)
     }
 
     /// As [`Member::open`], with other sizes for segments or for the disk's reserve.
@@ -238,13 +239,13 @@ impl Role for Member {
         self.shards.network_changed(cx);
     }
 
-    fn obey(&mut self, _: &mut Context<'_>, order: Order) {
+    fn obey(&mut self, cx: &mut Context<'_>, order: Order) {
         let replicas = &mut self.shards.replicas;
         match order {
             Order::Found { shards, voters } => {
                 shards.into_iter().for_each(|shard| replicas.found(shard, &voters, Bytes::new()));
             }
-            Order::AcceptLoss { shard } => replicas.accept_loss(shard),
+            Order::AcceptLoss { shard } => replicas.accept_loss(shard, cx.network.version),
         }
     }
 

@@ -109,7 +109,7 @@ fn open_service(
             let index = Arc::new(FjallIndex::open(&config.data_folder().join("index"))?);
             Box::new(Agent::open(key.public(), genesis, disks.clone(), random, move |cx| {
                 expect_role(cx, NodeRole::Storage)?;
-                Member::open(cx.me, cx.now, cx.random, &disks, index)
+                Member::open(cx.me, cx.network.map.network_id(), cx.now, cx.random, &disks, index)
             })?)
         }
     })

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use swarmpost_base::{Moment, NodeId, Now, ShardId, limits};
+use swarmpost_base::{Moment, NetworkId, NodeId, Now, ShardId, limits};
 use swarmpost_service::{Action, JobId};
 
 /// Names a group. A node that hosts only one calls it `ShardId(0)`.
@@ -22,6 +22,8 @@ pub const READ_FRESHNESS: Duration = Duration::from_secs(2);
 pub struct Settings {
     /// This node.
     pub me: NodeId,
+    /// Its network.
+    pub network: NetworkId,
     /// No change leaves fewer voters, and a group with fewer takes no proposal.
     pub voters_min: usize,
     /// With less free space than this, the node says that its disk is full.
@@ -32,9 +34,9 @@ pub struct Settings {
 
 impl Settings {
     /// The settings of a swarm member.
-    pub fn new(me: NodeId) -> Self {
+    pub fn new(me: NodeId, network: NetworkId) -> Self {
         let swarmpost_log::Config { segment_bytes } = swarmpost_log::Config::default();
-        Self { me, voters_min: limits::SWARM_MEMBERS_MIN, reserve_bytes: 64 << 20, segment_bytes }
+        Self { me, network, voters_min: limits::SWARM_MEMBERS_MIN, reserve_bytes: 64 << 20, segment_bytes }
     }
 }
 
@@ -59,6 +61,8 @@ pub struct Plan {
     pub holders: Vec<NodeId>,
     /// That configuration's index. A copy with an older one never campaigns.
     pub config_index: u64,
+    /// The number of the history that the configuration is in. A copy of an earlier one neither leads nor votes.
+    pub history: u64,
 }
 
 /// Who can take a proposal.

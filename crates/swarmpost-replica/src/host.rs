@@ -207,7 +207,7 @@ impl Replicas {
     /// The operator's override: until the group is sound again, the best log among the live voters is good enough.
     ///
     /// Every node that still has a copy should be told.
-    pub fn accept_loss(&mut self, group: GroupId) {
+    pub fn accept_loss(&mut self, group: GroupId, _history: u64) {
         self.with_group(group, Group::accept_loss);
     }
 

@@ -10,6 +10,7 @@
 mod api;
 mod group;
 mod host;
+mod identity;
 mod membership;
 mod node;
 mod peers;
@@ -23,6 +24,7 @@ mod wire;
 
 pub use api::*;
 pub use host::Replicas;
+pub use identity::History;
 pub use swarmpost_log::{Entry, Snapshot};
 
 /// The [`Entry::kind`] of what the owner proposed. It skips entries of any other kind.

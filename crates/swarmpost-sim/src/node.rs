@@ -207,7 +207,11 @@ impl World {
                 let (segment_bytes, reserve_bytes) = (self.layout.segment_bytes, self.layout.reserve_bytes);
                 let (own_disks, index) = (disks.clone(), node.index.clone());
                 let build = move |cx: &mut Context<'_>| {
-                    let settings = Settings { segment_bytes, reserve_bytes, ..Settings::new(cx.me) };
+                    let settings = Settings {
+                        segment_bytes,
+                        reserve_bytes,
+                        ..Settings::new(cx.me, cx.network.map.network_id())
+                    };
                     Member::with_settings(settings, cx.now, cx.random, &own_disks, index)
                 };
                 Logic::Storage(Agent::open(key, genesis, disks, random, build)?.into())

@@ -142,6 +142,10 @@ pub struct ShardReport {
     pub shard: ShardId,
     /// The Raft term in which this member leads, if it does.
     pub leads_in_term: Option<u64>,
+    /// The number of the history that this copy is in. Indexes compare only within one.
+    pub history: u64,
+    /// The last index that is committed, and fsynced here.
+    pub synced: u64,
     /// The log index of the applied configuration.
     pub config_index: u64,
     /// The voters, of both halves while the configuration is joint.

@@ -137,7 +137,7 @@ impl Fleet {
             data: node.data.shared(),
             runtime: node.runtime.shared(),
         };
-        let settings = Settings { segment_bytes: SEGMENT_BYTES, ..Settings::new(id) };
+        let settings = Settings { segment_bytes: SEGMENT_BYTES, ..Settings::new(id, Default::default()) };
         node.member =
             Some(Member::with_settings(settings, now, &mut self.random, &disks, node.index.clone()).unwrap());
         node.exit = None;

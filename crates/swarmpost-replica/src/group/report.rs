@@ -21,6 +21,8 @@ impl Group {
         ShardReport {
             shard: self.id,
             leads_in_term: self.leadership.as_ref().map(|_| self.raft.term),
+            history: 0,
+            synced: self.committed(),
             config_index: self.membership.index,
             voters: self.membership.all_voters().collect(),
             learners: self.membership.only_learners().collect(),

@@ -7,7 +7,7 @@ use swarmpost_wire::report::{CopyHealth, ShardReport};
 use super::Replicas;
 use super::lifecycle::Parked;
 use crate::group::Group;
-use crate::{Freshness, GroupId, Lead, ReadError, ReadIndex};
+use crate::{Freshness, GroupId, History, Lead, ReadError, ReadIndex};
 
 impl Replicas {
     fn working(&self, group: GroupId) -> Option<&Group> {
@@ -95,6 +95,11 @@ impl Replicas {
         self.working(group).is_some_and(|group| group.has_room(&self.node, now.moment))
     }
 
+    /// The history that this node's copy is in.
+    pub fn history(&self, group: GroupId) -> Option<History> {
+        self.working(group).map(|_| History::default())
+    }
+
     /// Whether this node's copy counts in full.
     pub fn is_current(&self, group: GroupId) -> bool {
         self.working(group).is_some_and(Group::is_current)
@@ -110,6 +115,8 @@ impl Replicas {
         let stopped = self.parked.iter().map(|(shard, parked)| ShardReport {
             shard: *shard,
             leads_in_term: None,
+            history: 0,
+            synced: 0,
             config_index: 0,
             voters: Vec::new(),
             learners: Vec::new(),

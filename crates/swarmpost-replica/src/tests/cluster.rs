@@ -195,7 +195,7 @@ impl Cluster {
                 voters_min: self.voters_min,
                 reserve_bytes: 4096,
                 segment_bytes: 64 * 1024,
-                ..Settings::new(NodeId(id))
+                ..Settings::new(NodeId(id), Default::default())
             };
             let random = Random::seed_from_u64(self.random.random());
             let machine = self.machine(id);

@@ -345,7 +345,7 @@ fn past_two_bad_disks_a_group_waits_for_the_operator_and_then_keeps_the_best_log
             panic!("it does not say why")
         };
         assert!(reason.contains("accept the loss"), "{reason}");
-        (1..=5).for_each(|id| cluster.act(id, |replicas, _| replicas.accept_loss(GROUP)));
+        (1..=5).for_each(|id| cluster.act(id, |replicas, _| replicas.accept_loss(GROUP, 1)));
         assert_heals(&mut cluster);
 
         cluster.run(secs(10));
@@ -363,14 +363,14 @@ fn the_override_rebuilds_a_group_whose_majority_is_gone_for_good() {
     cluster.declare_lost([1, 4, 5]);
     cluster.plan(GROUP, [2, 3, 6, 7, 8], None);
     assert_waits(&mut cluster);
-    [2, 3].into_iter().for_each(|id| cluster.act(id, |replicas, _| replicas.accept_loss(GROUP)));
+    [2, 3].into_iter().for_each(|id| cluster.act(id, |replicas, _| replicas.accept_loss(GROUP, 1)));
     assert_heals(&mut cluster);
 }
 
 #[test]
 fn an_override_given_to_a_sound_group_lapses() {
     let mut cluster = Cluster::new(5, 5);
-    (1..=5).for_each(|id| cluster.act(id, |replicas, _| replicas.accept_loss(GROUP)));
+    (1..=5).for_each(|id| cluster.act(id, |replicas, _| replicas.accept_loss(GROUP, 1)));
     cluster.run(secs(1));
     cluster.kill([1, 2]);
     cluster.power_off([3]);

@@ -50,7 +50,7 @@ impl Nodes {
             } else {
                 let index = Arc::new(FjallIndex::open(&config.data_folder().join("index")).unwrap());
                 let agent = Agent::open(key.public(), &genesis, disks.clone(), random, move |cx| {
-                    Member::open(cx.me, cx.now, cx.random, &disks, index)
+                    Member::open(cx.me, cx.network.map.network_id(), cx.now, cx.random, &disks, index)
                 });
                 Box::new(agent.unwrap())
             };
