@@ -1,14 +1,17 @@
 //! Every message that crosses a link. All are postcard; new variants go at the end of their enum.
 //!
 //! - [`mail`]: worker and swarm member, inside the onion.
+//! - [`record`]: a mailbox's signed record, and [`held`]: how it changes.
 //! - [`link`]: worker and guard.
 //! - [`peer`]: node and node.
 //! - [`report`] and [`machine`]: node and directory.
 
+pub mod held;
 pub mod link;
 pub mod machine;
 pub mod mail;
 pub mod peer;
+pub mod record;
 pub mod report;
 
 /// The version of these formats. Links negotiate it by ALPN, and each onion's payload starts with it.

@@ -1,0 +1,317 @@
+//! A record with its slots, and the rules by which it changes. Swarm members and workers' devices share them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MailboxId, PublicKey, codec};
+
+use crate::record::{
+    HISTORY, Known, PAGE_BYTES_MAX, Put, RECORD_BYTES_MAX, RecordId, RecordPage, SHELVES,
+    SLOT_OVERHEAD_BYTES, SUCCESSIONS, SUMS, ShelfSum, Shelves, SignedRecord, Slot, Succession, batches,
+};
+
+/// Unfinished uploads kept for one mailbox. Another pushes out the oldest.
+pub const UPLOADS_MAX: usize = 4;
+
+/// Why a swarm turns down a request that names a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecordError {
+    /// The record in force is a later one, or another of that number.
+    #[error("the record has changed")]
+    Stale,
+    /// The record in force is an earlier one, or there is none.
+    #[error("the swarm has lost the record")]
+    Behind,
+    /// A signature is missing or wrong.
+    #[error("the signature does not match the record")]
+    Forged,
+    /// An earlier piece is not there, or the slots are not those that the record names.
+    #[error("the record's slots must be sent again")]
+    SlotsMissing,
+    /// Past [`RECORD_BYTES_MAX`].
+    #[error("the record is too large")]
+    Full,
+}
+
+type Shelf = BTreeMap<u32, (u32, Bytes)>;
+
+/// The slots of one record. Clones share every shelf until it is changed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slots(BTreeMap<u8, Arc<Shelf>>);
+
+impl Slots {
+    /// One slot's data.
+    pub fn get(&self, shelf: u8, index: u32) -> Option<&Bytes> {
+        Some(&self.0.get(&shelf)?.get(&index)?.1)
+    }
+
+    /// A shelf's slots, in order.
+    pub fn on(&self, shelf: u8) -> impl DoubleEndedIterator<Item = Slot> + '_ {
+        let slots = self.0.get(&shelf).into_iter().flat_map(|slots| slots.iter());
+        slots.map(move |(&index, (written, data))| Slot {
+            shelf,
+            index,
+            written: *written,
+            data: data.clone(),
+        })
+    }
+
+    /// The slots on `shelves` that records after `number` wrote, in order.
+    pub fn since(&self, number: u32, shelves: Shelves) -> impl Iterator<Item = Slot> + '_ {
+        let shelves = self.0.keys().filter(move |&&shelf| shelves.contains(shelf));
+        shelves.flat_map(|&shelf| self.on(shelf)).filter(move |slot| slot.written > number)
+    }
+
+    /// Writes a slot.
+    pub fn put(&mut self, slot: Slot) {
+        Arc::make_mut(self.0.entry(slot.shelf).or_default()).insert(slot.index, (slot.written, slot.data));
+    }
+
+    /// Deletes a shelf's slots below `first`.
+    pub fn trim(&mut self, shelf: u8, first: u32) {
+        if let Some(slots) = self.0.get_mut(&shelf).filter(|slots| slots.range(..first).next().is_some()) {
+            *slots = Arc::new(Arc::make_mut(slots).split_off(&first));
+        }
+    }
+
+    /// The hash of a shelf as it stands.
+    pub fn hash(&self, shelf: u8) -> [u8; 32] {
+        let slots = self.0.get(&shelf).cloned().unwrap_or_default();
+        blake3::derive_key("swarmpost 2 record shelf", &codec::encode(&slots))
+    }
+
+    /// What the shelf [`SUMS`] says of `shelf`.
+    pub fn sum(&self, shelf: u8) -> Option<ShelfSum> {
+        codec::decode(self.get(SUMS, shelf.into())?).ok()
+    }
+
+    /// What they count for against the limits.
+    pub fn bytes(&self) -> usize {
+        self.0
+            .values()
+            .flat_map(|slots| slots.values())
+            .map(|(_, data)| data.len() + SLOT_OVERHEAD_BYTES)
+            .sum()
+    }
+}
+
+/// A mailbox's record and slots. The default is a mailbox without one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    record: Option<SignedRecord>,
+    id: RecordId,
+    slots: Slots,
+    lacking: Shelves,
+    uploads: Vec<Upload>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Upload {
+    name: [u8; 16],
+    number: u32,
+    pieces: Vec<Arc<Vec<Slot>>>,
+}
+
+impl Held {
+    /// The record in force.
+    pub fn record(&self) -> Option<&SignedRecord> {
+        self.record.as_ref()
+    }
+
+    /// Its name.
+    pub fn id(&self) -> RecordId {
+        self.id
+    }
+
+    /// Its slots. Those on a lacking shelf may be an earlier record's.
+    pub fn slots(&self) -> &Slots {
+        &self.slots
+    }
+
+    /// The shelves that are not as the record names them.
+    pub fn lacking(&self) -> Shelves {
+        self.lacking
+    }
+
+    /// All that it counts for against a shard's budget, unfinished uploads too.
+    pub fn bytes(&self) -> usize {
+        let staged = self.uploads.iter().flat_map(|upload| &upload.pieces).flat_map(|piece| piece.iter());
+        codec::encoded_len(&self.record) + self.slots.bytes() + staged.map(Slot::bytes).sum::<usize>()
+    }
+
+    /// The key that may fetch.
+    pub fn reader(&self, mailbox: &MailboxId) -> PublicKey {
+        self.record.as_ref().map_or(mailbox.0, |signed| signed.record.reader)
+    }
+
+    /// The key that signs records, and that may drop mail.
+    pub fn admin(&self, mailbox: &MailboxId) -> PublicKey {
+        let last = self.slots.on(SUCCESSIONS).next_back();
+        last.and_then(|slot| codec::decode::<Succession>(&slot.data).ok()).map_or(mailbox.0, |last| last.key)
+    }
+
+    /// Whether `id` is no record, this record, or an ancestor that it still lists.
+    pub fn descends_from(&self, id: RecordId) -> bool {
+        let listed = || self.slots.get(HISTORY, id.number).is_some_and(|data| data.starts_with(&id.tag));
+        id.number == 0 || id == self.id || (id.number < self.id.number && listed())
+    }
+
+    /// Whether a reader has nothing to learn, and nothing to give back.
+    pub fn is_current(&self, known: &Known) -> bool {
+        known.id == self.id && !self.lacking.meets(known.shelves)
+    }
+
+    /// The answer to `known`: one page at least. See [`RecordPage::oldest`] for `oldest`.
+    pub fn pages(&self, known: &Known, oldest: u32) -> Vec<RecordPage> {
+        let slots = self.slots.since(known.id.number, Shelves(known.shelves.0 & !self.lacking.0));
+        let batches = batches(slots, PAGE_BYTES_MAX);
+        let (count, mut record) = (batches.len(), self.record.clone());
+        let page = |(place, slots)| RecordPage {
+            record: record.take(),
+            lacking: self.lacking,
+            oldest,
+            slots,
+            end: place + 1 == count,
+        };
+        batches.into_iter().enumerate().map(page).collect()
+    }
+
+    /// Whether a send that names `record`, in an onion signed by `signer`, may store items. The leader asks this of
+    /// the last record in its log, committed or not, and only for items whose IDs it does not have.
+    pub fn check_post(&self, record: Option<RecordId>, signer: Option<PublicKey>) -> Result<(), RecordError> {
+        let poster = self.record.as_ref().and_then(|signed| signed.record.poster);
+        match record {
+            Some(record) if record.number > self.id.number => Err(RecordError::Behind),
+            Some(record) if record != self.id => Err(RecordError::Stale),
+            _ if poster.is_none() || (record.is_some() && signer == poster) => Ok(()),
+            _ => Err(RecordError::Forged),
+        }
+    }
+
+    /// What a valid `put` would make of it, or why the leader must refuse.
+    pub fn check(
+        &self,
+        mailbox: &MailboxId,
+        put: &Put,
+        signer: Option<PublicKey>,
+    ) -> Result<Self, RecordError> {
+        let id = put.record.id();
+        if id.number <= self.id.number && id != self.id {
+            return Err(RecordError::Stale);
+        }
+        // Whoever stages must hold a record that the admin key in force signed, or handed on.
+        let admin = put
+            .successions
+            .iter()
+            .try_fold(self.admin(mailbox), |old, next| next.is_signed_by(mailbox, &old).then_some(next.key));
+        if !admin.is_some_and(|admin| put.record.is_signed_by(mailbox, &admin))
+            || signer != Some(put.record.record.reader)
+        {
+            return Err(RecordError::Forged);
+        }
+        let mut next = self.clone();
+        let slots = next.stage(put)?;
+        if !put.last {
+            return Ok(next);
+        }
+        let touched = slots.iter().fold(Shelves::OWN, |touched, slot| touched.with(slot.shelf));
+        let next = next.followed_by(put.record.clone(), slots);
+        let keeps_successions = |slot: Slot| next.slots.get(SUCCESSIONS, slot.index) == Some(&slot.data);
+        if !next.descends_from(self.id) {
+            Err(RecordError::Stale)
+        } else if next.lacking.meets(touched) {
+            Err(RecordError::SlotsMissing)
+        } else if !self.slots.on(SUCCESSIONS).all(keeps_successions) || !next.is_authentic(mailbox) {
+            Err(RecordError::Forged)
+        } else if next.slots.bytes() > RECORD_BYTES_MAX {
+            Err(RecordError::Full)
+        } else {
+            Ok(next)
+        }
+    }
+
+    /// Applies a `put` that [`Held::check`] passed in this same state. It decides nothing, and checks no signature.
+    pub fn apply(&mut self, put: &Put) {
+        if let Ok(slots) = self.stage(put)
+            && put.last
+        {
+            *self = std::mem::take(self).followed_by(put.record.clone(), slots);
+        }
+    }
+
+    /// This state with another record and its changed slots. [`Held::lacking`] then says which shelves do not match.
+    pub fn followed_by(self, record: SignedRecord, changed: impl IntoIterator<Item = Slot>) -> Self {
+        let (before, id, mut slots) = (self.slots.clone(), record.id(), self.slots);
+        let mut touched = Shelves::default();
+        for slot in changed.into_iter().filter(|slot| slot.shelf < SHELVES) {
+            touched = touched.with(slot.shelf);
+            slots.put(slot);
+        }
+        let mut lacking = Shelves::default();
+        for shelf in 0..SHELVES {
+            let whole = match slots.sum(shelf) {
+                _ if shelf == SUMS => slots.hash(SUMS) == record.record.sums,
+                sum if sum == before.sum(shelf) && !touched.contains(shelf) => !self.lacking.contains(shelf),
+                Some(sum) => {
+                    slots.trim(shelf, sum.first);
+                    slots.hash(shelf) == sum.hash
+                }
+                None => false,
+            };
+            lacking = if whole { lacking } else { lacking.with(shelf) };
+        }
+        let uploads = self.uploads.into_iter().filter(|upload| upload.number >= id.number).collect();
+        Self { record: Some(record), id, slots, lacking, uploads }
+    }
+
+    /// Whether its successions lead from the mailbox's key to the key that signed the record.
+    pub fn is_authentic(&self, mailbox: &MailboxId) -> bool {
+        let admin = self.slots.on(SUCCESSIONS).try_fold(mailbox.0, |old, slot| {
+            let succession = codec::decode::<Succession>(&slot.data).ok()?;
+            succession.is_signed_by(mailbox, &old).then_some(succession.key)
+        });
+        let signed =
+            admin.zip(self.record()).is_some_and(|(admin, record)| record.is_signed_by(mailbox, &admin));
+        signed && !self.lacking.meets(Shelves::OWN)
+    }
+
+    /// Cuts this record into the pieces that bring a swarm up to it from record `base`, whose shelves `lacking` it has
+    /// lost. Shelves that are lacking here too are left out.
+    pub fn upload(&self, base: u32, lacking: Shelves) -> Vec<Put> {
+        let Some(record) = &self.record else { return Vec::new() };
+        let whole = self.slots.since(0, Shelves(!self.lacking.0));
+        let slots = whole.filter(|slot| slot.written > base || lacking.contains(slot.shelf)).collect();
+        let successions = self.slots.on(SUCCESSIONS).filter(|slot| slot.written > base);
+        let successions = successions.filter_map(|slot| codec::decode(&slot.data).ok()).collect();
+        Put::pieces(record, successions, slots)
+    }
+
+    /// Keeps a piece. If it is the last, forgets its upload and returns all of that upload's slots.
+    fn stage(&mut self, put: &Put) -> Result<Vec<Slot>, RecordError> {
+        let (name, number, piece) = (put.upload, put.record.record.number, usize::from(put.piece));
+        let mut upload = match self.uploads.iter().position(|upload| upload.name == name) {
+            Some(place) => self.uploads.remove(place),
+            None => Upload { name, number, pieces: Vec::new() },
+        };
+        if piece > upload.pieces.len() {
+            // The answer to a last piece may have been lost.
+            let done = put.record.id() == self.id && self.lacking == Shelves::default() && put.last;
+            return if done { Ok(Vec::new()) } else { Err(RecordError::SlotsMissing) };
+        }
+        if piece == upload.pieces.len() {
+            upload.pieces.push(Arc::new(put.slots.clone()));
+        }
+        let slots = upload.pieces.iter().flat_map(|piece| piece.iter());
+        if slots.clone().map(Slot::bytes).sum::<usize>() > RECORD_BYTES_MAX {
+            return Err(RecordError::Full);
+        }
+        if put.last {
+            return Ok(slots.cloned().collect());
+        }
+        self.uploads.drain(..self.uploads.len().saturating_sub(UPLOADS_MAX - 1));
+        self.uploads.push(upload);
+        Ok(Vec::new())
+    }
+}
