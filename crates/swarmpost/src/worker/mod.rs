@@ -4,6 +4,7 @@ mod account;
 mod doctor;
 mod fetch;
 mod files;
+mod groups;
 mod link;
 mod people;
 mod printer;
@@ -58,7 +59,7 @@ pub enum Command {
     Contact(people::ContactCommand),
     /// Create, change and leave groups
     #[command(subcommand)]
-    Group(people::GroupCommand),
+    Group(groups::GroupCommand),
     /// List the messages that are not saved yet
     Outbox,
     /// Take a message out of the outbox
@@ -121,7 +122,7 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::Status => status::status(session),
         Command::History(history) => people::history(session, history),
         Command::Contact(command) => people::contact(session, command),
-        Command::Group(command) => people::group(session, command).await,
+        Command::Group(command) => groups::group(session, command).await,
         Command::Outbox => send::outbox(session),
         Command::Cancel { row } => send::cancel(session, Row(row)),
         Command::Save(save) => files::save(session, save).await,
