@@ -1,4 +1,4 @@
-"""Runs each episode once, on a network of its own. The exit codes are those of run.py."""
+"""Runs episodes and clumsy seeds, each on a network of its own. The exit codes are run.py's."""
 
 import argparse
 import os
@@ -7,31 +7,60 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import clumsy
 import run as audit
 from episodes import NAMES
+
+# None of these times a follower through a fault, so they can share a busy machine.
+QUICK = [
+    "below_three",
+    "only_one_good_copy",
+    "damaged_disks",
+    "power_cut",
+    "directory_down",
+    "grow_and_shrink",
+    "lose_a_member",
+    "three_disks_gone",
+    "post_during_removal",
+    "revoked_pass",
+]
+QUICK_SEEDS = range(6)
+
+
+def seeds(text: str) -> range:
+    return range(*map(int, text.split("..")))
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", help="the swarmpost program")
-    parser.add_argument("--seed", default="1", help="picks faults and mail, not timing")
+    parser.add_argument("--seed", default="1", help="picks episodes' faults and mail, not timing")
     parser.add_argument("--jobs", type=int, default=4, help="networks to run at once")
-    parser.add_argument("--only", nargs="+", default=NAMES, choices=NAMES, metavar="EPISODE")
+    which = parser.add_mutually_exclusive_group()
+    which.add_argument("--only", nargs="+", default=NAMES, choices=NAMES, metavar="EPISODE")
+    which.add_argument("--clumsy", type=seeds, metavar="FIRST..END", help="clumsy seeds instead")
+    which.add_argument("--quick", action="store_true", help="a few episodes and clumsy seeds")
     options = parser.parse_args()
 
-    def run(episode: str) -> int:
-        line = [sys.executable, audit.__file__, options.binary]
-        line += ["--seed", options.seed, "--once", "--only", episode]
-        began = time.monotonic()
+    names, numbers = ([], options.clumsy) if options.clumsy else (options.only, range(0))
+    if options.quick:
+        names, numbers = QUICK, QUICK_SEEDS
+    runs = {f"clumsy {n}": [clumsy.__file__, options.binary, "--seed", str(n)] for n in numbers}
+    for name in names:
+        runs[name] = [audit.__file__, options.binary, "--seed", options.seed, "--once"]
+        runs[name] += ["--only", name]
+
+    def run(name: str) -> int:
+        began, line = time.monotonic(), [sys.executable, *runs[name]]
         done = subprocess.run(line, capture_output=True, text=True, check=False)
         took, load = time.monotonic() - began, os.getloadavg()[0]
-        title = f"== {episode}: exit code {done.returncode}, {took:.0f} s, load average {load:.0f}"
+        title = f"== {name}: exit code {done.returncode}, {took:.0f} s, load average {load:.0f}"
         print(f"{title}\n{done.stdout}{done.stderr}", flush=True)
         return done.returncode
 
     with ThreadPoolExecutor(options.jobs) as pool:
-        codes = dict(zip(options.only, pool.map(run, options.only), strict=True))
-    failed = [episode for episode, code in codes.items() if code]
+        codes = dict(zip(runs, pool.map(run, runs), strict=True))
+    failed = [name for name, code in codes.items() if code]
     print(f"{len(codes) - len(failed)} of {len(codes)} passed; failed: {failed or 'none'}")
     return 1 if 1 in codes.values() else 2 if failed else 0
 

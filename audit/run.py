@@ -4,13 +4,8 @@ Exits with 0 if they held, 1 if not, and 2 if the audit itself could not reach a
 """
 
 import argparse
-import os
-import shutil
 import signal
-import sys
-import tempfile
 import time
-import traceback
 from collections import Counter
 from itertools import cycle, takewhile
 from pathlib import Path
@@ -22,17 +17,14 @@ from corners import Corners
 from devices import Devices
 from episodes import episodes_of
 from faults import Faults
-from fleet import Fleet, StuckError
+from fleet import Fleet
 from outages import Outages
-from record import Record, Spell, Violation, now
+from record import Record, Spell, now
+from sandbox import MEMORY, conclude, enter_sandbox, exit_with, noting_stuck, report
 from shortages import Shortages
 from transfers import Transfers
 from verdicts import Verdicts
-from wires import start_router
 from workers import Crew
-
-# No packet can leave these namespaces, and no process can outlive them.
-UNSHARE = "unshare --map-root-user --net --pid --fork --kill-child --mount-proc"
 
 
 def rest(fleet: Fleet) -> None:
@@ -45,6 +37,7 @@ def rest(fleet: Fleet) -> None:
 def exercise(fleet: Fleet, seed: int, seconds: float, only: list[str], once: bool) -> None:
     fleet.found()
     crew = Crew(fleet, seed)
+    crew.form_group()
     faults = Faults(fleet, crew, seed)
     crashes = list(episodes_of(faults).values())
     usual = [*faults.draw.sample(crashes, len(crashes)), *episodes_of(Corners(crew, seed)).values()]
@@ -89,12 +82,7 @@ def judge(fleet: Fleet) -> int:
     print(f"fetches: {len(record.fetches)}; messages shown: {len(record.shown)}")
     print(f"refused and cancelled: {len(record.withdrawn)}; copies of probes: {record.copies}")
     print(f"searched for leaks: {fleet.searched_bytes / 1e6:.0f} MB")
-    violations = Checker(record).violations()
-    for rule, total in Counter(violation.rule for violation in violations).items():
-        print(f"FAILED {rule}: {total}")
-        for violation in [violation for violation in violations if violation.rule == rule][:5]:
-            print(f"    {violation.detail}")
-    if violations:
+    if report(Checker(record).violations()):
         return 1
     planted = plants.caught(record) + fleet.secrets.caught()
     planted.append(("a guard's own view of a worker", fleet.guards_seen > 0))
@@ -111,29 +99,12 @@ def main() -> int:
     parser.add_argument("--only", nargs="+", default=[], help="episodes to run, in order")
     parser.add_argument("--once", action="store_true", help="run each once, whatever the time")
     options = parser.parse_args()
-    if os.getpid() != 1:
-        os.execvp("unshare", [*UNSHARE.split(), sys.executable, *sys.argv])
-    start_router()
-    root = Path(tempfile.mkdtemp(prefix="swarmpost-audit-"))
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as runtime:
-        fleet = Fleet(options.binary.resolve(), root, Path(runtime), Record())
-        try:
-            exercise(fleet, options.seed, options.seconds, options.only, options.once)
-        except StuckError as error:
-            status = fleet.command("network", "status").stdout
-            fleet.record.observed.append(Violation("stuck", f"{error}\n{status}"))
-        verdict = judge(fleet)
-    if verdict:
-        print(f"FAILED. The record, logs and disks are in {root}")
-    else:
-        shutil.rmtree(root)
-        print("PASSED")
-    return verdict
+    root = enter_sandbox()
+    fleet = Fleet(options.binary.resolve(), root, MEMORY, Record())
+    with noting_stuck(fleet):
+        exercise(fleet, options.seed, options.seconds, options.only, options.once)
+    return conclude(judge(fleet), root)
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(main())
-    except Exception:  # noqa: BLE001 - Python would exit with 1, which is a verdict.
-        traceback.print_exc()
-        sys.exit(2)
+    exit_with(main)

@@ -6,7 +6,7 @@ import random
 import re
 import subprocess
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -137,19 +137,21 @@ class Device:
 
 
 class Crew:
-    def __init__(self, fleet: Fleet, seed: int) -> None:
+    def __init__(self, fleet: Fleet, seed: int, readers: int = 8, writers: int = 4) -> None:
         self.fleet, self.seed = fleet, seed
         self.addresses: dict[str, str] = {}
         self.labels = count()
         self.stopping = threading.Event()
         self.pool = ThreadPoolExecutor(32)
         self.jobs: list[Future[None]] = []
-        self.readers = [Device(self, f"reader{number}") for number in range(8)]
-        self.writers = [Device(self, f"writer{number}") for number in range(4)]
+        self.readers = [Device(self, f"reader{number}") for number in range(readers)]
+        self.writers = [Device(self, f"writer{number}") for number in range(writers)]
         self.twins = {writer: writer.restore("twin") for writer in self.writers}
         fleet.secrets.mailboxes += [reader.address for reader in self.readers]
         fleet.secrets.senders += [writer.address for writer in self.writers]
         self.admin, *self.members = self.readers[:6]
+
+    def form_group(self) -> None:
         self.admin.must("group", "create", GROUP, *(m.address for m in self.members), "--wait")
         for member in (self.admin, *self.members):
             member.must("sync")
@@ -245,11 +247,11 @@ class Crew:
     def synced(device: Device) -> bool:
         return device.run("sync").returncode == 0
 
-    def read_everything(self) -> None:
+    def read_everything(self, dropped: Sequence[Device] = ()) -> None:
         """Reads each mailbox to its end, and again from its start on a new device."""
         for reader in self.readers:
             restored = reader.restore("restored")
-            restored.mailboxes = reader.mailboxes
+            restored.mailboxes = () if reader in dropped else reader.mailboxes
             for device in (reader, restored):
                 code = device.fetch(30)
                 self.fleet.record.expect(
