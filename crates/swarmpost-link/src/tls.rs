@@ -46,6 +46,8 @@ pub enum Purpose {
     Live,
     /// Copies for new members.
     Copy,
+    /// Asks only which process answers.
+    Who,
     /// One request and its answer.
     Call,
     /// A worker's link.
@@ -60,6 +62,7 @@ impl Purpose {
         let name = match self {
             Self::Live => "live",
             Self::Copy => "copy",
+            Self::Who => "who",
             Self::Call => "call",
             Self::Worker => "worker",
             Self::FirstWorker => return b"sp1-worker".to_vec(),

@@ -27,7 +27,7 @@ const LENGTH_BYTES: usize = 4;
 const CONNECT_WAIT: Duration = Duration::from_secs(5);
 const ANSWER_WAIT: Duration = Duration::from_secs(20);
 
-/// Asks the directory node at `contact`, as the holder of `key`.
+/// Asks the node at `contact`, as the holder of `key`.
 pub async fn call(key: &SigningKey, contact: Contact, request: Bytes) -> io::Result<Bytes> {
     if request.len() > REQUEST_BYTES_MAX {
         return Err(violation("the request is over 1 MiB"));
@@ -46,7 +46,7 @@ pub async fn call(key: &SigningKey, contact: Contact, request: Bytes) -> io::Res
     .await
 }
 
-/// The calls that a directory node has yet to answer.
+/// The calls that a node has yet to answer.
 #[derive(Clone)]
 pub struct Calls {
     operator: Arc<Mutex<PublicKey>>,

@@ -28,7 +28,7 @@ pub struct Services {
     pub peers: PeerLinks,
     /// Workers, on a relay.
     pub workers: Option<WorkerLinks>,
-    /// One-off calls, on a directory node.
+    /// One-off calls.
     pub calls: Option<Calls>,
 }
 
@@ -49,7 +49,7 @@ impl Listener {
     /// Accepts for ever, with at most `greetings_max` connections that have yet to say who they are.
     pub async fn serve(self, key: SigningKey, services: Services, greetings_max: usize) {
         let identity = Identity::new(&key);
-        let offers = [Purpose::Live, Purpose::Copy]
+        let offers = [Purpose::Live, Purpose::Copy, Purpose::Who]
             .into_iter()
             .chain(services.workers.is_some().then_some(Purpose::Worker))
             .chain(services.workers.is_some().then_some(Purpose::FirstWorker))
@@ -100,6 +100,7 @@ impl Door {
             (Purpose::Call, Services { calls: Some(calls), .. }) => {
                 calls.serve(tls::proven_key(session)?, stream).await
             }
+            (Purpose::Who, Services { peers, .. }) => peers.introduce(stream).await,
             (_, Services { peers, .. }) => {
                 peer::keep_alive(socket, *purpose)?;
                 let channel = if *purpose == Purpose::Live { Channel::Live } else { Channel::Copy };

@@ -11,7 +11,7 @@ use swarmpost_disk::RealDisk;
 use swarmpost_map::{Contact, Genesis, NodeCard, NodeRole};
 
 use crate::files::{self, NETWORK_FILE};
-use crate::{logging, runtime_folder};
+use crate::{logging, owner, runtime_folder};
 
 const CONFIG_FILE: &str = "node.toml";
 const KEY_FILE: &str = "node.key";
@@ -103,16 +103,36 @@ impl Config {
         logging::parse_filter(&self.log).map(drop)
     }
 
-    /// Writes a new node's folder: its key, its settings and its card. It contacts nobody, and replaces nothing.
-    pub fn create(&self, key: &SigningKey) -> anyhow::Result<NodeCard> {
-        let card = self.card(key.public())?;
+    /// Whether `folder` has settings to [load](Config::load).
+    pub fn exists(folder: &Path) -> bool {
+        folder.join(CONFIG_FILE).exists()
+    }
+
+    /// Writes whichever of a node's key, settings and card are missing. It contacts nobody, and replaces nothing.
+    ///
+    /// `new_key` is used only if the folder has never had one.
+    pub fn create(&self, new_key: &SigningKey) -> anyhow::Result<NodeCard> {
         self.check_values()?;
-        if [KEY_FILE, CONFIG_FILE, CARD_FILE].iter().any(|name| self.folder.join(name).exists()) {
-            bail!("{} already holds a node", self.folder.display());
+        let [key_file, config_file, card_file] =
+            [KEY_FILE, CONFIG_FILE, CARD_FILE].map(|name| self.folder.join(name));
+        if config_file.exists() && Self::load(&self.folder)? != *self {
+            bail!("{} already holds a node, with other settings", self.folder.display());
         }
-        files::write_key(&self.folder.join(KEY_FILE), key)?;
-        files::write_text(&self.folder.join(CONFIG_FILE), &self.to_toml())?;
-        files::write_text(&self.folder.join(CARD_FILE), &format!("{card}\n"))?;
+        if !key_file.exists() {
+            ensure!(
+                !card_file.exists() && !self.keys_folder().exists(),
+                "{} is missing from a folder that has held a node; restore it, or set a new node up in another folder",
+                key_file.display()
+            );
+            self.card(new_key.public())?;
+            files::write_key(&key_file, new_key)?;
+        }
+        let card = self.card(self.key()?.public())?;
+        for (path, text) in [(config_file, self.to_toml()), (card_file, format!("{card}\n"))] {
+            if !path.exists() {
+                files::write_text(&path, &text)?;
+            }
+        }
         Ok(card)
     }
 
@@ -123,6 +143,7 @@ impl Config {
         if let Some(first) = genesis.nodes.iter().find(|first| first.contact.key == card.contact.key) {
             ensure!(first.role == card.role, "the network file has this node as {}, for good", first.role);
         }
+        owner::check(self, &genesis, card.contact.key)?;
         // A node that was admitted later is only in the map. A check must not create the folders.
         for folder in [self.data_folder(), self.keys_folder()].iter().filter(|folder| folder.is_dir()) {
             expect_cached_role(&RealDisk::new(folder)?, &genesis, card.contact.key, card.role)?;
@@ -262,7 +283,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let config = Config { data: Some("odd \"name\"\\".into()), ..relay(folder.path()) };
         config.create(&SigningKey::from_seed([1; 32])).unwrap();
-        assert!(config.create(&SigningKey::from_seed([2; 32])).is_err());
+        config.create(&SigningKey::from_seed([2; 32])).unwrap();
+        assert!(relay(folder.path()).create(&SigningKey::from_seed([2; 32])).is_err());
         assert_eq!(Config::load(folder.path()).unwrap(), config);
         assert_eq!(config.key().unwrap().seed(), &[1; 32]);
     }

@@ -15,10 +15,11 @@ use swarmpost_service::{Action, Event, Exit, Service};
 use swarmpost_wire::report::RoleReport;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::monitor::{self, Question};
-use crate::{Config, clock::Clock};
+use crate::{Config, clock::Clock, log_queue, watch::Watch};
 
 /// When this many events wait, links stop reading, which slows their senders.
 const EVENTS_QUEUED_MAX: usize = 1024;
@@ -39,13 +40,15 @@ pub struct Driver {
     data: Arc<dyn Disk>,
     peers: PeerLinks,
     workers: Option<WorkerLinks>,
-    calls: Option<Calls>,
+    calls: Calls,
     events: mpsc::Receiver<Event>,
     event_sender: mpsc::Sender<Event>,
     /// Finished jobs do not queue behind the network: acknowledgments wait for them.
     jobs_done: mpsc::UnboundedReceiver<Event>,
     job_sender: mpsc::UnboundedSender<Event>,
     questions: mpsc::Receiver<Question>,
+    /// Ends only if the node must stop, with the reason.
+    watch: JoinHandle<String>,
     signals: [Signal; 2],
     started: Moment,
     busy: Duration,
@@ -71,18 +74,24 @@ impl Driver {
         let handles = raise_file_limit();
         let address = config.listen_address();
         let listener = Listener::bind(address).with_context(cannot_bind(address))?;
-        let peers = PeerLinks::new(key, event_sender.clone());
-        let calls = (config.role == NodeRole::Directory).then(|| Calls::new(operator, event_sender.clone()));
+        let peers = PeerLinks::new(key, config.address, event_sender.clone());
+        if config.role == NodeRole::Directory {
+            peers.check_every_address();
+        }
+        let calls = Calls::new(operator, event_sender.clone());
         let workers = (config.role == NodeRole::Relay)
             .then(|| WorkerLinks::new(key, WorkerLinks::bind(address)?, handles / 2, event_sender.clone()))
             .transpose()
             .with_context(cannot_bind(address))?;
-        let services = Services { peers: peers.clone(), workers: workers.clone(), calls: calls.clone() };
+        let services =
+            Services { peers: peers.clone(), workers: workers.clone(), calls: Some(calls.clone()) };
         tokio::spawn(listener.serve(key.clone(), services, GREETINGS_MAX.min(handles / 4)));
         if let Some(address) = config.metrics {
             let listener = bind_monitor(address).with_context(cannot_bind(address))?;
-            tokio::spawn(monitor::serve(listener, config.role, question_sender));
+            tokio::spawn(monitor::serve(listener, config.role, question_sender.clone()));
         }
+        let watch = Watch { peers: peers.clone(), events: job_sender.clone(), questions: question_sender };
+        let watch = tokio::spawn(watch.run(config.clone(), data.clone()));
         Ok(Self {
             key: key.clone(),
             started: clock.now().moment,
@@ -96,14 +105,14 @@ impl Driver {
             jobs_done,
             job_sender,
             questions,
+            watch,
             signals,
             busy: Duration::ZERO,
             events_total: 0,
         })
     }
 
-    /// A directory node's calls.
-    pub fn calls(&self) -> Option<Calls> {
+    pub fn calls(&self) -> Calls {
         self.calls.clone()
     }
 
@@ -140,6 +149,7 @@ impl Driver {
                 () = &mut timer, if wake > now => {}
                 () = async {}, if wake <= now => {}
                 Some(question) = self.questions.recv() => drop(question.send(self.report(&*service))),
+                Ok(reason) = &mut self.watch => break Exit::Failed(reason),
                 _ = async { tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} } } => {
                     if stop_by.is_none() {
                         stop_by = Some(self.clock.now().moment + STOP_WAIT);
@@ -165,7 +175,7 @@ impl Driver {
             Action::Send(to, channel, frame) => self.peers.send(to, channel, &frame),
             Action::Peers(peers) => self.peers.set_peers(peers),
             Action::Link(link, action) => self.workers.as_ref()?.act(link, action),
-            Action::Answer(call, answer) => self.calls.as_ref()?.answer(call, answer),
+            Action::Answer(call, answer) => self.calls.answer(call, answer),
             Action::Job(id, job) => {
                 let done = self.job_sender.clone();
                 tokio::task::spawn_blocking(move || done.send(Event::JobDone(id, job())).is_ok());
@@ -193,6 +203,7 @@ impl Driver {
             ("peer_connections", Some(self.peers.connected())),
             ("peer_sent_bytes_total", Some(self.peers.sent_bytes())),
             ("worker_connections", self.workers.as_ref().map(WorkerLinks::connected)),
+            ("log_lines_dropped_total", Some(log_queue::dropped_lines())),
             ("data_free_bytes", self.data.free_bytes().ok()),
         ];
         report.metrics.extend(own.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))));

@@ -3,15 +3,20 @@
 //! [`run`] drives one [`Service`] on one thread, with disk jobs on a few more. It knows which service a role needs, and
 //! nothing of what that service does.
 
+mod answering;
+mod checked;
 mod clock;
 mod config;
-mod directory;
 mod driver;
 pub mod files;
 mod locks;
+mod log_queue;
 mod logging;
 mod monitor;
+mod owner;
+mod pulse;
 mod runtime_folder;
+mod watch;
 
 use std::io;
 use std::path::Path;
@@ -33,7 +38,7 @@ use swarmpost_service::{Disks, Exit, Service};
 pub use config::Config;
 pub use locks::running_process;
 
-use crate::{clock::Clock, directory::Answering, driver::Driver};
+use crate::{clock::Clock, driver::Driver};
 
 /// Disk jobs at one time: about one for each of a swarm's shards. Idle threads end.
 const JOB_THREADS_MAX: usize = 16;
@@ -62,13 +67,20 @@ impl Default for Seams {
 /// Runs a node until it ends. It takes over the process's log, which goes to standard error, and SIGTERM and SIGINT.
 pub fn run(config: &Config, seams: Seams) -> anyhow::Result<Exit> {
     logging::start(&config.log)?;
+    let exit = open_and_drive(config, seams);
+    log_queue::drain();
+    exit
+}
+
+fn open_and_drive(config: &Config, seams: Seams) -> anyhow::Result<Exit> {
     let (key, genesis) = (config.key()?, config.genesis()?);
     let open =
         |folder: &Path| RealDisk::new(folder).with_context(|| format!("cannot open {}", folder.display()));
     let (keys, data) = (config.keys_folder(), config.data_folder());
     let (keys, data) = (Arc::new(open(&keys)?), Arc::new(open(&data)?));
     let _locks = locks::take(config)?;
-    let runtime = runtime_folder::open(config, key.public())?;
+    owner::claim(config, &genesis, key.public(), &*data)?;
+    let (runtime, _runtime_lock) = runtime_folder::open(config, key.public())?;
     let disks = (seams.disks)(Disks { keys, data, runtime })?;
 
     let clock = Clock::new(seams.wall_offset_ms);
@@ -93,24 +105,28 @@ fn open_service(
     key: &SigningKey,
     genesis: &Genesis,
     disks: Disks,
-    calls: Option<Calls>,
+    calls: Calls,
     now: Now,
 ) -> io::Result<Box<dyn Service>> {
     let random = system_random();
     Ok(match config.role {
-        NodeRole::Directory => Box::new(Answering {
-            directory: Directory::open(key.clone(), genesis, disks, random, now)?,
-            calls: calls.expect("a directory node takes calls"),
-        }),
-        NodeRole::Relay => Box::new(Agent::open(key.public(), genesis, disks, random, |cx| {
-            expect_role(cx, NodeRole::Relay).map(|()| Relay::new(cx.random))
-        })?),
+        NodeRole::Directory => {
+            let directory = Directory::open(key.clone(), genesis, disks, random, now)?;
+            answering::join(directory, Directory::network, calls)
+        }
+        NodeRole::Relay => {
+            let agent = Agent::open(key.public(), genesis, disks, random, |cx| {
+                expect_role(cx, NodeRole::Relay).map(|()| Relay::new(cx.random))
+            })?;
+            answering::join(agent, Agent::network, calls)
+        }
         NodeRole::Storage => {
             let index = Arc::new(FjallIndex::open(&config.data_folder().join("index"))?);
-            Box::new(Agent::open(key.public(), genesis, disks.clone(), random, move |cx| {
+            let agent = Agent::open(key.public(), genesis, disks.clone(), random, move |cx| {
                 expect_role(cx, NodeRole::Storage)?;
                 Member::open(cx.me, cx.network.map.network_id(), cx.now, cx.random, &disks, index)
-            })?)
+            })?;
+            answering::join(agent, Agent::network, calls)
         }
     })
 }

@@ -1,10 +1,13 @@
 //! The node's log.
 
+use std::backtrace::Backtrace;
 use std::io::{self, IsTerminal};
 
 use anyhow::{Context, ensure};
 use tracing_subscriber::filter::{Targets, filter_fn};
 use tracing_subscriber::prelude::*;
+
+use crate::log_queue::{self, LogQueue};
 
 const OUR_TARGETS: &str = "swarmpost";
 
@@ -24,15 +27,16 @@ pub fn start(configured: &str) -> anyhow::Result<()> {
     // Libraries trace workers' addresses and stored keys, so no setting lets them through.
     let ours = filter_fn(|event| event.target().starts_with(OUR_TARGETS));
     let format =
-        tracing_subscriber::fmt::layer().with_writer(io::stderr).with_ansi(io::stderr().is_terminal());
+        tracing_subscriber::fmt::layer().with_writer(|| LogQueue).with_ansi(io::stderr().is_terminal());
     tracing::subscriber::set_global_default(
         tracing_subscriber::registry().with(format).with(wanted).with(ours),
     )?;
 
     // A node with a dead task or job would limp on and look healthy.
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+    std::panic::set_hook(Box::new(|panic| {
+        let text = format!("{panic}\n{}\n", Backtrace::capture());
+        io::Write::write_all(&mut LogQueue, text.as_bytes()).ok();
+        log_queue::drain();
         std::process::exit(101);
     }));
     Ok(())

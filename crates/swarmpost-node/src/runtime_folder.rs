@@ -3,9 +3,10 @@
 //! A watermark in it proves that the disk is not behind. One that was kept on a disk, or planted by another user, could
 //! vouch for an old disk, so both are refused.
 
+use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::{fs, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use data_encoding::HEXLOWER;
@@ -16,21 +17,35 @@ use swarmpost_map::NodeRole;
 
 use crate::Config;
 
-/// Named by the key, so that every copy of one node's folder meets the same watermarks.
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+/// Named by the key, so that every copy of one node's folder meets the same lock.
 pub fn default_for(key: PublicKey) -> PathBuf {
     // systemd sets this for a unit with `RuntimeDirectory=`.
     let parent = std::env::var_os("RUNTIME_DIRECTORY").unwrap_or("/dev/shm".into());
     Path::new(&parent).join(format!("swarmpost-{}", HEXLOWER.encode(&key.0[..16])))
 }
 
-pub fn open(config: &Config, key: PublicKey) -> anyhow::Result<Arc<dyn Disk>> {
+/// The folder is this process's alone until the file is dropped. Two that shared one would vouch for each other's disks.
+pub fn open(config: &Config, key: PublicKey) -> anyhow::Result<(Arc<dyn Disk>, Option<File>)> {
     if !is_used(config) {
-        return Ok(MemoryDisk::new().shared());
+        return Ok((MemoryDisk::new().shared(), None));
     }
     let folder = config.runtime_folder(key);
-    let disk = RealDisk::new(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    RealDisk::new(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
     check(config, key)?;
-    Ok(Arc::new(disk))
+    let lock = File::open(&folder)?;
+    lock.try_lock().with_context(|| {
+        format!(
+            "another process is using the runtime folder {}; is a copy of this node running?",
+            folder.display()
+        )
+    })?;
+    // Named for this very folder in this boot, so that what was copied from elsewhere is never read.
+    let boot = fs::read_to_string(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}"))?;
+    let facts = lock.metadata()?;
+    let disk = RealDisk::new(folder.join(format!("{}-{}-{}", boot.trim(), facts.dev(), facts.ino())))?;
+    Ok((Arc::new(disk), Some(lock)))
 }
 
 pub fn check(config: &Config, key: PublicKey) -> anyhow::Result<()> {

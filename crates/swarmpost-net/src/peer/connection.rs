@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Mutex;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use swarmpost_base::limits::PEER_FRAME_BYTES_MAX;
 use swarmpost_service::Event;
 use tokio::net::TcpStream;
 
+use super::process::{DISPLACED_WAIT, Process, Remote};
 use super::{Link, Local, Queue};
 use crate::frame::{self, Deframer};
 use crate::tls::{self, Purpose};
@@ -35,24 +37,49 @@ pub type Stream = tokio_rustls::TlsStream<TcpStream>;
 /// A stream that is read and written at once. `tokio::io::split` would hide its read buffer.
 pub struct Shared(pub Mutex<Box<Stream>>);
 
-/// A point in one process's run of dials. The dialler opens with its own, and the other end answers with `Some` of its
-/// own to accept, or `None` if it is dialling too and has the right of way.
+/// A point in one process's run of dials. The dialler opens with its own, and gets a [`Reception`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Stamp {
-    boot: u64,
+    process: Process,
     dials: u64,
 }
 
 impl Stamp {
     /// Whether `dial` had begun by this point, and so has since been abandoned or lost.
     pub fn covers(self, dial: Self) -> bool {
-        self.boot == dial.boot && dial.dials <= self.dials
+        self.process == dial.process && dial.dials <= self.dials
+    }
+}
+
+/// The answer to a dial.
+#[derive(Serialize, Deserialize)]
+pub enum Reception {
+    Accepted(Stamp),
+    /// The other end is dialling too, and has the right of way.
+    Crossed,
+    /// It keeps another process with the dialler's key. This is the key's address in its roster.
+    Displaced(SocketAddr),
+}
+
+/// An open connection.
+pub struct Open {
+    /// How far the peer's dials had got when it opened.
+    pub stamp: Stamp,
+    pub remote: Remote,
+    pub stream: Box<Stream>,
+}
+
+impl Open {
+    /// `dialled` is the address that this node dialled, if it did.
+    pub fn new(stamp: Stamp, stream: Box<Stream>, dialled: Option<SocketAddr>) -> io::Result<Self> {
+        let from = stream.get_ref().0.peer_addr()?.ip();
+        Ok(Self { stamp, remote: Remote { process: stamp.process, from, answered_at: dialled }, stream })
     }
 }
 
 impl Local {
     pub(super) fn stamp(&self) -> Stamp {
-        Stamp { boot: self.boot, dials: self.dials.load(Ordering::Relaxed) }
+        Stamp { process: self.process, dials: self.dials.load(Ordering::Relaxed) }
     }
 }
 
@@ -70,20 +97,42 @@ pub fn keep_alive(socket: &TcpStream, purpose: Purpose) -> io::Result<()> {
 }
 
 impl Link {
-    pub(super) async fn dial(&self, purpose: Purpose) -> io::Result<(Option<Stamp>, Box<Stream>)> {
-        let contact = lock(&self.wishes).contact.ok_or_else(not_admitted)?;
+    /// `None` if the peer is dialling too, and has the right of way.
+    pub(super) async fn dial(&self, purpose: Purpose) -> io::Result<Option<Open>> {
         self.local.dials.fetch_add(1, Ordering::Relaxed);
         let stamp = self.local.stamp();
+        let (mut stream, address) = self.connect(purpose).await?;
+        let greeting = async {
+            frame::write(&mut stream, &stamp).await?;
+            frame::read(&mut stream, GREETING_BYTES_MAX).await
+        };
+        match within(HANDSHAKE_WAIT, greeting).await? {
+            Reception::Accepted(stamp) => Open::new(stamp, stream, Some(address)).map(Some),
+            Reception::Crossed => Ok(None),
+            Reception::Displaced(kept) => {
+                self.note_displaced(kept);
+                tokio::time::sleep(DISPLACED_WAIT).await;
+                Err(io::Error::other("the peer keeps another process with this node's key"))
+            }
+        }
+    }
+
+    /// The process that answers at the peer's address, if one does.
+    pub(super) async fn who_answers(&self) -> Option<Process> {
+        // Boxed, so that an idle link does not carry a handshake's memory.
+        let (mut stream, _) = Box::pin(self.connect(Purpose::Who)).await.ok()?;
+        within(HANDSHAKE_WAIT, frame::read(&mut stream, GREETING_BYTES_MAX)).await.ok()
+    }
+
+    /// Connects to whichever process proves the peer's key at its address in the roster.
+    async fn connect(&self, purpose: Purpose) -> io::Result<(Box<Stream>, SocketAddr)> {
+        let contact = lock(&self.wishes).contact.ok_or_else(not_admitted)?;
         let socket = within(CONNECT_WAIT, TcpStream::connect(contact.address)).await?;
         socket.set_nodelay(true)?;
         keep_alive(&socket, purpose)?;
-        within(HANDSHAKE_WAIT, async {
-            let config = tls::client_config(purpose, Some(&self.local.identity), contact.key);
-            let mut stream = Box::new(Stream::from(tls::connect(config, socket).await?));
-            frame::write(&mut stream, &stamp).await?;
-            Ok((frame::read(&mut stream, GREETING_BYTES_MAX).await?, stream))
-        })
-        .await
+        let config = tls::client_config(purpose, Some(&self.local.identity), contact.key);
+        let stream = within(HANDSHAKE_WAIT, tls::connect(config, socket)).await?;
+        Ok((Box::new(stream.into()), contact.address))
     }
 
     /// Writes what is queued, as one batch.

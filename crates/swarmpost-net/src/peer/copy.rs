@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 use super::Link;
-use super::connection::{Shared, Stream};
+use super::connection::{Reception, Shared, Stream};
 use crate::frame;
 use crate::tls::Purpose;
 
@@ -26,7 +26,8 @@ pub async fn send(link: Arc<Link>) {
 }
 
 async fn send_until_idle(link: &Link) -> io::Result<()> {
-    let stream = Shared(Mutex::new(link.dial(Purpose::Copy).await?.1));
+    let open = link.dial(Purpose::Copy).await?.ok_or(io::ErrorKind::InvalidData)?;
+    let stream = Shared(Mutex::new(open.stream));
     let writing = async {
         while timeout(IDLE_MAX, link.copy.filled()).await.is_ok() {
             link.write_batch(&link.copy, &stream).await?;
@@ -42,6 +43,6 @@ async fn send_until_idle(link: &Link) -> io::Result<()> {
 }
 
 pub async fn receive(link: Arc<Link>, mut stream: Box<Stream>) -> io::Result<()> {
-    frame::write(&mut stream, &Some(link.local.stamp())).await?;
+    frame::write(&mut stream, &Reception::Accepted(link.local.stamp())).await?;
     link.read_frames(&Shared(Mutex::new(stream))).await
 }

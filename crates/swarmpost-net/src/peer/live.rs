@@ -10,7 +10,7 @@ use swarmpost_service::Event;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Link;
-use super::connection::{Shared, Stamp, Stream, not_admitted};
+use super::connection::{Open, Reception, Shared, not_admitted};
 use crate::tls::Purpose;
 use crate::{frame, lock};
 
@@ -26,9 +26,6 @@ const STEADY_AFTER: Duration = Duration::from_secs(1);
 /// How long to wait for the peer's own dial, after it claimed the right of way.
 const YIELD_WAIT: Duration = Duration::from_secs(3);
 
-/// An open connection, and how far the peer's dials had got when it opened.
-type Open = (Stamp, Box<Stream>);
-
 pub async fn run(link: Arc<Link>) {
     let mut failures = 0;
     let mut told_down = false;
@@ -42,10 +39,13 @@ pub async fn run(link: Arc<Link>) {
         let error = match opened {
             Ok(open) => {
                 let began = Instant::now();
+                lock(&link.wishes).kept = Some(open.remote.process);
                 link.report(Event::PeerUp(link.peer)).await;
                 told_down = false;
                 link.local.connected.fetch_add(1, Ordering::Relaxed);
                 let end = carry(&link, open).await;
+                lock(&link.wishes).kept = None;
+                link.forget_undiallable();
                 link.local.connected.fetch_sub(1, Ordering::Relaxed);
                 if began.elapsed() > STEADY_AFTER {
                     failures = 0;
@@ -96,15 +96,15 @@ async fn open(link: &Link, failures: u32) -> io::Result<Open> {
     loop {
         tokio::select! {
             dialled = &mut dial => match dialled? {
-                (Some(stamp), stream) => return Ok((stamp, stream)),
-                (None, _) => break,
+                Some(open) => return Ok(open),
+                None => break,
             },
-            (stamp, mut stream) = next_offer(link) => {
+            mut offer = next_offer(link) => {
                 if !right_of_way {
                     drop(dial);
-                    return accept(link, (stamp, stream)).await;
+                    return accept(link, offer).await;
                 }
-                frame::write(&mut stream, &None::<Stamp>).await.ok();
+                frame::write(&mut offer.stream, &Reception::Crossed).await.ok();
             }
         }
     }
@@ -114,13 +114,13 @@ async fn open(link: &Link, failures: u32) -> io::Result<Open> {
     }
 }
 
-async fn accept(link: &Link, (stamp, mut stream): Open) -> io::Result<Open> {
-    frame::write(&mut stream, &Some(link.local.stamp())).await?;
-    Ok((stamp, stream))
+async fn accept(link: &Link, mut offer: Open) -> io::Result<Open> {
+    frame::write(&mut offer.stream, &Reception::Accepted(link.local.stamp())).await?;
+    Ok(offer)
 }
 
 /// Moves frames until the connection fails, or the peer shows by a newer dial that it has lost this one.
-async fn carry(link: &Link, (stamp, stream): Open) -> io::Result<Open> {
+async fn carry(link: &Link, Open { stamp, remote, stream }: Open) -> io::Result<Open> {
     let stream = Shared(Mutex::new(stream));
     let mut moving = pin!(async {
         tokio::try_join!(link.read_frames(&stream), write_frames(link, &stream))
@@ -128,10 +128,8 @@ async fn carry(link: &Link, (stamp, stream): Open) -> io::Result<Open> {
     });
     let mut overflowed = pin!(link.live.overflowed());
     loop {
-        if lock(&link.wishes).contact.is_none() {
-            return Err(not_admitted());
-        }
-        if let Some(offer) = take_offer(link).filter(|(dial, _)| !stamp.covers(*dial)) {
+        let address = lock(&link.wishes).contact.ok_or_else(not_admitted)?.address;
+        if let Some(offer) = take_offer(link).filter(|offer| !stamp.covers(offer.stamp)) {
             return Ok(offer);
         }
         tokio::select! {
@@ -139,6 +137,7 @@ async fn carry(link: &Link, (stamp, stream): Open) -> io::Result<Open> {
             error = &mut moving => return Err(error),
             error = &mut overflowed => return Err(error),
             () = link.changed.notified() => {}
+            error = link.check_address(&remote, address) => return Err(error),
         }
     }
 }

@@ -6,22 +6,28 @@
 mod connection;
 mod copy;
 mod live;
+mod process;
 mod queue;
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use swarmpost_base::{NodeId, PublicKey, SigningKey};
+use swarmpost_link::ByteStream;
 use swarmpost_map::Contact;
 use swarmpost_service::{Event, Peers};
+use swarmpost_wire::machine::Machine;
 use swarmpost_wire::peer::{Channel, PeerFrame};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::task::AbortHandle;
 
 pub(crate) use connection::keep_alive;
-use connection::{Stamp, Stream};
+use connection::{Open, Reception, Stream};
+use process::{Doubts, Process};
 use queue::Queue;
 
 use crate::tls::Identity;
@@ -42,7 +48,9 @@ struct Local {
     key: PublicKey,
     identity: Identity,
     events: mpsc::Sender<Event>,
-    boot: u64,
+    process: Process,
+    checks_every_address: AtomicBool,
+    doubts: Mutex<Doubts>,
     dials: AtomicU64,
     warm_dials: Semaphore,
     sent_bytes: AtomicU64,
@@ -80,7 +88,11 @@ struct Wishes {
     contact: Option<Contact>,
     warm: bool,
     /// A live connection that the peer dialled.
-    offered: Option<(Stamp, Box<Stream>)>,
+    offered: Option<Open>,
+    /// The process at the other end of the live connection.
+    kept: Option<Process>,
+    /// The last one that was turned away.
+    refused: Option<Process>,
 }
 
 struct Task(AbortHandle);
@@ -98,19 +110,31 @@ impl Drop for Task {
 }
 
 impl PeerLinks {
-    /// Links for the holder of `key`. Nobody may connect until [`PeerLinks::set_peers`].
-    pub fn new(key: &SigningKey, events: mpsc::Sender<Event>) -> Self {
+    /// Links for the holder of `key`, which is set up for `address`. Nobody may connect until [`PeerLinks::set_peers`].
+    pub fn new(key: &SigningKey, address: SocketAddr, events: mpsc::Sender<Event>) -> Self {
         let local = Local {
             key: key.public(),
             identity: Identity::new(key),
             events,
-            boot: rand::random(),
+            process: Process { nonce: rand::random(), address },
+            checks_every_address: AtomicBool::new(false),
+            doubts: Mutex::default(),
             dials: AtomicU64::new(0),
             warm_dials: Semaphore::new(WARM_DIALS_MAX),
             sent_bytes: AtomicU64::new(0),
             connected: AtomicU64::new(0),
         };
         Self { local: Arc::new(local), table: Arc::default() }
+    }
+
+    /// Dials back every peer that connects, and not only those that this node keeps a link to.
+    pub fn check_every_address(&self) {
+        self.local.checks_every_address.store(true, Ordering::Relaxed);
+    }
+
+    /// What these links have lately found out about twins and addresses. The other fields are left empty.
+    pub fn doubts(&self) -> Machine {
+        lock(&self.local.doubts).report()
     }
 
     /// Replaces the table. Connections to nodes that have left it are closed.
@@ -165,6 +189,12 @@ impl PeerLinks {
         self.local.sent_bytes.load(Ordering::Relaxed)
     }
 
+    /// Says which process this is.
+    pub(crate) async fn introduce(&self, mut stream: impl ByteStream) -> io::Result<()> {
+        frame::write(&mut stream, &self.local.process).await?;
+        stream.shutdown().await
+    }
+
     pub(crate) async fn greet(
         &self,
         key: PublicKey,
@@ -172,18 +202,29 @@ impl PeerLinks {
         mut stream: Box<Stream>,
     ) -> io::Result<()> {
         let stamp = frame::read(&mut stream, connection::GREETING_BYTES_MAX).await?;
+        let mut offer = Open::new(stamp, stream, None)?;
+        let link = {
+            let mut table = lock(&self.table);
+            let peer = *table.by_key.get(&key).ok_or(io::ErrorKind::PermissionDenied)?;
+            table.entry(&self.local, peer).link.clone()
+        };
+        if !link.admits(&offer.remote).await {
+            let kept = lock(&link.wishes).contact.ok_or_else(connection::not_admitted)?.address;
+            return frame::write(&mut offer.stream, &Reception::Displaced(kept)).await;
+        }
         let mut table = lock(&self.table);
-        let peer = *table.by_key.get(&key).ok_or(io::ErrorKind::PermissionDenied)?;
-        let entry = table.entry(&self.local, peer);
+        let mut wishes = lock(&link.wishes);
+        wishes.contact.ok_or_else(connection::not_admitted)?;
         match channel {
+            Channel::Live if wishes.offered.as_ref().is_some_and(|waiting| waiting.stamp.covers(stamp)) => {}
             Channel::Live => {
-                let mut wishes = lock(&entry.link.wishes);
-                if wishes.offered.as_ref().is_none_or(|(waiting, _)| !waiting.covers(stamp)) {
-                    wishes.offered = Some((stamp, stream));
-                    entry.link.changed.notify_one();
-                }
+                wishes.offered = Some(offer);
+                link.changed.notify_one();
             }
-            Channel::Copy => entry.copy_in = Some(Task::spawn(copy::receive(entry.link.clone(), stream))),
+            Channel::Copy => {
+                let receiving = Task::spawn(copy::receive(link.clone(), offer.stream));
+                table.entry(&self.local, link.peer).copy_in = Some(receiving);
+            }
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ use swarmpost_net::{Calls, Listener, PeerLinks, Services, call};
 use swarmpost_service::{Event, Peers};
 use swarmpost_wire::peer::{Channel, PeerFrame};
 use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
 
 use crate::{key, next};
 
@@ -20,18 +21,25 @@ struct Node {
     links: PeerLinks,
     calls: Calls,
     events: mpsc::Receiver<Event>,
+    listening: JoinHandle<()>,
 }
 
 impl Node {
     fn start(number: u8) -> Self {
-        let listener = Listener::bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+        Self::start_at(number, SocketAddr::from(([127, 0, 0, 1], 0)))
+    }
+
+    fn start_at(number: u8, address: SocketAddr) -> Self {
+        let listener = Listener::bind(address).unwrap();
         let contact = Contact { key: key(number).public(), address: listener.address().unwrap() };
         let (sender, events) = mpsc::channel(64);
-        let (links, calls) =
-            (PeerLinks::new(&key(number), sender.clone()), Calls::new(key(OPERATOR).public(), sender));
+        let (links, calls) = (
+            PeerLinks::new(&key(number), contact.address, sender.clone()),
+            Calls::new(key(OPERATOR).public(), sender),
+        );
         let services = Services { peers: links.clone(), workers: None, calls: Some(calls.clone()) };
-        tokio::spawn(listener.serve(key(number), services, 16));
-        Self { id: NodeId(number.into()), contact, links, calls, events }
+        let listening = tokio::spawn(listener.serve(key(number), services, 16));
+        Self { id: NodeId(number.into()), contact, links, calls, events, listening }
     }
 
     fn admit(&self, peer: NodeId, contact: Contact, warm: bool) {
@@ -123,12 +131,54 @@ async fn a_restarted_peer_replaces_its_old_connection() {
     b.expect_up().await;
     b.expect_frame(&numbered(1)).await;
 
-    let new = Node::start(1);
+    // The old connection stays open, as after a power cut.
+    old.listening.abort();
+    old.listening.await.unwrap_err();
+    let new = Node::start_at(1, old.contact.address);
     new.admit(b.id, b.contact, false);
     new.links.send(b.id, Channel::Live, &numbered(2));
     b.expect_down().await;
     b.expect_up().await;
     b.expect_frame(&numbered(2)).await;
+}
+
+#[tokio::test]
+async fn a_twin_is_turned_away_and_told_why_until_the_roster_names_its_address() {
+    let (original, mut b) = pair(false);
+    original.links.send(b.id, Channel::Live, &numbered(1));
+    b.expect_up().await;
+    b.expect_frame(&numbered(1)).await;
+
+    let mut twin = Node::start(1);
+    twin.admit(b.id, b.contact, false);
+    twin.links.send(b.id, Channel::Copy, &numbered(2));
+    twin.links.send(b.id, Channel::Live, &numbered(2));
+    twin.expect_down().await;
+    assert!(twin.links.doubts().displaced && !original.links.doubts().displaced);
+    assert_eq!(b.links.doubts().twins[0].address, twin.contact.address);
+    original.links.send(b.id, Channel::Live, &numbered(3));
+    b.expect_frame(&numbered(3)).await;
+
+    b.admit(twin.id, twin.contact, false);
+    twin.links.send(b.id, Channel::Live, &numbered(4));
+    b.expect_down().await;
+    b.expect_up().await;
+    b.expect_frame(&numbered(4)).await;
+}
+
+#[tokio::test]
+async fn a_twin_that_came_first_loses_its_link_to_an_original_that_never_dials() {
+    let (mut original, mut b) = pair(false);
+    b.links.check_every_address();
+    let twin = Node::start(1);
+    twin.admit(b.id, b.contact, false);
+    twin.links.send(b.id, Channel::Live, &numbered(1));
+    b.expect_up().await;
+    b.expect_frame(&numbered(1)).await;
+    b.expect_down().await;
+    b.links.send(original.id, Channel::Live, &numbered(2));
+    original.expect_up().await;
+    original.expect_frame(&numbered(2)).await;
 }
 
 #[tokio::test]

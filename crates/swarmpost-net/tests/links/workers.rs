@@ -48,7 +48,7 @@ pub fn start_guard() -> (Contact, SocketAddr, mpsc::Receiver<LinkEvent>) {
     let (sender, events) = mpsc::channel(64);
     let links = WorkerLinks::new(&key(1), socket, 8, sender.clone()).unwrap();
     let services =
-        Services { peers: PeerLinks::new(&key(1), sender), workers: Some(links.clone()), calls: None };
+        Services { peers: PeerLinks::new(&key(1), tcp, sender), workers: Some(links.clone()), calls: None };
     tokio::spawn(listener.serve(key(1), services, 16));
     (contact, tcp, guard::serve(links, events))
 }

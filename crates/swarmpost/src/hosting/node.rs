@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
+use std::{process, thread};
 
 use anyhow::bail;
 use clap::{Args, ValueEnum};
@@ -12,6 +14,8 @@ use swarmpost_node::{Config, Seams, files};
 use swarmpost_service::Exit as Ending;
 
 use crate::{exit::Exit, output::Output};
+
+const LAST_WORDS_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub struct Folder {
@@ -24,12 +28,12 @@ pub struct Folder {
 pub struct Init {
     #[command(flatten)]
     folder: Folder,
-    /// What the node does, for good
+    /// What the node does, for good [required, unless the folder has a node.toml]
     #[arg(long)]
-    role: Role,
-    /// Where other nodes dial it
+    role: Option<Role>,
+    /// Where other nodes dial it [required, unless the folder has a node.toml]
     #[arg(long, value_name = "IP:PORT")]
-    address: SocketAddr,
+    address: Option<SocketAddr>,
     /// The machine or rack that it fails with [default: the IP of --address]
     #[arg(long, value_name = "NAME")]
     host: Option<String>,
@@ -57,15 +61,32 @@ enum Role {
     Directory,
 }
 
+impl Init {
+    /// The folder's settings or else the defaults, under the options that were given.
+    fn config(&self) -> anyhow::Result<Config> {
+        let role = self.role.map(|role| match role {
+            Role::Relay => NodeRole::Relay,
+            Role::Storage => NodeRole::Storage,
+            Role::Directory => NodeRole::Directory,
+        });
+        let folder = &self.folder.dir;
+        let mut config = match role.zip(self.address) {
+            _ if Config::exists(folder) => Config::load(folder)?,
+            Some((role, address)) => Config::new(folder.clone(), role, address.ip().to_string(), address),
+            None => bail!("--role and --address are required, since {} has no node.toml", folder.display()),
+        };
+        config.role = role.unwrap_or(config.role);
+        config.address = self.address.unwrap_or(config.address);
+        config.host = self.host.clone().unwrap_or(config.host);
+        config.public_address = self.public_address.or(config.public_address);
+        config.listen = self.listen.or(config.listen);
+        config.metrics = self.metrics.or(config.metrics);
+        Ok(config)
+    }
+}
+
 pub fn init(init: Init, output: Output) -> anyhow::Result<()> {
-    let role = match init.role {
-        Role::Relay => NodeRole::Relay,
-        Role::Storage => NodeRole::Storage,
-        Role::Directory => NodeRole::Directory,
-    };
-    let host = init.host.unwrap_or_else(|| init.address.ip().to_string());
-    let mut config = Config::new(init.folder.dir, role, host, init.address);
-    (config.public_address, config.listen, config.metrics) = (init.public_address, init.listen, init.metrics);
+    let config = init.config().map_err(bad_input)?;
     let genesis = init.network.as_deref().map(files::read_network).transpose().map_err(bad_input)?;
     let network_file = config.network_file();
     if let Some(given) = &genesis
@@ -94,7 +115,13 @@ pub fn check(folder: &Folder, output: Output) -> anyhow::Result<()> {
 }
 
 pub fn run(folder: &Folder) -> anyhow::Result<()> {
-    match swarmpost_node::run(&load(folder)?.0, Seams::default())? {
+    let ending = swarmpost_node::run(&load(folder)?.0, Seams::default());
+    // Printing the error blocks if nobody reads the log, and a node that never exits is never restarted.
+    thread::spawn(|| {
+        thread::sleep(LAST_WORDS_WAIT);
+        process::exit(1)
+    });
+    match ending? {
         Ending::Stopped | Ending::Retired => Ok(()),
         Ending::Failed(reason) => bail!(reason),
     }

@@ -79,7 +79,8 @@ fn a_node_is_set_up_once_and_mistakes_are_named() {
     );
     fails("node run", &node, 2, "node init");
     let card = succeeds("node init --role storage --address 127.0.0.1:7400", &node);
-    fails("node init --role storage --address 127.0.0.1:7400", &node, 2, "already holds a node");
+    assert_eq!(succeeds("node init --role storage --address 127.0.0.1:7400", &node), card);
+    fails("node init --role storage --address 127.0.0.1:7402", &node, 2, "already holds a node");
     fails("config check", &node, 2, "network.toml is missing");
     fs::copy(fleet.folder.path().join("network.toml"), node.join("network.toml")).unwrap();
     assert_eq!(succeeds("config check", &node), card);

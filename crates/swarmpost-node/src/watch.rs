@@ -1,0 +1,125 @@
+//! Watches what a node's logic cannot see: its disk, its sockets and its peers' processes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use swarmpost_disk::Disk;
+use swarmpost_map::NodeRole;
+use swarmpost_net::{PeerLinks, WorkerLinks};
+use swarmpost_service::Event;
+use swarmpost_wire::machine::{DISK_STALL, Machine};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::sleep;
+
+use crate::Config;
+use crate::monitor::Question;
+use crate::pulse::{Beat, Pulse};
+
+const LOOK_GAP: Duration = Duration::from_millis(500);
+const LOOKS_PER_SYNC: u32 = 4;
+
+pub struct Watch {
+    pub peers: PeerLinks,
+    pub events: mpsc::UnboundedSender<Event>,
+    pub questions: mpsc::Sender<Question>,
+}
+
+impl Watch {
+    /// Returns only when the node must stop, with the reason.
+    pub async fn run(self, config: Config, data: Arc<dyn Disk>) -> String {
+        let is_relay = config.role == NodeRole::Relay;
+        let capped = is_relay.then(|| WorkerLinks::capped_buffer_bytes(config.listen_address()).ok()?);
+        let capped_udp_bytes = capped.flatten().inspect(|(granted, wanted)| {
+            tracing::warn!(
+                granted,
+                wanted,
+                "the kernel caps UDP buffers; raise net.core.rmem_max and wmem_max"
+            );
+        });
+        // A relay keeps nothing there that it cannot do without.
+        let mut disk = (!is_relay).then(|| DiskWatch::new(data));
+        let (mut told, mut was_ready) = (Machine::default(), false);
+        loop {
+            let disk_failure = match &mut disk {
+                None => None,
+                Some(disk) => match disk.look().await {
+                    Beat::Sound => None,
+                    Beat::Failed(reason) => Some(reason.clone()),
+                    Beat::Replaced => {
+                        return format!(
+                            "{} was deleted or replaced while the node ran; start it again to catch up",
+                            config.data_folder().display()
+                        );
+                    }
+                },
+            };
+            let machine = Machine {
+                disk_failure,
+                capped_udp_bytes,
+                metrics_address: config.metrics,
+                ..self.peers.doubts()
+            };
+            if machine != told {
+                match (&told.disk_failure, &machine.disk_failure) {
+                    (None, Some(reason)) => tracing::error!(reason, "the disk is failing"),
+                    (Some(_), None) => tracing::info!("the disk works again"),
+                    _ => {}
+                }
+                told = machine.clone();
+                self.events.send(Event::Machine(Box::new(machine))).ok();
+            }
+            let is_ready = self.is_ready().await;
+            match (std::mem::replace(&mut was_ready, is_ready), is_ready) {
+                (false, true) => tracing::info!("in service"),
+                (true, false) => tracing::warn!("not serving for now"),
+                _ => {}
+            }
+            sleep(LOOK_GAP).await;
+        }
+    }
+
+    async fn is_ready(&self) -> bool {
+        let (question, report) = oneshot::channel();
+        self.questions.send(question).await.ok();
+        report.await.is_ok_and(|report| report.ready)
+    }
+}
+
+/// Keeps one beat under way, and notices when it does not come back.
+struct DiskWatch {
+    beat: JoinHandle<(Pulse, Beat)>,
+    last: Beat,
+    beats: u32,
+    /// Counted in looks, so that time for which the process was paused is not blamed on the disk.
+    waited: Duration,
+}
+
+impl DiskWatch {
+    fn new(data: Arc<dyn Disk>) -> Self {
+        Self { beat: start(Pulse::new(data), true), last: Beat::Sound, beats: 0, waited: Duration::ZERO }
+    }
+
+    async fn look(&mut self) -> &Beat {
+        if self.beat.is_finished() {
+            let (pulse, beat) = (&mut self.beat).await.expect("a panic ends the process");
+            self.beats = self.beats.wrapping_add(1);
+            // Only an fsync can clear a failure.
+            self.beat = start(pulse, beat != Beat::Sound || self.beats.is_multiple_of(LOOKS_PER_SYNC));
+            (self.last, self.waited) = (beat, Duration::ZERO);
+        } else {
+            self.waited += LOOK_GAP;
+            if self.waited >= DISK_STALL {
+                self.last = Beat::Failed(format!("a write has hung for over {DISK_STALL:?}"));
+            }
+        }
+        &self.last
+    }
+}
+
+fn start(mut pulse: Pulse, sync: bool) -> JoinHandle<(Pulse, Beat)> {
+    spawn_blocking(move || {
+        let beat = pulse.take(sync);
+        (pulse, beat)
+    })
+}
