@@ -15,21 +15,24 @@ use crate::layer::{Cipher, Layer, TAG_BYTES, header_name};
 use crate::replay::ReplayRecord;
 
 const VERSION: u8 = 1;
+/// Version 1 has only the newest key's age.
+const AGES_VERSION: u8 = 2;
 const KEYS_FILE: &str = "onion-keys";
 const AGE_FILE: &str = "onion-key-age";
 const AGE_WRITE_INTERVAL: Duration = Duration::from_hours(1);
 /// Past this a key is replaced early, which caps its replay record at 200 MB of memory.
-const ONIONS_PER_KEY_MAX: u64 = 60_000_000;
+const ONIONS_PER_KEY_MAX: u64 = if cfg!(test) { 100 } else { 60_000_000 };
+/// Only a flood wears this many out in one period. The oldest then goes, so that memory has a bound.
+const KEYS_MAX: usize = 8;
 
-/// The newest onion key and the one before it.
+/// The newest onion key, and those that a map may still name.
 ///
-/// A key is the newest for one period and is kept for one more, so a map that is up to a period old still works.
+/// A key is kept until the map has named its successor for a period, so a map that is up to a period old still works.
 /// Age is time spent running: no wall clock, however wrong, can erase a key early.
 pub struct Keyring {
     disk: Arc<dyn Disk>,
     /// Oldest first.
     keys: Vec<Key>,
-    age: Duration,
     aged_at: Option<Moment>,
 }
 
@@ -38,6 +41,8 @@ struct Key {
     opening: OpeningKey,
     public: OnionKey,
     seen: ReplayRecord,
+    /// For how long the map has named this key or a later one.
+    age: Duration,
 }
 
 impl Key {
@@ -48,6 +53,7 @@ impl Key {
             secret: Zeroizing::new(secret),
             opening,
             seen,
+            age: Duration::ZERO,
         }
     }
 }
@@ -60,16 +66,17 @@ impl Keyring {
         let keys = stored
             .into_iter()
             .map(|(serial, secret)| {
-                Ok(Key::new(serial, secret, ReplayRecord::open(&*disk, &replay_path(serial))?))
+                Ok(Key::new(serial, secret, ReplayRecord::open(disk.clone(), replay_path(serial))?))
             })
             .collect::<io::Result<_>>()?;
-        // Starting at a random age staggers the fleet's rotations.
-        let age = disk.read(AGE_FILE)?.and_then(|bytes| codec::decode_versioned(VERSION, &bytes).ok());
-        let age = age.unwrap_or_else(|| ONION_KEY_PERIOD.mul_f64(random.random_range(0.0..0.99)));
-        let mut keyring = Self { disk, keys, age: age.min(ONION_KEY_PERIOD), aged_at: None };
+        let mut keyring = Self { disk, keys, aged_at: None };
         if keyring.keys.is_empty() {
             keyring.add_key(random.random(), random)?;
-            keyring.write_age();
+            // Starting at a random age staggers the fleet's rotations.
+            keyring.keys[0].age = ONION_KEY_PERIOD.mul_f64(random.random_range(0.0..0.99));
+            keyring.write_ages();
+        } else {
+            keyring.read_ages()?;
         }
         Ok(keyring)
     }
@@ -93,16 +100,15 @@ impl Keyring {
         if now - aged_at < AGE_WRITE_INTERVAL {
             return aged_at + AGE_WRITE_INTERVAL;
         }
-        self.age += now - aged_at;
         self.aged_at = Some(now);
-        let worn = self.keys.iter().any(|key| key.seen.count() > ONIONS_PER_KEY_MAX);
-        if (worn || self.age >= ONION_KEY_PERIOD) && published == Some(self.newest()) {
-            match self.add_key(self.newest().serial.wrapping_add(1), random) {
-                Ok(()) => self.age = Duration::ZERO,
-                Err(error) => tracing::warn!(%error, "could not store a new onion key; keeping the old ones"),
-            }
+        // A longer gap is a suspension, whose length comes from the hardware's wall clock.
+        let elapsed = (now - aged_at).min(AGE_WRITE_INTERVAL * 2);
+        let named = self.keys.iter().position(|key| Some(key.public) == published).map_or(0, |at| at + 1);
+        self.keys[..named].iter_mut().for_each(|key| key.age += elapsed);
+        if let Err(error) = self.rotate(named == self.keys.len(), random) {
+            tracing::warn!(%error, "could not store the onion keys; keeping the old ones");
         }
-        self.write_age();
+        self.write_ages();
         now + AGE_WRITE_INTERVAL
     }
 
@@ -129,29 +135,136 @@ impl Keyring {
         Ok((Layer { seed: Zeroizing::new(*seed), name }, rest.to_vec(), payload.freeze()))
     }
 
-    /// Stores a new key beside the newest, and only then forgets the one before.
-    fn add_key(&mut self, serial: u8, random: &mut impl CryptoRng) -> io::Result<()> {
-        let key = Key::new(serial, random.random(), ReplayRecord::create(&*self.disk, &replay_path(serial))?);
-        let kept: Vec<_> =
-            self.keys.last().into_iter().chain([&key]).map(|key| (key.public.serial, &*key.secret)).collect();
-        self.disk.replace(KEYS_FILE, &Zeroizing::new(codec::encode_versioned(VERSION, &kept)))?;
-        for erased in self.keys.drain(..self.keys.len().saturating_sub(1)) {
-            // A leftover record wastes only space, and is replaced when its serial comes round again.
-            let _ = self.disk.remove(&replay_path(erased.public.serial));
+    fn rotate(&mut self, newest_is_published: bool, random: &mut impl CryptoRng) -> io::Result<()> {
+        let newest = self.keys.last().expect("a keyring is never empty");
+        if newest_is_published && (newest.age >= ONION_KEY_PERIOD || newest.seen.count() > ONIONS_PER_KEY_MAX)
+        {
+            self.add_key(newest.public.serial.wrapping_add(1), random)?;
         }
+        let outlived = self.keys.iter().rposition(|key| key.age >= ONION_KEY_PERIOD).unwrap_or(0);
+        let first_kept = outlived.max(self.keys.len().saturating_sub(KEYS_MAX));
+        if first_kept > 0 {
+            self.store(self.keys[first_kept..].iter())?;
+            self.keys.drain(..first_kept).for_each(|erased| erased.seen.remove());
+        }
+        Ok(())
+    }
+
+    fn add_key(&mut self, serial: u8, random: &mut impl CryptoRng) -> io::Result<()> {
+        let seen = ReplayRecord::create(self.disk.clone(), replay_path(serial))?;
+        let key = Key::new(serial, random.random(), seen);
+        self.store(self.keys.iter().chain([&key]))?;
         self.keys.push(key);
         Ok(())
     }
 
-    /// Unsynced and unchecked: a lost age only shifts the next rotation.
-    fn write_age(&self) {
-        let _ = self
-            .disk
-            .create(AGE_FILE)
-            .and_then(|file| file.write_at(&codec::encode_versioned(VERSION, &self.age), 0));
+    fn store<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> io::Result<()> {
+        let keys: Vec<_> = keys.map(|key| (key.public.serial, &*key.secret)).collect();
+        self.disk.replace(KEYS_FILE, &Zeroizing::new(codec::encode_versioned(VERSION, &keys)))
+    }
+
+    fn read_ages(&mut self) -> io::Result<()> {
+        let bytes = self.disk.read(AGE_FILE)?.unwrap_or_default();
+        let ages: Vec<(u8, Duration)> = match codec::decode_versioned(VERSION, &bytes) {
+            Ok(age) => vec![(self.newest().serial, age)],
+            Err(_) => codec::decode_versioned(AGES_VERSION, &bytes).unwrap_or_default(),
+        };
+        for key in &mut self.keys {
+            let age = ages.iter().find(|(serial, _)| *serial == key.public.serial);
+            key.age = age.map_or(Duration::ZERO, |(_, age)| ONION_KEY_PERIOD.min(*age));
+        }
+        Ok(())
+    }
+
+    /// Unsynced: a lost age only keeps a key for longer.
+    fn write_ages(&self) {
+        let ages: Vec<_> = self.keys.iter().map(|key| (key.public.serial, key.age)).collect();
+        let bytes = codec::encode_versioned(AGES_VERSION, &ages);
+        let _ = self.disk.create(AGE_FILE).and_then(|file| file.write_at(&bytes, 0));
     }
 }
 
 fn replay_path(serial: u8) -> String {
     format!("onion-replays-{serial}")
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use swarmpost_base::Random;
+    use swarmpost_disk::MemoryDisk;
+
+    use super::*;
+
+    struct Node {
+        keyring: Keyring,
+        random: Random,
+        now: Moment,
+    }
+
+    impl Node {
+        fn new() -> Self {
+            let mut random = Random::seed_from_u64(1);
+            let mut keyring = Keyring::open(MemoryDisk::new().shared(), &mut random).unwrap();
+            keyring.keys[0].age = Duration::ZERO;
+            keyring.maintain(Moment(0), None, &mut random);
+            Self { keyring, random, now: Moment(0) }
+        }
+
+        fn wear_newest_out(&mut self) -> OnionKey {
+            let key = self.keyring.keys.last_mut().unwrap();
+            (0..=ONIONS_PER_KEY_MAX).for_each(|_| key.seen.insert(&self.random.random()));
+            key.public
+        }
+
+        fn run(&mut self, hours: u64, published: Option<OnionKey>) {
+            for _ in 0..hours {
+                self.jump(Duration::from_hours(1), published);
+            }
+        }
+
+        /// `None` stands for a directory that publishes each key at once.
+        fn jump(&mut self, by: Duration, published: Option<OnionKey>) {
+            self.now = self.now + by;
+            self.keyring.maintain(self.now, published.or(Some(self.keyring.newest())), &mut self.random);
+        }
+
+        fn holds(&self, wanted: OnionKey) -> bool {
+            self.keyring.keys.iter().any(|key| key.public == wanted)
+        }
+    }
+
+    const PERIOD_HOURS: u64 = ONION_KEY_PERIOD.as_secs() / 3600;
+
+    #[test]
+    fn a_worn_key_is_kept_for_a_period_after_the_last_map_that_names_it() {
+        let mut node = Node::new();
+        let first = node.wear_newest_out();
+        node.run(PERIOD_HOURS, Some(first));
+        let second = node.wear_newest_out();
+        node.run(PERIOD_HOURS / 2, None);
+        assert!(first != second && second != node.keyring.newest());
+        node.keyring = Keyring::open(node.keyring.disk.clone(), &mut node.random).unwrap();
+        node.jump(Duration::ZERO, None);
+        node.run(PERIOD_HOURS / 2 - 1, None);
+        assert!(node.holds(first));
+        node.run(1, None);
+        assert!(!node.holds(first) && node.holds(second));
+    }
+
+    #[test]
+    fn a_suspension_that_seems_to_last_a_year_erases_no_key() {
+        let mut node = Node::new();
+        let first = node.keyring.newest();
+        (0..3).for_each(|_| node.jump(Duration::from_hours(365 * 24), None));
+        assert_eq!(node.keyring.newest(), first);
+    }
+
+    #[test]
+    fn the_age_that_version_1_wrote_is_the_newest_keys() {
+        let (mut node, age) = (Node::new(), Duration::from_hours(100));
+        node.keyring.disk.replace(AGE_FILE, &codec::encode_versioned(VERSION, &age)).unwrap();
+        node.keyring.read_ages().unwrap();
+        assert_eq!(node.keyring.keys[0].age, age);
+    }
 }
