@@ -80,7 +80,7 @@ fn open(test: &TestNetwork, key: PublicKey, keys: &MemoryDisk, data: &MemoryDisk
     let card = |(&key, number)| {
         let mut contact = node_record(NodeId(number), NodeRole::Directory).contact;
         contact.key = key;
-        NodeCard { role: NodeRole::Directory, host: "h".into(), contact, public_address: None }
+        NodeCard::new(NodeRole::Directory, "h", contact)
     };
     let cards = test.invite.signers.keys.iter().zip(DIRECTORY.0..).map(card).collect();
     let genesis = Genesis::new(&SigningKey::from_seed([1; 32]), [0; 32], 1, cards).unwrap();

@@ -28,7 +28,7 @@ pub enum Request {
         /// The version in hand, or 0.
         from_version: u64,
     },
-    /// Admits all of these nodes or none, or changes the addresses of known ones. Answered by [`Response::Admitted`].
+    /// Admits all of these nodes or none, or follows known ones' newer cards. Answered by [`Response::Admitted`].
     Admit(Vec<NodeCard>),
     /// Starts to retire these nodes. Each leaves the roster, and exits, once nothing needs it.
     Retire(Vec<NodeId>),
@@ -64,6 +64,10 @@ pub enum Request {
         /// A pass that derives from it, since it cannot work out the earlier ones.
         pass: PassRecord,
     },
+    /// Sets or removes [`swarmpost_map::Roster::monitor`].
+    SetMonitor(Option<PublicKey>),
+    /// Sets or removes [`swarmpost_map::About::dns_name`].
+    SetDnsName(Option<String>),
 }
 
 /// A good answer.
@@ -135,6 +139,11 @@ pub async fn ask<Answered: Future<Output = io::Result<Bytes>>>(
 }
 
 impl Request {
+    /// Whether it changes nothing, so that the key for monitoring may ask it.
+    pub fn only_reads(&self) -> bool {
+        matches!(self, Self::Status | Self::RollCall | Self::Network { .. })
+    }
+
     /// The bytes of the call, for a driver that cannot use [`ask`].
     pub fn to_call(&self) -> Bytes {
         encode_call(&Call::Admin(codec::encode(self).into()))

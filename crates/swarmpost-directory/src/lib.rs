@@ -4,11 +4,13 @@
 //! fleet's reports, drafts each new version of the network and commits it. Then a majority signs it and it goes out.
 
 pub mod admin;
+mod admission;
 mod fleet;
 mod founding;
 mod moves;
 mod office;
 pub mod planner;
+mod released;
 mod requests;
 mod roll_call;
 mod seat;
@@ -45,7 +47,7 @@ impl Directory {
         random: Random,
         _now: Now,
     ) -> io::Result<Self> {
-        let state = State::genesis(genesis).map_err(io::Error::other)?;
+        let state = State::genesis(genesis);
         let (public, operator, first) = (key.public(), genesis.operator, state.network.clone());
         let mut agent = Agent::open(public, genesis, disks.clone(), random, move |cx| {
             expect_role(cx, NodeRole::Directory)?;

@@ -228,7 +228,7 @@ impl Office {
             if waiting.granted.is_some() {
                 return true;
             }
-            let granted = match draft.operator {
+            let granted = match draft.map.about.operator {
                 // The key was replaced while this request waited.
                 Some(operator) if operator != waiting.asked.caller => Err(NOT_THE_OPERATOR.to_owned()),
                 _ => draft.grant(&waiting.asked.request, &self.fleet),

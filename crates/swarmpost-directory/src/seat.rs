@@ -54,8 +54,8 @@ impl Seat {
         };
         let mut replicas = Replicas::open(settings, disks.data, disks.runtime, Random::from_rng(cx.random))?;
         // A node that has ever seen a signed map has one beside its keys, so a wiped node does not found again.
-        if cx.network.version == GENESIS_VERSION {
-            replicas.found(GROUP, &genesis.ledger.directory, genesis.snapshot());
+        if let Some(snapshot) = genesis.snapshot().filter(|_| cx.network.version == GENESIS_VERSION) {
+            replicas.found(GROUP, &genesis.ledger.directory, snapshot);
         }
         Ok(Self {
             key,
@@ -82,9 +82,10 @@ impl Seat {
     }
 
     /// The log is ahead of the signed map until a change is signed, and behind it after a restore.
-    fn operator(&self, cx: &Context<'_>) -> PublicKey {
+    fn may_ask(&self, cx: &Context<'_>, caller: PublicKey, request: &Request) -> bool {
         let newest = cmp::max_by_key(&self.state.network, cx.network, |network| network.version);
-        newest.operator().unwrap_or(self.first_operator)
+        caller == newest.operator().unwrap_or(self.first_operator)
+            || request.only_reads() && Some(caller) == newest.roster.monitor
     }
 
     fn control(&mut self, cx: &mut Context<'_>, from: NodeId, control: Control) {
@@ -116,13 +117,13 @@ impl Seat {
                 let enrolment = self.enrol(cx, caller, version);
                 return cx.out.push(Action::Answer(call, encode_call(&enrolment)));
             }
-            Ok(Call::Admin(_)) if caller != self.operator(cx) => match self.office {
-                Some(_) => NOT_THE_OPERATOR.to_owned(),
-                // Only the leader can be sure that this is not a new key.
-                None => return answer(cx, call, &Answer::Elsewhere(None)),
-            },
             Ok(Call::Admin(request)) => match codec::decode(&request) {
-                Ok(request) => return self.administer(cx, call, caller, request),
+                Ok(request) if self.may_ask(cx, caller, &request) => {
+                    return self.administer(cx, call, caller, request);
+                }
+                // Only the leader can be sure that this is not a new key.
+                Ok(_) if self.office.is_none() => return answer(cx, call, &Answer::Elsewhere(None)),
+                Ok(_) => NOT_THE_OPERATOR.to_owned(),
                 Err(error) => format!("the request is unreadable: {error}"),
             },
             Err(error) => format!("the request is unreadable: {error}"),
@@ -133,7 +134,7 @@ impl Seat {
     fn enrol(&mut self, cx: &Context<'_>, caller: PublicKey, version: u64) -> Enrolment {
         if cx.network.node_with(caller).is_some() {
             self.updates.since(cx.network, version).map_or(Enrolment::NothingNew, Enrolment::Update)
-        } else if self.state.ledger.departed.contains(&caller) {
+        } else if cx.network.roster.departure(caller).is_some() {
             Enrolment::Retired
         } else {
             Enrolment::NotAdmitted
@@ -202,8 +203,10 @@ impl Seat {
                 self.applied = entry.index;
             }
         }
-        if self.applied >= self.compacted + ENTRIES_PER_SNAPSHOT {
-            self.replicas.compact(GROUP, self.applied, self.state.snapshot());
+        if self.applied >= self.compacted + ENTRIES_PER_SNAPSHOT
+            && let Some(snapshot) = self.state.snapshot()
+        {
+            self.replicas.compact(GROUP, self.applied, snapshot);
             self.compacted = self.applied;
         }
         Ok(())
@@ -250,8 +253,9 @@ impl Seat {
 
     /// Sends the leader this node's signatures, until a signed version shows that it needs them no more.
     fn endorse(&mut self, cx: &mut Context<'_>) -> Option<Moment> {
-        let State { network, ledger } = &self.state;
-        let wanted = network.version > cx.network.version || ledger.next_signers.is_some();
+        let State { network, ledger, .. } = &self.state;
+        let wanted =
+            (network.version > cx.network.version || ledger.next_signers.is_some()) && !network.is_released();
         let leader = self.leader(cx.now, cx.me).filter(|_| wanted)?;
         match self.endorsed {
             Some((version, to, again))
@@ -286,7 +290,11 @@ impl Seat {
             );
             self.replicas.propose(cx.now, GROUP, entry).ok();
         }
-        let idle = applied_all && self.state.network.version == cx.network.version;
+        // A version of format 1 is never signed now. The next one takes its place.
+        let State { network, .. } = &self.state;
+        let idle = applied_all
+            && (network.version == cx.network.version
+                || network.is_released() && network.version > cx.network.version);
         if idle
             && cx.now.moment >= office.next_round(&self.state)
             && let Some(entry) = office.draft(cx, &self.state, &self.replicas.voters(GROUP))

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, fmt::Display, net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::RELAY_HOSTS_MIN;
-use swarmpost_base::{NodeId, ShardId, SwarmId};
-use swarmpost_map::{NodeRole, NodeState, Policy};
+use swarmpost_base::{NodeId, PublicKey, ShardId, SwarmId};
+use swarmpost_map::{Duty, NodeRole, NodeState, Policy};
 use swarmpost_wire::report::CopyHealth;
 
 /// A guard and a middle.
@@ -56,6 +56,10 @@ pub struct NodeStatus {
     pub role: NodeRole,
     /// Whether it is staying.
     pub state: NodeState,
+    /// What it does, if it is a relay.
+    pub duty: Option<Duty>,
+    /// Its identity.
+    pub key: PublicKey,
     /// Its host's name.
     pub host: String,
     /// Where it listens.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use swarmpost_base::limits::{CRASHES_TOLERATED, RELAY_HOSTS_MIN};
 use swarmpost_base::{Moment, NodeId, ShardId};
-use swarmpost_map::{Contact, DIRECTORY_NODES_MIN, NodeRole, NodeState, Relay, Roster, Signers};
+use swarmpost_map::{DIRECTORY_NODES_MIN, Departure, NodeRole, NodeState, Roster, Signers};
 
 use crate::fleet::Fleet;
 use crate::founding;
@@ -151,9 +151,10 @@ impl Steward {
         for node in unneeded {
             if fleet.now() - *self.unneeded_since.entry(node).or_insert(fleet.now()) >= DRAIN {
                 tracing::info!(%node, "a retired node has left");
-                ledger.departed.extend(roster.nodes.remove(&node).map(|record| record.contact.key));
+                if let Some(record) = roster.nodes.remove(&node) {
+                    roster.bar(record.contact.key, Departure::Retired);
+                }
                 ledger.leaving.remove(&node);
-                ledger.public_addresses.remove(&node);
                 map.onion_keys.remove(&node);
             }
         }
@@ -173,17 +174,15 @@ fn would_be_third_bad_disk(roster: &Roster, fleet: &Fleet, node: NodeId) -> bool
 
 /// Publishes onion keys and relays. Being away changes neither; only being lost or retired does.
 fn publish_nodes(draft: &mut Draft, fleet: &Fleet) {
-    let Draft { map, roster, ledger, .. } = draft;
+    let Draft { map, roster, .. } = draft;
     let listed: BTreeSet<_> = map.swarms.values().flatten().copied().collect();
     for (&node, record) in roster.nodes.iter().filter(|(_, record)| record.role != NodeRole::Directory) {
         if let Some(key) = fleet.report(node).and_then(|report| report.onion_key) {
             map.onion_keys.insert(node, vec![key]);
         }
         let active = record.state == NodeState::Active;
-        if record.role == NodeRole::Relay && active && map.onion_keys.contains_key(&node) {
-            let address = ledger.public_addresses.get(&node).copied().unwrap_or(record.contact.address);
-            map.relays
-                .insert(node, Relay { host: record.host, contact: Contact { address, ..record.contact } });
+        if let Some(duty) = roster.duty(node).filter(|_| active && map.onion_keys.contains_key(&node)) {
+            map.relays.insert(node, record.relay(duty));
         }
         if !active && map.relays.contains_key(&node) {
             let others = map.relays.iter().filter(|(other, _)| **other != node);

@@ -148,7 +148,6 @@ fn outlook(
 }
 
 fn node_statuses(network: &Network, ledger: &Ledger, fleet: &Fleet) -> Vec<NodeStatus> {
-    let host_names: BTreeMap<_, _> = ledger.hosts.iter().map(|(name, host)| (host.id, name)).collect();
     let swarms: BTreeMap<_, _> = (ledger.layout.swarms.iter())
         .flat_map(|(&swarm, members)| members.iter().map(move |&member| (member, swarm)))
         .collect();
@@ -163,7 +162,9 @@ fn node_statuses(network: &Network, ledger: &Ledger, fleet: &Fleet) -> Vec<NodeS
             node,
             role: record.role,
             state: record.state,
-            host: host_names[&record.host].clone(),
+            duty: network.roster.duty(node),
+            key: record.contact.key,
+            host: network.roster.hosts[&record.host].name.clone(),
             address: record.contact.address,
             swarm: swarms.get(&node).copied(),
             up: fleet.is_up(node),

@@ -30,7 +30,7 @@ struct Bench {
 
 fn card(number: u32, role: NodeRole) -> NodeCard {
     let contact = node_record(NodeId(number), role).contact;
-    NodeCard { role, host: format!("h{number}"), contact, public_address: None }
+    NodeCard::new(role, format!("h{number}"), contact)
 }
 
 impl Bench {
@@ -42,7 +42,7 @@ impl Bench {
         };
         let cards = (1..FIRST_STORAGE + storage).map(|number| card(number, role(number))).collect();
         let genesis = Genesis::new(&SigningKey::from_seed([1; 32]), [0; 32], shards, cards).unwrap();
-        let state = State::genesis(&genesis).unwrap();
+        let state = State::genesis(&genesis);
         let fleet = Fleet::new(Moment(0), &state.network.roster, shards);
         let (steward, now, silent, configs) = Default::default();
         let mut bench = Self { state, fleet, steward, now, silent, configs, feature_level: |_| 1 };
@@ -324,21 +324,23 @@ fn a_relays_host_never_stores_even_after_the_relay_has_left() {
     let cards =
         vec![card(14, NodeRole::Storage), NodeCard { host: "h4".into(), ..card(15, NodeRole::Storage) }];
     assert!(bench.decide(Some(Request::Admit(cards))).unwrap_err().contains("relay host for good"));
-    assert_eq!(bench.state.ledger.nodes_admitted, 13, "a batch is admitted whole or not at all");
+    assert_eq!(bench.state.network.roster.nodes_admitted, 13, "a batch is admitted whole or not at all");
 }
 
 #[test]
-fn admitting_a_node_again_changes_its_addresses_and_nothing_else() {
+fn only_a_newer_card_changes_a_nodes_addresses_and_never_its_role_or_duty() {
     let mut bench = Bench::new(5, 1);
     let public = "192.0.2.1:443".parse().unwrap();
-    let moved = NodeCard { public_address: Some(public), ..card(4, NodeRole::Relay) };
-    assert_eq!(
-        bench.decide(Some(Request::Admit(vec![moved.clone()]))),
-        Ok(Response::Admitted(vec![NodeId(4)]))
-    );
-    assert_eq!(bench.state.network.map.relays[&NodeId(4)].contact.address, public);
-    let elsewhere = NodeCard { host: "h5".into(), ..moved };
-    assert!(bench.decide(Some(Request::Admit(vec![elsewhere]))).unwrap_err().contains("cannot change"));
+    let moved = NodeCard { public_address: Some(public), serial: 2, ..card(4, NodeRole::Relay) };
+    for card in [moved.clone(), card(4, NodeRole::Relay), NodeCard { public_address: None, ..moved.clone() }]
+    {
+        assert_eq!(bench.decide(Some(Request::Admit(vec![card]))), Ok(Response::Admitted(vec![NodeId(4)])));
+        assert_eq!(bench.state.network.map.relays[&NodeId(4)].contact.address, public);
+    }
+    let newer = NodeCard { serial: 3, ..moved };
+    let mut refusal = |card| bench.decide(Some(Request::Admit(vec![card]))).unwrap_err();
+    assert!(refusal(NodeCard { host: "h5".into(), ..newer.clone() }).contains("to change its duty"));
+    assert!(refusal(NodeCard { role: NodeRole::Storage, ..newer }).contains("cannot change"));
 }
 
 #[test]

@@ -301,7 +301,7 @@ impl Links {
             .flat_map(|map| map.relays.values())
             .map(|relay| relay.contact)
             .collect();
-        let invited = &world.map_cache.invite.relays;
+        let invited = &world.map_cache.invite.relays.iter().map(|relay| relay.contact).collect();
         let mut pools = [&mapped, invited];
         pools.rotate_left(usize::from(world.random.random_bool(0.5)));
         let scouted = &mut self.race.as_mut()?.scouted;

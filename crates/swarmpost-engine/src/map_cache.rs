@@ -41,6 +41,8 @@ pub(crate) struct MapCache {
     memo: MapMemo,
     store_map: bool,
     unsaved: bool,
+    /// An update did not fit. The map in hand may be one that the network lost in a restore.
+    wants_whole: bool,
 }
 
 impl MapCache {
@@ -56,9 +58,10 @@ impl MapCache {
                 memo.remembered(blake3::hash(&bytes), || WorkerMap::from_bytes(&bytes)).ok()
             }),
         };
-        let stored = stored.unwrap_or_else(|| WorkerMap::new(invite.signers.clone()));
+        let stored = stored.filter(|stored| !stored.is_superseded_by(&invite));
+        let stored = stored.unwrap_or_else(|| WorkerMap::invited(&invite));
         let verified = given.filter(|given| given.version() >= stored.version()).unwrap_or(stored);
-        Ok(Self { invite, verified, memo, store_map, unsaved: false })
+        Ok(Self { invite, verified, memo, store_map, unsaved: false, wants_whole: false })
     }
 
     pub(crate) fn map(&self) -> Option<&Map> {
@@ -66,7 +69,8 @@ impl MapCache {
     }
 
     pub(crate) fn hello(&self) -> Hello {
-        Hello { pass: self.invite.pass, map_version: self.verified.version() }
+        let map_version = if self.wants_whole { 0 } else { self.verified.version() };
+        Hello { pass: self.invite.pass, map_version }
     }
 
     /// Returns whether the map is now newer.
@@ -76,10 +80,12 @@ impl MapCache {
             .update(&codec::encode(&(&self.invite.signers, before)))
             .update(update)
             .finalize();
-        self.verified = self.memo.remembered(name, || {
+        let next = self.memo.remembered(name, || {
             let mut next = self.verified.clone();
             next.apply(update).map(|_| next)
-        })?;
+        });
+        self.wants_whole = next == Err(UpdateError::Unsigned);
+        self.verified = next?;
         let newer = self.verified.version() > before;
         self.unsaved |= newer && self.store_map;
         Ok(newer)

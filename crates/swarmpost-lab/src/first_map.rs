@@ -15,8 +15,8 @@ const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
 const TRIES_MAX: usize = 30;
 
 pub async fn first_map(invite: &Invite) -> Result<WorkerMap> {
-    let mut map = WorkerMap::new(invite.signers.clone());
-    for &relay in invite.relays.iter().cycle().take(TRIES_MAX) {
+    let mut map = WorkerMap::invited(invite);
+    for relay in invite.relays.iter().map(|relay| relay.contact).cycle().take(TRIES_MAX) {
         let (events, mut heard) = mpsc::channel(8);
         let _link =
             Dialer::default().dial(LinkId(0), relay, Hello { pass: invite.pass, map_version: 0 }, events);

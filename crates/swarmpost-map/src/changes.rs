@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{NodeId, SwarmId};
+use swarmpost_base::{HostId, NodeId, PublicKey, SwarmId};
 
-use crate::{Map, NodeRecord, OnionKey, Placement, Relay, Roster, ShardPlan};
+use crate::{About, Departure, Host, Map, NodeRecord, OnionKey, Placement, Relay, Roster, ShardPlan};
 
 /// Removals remembered for each table. Whoever is further behind gets the whole table.
 const REMOVALS_MAX: usize = 4096;
@@ -72,7 +72,7 @@ pub(crate) struct Patch<K, V> {
 }
 
 impl<K: Copy + Ord, V> Patch<K, V> {
-    fn apply(self, table: &mut impl Table<Key = K, Value = V>) {
+    pub fn apply(self, table: &mut impl Table<Key = K, Value = V>) {
         if self.whole {
             *table = Default::default();
         }
@@ -84,7 +84,7 @@ impl<K: Copy + Ord, V> Patch<K, V> {
 
 /// The version at which each key of one table last changed or was removed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Stamps<K: Ord> {
+pub(crate) struct Stamps<K: Ord> {
     /// Removals up to this version are forgotten.
     horizon: u64,
     changed: BTreeMap<K, u64>,
@@ -97,6 +97,10 @@ impl<K: Ord> Default for Stamps<K> {
 }
 
 impl<K: Copy + Ord> Stamps<K> {
+    pub fn last_key(&self) -> Option<K> {
+        self.changed.last_key_value().map(|(&key, _)| key)
+    }
+
     fn record<T: Table<Key = K>>(&mut self, old: &T, new: &T, version: u64) {
         for key in old.keys().chain(new.keys()).filter(|&key| old.entry(key) != new.entry(key)) {
             self.changed.insert(key, version);
@@ -145,6 +149,12 @@ pub(crate) struct Changes {
     onion_keys: Stamps<NodeId>,
     nodes: Stamps<NodeId>,
     plans: Stamps<u32>,
+    hosts: Stamps<HostId>,
+    departed: Stamps<[u8; 8]>,
+    /// The version at which [`Map::about`] last changed.
+    about: u64,
+    /// No version strictly between the two of a pair leads to this one. Whoever holds one has a map that was lost.
+    gaps: Vec<(u64, u64)>,
 }
 
 impl Changes {
@@ -155,10 +165,20 @@ impl Changes {
         self.onion_keys.record(&old.0.onion_keys, &new.0.onion_keys, version);
         self.nodes.record(&old.1.nodes, &new.1.nodes, version);
         self.plans.record(&old.1.shards, &new.1.shards, version);
+        self.hosts.record(&old.1.hosts, &new.1.hosts, version);
+        self.departed.record(&old.1.departed, &new.1.departed, version);
+        if old.0.about != new.0.about {
+            self.about = version;
+        }
     }
 
-    pub fn last_node(&self) -> NodeId {
-        self.nodes.changed.last_key_value().map_or(NodeId(0), |(&node, _)| node)
+    pub fn skip(&mut self, after: u64, to: u64) {
+        self.gaps.push((after, to));
+    }
+
+    /// The version to cut an update from, for the holder of `held`.
+    pub fn starting_point(&self, held: u64) -> u64 {
+        if self.gaps.iter().any(|&(after, to)| after < held && held < to) { 0 } else { held }
     }
 
     pub fn since(&self, from: u64) -> Self {
@@ -169,6 +189,10 @@ impl Changes {
             onion_keys: self.onion_keys.since(from),
             nodes: self.nodes.since(from),
             plans: self.plans.since(from),
+            hosts: self.hosts.since(from),
+            departed: self.departed.since(from),
+            about: self.about,
+            gaps: self.gaps.iter().copied().filter(|&(_, end)| end > from).collect(),
         }
     }
 
@@ -180,12 +204,18 @@ impl Changes {
         self.onion_keys.merge(newer.onion_keys, &map.onion_keys);
         self.nodes.merge(newer.nodes, &roster.nodes);
         self.plans.merge(newer.plans, &roster.shards);
+        self.hosts.merge(newer.hosts, &roster.hosts);
+        self.departed.merge(newer.departed, &roster.departed);
+        self.about = newer.about;
+        let known = self.gaps.last().map_or(0, |&(_, end)| end);
+        self.gaps.extend(newer.gaps.into_iter().filter(|&(_, end)| end > known));
     }
 
     pub fn map_patch(&self, map: &Map, from: u64) -> MapPatch {
         MapPatch {
             version: map.version,
             salt: (from == 0).then_some(map.salt),
+            about: (from == 0 || self.about > from).then(|| map.about.clone()),
             placements: self.placements.patch(&map.shards, from),
             swarms: self.swarms.patch(&map.swarms, from),
             relays: self.relays.patch(&map.relays, from),
@@ -197,6 +227,10 @@ impl Changes {
         RosterPatch {
             nodes: self.nodes.patch(&roster.nodes, from),
             plans: self.plans.patch(&roster.shards, from),
+            hosts: self.hosts.patch(&roster.hosts, from),
+            departed: self.departed.patch(&roster.departed, from),
+            nodes_admitted: roster.nodes_admitted,
+            monitor: roster.monitor,
             policy: roster.policy.clone(),
             passes: roster.passes.clone(),
             founded: roster.founded,
@@ -208,6 +242,7 @@ impl Changes {
 pub(crate) struct MapPatch {
     pub version: u64,
     salt: Option<[u8; 32]>,
+    about: Option<About>,
     placements: Patch<u32, Placement>,
     swarms: Patch<SwarmId, Vec<NodeId>>,
     relays: Patch<NodeId, Relay>,
@@ -218,6 +253,9 @@ impl MapPatch {
     pub fn apply(self, map: &mut Map) {
         map.version = self.version;
         map.salt = self.salt.unwrap_or(map.salt);
+        if let Some(about) = self.about {
+            map.about = about;
+        }
         self.placements.apply(&mut map.shards);
         self.swarms.apply(&mut map.swarms);
         self.relays.apply(&mut map.relays);
@@ -229,6 +267,10 @@ impl MapPatch {
 pub(crate) struct RosterPatch {
     nodes: Patch<NodeId, NodeRecord>,
     plans: Patch<u32, ShardPlan>,
+    hosts: Patch<HostId, Host>,
+    departed: Patch<[u8; 8], Departure>,
+    nodes_admitted: u32,
+    monitor: Option<PublicKey>,
     policy: crate::Policy,
     passes: Vec<crate::PassRecord>,
     founded: bool,
@@ -238,6 +280,9 @@ impl RosterPatch {
     pub fn apply(self, roster: &mut Roster) {
         self.nodes.apply(&mut roster.nodes);
         self.plans.apply(&mut roster.shards);
+        self.hosts.apply(&mut roster.hosts);
+        self.departed.apply(&mut roster.departed);
+        (roster.nodes_admitted, roster.monitor) = (self.nodes_admitted, self.monitor);
         (roster.policy, roster.passes, roster.founded) = (self.policy, self.passes, self.founded);
     }
 }

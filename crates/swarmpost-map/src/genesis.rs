@@ -5,11 +5,11 @@ use std::{fmt::Write, time::Duration};
 
 use data_encoding::{HEXLOWER, HEXLOWER_PERMISSIVE};
 use serde::Deserialize;
-use swarmpost_base::{NodeId, PublicKey, SigningKey};
+use swarmpost_base::{HostId, NetworkId, NodeId, PublicKey, SigningKey};
 
 use crate::{
-    Contact, DIRECTORY_NODES_MAX, DIRECTORY_NODES_MIN, FORMAT, Invite, NODES_MAX, NodeCard, NodeRole, Pass,
-    PassRecord, Policy, SHARDS_MAX, Signers,
+    About, Contact, DIRECTORY_NODES_MAX, DIRECTORY_NODES_MIN, Duty, FORMAT, Host, Invite, Map, NODES_MAX,
+    NodeCard, NodeRecord, NodeRole, Pass, PassRecord, Policy, Roster, SHARDS_MAX, Signers, released,
 };
 
 const SHARDS_PER_SWARM: usize = 12;
@@ -32,6 +32,8 @@ pub struct Genesis {
     pub nodes: Vec<NodeCard>,
     /// Directory nodes that joined later, as more places to enrol. Their maps must still trace back to the first keys.
     pub later_directory: Vec<Contact>,
+    /// Whether it began under format 1, when every relay met workers and host names differed by letter case.
+    released: bool,
 }
 
 /// Why a genesis or a network file is unusable.
@@ -55,6 +57,7 @@ impl Genesis {
             policy: Policy::default(),
             nodes,
             later_directory: Vec::new(),
+            released: false,
         };
         for (node, card) in genesis.numbered_nodes() {
             card.check().map_err(|reason| GenesisError(format!("node {node}: {reason}")))?;
@@ -66,6 +69,32 @@ impl Genesis {
     pub fn shards_for(storage_nodes: usize) -> u32 {
         let swarms = (storage_nodes.saturating_add(NODES_PER_SWARM / 2) / NODES_PER_SWARM).max(1);
         swarms.saturating_mul(SHARDS_PER_SWARM).min(SHARDS_MAX as usize) as u32
+    }
+
+    /// The network's name.
+    pub fn network_id(&self) -> NetworkId {
+        crate::map::network_id(&self.salt)
+    }
+
+    /// The first map and roster. Hosts with relays take each duty in turn, and no relay is in the map until it starts.
+    pub fn first_version(&self) -> (Map, Roster) {
+        let about = About { operator: Some(self.operator), ..About::default() };
+        let mut roster = Roster { policy: self.policy.clone(), passes: vec![self.pass], ..Roster::default() };
+        let mut duties = if self.released { &Duty::GUARDS[..] } else { &Duty::ALL }.iter().copied().cycle();
+        let mut ids = BTreeMap::new();
+        for (node, card) in self.numbered_nodes() {
+            let next = HostId(ids.len() as u32 + 1);
+            let id = *ids.entry(self.host_key(card)).or_insert(next);
+            let host = roster.hosts.entry(id).or_insert_with(|| Host::named(&card.host));
+            host.take(card, || duties.next().expect("a cycle never ends"));
+            roster.nodes.insert(node, NodeRecord::new(card, id));
+            roster.nodes_admitted = node.0;
+        }
+        (Map { salt: self.salt, about, ..Map::default() }, roster)
+    }
+
+    fn host_key(&self, card: &NodeCard) -> String {
+        if self.released { card.host.clone() } else { card.host.to_ascii_lowercase() }
     }
 
     /// The first nodes, with their numbers.
@@ -86,8 +115,10 @@ impl Genesis {
 
     /// An invite with the first pass and some of the first relays.
     pub fn invite(&self, operator: &SigningKey) -> Invite {
-        let relays = self.cards(NodeRole::Relay).map(|card| (&card.host, card.public_contact()));
-        Invite::new(self.signers(), relays, Pass::derive(operator, self.pass.epoch))
+        let (mut map, roster) = self.first_version();
+        let relay = |(node, record): (_, &NodeRecord)| Some((node, record.relay(roster.duty(node)?)));
+        map.relays = roster.with_role(NodeRole::Relay).filter_map(relay).collect();
+        Invite::new(self.signers(), &map, Pass::derive(operator, self.pass.epoch))
     }
 
     /// The text of the network file.
@@ -113,6 +144,9 @@ impl Genesis {
             self.policy.mailbox_bytes_max,
             self.policy.copy_bytes_per_second,
         );
+        if self.released {
+            text += "began_in_format = 1\n";
+        }
         for Contact { key, address } in &self.later_directory {
             let key = HEXLOWER.encode(&key.0);
             let _ = write!(text, "\n[[later_directory]]\nkey = \"{key}\"\naddress = \"{address}\"\n");
@@ -123,9 +157,9 @@ impl Genesis {
     /// Reads a network file.
     pub fn from_toml(text: &str) -> Result<Self, GenesisError> {
         let file: NetworkFile = toml::from_str(text).map_err(|error| GenesisError(error.to_string()))?;
-        if file.format != FORMAT {
+        if !(released::FORMAT..=FORMAT).contains(&file.format) {
             return Err(GenesisError(format!(
-                "format {} is not supported; this release reads {FORMAT}",
+                "format {} is not supported; this release reads up to {FORMAT}",
                 file.format
             )));
         }
@@ -149,6 +183,7 @@ impl Genesis {
             },
             nodes: file.nodes.iter().zip(1..).map(card).collect::<Result<_, _>>()?,
             later_directory: file.later_directory.iter().map(contact).collect::<Result<_, _>>()?,
+            released: file.began_in_format.unwrap_or(file.format) == released::FORMAT,
         }
         .checked()
     }
@@ -178,7 +213,7 @@ impl Genesis {
                 return refuse(format!("node {node} has the same key as an earlier one"));
             }
             if card.role != NodeRole::Directory
-                && *host_roles.entry(&card.host).or_insert(card.role) != card.role
+                && *host_roles.entry(self.host_key(card)).or_insert(card.role) != card.role
             {
                 return refuse(format!("host {:?} has both relays and storage nodes", card.host));
             }
@@ -191,6 +226,7 @@ impl Genesis {
 #[serde(deny_unknown_fields)]
 struct NetworkFile {
     format: u8,
+    began_in_format: Option<u8>,
     operator: String,
     salt: String,
     shards: u32,

@@ -1,43 +1,117 @@
 //! How a worker gets in.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, net::SocketAddr, str::FromStr};
 
-use serde::{Deserialize, Serialize};
-use swarmpost_base::SigningKey;
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use swarmpost_base::{NetworkId, PublicKey, SigningKey};
 
-use crate::{Contact, Signers, TextError, text};
+use crate::{Contact, Duty, Extras, Map, Relay, Signers, TextError, text};
 
 const KIND: &str = "invite";
+/// Begins an encoded invite. Format 1 began with the signers' epoch, and workers' homes hold it with no version byte.
+const MARK: u32 = u32::MAX;
 
 /// All that a new worker needs. As text it is one checksummed line, and a secret.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Invite {
     /// The directory's keys, which every map must trace back to.
     pub signers: Signers,
-    /// Relays to ask for the first map.
-    pub relays: Vec<Contact>,
+    /// Guards to ask for the first map.
+    pub relays: Vec<InvitedRelay>,
     /// What guards ask for.
     pub pass: Pass,
+    /// The network that it is for. An invite of format 1 does not say.
+    pub network: Option<NetworkId>,
+    /// See [`crate::About::operator`].
+    pub operator: Option<PublicKey>,
+    /// See [`crate::About::history_start`].
+    pub history_start: u64,
+    /// See [`crate::About::dns_name`].
+    pub dns_name: Option<String>,
+    /// See [`Extras`].
+    pub extras: Extras,
+}
+
+/// A guard that an invite lists.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InvitedRelay {
+    /// Where workers dial it.
+    pub contact: Contact,
+    /// See [`Relay::more_addresses`].
+    pub more_addresses: Vec<SocketAddr>,
+    /// What it guards. An invite of format 1 does not say, but lists only guards.
+    pub duty: Option<Duty>,
 }
 
 impl Invite {
     /// The most relays that an invite lists.
     pub const RELAYS_MAX: usize = 6;
 
-    /// An invite that lists one relay from each of the first few hosts.
-    pub fn new<Host: PartialEq>(
-        signers: Signers,
-        relays_by_host: impl IntoIterator<Item = (Host, Contact)>,
-        pass: Pass,
-    ) -> Self {
-        let (mut hosts, mut relays) = (Vec::new(), Vec::new());
-        for (host, relay) in relays_by_host {
-            if relays.len() < Self::RELAYS_MAX && !hosts.contains(&host) {
-                hosts.push(host);
-                relays.push(relay);
+    /// An invite that lists one guard from each of the first few hosts of each duty. A middle must meet no worker.
+    pub fn new(signers: Signers, map: &Map, pass: Pass) -> Self {
+        let mut listed = Vec::<&Relay>::new();
+        for relay in map.relays.values().filter(|relay| relay.duty != Duty::Middle) {
+            let alike = listed.iter().filter(|other| other.duty == relay.duty).count();
+            if alike < Self::RELAYS_MAX / Duty::GUARDS.len()
+                && listed.iter().all(|other| other.host != relay.host)
+            {
+                listed.push(relay);
             }
         }
-        Self { signers, relays, pass }
+        let invited = |relay: &Relay| InvitedRelay {
+            contact: relay.contact,
+            more_addresses: relay.more_addresses.clone(),
+            duty: Some(relay.duty),
+        };
+        Self {
+            signers,
+            relays: listed.into_iter().map(invited).collect(),
+            pass,
+            network: Some(map.network_id()),
+            operator: map.about.operator,
+            history_start: map.about.history_start(),
+            dns_name: map.about.dns_name.clone(),
+            extras: Extras::new(),
+        }
+    }
+}
+
+impl Serialize for Invite {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { signers, relays, pass, network, operator, history_start, dns_name, extras } = self;
+        (MARK, (signers, relays, pass, network, operator, history_start, dns_name, extras))
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Invite {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, EitherFormat)
+    }
+}
+
+struct EitherFormat;
+
+impl<'de> Visitor<'de> for EitherFormat {
+    type Value = Invite;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an invite")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Invite, A::Error> {
+        let short = || de::Error::custom("the invite is cut short");
+        let epoch = parts.next_element()?.ok_or_else(short)?;
+        if epoch == MARK {
+            let (signers, relays, pass, network, operator, history_start, dns_name, extras) =
+                parts.next_element()?.ok_or_else(short)?;
+            return Ok(Invite { signers, relays, pass, network, operator, history_start, dns_name, extras });
+        }
+        let (keys, contacts, pass): (_, Vec<_>, _) = parts.next_element()?.ok_or_else(short)?;
+        let invited = |contact| InvitedRelay { contact, more_addresses: Vec::new(), duty: None };
+        let relays = contacts.into_iter().map(invited).collect();
+        Ok(Invite { relays, network: None, ..Invite::new(Signers { epoch, keys }, &Map::default(), pass) })
     }
 }
 
@@ -51,7 +125,7 @@ impl FromStr for Invite {
     type Err = TextError;
 
     fn from_str(invite: &str) -> Result<Self, TextError> {
-        let invite: Self = text::read(KIND, invite)?;
+        let invite: Self = text::decode(KIND, &text::find(KIND, invite)?.1)?;
         let usable = !invite.relays.is_empty() && !invite.signers.keys.is_empty();
         usable.then_some(invite).ok_or(TextError::Damaged(KIND))
     }

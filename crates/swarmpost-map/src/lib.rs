@@ -6,9 +6,12 @@
 mod card;
 mod changes;
 mod genesis;
+mod history;
 mod invite;
 mod map;
 mod network;
+pub mod released;
+mod renumbering;
 mod roster;
 pub mod testing;
 mod text;
@@ -17,16 +20,18 @@ mod worker;
 
 pub use card::NodeCard;
 pub use genesis::{Genesis, GenesisError};
-pub use invite::{Invite, Pass, PassRecord};
-pub use map::{Contact, Map, OnionKey, Placement, Relay};
+pub use history::History;
+pub use invite::{Invite, InvitedRelay, Pass, PassRecord};
+pub use map::{About, Contact, Duty, Extras, Map, OnionKey, Placement, Relay};
 pub use network::Network;
-pub use roster::{NodeRecord, NodeRole, NodeState, Policy, Roster, ShardPlan};
+pub use renumbering::Renumbering;
+pub use roster::{Departure, Host, NodeRecord, NodeRole, NodeState, Policy, Roster, ShardPlan};
 pub use text::TextError;
 pub use trust::{Endorsement, Handover, Signers, UpdateError};
 pub use worker::WorkerMap;
 
 /// The version of updates, stored maps, invites, cards and the network file.
-pub const FORMAT: u8 = 1;
+pub const FORMAT: u8 = 2;
 /// The most shards in a network.
 pub const SHARDS_MAX: u32 = 65_536;
 /// The most nodes in a network.

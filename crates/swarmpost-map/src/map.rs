@@ -1,9 +1,11 @@
 //! What a worker knows of the network.
 
-use std::{collections::BTreeMap, net::SocketAddr};
+use std::{collections::BTreeMap, iter, net::SocketAddr};
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{HostId, MailboxId, NodeId, PublicKey, ShardId, SwarmId, hpke::SealingKey};
+use swarmpost_base::{HostId, MailboxId, NetworkId, NodeId, PublicKey, ShardId, SwarmId, hpke::SealingKey};
+
+use crate::History;
 
 /// Enough to build an onion to any mailbox. It holds no storage node's address.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,6 +14,8 @@ pub struct Map {
     pub version: u64,
     /// Mixed into the choice of shard. Fixed when the network is created.
     pub salt: [u8; 32],
+    /// What seldom changes.
+    pub about: About,
     /// Where each shard is served, by [`ShardId`]. It changes when a move has finished, and is empty until the
     /// network's first swarms are formed.
     pub shards: Vec<Placement>,
@@ -25,9 +29,14 @@ pub struct Map {
 }
 
 impl Map {
-    /// The network's name on disks. The salt is random, and no network ever changes it.
-    pub fn network_id(&self) -> swarmpost_base::NetworkId {
-        swarmpost_base::NetworkId(*self.salt.first_chunk().expect("a salt has 32 bytes"))
+    /// The network that this is a map of.
+    pub fn network_id(&self) -> NetworkId {
+        network_id(&self.salt)
+    }
+
+    /// The relays with `duty`, in order of number.
+    pub fn relays_with(&self, duty: Duty) -> impl Iterator<Item = (NodeId, &Relay)> + Clone {
+        self.relays.iter().filter(move |(_, relay)| relay.duty == duty).map(|(&node, relay)| (node, relay))
     }
 
     /// The shard that holds `mailbox`.
@@ -53,6 +62,62 @@ impl Map {
     }
 }
 
+pub(crate) fn network_id(salt: &[u8; 32]) -> NetworkId {
+    NetworkId(*salt.first_chunk().expect("a salt has 32 bytes"))
+}
+
+/// The facts of a map that belong to no node or shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct About {
+    /// The key that administers the network. A map of format 1 may not say.
+    pub operator: Option<PublicKey>,
+    /// The history of maps that this one belongs to, unless that is the first.
+    pub history: Option<History>,
+    /// A name and port, such as `relays.example.org:443`, that leads to guards when no known address does.
+    pub dns_name: Option<String>,
+    /// See [`Extras`].
+    pub extras: Extras,
+}
+
+impl About {
+    /// The first version of this map's history, or 0 for the first history.
+    pub fn history_start(&self) -> u64 {
+        self.history.as_ref().map_or(0, |history| history.start)
+    }
+}
+
+/// Numbered fields of later releases. This one keeps them, so that signatures hold, and reads none.
+pub type Extras = BTreeMap<u8, Vec<u8>>;
+
+/// The one thing that a host's relays do, so that none sees both ends of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Duty {
+    /// A guard for fetches and drops.
+    Read,
+    /// A guard for whatever causes a push.
+    Send,
+    /// Between guards and members. It never meets a worker.
+    Middle,
+}
+
+impl Duty {
+    /// In the order that a network's first hosts get them.
+    pub const ALL: [Self; 3] = [Self::Read, Self::Send, Self::Middle];
+    /// Those that meet workers.
+    pub const GUARDS: [Self; 2] = [Self::Read, Self::Send];
+}
+
+impl std::fmt::Display for Duty {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(match self {
+            Self::Read => "read guard",
+            Self::Send => "send guard",
+            Self::Middle => "middle",
+        })
+    }
+}
+
 /// Where workers reach one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
@@ -63,12 +128,30 @@ pub struct Placement {
 }
 
 /// A relay, as workers see it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Relay {
-    /// A guard and a middle are never on one host.
+    /// Its failure domain.
     pub host: HostId,
+    /// Its host's, for good.
+    pub duty: Duty,
     /// Where workers dial it, by UDP or TCP.
     pub contact: Contact,
+    /// Where else they may, such as by the other IP version.
+    pub more_addresses: Vec<SocketAddr>,
+    /// See [`Extras`].
+    pub extras: Extras,
+}
+
+impl Relay {
+    /// A relay with one address.
+    pub fn new(host: HostId, duty: Duty, contact: Contact) -> Self {
+        Self { host, duty, contact, more_addresses: Vec::new(), extras: Extras::new() }
+    }
+
+    /// Every address at which workers may dial it.
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        iter::once(self.contact.address).chain(self.more_addresses.iter().copied())
+    }
 }
 
 /// An address, and the key that must answer there.

@@ -2,13 +2,15 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::codec::{self, DecodeError};
+use swarmpost_base::codec;
 use swarmpost_base::{NodeId, PublicKey, SigningKey};
 
 use crate::changes::{Changes, MapPatch, RosterPatch};
-use crate::trust::{MAP_PURPOSE, digest, statement};
+use crate::trust::{MAP_PURPOSE, Trust, digest, statement};
 use crate::worker::WorkerUpdate;
-use crate::{Endorsement, FORMAT, Handover, Invite, Map, NodeRole, Pass, Roster, Signers, UpdateError};
+use crate::{
+    Endorsement, FORMAT, Handover, Invite, Map, NodeRole, Pass, Roster, Signers, UpdateError, released,
+};
 
 /// One version of the network, as nodes hold it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,8 +25,8 @@ pub struct Network {
     first_signers: Signers,
     /// Each change of the directory's keys, with the version that brought it.
     chain: Vec<(u64, Handover)>,
-    /// See [`Network::operator`].
-    operator: Option<PublicKey>,
+    /// The update of format 1 that this was read from. Its signatures hold for no other encoding.
+    released: Option<Bytes>,
     /// Hashes of the map and of all the rest.
     digests: ([u8; 32], [u8; 32]),
     endorsements: Vec<Endorsement>,
@@ -41,18 +43,6 @@ struct NodeUpdate {
     endorsements: Vec<Endorsement>,
 }
 
-impl NodeUpdate {
-    /// The update, and the operator's key if one follows it.
-    fn decode(bytes: &[u8]) -> Result<(Self, Option<PublicKey>), DecodeError> {
-        let (version, rest) = bytes.split_at_checked(1).ok_or(DecodeError::Malformed)?;
-        codec::decode_versioned::<()>(FORMAT, version)?;
-        match codec::decode_prefix(rest)? {
-            (update, []) => Ok((update, None)),
-            (update, key) => Ok((update, Some(PublicKey(codec::decode(key)?)))),
-        }
-    }
-}
-
 impl Network {
     /// Version 0, which knows only whom to trust: the keys of [`crate::Genesis::signers`].
     pub fn blank(first_signers: Signers) -> Self {
@@ -63,7 +53,7 @@ impl Network {
             changes: Changes::default(),
             first_signers,
             chain: Vec::new(),
-            operator: None,
+            released: None,
             digests: Default::default(),
             endorsements: Vec::new(),
         }
@@ -88,11 +78,11 @@ impl Network {
             .map(|(node, _)| node)
     }
 
-    /// The key that administers the network, if it is no longer [`crate::Genesis::operator`].
+    /// The key that administers the network, unless this version is of format 1 and that is still the first key.
     ///
     /// It is signed with the rest, so that a directory restored from a backup does not go back to an old key.
     pub fn operator(&self) -> Option<PublicKey> {
-        self.operator
+        self.map.about.operator
     }
 
     /// The number of the node with this identity.
@@ -100,26 +90,26 @@ impl Network {
         self.roster.nodes.iter().find(|(_, record)| record.contact.key == key).map(|(&node, _)| node)
     }
 
-    /// The highest number that a node has been given, as far as removals are remembered.
-    pub fn last_node(&self) -> NodeId {
-        self.changes.last_node()
+    /// Whether this version is of format 1. Workers can be given only the next, which the directory makes at once.
+    pub fn is_released(&self) -> bool {
+        self.released.is_some()
     }
 
     /// The nodes that were admitted once, and have left for good.
     pub fn departed(&self) -> impl Iterator<Item = NodeId> {
-        (1..=self.last_node().0).map(NodeId).filter(|node| !self.roster.nodes.contains_key(node))
+        (1..=self.roster.nodes_admitted).map(NodeId).filter(|node| !self.roster.nodes.contains_key(node))
     }
 
     /// An invite with today's keys and relays.
     pub fn invite(&self, pass: Pass) -> Invite {
-        let relays = self.map.relays.values().map(|relay| (relay.host, relay.contact));
-        Invite::new(self.signers().clone(), relays, pass)
+        Invite::new(self.signers().clone(), &self.map, pass)
     }
 
     /// One signed update for [`crate::WorkerMap::apply`], from any older map version, or from 0 for none.
     ///
     /// It takes a pass over every stamp, so a guard keeps the result for the next worker with the same version.
     pub fn update_for_worker(&self, from_version: u64) -> Bytes {
+        let from_version = self.changes.starting_point(from_version);
         let update = WorkerUpdate {
             from: from_version,
             map: self.changes.map_patch(&self.map, from_version),
@@ -132,6 +122,10 @@ impl Network {
 
     /// One signed update for [`Network::updated`]. The one from 0 is also how a network is stored.
     pub fn update_for_node(&self, from_version: u64) -> Bytes {
+        if let Some(whole) = &self.released {
+            return whole.clone();
+        }
+        let from_version = self.changes.starting_point(from_version);
         let update = NodeUpdate {
             from: from_version,
             version: self.version,
@@ -141,57 +135,77 @@ impl Network {
             chain: self.chain_since(from_version).cloned().collect(),
             endorsements: self.endorsements.clone(),
         };
-        self.then_operator(codec::encode_versioned(FORMAT, &update)).into()
+        codec::encode_versioned(FORMAT, &update).into()
     }
 
     /// The verified network that `update` leads to, or `None` if that is no newer than this one.
     pub fn updated(&self, update: &[u8]) -> Result<Option<Self>, UpdateError> {
-        let Some(next) = self.patched(update)? else { return Ok(None) };
-        let handovers: Vec<_> = next.chain_since(self.version).map(|(_, link)| link.clone()).collect();
-        let signers = self.signers().follow(&handovers)?;
-        if signers.majority_signed(MAP_PURPOSE, &next.statement(), &next.endorsements) {
-            Ok(Some(next))
-        } else {
-            Err(UpdateError::Unsigned)
+        if update.first() == Some(&released::FORMAT) {
+            let next = released::Network::verified(update, self.signers(), self.version)?;
+            let may_follow = self.version == 0 || self.is_released() || self.endorsements.is_empty();
+            return Ok(next.filter(|_| may_follow).map(|next| self.with_released(&next, update)));
         }
+        let Some(next) = self.patched(update)? else { return Ok(None) };
+        let handovers: Vec<_> = next.chain_since(0).map(|(_, link)| link.clone()).collect();
+        Trust::of(self.signers(), &self.map).verify(
+            &next.map,
+            &handovers,
+            &next.statement(),
+            &next.endorsements,
+        )?;
+        Ok(Some(next))
+    }
+
+    /// The version that `old` holds, unverified, with this one's first keys. `whole` is the update that nodes are given.
+    pub fn with_released(&self, old: &released::Network, whole: &[u8]) -> Self {
+        let (map, roster) = old.upgraded();
+        let (version, chain, released) =
+            (old.version, old.chain.clone(), Some(Bytes::copy_from_slice(whole)));
+        Self { version, map, roster, chain, released, ..Self::blank(self.first_signers.clone()) }
     }
 
     /// As [`Network::updated`], but unverified. For the directory's own log, whose entries are signed afterwards.
     pub fn patched(&self, update: &[u8]) -> Result<Option<Self>, UpdateError> {
-        let (update, operator) = NodeUpdate::decode(update)?;
+        let update: NodeUpdate = codec::decode_versioned(FORMAT, update)?;
         if update.version <= self.version {
             return Ok(None);
         }
         if update.from > self.version {
             return Err(UpdateError::Gap);
         }
-        let mut next = self.clone();
+        let mut next = if update.from == 0 { Self::blank(self.first_signers.clone()) } else { self.clone() };
+        let known = next.version;
         next.version = update.version;
         update.map.apply(&mut next.map);
         update.roster.apply(&mut next.roster);
         next.changes.merge(update.changes, &next.map, &next.roster);
-        next.chain.extend(update.chain.into_iter().filter(|(version, _)| *version > self.version));
-        (next.operator, next.endorsements) = (operator, update.endorsements);
+        next.chain.extend(update.chain.into_iter().filter(|(version, _)| *version > known));
+        (next.released, next.endorsements) = (None, update.endorsements);
         Ok(Some(next.hashed()))
     }
 
     /// The next version, not yet signed. `map.version` is ignored, and set here.
-    pub fn next(&self, mut map: Map, roster: Roster, handover: Option<Handover>) -> Self {
-        let version = self.version + 1;
-        map.version = self.map.version;
-        if map != self.map || handover.is_some() {
-            map.version = version;
-        }
-        let mut changes = self.changes.clone();
-        changes.record((&self.map, &self.roster), (&map, &roster), version);
-        let chain = self.chain.iter().cloned().chain(handover.map(|handover| (version, handover))).collect();
-        let blank = Self::blank(self.first_signers.clone());
-        Self { version, map, roster, changes, chain, operator: self.operator, ..blank }.hashed()
+    pub fn next(&self, map: Map, roster: Roster, handover: Option<Handover>) -> Self {
+        self.next_at(self.version + 1, map, roster, handover)
     }
 
-    /// What [`Network::next`] made, with this [`Network::operator`].
-    pub fn with_operator(self, operator: Option<PublicKey>) -> Self {
-        if operator == self.operator { self } else { Self { operator, ..self }.hashed() }
+    /// As [`Network::next`], with a later number. Whoever holds a number that is skipped gets the whole network.
+    pub fn next_at(&self, version: u64, mut map: Map, roster: Roster, handover: Option<Handover>) -> Self {
+        let blank = Self::blank(self.first_signers.clone());
+        // Nothing can be patched onto format 1.
+        let base = if self.is_released() { &blank } else { self };
+        let mut changes = base.changes.clone();
+        let skips = version > base.version + 1;
+        if skips {
+            changes.skip(base.version, version);
+        }
+        map.version = self.map.version;
+        if map != self.map || handover.is_some() || skips {
+            map.version = version;
+        }
+        changes.record((&base.map, &base.roster), (&map, &roster), version);
+        let chain = self.chain.iter().cloned().chain(handover.map(|handover| (version, handover))).collect();
+        Self { version, map, roster, changes, chain, ..blank }.hashed()
     }
 
     /// `key`'s signature on this version, if it is one of the signers.
@@ -215,15 +229,7 @@ impl Network {
     }
 
     fn hashed(mut self) -> Self {
-        let rest =
-            self.then_operator(codec::encode(&(self.version, &self.roster, &self.changes, &self.chain)));
-        self.digests = (digest(&self.map), blake3::hash(&rest).into());
+        self.digests = (digest(&self.map), digest(&(self.version, &self.roster, &self.changes, &self.chain)));
         self
-    }
-
-    /// A replaced operator's key ends an encoding, which is otherwise the same as without one.
-    fn then_operator(&self, mut bytes: Vec<u8>) -> Vec<u8> {
-        bytes.extend(self.operator.iter().flat_map(|key| key.0));
-        bytes
     }
 }

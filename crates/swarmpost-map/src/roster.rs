@@ -1,17 +1,29 @@
 //! What only nodes know of the network.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
+use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{HostId, NodeId};
+use swarmpost_base::{HostId, NodeId, PublicKey};
 
-use crate::{Contact, PassRecord};
+use crate::{Contact, Duty, NodeCard, PassRecord};
 
 /// Who is admitted, and where each shard should be.
+///
+/// All that the operator has decided is here, and so on every node, where no restore of the directory can undo it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
     /// Every admitted node, the directory's included.
     pub nodes: BTreeMap<NodeId, NodeRecord>,
+    /// Every host that there has ever been, so that none can come back in another role or duty.
+    pub hosts: BTreeMap<HostId, Host>,
+    /// Keys that are never admitted again, by their first bytes. See [`Roster::departure`].
+    pub departed: BTreeMap<[u8; 8], Departure>,
+    /// The highest number that a node has been given.
+    pub nodes_admitted: u32,
+    /// A key that may read the status, and change nothing.
+    pub monitor: Option<PublicKey>,
     /// The plan for each shard, by shard number.
     pub shards: Vec<ShardPlan>,
     /// The operator's settings.
@@ -23,6 +35,22 @@ pub struct Roster {
 }
 
 impl Roster {
+    /// The duty of `node`, if it is a relay.
+    pub fn duty(&self, node: NodeId) -> Option<Duty> {
+        let record = self.nodes.get(&node).filter(|record| record.role == NodeRole::Relay)?;
+        self.hosts.get(&record.host)?.duty
+    }
+
+    /// How the node with `key` left, if it has.
+    pub fn departure(&self, key: PublicKey) -> Option<Departure> {
+        self.departed.get(&first_bytes(key)).copied()
+    }
+
+    /// Records that `key` is never to be admitted again.
+    pub fn bar(&mut self, key: PublicKey, departure: Departure) {
+        self.departed.insert(first_bytes(key), departure);
+    }
+
     /// The epoch of the pass in new invites.
     pub fn newest_pass_epoch(&self) -> u32 {
         self.passes.last().map_or(0, |pass| pass.epoch)
@@ -31,6 +59,56 @@ impl Roster {
     /// The nodes with `role`, in order of number.
     pub fn with_role(&self, role: NodeRole) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
         self.nodes.iter().filter(move |(_, record)| record.role == role).map(|(&node, record)| (node, record))
+    }
+}
+
+fn first_bytes(key: PublicKey) -> [u8; 8] {
+    *key.0.first_chunk().expect("a key has 32 bytes")
+}
+
+/// How a node left for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Departure {
+    /// It handed its work over first.
+    Retired,
+    /// It was shut out at once.
+    Evicted,
+}
+
+/// One failure domain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Host {
+    /// The operator's name for it, as first spelt. Letter case does not matter.
+    pub name: String,
+    /// `None` while it has had only directory nodes, which may share a host with either kind.
+    pub role: Option<NodeRole>,
+    /// What its relays do.
+    pub duty: Option<Duty>,
+    /// Every address that its relays have had, loopback aside, so that a new name hides no former guard.
+    pub relayed_at: BTreeSet<IpAddr>,
+}
+
+impl Host {
+    /// A host with no role yet.
+    pub fn named(name: impl Into<String>) -> Self {
+        Self { name: name.into(), role: None, duty: None, relayed_at: BTreeSet::new() }
+    }
+
+    /// Notes that the node with `card` is here. The first relay or storage node fixes the role, and the first relay the duty.
+    pub fn take(&mut self, card: &NodeCard, duty: impl FnOnce() -> Duty) {
+        if card.role != NodeRole::Directory {
+            self.role.get_or_insert(card.role);
+        }
+        if card.role == NodeRole::Relay {
+            self.duty.get_or_insert_with(duty);
+            self.relayed_at.extend(card.machines());
+        }
+    }
+
+    /// Whether two names are one host's.
+    pub fn same_name(one: &str, other: &str) -> bool {
+        one.eq_ignore_ascii_case(other)
     }
 }
 
@@ -45,13 +123,43 @@ pub struct NodeRecord {
     pub role: NodeRole,
     /// Whether it is staying.
     pub state: NodeState,
+    /// See [`NodeCard::public_address`].
+    pub public_address: Option<SocketAddr>,
+    /// See [`NodeCard::more_addresses`].
+    pub more_addresses: Vec<SocketAddr>,
+    /// That of the newest card admitted.
+    pub serial: u64,
+}
+
+impl NodeRecord {
+    /// An active node, as its card describes it.
+    pub fn new(card: &NodeCard, host: HostId) -> Self {
+        let NodeCard { role, contact, public_address, more_addresses, serial, .. } = card.clone();
+        Self { contact, host, role, state: NodeState::Active, public_address, more_addresses, serial }
+    }
+
+    /// The card that it was admitted with, given its host's name.
+    pub fn card(&self, host: &str) -> NodeCard {
+        let Self { role, contact, public_address, more_addresses, serial, .. } = self.clone();
+        NodeCard { role, host: host.to_owned(), contact, public_address, more_addresses, serial }
+    }
+
+    /// A relay's entry in the workers' map.
+    pub fn relay(&self, duty: Duty) -> crate::Relay {
+        let contact =
+            Contact { address: self.public_address.unwrap_or(self.contact.address), ..self.contact };
+        crate::Relay {
+            more_addresses: self.more_addresses.clone(),
+            ..crate::Relay::new(self.host, duty, contact)
+        }
+    }
 }
 
 /// What a node does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum NodeRole {
-    /// Guard and middle. Never holds mail.
+    /// Guard or middle. Never holds mail.
     Relay,
     /// Swarm member. Never meets a worker.
     Storage,

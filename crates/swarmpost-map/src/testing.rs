@@ -2,14 +2,15 @@
 
 use std::{net::SocketAddr, sync::Arc};
 
-use swarmpost_base::{HostId, NodeId, SigningKey, SwarmId, hpke::OpeningKey};
+use swarmpost_base::{HostId, NodeId, SigningKey, SwarmId, WallTime, hpke::OpeningKey};
 
 use crate::{
-    Contact, Handover, Invite, Map, Network, NodeRecord, NodeRole, NodeState, OnionKey, Pass, PassRecord,
-    Placement, Relay, Roster, ShardPlan, Signers,
+    Contact, Duty, Handover, History, Host, Invite, Map, Network, NodeCard, NodeRecord, NodeRole, OnionKey,
+    Pass, PassRecord, Placement, Roster, ShardPlan, Signers,
 };
 
 /// A network and the keys that sign it.
+#[derive(Clone)]
 pub struct TestNetwork {
     /// The newest version.
     pub network: Arc<Network>,
@@ -21,18 +22,23 @@ pub struct TestNetwork {
 impl TestNetwork {
     /// Storage nodes are numbered from 1, swarm by swarm, and relays follow. Each node has a host of its own.
     ///
+    /// Relays take each of [`Duty::ALL`] in turn.
     /// Shard `i` is in swarm `i % swarms`. Identities are [`node_key`] and onion keys are [`onion_key`].
     pub fn new(relays: u32, swarms: u32, swarm_size: u32, shards: u32) -> Self {
         let operator = key("operator", 0);
         let mut map = Map { salt: [7; 32], ..Map::default() };
+        map.about.operator = Some(operator.public());
         let passes = vec![PassRecord::derive(&operator, 1)];
         let mut roster = Roster { passes, founded: true, ..Roster::default() };
         let storage = swarms * swarm_size;
         for node in (1..=storage + relays).map(NodeId) {
             let role = if node.0 <= storage { NodeRole::Storage } else { NodeRole::Relay };
             let record = node_record(node, role);
-            if role == NodeRole::Relay {
-                map.relays.insert(node, Relay { host: record.host, contact: record.contact });
+            let host = roster.hosts.entry(record.host).or_insert(Host::named(record.host.to_string()));
+            host.take(&record.card(""), || Duty::ALL[map.relays.len() % Duty::ALL.len()]);
+            roster.nodes_admitted = node.0;
+            if let Some(duty) = host.duty {
+                map.relays.insert(node, record.relay(duty));
             } else {
                 map.swarms.entry(SwarmId((node.0 - 1) / swarm_size)).or_default().push(node);
             }
@@ -60,6 +66,15 @@ impl TestNetwork {
         let (mut map, mut roster) = (self.network.map.clone(), self.network.roster.clone());
         edit(&mut map, &mut roster);
         self.network = sign(&self.network.next(map, roster, None), &self.directory);
+        self.network.clone()
+    }
+
+    /// Signs the first version of a new history, as the operator would after restoring this network at `now`.
+    pub fn renew(&mut self, now: WallTime) -> Arc<Network> {
+        let history = History::new(&self.network, now, [&key("operator", 0)]);
+        let (mut map, roster, start) = (self.network.map.clone(), self.network.roster.clone(), history.start);
+        map.about.history = Some(history);
+        self.network = sign(&self.network.next_at(start, map, roster, None), &self.directory);
         self.network.clone()
     }
 
@@ -93,7 +108,7 @@ pub fn node_record(node: NodeId, role: NodeRole) -> NodeRecord {
     let [_, _, high, low] = node.0.to_be_bytes();
     let contact =
         Contact { key: node_key(node).public(), address: SocketAddr::from(([127, 9, high, low], 9)) };
-    NodeRecord { contact, host: HostId(node.0), role, state: NodeState::Active }
+    NodeRecord::new(&NodeCard::new(role, "", contact), HostId(node.0))
 }
 
 fn key(kind: &str, number: u32) -> SigningKey {

@@ -2,11 +2,13 @@
 
 use data_encoding::BASE32_NOPAD;
 use serde::{Serialize, de::DeserializeOwned};
-use swarmpost_base::codec::{self, DecodeError};
+use swarmpost_base::codec;
 
 use crate::FORMAT;
 
 const CHECKSUM_BYTES: usize = 5;
+/// How often a text may say "Swarmpost invite" before the invite itself.
+const STARTS_MAX: usize = 8;
 const TEXT_BYTES_MAX: usize = 16 * 1024;
 
 /// Why pasted text could not be read. Each variant names what the text should have been.
@@ -29,23 +31,59 @@ pub(crate) fn write(kind: &'static str, value: &impl Serialize) -> String {
     format!("swarmpost-{kind}-{}", BASE32_NOPAD.encode(&bytes).to_ascii_lowercase())
 }
 
-pub(crate) fn read<T: DeserializeOwned>(kind: &'static str, text: &str) -> Result<T, TextError> {
+/// The format and the encoded value of `text`, which holds nothing else.
+pub(crate) fn read(kind: &'static str, text: &str) -> Result<(u8, Vec<u8>), TextError> {
+    let letters = letters(kind, text)?;
+    let body = letters.strip_prefix(&prefix(kind)).ok_or(TextError::WrongKind(kind))?;
+    let bytes = BASE32_NOPAD.decode(body.as_bytes()).map_err(|_| TextError::Damaged(kind))?;
+    open(kind, &bytes).ok_or(TextError::Damaged(kind)).and_then(|value| split_format(kind, value))
+}
+
+/// As [`read`], from among other words, such as a greeting. Only the checksum can say where it ends.
+pub(crate) fn find(kind: &'static str, text: &str) -> Result<(u8, Vec<u8>), TextError> {
+    let (letters, prefix) = (letters(kind, text)?, prefix(kind));
+    let mut trouble = TextError::WrongKind(kind);
+    for (start, _) in letters.match_indices(&prefix).take(STARTS_MAX) {
+        let body = &letters[start + prefix.len()..];
+        let body = body.split(['0', '1', '8', '9']).next().unwrap_or_default();
+        let padded = format!("{body:A<0$}", body.len().next_multiple_of(8));
+        let bytes = BASE32_NOPAD.decode(padded.as_bytes()).unwrap_or_default();
+        let mut candidates = (0..=bytes.len()).map(|end| &bytes[..end]);
+        let whole = candidates.find(|bytes| open(kind, bytes).is_some());
+        match whole.filter(|whole| body.starts_with(&BASE32_NOPAD.encode(whole))) {
+            Some(whole) => return split_format(kind, &whole[..whole.len() - CHECKSUM_BYTES]),
+            None => trouble = TextError::Damaged(kind),
+        }
+    }
+    Err(trouble)
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(kind: &'static str, value: &[u8]) -> Result<T, TextError> {
+    codec::decode(value).map_err(|_| TextError::Damaged(kind))
+}
+
+/// Mail programs add quote marks and invisible characters. The checksum catches anything that matters.
+fn letters(kind: &'static str, text: &str) -> Result<String, TextError> {
     if text.len() > TEXT_BYTES_MAX {
         return Err(TextError::WrongKind(kind));
     }
-    // Mail programs add quote marks and invisible characters. The checksum catches anything that matters.
-    let letters: String = text.chars().filter(char::is_ascii_alphanumeric).collect();
-    let letters = letters.to_ascii_uppercase();
-    let prefix = format!("swarmpost{kind}").to_ascii_uppercase();
-    let body = letters.strip_prefix(&prefix).ok_or(TextError::WrongKind(kind))?;
-    let bytes = BASE32_NOPAD.decode(body.as_bytes()).map_err(|_| TextError::Damaged(kind))?;
-    match bytes.split_last_chunk() {
-        Some((value, sum)) if *sum == checksum(kind, value) => codec::decode_versioned(FORMAT, value)
-            .map_err(|error| match error {
-                DecodeError::Version { found, .. } => TextError::Version(kind, found),
-                DecodeError::Malformed => TextError::Damaged(kind),
-            }),
-        _ => Err(TextError::Damaged(kind)),
+    Ok(text.chars().filter(char::is_ascii_alphanumeric).map(|letter| letter.to_ascii_uppercase()).collect())
+}
+
+fn prefix(kind: &str) -> String {
+    format!("swarmpost{kind}").to_ascii_uppercase()
+}
+
+/// What comes before the checksum, if that holds.
+fn open<'a>(kind: &str, bytes: &'a [u8]) -> Option<&'a [u8]> {
+    bytes.split_last_chunk().filter(|(value, sum)| **sum == checksum(kind, value)).map(|(value, _)| value)
+}
+
+fn split_format(kind: &'static str, bytes: &[u8]) -> Result<(u8, Vec<u8>), TextError> {
+    match bytes.split_first() {
+        Some((&format @ 1..=FORMAT, value)) => Ok((format, value.to_vec())),
+        Some((&format, _)) => Err(TextError::Version(kind, format)),
+        None => Err(TextError::Damaged(kind)),
     }
 }
 

@@ -2,9 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::{self, DecodeError};
-use swarmpost_base::{PublicKey, Signature, SigningKey};
+use swarmpost_base::{NetworkId, PublicKey, Signature, SigningKey};
 
-pub(crate) const MAP_PURPOSE: &str = "swarmpost map 1";
+use crate::Map;
+
+pub(crate) const MAP_PURPOSE: &str = "swarmpost map 2";
 const HANDOVER_PURPOSE: &str = "swarmpost directory keys 1";
 
 /// The directory's keys during one epoch. A majority of them speaks for the network.
@@ -46,6 +48,48 @@ pub enum UpdateError {
     /// The result is not what a majority of the trusted directory signed.
     #[error("the map is not signed by this network's directory")]
     Unsigned,
+}
+
+/// Whom the holder of a map or an invite believes about the next map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Trust {
+    pub signers: Signers,
+    /// Another network may have been founded with the same keys.
+    pub network: Option<NetworkId>,
+    pub operator: Option<PublicKey>,
+    pub history_start: u64,
+}
+
+impl Trust {
+    pub fn of(signers: &Signers, map: &Map) -> Self {
+        Self {
+            signers: signers.clone(),
+            network: (map.version > 0).then(|| map.network_id()),
+            operator: map.about.operator,
+            history_start: map.about.history_start(),
+        }
+    }
+
+    /// The keys that sign `map`, if `endorsements` of `statement` show that it may follow.
+    ///
+    /// A later history may go back to the keys of a backup, if the operator says so. Nothing leads to an earlier one.
+    pub fn verify(
+        &self,
+        map: &Map,
+        chain: &[Handover],
+        statement: &[u8; 64],
+        endorsements: &[Endorsement],
+    ) -> Result<Signers, UpdateError> {
+        let renewed = map.about.history.as_ref().filter(|history| {
+            history.start > self.history_start
+                && self.operator.is_some_and(|key| history.is_by(key, &map.salt))
+        });
+        let signers = renewed.map_or(&self.signers, |history| &history.signers).follow(chain)?;
+        let holds = map.about.history_start() >= self.history_start
+            && self.network.is_none_or(|network| network == map.network_id())
+            && signers.majority_signed(MAP_PURPOSE, statement, endorsements);
+        holds.then(|| signers.clone()).ok_or(UpdateError::Unsigned)
+    }
 }
 
 impl Signers {

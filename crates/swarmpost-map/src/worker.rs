@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use swarmpost_base::NetworkId;
 use swarmpost_base::codec::{self, DecodeError};
 
 use crate::changes::MapPatch;
-use crate::trust::{MAP_PURPOSE, digest, statement};
-use crate::{Endorsement, FORMAT, Handover, Map, Signers, UpdateError};
+use crate::trust::{Trust, digest, statement};
+use crate::{Endorsement, FORMAT, Handover, Invite, Map, Signers, UpdateError, released};
 
 /// The newest map that a worker has verified, and the keys that it trusts for the next. Clones share the map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerMap {
-    signers: Signers,
+    trust: Trust,
     map: Option<Arc<Map>>,
 }
 
@@ -27,14 +28,30 @@ pub(crate) struct WorkerUpdate {
 }
 
 impl WorkerMap {
-    /// No map yet, and trust in an invite's keys.
+    /// No map yet, and trust in these keys alone.
     pub fn new(signers: Signers) -> Self {
-        Self { signers, map: None }
+        Self { trust: Trust::of(&signers, &Map::default()), map: None }
+    }
+
+    /// No map yet, and trust in what `invite` says.
+    pub fn invited(invite: &Invite) -> Self {
+        let Invite { signers, network, operator, history_start, .. } = invite.clone();
+        Self { trust: Trust { signers, network, operator, history_start }, map: None }
+    }
+
+    /// Whether `invite` is from a later history, which this map has no part in.
+    pub fn is_superseded_by(&self, invite: &Invite) -> bool {
+        invite.history_start > self.trust.history_start
     }
 
     /// The map, once there is one. It always has shards.
     pub fn map(&self) -> Option<&Arc<Map>> {
         self.map.as_ref()
+    }
+
+    /// The network that it is trusted for, unless that is from an invite of format 1 and there is no map yet.
+    pub fn network_id(&self) -> Option<NetworkId> {
+        self.trust.network
     }
 
     /// The version to tell a guard: 0 without a map.
@@ -51,17 +68,14 @@ impl WorkerMap {
         if update.from > self.version() {
             return Err(UpdateError::Gap);
         }
-        let signers = self.signers.follow(&update.handovers)?.clone();
         let mut map = self.map.as_deref().cloned().unwrap_or_default();
         update.map.apply(&mut map);
         let statement = statement(digest(&map), update.rest_digest);
-        if !signers.majority_signed(MAP_PURPOSE, &statement, &update.endorsements) {
-            return Err(UpdateError::Unsigned);
-        }
+        let signers = self.trust.verify(&map, &update.handovers, &statement, &update.endorsements)?;
         if map.shards.is_empty() {
             return Ok(false);
         }
-        *self = Self { signers, map: Some(Arc::new(map)) };
+        *self = Self { trust: Trust::of(&signers, &map), map: Some(Arc::new(map)) };
         Ok(true)
     }
 
@@ -76,7 +90,12 @@ impl WorkerMap {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         match bytes.split_last_chunk() {
             Some((stored, hash)) if blake3::hash(stored).as_bytes() == hash => {
-                codec::decode_versioned(FORMAT, stored)
+                if stored.first() != Some(&released::FORMAT) {
+                    return codec::decode_versioned(FORMAT, stored);
+                }
+                let (signers, map) = released::worker_map(stored)?;
+                let trust = Trust::of(&signers, map.as_ref().unwrap_or(&Map::default()));
+                Ok(Self { trust, map: map.map(Arc::new) })
             }
             _ => Err(DecodeError::Malformed),
         }

@@ -3,20 +3,15 @@
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use swarmpost_base::{NodeId, SigningKey};
-use swarmpost_map::testing::node_record;
-use swarmpost_map::{Genesis, Invite, NodeCard, NodeRole, TextError};
+use swarmpost_map::testing::{TestNetwork, node_record};
+use swarmpost_map::{Duty, Genesis, Invite, NodeCard, NodeRole, TextError};
 
 fn operator() -> SigningKey {
     SigningKey::from_seed([1; 32])
 }
 
 fn card(number: u32, role: NodeRole, host: &str) -> NodeCard {
-    NodeCard {
-        role,
-        host: host.into(),
-        contact: node_record(NodeId(number), role).contact,
-        public_address: None,
-    }
+    NodeCard::new(role, host, node_record(NodeId(number), role).contact)
 }
 
 fn cards() -> Vec<NodeCard> {
@@ -40,6 +35,22 @@ fn an_invite_survives_wrapping_quoting_and_capitals() {
 }
 
 #[test]
+fn an_invite_is_found_in_a_message() {
+    let invite = genesis().invite(&operator());
+    for (before, after) in
+        [("Here is your Swarmpost invite:\n", ""), ("", "\nBest wishes, Ann"), ("Hi ", " 0800 1999")]
+    {
+        assert_eq!(format!("{before}{invite}{after}").parse().as_ref(), Ok(&invite));
+    }
+}
+
+#[test]
+fn an_invite_lists_guards_of_both_duties_and_no_middle() {
+    let duties: Vec<_> = TestNetwork::new(12, 1, 5, 1).invite.relays.iter().map(|relay| relay.duty).collect();
+    assert_eq!(duties, [Some(Duty::Read), Some(Duty::Send)].repeat(3));
+}
+
+#[test]
 fn a_card_is_not_mistaken_for_an_invite() {
     let card = card(1, NodeRole::Storage, "rack-1");
     assert_eq!(card.to_string().parse::<Invite>(), Err(TextError::WrongKind("invite")));
@@ -59,7 +70,7 @@ fn the_network_file_reads_back_and_names_its_mistakes() {
     for (right, wrong, named) in [
         ("retention", "retension", "retension"),
         ("shards = 12", "shards = 0", "shards"),
-        ("format = 1", "format = 2", "format 2"),
+        ("format = 2", "format = 3", "format 3"),
         ("salt = \"02", "salt = \"", "salt"),
         ("swarmpost-card-a", "swarmpost-card-b", "n1"),
     ] {
@@ -74,6 +85,7 @@ fn a_genesis_that_could_not_work_is_refused() {
     for (nodes, named) in [
         (cards()[1..].to_vec(), "directory nodes"),
         (with(card(7, NodeRole::Storage, "b")), "both relays and storage"),
+        (with(card(7, NodeRole::Storage, "B")), "both relays and storage"),
         (with(card(6, NodeRole::Relay, "c")), "same key"),
         (with(card(7, NodeRole::Storage, "two\nlines")), "host name"),
     ] {
@@ -90,7 +102,8 @@ proptest! {
         let good = genesis().invite(&operator()).to_string();
         let (mut text, at) = (good.clone(), at.index(good.len()));
         text.replace_range(at..=at, &typo);
-        prop_assert_eq!(text.parse::<Invite>().is_ok(), text.replace('-', "") == good.replace('-', ""));
+        let is_whole = text.replace('-', "").contains(&good.replace('-', ""));
+        prop_assert_eq!(text.parse::<Invite>().ok(), good.parse().ok().filter(|_| is_whole));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
-use swarmpost_base::{NodeId, Random, SigningKey, SwarmId, hpke::SealingKey};
+use swarmpost_base::{NodeId, Random, SigningKey, SwarmId, WallTime, hpke::SealingKey};
 use swarmpost_map::testing::{TestNetwork, node_record};
 use swarmpost_map::{
     Handover, Map, Network, NodeRole, OnionKey, Pass, Roster, Signers, UpdateError, WorkerMap,
@@ -225,13 +225,40 @@ proptest! {
 fn the_operators_key_is_signed_with_the_rest_and_carried_forward() {
     let mut test = TestNetwork::new(4, 1, 5, 1);
     let (before, key) = (test.network.clone(), SigningKey::from_seed([7; 32]).public());
+    test.change(|map, _| map.about.operator = Some(key));
     test.change(|_, roster| roster.shards[0].config_index += 1);
-    let appended = [&test.network.update_for_node(before.version)[..], &key.0].concat();
-    assert_eq!(before.updated(&appended), Err(UpdateError::Unsigned));
-
-    test.network = Network::clone(&test.network).with_operator(Some(key)).into();
-    test.change(|_, roster| roster.shards[0].config_index += 1);
-    let update = test.network.update_for_node(before.version);
+    let mut update = test.network.update_for_node(before.version).to_vec();
     assert_eq!(before.updated(&update).unwrap().unwrap().operator(), Some(key));
-    assert_eq!(before.updated(&update[..update.len() - key.0.len()]), Err(UpdateError::Unsigned));
+    let at = update.windows(32).position(|bytes| bytes == key.0).unwrap();
+    update[at..at + 32].copy_from_slice(&before.operator().unwrap().0);
+    assert_eq!(before.updated(&update), Err(UpdateError::Unsigned));
+}
+
+#[test]
+fn holders_of_a_lost_map_follow_the_operators_new_history_and_never_go_back() {
+    let mut lost = TestNetwork::new(6, 1, 5, 4);
+    let (mut restored, mut restored_again) = (lost.clone(), lost.clone());
+    lost.change(|map, _| drop(map.relays.pop_last()));
+    let node = lost.replace_directory();
+    let mut worker = worker_at(&lost, &node);
+
+    // The restored directory's keys alone are not enough, however high they number.
+    for index in 0..5 {
+        restored.change(|map, _| map.shards[0].leader = NodeId(1 + index));
+    }
+    assert_eq!(worker.apply(&restored.network.update_for_worker(0)), Err(UpdateError::Unsigned));
+
+    let first = restored.renew(WallTime(1_000));
+    assert_eq!(node.updated(&first.update_for_node(0)).unwrap().as_ref(), Some(&*first));
+    let second = restored_again.renew(WallTime(2_000));
+    assert_eq!(first.updated(&second.update_for_node(first.version)).unwrap().as_ref(), Some(&*second));
+    assert_eq!(worker.apply(&second.update_for_worker(worker.version())), Ok(true));
+    assert_eq!(**worker.map().unwrap(), second.map);
+
+    let late = |map: &mut Map, _: &mut Roster| map.about.dns_name = Some("late:1".into());
+    restored.network = first.next_at(u64::MAX - 1, first.map.clone(), first.roster.clone(), None).into();
+    assert_eq!(worker.apply(&restored.change(late).update_for_worker(0)), Err(UpdateError::Unsigned));
+    assert_eq!(worker.apply(&node.update_for_worker(0)), Ok(false));
+    let mut newcomer = WorkerMap::invited(&second.invite(lost.invite.pass));
+    assert_eq!(newcomer.apply(&node.update_for_worker(0)), Err(UpdateError::Unsigned));
 }

@@ -10,6 +10,7 @@ use swarmpost_base::{PublicKey, SigningKey};
 use swarmpost_disk::RealDisk;
 use swarmpost_map::{Contact, Genesis, NodeCard, NodeRole};
 
+use crate::clock::Clock;
 use crate::files::{self, NETWORK_FILE};
 use crate::{logging, owner, runtime_folder};
 
@@ -34,6 +35,9 @@ pub struct Config {
     pub address: SocketAddr,
     /// Where workers dial a relay, if not at `address`.
     pub public_address: Option<SocketAddr>,
+    /// Where else workers may dial a relay, such as by the other IP version.
+    #[serde(default)]
+    pub more_addresses: Vec<SocketAddr>,
     /// What to bind, if not `address`.
     pub listen: Option<SocketAddr>,
     /// Where to serve metrics and health checks, if anywhere.
@@ -63,6 +67,7 @@ impl Config {
             host,
             address,
             public_address: None,
+            more_addresses: Vec::new(),
             listen: None,
             metrics: None,
             network: None,
@@ -96,8 +101,8 @@ impl Config {
             self.format
         );
         ensure!(
-            self.public_address.is_none() || self.role == NodeRole::Relay,
-            "only a relay has a `public_address`, since workers dial no other node"
+            self.public_address.is_none() && self.more_addresses.is_empty() || self.role == NodeRole::Relay,
+            "only a relay has a `public_address` or `more_addresses`, since workers dial no other node"
         );
         ensure!(self.metrics != Some(self.listen_address()), "`metrics` needs a port of its own");
         logging::parse_filter(&self.log).map(drop)
@@ -149,19 +154,31 @@ impl Config {
             expect_cached_role(&RealDisk::new(folder)?, &genesis, card.contact.key, card.role)?;
         }
         runtime_folder::check(self, card.contact.key)?;
+        self.keep_card(&card)?;
         Ok(card)
     }
 
     /// What the operator needs to admit the node that holds `key`.
     pub fn card(&self, key: PublicKey) -> anyhow::Result<NodeCard> {
         let card = NodeCard {
-            role: self.role,
-            host: self.host.clone(),
-            contact: Contact { key, address: self.address },
             public_address: self.public_address,
+            more_addresses: self.more_addresses.clone(),
+            ..NodeCard::new(self.role, &self.host, Contact { key, address: self.address })
         };
         card.check().map_err(|reason| anyhow!(reason))?;
-        Ok(card)
+        Ok(card.after(self.last_card().as_ref(), Clock::new(Default::default()).now().wall))
+    }
+
+    fn last_card(&self) -> Option<NodeCard> {
+        files::read_text(&self.folder.join(CARD_FILE)).ok()?.parse().ok()
+    }
+
+    /// Keeps `card`, so that the next one gets a higher serial, and the folder never offers an old one.
+    fn keep_card(&self, card: &NodeCard) -> anyhow::Result<()> {
+        if self.last_card().as_ref() == Some(card) {
+            return Ok(());
+        }
+        files::rewrite_text(&self.folder.join(CARD_FILE), &format!("{card}\n"))
     }
 
     /// Reads the node's key.
@@ -261,6 +278,12 @@ impl Config {
             let value = toml::Value::from(value.as_deref().unwrap_or(example));
             text += &format!("\n# {comment}\n{lead}{name} = {value}\n");
         }
+        let more: Vec<_> = self.more_addresses.iter().map(ToString::to_string).collect();
+        text += "\n# Relays only: up to three more addresses at which workers may dial. Each must lead to `listen`.\n";
+        text += &match more.is_empty() {
+            true => "# more_addresses = [\"[2001:db8::7]:443\"]\n".to_owned(),
+            false => format!("more_addresses = {}\n", toml::Value::from(more)),
+        };
         text
     }
 }

@@ -75,6 +75,15 @@ pub fn write_text(path: &Path, text: &str) -> anyhow::Result<()> {
     write_new(path, 0o644, text)
 }
 
+/// As [`write_text`], in the place of whatever is at `path`, atomically.
+pub fn rewrite_text(path: &Path, text: &str) -> anyhow::Result<()> {
+    let draft = path.with_added_extension("new");
+    // A crash may have left one.
+    fs::remove_file(&draft).ok();
+    write_text(&draft, text)?;
+    replace(&draft, path)
+}
+
 /// Puts the file at `from` in the place of the one at `to`, beside it, atomically and durably.
 pub fn replace(from: &Path, to: &Path) -> anyhow::Result<()> {
     let replace = || {

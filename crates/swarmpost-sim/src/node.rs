@@ -103,7 +103,7 @@ impl Node {
         // Only a label: nothing is ever dialled.
         let contact = Contact { key: key.public(), address: SocketAddr::from(([127, 0, 0, 1], id.0 as u16)) };
         Self {
-            card: NodeCard { role, host: format!("host-{id}"), contact, public_address: None },
+            card: NodeCard::new(role, format!("host-{id}"), contact),
             key,
             keys: MemoryDisk::new(),
             data: MemoryDisk::new(),

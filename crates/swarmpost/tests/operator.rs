@@ -178,7 +178,8 @@ fn is_let_in(invite: &str) -> bool {
     let Invite { relays, pass, .. } = invite.parse().unwrap();
     block_on(async {
         let (sender, mut events) = tokio::sync::mpsc::channel(8);
-        let _link = Dialer::default().dial(LinkId(0), relays[0], Hello { pass, map_version: 0 }, sender);
+        let _link =
+            Dialer::default().dial(LinkId(0), relays[0].contact, Hello { pass, map_version: 0 }, sender);
         loop {
             match events.recv().await.unwrap().1 {
                 GuardEvent::Notice(Notice::Welcome { .. }) => return true,

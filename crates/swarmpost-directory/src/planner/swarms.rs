@@ -78,7 +78,11 @@ impl<'a> Groups<'a> {
         let mut swarms = old.swarms.clone();
         let mut placed = BTreeSet::new();
         for members in swarms.values_mut() {
-            members.retain(|member| nodes.contains_key(member) && placed.insert(*member));
+            // Two members turn out to share a host when a wrong name is put right.
+            let mut hosts = BTreeSet::new();
+            members.retain(|member| {
+                nodes.get(member).is_some_and(|node| hosts.insert(node.host)) && placed.insert(*member)
+            });
         }
         let (spares, spare_hosts, spare_count, donors) = Default::default();
         let mut groups =

@@ -101,7 +101,7 @@ impl Context {
 fn card(plan: &Plan, places: &[(usize, SocketAddr)], node: usize) -> NodeCard {
     let planned = &plan.fleet.nodes[node];
     let contact = Contact { key: planned.key.public(), address: places[node].1 };
-    NodeCard { role: planned.role, host: format!("h{}", planned.host + 1), contact, public_address: None }
+    NodeCard::new(planned.role, format!("h{}", planned.host + 1), contact)
 }
 
 /// The history's clock. It is set from the wall clock once, and is monotonic from then on.

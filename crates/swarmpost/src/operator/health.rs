@@ -265,6 +265,8 @@ mod tests {
     /// 1,800 storage nodes, then 200 relays, then 5 directory nodes.
     fn full_fleet() -> Status {
         let node = |number: u32| NodeStatus {
+            duty: None,
+            key: swarmpost_base::PublicKey([0; 32]),
             node: NodeId(number),
             role: match number {
                 ..1800 => NodeRole::Storage,

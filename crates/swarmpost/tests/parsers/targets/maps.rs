@@ -42,7 +42,10 @@ impl Target for MapUpdates {
 
 fn card(number: u32, role: NodeRole) -> NodeCard {
     let contact = node_record(NodeId(number), role).contact;
-    NodeCard { role, host: format!("host-{number}"), contact, public_address: Some(contact.address) }
+    NodeCard {
+        public_address: Some(contact.address),
+        ..NodeCard::new(role, format!("host-{number}"), contact)
+    }
 }
 
 pub struct Invites;

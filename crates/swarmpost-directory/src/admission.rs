@@ -1,0 +1,104 @@
+//! Taking nodes onto the roster, and following their newer cards.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use swarmpost_base::limits::PEER_FRAME_BYTES_MAX;
+use swarmpost_base::{HostId, NodeId, codec};
+use swarmpost_map::{
+    DIRECTORY_NODES_MAX, Duty, Host, NODES_MAX, NodeCard, NodeRecord, NodeRole, NodeState, Roster,
+};
+
+use crate::state::Draft;
+
+/// The whole network must fit in one frame, with the map and the stamps beside the roster.
+const ROSTER_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX * 3 / 8;
+
+impl Draft {
+    /// A known node's card changes something only if it is newer than the one admitted.
+    pub fn admit(&mut self, cards: &[NodeCard]) -> Result<Vec<NodeId>, String> {
+        let roster = &mut self.roster;
+        let mut known: BTreeMap<_, _> =
+            roster.nodes.iter().map(|(&node, record)| (record.contact.key, node)).collect();
+        let mut admitted = Vec::new();
+        for card in cards {
+            let refusal = |reason: &str| format!("the node at {}: {reason}", card.contact.address);
+            card.check().map_err(refusal)?;
+            if roster.departure(card.contact.key).is_some() {
+                return Err(refusal("it has been retired; give it a new key and an empty data folder"));
+            }
+            let node = *known.entry(card.contact.key).or_insert_with(|| {
+                roster.nodes_admitted += 1;
+                NodeId(roster.nodes_admitted)
+            });
+            record(roster, node, card).map_err(|reason| refusal(&reason))?;
+            admitted.push(node);
+        }
+        if roster.nodes.len() > NODES_MAX {
+            return Err(format!("a network has at most {NODES_MAX} nodes"));
+        }
+        if roster.with_role(NodeRole::Directory).count() > DIRECTORY_NODES_MAX {
+            return Err(format!("a directory has at most {DIRECTORY_NODES_MAX} nodes; retire one first"));
+        }
+        if codec::encoded_len(roster) > ROSTER_BYTES_MAX {
+            return Err(format!(
+                "the roster would pass {} MiB, with the {} hosts that it remembers; use hosts' names again",
+                ROSTER_BYTES_MAX >> 20,
+                roster.hosts.len()
+            ));
+        }
+        Ok(admitted)
+    }
+}
+
+fn record(roster: &mut Roster, node: NodeId, card: &NodeCard) -> Result<(), String> {
+    let old = roster.nodes.get(&node).cloned();
+    match &old {
+        Some(old) if old.role != card.role => return Err(format!("it is {node}, whose role cannot change")),
+        Some(old) if old.serial >= card.serial => return Ok(()),
+        _ => {}
+    }
+    let is_named = |id: &HostId| Host::same_name(&roster.hosts[id].name, &card.host);
+    let id = old.iter().map(|old| old.host).chain(roster.hosts.keys().copied()).find(is_named);
+    let id = id.unwrap_or(HostId(roster.hosts.last_key_value().map_or(0, |(id, _)| id.0) + 1));
+    let mut host = roster.hosts.get(&id).cloned().unwrap_or_else(|| Host::named(&card.host));
+    let bound = roster.duty(node).or_else(|| former_duty(roster, card));
+    host.take(card, || bound.unwrap_or_else(|| most_needed_duty(roster)));
+    // A host that ever saw a worker's address must never hold mail, nor the other way round.
+    if let Some(fixed) = host.role.filter(|fixed| ![*fixed, NodeRole::Directory].contains(&card.role)) {
+        return Err(format!(
+            "host {} is a {fixed} host for good, so it cannot have a {} node",
+            card.host, card.role
+        ));
+    }
+    if let Some((bound, fixed)) = bound.zip(host.duty).filter(|(bound, fixed)| bound != fixed) {
+        return Err(format!(
+            "it has been a {bound}, and host {} is a {fixed}; a relay needs a new key and address to change its duty",
+            card.host
+        ));
+    }
+    roster.hosts.insert(id, host);
+    let state = old.map_or(NodeState::Active, |old| old.state);
+    roster.nodes.insert(node, NodeRecord { state, ..NodeRecord::new(card, id) });
+    Ok(())
+}
+
+/// The duty of a relay that had one of this card's addresses, and has given it up: it may be the same machine.
+fn former_duty(roster: &Roster, card: &NodeCard) -> Option<Duty> {
+    let is_in_use =
+        |ip| roster.nodes.values().any(|record| record.card("").machines().any(|used| used == ip));
+    let relayed = card.machines().filter(|_| card.role == NodeRole::Relay).find_map(|ip| {
+        roster.hosts.values().find(|host| host.relayed_at.contains(&ip)).filter(|_| !is_in_use(ip))
+    });
+    relayed?.duty
+}
+
+/// The duty with the fewest hosts in service. Middles come first, since both kinds of guard need them.
+fn most_needed_duty(roster: &Roster) -> Duty {
+    let hosts = |duty: &Duty| {
+        let relays = roster.with_role(NodeRole::Relay);
+        let serving = relays
+            .filter(|(node, record)| record.state == NodeState::Active && roster.duty(*node) == Some(*duty));
+        serving.map(|(_, record)| record.host).collect::<BTreeSet<_>>().len()
+    };
+    [Duty::Middle, Duty::Read, Duty::Send].into_iter().min_by_key(hosts).expect("there are duties")
+}
