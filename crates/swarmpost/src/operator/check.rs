@@ -1,9 +1,9 @@
-//! `check`: a canary goes to every swarm through real onions and is read back through another member.
+//! `check`: a canary goes to every shard through real onions and is read back through another member.
 //!
 //! It builds its own onions rather than use the client, whose retries and spare routes would hide what it is looking for.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
@@ -22,7 +22,7 @@ use tokio::task::JoinSet;
 use super::{session::Session, words};
 use crate::{exit::Exit, output::Output};
 
-const SWARMS_AT_ONCE: usize = 32;
+const SHARDS_AT_ONCE: usize = 64;
 /// Each takes a new guard, middle and member, so that a node which is merely restarting fails no swarm.
 const ATTEMPTS: u32 = 5;
 /// Gaps grow from this, and add up to more than the five seconds that a saved message may take to be visible.
@@ -41,25 +41,28 @@ pub async fn run(mut session: Session, output: Output) -> anyhow::Result<()> {
         output.result("relays_silent", &json!({ "nodes": silent_relays }), text)?;
     }
     let prober = Arc::new(prober);
-    let turns = Arc::new(Semaphore::new(SWARMS_AT_ONCE));
+    let turns = Arc::new(Semaphore::new(SHARDS_AT_ONCE));
+    let mut failures = BTreeMap::<SwarmId, Arc<OnceLock<String>>>::new();
     let mut probes = JoinSet::new();
-    for (swarm, key) in canary_keys(&prober.map, &session.operator.key) {
+    for (shard, key) in canary_keys(&prober.map, &session.operator.key) {
+        let failure = failures.entry(prober.map.placement(shard).swarm).or_default().clone();
         let (prober, turns) = (prober.clone(), turns.clone());
         probes.spawn(async move {
             let _turn = turns.acquire().await;
-            (swarm, prober.probe(&key).await)
+            // One shard fails its swarm, and a dead swarm's others would each wait out five attempts.
+            if failure.get().is_some() {
+                return None;
+            }
+            prober.probe(&key).await.map_err(|error| failure.set(format!("{error:#} ({shard})"))).ok()
         });
     }
-    let outcomes: BTreeMap<_, _> = probes.join_all().await.into_iter().collect();
-    let mut waits = Vec::new();
-    for (swarm, outcome) in &outcomes {
-        match outcome {
-            Ok(wait) => waits.push(wait.as_millis() as u64),
-            Err(error) => {
-                let fields = json!({ "swarm": swarm, "reason": format!("{error:#}") });
-                output.result("swarm_failed", &fields, format!("! {swarm}: {error:#}"))?;
-            }
-        }
+    let waits = probes.join_all().await.into_iter().flatten();
+    let mut waits: Vec<_> = waits.map(|wait| wait.as_millis() as u64).collect();
+    let (swarms, mut passed) = (failures.len(), failures.len());
+    for (swarm, reason) in failures.iter().filter_map(|(swarm, failure)| Some((swarm, failure.get()?))) {
+        passed -= 1;
+        let fields = json!({ "swarm": swarm, "reason": reason });
+        output.result("swarm_failed", &fields, format!("! {swarm}: {reason}"))?;
     }
     waits.sort_unstable();
     let (median, slowest) = (waits.get(waits.len() / 2), waits.last());
@@ -68,26 +71,30 @@ pub async fn run(mut session: Session, output: Output) -> anyhow::Result<()> {
         .map(|(median, slowest)| format!(" A send took {median} ms, and {slowest} ms at most."));
     output.result(
         "check",
-        &json!({ "swarms": outcomes.len(), "passed": waits.len(), "median_ms": median, "slowest_ms": slowest }),
-        format!("{} of {} saved a canary and gave it back.{}", waits.len(), words::count(outcomes.len(), "swarm"), timing.unwrap_or_default()),
+        &json!({ "swarms": swarms, "passed": passed, "median_ms": median, "slowest_ms": slowest }),
+        format!(
+            "{} of {} saved a canary and gave it back.{}",
+            passed,
+            words::count(swarms, "swarm"),
+            timing.unwrap_or_default()
+        ),
     )?;
-    match outcomes.len() - waits.len() {
+    match swarms - passed {
         0 => Ok(()),
         failed => Err(Exit::Unhealthy.because(format!("{} failed", words::count(failed, "swarm")))),
     }
 }
 
-/// A mailbox in each swarm. They derive from the operator's key, so that repeated checks use the same few.
-fn canary_keys(map: &Map, operator: &SigningKey) -> BTreeMap<SwarmId, SigningKey> {
+/// A mailbox in each shard. They derive from the operator's key, so that repeated checks use the same few.
+fn canary_keys(map: &Map, operator: &SigningKey) -> BTreeMap<ShardId, SigningKey> {
     let mut keys = BTreeMap::new();
-    let swarms: BTreeSet<_> = map.shards.iter().map(|placement| placement.swarm).collect();
     let mut seeds =
         blake3::Hasher::new_derive_key("swarmpost canary 1").update(operator.seed()).finalize_xof();
-    while keys.len() < swarms.len() {
+    while keys.len() < map.shards.len() {
         let mut seed = [0; 32];
         seeds.fill(&mut seed);
         let key = SigningKey::from_seed(seed);
-        keys.entry(map.placement(map.shard_of(&MailboxId(key.public()))).swarm).or_insert(key);
+        keys.entry(map.shard_of(&MailboxId(key.public()))).or_insert(key);
     }
     keys
 }
