@@ -22,7 +22,7 @@ pub(crate) struct Calls {
 
 impl World {
     pub(crate) fn node_calls(&mut self, id: NodeId, call: CallId, to: Contact, request: Bytes) {
-        let (to, starts) = (self.node_at(to), self.node(id).starts);
+        let (to, starts) = (self.machine_for(id, self.node_at(to)), self.node(id).starts);
         let request = self.can_reach(id, to).then_some(request);
         self.call(self.node(id).key.public(), to, request, move |world, answer| {
             if world.node(id).starts == starts {

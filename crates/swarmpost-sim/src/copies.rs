@@ -34,13 +34,16 @@ type Opened = (Log, Vec<Bytes>);
 
 impl World {
     pub(crate) fn witness(&mut self) -> Witness {
-        let storage = self.nodes.iter_mut().filter(|node| node.card.role == NodeRole::Storage);
-        let disks = storage.map(|node| {
+        // A clone's disk counts with its original's, as one copy.
+        let mut disks = BTreeMap::<_, Vec<_>>::new();
+        let machines = self.nodes.iter_mut().chain(&mut self.clones.machines);
+        for node in machines.filter(|node| node.card.role == NodeRole::Storage) {
             let image = node.image.get_or_insert_with(|| Image::of(&node.data));
             let mended = (!node.flips.is_empty()).then(|| Image::without_flips(&node.data, &node.flips));
-            [image.clone()].into_iter().chain(mended).chain(node.spoiled_images.iter().cloned()).collect()
-        });
-        Witness { disks: disks.collect(), network: self.network.clone(), time: self.time() }
+            let images = [image.clone()].into_iter().chain(mended).chain(node.spoiled_images.iter().cloned());
+            disks.entry(node.id).or_default().extend(images);
+        }
+        Witness { disks: disks.into_values().collect(), network: self.network.clone(), time: self.time() }
     }
 }
 

@@ -14,8 +14,8 @@ use crate::{World, copies::Image};
 /// A node's data folder at some earlier time.
 #[derive(Clone)]
 pub struct Backup {
-    data: MemoryDisk,
-    index: MemoryIndex,
+    pub(crate) data: MemoryDisk,
+    pub(crate) index: MemoryIndex,
 }
 
 /// Processes and machines.
@@ -37,17 +37,25 @@ impl World {
     pub fn power_cut(&mut self, id: NodeId) {
         self.note(format_args!("cut the power of {id}"));
         self.end_process(id, false);
-        let Self { nodes, random, .. } = self;
-        let node = &mut nodes[id.0 as usize - 1];
-        for disk in [&node.data, &node.keys] {
-            if !node.holds_jobs && random.random_bool(0.7) {
-                disk.torn_power_cut(random)
+        for disk in [self.disk(id).clone(), self.node(id).keys.clone()] {
+            if !self.node(id).holds_jobs && self.random.random_bool(0.7) {
+                disk.torn_power_cut(&mut self.random)
             } else {
                 disk.power_cut()
             }
         }
+        let node = self.node_mut(id);
         node.runtime.wipe();
+        node.other_runtime.wipe();
         (node.powered, node.image) = (false, None);
+    }
+
+    /// Kills the process, and has the next one use the machine's other runtime folder. This one's watermarks are left.
+    pub fn switch_runtime_folder(&mut self, id: NodeId) {
+        self.note(format_args!("switch the runtime folder of {id}"));
+        self.end_process(id, true);
+        let node = self.node_mut(id);
+        std::mem::swap(&mut node.runtime, &mut node.other_runtime);
     }
 
     /// Cuts the power for good, and loses the disk. The directory is not told.

@@ -25,6 +25,7 @@ impl World {
 
     /// Ends every fault that can be ended, and starts every node. No time passes.
     pub fn end_faults(&mut self) {
+        self.clones().into_iter().for_each(|clone| self.remove_clone(clone));
         self.heal_network();
         for id in self.all_nodes() {
             if self.node(id).holds_jobs {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use swarmpost_base::{MailboxId, MessageId, SigningKey, limits::ACK_COPIES_MIN};
 use swarmpost_replica::READ_FRESHNESS;
+use swarmpost_wire::mail::{Cursor, Tag};
 
 use crate::copies::Witness;
 
@@ -28,6 +29,8 @@ pub(crate) struct Account {
     messages: BTreeMap<MessageId, Message>,
     /// What readers have found at each number.
     order: BTreeMap<u64, MessageId>,
+    /// The tag that came with each number at which a page ended.
+    tags: BTreeMap<u64, Tag>,
     /// The highest number that any page has reached.
     pub highest_number: u64,
     /// The highest number that the owner has asked to drop.
@@ -174,6 +177,17 @@ impl Ledger {
 }
 
 impl Account {
+    /// The last cursor that was handed out and is not past `number`.
+    pub fn cursor(&self, number: u64) -> Cursor {
+        let known = self.tags.range(..=number).next_back();
+        known.map_or(Cursor::default(), |(&number, &tag)| Cursor { number, tag })
+    }
+
+    pub fn hand_out(&mut self, Cursor { number, tag }: Cursor) -> Verdict {
+        let known = *self.tags.entry(number).or_insert(tag);
+        ensure(known == tag, || format!("ordered: number {number} had {known:?}, and now has {tag:?}"))
+    }
+
     fn check_expiry(&mut self, through: u64, now: Duration, retention: Duration) -> Verdict {
         self.expired_through = self.expired_through.max(through);
         if through <= self.dropped_through {

@@ -17,6 +17,7 @@
 //! ```
 
 mod calls;
+mod clones;
 mod copies;
 mod faults;
 mod healing;

@@ -22,13 +22,6 @@ pub struct Mailbox {
     pub key: SigningKey,
 }
 
-impl Mailbox {
-    /// The main lane's cursor after message `number`.
-    pub fn cursor(&self, number: u64) -> Cursor {
-        Cursor::untagged(number)
-    }
-}
-
 /// How one attempt to send ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Sent {
@@ -80,6 +73,11 @@ impl World {
         let mut body = vec![0; padded_len(bytes)];
         self.random.fill_bytes(&mut body);
         Item { id: MessageId(self.random.random()), kind: ItemKind::Head { parts: 0 }, body: body.into() }
+    }
+
+    /// Of the cursors that fetches have brought, the last that is not past message `number`.
+    pub fn cursor(&self, mailbox: &Mailbox, number: u64) -> Cursor {
+        self.ledger.mailboxes[&mailbox.id].cursor(number)
     }
 
     /// The shard that holds `mailbox`.
@@ -196,7 +194,7 @@ impl World {
     /// Fetches from the start through `member` until one fetch reaches the end. A minute without that is a failure.
     pub fn read(&mut self, member: NodeId, mailbox: &Mailbox) -> Fetched {
         self.keep_trying(&format!("{member} to serve a whole mailbox"), |world| {
-            let fetched = world.fetch(member, mailbox, mailbox.cursor(0), None);
+            let fetched = world.fetch(member, mailbox, Cursor::default(), None);
             if fetched.end { Ok(fetched) } else { Err(format!("{:?}", fetched.refusal)) }
         })
     }
@@ -208,7 +206,7 @@ impl World {
             while let Some(member) =
                 world.members(mailbox).into_iter().find(|member| !done.contains_key(member))
             {
-                let fetched = world.fetch(member, mailbox, mailbox.cursor(0), None);
+                let fetched = world.fetch(member, mailbox, Cursor::default(), None);
                 if !fetched.end {
                     return Err(format!("{:?} from {member}", fetched.refusal));
                 }

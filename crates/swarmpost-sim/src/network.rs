@@ -81,7 +81,7 @@ impl World {
         if codec::encoded_len(&frame) > PEER_FRAME_BYTES_MAX {
             return self.fail(format!("{from} sent a frame that is too large"));
         }
-        if from == to || !self.admits(from, to) {
+        if !self.admits(from, to) {
             return self.deliver(from, Event::PeerDown(to), None);
         }
         if self.wires.filter.as_mut().is_some_and(|keeps| !keeps(from, to, &frame)) {
@@ -107,15 +107,15 @@ impl World {
     }
 
     pub(crate) fn set_peers(&mut self, id: NodeId, peers: Arc<Peers>) {
-        if peers.me != id {
+        if peers.me != self.node(id).id {
             return self.fail(format!("{id} was admitted as {}", peers.me));
         }
         let Some(process) = self.process(id) else { return };
         process.peers = Some(peers.clone());
-        let removed: Vec<_> =
-            process.connections.keys().filter(|peer| !peers.admitted.contains_key(peer)).copied().collect();
+        let mut removed: Vec<_> = process.connections.keys().copied().collect();
+        removed.retain(|peer| !self.admits(id, *peer));
         removed.into_iter().for_each(|peer| self.hang_up(id, peer));
-        peers.warm.iter().for_each(|peer| self.plan_dial(id, *peer));
+        peers.warm.iter().for_each(|peer| self.plan_dial(id, self.machine_for(id, *peer)));
     }
 
     /// Closes `id`'s connection to `peer`, and tells both.
@@ -161,7 +161,8 @@ impl World {
 
     fn admits(&self, id: NodeId, peer: NodeId) -> bool {
         let peers = self.node(id).process.as_ref().and_then(|process| process.peers.as_ref());
-        peers.is_some_and(|peers| peers.admitted.contains_key(&peer))
+        let known = peers.zip(self.name_for(id, peer));
+        known.is_some_and(|(peers, name)| name != peers.me && peers.admitted.contains_key(&name))
     }
 
     fn end(&mut self, id: NodeId, peer: NodeId) -> Option<&mut Connection> {
@@ -233,10 +234,10 @@ impl World {
     }
 
     /// Dials after a back-off, if the connection is wanted.
-    fn plan_dial(&mut self, id: NodeId, peer: NodeId) {
+    pub(crate) fn plan_dial(&mut self, id: NodeId, peer: NodeId) {
         let (now, jitter) = (self.elapsed, self.random.random_range(0.5..1.0));
-        let Some(process) = self.process(id) else { return };
-        let is_warm = process.peers.as_ref().is_some_and(|peers| peers.warm.contains(&peer));
+        let (Some(name), Some(process)) = (self.name_for(id, peer), self.process(id)) else { return };
+        let is_warm = process.peers.as_ref().is_some_and(|peers| peers.warm.contains(&name));
         let end = process.connections.entry(peer).or_default();
         if end.open.is_some() || (end.waiting.is_empty() && !is_warm) {
             return;

@@ -16,7 +16,7 @@ use swarmpost_service::{Action, Context, Disks, Event, Exit, Job, JobId, Peers, 
 use swarmpost_wire::peer::{Back, PeerFrame};
 use swarmpost_wire::report::RoleReport;
 
-use crate::{World, copies::Image, copies::Witness, network::Connection};
+use crate::{World, clones::Clones, copies::Image, copies::Witness, network::Connection};
 
 /// How long a process takes to get round to an event, which is what makes batches.
 const STEP_DELAY: Duration = Duration::from_micros(30);
@@ -26,11 +26,15 @@ const IDLE_STEPS_MAX: u32 = 2_000;
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 
 pub(crate) struct Node {
+    /// Whose key it runs under. Only a clone's machine has another number.
+    pub id: NodeId,
     pub key: SigningKey,
     pub card: NodeCard,
     pub keys: MemoryDisk,
     pub data: MemoryDisk,
     pub runtime: MemoryDisk,
+    /// The runtime folder that it would have if it were started the other way: by hand, or as a unit.
+    pub other_runtime: MemoryDisk,
     pub index: Arc<MemoryIndex>,
     /// A copy of `data`, kept until something may have been synced.
     pub image: Option<Rc<Image>>,
@@ -102,12 +106,18 @@ impl Node {
         let key = SigningKey::generate(random);
         // Only a label: nothing is ever dialled.
         let contact = Contact { key: key.public(), address: SocketAddr::from(([127, 0, 0, 1], id.0 as u16)) };
+        Self::with_key(id, key, NodeCard::new(role, format!("host-{id}"), contact))
+    }
+
+    pub fn with_key(id: NodeId, key: SigningKey, card: NodeCard) -> Self {
         Self {
-            card: NodeCard::new(role, format!("host-{id}"), contact),
+            id,
+            card,
             key,
             keys: MemoryDisk::new(),
             data: MemoryDisk::new(),
             runtime: MemoryDisk::new(),
+            other_runtime: MemoryDisk::new(),
             index: Arc::default(),
             image: None,
             spoiled_images: Vec::new(),
@@ -220,11 +230,17 @@ impl World {
     }
 
     pub(crate) fn node(&self, id: NodeId) -> &Node {
-        &self.nodes[id.0 as usize - 1]
+        match Clones::place_of(id) {
+            Some(place) => &self.clones.machines[place],
+            None => &self.nodes[id.0 as usize - 1],
+        }
     }
 
     pub(crate) fn node_mut(&mut self, id: NodeId) -> &mut Node {
-        &mut self.nodes[id.0 as usize - 1]
+        match Clones::place_of(id) {
+            Some(place) => &mut self.clones.machines[place],
+            None => &mut self.nodes[id.0 as usize - 1],
+        }
     }
 
     pub(crate) fn node_at(&self, contact: Contact) -> NodeId {
@@ -255,7 +271,11 @@ impl World {
         });
     }
 
-    pub(crate) fn deliver(&mut self, id: NodeId, event: Event, witness: Option<Witness>) {
+    pub(crate) fn deliver(&mut self, id: NodeId, mut event: Event, witness: Option<Witness>) {
+        if let Event::Peer(peer, _) | Event::PeerUp(peer) | Event::PeerDown(peer) = &mut event {
+            let Some(name) = self.name_for(id, *peer) else { return };
+            *peer = name;
+        }
         if let Some(process) = self.process(id) {
             process.inbox.push((event, witness));
             self.schedule_step(id, STEP_DELAY);
@@ -325,7 +345,7 @@ impl World {
                 if is_reply && self.node(id).card.role == NodeRole::Storage {
                     witness = Some(self.witness());
                 }
-                self.send_frame(id, to, channel, frame, witness);
+                self.send_frame(id, self.machine_for(id, to), channel, frame, witness);
             }
             Action::Peers(peers) => self.set_peers(id, peers),
             Action::Link(link, action) => self.guard_acts(link, action, witness),

@@ -25,8 +25,6 @@ pub(crate) struct Probe {
     /// Until the stream ends.
     open: Option<(LinkId, ReplyReader)>,
     replies: Vec<Reply>,
-    /// The highest number that had been read when the request was made.
-    known_number: u64,
 }
 
 impl World {
@@ -45,20 +43,20 @@ impl World {
             self.send_up(link, LinkEvent::Onion(StreamId(0), onion));
             (link, reader)
         });
+        let account = self.ledger.account(mailbox);
         match &request.op {
             Op::Send(items) if open.is_some() => {
                 for (item, pieces) in heads(items) {
                     self.ledger.attempt(mailbox, item.id, pieces, Some(digest(&item.body)), now);
                 }
             }
-            Op::Drop { through, .. } => {
-                let account = self.ledger.account(mailbox);
+            // Any other cursor must be refused, so it excuses no loss.
+            Op::Drop { through, cursor } if account.cursor(cursor.number) == *cursor => {
                 account.dropped_through = account.dropped_through.max(*through);
             }
             _ => {}
         }
-        let known_number = self.ledger.account(mailbox).highest_number;
-        self.probes.push(Probe { request, open, replies: Vec::new(), known_number });
+        self.probes.push(Probe { request, open, replies: Vec::new() });
         exchange
     }
 
@@ -156,15 +154,19 @@ impl World {
                 if page.after != cursor {
                     return Err(format!("ordered: a page after {} answered cursor {cursor}", page.after));
                 }
+                if !page.items.is_empty() {
+                    self.ledger.account(mailbox).hand_out(page.cursor())?;
+                }
                 let messages: Vec<_> =
                     page.items.iter().map(|item| (item.id, Some(digest(&item.body)))).collect();
                 let (after, expired, end) = (page.after, page.gone(), page.end);
                 self.ledger
                     .page(mailbox, &Reading { after, expired, messages: &messages, end, time: witness.time })
             }
-            (Op::Fetch(Fetch { lane: Lane::Main, cursor, .. }), Reply::Declined(Refusal::Diverged))
-                if cursor.number <= probe.known_number =>
-            {
+            (
+                Op::Fetch(Fetch { lane: Lane::Main, cursor, .. }) | Op::Drop { cursor, .. },
+                Reply::Declined(Refusal::Diverged),
+            ) if self.ledger.mailboxes[&mailbox].cursor(cursor.number) == *cursor => {
                 Err(format!("ordered: cursor {} was handed out, and is now said to diverge", cursor.number))
             }
             (_, Reply::Part { id, index, body: None }) => {

@@ -9,8 +9,8 @@ use swarmpost_map::{Genesis, Network, NodeRole, Policy};
 use tracing_subscriber::EnvFilter;
 
 use crate::{
-    calls::Calls, ledger::Ledger, links::Links, network::Wires, node::Node, operator::Operator, probe::Probe,
-    worker::Device,
+    calls::Calls, clones::Clones, ledger::Ledger, links::Links, network::Wires, node::Node,
+    operator::Operator, probe::Probe, worker::Device,
 };
 
 /// The true date when a world begins.
@@ -72,6 +72,7 @@ pub struct World {
     /// The newest that any node has verified.
     pub(crate) network: Arc<Network>,
     pub(crate) nodes: Vec<Node>,
+    pub(crate) clones: Clones,
     pub(crate) wires: Wires,
     pub(crate) calls: Calls,
     pub(crate) links: Links,
@@ -131,6 +132,7 @@ impl World {
             network: Arc::new(Network::blank(genesis.signers())),
             operator: Operator::new(operator),
             ledger: Ledger::new(layout.policy.retention),
+            clones: Clones::default(),
             wires: Wires::default(),
             calls: Calls::default(),
             links: Links::default(),
@@ -210,7 +212,7 @@ impl World {
     pub fn leap(&mut self, duration: Duration) {
         self.note(format_args!("leap {duration:?}"));
         self.leapt += duration;
-        self.all_nodes().into_iter().for_each(|node| self.schedule_step(node, Duration::ZERO));
+        self.machines().into_iter().for_each(|node| self.schedule_step(node, Duration::ZERO));
         self.workers().for_each(|worker| self.schedule_worker(worker, Duration::ZERO));
     }
 

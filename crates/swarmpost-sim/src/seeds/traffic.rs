@@ -71,10 +71,8 @@ impl Traffic {
                 world.ask(member, Request { mailbox: mailbox.id, op }, Some(&mailbox.key))
             }
             (5, _) if self.drops => {
-                let (member, known) =
-                    (choose_member(world, &mailbox), world.ledger.account(mailbox.id).highest_number);
-                let through = world.random.random_range(0..=known);
-                let op = Op::Drop { through, cursor: mailbox.cursor(through) };
+                let (member, cursor) = (choose_member(world, &mailbox), world.cursor(&mailbox, u64::MAX));
+                let op = Op::Drop { through: world.random.random_range(0..=cursor.number), cursor };
                 world.ask(member, Request { mailbox: mailbox.id, op }, Some(&mailbox.key))
             }
             (4..10, _) => {
@@ -86,7 +84,7 @@ impl Traffic {
                 world.begin_fetch(
                     member,
                     &mailbox,
-                    mailbox.cursor(known.saturating_sub(back)),
+                    world.cursor(&mailbox, known.saturating_sub(back)),
                     limit,
                     follows,
                 )

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use swarmpost_base::{NodeId, ShardId};
 use swarmpost_sim::{Layout, Mailbox, Sent, World};
-use swarmpost_wire::report::CopyHealth;
+use swarmpost_wire::{mail::Cursor, report::CopyHealth};
 
 const SHARD: ShardId = ShardId(0);
 
@@ -48,7 +48,7 @@ fn assert_waits(world: &mut World, mailbox: &Mailbox, nodes: &[NodeId]) {
         for &node in nodes {
             let item = world.item(100);
             assert_ne!(world.send(node, mailbox, &[item]), Sent::Saved, "{node} acknowledged a send");
-            let fetched = world.fetch(node, mailbox, mailbox.cursor(0), None);
+            let fetched = world.fetch(node, mailbox, Cursor::default(), None);
             assert!(!fetched.end, "{node} ended the mailbox after {}", fetched.next);
         }
     }

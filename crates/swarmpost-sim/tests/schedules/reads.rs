@@ -41,7 +41,7 @@ fn a_member_that_is_cut_off_stops_saying_where_the_mailbox_ends() {
 fn a_read_index_that_was_long_on_its_way_is_not_fresh() {
     let (mut world, mailbox, [a, .., e]) = swarm::<5>();
     world.delay(a, e, seconds(1));
-    world.begin_fetch(e, &mailbox, mailbox.cursor(0), None, false);
+    world.begin_fetch(e, &mailbox, Cursor::default(), None, false);
     world.run(Duration::from_millis(500));
     // The answer reaches a suspended machine, and nothing after it does.
     world.set_paused(e, true);
@@ -51,7 +51,7 @@ fn a_read_index_that_was_long_on_its_way_is_not_fresh() {
     world.run(seconds(6));
     world.set_paused(e, false);
     world.run(Duration::from_millis(50));
-    assert!(!world.fetch(e, &mailbox, mailbox.cursor(0), None).end);
+    assert!(!world.fetch(e, &mailbox, Cursor::default(), None).end);
 }
 
 #[test]
@@ -61,13 +61,13 @@ fn a_cursor_ahead_of_a_slow_member_is_not_an_error() {
     world.hold_jobs(e, true);
     let items = [world.item(100), world.item(100)];
     assert_eq!(world.send(a, &mailbox, &items), Sent::Saved);
-    assert_eq!(world.fetch(a, &mailbox, mailbox.cursor(0), Some(2)).next, 2);
-    let fetch = world.begin_fetch(e, &mailbox, mailbox.cursor(2), None, true);
+    assert_eq!(world.fetch(a, &mailbox, Cursor::default(), Some(2)).next, 2);
+    let fetch = world.begin_fetch(e, &mailbox, world.cursor(&mailbox, 2), None, true);
     world.run(Duration::from_millis(500));
     world.hold_jobs(e, false);
     world.run(seconds(1));
     assert_eq!((world.fetched(fetch).ids, world.fetched(fetch).refusal), (vec![items[1].id], None));
-    assert_eq!(world.fetch(e, &mailbox, mailbox.cursor(4), None).refusal, Some(Refusal::Diverged));
+    assert_eq!(world.fetch(e, &mailbox, Cursor::untagged(4), None).refusal, Some(Refusal::Diverged));
 }
 
 #[test]

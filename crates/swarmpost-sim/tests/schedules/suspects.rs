@@ -74,7 +74,7 @@ fn turn_back_to_an_old_leader<const N: usize>(loyal: usize, turning: usize) {
     let rival = world.item(100);
     for _ in 0..2 {
         assert!(
-            !world.fetch(old_leader, &mailbox, mailbox.cursor(0), None).end,
+            !world.fetch(old_leader, &mailbox, Cursor::default(), None).end,
             "a suspect confirmed a read"
         );
     }
