@@ -6,9 +6,10 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use swarmpost_base::{Moment, NodeId, ShardId};
+use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::Lead;
 use swarmpost_service::Context;
-use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply, Request};
+use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply};
 
 use crate::circuit::Circuit;
 use crate::leader::refused;
@@ -43,7 +44,7 @@ pub struct Errands {
 struct Errand {
     circuit: Circuit,
     shard: ShardId,
-    request: Request,
+    unchecked: UncheckedRequest,
     arrived: Moment,
     /// The node that has it, and since when.
     with: Option<(NodeId, Moment)>,
@@ -77,13 +78,13 @@ impl Errands {
         shards: &mut Shards,
         totals: &mut Totals,
         circuit: Circuit,
-        (shard, request): (ShardId, Request),
+        (shard, unchecked): (ShardId, UncheckedRequest),
     ) {
         let arrived = cx.now.moment;
         let mut errand = Errand {
             circuit,
             shard,
-            request,
+            unchecked,
             arrived,
             with: None,
             maybe_stored: false,
@@ -129,7 +130,7 @@ impl Errands {
             }
             Outcome::Deposed => errand.maybe_stored = true,
             Outcome::Done(reply) => {
-                if reply == refused(&errand.request.op, Refusal::NoQuorum) {
+                if reply == refused(&errand.unchecked.request.op, Refusal::NoQuorum) {
                     self.last_leaders.remove(&errand.shard);
                 } else {
                     self.last_leaders.insert(errand.shard, from);
@@ -193,7 +194,7 @@ impl Errands {
 
 impl Errand {
     fn bytes(&self) -> usize {
-        match &self.request.op {
+        match &self.unchecked.request.op {
             Op::Send(items) => items.iter().map(|item| item.body.len()).sum(),
             Op::Probe(items) => size_of_val(&items[..]),
             _ => 0,
@@ -256,10 +257,10 @@ impl Errand {
         };
         self.with = Some((node, cx.now.moment));
         if node == cx.me {
-            shards.take(cx, self.shard, (node, ticket), &self.request);
+            shards.take(cx, self.shard, (node, ticket), &self.unchecked);
         } else {
             totals.forwarded += 1;
-            Message::Forward(ticket, self.request.clone()).send(cx, node);
+            Message::Forward(ticket, self.unchecked.clone()).send(cx, node);
         }
         Ok(())
     }
@@ -276,7 +277,7 @@ impl Errand {
 
     fn give_up(mut self, cx: &mut Context<'_>, totals: &mut Totals, refusal: Refusal) {
         self.take_back();
-        let reply = refused(&self.request.op, refusal);
+        let reply = refused(&self.unchecked.request.op, refusal);
         self.finish(cx, totals, reply);
     }
 

@@ -12,7 +12,7 @@ use crate::ledger::keys::{self, Generation};
 use crate::ledger::{Batch, Fault, Ledger, Saved};
 
 /// Covers every row. An index of another version is cleared and rebuilt.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// The most log that a restart reads again.
 const UNSAVED_BYTES_MAX: u64 = 256 << 20;
 /// A rebuild pauses this many batches ahead of the index.

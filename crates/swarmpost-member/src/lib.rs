@@ -1,7 +1,7 @@
 //! The storage node's logic: mailboxes on replicated shards. `docs/protocol/mail.md` says what it promises.
 //!
 //! A [`Member`] is the last hop of every onion. It takes sends to the shard's leader, which numbers them and writes them
-//! to the shard's log. It serves readers from its own copy, and expires mail by the voters' clocks.
+//! to the shard's log. It serves readers from its own copy, and expires mail by the shard's own clock.
 //!
 //! It never learns a worker's address or who wrote a message. It leaves consensus to `swarmpost-replica`, and opens no
 //! socket and reads no clock.
@@ -9,12 +9,14 @@
 //! ```text
 //! member ─┬─ errands ── shards ── leader     sends, probes and drops: reach the leader, be judged, await the commit
 //!         ├─ reads                           pages, parts and push, under credit
-//!         └─ shards ── shard ── ledger       committed records become counters, slots and IDs
+//!         └─ shards ── shard ── ledger       committed commands become counters, slots and IDs
 //!                   └─ keeper ── index       which are saved in batches, and rebuilt if in doubt
 //! ```
 
+mod checked;
 mod circuit;
-mod clocks;
+mod clock;
+mod command;
 mod errands;
 mod index;
 mod keeper;
@@ -25,7 +27,6 @@ mod metrics;
 mod peer;
 mod placement;
 mod reads;
-mod record;
 mod shard;
 mod shards;
 

@@ -9,12 +9,12 @@ use swarmpost_map::NodeRole;
 use swarmpost_onion::Opened;
 use swarmpost_replica::{Io, Replicas, Settings};
 use swarmpost_service::{Action, Context, Disks, Event, Exit, Role};
-use swarmpost_wire::mail::{Op, Reply, Request};
+use swarmpost_wire::mail::{Reply, Request};
 use swarmpost_wire::peer::{Forward, PeerFrame};
 use swarmpost_wire::report::{CopyHealth, Order, RoleReport, ShardReport};
 
+use crate::checked::CheckedRequest;
 use crate::circuit::{self, Circuit, CircuitKey};
-use crate::clocks::SwarmTime;
 use crate::errands::Errands;
 use crate::index::Index;
 use crate::metrics::Totals;
@@ -26,6 +26,9 @@ use crate::shards::Shards;
 
 /// How long a stopping member goes on passing sends to the new leaders.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// No leader's answer is longer. It goes to the worker whole, with no wait for credit.
+const OUTCOME_BYTES_MAX: usize = 1024;
 
 /// A storage node's logic.
 pub struct Member {
@@ -75,7 +78,7 @@ impl Member {
             Replicas::open(settings, disks.data.clone(), disks.runtime.clone(), Random::from_rng(random))?;
         Ok(Self {
             me,
-            shards: Shards::new(replicas, index, now.moment),
+            shards: Shards::new(replicas, index, now),
             errands: Errands::new(random.random::<u64>() / 2),
             reads: Reads::default(),
             totals: Totals::default(),
@@ -93,29 +96,30 @@ impl Member {
             }
         };
         let circuit = Circuit { key, writer };
-        let request = match request.and_then(|request| request.check().map(|()| request)) {
-            Ok(request) => request,
+        // Whoever carries a request out checks it again. This only spares the leader what is plainly malformed.
+        let unchecked = match request.and_then(|unchecked| unchecked.request.check().map(|()| unchecked)) {
+            Ok(unchecked) => unchecked,
             Err(refusal) => return self.decline(cx, circuit, &Reply::Declined(refusal)),
         };
+        let request = &unchecked.request;
         let shard = cx.network.map.shard_of(&request.mailbox);
         self.shards.count_request(shard);
-        let task = match request.op {
-            _ if !self.takes(&request) => {
-                return self.decline(cx, circuit, &Reply::Declined(placement::elsewhere(cx, shard)));
+        if !self.takes(request) {
+            self.decline(cx, circuit, &Reply::Declined(placement::elsewhere(cx, shard)));
+        } else if !request.op.is_read() {
+            self.errands.start(cx, &mut self.shards, &mut self.totals, circuit, (shard, unchecked));
+        } else {
+            match CheckedRequest::new(&unchecked).and_then(Task::new) {
+                Ok(task) => self.reads.start(cx, &mut self.totals, circuit, (shard, request.mailbox), task),
+                Err(refusal) => self.decline(cx, circuit, &Reply::Declined(refusal)),
             }
-            Op::Fetch(fetch) => Task::pages(fetch),
-            Op::Parts(ranges) => Task::Parts(ranges.into()),
-            Op::Send(_) | Op::Probe(_) | Op::Drop { .. } => {
-                return self.errands.start(cx, &mut self.shards, &mut self.totals, circuit, (shard, request));
-            }
-        };
-        self.reads.start(cx, &mut self.totals, circuit, (shard, request.mailbox), task);
+        }
     }
 
     fn takes(&self, request: &Request) -> bool {
         match self.life {
             Life::Serving => true,
-            Life::HandingOver => !matches!(request.op, Op::Fetch(_) | Op::Parts(_)),
+            Life::HandingOver => !request.op.is_read(),
             Life::Draining(_) | Life::Saving | Life::Ended => false,
         }
     }
@@ -126,14 +130,15 @@ impl Member {
     }
 
     fn hear(&mut self, cx: &mut Context<'_>, from: NodeId, bytes: &[u8]) {
-        // A relay must not be able to skip the owner's signature by posing as a member.
         if cx.network.roster.nodes.get(&from).is_none_or(|node| node.role != NodeRole::Storage) {
             return;
         }
         match Message::decode(bytes) {
-            Ok(Message::Forward(ticket, request)) => {
-                self.shards.take(cx, cx.network.map.shard_of(&request.mailbox), (from, ticket), &request);
+            Ok(Message::Forward(ticket, unchecked)) => {
+                let shard = cx.network.map.shard_of(&unchecked.request.mailbox);
+                self.shards.take(cx, shard, (from, ticket), &unchecked);
             }
+            Ok(Message::Outcome(..)) if bytes.len() > OUTCOME_BYTES_MAX => {}
             Ok(Message::Outcome(ticket, outcome)) => {
                 self.errands.hear(cx, &mut self.totals, from, ticket, outcome)
             }
@@ -174,13 +179,6 @@ impl Member {
         if mem::replace(&mut self.life, Life::Ended) != Life::Ended {
             cx.out.push(Action::Exit(exit));
         }
-    }
-
-    /// How far this node's clock is from its swarm's median.
-    fn clock_error(&self, now: Now) -> Duration {
-        let time =
-            self.shards.held.keys().find_map(|&shard| SwarmTime::of(&self.shards.replicas, now, shard));
-        time.map_or(Duration::ZERO, |time| (time.median - now.wall).max(now.wall - time.median))
     }
 }
 
@@ -268,7 +266,6 @@ impl Role for Member {
             ("member_requests_waiting", self.errands.len() as u64),
             ("member_streams", self.reads.len() as u64),
             ("member_subscriptions", self.reads.subscriptions() as u64),
-            ("member_clock_error_seconds", self.clock_error(now).as_secs()),
         ];
         let mut metrics = self.shards.replicas.metrics();
         metrics.extend(

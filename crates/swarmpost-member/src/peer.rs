@@ -3,16 +3,17 @@
 use serde::{Deserialize, Serialize};
 use swarmpost_base::NodeId;
 use swarmpost_base::codec::{self, DecodeError};
+use swarmpost_onion::UncheckedRequest;
 use swarmpost_service::Context;
-use swarmpost_wire::mail::{Reply, Request};
+use swarmpost_wire::mail::Reply;
 use swarmpost_wire::peer::PeerFrame;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    /// A send, probe or drop for the shard's leader. It is never passed on again.
-    Forward(Ticket, Request),
+    /// A send, probe or drop for the shard's leader, who checks it for itself. It is never passed on again.
+    Forward(Ticket, UncheckedRequest),
     /// How that ended.
     Outcome(Ticket, Outcome),
 }
@@ -48,7 +49,7 @@ mod tests {
     use swarmpost_base::Random;
 
     use super::*;
-    use crate::record::Record;
+    use crate::command::Command;
 
     #[test]
     fn random_bytes_never_panic_a_parser() {
@@ -63,8 +64,8 @@ mod tests {
                 assert_eq!(Message::decode(&codec::encode_versioned(VERSION, &message)), Ok(message));
                 parsed += 1;
             }
-            if let Ok(record) = Record::decode(&bytes) {
-                assert_eq!(Record::decode(&record.encode()), Ok(record));
+            if let Ok(command) = Command::decode(&bytes) {
+                assert_eq!(Command::decode(&command.encode()), Ok(command));
                 parsed += 1;
             }
         }

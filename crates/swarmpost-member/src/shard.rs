@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use swarmpost_base::{MailboxId, Moment, ShardId};
+use swarmpost_base::{MailboxId, Moment, Now, ShardId};
 use swarmpost_replica::{Entry, KIND_DATA, Lead, ReadError, Replicas};
 
+use crate::clock::Clock;
+use crate::command::Command;
 use crate::keeper::Keeper;
 use crate::leader::Leader;
 use crate::ledger::{Fault, Ledger};
-use crate::record::Record;
 
 /// The most log that one shard applies in one flush.
 const STEP_BYTES: usize = 2 << 20;
@@ -20,6 +21,8 @@ pub struct Shard {
     /// `None` until it is started from the log's snapshot.
     pub ledger: Option<Ledger>,
     pub leader: Option<Leader>,
+    /// Runs from the last time that the ledger applied, so a change of leader loses none.
+    pub clock: Clock,
     /// Who could take a proposal at the last step.
     pub lead: Option<Lead>,
     pub standing: Standing,
@@ -31,6 +34,8 @@ pub struct Shard {
     pub requests_total: u64,
     /// The last index that the log was asked to compact.
     compacted: u64,
+    /// What had been applied when each of the last two rounds began.
+    applied_at_rounds: [u64; 2],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -57,8 +62,10 @@ pub struct Step {
 }
 
 impl Shard {
-    pub fn loaded(ledger: Ledger, now: Moment) -> Self {
-        Self { ledger: Some(ledger), loaded: true, standing: Standing::Absent(now), ..Self::default() }
+    pub fn loaded(ledger: Ledger, now: Now) -> Self {
+        let (clock, standing) =
+            (Clock::starting_at(ledger.calendar().time(), now), Standing::Absent(now.moment));
+        Self { ledger: Some(ledger), clock, loaded: true, standing, ..Self::default() }
     }
 
     /// The ledger, if it may be used for requests.
@@ -74,13 +81,13 @@ impl Shard {
     pub fn step(
         &mut self,
         id: ShardId,
-        now: Moment,
+        now: Now,
         replicas: &mut Replicas,
         keeper: &mut Keeper,
     ) -> Result<Step, Fault> {
         let (Some(committed), Some(snapshot)) = (replicas.committed(id), replicas.snapshot(id)) else {
             if !matches!(self.standing, Standing::Absent(_)) {
-                self.standing = Standing::Absent(now);
+                self.standing = Standing::Absent(now.moment);
             }
             return Ok(Step::default());
         };
@@ -88,7 +95,9 @@ impl Shard {
             (_, Standing::Broken(_)) => return Ok(Step::default()),
             (Some(ledger), _) => ledger,
             (unstarted, _) => {
-                unstarted.insert(keeper.start((snapshot.index, snapshot.term), &snapshot.data)?)
+                let ledger = keeper.start((snapshot.index, snapshot.term), &snapshot.data)?;
+                self.clock = Clock::starting_at(ledger.calendar().time(), now);
+                unstarted.insert(ledger)
             }
         };
         let checked = matches!(self.standing, Standing::Lagging | Standing::InStep);
@@ -100,6 +109,7 @@ impl Shard {
 
         let mut step = Step::default();
         let mut held_up = false;
+        let time = ledger.calendar().time();
         if ledger.applied() < committed {
             match replicas.entries(id, ledger.applied() + 1, committed, STEP_BYTES) {
                 Ok(entries) => step = apply(ledger, &entries, keeper)?,
@@ -107,12 +117,20 @@ impl Shard {
                 Err(ReadError::Damaged | ReadError::Absent) => held_up = true,
             }
         }
+        if ledger.calendar().time() != time {
+            self.clock = Clock::starting_at(ledger.calendar().time(), now);
+        }
         let lag = committed.saturating_sub(ledger.applied());
         step.more = lag > 0 && !held_up;
         self.standing = if held_up || lag > LAG_ENTRIES_MAX { Standing::Lagging } else { Standing::InStep };
 
+        // Expired mail shares its segment with later entries. Once none is mail and the followers have had time, all go.
+        let is_spent = !ledger.has_mail()
+            && ledger.mailbox_count() > 0
+            && self.applied_at_rounds == [ledger.applied(); 2];
+        let forgotten =
+            if is_spent { ledger.applied() } else { ledger.forgotten() }.min(committed).min(ledger.applied());
         // The snapshot's counters are fsynced before any segment goes.
-        let forgotten = ledger.forgotten().min(committed).min(ledger.applied());
         if forgotten > self.compacted
             && replicas.snapshot(id).is_some_and(|snapshot| snapshot.index < forgotten)
         {
@@ -122,8 +140,9 @@ impl Shard {
         Ok(step)
     }
 
-    /// Lets the next step ask again for a compaction that did not happen.
-    pub fn retry_compaction(&mut self) {
+    /// Notes whether the log stands still, and lets the next step ask again for a compaction that did not happen.
+    pub fn start_round(&mut self) {
+        self.applied_at_rounds = [self.applied_at_rounds[1], self.ledger.as_ref().map_or(0, Ledger::applied)];
         self.compacted = 0;
     }
 }
@@ -131,8 +150,8 @@ impl Shard {
 fn apply(ledger: &mut Ledger, entries: &[Entry], keeper: &mut Keeper) -> Result<Step, Fault> {
     let (mut step, mut items) = (Step::default(), 0);
     for entry in entries {
-        let record = if entry.kind == KIND_DATA { &entry.data[..] } else { &[] };
-        if let Some(recipient) = ledger.apply(entry.index, entry.term, record)? {
+        let command = if entry.kind == KIND_DATA { &entry.data[..] } else { &[] };
+        if let Some(recipient) = ledger.apply(entry.index, entry.term, command)? {
             step.recipients.insert(recipient);
             items += 1;
         }
@@ -148,5 +167,5 @@ fn has_witness(id: ShardId, ledger: &Ledger, replicas: &mut Replicas) -> bool {
     let Ok(entries) = replicas.entries(id, index, index, 0) else { return true };
     entries
         .iter()
-        .all(|entry| matches!(Record::decode(&entry.data), Ok(Record::Mail(mail)) if mail.id == message))
+        .all(|entry| matches!(Command::decode(&entry.data), Ok(Command::Mail(mail)) if mail.id == message))
 }

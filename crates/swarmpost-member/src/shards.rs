@@ -4,17 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use swarmpost_base::{MailboxId, Moment, ShardId};
+use swarmpost_base::{MailboxId, Moment, Now, ShardId};
+use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{Lead, Replicas};
 use swarmpost_service::Context;
-use swarmpost_wire::mail::{Refusal, Request};
+use swarmpost_wire::mail::Refusal;
 
+use crate::command::Rules;
 use crate::index::Index;
 use crate::keeper::Keeper;
 use crate::leader::{Asker, Chores, Desk, Leader, NodeBacklog, refused};
 use crate::ledger::{Fault, Ledger, stamp_gap};
 use crate::peer::Outcome;
-use crate::record::Rules;
 use crate::shard::{Shard, Standing};
 
 /// Once a flush has applied this much, shards that are far behind wait for the next.
@@ -46,7 +47,7 @@ pub struct Shards {
 }
 
 impl Shards {
-    pub fn new(replicas: Replicas, index: Arc<dyn Index>, now: Moment) -> Self {
+    pub fn new(replicas: Replicas, index: Arc<dyn Index>, now: Now) -> Self {
         let (keeper, ledgers) = Keeper::open(index);
         Self {
             replicas,
@@ -57,7 +58,7 @@ impl Shards {
             rebuilds_total: 0,
             due: BTreeSet::new(),
             proposing: BTreeSet::new(),
-            next_round: now,
+            next_round: now.moment,
             unfinished: BTreeSet::new(),
             next_retry: None,
         }
@@ -80,11 +81,10 @@ impl Shards {
                 self.due.insert(id);
                 continue;
             }
-            let step =
-                shard.step(id, cx.now.moment, &mut self.replicas, &mut self.keeper).unwrap_or_else(|fault| {
-                    self.recover(cx.now.moment, id, &fault);
-                    Default::default()
-                });
+            let step = shard.step(id, cx.now, &mut self.replicas, &mut self.keeper).unwrap_or_else(|fault| {
+                self.recover(cx.now.moment, id, &fault);
+                Default::default()
+            });
             if step.more {
                 self.due.insert(id);
             }
@@ -109,7 +109,7 @@ impl Shards {
             !left
         });
         self.due.extend(self.held.keys());
-        self.held.values_mut().for_each(Shard::retry_compaction);
+        self.held.values_mut().for_each(Shard::start_round);
     }
 
     /// The rules may have changed, and with them how often chores are due.
@@ -162,13 +162,13 @@ impl Shards {
             return None;
         }
         self.proposing.insert(id);
-        let leader = shard.leader.get_or_insert_with(|| Leader::new(term));
+        let leader = shard.leader.get_or_insert_with(|| Leader::new(term, shard.clock));
         let published = Rules::of(cx.network);
         Some(Desk { now: cx.now, shard: id, leader, ledger, replicas: &mut self.replicas, published })
     }
 
     /// Takes a send, probe or drop as the shard's leader. Its outcome appears in `outcomes`, at once or on its commit.
-    pub fn take(&mut self, cx: &Context<'_>, id: ShardId, asker: Asker, request: &Request) {
+    pub fn take(&mut self, cx: &Context<'_>, id: ShardId, asker: Asker, request: &UncheckedRequest) {
         let backlog = NodeBacklog::of(self.held.values().filter_map(|shard| shard.leader.as_ref()));
         let outcome = match self.desk(cx, id).map(|mut desk| desk.take(asker, request, backlog)) {
             Some(Ok(None)) => return,
@@ -180,7 +180,7 @@ impl Shards {
             None => match self.replicas.lead(cx.now, id) {
                 Lead::At(leader) => Outcome::NotLeader(Some(leader)),
                 Lead::Here { .. } | Lead::Soon => Outcome::NotLeader(Some(cx.me)),
-                Lead::NoQuorum => Outcome::Done(refused(&request.op, Refusal::NoQuorum)),
+                Lead::NoQuorum => Outcome::Done(refused(&request.request.op, Refusal::NoQuorum)),
                 Lead::Absent => Outcome::NotLeader(None),
             },
         };

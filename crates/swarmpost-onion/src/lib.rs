@@ -17,7 +17,7 @@ mod worker;
 
 #[cfg(feature = "keyring")]
 pub use keyring::Keyring;
-pub use member::{Opened, ReplyWriter};
+pub use member::{Opened, ReplyWriter, UncheckedRequest};
 pub use middle::{MiddleCircuit, MiddleFailure, Peeled};
 pub use worker::{Hop, Path, ReadError, ReplyReader, SealError, seal};
 

@@ -3,8 +3,8 @@
 use bytes::{Buf, Bytes, BytesMut};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, REPLY_FRAME_BYTES_MAX};
-use swarmpost_base::{Signature, codec, padding::padded_len};
+use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, REPLY_FRAME_BYTES_MAX, ROUTES_MAX};
+use swarmpost_base::{PublicKey, Signature, codec, padding::padded_len};
 use swarmpost_wire::mail::{Refusal, Reply, Request};
 use swarmpost_wire::peer::Back;
 
@@ -27,7 +27,7 @@ const fn frame_overhead(first: bool) -> usize {
 }
 
 /// Shows that the mailbox's owner built this very onion, so no member can reuse it at another.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct OwnerProof {
     pub headers: Vec<HeaderName>,
     pub signature: Signature,
@@ -37,10 +37,27 @@ pub(crate) fn signed_bytes(headers: &[HeaderName], request: &Request) -> Vec<u8>
     codec::encode(&(headers, request))
 }
 
+/// A request as it came. Only the mailbox's state says whose signature it needs, so whoever carries it out checks that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UncheckedRequest {
+    /// What is asked.
+    pub request: Request,
+    proof: Option<OwnerProof>,
+}
+
+impl UncheckedRequest {
+    /// Whether `key` signed it.
+    pub fn is_signed_by(&self, key: &PublicKey) -> bool {
+        self.proof.as_ref().is_some_and(|proof| {
+            key.verify(OWNER_PURPOSE, &signed_bytes(&proof.headers, &self.request), &proof.signature).is_ok()
+        })
+    }
+}
+
 /// An onion with no layers left.
 pub struct Opened {
-    /// The request. An owner-only one gets here only with a good signature; otherwise this says how to decline.
-    pub request: Result<Request, Refusal>,
+    /// The request, without any signature that was made for another onion, or how to decline.
+    pub request: Result<UncheckedRequest, Refusal>,
     /// For the replies.
     pub writer: ReplyWriter,
 }
@@ -62,22 +79,18 @@ impl Keyring {
             allowed_bytes: CIRCUIT_WINDOW_BYTES.into(),
             state: WriterState::Open,
         };
-        Ok(Opened { request: authorize(&payload, &layer.name), writer })
+        Ok(Opened { request: read_request(&payload, &layer.name), writer })
     }
 }
 
-fn authorize(payload: &[u8], header: &HeaderName) -> Result<Request, Refusal> {
-    let Ok(((swarmpost_wire::VERSION, request, proof), _padding)) =
-        codec::decode_prefix::<(u8, Request, Option<OwnerProof>)>(payload)
+fn read_request(payload: &[u8], header: &HeaderName) -> Result<UncheckedRequest, Refusal> {
+    let Ok(((swarmpost_wire::VERSION, mut unchecked), _padding)) =
+        codec::decode_prefix::<(u8, UncheckedRequest)>(payload)
     else {
         return Err(Refusal::Malformed);
     };
-    if request.op.is_owner_only() {
-        let proof = proof.filter(|proof| proof.headers.contains(header)).ok_or(Refusal::NotOwner)?;
-        let signed = signed_bytes(&proof.headers, &request);
-        request.mailbox.0.verify(OWNER_PURPOSE, &signed, &proof.signature).map_err(|_| Refusal::NotOwner)?;
-    }
-    Ok(request)
+    unchecked.proof.take_if(|proof| proof.headers.len() > ROUTES_MAX || !proof.headers.contains(header));
+    Ok(unchecked)
 }
 
 /// The member's end of one reply stream.

@@ -12,7 +12,7 @@ use swarmpost_onion::{
     seal,
 };
 use swarmpost_wire::link::Onion;
-use swarmpost_wire::mail::{Cursor, Item, ItemKind, Op, Refusal, Reply, Request};
+use swarmpost_wire::mail::{Cursor, Item, ItemKind, Op, Reply, Request};
 use swarmpost_wire::peer::Back;
 
 const SAVED: Reply = Reply::Sent { saved: 1, rest: None };
@@ -93,7 +93,7 @@ fn either_route_carries_the_request_and_its_reply() {
         let (onion, mut reader) = world.seal(&send(384), None);
         assert_eq!((onion.payload.len(), onion.routes[route].header.len()), (512, 134));
         let (mut middle, mut opened) = world.peel(&onion, route).unwrap();
-        assert_eq!(opened.request, Ok(send(384)));
+        assert_eq!(opened.request.as_ref().unwrap().request, send(384));
         assert_eq!(reader.read(route as u8, &acknowledge(&mut middle, &mut opened)), Ok(vec![SAVED]));
         assert!(reader.ended());
     }
@@ -140,18 +140,17 @@ fn a_backlog_flows_in_full_frames_within_its_credit() {
 }
 
 #[test]
-fn only_the_owner_may_read_or_drop() {
+fn a_signature_shows_one_key_and_one_request() {
     let mut world = World::new();
     let mailbox = MailboxId(owner().public());
     let request = Request { mailbox, op: Op::Drop { through: 1, cursor: Cursor::untagged(1) } };
     let stranger = SigningKey::from_seed([4; 32]);
-    for (signer, expected) in [
-        (Some(&owner()), Ok(request.clone())),
-        (Some(&stranger), Err(Refusal::NotOwner)),
-        (None, Err(Refusal::NotOwner)),
-    ] {
+    for (signer, expected) in [(Some(&owner()), true), (Some(&stranger), false), (None, false)] {
         let (onion, _) = world.seal(&request, signer);
-        assert_eq!(world.peel(&onion, 1).unwrap().1.request, expected);
+        let mut unchecked = world.peel(&onion, 1).unwrap().1.request.unwrap();
+        assert_eq!((&unchecked.request, unchecked.is_signed_by(&mailbox.0)), (&request, expected));
+        unchecked.request.op = Op::Drop { through: 2, cursor: Cursor::untagged(2) };
+        assert!(!unchecked.is_signed_by(&mailbox.0));
     }
 }
 

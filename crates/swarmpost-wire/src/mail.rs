@@ -51,6 +51,11 @@ pub enum Op {
 }
 
 impl Op {
+    /// Whether any member answers it from its own copy. All else goes to the shard's leader.
+    pub fn is_read(&self) -> bool {
+        matches!(self, Self::Fetch(_) | Self::Parts(_))
+    }
+
     /// Whether the onion must be signed with the mailbox's key.
     pub fn is_owner_only(&self) -> bool {
         !matches!(self, Self::Send(_) | Self::Probe(_))

@@ -3,8 +3,7 @@
 use swarmpost_wire::mail::Refusal;
 
 use super::Desk;
-use crate::clocks::SwarmTime;
-use crate::record::Record;
+use crate::command::Command;
 
 #[derive(PartialEq, Eq)]
 pub enum Chores {
@@ -23,20 +22,16 @@ impl Desk<'_> {
         }
         self.adopt_rules()?;
         let rules = self.rules();
-        let Some(time) = SwarmTime::of(self.replicas, self.now, self.shard) else {
-            return Ok(Chores::Unfinished);
-        };
-        if let Some(at) = time.at_most
-            && calendar.wants_stamp(&rules, at)
-        {
-            self.propose(&Record::Stamp { through: self.ledger.applied(), at })?;
+        let now = self.time();
+        if calendar.wants_stamp(&rules, now) {
+            self.propose(&Command::Stamp { through: self.ledger.applied(), at: now })?;
         }
         let claimed = self.leader.draft.claimed_parts().map(|(_, parts)| parts.first_index).min();
-        let through = calendar.expirable(&rules, time.at_least, self.ledger.expired(), claimed);
+        let through = calendar.expirable(&rules, now, self.ledger.expired(), claimed);
         if through == self.ledger.expired() {
             return Ok(Chores::Done);
         }
-        self.propose(&Record::Expire(through))?;
+        self.propose(&Command::Expire(through))?;
         Ok(Chores::Unfinished)
     }
 }

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 use swarmpost_base::MailboxId;
-use swarmpost_wire::mail::{ItemId, Lane};
+use swarmpost_wire::mail::{Cursor, ItemId, Lane};
 
+use crate::command::{Command, Lanes, Parts, Rules};
 use crate::ledger::Place;
-use crate::record::{Lanes, Parts, Record, Rules};
 
 #[derive(Default)]
 pub struct Draft {
@@ -28,45 +28,63 @@ pub struct Draft {
 struct Proposed {
     index: u64,
     mailbox: MailboxId,
-    /// `None` for a drop.
-    item: Option<ItemId>,
+    /// The item, and the cursor just after it. `None` for anything but mail.
+    item: Option<(ItemId, Cursor)>,
     bytes: u64,
     parts: Option<Parts>,
+}
+
+impl Proposed {
+    fn is_head(&self) -> bool {
+        self.item.is_some_and(|(id, _)| id.part.is_none())
+    }
+
+    fn charge(&self) -> u64 {
+        if self.is_head() { self.bytes + self.parts.map_or(0, |parts| parts.bytes.into()) } else { 0 }
+    }
+
+    fn part_bytes(&self) -> u64 {
+        if self.item.is_some() && !self.is_head() { self.bytes } else { 0 }
+    }
 }
 
 /// What the proposed entries add to one mailbox. Numbers are 0 where they add nothing.
 #[derive(Clone, Copy, Default)]
 pub struct Tail {
     pub last: Lanes<u64>,
-    pub bytes: u64,
+    /// What the heads add to the quota.
+    pub charge: u64,
+    pub part_bytes: u64,
     pub dropped_parts: u64,
     last_index: u64,
 }
 
 impl Draft {
-    pub fn note_proposed(&mut self, index: u64, record: &Record<'_>) {
+    pub fn note_proposed(&mut self, index: u64, command: &Command<'_>) {
         self.last_index = index;
-        match *record {
-            Record::Mail(ref mail) => {
-                let (mailbox, item, bytes) = (mail.mailbox, mail.item_id(), mail.body.len() as u64);
-                self.ids.insert((mailbox, item), Place { index, number: mail.number });
-                self.push(Proposed { index, mailbox, item: Some(item), bytes, parts: mail.parts }).last
+        match *command {
+            Command::Mail(ref mail) => {
+                let (mailbox, id, bytes) = (mail.mailbox, mail.item_id(), mail.body.len() as u32);
+                self.ids.insert((mailbox, id), Place { index, number: mail.number, bytes });
+                let item = Some((id, Cursor { number: mail.number, tag: mail.tag }));
+                self.push(Proposed { index, mailbox, item, bytes: bytes.into(), parts: mail.parts }).last
                     [mail.kind.lane()] = mail.number;
             }
-            Record::Drop { mailbox, through } => {
+            Command::Drop { mailbox, through } => {
                 let tail = self.push(Proposed { index, mailbox, item: None, bytes: 0, parts: None });
                 tail.dropped_parts = tail.dropped_parts.max(through[Lane::Bulk]);
             }
-            Record::Confirm => {}
-            Record::Stamp { .. } => self.last_chore = index,
-            Record::Expire(through) => (self.expired, self.last_chore) = (through, index),
-            Record::Rules(rules) => self.rules = Some(rules),
+            Command::Confirm => {}
+            Command::Stamp { .. } => self.last_chore = index,
+            Command::Expire(through) => (self.expired, self.last_chore) = (through, index),
+            Command::Rules(rules) => self.rules = Some(rules),
         }
     }
 
     fn push(&mut self, proposed: Proposed) -> &mut Tail {
         let tail = self.tails.entry(proposed.mailbox).or_default();
-        tail.bytes += proposed.bytes;
+        tail.charge += proposed.charge();
+        tail.part_bytes += proposed.part_bytes();
         self.bytes += proposed.bytes;
         tail.last_index = proposed.index;
         self.proposed.push_back(proposed);
@@ -77,14 +95,15 @@ impl Draft {
     pub fn note_applied(&mut self, applied: u64) {
         while let Some(done) = self.proposed.pop_front_if(|proposed| proposed.index <= applied) {
             self.bytes -= done.bytes;
-            if let Some(item) = done.item
+            if let Some((item, _)) = done.item
                 && let Entry::Occupied(place) = self.ids.entry((done.mailbox, item))
                 && place.get().index == done.index
             {
                 place.remove();
             }
             if let Entry::Occupied(mut tail) = self.tails.entry(done.mailbox) {
-                tail.get_mut().bytes -= done.bytes;
+                tail.get_mut().charge -= done.charge();
+                tail.get_mut().part_bytes -= done.part_bytes();
                 if tail.get().last_index == done.index {
                     tail.remove();
                 }
@@ -103,6 +122,13 @@ impl Draft {
 
     pub fn find(&self, mailbox: &MailboxId, item: ItemId) -> Option<Place> {
         self.ids.get(&(*mailbox, item)).copied()
+    }
+
+    /// Whether `cursor` is that of a proposed head. A follower may apply one before its leader does.
+    pub fn has_head(&self, mailbox: &MailboxId, cursor: Cursor) -> bool {
+        let mut heads =
+            self.proposed.iter().filter(|proposed| proposed.mailbox == *mailbox && proposed.is_head());
+        heads.any(|head| head.item.is_some_and(|(_, after)| after == cursor))
     }
 
     pub fn tail(&self, mailbox: &MailboxId) -> Option<Tail> {

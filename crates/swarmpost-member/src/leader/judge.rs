@@ -1,15 +1,19 @@
 //! The leader's decisions on sends, probes and drops.
 
-use swarmpost_base::{MailboxId, MessageId, limits::PART_GRACE};
-use swarmpost_wire::mail::{Cursor, Item, ItemId, ItemKind, Lane, NotSaved, Refusal, Reply};
+use swarmpost_base::{
+    MailboxId, MessageId,
+    limits::{MESSAGE_BYTES_MAX, PART_GRACE},
+};
+use swarmpost_wire::mail::{Cursor, Item, ItemId, ItemKind, Lane, NotSaved, Refusal, Reply, Tag};
 
 use super::{Desk, Verdict};
-use crate::clocks::SwarmTime;
+use crate::command::{Command, Lanes, Mail, Parts};
 use crate::ledger::{Fault, Mailbox, Place};
-use crate::record::{Lanes, Mail, Parts, Record};
 
 /// A drop that leaves more heads than this behind frees no parts, rather than look at them all.
 const DROP_SURVEY_MAX: u64 = 100_000;
+/// The unclaimed parts that a mailbox takes in a day, however small its quota.
+const UNCLAIMED_BYTES_MIN: u64 = 10 * MESSAGE_BYTES_MAX as u64;
 
 /// Why an item was not stored.
 enum Stop {
@@ -61,12 +65,13 @@ impl Desk<'_> {
         number: u64,
         cursor: Cursor,
     ) -> Result<Verdict, Fault> {
-        if cursor.number > self.last_number(mailbox, Lane::Main) {
+        if !self.ledger.accepts(mailbox, Lane::Main, cursor)? && !self.leader.draft.has_head(mailbox, cursor)
+        {
             return Ok(Verdict::OnCommit(Reply::Declined(Refusal::Diverged)));
         }
-        if number > 0 {
+        if number > 0 || self.ledger.mailbox(mailbox).is_some() {
             let through = Lanes { main: number, bulk: self.last_unneeded_part(mailbox, number)? };
-            if let Err(refusal) = self.propose(&Record::Drop { mailbox: *mailbox, through }) {
+            if let Err(refusal) = self.propose(&Command::Drop { mailbox: *mailbox, through }) {
                 return Ok(Verdict::Now(Reply::Declined(refusal)));
             }
         }
@@ -80,29 +85,54 @@ impl Desk<'_> {
         {
             return Ok(true);
         }
-        Ok(self.find(mailbox, ItemId { id: item.id, part: None })?.is_some())
+        // Once a head has expired, "saved" can be made true only by storing it again.
+        let expired = self.ledger.expired().main.max(self.leader.draft.expired.main);
+        Ok(self.find(mailbox, ItemId { id: item.id, part: None })?.is_some_and(|head| head.index > expired))
     }
 
     fn store(&mut self, mailbox: &MailboxId, item: &Item) -> Result<(), Stop> {
         if !self.replicas.has_room(self.now, self.shard) {
             return Err(Refusal::DiskFull.into());
         }
-        let (applied, proposed) = (self.ledger.mailbox(mailbox), self.leader.draft.tail(mailbox));
-        let bytes = applied.map_or(0, Mailbox::bytes) + proposed.map_or(0, |tail| tail.bytes);
-        if bytes + item.body.len() as u64 > self.rules().mailbox_bytes_max {
-            return Err(Refusal::MailboxFull.into());
-        }
         let parts = match item.kind {
             ItemKind::Head { parts } => self.claim_parts(mailbox, item.id, parts)?,
             ItemKind::Part { .. } => None,
         };
-        let is_new = applied.is_none() && proposed.is_none();
-        if is_new && !self.leader.allowance.spend(self.now.moment, self.ledger.mailbox_count()) {
-            return Err(Refusal::TooManyMailboxes.into());
+        if !self.has_quota_for(mailbox, item, parts) {
+            return Err(Refusal::MailboxFull.into());
         }
+        self.pay_if_new(mailbox)?;
         let number = self.last_number(mailbox, item.kind.lane()) + 1;
-        let mail = Mail { mailbox: *mailbox, number, id: item.id, kind: item.kind, parts, body: &item.body };
-        self.propose(&Record::Mail(mail))?;
+        let tag = Tag::default();
+        let mail =
+            Mail { mailbox: *mailbox, number, tag, id: item.id, kind: item.kind, parts, body: &item.body };
+        self.propose(&Command::Mail(mail))?;
+        Ok(())
+    }
+
+    /// A message is charged when its head is stored, so uploads that never finish keep out neither mail nor each other.
+    fn has_quota_for(&self, mailbox: &MailboxId, item: &Item, parts: Option<Parts>) -> bool {
+        let (applied, proposed) =
+            (self.ledger.mailbox(mailbox), self.leader.draft.tail(mailbox).unwrap_or_default());
+        let (quota, bytes) = (self.rules().mailbox_bytes_max, item.body.len() as u64);
+        let free = quota.saturating_sub(applied.map_or(0, Mailbox::bytes) + proposed.charge);
+        match item.kind {
+            ItemKind::Head { .. } => bytes + parts.map_or(0, |parts| u64::from(parts.bytes)) <= free,
+            ItemKind::Part { index } => {
+                let unclaimed =
+                    applied.map_or(0, |mailbox| mailbox.unclaimed.bytes_at(self.ledger.calendar().time()));
+                // No earlier part is smaller, so an upload stops as soon as its message cannot fit.
+                bytes * (u64::from(index) + 1) <= free
+                    && unclaimed + proposed.part_bytes + bytes <= quota.max(UNCLAIMED_BYTES_MIN)
+            }
+        }
+    }
+
+    pub(super) fn pay_if_new(&mut self, mailbox: &MailboxId) -> Result<(), Refusal> {
+        let is_new = self.ledger.mailbox(mailbox).is_none() && self.leader.draft.tail(mailbox).is_none();
+        if is_new && !self.leader.allowance.spend(self.now.moment, self.ledger.mailbox_count()) {
+            return Err(Refusal::TooManyMailboxes);
+        }
         Ok(())
     }
 
@@ -110,10 +140,15 @@ impl Desk<'_> {
     fn claim_parts(&self, mailbox: &MailboxId, id: MessageId, count: u16) -> Result<Option<Parts>, Stop> {
         let mut claimed = None;
         for index in 0..count {
-            let Place { index, number } =
+            let Place { index, number, bytes } =
                 self.usable_part(mailbox, id, index)?.ok_or(Refusal::PartsMissing)?;
-            let parts =
-                claimed.get_or_insert(Parts { first_index: index, first_number: number, last_number: 0 });
+            let parts = claimed.get_or_insert(Parts {
+                first_index: index,
+                first_number: number,
+                last_number: 0,
+                bytes: 0,
+            });
+            parts.bytes = parts.bytes.saturating_add(bytes);
             parts.first_index = parts.first_index.min(index);
             parts.first_number = parts.first_number.min(number);
             parts.last_number = parts.last_number.max(number);
@@ -126,10 +161,11 @@ impl Desk<'_> {
         let Some(place) = self.find(mailbox, ItemId { id, part: Some(index) })? else { return Ok(None) };
         let gone = self.ledger.mailbox(mailbox).map_or(0, |mailbox| mailbox.lanes.bulk.gone);
         let dropping = self.leader.draft.tail(mailbox).map_or(0, |tail| tail.dropped_parts);
-        let stale = self.ledger.calendar().stored_by(place.index).is_some_and(|stored| {
-            SwarmTime::of(self.replicas, self.now, self.shard)
-                .is_some_and(|time| time.at_least - stored > PART_GRACE)
-        });
+        let stale = self
+            .ledger
+            .calendar()
+            .stored_by(place.index)
+            .is_some_and(|stored| self.time() - stored > PART_GRACE);
         let held = place.number > gone.max(dropping) && place.index > self.leader.draft.expired.bulk;
         Ok((held && !stale).then_some(place))
     }

@@ -9,17 +9,20 @@ mod judge;
 use std::collections::VecDeque;
 
 use swarmpost_base::{Moment, NodeId, Now, ShardId};
+use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{ProposeError, Replicas};
-use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply, Request};
+use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply};
 
 use self::allowance::Allowance;
 use self::backlog::Backlog;
 pub use self::backlog::NodeBacklog;
 pub use self::chores::Chores;
 use self::draft::Draft;
+use crate::checked::CheckedRequest;
+use crate::clock::{Clock, ShardTime};
+use crate::command::{Command, Rules};
 use crate::ledger::{Fault, Ledger};
 use crate::peer::{Outcome, Ticket};
-use crate::record::{Record, Rules};
 
 /// The member that awaits an outcome, and its name for the request.
 pub type Asker = (NodeId, Ticket);
@@ -33,6 +36,8 @@ pub struct Leader {
     /// The last entry that may already have left for the followers.
     flushed: u64,
     allowance: Allowance,
+    /// As it stood when the lead began. Counting on from there, the leader loses none of the time that its stamps take.
+    clock: Clock,
 }
 
 struct Held {
@@ -62,13 +67,14 @@ enum Verdict {
 }
 
 impl Leader {
-    pub fn new(term: u64) -> Self {
+    pub fn new(term: u64, clock: Clock) -> Self {
         Self {
             term,
             draft: Draft::default(),
             held: VecDeque::new(),
             flushed: 0,
             allowance: Allowance::default(),
+            clock,
         }
     }
 
@@ -102,20 +108,18 @@ impl Desk<'_> {
     pub fn take(
         &mut self,
         asker: Asker,
-        request: &Request,
+        unchecked: &UncheckedRequest,
         node: NodeBacklog,
     ) -> Result<Option<Outcome>, Fault> {
+        let request = match CheckedRequest::new(unchecked) {
+            Ok(request) => request,
+            Err(refusal) => return Ok(Some(Outcome::Done(Reply::Declined(refusal)))),
+        };
         let admitted = Backlog::of(self.leader, self.now.moment).admit(node);
         if let Err(refusal) = admitted.and_then(|()| self.adopt_rules()) {
             return Ok(Some(Outcome::Done(refused(&request.op, refusal))));
         }
-        let verdict = match &request.op {
-            Op::Send(items) => self.judge_send(&request.mailbox, items)?,
-            Op::Probe(items) => self.judge_probe(&request.mailbox, items)?,
-            Op::Drop { through, cursor } => self.judge_drop(&request.mailbox, *through, *cursor)?,
-            Op::Fetch(_) | Op::Parts(_) => Verdict::Now(Reply::Declined(Refusal::Malformed)),
-        };
-        let reply = match verdict {
+        let reply = match self.judge(request)? {
             Verdict::Now(reply) => reply,
             Verdict::OnCommit(reply) => match self.confirm_quorum() {
                 Ok(index) => {
@@ -129,21 +133,35 @@ impl Desk<'_> {
         Ok(Some(Outcome::Done(reply)))
     }
 
+    fn judge(&mut self, request: CheckedRequest<'_>) -> Result<Verdict, Fault> {
+        let mailbox = &request.mailbox;
+        match &request.op {
+            Op::Send(items) => self.judge_send(mailbox, items),
+            Op::Probe(items) => self.judge_probe(mailbox, items),
+            Op::Drop { through, cursor } => self.judge_drop(mailbox, *through, *cursor),
+            Op::Fetch(_) | Op::Parts(_) => Ok(Verdict::Now(Reply::Declined(Refusal::Malformed))),
+        }
+    }
+
+    fn time(&self) -> ShardTime {
+        self.leader.clock.read(self.now)
+    }
+
     /// An entry whose commit shows a live quorum after this request came, which even a duplicate must wait for.
     fn confirm_quorum(&mut self) -> Result<u64, Refusal> {
         let last_index = self.leader.draft.last_index;
-        if last_index > self.leader.flushed { Ok(last_index) } else { self.propose(&Record::Confirm) }
+        if last_index > self.leader.flushed { Ok(last_index) } else { self.propose(&Command::Confirm) }
     }
 
-    fn propose(&mut self, record: &Record<'_>) -> Result<u64, Refusal> {
+    fn propose(&mut self, command: &Command<'_>) -> Result<u64, Refusal> {
         let index =
-            self.replicas.propose(self.now, self.shard, record.encode()).map_err(|error| match error {
+            self.replicas.propose(self.now, self.shard, command.encode()).map_err(|error| match error {
                 ProposeError::NotLeading => Refusal::NoQuorum,
                 ProposeError::Busy => Backlog::of(self.leader, self.now.moment).busy(),
                 ProposeError::DiskFull => Refusal::DiskFull,
                 ProposeError::BadSize => Refusal::Malformed,
             })?;
-        self.leader.draft.note_proposed(index, record);
+        self.leader.draft.note_proposed(index, command);
         Ok(index)
     }
 
@@ -159,7 +177,7 @@ impl Desk<'_> {
     /// Puts the map's rules in the log, if they are news.
     fn adopt_rules(&mut self) -> Result<(), Refusal> {
         if self.logged_rules().is_none_or(|logged| self.published.supersede(&logged)) {
-            self.propose(&Record::Rules(self.published))?;
+            self.propose(&Command::Rules(self.published))?;
         }
         Ok(())
     }

@@ -1,9 +1,13 @@
 //! What a member keeps in memory for each mailbox.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use swarmpost_base::MailboxId;
+use swarmpost_wire::mail::Tag;
 
-use crate::record::Lanes;
+use crate::clock::ShardTime;
+use crate::command::Lanes;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Mailbox {
@@ -11,22 +15,50 @@ pub struct Mailbox {
     pub lanes: Lanes<Sequence>,
     /// The number of the newest part that a head has claimed. Later ones belong to uploads under way.
     pub last_claimed_part: u64,
+    pub unclaimed: Unclaimed,
     /// Whether the index's copy of this is out of date.
     #[serde(skip)]
     pub changed: bool,
 }
 
 impl Mailbox {
-    /// A mailbox that holds nothing, having once held `gone` items.
-    pub fn new(id: MailboxId, gone: Lanes<u64>) -> Self {
-        let lanes =
-            Lanes::from_fn(|lane| Sequence { last: gone[lane], gone: gone[lane], ..Sequence::default() });
-        Self { id, lanes, last_claimed_part: 0, changed: false }
+    pub fn new(id: MailboxId) -> Self {
+        Self {
+            id,
+            lanes: Lanes::default(),
+            last_claimed_part: 0,
+            unclaimed: Unclaimed::default(),
+            changed: false,
+        }
     }
 
-    /// What counts against its quota.
+    /// What counts against its quota: heads, and the parts that they claim. An unfinished upload does not.
     pub fn bytes(&self) -> u64 {
-        self.lanes.main.bytes + self.lanes.bulk.bytes
+        self.lanes.main.bytes
+    }
+}
+
+/// The parts that a mailbox has taken in one day, less those that heads have claimed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Unclaimed {
+    day_ends: ShardTime,
+    bytes: u64,
+}
+
+impl Unclaimed {
+    pub fn bytes_at(&self, time: ShardTime) -> u64 {
+        if time < self.day_ends { self.bytes } else { 0 }
+    }
+
+    pub fn add(&mut self, time: ShardTime, day: Duration, bytes: u32) {
+        if time >= self.day_ends {
+            *self = Self { day_ends: time + day, bytes: 0 };
+        }
+        self.bytes += u64::from(bytes);
+    }
+
+    pub fn claim(&mut self, bytes: u32) {
+        self.bytes = self.bytes.saturating_sub(bytes.into());
     }
 }
 
@@ -36,7 +68,9 @@ pub struct Sequence {
     pub last: u64,
     /// How many have expired or been dropped.
     pub gone: u64,
-    /// The size of the bodies held.
+    /// The number of the last item that the owner dropped.
+    pub dropped: u64,
+    /// The sum of [`Slot::charge`] for the items held.
     pub bytes: u64,
     /// The log index of the oldest item held, if there is one.
     pub oldest_index: u64,
@@ -56,7 +90,7 @@ impl Sequence {
             self.oldest_index = slot.index;
         }
         self.last += 1;
-        self.bytes += u64::from(slot.bytes);
+        self.bytes += slot.charge();
         self.recent.push(slot);
     }
 }
@@ -70,6 +104,16 @@ pub struct Slot {
     pub bytes: u32,
     /// The number of its oldest part, or 0 if it has none.
     pub first_part: u64,
+    /// The size of its parts' bodies.
+    pub part_bytes: u32,
+    pub tag: Tag,
+}
+
+impl Slot {
+    /// Its size with its parts.
+    pub fn charge(&self) -> u64 {
+        u64::from(self.bytes) + u64::from(self.part_bytes)
+    }
 }
 
 /// Where the item with some ID is.
@@ -79,4 +123,6 @@ pub struct Place {
     pub index: u64,
     /// Its number in its lane.
     pub number: u64,
+    /// The size of its body.
+    pub bytes: u32,
 }

@@ -5,7 +5,10 @@
 mod calendar;
 pub mod keys;
 mod mailbox;
+#[cfg(test)]
+mod released_tests;
 mod saving;
+mod snapshot;
 #[cfg(test)]
 mod tests;
 
@@ -14,17 +17,16 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::{self, DecodeError};
 use swarmpost_base::{MailboxId, MessageId};
-use swarmpost_wire::mail::{ItemId, Lane};
+use swarmpost_wire::mail::{Cursor, ItemId, Lane, Tag};
 use swarmpost_wire::report::FEATURE_LEVEL;
 
 pub use self::calendar::{Calendar, stamp_gap};
 use self::keys::Generation;
-pub use self::mailbox::{Mailbox, Place, Slot};
+pub use self::mailbox::{Mailbox, Place, Sequence, Slot};
 pub use self::saving::Batch;
+use self::snapshot::{Remains, Snapshot};
+use crate::command::{Command, LANES, Lanes, Mail, Rules};
 use crate::index::Index;
-use crate::record::{LANES, Lanes, Mail, Record, Rules};
-
-const SNAPSHOT_VERSION: u8 = 1;
 
 /// Why a ledger cannot be trusted any longer.
 #[derive(Debug, thiserror::Error)]
@@ -79,14 +81,6 @@ struct Header {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Saved(u64);
 
-/// What must outlive the entries that it replaces. It may be newer than they are, since replaying cannot lower it.
-#[derive(Default, Serialize, Deserialize)]
-struct Snapshot {
-    rules: Option<Rules>,
-    expired: Lanes<u64>,
-    gone: Vec<(MailboxId, Lanes<u64>)>,
-}
-
 impl Ledger {
     /// The ledger at the start of a log, which is a snapshot at `applied`. A new shard's `snapshot` is empty.
     pub fn from_snapshot(
@@ -95,14 +89,11 @@ impl Ledger {
         (applied, applied_term): (u64, u64),
         snapshot: &[u8],
     ) -> Result<Self, Fault> {
-        let Snapshot { rules, expired, gone } = match snapshot {
-            [] => Snapshot::default(),
-            bytes => codec::decode_versioned(SNAPSHOT_VERSION, bytes).map_err(|_| Fault::Unsupported)?,
-        };
-        let header = Header { applied, applied_term, rules, expired, ..Header::default() };
-        let mailboxes =
-            gone.into_iter().map(|(id, gone)| Mailbox { changed: true, ..Mailbox::new(id, gone) });
-        Ok(Self::new(index, generation, header, mailboxes.collect()))
+        let Snapshot { rules, expired, time, mailboxes } =
+            Snapshot::decode(snapshot).map_err(|_| Fault::Unsupported)?;
+        let calendar = Calendar::starting_at(time);
+        let header = Header { applied, applied_term, rules, expired, calendar, ..Header::default() };
+        Ok(Self::new(index, generation, header, mailboxes.into_iter().map(Remains::into_mailbox).collect()))
     }
 
     fn new(index: Arc<dyn Index>, generation: Generation, header: Header, mailboxes: Vec<Mailbox>) -> Self {
@@ -121,14 +112,9 @@ impl Ledger {
 
     /// What stands in for every entry up to [`Ledger::forgotten`].
     pub fn snapshot(&self) -> Vec<u8> {
-        let gone = self
-            .mailboxes
-            .iter()
-            .map(|mailbox| (mailbox.id, Lanes::from_fn(|lane| mailbox.lanes[lane].gone)))
-            .filter(|(_, gone)| *gone != Lanes::default())
-            .collect();
-        let snapshot = Snapshot { rules: self.header.rules, expired: self.header.expired, gone };
-        codec::encode_versioned(SNAPSHOT_VERSION, &snapshot)
+        let Header { rules, expired, ref calendar, .. } = self.header;
+        let mailboxes = self.mailboxes.iter().map(Remains::of).collect();
+        Snapshot { rules, expired, time: calendar.time(), mailboxes }.encode()
     }
 
     pub fn generation(&self) -> Generation {
@@ -192,6 +178,22 @@ impl Ledger {
         Ok(place.filter(|place: &Place| place.index > self.forgotten()))
     }
 
+    /// The tag of an item that a lane still holds.
+    fn tag(&self, mailbox: &MailboxId, lane: Lane, number: u64) -> Result<Option<Tag>, Fault> {
+        let mut tag = None;
+        self.walk(mailbox, lane, number - 1, |_, slot| {
+            tag = Some(slot.tag);
+            false
+        })?;
+        Ok(tag)
+    }
+
+    /// Whether a reader who goes on from `cursor` misses nothing: its item is this history's, or all before it is gone.
+    pub fn accepts(&self, mailbox: &MailboxId, lane: Lane, cursor: Cursor) -> Result<bool, Fault> {
+        let gone = self.mailbox(mailbox).map_or(0, |mailbox| mailbox.lanes[lane].gone);
+        Ok(cursor.number <= gone || self.tag(mailbox, lane, cursor.number)? == Some(cursor.tag))
+    }
+
     /// Shows `visit` the slots after number `after` that a lane still holds, until it returns `false`.
     pub fn walk(
         &self,
@@ -243,29 +245,27 @@ impl Ledger {
 
     /// Applies the next entry, and returns the mailbox that got mail from it. Raft's own entries are empty.
     pub fn apply(&mut self, index: u64, term: u64, entry: &[u8]) -> Result<Option<MailboxId>, Fault> {
-        let record = match entry {
-            [] => Record::Confirm,
-            bytes => Record::decode(bytes).map_err(|_| Fault::Unsupported)?,
+        let command = match entry {
+            [] => Command::Confirm,
+            bytes => Command::decode(bytes).map_err(|_| Fault::Unsupported)?,
         };
         let mut recipient = None;
-        match record {
-            Record::Mail(mail) => {
+        match command {
+            Command::Mail(mail) => {
                 self.store(index, &mail)?;
                 recipient = Some(mail.mailbox);
             }
-            Record::Confirm => {}
-            Record::Stamp { through, at } => {
+            Command::Confirm => {}
+            Command::Stamp { through, at } => {
                 self.header.calendar.note_stamp(through, at, self.header.rules.as_ref())
             }
-            Record::Expire(through) => self.expire(through)?,
-            Record::Drop { mailbox, through } => {
+            Command::Expire(through) => self.expire(through)?,
+            Command::Drop { mailbox, through } => {
                 let mailbox = *self.places.get(&mailbox).ok_or(Fault::OutOfSequence)?;
-                for lane in LANES {
-                    self.release(mailbox, lane, |number, _| number <= through[lane])?;
-                }
+                self.drop_through(mailbox, through)?;
             }
-            Record::Rules(rules) if rules.feature_level > FEATURE_LEVEL => return Err(Fault::Unsupported),
-            Record::Rules(rules) => self.header.rules = Some(rules),
+            Command::Rules(rules) if rules.feature_level > FEATURE_LEVEL => return Err(Fault::Unsupported),
+            Command::Rules(rules) => self.header.rules = Some(rules),
         }
         (self.header.applied, self.header.applied_term) = (index, term);
         Ok(recipient)
@@ -273,24 +273,43 @@ impl Ledger {
 
     fn store(&mut self, index: u64, mail: &Mail<'_>) -> Result<(), Fault> {
         let place = *self.places.entry(mail.mailbox).or_insert_with(|| {
-            self.mailboxes.push(Mailbox::new(mail.mailbox, Lanes::default()));
+            self.mailboxes.push(Mailbox::new(mail.mailbox));
             self.mailboxes.len() as u32 - 1
         });
         let mailbox = &mut self.mailboxes[place as usize];
         let sequence = &mut mailbox.lanes[mail.kind.lane()];
+        let bytes = mail.body.len() as u32;
+        let (first_part, part_bytes) = mail.parts.map_or((0, 0), |parts| (parts.first_number, parts.bytes));
         if mail.number == sequence.last + 1 {
-            let first_part = mail.parts.map_or(0, |parts| parts.first_number);
-            sequence.push(Slot { index, bytes: mail.body.len() as u32, first_part });
+            sequence.push(Slot { index, bytes, first_part, part_bytes, tag: mail.tag });
         } else if mail.number > sequence.gone || sequence.last > sequence.gone {
             // Only a snapshot can have counted an item already, and then as gone.
             return Err(Fault::OutOfSequence);
         }
         mailbox.last_claimed_part =
             mailbox.last_claimed_part.max(mail.parts.map_or(0, |parts| parts.last_number));
+        match (mail.kind.lane(), self.header.rules) {
+            (Lane::Bulk, Some(rules)) => {
+                mailbox.unclaimed.add(self.header.calendar.time(), rules.part_grace(), bytes)
+            }
+            _ => mailbox.unclaimed.claim(part_bytes),
+        }
         mailbox.changed = true;
-        self.recent_ids.insert((place, mail.item_id()), Place { index, number: mail.number });
+        self.recent_ids.insert((place, mail.item_id()), Place { index, number: mail.number, bytes });
         self.header.calendar.note_item(index, mail.parts.map(|parts| parts.first_index));
         self.header.witness = Some((index, mail.id));
+        Ok(())
+    }
+
+    fn drop_through(&mut self, mailbox: u32, through: Lanes<u64>) -> Result<(), Fault> {
+        for lane in LANES {
+            let sequence = &mut self.mailboxes[mailbox as usize].lanes[lane];
+            if through[lane] > sequence.gone {
+                sequence.dropped = through[lane].min(sequence.last);
+            }
+            self.release(mailbox, lane, |number, _| number <= through[lane])?;
+        }
+        self.mailboxes[mailbox as usize].unclaimed = Default::default();
         Ok(())
     }
 
@@ -317,7 +336,7 @@ impl Ledger {
             let going = goes(number, slot);
             if going {
                 count += 1;
-                bytes += u64::from(slot.bytes);
+                bytes += slot.charge();
             }
             going
         })?;

@@ -7,8 +7,8 @@ use swarmpost_wire::mail::Lane;
 
 use super::keys::{self, Generation};
 use super::{Fault, Header, Ids, Ledger, Mailbox, Saved, Slot};
+use crate::command::LANES;
 use crate::index::{Index, Row};
-use crate::record::LANES;
 
 /// A read decodes a whole run to get at one slot.
 const RUN_SLOTS_MAX: usize = 128;

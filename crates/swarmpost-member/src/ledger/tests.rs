@@ -2,11 +2,12 @@
 
 use std::{fs, path::Path};
 
-use swarmpost_base::{PublicKey, WallTime};
+use swarmpost_base::PublicKey;
 use swarmpost_wire::mail::ItemKind;
 
 use super::*;
 use crate::FjallIndex;
+use crate::clock::ShardTime;
 
 const MAILBOX: MailboxId = MailboxId(PublicKey([1; 32]));
 const GENERATION: Generation = Generation(1);
@@ -15,13 +16,21 @@ fn name(number: u64) -> ItemId {
     ItemId { id: MessageId(u128::from(number).to_le_bytes()), part: None }
 }
 
-fn append(ledger: &mut Ledger, record: &Record<'_>) -> Result<(), Fault> {
-    ledger.apply(ledger.applied() + 1, 1, &record.encode()).map(drop)
+fn append(ledger: &mut Ledger, command: &Command<'_>) -> Result<(), Fault> {
+    ledger.apply(ledger.applied() + 1, 1, &command.encode()).map(drop)
 }
 
-fn mail(number: u64) -> Record<'static> {
+fn mail(number: u64) -> Command<'static> {
     let kind = ItemKind::Head { parts: 0 };
-    Record::Mail(Mail { mailbox: MAILBOX, number, id: name(number).id, kind, parts: None, body: &[0; 128] })
+    Command::Mail(Mail {
+        mailbox: MAILBOX,
+        number,
+        tag: Tag([7; 8]),
+        id: name(number).id,
+        kind,
+        parts: None,
+        body: &[0; 128],
+    })
 }
 
 fn save(ledger: &mut Ledger) {
@@ -68,7 +77,7 @@ fn a_saved_ledger_comes_back_whole() {
     let mut ledger = reopen(folder.path()).unwrap();
     append(&mut ledger, &mail(3001)).unwrap();
     assert_eq!(indexes(&ledger, 130).unwrap(), Vec::from_iter(132..=3002));
-    assert_eq!(ledger.find(&MAILBOX, name(7)).unwrap(), Some(Place { index: 8, number: 7 }));
+    assert_eq!(ledger.find(&MAILBOX, name(7)).unwrap(), Some(Place { index: 8, number: 7, bytes: 128 }));
     assert_eq!(ledger.find(&MAILBOX, name(3002)).unwrap(), None);
 }
 
@@ -90,8 +99,8 @@ fn a_batch_that_failed_is_covered_by_the_next() {
 fn shrinking_removes_the_rows_of_expired_mail_and_no_others() {
     let folder = tempfile::tempdir().unwrap();
     let mut ledger = filled(folder.path());
-    append(&mut ledger, &Record::Stamp { through: 2000, at: WallTime(1) }).unwrap();
-    append(&mut ledger, &Record::Expire(Lanes { main: 2000, bulk: 2000 })).unwrap();
+    append(&mut ledger, &Command::Stamp { through: 2000, at: ShardTime(1) }).unwrap();
+    append(&mut ledger, &Command::Expire(Lanes { main: 2000, bulk: 2000 })).unwrap();
     save(&mut ledger);
     ledger.index.forget(keys::obsolete([(GENERATION, ledger.forgotten())].into(), Generation(2)));
     ledger.index.shrink().unwrap();
@@ -124,7 +133,10 @@ fn a_flipped_bit_anywhere_in_the_index_gives_an_error_or_the_right_answer() {
             let ledger = reopen(folder.path())?;
             assert!(indexes(&ledger, 0)?.into_iter().eq(2..=ledger.applied()), "round {round}");
             for number in 1..ledger.applied() {
-                assert_eq!(ledger.find(&MAILBOX, name(number))?, Some(Place { index: number + 1, number }));
+                assert_eq!(
+                    ledger.find(&MAILBOX, name(number))?,
+                    Some(Place { index: number + 1, number, bytes: 128 })
+                );
             }
             Ok::<_, Fault>(())
         };

@@ -41,6 +41,7 @@ impl Stream {
         };
         let mut source = Source {
             now: cx.now,
+            time: shards.held[&shard].clock.read(cx.now),
             asked_at: self.asked_at,
             overdue: self
                 .awaiting_freshness_since

@@ -1,17 +1,22 @@
 //! What one reader is told next.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use swarmpost_base::{MailboxId, Moment, Now, ShardId};
 use swarmpost_replica::{Freshness, ReadError, Replicas};
-use swarmpost_wire::mail::{Fetch, Item, ItemId, Lane, Page, PartRange, Refusal, Reply, Tag};
+use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemId, Lane, Op, Page, PartRange, Refusal, Reply, Tag};
 
 use super::cache::Cache;
+use crate::checked::CheckedRequest;
+use crate::clock::ShardTime;
+use crate::command::Command;
+use crate::ledger::keys::Generation;
 use crate::ledger::{Fault, Ledger, Slot};
-use crate::record::Record;
 
 /// A reader keeps only whole pages, so a cut link repeats less than this.
 const PAGE_BYTES: u32 = 8 * 1024;
+/// What an item takes of a page at least, since a released log may hold empty ones.
+const ITEM_BYTES_MIN: u32 = 64;
 
 pub enum Task {
     Pages(Pages),
@@ -20,9 +25,9 @@ pub enum Task {
 
 pub struct Pages {
     lane: Lane,
-    /// The cursor's number, as the reader gave it.
-    asked_after: u64,
-    after: u64,
+    cursor: Cursor,
+    /// The ledger that accepted the cursor. Another may have a different history.
+    accepted_by: Option<Generation>,
     /// How many more items are wanted.
     left: u32,
     follow: bool,
@@ -55,6 +60,7 @@ impl From<Fault> for Failure {
 /// One mailbox, at a member that is current.
 pub struct Source<'a> {
     pub now: Now,
+    pub time: ShardTime,
     /// When the request came.
     pub asked_at: Moment,
     /// Whether the reader has waited as long as it should for a read index.
@@ -67,11 +73,23 @@ pub struct Source<'a> {
 }
 
 impl Task {
-    pub fn pages(fetch: Fetch) -> Self {
-        let Fetch { lane, cursor, limit, follow } = fetch;
-        let left = limit.unwrap_or(u32::MAX);
-        let after = cursor.number;
-        Self::Pages(Pages { lane, asked_after: after, after, left, follow, at_end: false, subscribed: false })
+    pub fn new(request: CheckedRequest<'_>) -> Result<Self, Refusal> {
+        match &request.op {
+            &Op::Fetch(Fetch { lane, cursor, limit, follow }) => {
+                let left = limit.unwrap_or(u32::MAX);
+                Ok(Self::Pages(Pages {
+                    lane,
+                    cursor,
+                    accepted_by: None,
+                    left,
+                    follow,
+                    at_end: false,
+                    subscribed: false,
+                }))
+            }
+            Op::Parts(ranges) => Ok(Self::Parts(ranges.iter().copied().collect())),
+            _ => Err(Refusal::Malformed),
+        }
     }
 
     pub fn follows(&self) -> bool {
@@ -93,26 +111,28 @@ impl Task {
 impl Pages {
     fn next(&mut self, source: &mut Source<'_>) -> Result<Next, Failure> {
         let sequence = source.ledger.mailbox(source.mailbox).map(|mailbox| &mailbox.lanes[self.lane]);
-        let (gone, last) = sequence.map_or((0, 0), |sequence| (sequence.gone, sequence.last));
-        if self.asked_after > last {
+        let (dropped, gone, last) = sequence.map_or((0, 0, 0), |lane| (lane.dropped, lane.gone, lane.last));
+        match self.accepted_by {
+            Some(generation) if generation == source.ledger.generation() => {}
+            Some(_) => return Err(Failure::Refused(Refusal::Damaged)),
+            None if source.ledger.accepts(source.mailbox, self.lane, self.cursor)? => {
+                self.accepted_by = Some(source.ledger.generation());
+            }
             // The cursor may come from a member that was ahead of this one.
-            return source.once_certain(Next::Last(Reply::Declined(Refusal::Diverged)));
+            None => return source.once_certain(Next::Last(Reply::Declined(Refusal::Diverged))),
         }
-        if self.after > last {
-            // The ledger is being rebuilt, and has yet to reach what this stream was already sent.
-            return Err(Failure::Refused(Refusal::Damaged));
-        }
-        if self.after == last && self.at_end {
+        let after = self.cursor.number;
+        if after == last && self.at_end {
             return Ok(Next::AwaitMail);
         }
         let (mut slots, mut bytes) = (Vec::new(), 0);
-        source.ledger.walk(source.mailbox, self.lane, self.after, |number, slot| {
-            bytes += slot.bytes;
+        source.ledger.walk(source.mailbox, self.lane, after, |number, slot| {
+            bytes += slot.bytes.max(ITEM_BYTES_MIN);
             let fits = slots.len() < self.left as usize && (slots.is_empty() || bytes <= PAGE_BYTES);
             slots.extend(fits.then_some((number, slot)));
             fits
         })?;
-        let next = self.after.max(gone) + slots.len() as u64;
+        let next = after.max(gone) + slots.len() as u64;
         let left = self.left - slots.len() as u32;
 
         let mut end = false;
@@ -120,32 +140,31 @@ impl Pages {
             let freshness = source.freshness();
             end = freshness == Freshness::Fresh;
             // A poll's last page waits to claim the end. Mail is not held back from a subscriber, or for long.
-            let worth_sending = next > self.after && (self.subscribed || source.is_hopeless(freshness));
+            let worth_sending = next > after && (self.subscribed || source.is_hopeless(freshness));
             if !end && !worth_sending {
                 return source.await_freshness(freshness);
             }
         }
 
-        let stored_at = slots.first().map(|(_, slot)| source.ledger.calendar().stored_by(slot.index));
-        let stored_at = stored_at.map(|stamp| stamp.unwrap_or(source.now.wall));
-        let expires_at =
-            stored_at.zip(source.ledger.rules()).map(|(at, rules)| at + rules.lifetime(self.lane));
+        let (age, life) =
+            slots.first().map(|(_, slot)| source.age_and_life(self.lane, slot)).unwrap_or_default();
+        let seconds = |time: Duration| time.as_secs().try_into().unwrap_or(u32::MAX);
+        let passed = if next == after { self.cursor.tag } else { Tag::default() };
+        let tag = slots.last().map_or(passed, |(_, slot)| slot.tag);
         let items = slots.into_iter().map(|(number, slot)| source.slot_item(self.lane, number, slot));
         let page = Reply::Page(Page {
-            after: self.after,
-            dropped: 0,
-            tag: Tag::default(),
-            loss: None,
-            expired: gone.saturating_sub(self.after),
+            after,
+            dropped: dropped.saturating_sub(after),
+            expired: gone.saturating_sub(after.max(dropped)),
             items: items.collect::<Result<_, _>>()?,
+            tag,
             remaining: last - next,
             end,
-            age_seconds: stored_at
-                .map_or(0, |at| (source.now.wall - at).as_secs().try_into().unwrap_or(u32::MAX)),
-            expires_in_seconds: expires_at
-                .map_or(0, |at| (at - source.now.wall).as_secs().try_into().unwrap_or(u32::MAX)),
+            loss: None,
+            age_seconds: seconds(age),
+            expires_in_seconds: seconds(life - age.min(life)),
         });
-        (self.after, self.left, self.at_end) = (next, left, end);
+        (self.cursor, self.left, self.at_end) = (Cursor { number: next, tag }, left, end);
         self.subscribed |= end;
         Ok(if left == 0 || (end && !self.follow) { Next::Last(page) } else { Next::More(page) })
     }
@@ -205,6 +224,12 @@ impl Source<'_> {
         }
     }
 
+    /// How long an item has waited at least, and how long its lane keeps one.
+    fn age_and_life(&self, lane: Lane, slot: &Slot) -> (Duration, Duration) {
+        let age = self.ledger.calendar().stored_by(slot.index).map(|stored| self.time - stored);
+        (age.unwrap_or_default(), self.ledger.rules().map(|rules| rules.lifetime(lane)).unwrap_or_default())
+    }
+
     /// Heads come from memory if another reader has just had them.
     fn slot_item(&mut self, lane: Lane, number: u64, slot: Slot) -> Result<Item, Failure> {
         let key = (self.ledger.generation(), slot.index);
@@ -226,8 +251,8 @@ impl Source<'_> {
             ReadError::Compacted | ReadError::Absent => Failure::Refused(Refusal::NoQuorum),
         })?;
         let entry = &entries.first().ok_or(Fault::Mismatch)?.data;
-        match Record::decode(entry) {
-            Ok(Record::Mail(mail))
+        match Command::decode(entry) {
+            Ok(Command::Mail(mail))
                 if (&mail.mailbox, mail.kind.lane(), mail.number) == (self.mailbox, lane, number) =>
             {
                 Ok(mail.item(entry))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use swarmpost_base::NodeId;
-use swarmpost_wire::mail::{Op, Refusal, Reply};
+use swarmpost_wire::mail::{Cursor, Fetch, Op, Refusal, Reply};
 
 use crate::fleet::{DAY, Fleet, SECOND, nodes};
 use crate::worker::{Mail, Owner, head, part, refused_after, saved, text, texts};
@@ -18,7 +18,7 @@ fn mail_lasts_fourteen_days_and_is_then_counted_exactly() {
     fleet.store(LEADER, &ada, &texts(101..=103));
     fleet.age(DAY * 7 - 600 * SECOND);
     assert_eq!(fleet.read(LEADER, &ada, 0), Mail::of(texts(1..=103)));
-    let warning = fleet.pages(LEADER, &ada, ada.fetch(0)).unwrap()[0].expires_in_seconds;
+    let warning = fleet.pages(LEADER, &ada, ada.fetch()).unwrap()[0].expires_in_seconds;
     assert!((1..600).contains(&warning), "{warning}");
     fleet.age(1800 * SECOND);
     for member in nodes([1, 2, 3, 4, 5]) {
@@ -79,7 +79,7 @@ fn a_member_that_joins_between_the_two_lanes_expiries_counts_alike() {
     fleet.store(LEADER, &ada, &[part(301, 0), head(301, 1)]);
     fleet.age(DAY);
     fleet.store(LEADER, &ada, &texts(302..=304));
-    assert_eq!(fleet.ask(LEADER, &ada, ada.drop(1)), Reply::Dropped);
+    assert_eq!(fleet.drop(LEADER, &ada, 1), Reply::Dropped);
     fleet.age(DAY * 13 + DAY / 2);
     fleet.move_to(&nodes([6, 2, 3, 4, 5]));
     assert_eq!(fleet.read(NodeId(6), &ada, 0), Mail::after_expired(301, texts(302..=304)));
@@ -113,4 +113,83 @@ fn a_shard_without_mail_writes_nothing() {
     let before = fleet.node(LEADER).data.files();
     fleet.age(DAY * 16);
     assert_eq!(fleet.node(LEADER).data.files(), before);
+}
+
+#[test]
+fn no_number_of_wrong_wall_clocks_shortens_or_lengthens_a_life() {
+    for (wrong, error_days) in [(3, -30), (3, 30), (5, -30), (5, 30)] {
+        let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+        let shift = |fleet: &mut Fleet, days: i64| {
+            for node in fleet.nodes.values_mut().take(wrong) {
+                node.wall_at_start.0 = node.wall_at_start.0.strict_add_signed(days * 86_400_000);
+            }
+            fleet.run_for(70 * SECOND);
+        };
+        fleet.store(LEADER, &ada, &[text(1)]);
+        shift(&mut fleet, error_days);
+        fleet.store(LEADER, &ada, &[text(2)]);
+        fleet.run_for(70 * SECOND);
+        shift(&mut fleet, -error_days);
+        fleet.age(DAY * 14 - 600 * SECOND);
+        assert_eq!(fleet.read(LEADER, &ada, 0), Mail::of(texts(1..=2)));
+        fleet.age(3600 * SECOND);
+        assert_eq!(fleet.read(LEADER, &ada, 0), Mail::after_expired(2, vec![]));
+    }
+}
+
+#[test]
+fn age_outlasts_a_change_of_leader_and_a_power_cut_but_time_spent_off_does_not_count() {
+    let (mut fleet, ada, swarm) = (Fleet::new(5), Owner::new(1), nodes([1, 2, 3, 4, 5]));
+    fleet.store(LEADER, &ada, &[text(1)]);
+    fleet.age(DAY * 5);
+    fleet.power_off(LEADER);
+    fleet.age(DAY * 5);
+    swarm.into_iter().for_each(|member| fleet.power_off(member));
+    fleet.age(DAY * 30);
+    swarm.into_iter().for_each(|member| fleet.start(member));
+    fleet.settle(&swarm);
+    fleet.age(DAY * 3);
+    let page = fleet.pages(LEADER, &ada, ada.fetch()).unwrap().remove(0);
+    assert_eq!((page.age_seconds / 86_400, page.expires_in_seconds / 3600), (13, 23));
+    fleet.age(DAY);
+    assert_eq!(fleet.read(LEADER, &ada, 0), Mail::after_expired(1, vec![]));
+}
+
+#[test]
+fn a_resend_just_after_expiry_is_stored_again_with_its_parts() {
+    let (mut fleet, ada, message) = (Fleet::new(5), Owner::new(1), [part(1, 0), head(1, 1)]);
+    fleet.store(LEADER, &ada, &message);
+    fleet.age(DAY * 14 + DAY / 2);
+    assert_eq!(fleet.ask(LEADER, &ada, Op::Probe(vec![head(1, 1).item_id()])), Reply::Probed(vec![false]));
+    fleet.store(LEADER, &ada, &message);
+    fleet.age(DAY * 13);
+    assert_eq!(fleet.read(LEADER, &ada, 0), Mail::after_expired(1, vec![head(1, 1)]));
+    assert_eq!(fleet.has_parts(LEADER, &ada, 1, 1), [true]);
+}
+
+#[test]
+fn a_shard_that_gets_no_more_mail_frees_its_disk() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    fleet.store(LEADER, &ada, &texts(1..=100));
+    fleet.age(DAY * 16);
+    fleet.run_for(120 * SECOND);
+    for member in nodes([1, 2, 3, 4, 5]) {
+        assert!(fleet.node(member).data.used_bytes() < 2048);
+    }
+    fleet.store(LEADER, &ada, &[text(101)]);
+    assert_eq!(fleet.read(NodeId(2), &ada, 0), Mail::after_expired(100, vec![text(101)]));
+}
+
+#[test]
+fn dropped_mail_is_counted_apart_from_expired_mail_after_a_move_too() {
+    let (mut fleet, ada) = (Fleet::new(10), Owner::new(1));
+    fleet.store(LEADER, &ada, &texts(1..=5));
+    assert_eq!(fleet.drop(LEADER, &ada, 3), Reply::Dropped);
+    fleet.age(DAY * 16);
+    fleet.move_to(&nodes([6, 7, 8, 9, 10]));
+    for (after, counts) in [(1, (2, 2)), (4, (0, 1))] {
+        let fetch = Fetch { cursor: Cursor::untagged(after), ..ada.fetch() };
+        let page = fleet.pages(NodeId(7), &ada, fetch).unwrap().remove(0);
+        assert_eq!((page.dropped, page.expired), counts);
+    }
 }

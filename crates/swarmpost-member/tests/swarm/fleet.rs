@@ -30,6 +30,8 @@ pub struct Fleet {
     pub random: Random,
     pub streams: Streams,
     pub signed: TestNetwork,
+    /// How far [`Fleet::age`] has moved the running clocks past the timers.
+    aged: Duration,
     /// Nodes whose frames to and from other nodes vanish.
     pub isolated: BTreeSet<NodeId>,
     /// Senders and receivers between which frames vanish.
@@ -105,6 +107,7 @@ impl Fleet {
             uninformed,
             queue,
             queued: 0,
+            aged: Duration::ZERO,
         };
         (1..=node_count).for_each(|id| fleet.start(NodeId(id)));
         let voters = nodes([1, 2, 3, 4, 5]);
@@ -126,7 +129,8 @@ impl Fleet {
     }
 
     fn now_at(&self, id: NodeId) -> Now {
-        Now::new(self.now, self.nodes[&id].wall_at_start + (self.now - Moment(0)))
+        let running = self.now + self.aged;
+        Now { moment: self.now, running, wall: self.nodes[&id].wall_at_start + (running - Moment(0)) }
     }
 
     pub fn start(&mut self, id: NodeId) {
@@ -232,10 +236,10 @@ impl Fleet {
         self.report(id).unwrap().metrics.into_iter().find(|(metric, _)| metric == name).unwrap().1
     }
 
-    /// Moves every wall clock on, as if that much time had passed quietly, and lets the leader notice.
+    /// Moves every clock but the timers' on, as if that much time had passed quietly, and lets the leader notice.
     pub fn age(&mut self, by: Duration) {
         self.run_for(61 * SECOND);
-        self.nodes.values_mut().for_each(|node| node.wall_at_start = node.wall_at_start + by);
+        self.aged += by;
         self.run_for(122 * SECOND);
     }
 

@@ -110,7 +110,8 @@ fn a_missing_run_of_slots_is_noticed_and_never_shortens_a_list() {
 #[test]
 fn a_subscriber_that_is_ahead_of_a_rebuild_is_not_told_that_its_cursor_is_wrong() {
     let (mut fleet, ada) = filled(1);
-    let subscription = fleet.begin(LEADER, &ada, Op::Fetch(Fetch { follow: true, ..ada.fetch(200) }));
+    let cursor = fleet.cursor(&ada, 200);
+    let subscription = fleet.begin(LEADER, &ada, Op::Fetch(Fetch { cursor, follow: true, ..ada.fetch() }));
     fleet.run_for(SECOND / 10);
     // More than one step of a replay, all within the life of one read index.
     let mail: Vec<_> = (201..=700).map(|number| sized(number, ItemKind::Head { parts: 0 }, 8192)).collect();

@@ -3,7 +3,7 @@
 use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, REPLY_FRAME_BYTES_MAX};
 use swarmpost_base::{NodeId, padding::padded_len};
 use swarmpost_service::Event;
-use swarmpost_wire::mail::{Cursor, Fetch, Item, Lane, Op, PartRange, Refusal, Reply};
+use swarmpost_wire::mail::{Fetch, Item, Lane, Op, PartRange, Refusal, Reply};
 use swarmpost_wire::peer::{CircuitId, Forward};
 
 use crate::fleet::{Fleet, MIDDLE, SECOND};
@@ -13,7 +13,7 @@ const LEADER: NodeId = NodeId(1);
 const FOLLOWER: NodeId = NodeId(2);
 
 fn subscribe(fleet: &mut Fleet, member: NodeId, owner: &Owner) -> CircuitId {
-    let circuit = fleet.begin(member, owner, Op::Fetch(Fetch { follow: true, ..owner.fetch(0) }));
+    let circuit = fleet.begin(member, owner, Op::Fetch(Fetch { follow: true, ..owner.fetch() }));
     fleet.run_until("the first page comes", |fleet| !fleet.stream(circuit).replies.is_empty());
     circuit
 }
@@ -25,7 +25,9 @@ fn received(fleet: &Fleet, circuit: CircuitId) -> Vec<Item> {
 #[test]
 fn an_acknowledgment_an_empty_poll_and_a_redirect_each_fill_one_smallest_frame() {
     let (mut fleet, ada) = (Fleet::new(10), Owner::new(1));
-    let requests = [(1, Op::Send(vec![text(1)])), (1, Op::Fetch(ada.fetch(1))), (7, Op::Fetch(ada.fetch(1)))];
+    fleet.store(LEADER, &ada, &[text(1)]);
+    let poll = Op::Fetch(Fetch { cursor: fleet.cursor(&ada, 1), ..ada.fetch() });
+    let requests = [(1, poll.clone()), (7, poll), (1, Op::Send(vec![text(2)]))];
     for (member, op) in requests {
         let circuit = fleet.begin(NodeId(member), &ada, op);
         fleet.replies(circuit);
@@ -38,7 +40,7 @@ fn a_backlog_stops_at_the_window_and_resumes_with_credit() {
     let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
     fleet.store(LEADER, &ada, &texts(1..=2000));
     fleet.streams.stalled = true;
-    let circuit = fleet.begin(FOLLOWER, &ada, Op::Fetch(ada.fetch(0)));
+    let circuit = fleet.begin(FOLLOWER, &ada, Op::Fetch(ada.fetch()));
     fleet.run_for(10 * SECOND);
     let sent: usize = fleet.stream(circuit).frame_bytes.iter().sum();
     assert!(sent.abs_diff(CIRCUIT_WINDOW_BYTES as usize) < REPLY_FRAME_BYTES_MAX, "{sent}");
@@ -56,7 +58,12 @@ fn a_backlog_stops_at_the_window_and_resumes_with_credit() {
 fn the_bulk_lane_has_its_own_order_and_cursor() {
     let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
     fleet.store(LEADER, &ada, &[part(1, 1), text(2), part(1, 0), head(1, 2)]);
-    let bulk = Fetch { lane: Lane::Bulk, cursor: Cursor::untagged(1), ..ada.fetch(0) };
+    let first = Fetch { lane: Lane::Bulk, limit: Some(1), ..ada.fetch() };
+    let bulk = Fetch {
+        lane: Lane::Bulk,
+        cursor: fleet.pages(LEADER, &ada, first).unwrap()[0].cursor(),
+        ..ada.fetch()
+    };
     assert_eq!(fleet.pages(FOLLOWER, &ada, bulk).unwrap()[0].items, [part(1, 0)]);
 }
 
@@ -94,8 +101,9 @@ fn a_cursor_from_a_member_that_is_ahead_waits_for_this_one_to_catch_up() {
     assert_eq!(fleet.read(FOLLOWER, &ada, 0), Mail::of(vec![]));
     fleet.isolated.insert(FOLLOWER);
     fleet.send(LEADER, &ada, texts(1..=3));
+    let cursor = fleet.cursor(&ada, 2);
     fleet.isolated.clear();
-    assert_eq!(fleet.read(FOLLOWER, &ada, 2), Mail::of(vec![text(3)]));
+    assert_eq!(fleet.pages(FOLLOWER, &ada, Fetch { cursor, ..ada.fetch() }).unwrap()[0].items, [text(3)]);
 }
 
 #[test]

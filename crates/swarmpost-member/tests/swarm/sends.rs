@@ -178,25 +178,25 @@ fn a_drop_frees_the_quota_and_spares_the_parts_of_remaining_heads() {
     fleet.store(LEADER, &ada, &[part(1, 0), part(2, 0), head(1, 1), head(2, 1), part(3, 0)]);
     assert_eq!(fleet.send(LEADER, &ada, vec![head(3, 1)]), refused_after(0, Refusal::MailboxFull));
 
-    assert_eq!(fleet.ask(FOLLOWER, &ada, ada.drop(1)), Reply::Dropped);
+    assert_eq!(fleet.drop(FOLLOWER, &ada, 1), Reply::Dropped);
     assert_eq!(fleet.read(LEADER, &ada, 0), Mail::after_expired(1, vec![head(2, 1)]));
     assert_eq!([1, 2].map(|number| fleet.has_parts(LEADER, &ada, number, 1)), [[false], [true]]);
 
-    assert_eq!(fleet.ask(LEADER, &ada, ada.drop(2)), Reply::Dropped);
+    assert_eq!(fleet.drop(LEADER, &ada, 2), Reply::Dropped);
     assert_eq!(fleet.send(LEADER, &ada, vec![head(3, 1), part(1, 0), head(1, 1)]), saved(3));
     assert_eq!(
         fleet.read(LEADER, &ada, 0),
         Mail::after_expired(2, vec![head(3, 1)]),
         "dropped mail stays gone"
     );
-    assert_eq!(fleet.ask(LEADER, &ada, ada.drop(4)), Reply::Declined(Refusal::Diverged));
+    assert_eq!(fleet.drop(LEADER, &ada, 4), Reply::Declined(Refusal::Diverged));
 }
 
 #[test]
 fn only_the_owner_may_read_or_drop() {
     let (mut fleet, ada, stranger) = (Fleet::new(5), Owner::new(1), Owner::new(2));
     fleet.store(LEADER, &ada, &[text(1)]);
-    for op in [Op::Fetch(ada.fetch(0)), ada.drop(1)] {
+    for op in [Op::Fetch(ada.fetch()), Op::Drop { through: 1, cursor: fleet.cursor(&ada, 1) }] {
         let circuit = fleet.open(LEADER, ada.mailbox(), &stranger, op);
         assert_eq!(fleet.replies(circuit), [Reply::Declined(Refusal::NotOwner)]);
     }

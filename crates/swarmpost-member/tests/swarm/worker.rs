@@ -71,16 +71,9 @@ impl Owner {
         MailboxId(self.0.public())
     }
 
-    pub fn cursor(&self, number: u64) -> Cursor {
-        Cursor::untagged(number)
-    }
-
-    pub fn drop(&self, through: u64) -> Op {
-        Op::Drop { through, cursor: self.cursor(through) }
-    }
-
-    pub fn fetch(&self, after: u64) -> Fetch {
-        Fetch { lane: Lane::Main, cursor: self.cursor(after), limit: None, follow: false }
+    /// Reads the main lane from its start.
+    pub fn fetch(&self) -> Fetch {
+        Fetch { lane: Lane::Main, cursor: Cursor::default(), limit: None, follow: false }
     }
 }
 
@@ -218,10 +211,34 @@ impl Fleet {
         pages(&self.replies(circuit), fetch.cursor.number)
     }
 
+    /// The cursor after item `number`, as the leader gives it. It has no tag if the item is gone, or yet to come.
+    pub fn cursor(&mut self, owner: &Owner, number: u64) -> Cursor {
+        let leads = |id: &NodeId| self.copy(*id).is_some_and(|copy| copy.leads_in_term.is_some());
+        let leader = self.nodes.keys().copied().filter(|id| !self.isolated.contains(id)).find(leads);
+        let mut cursor = Cursor::default();
+        while cursor.number < number {
+            let limit = Some(if cursor.number == 0 { 1 } else { (number - cursor.number) as u32 });
+            let pages = self.pages(leader.unwrap(), owner, Fetch { cursor, limit, ..owner.fetch() }).unwrap();
+            let page = pages.last().unwrap();
+            if page.items.is_empty() || page.next() > number {
+                return Cursor::untagged(number);
+            }
+            cursor = page.cursor();
+        }
+        cursor
+    }
+
+    #[track_caller]
+    pub fn drop(&mut self, member: NodeId, owner: &Owner, through: u64) -> Reply {
+        let cursor = self.cursor(owner, through);
+        self.ask(member, owner, Op::Drop { through, cursor })
+    }
+
     /// Fetches to the end.
     #[track_caller]
     pub fn read(&mut self, member: NodeId, owner: &Owner, after: u64) -> Result<Mail, Refusal> {
-        let pages = self.pages(member, owner, owner.fetch(after))?;
+        let cursor = self.cursor(owner, after);
+        let pages = self.pages(member, owner, Fetch { cursor, ..owner.fetch() })?;
         assert!(pages.last().unwrap().end);
         let expired = pages.iter().map(Page::gone).sum();
         Ok(Mail { expired, items: pages.into_iter().flat_map(|page| page.items).collect() })

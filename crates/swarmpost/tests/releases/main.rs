@@ -55,7 +55,7 @@ async fn a_workers_home_keeps_its_mail_contacts_groups_outbox_and_map() {
 }
 
 #[test]
-fn every_storage_node_serves_its_mail_with_its_old_onion_key_and_index() {
+fn every_storage_node_serves_its_mail_with_its_old_onion_key() {
     for folder in RELEASES.map(unpack) {
         let mut nodes = Nodes::open(&folder.path().join("network"), NodeRole::Storage);
         let bob = bob(&folder).identity().clone();

@@ -1,8 +1,7 @@
-//! The nodes of one role, on their real folders. They have no sockets, since the ports in an old map may be taken, and
-//! their clock starts on the day that the folders were made, so that no mail has expired.
+//! The nodes of one role, on their real folders. They have no sockets, since the ports in an old map may be taken.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 use std::{path::Path, sync::Arc};
 
 use rand::SeedableRng;
@@ -34,8 +33,7 @@ pub struct Nodes {
 impl Nodes {
     pub fn open(folder: &Path, role: NodeRole) -> Self {
         let operator = Operator::open(folder).unwrap();
-        let made = folder.join("invite").metadata().unwrap().modified().unwrap();
-        let now = Now::new(Moment(1), WallTime(60_000) + made.duration_since(UNIX_EPOCH).unwrap());
+        let now = Now::new(Moment(1), WallTime(u64::MAX / 2));
         let (mut services, mut network) = (BTreeMap::new(), Network::blank(operator.genesis.signers()));
         for (node, _) in operator.genesis.numbered_nodes().filter(|(_, card)| card.role == role) {
             let config = Config::load(&folder.join(format!("nodes/{node}"))).unwrap();

@@ -55,9 +55,9 @@ impl Target for OnionLayers {
         let (header, payload) = wrap(&node, "middle", input, input);
         assert_eq!(node.peel_middle(&header, payload, random).is_ok(), input.len() >= size_of::<NodeId>());
         let (header, payload) = wrap(&node, "member", &[], input);
-        let Ok(request) = node.peel_member(&header, payload, random).unwrap().request else { return false };
-        assert!(!request.op.is_owner_only(), "served without the owner's signature");
-        request.check().is_ok()
+        let Ok(unchecked) = node.peel_member(&header, payload, random).unwrap().request else { return false };
+        assert!(!unchecked.is_signed_by(&unchecked.request.mailbox.0), "a signature was forged");
+        unchecked.request.check().is_ok()
     }
 }
 
@@ -124,8 +124,7 @@ fn a_member_cannot_reuse_a_readers_proof_in_an_onion_of_its_own() {
         let content = codec::encode(&(swarmpost_wire::VERSION, &request, Some((vec![name], signature))));
         let (other_header, payload) = wrap(&node, "member", &[], &content);
         let header = if is_the_signed_onion { header } else { other_header };
-        node.peel_member(&header, payload, random).unwrap().request
+        node.peel_member(&header, payload, random).unwrap().request.unwrap().is_signed_by(&owner.public())
     };
-    assert_eq!(serve(true), Ok(request.clone()));
-    assert_eq!(serve(false), Err(Refusal::NotOwner));
+    assert!(serve(true) && !serve(false));
 }

@@ -1,4 +1,6 @@
-//! What a shard's log holds. The leader decides everything, so applying a record decides nothing.
+//! What a shard's log holds. The leader decides everything, so applying a command decides nothing.
+
+mod version1;
 
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
@@ -6,22 +8,27 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::{self, DecodeError};
-use swarmpost_base::{MailboxId, MessageId, WallTime, limits::PART_GRACE};
+use swarmpost_base::{
+    MailboxId, MessageId,
+    limits::{HEAD_BYTES_MAX, PART_BYTES_MAX, PART_GRACE},
+};
 use swarmpost_map::Network;
-use swarmpost_wire::mail::{Item, ItemId, ItemKind, Lane};
+use swarmpost_wire::mail::{Item, ItemId, ItemKind, Lane, Tag};
 
-const VERSION: u8 = 1;
+use crate::clock::ShardTime;
+
+const VERSION: u8 = 2;
 
 /// One log entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Record<'a> {
+pub enum Command<'a> {
     /// One item of mail.
     #[serde(borrow)]
     Mail(Mail<'a>),
     /// Changes nothing. Its commit shows that a quorum is alive and writing.
     Confirm,
-    /// Every item up to log index `through` was stored no later than `at`.
-    Stamp { through: u64, at: WallTime },
+    /// The shard's clock read `at` once every item up to log index `through` was committed.
+    Stamp { through: u64, at: ShardTime },
     /// In each lane, the items up to this log index have expired.
     Expire(Lanes<u64>),
     /// The owner has dropped each lane's items up to this number.
@@ -30,13 +37,16 @@ pub enum Record<'a> {
     Rules(Rules),
 }
 
-impl<'a> Record<'a> {
+impl<'a> Command<'a> {
     pub fn encode(&self) -> Bytes {
         codec::encode_versioned(VERSION, self).into()
     }
 
     pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
-        codec::decode_versioned(VERSION, bytes)
+        match bytes {
+            [version1::VERSION, rest @ ..] => codec::decode::<version1::Entry<'_>>(rest).map(Self::from),
+            _ => codec::decode_versioned(VERSION, bytes),
+        }
     }
 }
 
@@ -46,6 +56,7 @@ pub struct Mail<'a> {
     pub mailbox: MailboxId,
     /// Its number in its lane.
     pub number: u64,
+    pub tag: Tag,
     pub id: MessageId,
     pub kind: ItemKind,
     /// Where a head's parts are.
@@ -60,8 +71,12 @@ impl Mail<'_> {
     }
 
     /// The item, sharing its body with the `entry` that this was decoded from.
+    ///
+    /// Release 0.1.0 could commit an item past the limits. No reader could open it, so it keeps its place without a body.
     pub fn item(&self, entry: &Bytes) -> Item {
-        Item { id: self.id, kind: self.kind, body: entry.slice_ref(self.body) }
+        let bytes_max = if self.kind.lane() == Lane::Main { HEAD_BYTES_MAX } else { PART_BYTES_MAX };
+        let body = if self.body.len() <= bytes_max { entry.slice_ref(self.body) } else { Bytes::new() };
+        Item { id: self.id, kind: self.kind, body }
     }
 }
 
@@ -77,6 +92,8 @@ pub struct Parts {
     pub first_index: u64,
     pub first_number: u64,
     pub last_number: u64,
+    /// The size of their bodies.
+    pub bytes: u32,
 }
 
 /// The part of the operator's policy that shapes a shard.
@@ -106,12 +123,17 @@ impl Rules {
             && *other != Self { network_version: other.network_version, ..*self }
     }
 
-    /// How long a lane keeps an item. Parts get a day more, or less where that would dwarf a short retention.
+    /// How long a lane keeps an item.
     pub fn lifetime(&self, lane: Lane) -> Duration {
         match lane {
             Lane::Main => self.retention,
-            Lane::Bulk => self.retention.saturating_add(PART_GRACE.min(self.retention / 14)),
+            Lane::Bulk => self.retention.saturating_add(self.part_grace()),
         }
+    }
+
+    /// How much longer parts live: a day, or less where that would dwarf a short retention.
+    pub fn part_grace(&self) -> Duration {
+        PART_GRACE.min(self.retention / 14)
     }
 }
 
