@@ -336,6 +336,9 @@ impl Role for Seat {
         let wakes = [self.endorse(cx), self.govern(cx)];
         let wake = self.replicas.flush(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
         if self.stopping && self.replicas.is_stopped() {
+            self.replicas.close(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
+        }
+        if self.stopping && self.replicas.is_closed() {
             self.stopping = false;
             cx.out.push(Action::Exit(Exit::Stopped));
         }

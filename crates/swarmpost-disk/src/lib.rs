@@ -23,7 +23,7 @@ pub trait Disk: Send + Sync {
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>>;
     /// The sorted names in `folder` (`""` is the root), or none if it is missing.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
-    /// Replaces `to` with `from` atomically.
+    /// Replaces `to` with `from` atomically, and creates its folders. A whole folder may be moved to a name that is free.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Deletes a file.
     fn remove(&self, path: &str) -> io::Result<()>;
@@ -72,7 +72,11 @@ impl dyn Disk {
 
 /// Whether `error` says that the medium has lost what was asked for, and not that the system lacks something for now.
 pub fn is_unreadable(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+    let cause = error
+        .get_ref()
+        .and_then(|inner| inner.downcast_ref::<real::PathError>())
+        .map_or(error, |named| &named.cause);
+    matches!(Errno::from_io_error(cause), Some(Errno::IO | Errno::BADMSG))
 }
 
 fn folder_of(path: &str) -> &str {

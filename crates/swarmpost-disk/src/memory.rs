@@ -26,6 +26,8 @@ struct Device {
     capacity_bytes: Option<u64>,
     syncs_to_fail: u32,
     changes_left: Option<u64>,
+    /// Whether every read, change and sync fails.
+    is_failing: bool,
 }
 
 #[derive(Clone, Default)]
@@ -100,6 +102,11 @@ impl MemoryDisk {
     /// Makes the next `count` syncs fail. As on Linux, their bytes stay readable, but no later sync saves them.
     pub fn fail_syncs(&self, count: u32) {
         self.lock().syncs_to_fail = count;
+    }
+
+    /// While `is_failing`, every read, change and sync gives `EIO`. A sync that fails loses what it would have saved.
+    pub fn fail_everything(&self, is_failing: bool) {
+        self.lock().is_failing = is_failing;
     }
 
     /// Limits the files' total size. A write that does not fit stores what it can and fails with `StorageFull`.
@@ -223,7 +230,7 @@ impl Disk for MemoryDisk {
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut device = self.lock();
         device.count_change()?;
-        let file = device.tree.find(from)?;
+        let Ok(file) = device.tree.find(from) else { return device.tree.move_folder(from, to) };
         device.tree.change_name(NameChange { removed: Some(from.into()), added: Some((to.into(), file)) });
         Ok(())
     }
@@ -267,7 +274,12 @@ impl Device {
         self.tree.forget_unreachable();
     }
 
+    fn check_working(&self) -> io::Result<()> {
+        if self.is_failing { Err(Errno::IO.into()) } else { Ok(()) }
+    }
+
     fn count_change(&mut self) -> io::Result<()> {
+        self.check_working()?;
         if let Some(left) = &mut self.changes_left {
             *left = left.checked_sub(1).ok_or_else(|| io::Error::other("the disk has stopped"))?;
         }
@@ -296,6 +308,26 @@ impl Tree {
     fn change_name(&mut self, change: NameChange) {
         change.apply(&mut self.names);
         self.unsynced_names.push(change);
+    }
+
+    /// The move is durable at once, which is one of the things that a real disk may do.
+    fn move_folder(&mut self, from: &str, to: &str) -> io::Result<()> {
+        let prefix = format!("{from}/");
+        if !self.names.keys().any(|path| path.starts_with(&prefix)) {
+            return Err(ErrorKind::NotFound.into());
+        }
+        let moved =
+            |path: &str| path.strip_prefix(&prefix).map_or(path.into(), |rest| format!("{to}/{rest}"));
+        for names in [&mut self.names, &mut self.durable_names] {
+            *names = names.iter().map(|(path, file)| (moved(path), *file)).collect();
+        }
+        for NameChange { removed, added } in &mut self.unsynced_names {
+            removed
+                .iter_mut()
+                .chain(added.iter_mut().map(|(path, _)| path))
+                .for_each(|path| *path = moved(path));
+        }
+        Ok(())
     }
 
     fn used_bytes(&self) -> u64 {
@@ -405,6 +437,7 @@ impl MemoryFile {
 impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let mut device = self.device()?;
+        device.check_working()?;
         let contents = self.contents(&mut device);
         contents.check_readable(offset as usize, buffer.len())?;
         let rest = contents.cached.get(offset as usize..);
@@ -436,6 +469,9 @@ impl File for MemoryFile {
 
     fn sync(&self) -> io::Result<()> {
         let mut device = self.device()?;
+        if device.is_failing {
+            self.contents(&mut device).unsynced.clear();
+        }
         device.count_change()?;
         let unsynced = std::mem::take(&mut self.contents(&mut device).unsynced);
         device.count_sync()?;

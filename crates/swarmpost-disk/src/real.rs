@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::{fs, io, sync::Arc};
+use std::{fmt, fs, io, sync::Arc};
 
 use crate::{Disk, File, folder_of};
 
@@ -25,71 +25,110 @@ impl RealDisk {
     }
 }
 
+impl RealDisk {
+    fn open_with(&self, path: &str, options: &fs::OpenOptions) -> io::Result<Arc<dyn File>> {
+        let path = self.root.join(path);
+        Ok(Arc::new(RealFile { file: options.open(&path).map_err(naming(&path))?, path }))
+    }
+}
+
 impl Disk for RealDisk {
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(RealFile(fs::File::options().read(true).write(true).open(self.root.join(path))?)))
+        self.open_with(path, fs::File::options().read(true).write(true))
     }
 
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
         create_folders(&self.root.join(folder_of(path)))?;
-        let mut options = fs::File::options();
-        options.read(true).write(true).create(true).truncate(true).mode(0o600);
-        Ok(Arc::new(RealFile(options.open(self.root.join(path))?)))
+        self.open_with(
+            path,
+            fs::File::options().read(true).write(true).create(true).truncate(true).mode(0o600),
+        )
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        let entries = match fs::read_dir(self.root.join(folder)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            entries => entries?,
+        let folder = self.root.join(folder);
+        let entries = match fs::read_dir(&folder) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+                return Ok(Vec::new());
+            }
+            entries => entries.map_err(naming(&folder))?,
         };
         let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
-        let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        let mut names = names.collect::<io::Result<Vec<_>>>().map_err(naming(&folder))?;
         names.sort();
         Ok(names)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.root.join(from), self.root.join(to))
+        create_folders(&self.root.join(folder_of(to)))?;
+        let from = self.root.join(from);
+        fs::rename(&from, self.root.join(to)).map_err(naming(&from))
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        fs::remove_file(self.root.join(path))
+        let path = self.root.join(path);
+        fs::remove_file(&path).map_err(naming(&path))
     }
 
     fn sync_folder(&self, folder: &str) -> io::Result<()> {
-        Path::new(folder).ancestors().try_for_each(|each| fs::File::open(self.root.join(each))?.sync_all())
+        Path::new(folder).ancestors().try_for_each(|each| {
+            let each = self.root.join(each);
+            fs::File::open(&each).and_then(|folder| folder.sync_all()).map_err(naming(&each))
+        })
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        let space = rustix::fs::statvfs(&self.root)?;
+        let space = rustix::fs::statvfs(&self.root).map_err(|errno| naming(&self.root)(errno.into()))?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
     }
 }
 
 fn create_folders(path: &Path) -> io::Result<()> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(naming(path))
 }
 
-struct RealFile(fs::File);
+struct RealFile {
+    file: fs::File,
+    path: PathBuf,
+}
 
 impl File for RealFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset).map_err(naming(&self.path))
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset).map_err(naming(&self.path))
     }
 
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata().map_err(naming(&self.path))?.len())
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.0.set_len(size)
+        self.file.set_len(size).map_err(naming(&self.path))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data().map_err(naming(&self.path))
     }
 }
+
+/// Puts the path in an error's message, and keeps its kind.
+fn naming(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |cause| io::Error::new(cause.kind(), PathError { path: path.into(), cause })
+}
+
+#[derive(Debug)]
+pub(crate) struct PathError {
+    path: PathBuf,
+    pub cause: io::Error,
+}
+
+impl fmt::Display for PathError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.path.display(), self.cause)
+    }
+}
+
+impl std::error::Error for PathError {}

@@ -5,7 +5,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec;
 
-use crate::folder::{Folder, read_if_readable};
+use crate::folder::Folder;
 use crate::record::{self, Position};
 use crate::{Error, HardState, Result, Snapshot};
 
@@ -40,7 +40,7 @@ impl Base {
         };
         let size = file.size()? as usize;
         for (offset, length) in [(0, size / 2), (size / 2, size - size / 2)] {
-            let copy = read_if_readable(&*file, offset, length)?;
+            let copy = folder.read_if_readable(&*file, offset, length)?;
             if let Some(intact) = copy.as_deref().and_then(record::without_checksum) {
                 return codec::decode_versioned(FORMAT_VERSION, intact).map(Some).map_err(Error::Version);
             }

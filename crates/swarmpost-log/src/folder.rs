@@ -4,7 +4,13 @@ use std::{io, sync::Arc};
 
 use swarmpost_disk::{Disk, File, PAGE_BYTES, is_unreadable};
 
-use crate::{Error, Result, segment::Segment};
+use crate::base::BASE_NAME;
+use crate::segment::{self, Segment};
+use crate::{Error, Result};
+
+/// Where the scrub has got to, while a pass is under way.
+pub const SCRUB_NAME: &str = "scrubbed";
+const PROBE_NAME: &str = "probe.draft";
 
 /// A log's folder.
 #[derive(Clone)]
@@ -24,15 +30,14 @@ impl Folder {
 
     /// The stretches of a file that the disk can still read, each with its offset.
     pub fn salvage(&self, name: &str) -> io::Result<Vec<(usize, Vec<u8>)>> {
-        match self.read(name) {
-            Err(error) if is_unreadable(&error) => {}
-            whole => return Ok(whole?.map(|bytes| (0, bytes)).into_iter().collect()),
+        if let Some(whole) = self.if_readable(|| self.read(name))? {
+            return Ok(whole.map(|bytes| (0, bytes)).into_iter().collect());
         }
         let file = self.open(name)?;
         let size = file.size()? as usize;
         let mut stretches: Vec<(usize, Vec<u8>)> = Vec::new();
         for offset in (0..size).step_by(PAGE_BYTES) {
-            let Some(page) = read_if_readable(&*file, offset, PAGE_BYTES.min(size - offset))? else {
+            let Some(page) = self.read_if_readable(&*file, offset, PAGE_BYTES.min(size - offset))? else {
                 continue;
             };
             match stretches.last_mut().filter(|(start, bytes)| start + bytes.len() == offset) {
@@ -81,20 +86,71 @@ impl Folder {
         self.remove(&oldest.name()).map(|()| true)
     }
 
+    /// The sorted names of the log's own files. Anything else in the folder is left alone.
     pub fn list(&self) -> io::Result<Vec<String>> {
-        self.disk.list(&self.name)
+        let mut names = self.disk.list(&self.name)?;
+        names.retain(|name| {
+            [BASE_NAME, SCRUB_NAME].contains(&name.as_str())
+                || name.ends_with(".draft")
+                || Segment::parse(&name.replace(".table", ".segment")).is_some()
+                || segment::parse_patch_name(name).is_some()
+        });
+        Ok(names)
+    }
+
+    /// Fails with `NotFound` unless the segment is there, with all its bytes. An open file outlives its name.
+    pub fn check_reaches(&self, segment: &Segment) -> io::Result<()> {
+        match self.open(&segment.name()).and_then(|file| file.size()) {
+            Ok(size) if size >= segment.size_bytes.into() => Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => {
+                let message = format!("{} was deleted or replaced while in use", self.path(&segment.name()));
+                Err(io::Error::new(io::ErrorKind::NotFound, message))
+            }
+        }
     }
 
     pub fn sync(&self) -> io::Result<()> {
         self.disk.sync_folder(&self.name)
     }
-}
 
-/// Part of a file, or `None` if a sector in it is bad.
-pub fn read_if_readable(file: &dyn File, offset: usize, length: usize) -> io::Result<Option<Vec<u8>>> {
-    let mut bytes = vec![0; length];
-    match file.read_at(&mut bytes, offset as u64) {
-        Err(error) if is_unreadable(&error) => Ok(None),
-        result => result.map(|()| Some(bytes)),
+    /// What `read` gives, or `None` if a sector is bad.
+    ///
+    /// A disk that is failing as a whole gives the same error, and may recover with every byte intact. So a sector is bad
+    /// only if it fails again after the disk has done other work.
+    pub fn if_readable<T>(&self, read: impl Fn() -> io::Result<T>) -> io::Result<Option<T>> {
+        let attempt = || match read() {
+            Err(error) if is_unreadable(&error) => Ok(None),
+            result => result.map(Some),
+        };
+        match attempt()? {
+            None => self.check_disk().and_then(|()| attempt()),
+            found => Ok(found),
+        }
+    }
+
+    /// Part of a file, or `None` if a sector in it is bad.
+    pub fn read_if_readable(
+        &self,
+        file: &dyn File,
+        offset: usize,
+        length: usize,
+    ) -> io::Result<Option<Vec<u8>>> {
+        self.if_readable(|| {
+            let mut bytes = vec![0; length];
+            file.read_at(&mut bytes, offset as u64).map(|()| bytes)
+        })
+    }
+
+    /// Writes, syncs and reads a byte. A disk that says that it is full is answering too. Blocks.
+    pub fn check_disk(&self) -> io::Result<()> {
+        let result = self.create(PROBE_NAME, &[0]).and_then(|file| {
+            let checked = file.sync().and_then(|()| file.read_at(&mut [0], 0));
+            checked.and(self.remove(PROBE_NAME))
+        });
+        match result.map_err(Error::from) {
+            Err(Error::Io(error)) => Err(error),
+            _ => Ok(()),
+        }
     }
 }

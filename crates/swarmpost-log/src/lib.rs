@@ -17,6 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use log::{Log, Scrubbed};
+pub use record::{with_checksum, without_checksum};
 
 /// The most entry data in one append.
 pub const APPEND_BYTES_MAX: usize = 256 * 1024 * 1024;

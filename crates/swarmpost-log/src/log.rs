@@ -1,12 +1,14 @@
 //! A log's state, and its life from creation to destruction.
 
+mod presence;
 mod read;
 mod scrub;
 mod sync;
 mod write;
 
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
-use std::{cell::RefCell, io, sync::Arc};
+use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use swarmpost_disk::{Disk, File};
@@ -42,7 +44,12 @@ pub struct Log {
     /// Closed segments that were read lately, the latest first.
     readers: RefCell<VecDeque<read::Reader>>,
     syncs: sync::Syncs,
-    next_scrubbed_index: u64,
+    /// What the scrub has yet to read in this pass.
+    unscrubbed: Option<std::ops::Range<u64>>,
+    /// Where to look for more damage, just after the last that was found.
+    damage_ahead: Cell<Option<u64>>,
+    read_failure: RefCell<Option<String>>,
+    file_checks: u32,
     cut_tail: bool,
 }
 
@@ -92,6 +99,16 @@ impl Log {
     pub fn open(disk: Arc<dyn Disk>, folder: &str, config: Config) -> Result<Option<Self>> {
         let folder = Folder { disk, name: folder.into() };
         Ok(recovery::recover(&folder)?.map(|recovered| Self::assemble(folder, config, recovered)))
+    }
+
+    /// The [`HardState::extra`] in the base of the log in `folder`, if there is one. It changes nothing there.
+    pub fn peek(disk: Arc<dyn Disk>, folder: &str) -> Result<Option<Bytes>> {
+        Ok(Base::read(&Folder { disk, name: folder.into() })?.map(|base| base.hard_state.extra))
+    }
+
+    /// Whether `folder` holds a log, or what is left of one.
+    pub fn has_files(disk: Arc<dyn Disk>, folder: &str) -> io::Result<bool> {
+        Ok(!Folder { disk, name: folder.into() }.list()?.is_empty())
     }
 
     /// A job that deletes the log in `folder`. If it is cut short, the log is either whole or gone.
@@ -175,7 +192,10 @@ impl Log {
             patched: found.patched,
             damaged: RefCell::new(found.damaged),
             readers: RefCell::default(),
-            next_scrubbed_index: 0,
+            unscrubbed: None,
+            damage_ahead: Cell::default(),
+            read_failure: RefCell::default(),
+            file_checks: 0,
             cut_tail: found.cut_tail,
         };
         found.segments.into_iter().for_each(|segment| log.push_segment(segment));

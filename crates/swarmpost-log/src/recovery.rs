@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use crate::base::{BASE_NAME, Base};
-use crate::folder::Folder;
+use crate::folder::{Folder, SCRUB_NAME};
 use crate::record::{Follows, Position, State};
 use crate::segment::{self, Scan, Segment, Span};
 use crate::{Error, HardState, Result, terms::Terms};
@@ -76,7 +76,9 @@ pub fn recover(folder: &Folder) -> Result<Option<Recovered>> {
     }
     let mut wanted: BTreeSet<_> = segments.iter().flat_map(|each| [each.name(), each.table_name()]).collect();
     segments.last().map(|last| wanted.remove(&last.table_name()));
-    wanted.extend(patched.iter().map(|index| segment::patch_name(*index)).chain([BASE_NAME.into()]));
+    wanted.extend(
+        patched.iter().map(|index| segment::patch_name(*index)).chain([BASE_NAME.into(), SCRUB_NAME.into()]),
+    );
     // The base may have been renamed but not synced, and an older one would need the files that are about to go.
     folder.sync()?;
     if names.iter().any(|name| !wanted.contains(name)) {

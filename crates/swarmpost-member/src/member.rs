@@ -170,8 +170,11 @@ impl Member {
                 self.life = Life::Saving;
             }
         }
-        if self.life == Life::Saving && !self.shards.keeper.is_busy() {
-            self.end(cx, Exit::Stopped);
+        if self.life == Life::Saving {
+            self.shards.replicas.close(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
+            if !self.shards.keeper.is_busy() && self.shards.replicas.is_closed() {
+                self.end(cx, Exit::Stopped);
+            }
         }
     }
 

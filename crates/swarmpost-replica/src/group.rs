@@ -4,6 +4,7 @@ mod copy;
 mod election;
 mod follow;
 mod handover;
+mod history;
 mod lead;
 mod leave;
 mod library;
@@ -13,8 +14,9 @@ mod reconcile;
 mod repair;
 mod replicate;
 mod report;
+mod standing;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use raft::Raft;
 use rand::RngExt;
@@ -24,6 +26,7 @@ use swarmpost_wire::peer::Channel;
 
 use crate::membership::Membership;
 use crate::node::Node;
+use crate::recorded::Recorded;
 use crate::rule::{self, Standing};
 use crate::store::Store;
 use crate::tombstone::Tombstone;
@@ -31,7 +34,6 @@ use crate::wire::{Body, Note, Position};
 use crate::{GroupId, Lead, Plan};
 
 pub use copy::Allowance;
-pub use persist::Recorded;
 
 /// One node's copy of one group.
 pub struct Group {
@@ -44,8 +46,8 @@ pub struct Group {
     pub plan: Plan,
     /// Whether the owner would rather not lead.
     owner_declines_lead: bool,
-    /// The operator's override, until the group is sound again.
-    accepting_loss: bool,
+    /// Under way once the operator has accepted a loss.
+    survey: Option<history::Survey>,
     /// Whether it has passed the lead on since the node was asked to stop.
     has_handed_over: bool,
     postponed: Option<handover::Postponed>,
@@ -60,6 +62,8 @@ pub struct Group {
     departure: leave::Departure,
     /// When a peer may next be asked for a snapshot to stand in for damaged entries.
     snapshot_fetch_due: Moment,
+    /// The damaged entries that have been asked for since the last tick.
+    fetching: BTreeSet<u64>,
     /// Set when the copy cannot go on as it is.
     pub end: Option<End>,
     /// What the owner last saw.
@@ -70,8 +74,10 @@ pub struct Group {
 pub enum End {
     /// The disk failed. The copy is opened again, as a suspect.
     Failed(String),
-    /// Going on could break a promise.
-    Halted(String),
+    /// The group cannot use this log, for the reason given. It is kept as it is, and the member is refilled.
+    SetAside(String),
+    /// The log has been changed beneath the library.
+    Reopen,
     /// The group has moved away, and no longer needs this copy.
     Left(Tombstone),
 }
@@ -87,15 +93,9 @@ pub struct Summary {
 }
 
 impl Group {
-    /// Takes up a log that has just been opened, or created. It is current only if it is whole and a watermark proves that.
-    pub fn new(node: &mut Node, id: GroupId, log: Log, recorded: Recorded, plan: Plan) -> Self {
-        let watermark = node.watermarks.take_inherited(id).filter(|_| !log.cut_tail());
-        let is_proven = watermark.is_some_and(|mark| mark.is_met_by(&log, recorded.membership.index));
-        let standing = match (is_proven, recorded.refilling) {
-            (true, _) => Standing::Current,
-            (false, true) => Standing::Refilling(node.random.random()),
-            (false, false) => Standing::Suspect(node.random.random()),
-        };
+    /// Takes up a log that has just been opened, or created.
+    pub fn new(node: &mut Node, log: Log, recorded: Recorded, plan: Plan) -> Self {
+        let (id, standing) = (recorded.identity.group, standing::at_start(node, &log, &recorded));
         let membership = recorded.membership.clone();
         let mut group = Self {
             id,
@@ -104,7 +104,7 @@ impl Group {
             membership: membership.clone(),
             plan,
             owner_declines_lead: false,
-            accepting_loss: false,
+            survey: None,
             has_handed_over: false,
             postponed: None,
             disk: persist::Writes::new(&log, recorded),
@@ -116,6 +116,7 @@ impl Group {
             reads: read::Reads::new(node.random.random()),
             departure: leave::Departure::default(),
             snapshot_fetch_due: node.now,
+            fetching: BTreeSet::new(),
             end: None,
             shown: None,
         };
@@ -127,9 +128,9 @@ impl Group {
         group
     }
 
-    /// Takes one note from `from`.
+    /// Takes one note that [`Group::admits`].
     pub fn receive(&mut self, node: &mut Node, from: NodeId, note: Note) {
-        if self.end.is_some() {
+        if self.is_superseded() && !matches!(note.body, Body::AskWhere | Body::Where(_)) {
             return;
         }
         self.observe_member(from, &note);
@@ -147,7 +148,7 @@ impl Group {
             Body::AskWhere => self.on_ask_where(node, from),
             Body::Where(whereabouts) => self.on_where(node, from, whereabouts),
             Body::Fetch(position) => self.on_fetch(node, from, position),
-            Body::Fetched { index, entry } => self.on_fetched(node, entry.at(index)),
+            Body::Fetched { index, entry } => self.on_fetched(node, from, entry.at(index)),
             Body::Compacted => self.on_compacted(node, from),
             Body::FetchSnapshot { offset } => self.on_fetch_snapshot(node, from, offset),
             Body::Appended { term, .. }
@@ -170,6 +171,7 @@ impl Group {
         self.campaign_if_due(node);
         self.send_read_requests(node);
         if self.leadership.is_some() {
+            self.seat_leader(node);
             self.reconcile(node);
             self.write(node);
             self.replicate(node);
@@ -190,6 +192,7 @@ impl Group {
         } else {
             self.tick_follower(node);
         }
+        self.tick_history(node);
         self.tick_departure(node);
         self.tick_disk(node);
         self.fetch_damaged(node);
@@ -197,7 +200,8 @@ impl Group {
         self.raft.mut_store().forget_before(needed_from);
         self.commit_marks = [self.commit_marks[1], self.committed()];
         let (must_ask_read, wants_change) = (self.reads.tick(node.now), self.wants_change(node));
-        needs_flush || must_ask_read || wants_change || self.end.is_some()
+        let has_disk_work = !self.log().is_synced() || self.disk.scanned < self.log().last_index();
+        needs_flush || has_disk_work || must_ask_read || wants_change || self.end.is_some()
     }
 
     /// Keeps no more than `bytes_max` in memory, but for entries that the owner or a member has yet to take.
@@ -252,10 +256,6 @@ impl Group {
         !self.disk.is_refusing && rule::is_majority(&self.membership, |voter| node.has_room(now, voter))
     }
 
-    pub fn is_current(&self) -> bool {
-        self.standing == Standing::Current
-    }
-
     pub fn is_leader(&self) -> bool {
         self.leadership.is_some()
     }
@@ -294,6 +294,14 @@ impl Group {
         node.peers.round_trip(self.membership.all_voters())
     }
 
+    /// Whether `id` is a member, by this log or by the map.
+    pub fn knows(&self, id: NodeId) -> bool {
+        self.membership.contains(id)
+            || self.disk.changes.iter().any(|change| change.contains(id))
+            || self.plan.holders.contains(&id)
+            || self.plan.target.contains(&id)
+    }
+
     fn others(&self) -> Vec<NodeId> {
         self.membership.members().filter(|member| *member != self.me).collect()
     }
@@ -303,8 +311,13 @@ impl Group {
     }
 
     fn send_on(&self, node: &mut Node, to: NodeId, channel: Channel, body: Body) {
-        let note =
-            Note { group: self.id, standing: self.standing, declines_lead: self.declines_lead(node), body };
+        let note = Note {
+            group: self.id,
+            history: self.history(),
+            standing: self.standing,
+            declines_lead: self.declines_lead(node),
+            body,
+        };
         node.peers.queue(to, channel, note);
     }
 }

@@ -1,6 +1,7 @@
 //! All the groups of one node: events in, frames and jobs out.
 
 mod background;
+mod closing;
 mod lifecycle;
 mod queries;
 mod vacancy;
@@ -21,7 +22,7 @@ use crate::peers::{Arrival, Peers, TICK};
 use crate::tombstone::Tombstone;
 use crate::watermark::Watermarks;
 use crate::wire::{self, Body};
-use crate::{GroupId, Io, Plan, ProposeError, Settings};
+use crate::{GroupId, History, Io, Plan, ProposeError, Settings};
 
 /// A node that is asked to stop gives its handovers this long.
 const STOP_MAX: Duration = Duration::from_secs(3);
@@ -36,14 +37,17 @@ pub struct Replicas {
     /// Copies that are on the disk but not running.
     parked: BTreeMap<GroupId, lifecycle::Parked>,
     tombstones: BTreeMap<GroupId, Tombstone>,
-    foundings: BTreeMap<GroupId, (Vec<NodeId>, Bytes)>,
+    foundings: BTreeMap<GroupId, lifecycle::Founding>,
+    /// What the disk last failed to do for each copy, until an fsync of that copy succeeds.
+    failures: BTreeMap<GroupId, String>,
     /// By sender too, since two members' snapshots of one index need not be the same bytes.
     arriving: BTreeMap<(GroupId, NodeId), vacancy::Arriving>,
     /// What this node calls itself in groups of which it has no copy.
     empty_nonce: u64,
     plans: BTreeMap<GroupId, Plan>,
     declined: BTreeSet<GroupId>,
-    jobs: BTreeMap<JobId, GroupId>,
+    /// Each running job, and when it began.
+    jobs: BTreeMap<JobId, (GroupId, Moment)>,
     /// The groups that the next flush must look at.
     dirty: BTreeSet<GroupId>,
     changed: BTreeSet<GroupId>,
@@ -51,6 +55,7 @@ pub struct Replicas {
     /// No group campaigns before this.
     campaign_due: Moment,
     stop_deadline: Option<Moment>,
+    closing: Option<closing::Closing>,
     copier: background::Copier,
     scrub: background::Scrub,
 }
@@ -64,7 +69,9 @@ impl Replicas {
         mut random: Random,
     ) -> io::Result<Self> {
         let parked = lifecycle::find_copies(&data)?;
-        let watermarks = Watermarks::open(&runtime, |group| parked.contains_key(&group))?;
+        let watermarks =
+            Watermarks::open(&settings, (&data, &runtime), &mut random, |group| parked.contains_key(&group))?;
+        let tombstones = Tombstone::read_all(&settings, &data)?;
         let (peers, empty_nonce) = (Peers::new(random.random()), random.random());
         let (lost, totals) = (BTreeSet::new(), Totals::default());
         Ok(Self {
@@ -78,7 +85,7 @@ impl Replicas {
                 watermarks,
                 totals,
             },
-            tombstones: Tombstone::read_all(&data)?,
+            tombstones,
             data,
             groups: BTreeMap::new(),
             parked,
@@ -93,6 +100,8 @@ impl Replicas {
             tick_due: Moment::default(),
             campaign_due: Moment(u64::MAX),
             stop_deadline: None,
+            closing: None,
+            failures: BTreeMap::new(),
             copier: background::Copier::default(),
             scrub: background::Scrub::default(),
         })
@@ -103,12 +112,25 @@ impl Replicas {
     pub fn handle(&mut self, now: Now, event: Event) -> Option<Event> {
         self.node.now = now.moment;
         match event {
+            Event::JobDone(job, result)
+                if self
+                    .closing
+                    .as_mut()
+                    .is_some_and(|closing| closing.job.take_if(|own| *own == job).is_some()) =>
+            {
+                result.inspect_err(|error| tracing::warn!(%error, "could not note a clean stop")).ok();
+                return None;
+            }
+            Event::Peer(_, PeerFrame::Replica(_)) if self.closing.is_some() => return None,
+            Event::JobDone(job, _) if self.closing.is_some() && self.jobs.remove(&job).is_some() => {
+                return None;
+            }
             Event::Peer(from, PeerFrame::Replica(frame)) => {
                 self.receive(from, &frame);
                 return None;
             }
             Event::JobDone(job, result) if self.jobs.contains_key(&job) => {
-                let group = self.jobs.remove(&job)?;
+                let (group, _) = self.jobs.remove(&job)?;
                 self.job_done(group, result);
                 return None;
             }
@@ -128,6 +150,9 @@ impl Replicas {
     pub fn flush(&mut self, io: &mut Io<'_>) -> Moment {
         let now = io.now.moment;
         self.node.now = now;
+        if let Some(closing) = &self.closing {
+            return closing.deadline.max(now + TICK);
+        }
         self.node.peers.take_silent(now).into_iter().for_each(|peer| self.peer_lost(peer));
         if now >= self.tick_due {
             self.tick();
@@ -204,11 +229,13 @@ impl Replicas {
         self.copier.bytes_per_second = bytes_per_second.max(1);
     }
 
-    /// The operator's override: until the group is sound again, the best log among the live voters is good enough.
+    /// The operator accepts a loss: the best log that is left goes on, as the history with this number.
     ///
-    /// Every node that still has a copy should be told.
-    pub fn accept_loss(&mut self, group: GroupId, _history: u64) {
-        self.with_group(group, Group::accept_loss);
+    /// Every node that still has a copy should be told. One that is not stranded, or has that history, does nothing.
+    pub fn accept_loss(&mut self, group: GroupId, history: u64) {
+        if history < History::NUMBER_LIMIT {
+            self.with_group(group, |group, node| group.accept_loss(node, history));
+        }
     }
 
     /// While `decline` is set, this node leads the group only if no other will.
@@ -221,7 +248,9 @@ impl Replicas {
     /// After [`Event::Stop`]: whether every leadership has been handed over, or the attempt given up.
     pub fn is_stopped(&self) -> bool {
         self.stop_deadline.is_some_and(|deadline| {
-            self.node.now >= deadline || !self.groups.values().any(|group| group.is_handing_over(&self.node))
+            self.node.now >= deadline
+                || self.closing.is_some()
+                || !self.groups.values().any(|group| group.is_handing_over(&self.node))
         })
     }
 
@@ -234,6 +263,7 @@ impl Replicas {
         match self.node.peers.heard(self.node.now, from, header) {
             Arrival::Known => {}
             Arrival::Late => return,
+            Arrival::Deaf => self.peer_lost(from),
             arrival => {
                 if arrival == Arrival::Restarted {
                     self.peer_lost(from);
@@ -242,15 +272,19 @@ impl Replicas {
             }
         }
         for note in notes {
-            let id = note.group;
-            match (self.groups.get_mut(&id), note.body) {
-                (_, Body::SnapshotPart(part)) => self.receive_snapshot_part(from, id, part),
-                (_, Body::FetchedSnapshot(part)) => self.receive_fetched_snapshot(from, id, part),
-                (Some(group), body) => {
-                    group.receive(&mut self.node, from, wire::Note { body, ..note });
-                    self.touch(id);
+            let (id, history) = (note.group, note.history);
+            if let Some(group) = self.groups.get_mut(&id) {
+                let is_admitted = group.end.is_none() && group.admits(&self.node, from, &note);
+                self.touch(id);
+                if !is_admitted {
+                    continue;
                 }
-                (None, body) => self.answer_without_copy(from, id, body),
+            }
+            match (self.groups.get_mut(&id), note.body) {
+                (_, Body::SnapshotPart(part)) => self.receive_snapshot_part(from, (id, history), &part),
+                (_, Body::FetchedSnapshot(part)) => self.receive_fetched_snapshot(from, id, &part),
+                (Some(group), body) => group.receive(&mut self.node, from, wire::Note { body, ..note }),
+                (None, body) => self.answer_without_copy(from, (id, history), body),
             }
         }
     }
@@ -266,7 +300,7 @@ impl Replicas {
         self.node.peers.disk_full =
             self.data.free_bytes().is_ok_and(|free| free < self.node.settings.reserve_bytes);
         let mut wanted = BTreeSet::new();
-        for group in self.groups.values_mut() {
+        for group in self.groups.values_mut().filter(|group| group.end.is_none()) {
             if group.tick(&mut self.node) {
                 self.dirty.insert(group.id);
             }
@@ -304,7 +338,7 @@ impl Replicas {
 
     fn start_job(&mut self, io: &mut Io<'_>, group: GroupId, job: Job) {
         io.last_job.0 += 1;
-        self.jobs.insert(*io.last_job, group);
+        self.jobs.insert(*io.last_job, (group, self.node.now));
         io.out.push(Action::Job(*io.last_job, job));
     }
 

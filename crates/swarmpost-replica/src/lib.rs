@@ -14,7 +14,9 @@ mod identity;
 mod membership;
 mod node;
 mod peers;
+mod recorded;
 mod rule;
+mod seats;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -29,7 +31,9 @@ pub use swarmpost_log::{Entry, Snapshot};
 
 /// The [`Entry::kind`] of what the owner proposed. It skips entries of any other kind.
 pub const KIND_DATA: u8 = 0;
-/// An empty entry: a leader's first, or one appended for a suspect.
-const KIND_BARRIER: u8 = 1;
+/// An empty entry: a leader's first.
+const KIND_EMPTY: u8 = 1;
 /// A whole new configuration.
 const KIND_MEMBERSHIP: u8 = 2;
+/// A barrier for a member that is not current. It names the process.
+const KIND_SEAT: u8 = 3;

@@ -58,6 +58,8 @@ pub enum Arrival {
     Returned,
     /// The sender has restarted unnoticed.
     Restarted,
+    /// The sender has stopped hearing this node.
+    Deaf,
     /// A copy from a process that may be gone.
     Late,
 }
@@ -77,6 +79,11 @@ impl Peers {
     pub fn heard(&mut self, now: Moment, from: NodeId, header: Header) -> Arrival {
         let peer = self.peers.entry(from).or_default();
         let arrival = match peer.header {
+            Some(last)
+                if last.boot == header.boot && last.echo != 0 && header.echo == 0 && !header.is_copy =>
+            {
+                Arrival::Deaf
+            }
             Some(last) if last.boot == header.boot => Arrival::Known,
             _ if header.is_copy => Arrival::Late,
             Some(_) => Arrival::Restarted,
@@ -117,7 +124,8 @@ impl Peers {
             self.due = Moment(u64::MAX);
             for (node, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.header.is_some()) {
                 if now - peer.heard_at >= SILENCE {
-                    peer.header = None;
+                    // If it can still hear this node, it learns at once that it is not heard.
+                    (peer.header, peer.pulse_due) = (None, peer.wanted);
                     silent.push(*node);
                 } else {
                     self.due = self.due.min(peer.heard_at + SILENCE);

@@ -6,12 +6,18 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{NodeId, limits::CRASHES_TOLERATED};
 
 use crate::membership::Membership;
+use crate::seats::Seat;
+use crate::wire::Position;
 
-/// How far a copy can be trusted. The number is drawn afresh whenever the copy may have forgotten something.
+/// How far a copy says that it can be trusted. The nonce is drawn afresh whenever the copy may have forgotten something.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
-    /// It holds everything that it has ever acknowledged, and remembers its votes.
-    Current,
+    /// It has passed this seat. It holds everything that it has acknowledged since, and remembers its votes.
+    Current(Seat),
+    /// It was current in `seat` and stopped cleanly, and its watermark is still in memory.
+    Resumed { nonce: u64, seat: Position },
+    /// The same, but only the note on its disk says so.
+    Clean { nonce: u64, seat: Position },
     /// Its disk may be an old one.
     Suspect(u64),
     /// It began empty, so it is known to be one of the bad disks.
@@ -19,11 +25,23 @@ pub enum Standing {
 }
 
 impl Standing {
-    pub fn nonce(self) -> Option<u64> {
+    pub fn nonce(self) -> u64 {
         match self {
-            Self::Current => None,
-            Self::Suspect(nonce) | Self::Refilling(nonce) => Some(nonce),
+            Self::Current(Seat { nonce, .. })
+            | Self::Resumed { nonce, .. }
+            | Self::Clean { nonce, .. }
+            | Self::Suspect(nonce)
+            | Self::Refilling(nonce) => nonce,
         }
+    }
+
+    pub fn is_current(self) -> bool {
+        matches!(self, Self::Current(_))
+    }
+
+    /// Whether it rests on a seat.
+    pub fn is_vouched_for(self) -> bool {
+        !matches!(self, Self::Suspect(_) | Self::Refilling(_))
     }
 }
 
@@ -49,12 +67,14 @@ pub fn is_majority(membership: &Membership, counts: impl Fn(NodeId) -> bool) -> 
 }
 
 fn half_suffices(voters: &BTreeSet<NodeId>, answer: impl Fn(NodeId) -> Answer) -> bool {
-    let (mut yes, mut current, mut known_bad, mut silent) = (0, 0, 0, 0);
+    let (mut yes, mut current, mut resumed, mut vouched_for, mut known_bad, mut silent) = (0, 0, 0, 0, 0, 0);
     for voter in voters {
         match answer(*voter) {
             Answer::Yes(standing) => {
                 yes += 1;
-                current += usize::from(standing == Standing::Current);
+                current += usize::from(standing.is_current());
+                resumed += usize::from(matches!(standing, Standing::Resumed { .. }));
+                vouched_for += usize::from(standing.is_vouched_for());
                 known_bad += usize::from(matches!(standing, Standing::Refilling(_)));
             }
             Answer::Bad => known_bad += 1,
@@ -62,7 +82,10 @@ fn half_suffices(voters: &BTreeSet<NodeId>, answer: impl Fn(NodeId) -> Answer) -
         }
     }
     let majority = voters.len() / 2 + 1;
-    current >= majority || (yes >= majority && outweighs_bad_disks(voters.len(), silent, known_bad))
+    // A backup of a stopped member holds its note, so each resumed member may have a clean twin, or be followed by one.
+    current + resumed.min(1) >= majority
+        || vouched_for > majority
+        || (yes >= majority && outweighs_bad_disks(voters.len(), silent, known_bad))
 }
 
 /// The suspect rule: every earlier majority must include a voter that has answered now and has a good disk.
@@ -75,11 +98,14 @@ fn outweighs_bad_disks(voters: usize, silent: usize, known_bad: usize) -> bool {
 mod tests {
     use super::*;
 
-    /// One letter a voter: `c`urrent, `s`uspect and `r`efilling ones say yes; `b` is bad and `-` is silent.
+    /// One letter a voter: `c`urrent, `R`esumed, `C`lean, `s`uspect and `r`efilling ones say yes; `b` is bad,
+    /// and `-` is silent.
     fn enough(voters: &str) -> bool {
         let ids: Vec<_> = (1..=voters.len() as u32).map(NodeId).collect();
         suffices(&Membership::founding(&ids), |voter| match voters.as_bytes()[voter.0 as usize - 1] {
-            b'c' => Answer::Yes(Standing::Current),
+            b'c' => Answer::Yes(Standing::Current(Seat::default())),
+            b'R' => Answer::Yes(Standing::Resumed { nonce: 1, seat: Position::default() }),
+            b'C' => Answer::Yes(Standing::Clean { nonce: 1, seat: Position::default() }),
             b's' => Answer::Yes(Standing::Suspect(1)),
             b'r' => Answer::Yes(Standing::Refilling(1)),
             b'b' => Answer::Bad,
@@ -111,12 +137,28 @@ mod tests {
     }
 
     #[test]
+    fn one_resumed_member_completes_a_bare_majority_but_two_or_a_clean_one_do_not() {
+        assert!(["ccR--", "cccR---"].into_iter().all(enough));
+        assert!(!["cRR--", "ccC--", "CCC--", "ccRR---"].into_iter().any(enough));
+    }
+
+    #[test]
+    fn members_that_stopped_cleanly_need_a_majority_and_one_more_that_is_no_suspect() {
+        assert!(["CCCC-", "ccCR-", "CCCCC-", "CCCCC--"].into_iter().all(enough));
+        assert!(!["CCCs-", "ccCs-", "CCCC--", "CCCCs--"].into_iter().any(enough));
+    }
+
+    #[test]
     fn each_half_of_a_joint_configuration_must_suffice() {
         let mut joint = Membership::founding(&[1, 2, 3].map(NodeId));
         joint.outgoing = [4, 5, 6].map(NodeId).into();
         let with = |yes: &[u32]| {
             suffices(&joint, |id| {
-                if yes.contains(&id.0) { Answer::Yes(Standing::Current) } else { Answer::Silent }
+                if yes.contains(&id.0) {
+                    Answer::Yes(Standing::Current(Seat::default()))
+                } else {
+                    Answer::Silent
+                }
             })
         };
         assert!(with(&[1, 2, 4, 5]));

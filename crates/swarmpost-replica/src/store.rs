@@ -9,7 +9,7 @@ use raft::eraftpb::{self, EntryType};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use swarmpost_log::{Entry, HardState, Log, Snapshot, Ticket};
 
-use crate::{KIND_BARRIER, KIND_DATA, KIND_MEMBERSHIP};
+use crate::{KIND_DATA, KIND_EMPTY, KIND_MEMBERSHIP, KIND_SEAT};
 
 /// The most entry data that one group keeps in memory once it is written.
 const RECENT_BYTES_MAX: usize = 16 * 1024 * 1024;
@@ -129,8 +129,12 @@ impl raft::Storage for Store {
 }
 
 pub fn to_library(entry: Entry) -> eraftpb::Entry {
-    let entry_type =
-        if entry.kind == KIND_MEMBERSHIP { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
+    // The library only carries these two types, since it is never asked to apply anything.
+    let entry_type = match entry.kind {
+        KIND_MEMBERSHIP => EntryType::EntryConfChangeV2,
+        KIND_SEAT => EntryType::EntryConfChange,
+        _ => EntryType::EntryNormal,
+    };
     eraftpb::Entry {
         entry_type,
         term: entry.term,
@@ -142,9 +146,10 @@ pub fn to_library(entry: Entry) -> eraftpb::Entry {
 
 pub fn from_library(entry: eraftpb::Entry) -> Entry {
     let kind = match entry.entry_type {
-        EntryType::EntryNormal if entry.data.is_empty() => KIND_BARRIER,
+        EntryType::EntryNormal if entry.data.is_empty() => KIND_EMPTY,
         EntryType::EntryNormal => KIND_DATA,
-        EntryType::EntryConfChange | EntryType::EntryConfChangeV2 => KIND_MEMBERSHIP,
+        EntryType::EntryConfChange => KIND_SEAT,
+        EntryType::EntryConfChangeV2 => KIND_MEMBERSHIP,
     };
     Entry { index: entry.index, term: entry.term, kind, data: entry.data }
 }

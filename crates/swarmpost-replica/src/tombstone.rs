@@ -6,51 +6,66 @@ use std::{io, sync::Arc};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{ShardId, codec};
 use swarmpost_disk::{Disk, is_unreadable};
+use swarmpost_log::{with_checksum, without_checksum};
 
-use crate::GroupId;
+use crate::identity::{History, Identity};
 use crate::membership::Membership;
 use crate::wire::{Position, Whereabouts};
+use crate::{GroupId, Settings};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// Release 0.1.0 recorded no identity.
+const UNNAMED_VERSION: u8 = 1;
 const FOLDER: &str = "tombstones";
 
 /// The configuration that left this node out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tombstone {
+    pub identity: Identity,
     pub membership: Membership,
     /// A committed entry no older than that configuration.
     pub commit: Position,
 }
 
 impl Tombstone {
-    /// Every readable tombstone. A damaged one makes this node a bad disk for that group, like any other loss.
-    pub fn read_all(disk: &Arc<dyn Disk>) -> io::Result<BTreeMap<GroupId, Self>> {
+    /// This node's readable tombstones. A damaged one makes it a bad disk for that group, like any other loss.
+    pub fn read_all(settings: &Settings, disk: &Arc<dyn Disk>) -> io::Result<BTreeMap<GroupId, Self>> {
         let mut tombstones = BTreeMap::new();
         for group in numbered(disk, FOLDER)? {
             let bytes = match disk.read(&path(group)) {
-                Err(error) if is_unreadable(&error) => None,
+                Err(error) if is_unreadable(&error) || error.kind() == io::ErrorKind::IsADirectory => None,
                 bytes => bytes?,
             };
-            tombstones.extend(bytes.and_then(|bytes| Some((group, Self::decode(&bytes)?))));
+            let Some(bytes) = bytes.as_deref().and_then(without_checksum) else { continue };
+            let tombstone = match codec::decode_versioned::<(Membership, _)>(UNNAMED_VERSION, bytes) {
+                // It is from another node's disk.
+                Ok((membership, _)) if membership.contains(settings.me) => None,
+                Ok((membership, commit)) => {
+                    let identity = Identity::new(settings, group, History::default());
+                    // If the disk is too full for this, the next start tries again.
+                    Some(Self { identity, membership, commit }).inspect(|named| drop(named.write(disk)))
+                }
+                Err(_) => codec::decode_versioned(VERSION, bytes).ok(),
+            };
+            let own = tombstone.filter(|found| found.identity.why_foreign(settings, group).is_none());
+            tombstones.extend(own.map(|tombstone| (group, tombstone)));
         }
         Ok(tombstones)
     }
 
     /// Blocks.
-    pub fn write(&self, disk: &Arc<dyn Disk>, group: GroupId) -> io::Result<()> {
-        let mut bytes = codec::encode_versioned(VERSION, self);
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        disk.replace(&path(group), &bytes)
+    pub fn write(&self, disk: &Arc<dyn Disk>) -> io::Result<()> {
+        disk.replace(&path(self.identity.group), &with_checksum(codec::encode_versioned(VERSION, self)))
+    }
+
+    /// Whether the group was given up under that configuration of `history`, or a later one.
+    pub fn buries(&self, history: History, config_index: u64) -> bool {
+        self.identity.history.number > history.number
+            || (self.identity.history == history && self.membership.index >= config_index)
     }
 
     pub fn whereabouts(&self) -> Whereabouts {
-        Whereabouts { membership: self.membership.clone(), commit: self.commit, holds: false }
-    }
-
-    fn decode(bytes: &[u8]) -> Option<Self> {
-        let (encoded, checksum) = bytes.split_last_chunk()?;
-        let is_whole = u32::from_le_bytes(*checksum) == crc32fast::hash(encoded);
-        codec::decode_versioned(VERSION, encoded).ok().filter(|_| is_whole)
+        Whereabouts { membership: self.membership.clone(), commit: self.commit, holds: false, last: None }
     }
 }
 

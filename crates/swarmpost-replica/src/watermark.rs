@@ -1,20 +1,36 @@
-//! Proof that a disk has not gone back in time, kept in memory that outlives the process but not a reboot.
+//! Proof that a disk has not gone back in time: in memory that outlives the process but not a reboot, and after a clean
+//! stop in a note on the disk too.
 
 use std::collections::BTreeMap;
 use std::{io, sync::Arc};
 
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{ShardId, codec};
+use swarmpost_base::{Random, ShardId, codec};
 use swarmpost_disk::{Disk, File};
-use swarmpost_log::Log;
+use swarmpost_log::{Log, with_checksum, without_checksum};
 
-use crate::GroupId;
+use crate::identity::{History, Identity};
+use crate::rule::Standing;
 use crate::wire::Position;
+use crate::{GroupId, Settings};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const PATH: &str = "watermarks";
-/// Each group has a slot at a fixed place: a CRC-32 of the rest, the version, the watermark, and zeros.
-const SLOT_BYTES: usize = 64;
+/// Each group has a slot at a fixed place: a CRC-32 of the rest, the version, the proof, and zeros.
+const SLOT_BYTES: usize = 128;
+/// Release 0.1.0's slots held a watermark alone.
+const UNSEATED_VERSION: u8 = 1;
+const UNSEATED_SLOT_BYTES: usize = 64;
+const NOTES_PATH: &str = "stopped";
+
+/// How a copy stands, provided that its log meets the watermark.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Proof {
+    pub identity: Identity,
+    pub standing: Standing,
+    pub mark: Watermark,
+}
 
 /// Everything that a copy had fsynced before it last replied.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,53 +56,89 @@ impl Watermark {
 /// The watermarks of all groups, in one file.
 pub struct Watermarks {
     file: Arc<dyn File>,
-    /// What the last process left, for copies that have yet to open.
-    inherited: BTreeMap<GroupId, Watermark>,
+    /// The watermarks that the last process left, for copies that have yet to open.
+    inherited: BTreeMap<GroupId, Proof>,
+    notes: BTreeMap<GroupId, Proof>,
+    /// The notes of copies that have yet to open.
+    unused_notes: BTreeMap<GroupId, Proof>,
 }
 
 impl Watermarks {
-    /// Reads the file, and erases the watermarks of groups that are not on the disk.
-    pub fn open(runtime: &Arc<dyn Disk>, is_on_disk: impl Fn(GroupId) -> bool) -> io::Result<Self> {
+    /// Reads the file and the notes, and erases the watermarks of groups that are not on the disk.
+    pub fn open(
+        settings: &Settings,
+        (data, runtime): (&Arc<dyn Disk>, &Arc<dyn Disk>),
+        random: &mut Random,
+        is_on_disk: impl Fn(GroupId) -> bool,
+    ) -> io::Result<Self> {
         let (file, bytes) = match runtime.read(PATH)? {
             Some(bytes) => (runtime.open(PATH)?, bytes),
             None => (runtime.create(PATH)?, Vec::new()),
         };
-        let mut watermarks = Self { file, inherited: BTreeMap::new() };
-        for (slot, group) in bytes.chunks_exact(SLOT_BYTES).zip((0..).map(ShardId)) {
-            match decode(slot) {
-                Some(watermark) if is_on_disk(group) => drop(watermarks.inherited.insert(group, watermark)),
-                Some(_) => watermarks.erase(group)?,
-                None => {}
-            }
-        }
+        // Such a watermark names no seat, so it may be a leftover. It is worth as much as a note.
+        let unseated = slots(&bytes, UNSEATED_SLOT_BYTES, UNSEATED_VERSION).map(|(group, mark)| {
+            let identity = Identity::new(settings, group, History::default());
+            let standing = Standing::Clean { nonce: random.random(), seat: Position::default() };
+            (group, Proof { identity, standing, mark })
+        });
+        let mut inherited: BTreeMap<_, _> = unseated.chain(slots(&bytes, SLOT_BYTES, VERSION)).collect();
+        inherited.retain(|group, _| is_on_disk(*group));
+        let mut notes = read_notes(data).unwrap_or_default();
+        notes.retain(|group, _| is_on_disk(*group));
+        file.truncate(0)?;
+        let watermarks = Self { file, inherited, unused_notes: notes.clone(), notes };
+        watermarks.inherited.values().try_for_each(|proof| watermarks.write(proof))?;
         Ok(watermarks)
     }
 
-    pub fn take_inherited(&mut self, group: GroupId) -> Option<Watermark> {
-        self.inherited.remove(&group)
+    /// The watermark and the note that the last process left. Each serves one opening.
+    pub fn take_inherited(&mut self, group: GroupId) -> (Option<Proof>, Option<Proof>) {
+        (self.inherited.remove(&group), self.unused_notes.remove(&group))
     }
 
-    pub fn write(&self, group: GroupId, watermark: &Watermark) -> io::Result<()> {
+    /// The notes that were on the disk at the start.
+    pub fn notes(&self) -> &BTreeMap<GroupId, Proof> {
+        &self.notes
+    }
+
+    pub fn write(&self, proof: &Proof) -> io::Result<()> {
         let mut slot = [0; SLOT_BYTES];
-        let encoded = codec::encode_versioned(VERSION, watermark);
+        let encoded = codec::encode_versioned(VERSION, proof);
         slot[4..][..encoded.len()].copy_from_slice(&encoded);
         let checksum = crc32fast::hash(&slot[4..]);
         slot[..4].copy_from_slice(&checksum.to_le_bytes());
-        self.file.write_at(&slot, offset(group))
+        self.file.write_at(&slot, offset(proof.identity.group))
     }
 
     pub fn erase(&mut self, group: GroupId) -> io::Result<()> {
-        self.inherited.remove(&group);
+        self.take_inherited(group);
         self.file.write_at(&[0; SLOT_BYTES], offset(group))
     }
+}
+
+/// Blocks.
+pub fn write_notes(data: &Arc<dyn Disk>, notes: &BTreeMap<GroupId, Proof>) -> io::Result<()> {
+    data.replace(NOTES_PATH, &with_checksum(codec::encode_versioned(VERSION, notes)))
+}
+
+/// Notes that cannot be read only leave their copies suspects.
+fn read_notes(data: &Arc<dyn Disk>) -> Option<BTreeMap<GroupId, Proof>> {
+    codec::decode_versioned(VERSION, without_checksum(&data.read(NOTES_PATH).ok()??)?).ok()
 }
 
 fn offset(group: GroupId) -> u64 {
     u64::from(group.0) * SLOT_BYTES as u64
 }
 
-fn decode(slot: &[u8]) -> Option<Watermark> {
-    let (checksum, rest) = slot.split_first_chunk()?;
-    let ((version, watermark), _) = codec::decode_prefix::<(u8, Watermark)>(rest).ok()?;
-    (u32::from_le_bytes(*checksum) == crc32fast::hash(rest) && version == VERSION).then_some(watermark)
+/// The intact slots of one version.
+fn slots<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+    slot_bytes: usize,
+    version: u8,
+) -> impl Iterator<Item = (GroupId, T)> {
+    (0..).map(ShardId).zip(bytes.chunks_exact(slot_bytes)).filter_map(move |(group, slot)| {
+        let (checksum, rest) = slot.split_first_chunk()?;
+        let ((found, value), _) = codec::decode_prefix::<(u8, T)>(rest).ok()?;
+        (u32::from_le_bytes(*checksum) == crc32fast::hash(rest) && found == version).then_some((group, value))
+    })
 }

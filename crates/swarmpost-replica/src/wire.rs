@@ -7,11 +7,13 @@ use swarmpost_base::codec::{self, DecodeError};
 
 use crate::membership::Membership;
 use crate::rule::Standing;
+use crate::seats::{Seat, Seating, Seats};
 use crate::{
-    ENTRY_BYTES_MAX, GROUPS_MAX, GroupId, KIND_BARRIER, KIND_DATA, KIND_MEMBERSHIP, SNAPSHOT_BYTES_MAX,
+    ENTRY_BYTES_MAX, GROUPS_MAX, GroupId, History, KIND_DATA, KIND_EMPTY, KIND_MEMBERSHIP, KIND_SEAT,
+    SNAPSHOT_BYTES_MAX,
 };
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// Terms and indexes stay below this, so that adding to one never overflows.
 const NUMBER_LIMIT: u64 = 1 << 62;
 
@@ -36,6 +38,7 @@ pub struct Header {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
     pub group: GroupId,
+    pub history: History,
     pub standing: Standing,
     /// Whether the sender would rather not lead this group.
     pub declines_lead: bool,
@@ -143,10 +146,12 @@ pub struct Heartbeat {
     pub commit: Position,
     pub config_index: u64,
     pub read_round: Option<u64>,
-    /// The receiver's nonce, once it holds its barrier and that is committed.
-    pub cleared: Option<u64>,
-    /// Whether a majority of current members follows the sender.
-    pub sound: bool,
+    /// The receiver's seat, once it holds its barrier and that is committed.
+    pub cleared: Option<Seat>,
+    /// The seat that the receiver claims, if it is not its last.
+    pub unseated: Option<Seat>,
+    /// Whether the sender's configuration is large enough to take proposals.
+    pub has_enough_voters: bool,
 }
 
 /// Asks for a vote, or with `trial` whether one would be given.
@@ -167,7 +172,7 @@ pub struct Ballot {
     pub term: u64,
     pub round: u64,
     pub granted: bool,
-    /// Whether the voter left a damaged tail out of account, and so counts as a bad disk.
+    /// Whether the voter counts as a bad disk: it left a damaged tail out of account, or has committed other entries.
     pub damaged: bool,
     pub commit: Position,
 }
@@ -178,6 +183,7 @@ pub struct SnapshotPart {
     pub position: Position,
     /// Today's, which may be far newer than the snapshot.
     pub membership: Membership,
+    pub seats: Seats,
     pub total_bytes: u64,
     pub offset: u64,
     pub bytes: Bytes,
@@ -190,6 +196,8 @@ pub struct Whereabouts {
     pub commit: Position,
     /// Whether the sender's log reaches that configuration.
     pub holds: bool,
+    /// The last entry that a new history could keep of it.
+    pub last: Option<Position>,
 }
 
 impl Header {
@@ -210,7 +218,8 @@ pub fn decode(bytes: &[u8]) -> Result<(Header, Vec<Note>), DecodeError> {
     while !rest.is_empty() {
         let note: Note;
         (note, rest) = codec::decode_prefix(rest)?;
-        if note.group.0 >= GROUPS_MAX || !note.body.is_valid() {
+        if note.group.0 >= GROUPS_MAX || note.history.number >= History::NUMBER_LIMIT || !note.body.is_valid()
+        {
             return Err(DecodeError::Malformed);
         }
         notes.push(note);
@@ -235,6 +244,7 @@ impl Body {
                 in_range(&[part.term, part.position.index, part.position.term])
                     && part.position.term <= part.term
                     && part.membership.is_valid()
+                    && part.seats.is_valid()
                     && part.total_bytes <= SNAPSHOT_BYTES_MAX as u64
                     && part.offset.saturating_add(part.bytes.len() as u64) <= part.total_bytes
             }
@@ -248,7 +258,7 @@ impl Body {
     pub fn size_hint(&self) -> usize {
         64 + match self {
             Self::Append(append) => append.entries.iter().map(|entry| 16 + entry.data.len()).sum(),
-            Self::SnapshotPart(part) | Self::FetchedSnapshot(part) => 256 + part.bytes.len(),
+            Self::SnapshotPart(part) | Self::FetchedSnapshot(part) => 512 + part.bytes.len(),
             Self::Fetched { entry, .. } => entry.data.len(),
             _ => 0,
         }
@@ -276,7 +286,8 @@ impl WireEntry {
     fn is_valid(&self, index: u64) -> bool {
         match self.kind {
             KIND_DATA => (1..=ENTRY_BYTES_MAX).contains(&self.data.len()),
-            KIND_BARRIER => self.data.is_empty(),
+            KIND_EMPTY => self.data.is_empty(),
+            KIND_SEAT => Seating::decode(&self.data).is_some(),
             KIND_MEMBERSHIP => Membership::decode(index, &self.data).is_some(),
             _ => false,
         }

@@ -3,7 +3,7 @@
 use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use swarmpost_disk::{File, is_unreadable};
+use swarmpost_disk::File;
 
 use super::Log;
 use crate::record::{self, HEADER_BYTES, Position, Seal};
@@ -34,6 +34,14 @@ impl Log {
 
     /// The entries in `indexes`: the first, and as many more as fit in `max_bytes` of data before a damaged one.
     pub fn entries(&self, indexes: Range<u64>, max_bytes: u64) -> Result<Vec<Entry>> {
+        self.read_entries(indexes, max_bytes).inspect_err(|error| {
+            if let Error::Io(error) = error {
+                self.read_failure.replace(Some(error.to_string()));
+            }
+        })
+    }
+
+    fn read_entries(&self, indexes: Range<u64>, max_bytes: u64) -> Result<Vec<Entry>> {
         self.check_range(&indexes)?;
         let mut entries = Vec::new();
         let mut data_bytes = 0;
@@ -47,7 +55,9 @@ impl Log {
                 None => self.read_run(next..end, max_bytes.saturating_sub(data_bytes))?,
             };
             if run.is_empty() {
-                self.damaged.borrow_mut().insert(next);
+                if self.damaged.borrow_mut().insert(next) {
+                    self.damage_ahead.set(Some(next + 1));
+                }
                 return if entries.is_empty() { Err(Error::Damaged(next)) } else { Ok(entries) };
             }
             for entry in run {
@@ -69,10 +79,10 @@ impl Log {
         let range = slice.start as usize..slice.start as usize + slice.length as usize;
         let is_right = |bytes: &Bytes| crc32fast::hash(bytes) == slice.checksum;
         if !self.patched.contains(&slice.index)
-            && let Some(Located { file, spans, .. }) = self.locate(indexes, 0)?
+            && let Some(Located { file, spans, .. }) = self.locate(indexes, 0).unwrap_or_default()
             && HEADER_BYTES + range.end <= spans[0].bytes as usize
-            && let Some(bytes) =
-                read(&*file, spans[0].offset + (HEADER_BYTES + range.start) as u32, slice.length)
+            && let Ok(Some(bytes)) =
+                self.read(&*file, spans[0].offset + (HEADER_BYTES + range.start) as u32, slice.length)
             && is_right(&bytes)
         {
             return Ok(bytes);
@@ -102,7 +112,7 @@ impl Log {
             return Ok(Vec::new());
         };
         let (start, end) = (spans[0].offset, spans[spans.len() - 1].end());
-        let Some(bytes) = read(&*file, start, end - start) else {
+        let Some(bytes) = self.read(&*file, start, end - start)? else {
             // A bad sector or a short file fails the whole read, though the first entries may be sound.
             return if spans.len() > 1 {
                 self.read_run(indexes.start..indexes.start + spans.len() as u64 / 2, max_bytes)
@@ -144,7 +154,7 @@ impl Log {
             (!spans.is_empty()).then(|| Located { segment_number: segment.number, file: file.clone(), spans })
         };
         if let Some(tail) = self.tail.as_ref().filter(|_| after == self.segments.len()) {
-            return Ok(if_present(self.tail_file(tail))?.and_then(|file| choose(&file, &tail.spans)));
+            return Ok(self.if_present(|| self.tail_file(tail))?.and_then(|file| choose(&file, &tail.spans)));
         }
 
         let mut readers = self.readers.borrow_mut();
@@ -152,7 +162,9 @@ impl Log {
         let reader = match cached.and_then(|place| readers.remove(place)) {
             Some(reader) => reader,
             None => {
-                let Some(file) = if_present(self.folder.open(&segment.name()))? else { return Ok(None) };
+                let Some(file) = self.if_present(|| self.folder.open(&segment.name()))? else {
+                    return Ok(None);
+                };
                 let spans = segment::load_spans(&self.folder, self.base.salt, segment)?;
                 Reader { segment_number: segment.number, file, spans }
             }
@@ -162,18 +174,20 @@ impl Log {
         readers.push_front(reader);
         Ok(located)
     }
-}
 
-/// A read that fails is damage, like one that returns wrong bytes.
-fn read(file: &dyn File, offset: u32, length: u32) -> Option<Bytes> {
-    let mut bytes = vec![0; length as usize];
-    file.read_at(&mut bytes, offset.into()).ok().map(|()| bytes.into())
-}
+    /// A bad sector or a short file is damage, like wrong bytes.
+    fn read(&self, file: &dyn File, offset: u32, length: u32) -> io::Result<Option<Bytes>> {
+        match self.folder.read_if_readable(file, offset as usize, length as usize) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+            bytes => Ok(bytes?.map(Bytes::from)),
+        }
+    }
 
-/// A missing or unreadable file is damage. Any other failure to open one, such as having no handle to spare, is not.
-fn if_present<T>(opened: io::Result<T>) -> io::Result<Option<T>> {
-    match opened {
-        Err(error) if error.kind() == io::ErrorKind::NotFound || is_unreadable(&error) => Ok(None),
-        opened => opened.map(Some),
+    /// A missing or unreadable file is damage. Any other failure to open one, such as having no handle to spare, is not.
+    fn if_present<T>(&self, open: impl Fn() -> io::Result<T>) -> io::Result<Option<T>> {
+        match self.folder.if_readable(open) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            opened => opened,
+        }
     }
 }

@@ -1,19 +1,24 @@
 //! Finding damage before a reader does, and repairing it from a peer's bytes.
 
+use std::ops::Range;
+
 use super::Log;
 use crate::base::{BASE_NAME, Base};
+use crate::folder::SCRUB_NAME;
 use crate::record::{self, HEADER_BYTES};
 use crate::{Entry, Error, Result, Ticket, segment};
 
 /// What a damaged entry counts for in a step of the scrub, so that a lost segment does not make the step long.
 const DAMAGED_ENTRY_BYTES: u64 = 4096;
+/// Damage comes in stretches, so the search for more ends only after this much has none.
+const LOOK_AHEAD_BYTES: u64 = 1024 * 1024;
 
 /// One step of the scrub.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Scrubbed {
     /// About how much it read.
     pub bytes: u64,
-    /// Whether it reached the end of the log. The next step starts again from the beginning.
+    /// Whether it reached where the log ended when the pass began. The next step starts again from the beginning.
     pub finished: bool,
 }
 
@@ -21,6 +26,26 @@ impl Log {
     /// The entries known to be damaged, in order.
     pub fn damaged(&self) -> Vec<u64> {
         self.damaged.borrow().iter().copied().collect()
+    }
+
+    /// Whether an entry is known to be damaged.
+    pub fn is_damaged(&self, index: u64) -> bool {
+        self.damaged.borrow().contains(&index)
+    }
+
+    /// The first damaged entry after `index` that is `wanted`.
+    pub fn next_damaged(&self, index: u64, wanted: impl Fn(u64) -> bool) -> Option<u64> {
+        self.damaged.borrow().range(index + 1..).copied().find(|index| wanted(*index))
+    }
+
+    /// Takes one step in the search for more damage after the last that was found. A reader would meet it entry by entry.
+    pub fn look_past_damage(&mut self) {
+        if let Some(from) = self.damage_ahead.take() {
+            let known = self.is_damaged(from) || self.patched.contains(&from);
+            let (next, _) = self.check(from..u64::MAX, LOOK_AHEAD_BYTES);
+            let goes_on = self.damage_ahead.get().is_some() || known;
+            self.damage_ahead.set(Some(next).filter(|next| goes_on && *next <= self.last_index));
+        }
     }
 
     /// Stores a peer's copy of a damaged entry. It goes in a file of its own, so that a torn write harms nothing else.
@@ -40,28 +65,52 @@ impl Log {
     }
 
     /// Checks the next `max_bytes` or so. Findings appear in [`Log::damaged`], but a damaged base is written again.
+    ///
+    /// A pass goes on where it was after the log is opened again.
     pub fn scrub(&mut self, max_bytes: u64) -> Scrubbed {
+        let rest =
+            self.unscrubbed.take().unwrap_or_else(|| self.saved_scrub().unwrap_or(0)..self.last_index + 1);
+        let (next, bytes) = self.check(rest.clone(), max_bytes);
+        let finished = next >= rest.end.min(self.last_index + 1);
+        // Losing the place costs only time, so it is not synced, and errors are passed over.
+        if finished {
+            if rest.start > 0 {
+                self.folder.remove(SCRUB_NAME).ok();
+            }
+            self.scrub_base();
+        } else {
+            self.unscrubbed = Some(next..rest.end);
+            let file = self.folder.open(SCRUB_NAME).or_else(|_| self.folder.create(SCRUB_NAME, &[]));
+            file.and_then(|file| file.write_at(&record::with_checksum(next.to_le_bytes().into()), 0)).ok();
+        }
+        Scrubbed { bytes, finished }
+    }
+
+    fn saved_scrub(&self) -> Option<u64> {
+        let bytes = self.folder.read(SCRUB_NAME).ok()??;
+        Some(u64::from_le_bytes(record::without_checksum(&bytes)?.try_into().ok()?))
+    }
+
+    /// Reads about `max_bytes` of `indexes`. Returns the next index to read, and how much was read.
+    fn check(&self, indexes: Range<u64>, max_bytes: u64) -> (u64, u64) {
+        let (mut next, end) = (indexes.start.max(self.first_index()), indexes.end.min(self.last_index + 1));
         let mut bytes = 0;
-        let mut next = self.next_scrubbed_index.max(self.first_index());
-        while next <= self.last_index && bytes < max_bytes.max(1) {
-            match self.entries(next..self.last_index + 1, max_bytes.saturating_sub(bytes)) {
+        while next < end && bytes < max_bytes.max(1) {
+            match self.entries(next..end, max_bytes.saturating_sub(bytes)) {
                 Ok(entries) => {
                     next += entries.len() as u64;
                     bytes +=
                         entries.iter().map(|entry| (HEADER_BYTES + entry.data.len()) as u64).sum::<u64>();
                 }
-                Err(_) => (next, bytes) = (next + 1, bytes + DAMAGED_ENTRY_BYTES),
+                Err(Error::Damaged(_)) => (next, bytes) = (next + 1, bytes + DAMAGED_ENTRY_BYTES),
+                // The disk is failing as a whole, so the same entry is tried at the next step.
+                Err(_) => bytes = max_bytes.max(1),
             }
         }
-        let finished = next > self.last_index;
-        self.next_scrubbed_index = if finished { 0 } else { next };
-        if finished {
-            self.scrub_base();
-        }
-        Scrubbed { bytes, finished }
+        (next, bytes)
     }
 
-    fn scrub_base(&mut self) {
+    pub(super) fn scrub_base(&mut self) {
         let is_whole = self.folder.read(BASE_NAME).ok().flatten().is_some_and(|bytes| Base::is_whole(&bytes));
         // If the disk is too full for a new one, the next pass tries again.
         if !is_whole && self.replace_base(self.base.clone()).is_ok() {

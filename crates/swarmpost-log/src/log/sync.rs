@@ -7,7 +7,7 @@ use swarmpost_disk::File;
 
 use super::Log;
 use crate::base::{BASE_NAME, Base};
-use crate::{Error, Job, Result, Ticket, folder::Folder, record::Position};
+use crate::{Error, Job, Result, Ticket, folder::Folder, record::Position, segment::Segment};
 
 /// What is durable, and what the next job must do.
 #[derive(Default)]
@@ -37,16 +37,19 @@ struct Work {
     has_new_names: bool,
     base_draft: Option<(String, Arc<dyn File>)>,
     expired: Vec<String>,
+    tail: Option<Segment>,
 }
 
 impl Log {
     /// A job that makes every change so far durable, unless there is none or a job is running.
     pub fn begin_sync(&mut self) -> Option<Job> {
-        if self.syncs.failed || self.syncs.running.is_some() || self.syncs.issued == self.syncs.durable.ticket
-        {
+        if self.syncs.failed || self.syncs.running.is_some() || self.is_synced() {
             return None;
         }
-        let (folder, work) = (self.folder.clone(), mem::take(&mut self.syncs.work));
+        let (folder, work) = (
+            self.folder.clone(),
+            Work { tail: self.segments.last().copied(), ..mem::take(&mut self.syncs.work) },
+        );
         // A settled record is the only write that no job covers, and nothing may be called synced on its account.
         let covers_tail = self.tail.as_ref().and_then(|tail| tail.file.borrow().clone());
         let covers_tail =
@@ -79,12 +82,17 @@ impl Log {
         self.syncs.durable.ticket
     }
 
+    /// Whether every change is durable.
+    pub fn is_synced(&self) -> bool {
+        self.syncs.issued == self.syncs.durable.ticket
+    }
+
     /// Puts a quiet log to rest: records the last sync and commit, without syncing again, and closes its files.
     ///
     /// Until some record says that the last batch was synced, damage to it would be taken for a torn write.
     pub fn settle(&mut self) {
         self.readers.get_mut().clear();
-        if self.syncs.failed || self.syncs.issued != self.syncs.durable.ticket {
+        if self.syncs.failed || !self.is_synced() {
             return;
         }
         if self.syncs.unrecorded
@@ -161,6 +169,7 @@ impl Work {
     /// The order matters: a base vouches for the segments before it, and only a durable base frees old ones.
     fn run(self, folder: &Folder) -> io::Result<()> {
         self.files.iter().try_for_each(|file| file.sync())?;
+        self.tail.iter().try_for_each(|tail| folder.check_reaches(tail))?;
         if self.has_new_names {
             folder.sync()?;
         }

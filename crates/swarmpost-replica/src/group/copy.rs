@@ -278,6 +278,7 @@ impl Group {
             position: Position { index: snapshot.index, term: snapshot.term },
             // The one in force may be an fsync behind the snapshot, and the receiver would never find the entry.
             membership: self.disk.recorded.membership.clone(),
+            seats: self.disk.recorded.seats.clone(),
             total_bytes: snapshot.data.len() as u64,
             offset: start as u64,
             bytes: snapshot.data.slice(start..snapshot.data.len().min(start + SNAPSHOT_PART_BYTES)),

@@ -53,6 +53,8 @@ struct Campaign {
     round: u64,
     granted: BTreeMap<NodeId, Standing>,
     refused: BTreeSet<NodeId>,
+    /// Those of the refusers that have committed other entries than this copy.
+    diverged: BTreeSet<NodeId>,
 }
 
 impl Election {
@@ -113,6 +115,7 @@ impl Group {
 
     pub(super) fn is_election_hopeless(&self, node: &Node, now: Moment) -> bool {
         now - self.leader_heard_at >= LEADERLESS_MAX
+            || self.is_superseded()
             || !rule::is_majority(&self.membership, |voter| node.is_live(now, voter))
     }
 
@@ -136,7 +139,6 @@ impl Group {
         }
         self.election.backed = None;
         self.expire_votes(node);
-        self.drop_lost_majority(node);
         let jitter = self.turn(node).mul_f64(node.random.random());
         let everyone = self.turn(node) * self.membership.all_voters().count() as u32;
         let pause = if self.election.failures < QUICK_RETRIES { everyone } else { everyone.max(SLOW_RETRY) };
@@ -164,13 +166,14 @@ impl Group {
             && self.last_index() >= self.membership.index
             && self.is_all_synced()
             && !node.peers.stopping
-            && (self.accepting_loss || !self.is_older_than_map())
+            && !self.is_superseded()
+            && !self.is_older_than_map()
     }
 
     /// Holding the map's configuration is enough: all who knew that it was committed may be gone.
     fn is_older_than_map(&self) -> bool {
         let known = self.disk.changes.back().unwrap_or(&self.membership).index;
-        known.max(self.raft.raft_log.committed) < self.plan.config_index
+        known.max(self.raft.raft_log.committed) < self.map_config_index()
     }
 
     /// Keeps the count of votes, and the timer, in step with the library.
@@ -198,6 +201,7 @@ impl Group {
                 round: node.random.random(),
                 granted,
                 refused: BTreeSet::new(),
+                diverged: BTreeSet::new(),
             });
             if !trial {
                 self.election.due = Some(node.now + self.patience(node));
@@ -244,13 +248,14 @@ impl Group {
             // One member's bad link must not depose a leader that the others can hear.
             return self.send_heartbeat(node, from);
         }
-        if self.must_refuse(standing, &canvass) {
+        let has_diverged = self.contradicts(commit);
+        if has_diverged || self.must_refuse(standing, &canvass) {
             let ballot = Ballot {
                 trial,
                 term: self.raft.term,
                 round,
                 granted: false,
-                damaged: false,
+                damaged: has_diverged,
                 commit: self.commit_position(),
             };
             return self.cast(node, from, ballot);
@@ -282,10 +287,12 @@ impl Group {
 
     fn must_refuse(&self, standing: Standing, canvass: &Canvass) -> bool {
         // A suspect may have led in this term already, and forgotten. Then its old voters would elect it again.
-        let may_be_reusing_term = standing != Standing::Current && canvass.term <= self.raft.term;
+        let may_be_reusing_term = !standing.is_current() && canvass.term <= self.raft.term;
         // A copy that is being filled knows of a committed configuration that its own log does not reach yet.
-        let lacks_configuration = canvass.last.index < self.membership.index && !self.accepting_loss;
-        may_be_reusing_term || lacks_configuration
+        let lacks_configuration = canvass.last.index < self.membership.index;
+        // The library would repeat a vote to the same node, but that may be another process with its key.
+        let has_voted = canvass.term == self.raft.term && self.raft.vote != raft::INVALID_ID;
+        may_be_reusing_term || has_voted || lacks_configuration
     }
 
     /// Sends a ballot, and leaves a candidate that it favours the time to win.
@@ -304,7 +311,11 @@ impl Group {
 
     pub(super) fn on_ballot(&mut self, node: &mut Node, from: NodeId, standing: Standing, ballot: Ballot) {
         self.learn_commit(ballot.commit);
-        if !ballot.granted && ballot.term > self.raft.term {
+        let has_diverged = self.contradicts(ballot.commit) || (ballot.damaged && !ballot.granted);
+        // Later terms would outvote committed entries, if this log came from elsewhere.
+        let lacks_commit = ballot.commit.index > self.raft.raft_log.committed
+            && self.term_at(ballot.commit.index) != Some(ballot.commit.term);
+        if !ballot.granted && !has_diverged && ballot.term > self.raft.term {
             return self.call(node, |raft| raft.become_follower(ballot.term, raft::INVALID_ID));
         }
         let Some(campaign) =
@@ -312,12 +323,13 @@ impl Group {
         else {
             return;
         };
-        if ballot.granted {
+        if ballot.granted && !has_diverged && !lacks_commit {
             campaign
                 .granted
                 .insert(from, if ballot.damaged { Standing::Refilling(ballot.round) } else { standing });
         } else {
             campaign.refused.insert(from);
+            campaign.diverged.extend(has_diverged.then_some(from));
         }
         self.judge_campaign(node);
     }
@@ -330,16 +342,13 @@ impl Group {
         let has_answered = |voter| campaign.granted.contains_key(&voter) || campaign.refused.contains(&voter);
         let all_answered =
             self.membership.all_voters().all(|voter| has_answered(voter) || !node.is_live(node.now, voter));
-        let overridden = self.accepting_loss
-            && all_answered
-            && campaign.refused.is_empty()
-            && rule::is_majority(&self.membership, |voter| campaign.granted.contains_key(&voter));
         let answer = |voter| match campaign.granted.get(&voter) {
-            Some(standing) => Answer::Yes(*standing),
+            Some(standing) => Answer::Yes(self.seats().judge(voter, *standing)),
+            None if campaign.diverged.contains(&voter) => Answer::Bad,
             None if node.lost.contains(&voter) && !campaign.refused.contains(&voter) => Answer::Bad,
             None => Answer::Silent,
         };
-        if overridden || rule::suffices(&self.membership, |voter| self.weigh(voter, answer(voter))) {
+        if rule::suffices(&self.membership, |voter| self.weigh(voter, answer(voter))) {
             let kind = if campaign.trial {
                 MessageType::MsgRequestPreVoteResponse
             } else {
@@ -355,29 +364,6 @@ impl Group {
             }
         } else if all_answered && !campaign.trial {
             self.stand_down(node);
-        }
-    }
-
-    pub fn accept_loss(&mut self, node: &mut Node) {
-        tracing::warn!(group = %self.id, "the operator accepts that entries may be lost");
-        self.accepting_loss = true;
-        // If there is a sound leader after all, its answer ends the override.
-        self.ask_where(node);
-        self.advance_commit(node);
-    }
-
-    /// Under the override, voters that are declared lost are struck out if the rest could never be a majority.
-    fn drop_lost_majority(&mut self, node: &Node) {
-        let remains = |voter: NodeId| !node.lost.contains(&voter) || node.is_live(node.now, voter);
-        if self.accepting_loss
-            && self.membership.votes(self.me)
-            && self.is_all_synced()
-            && !rule::is_majority(&self.membership, remains)
-        {
-            let membership = &mut self.disk.record().membership;
-            membership.voters = membership.all_voters().filter(|voter| remains(*voter)).collect();
-            membership.learners = membership.only_learners().collect();
-            membership.outgoing.clear();
         }
     }
 }

@@ -8,10 +8,10 @@ use swarmpost_log::Snapshot;
 
 use super::library::{message, read_context};
 use super::{End, Group};
-use crate::membership::Membership;
 use crate::node::Node;
+use crate::rule::Standing;
 use crate::store;
-use crate::wire::{Append, Body, Heartbeat, Position};
+use crate::wire::{Append, Body, Heartbeat, Position, SnapshotPart};
 
 /// A leader whose node is live but that has said nothing of this group for this long is given up.
 const LEADER_SILENCE: Duration = Duration::from_secs(12);
@@ -24,7 +24,7 @@ impl Group {
         if let Some(conflict) = conflict.filter(|_| append.term >= self.raft.term) {
             // A leader that has not committed its own version may only be a deposed one.
             if conflict.index <= append.commit {
-                self.halt_as_diverged();
+                self.set_aside_as_diverged();
             }
             return;
         }
@@ -48,9 +48,9 @@ impl Group {
     }
 
     pub(super) fn on_heartbeat(&mut self, node: &mut Node, from: NodeId, heartbeat: Heartbeat) {
-        let Heartbeat { term, commit, read_round, cleared, sound, .. } = heartbeat;
+        let Heartbeat { term, commit, read_round, cleared, unseated, .. } = heartbeat;
         if term >= self.raft.term && self.contradicts(commit) {
-            return self.halt_as_diverged();
+            return self.set_aside_as_diverged();
         }
         // The library is given no commit index: it would take one on trust, and panic if the log were shorter.
         self.learn_commit(commit);
@@ -59,35 +59,30 @@ impl Group {
             Message { context: read_context(read_round), ..message(MessageType::MsgHeartbeat, from, term) },
         );
         if self.heard_leader(node, from, term) {
-            self.accepting_loss &= !sound;
-            if cleared.is_some() && cleared == self.standing.nonce() {
-                self.pass_barrier(node);
+            if unseated.is_some_and(|seat| self.standing == Standing::Current(seat)) {
+                self.lose_seat(node);
+            } else if let Some(seat) = cleared {
+                self.pass_barrier(node, seat);
             }
         }
     }
 
-    /// Takes a whole snapshot from the leader of `term`.
-    pub fn on_snapshot(
-        &mut self,
-        node: &mut Node,
-        from: NodeId,
-        term: u64,
-        snapshot: Snapshot,
-        membership: Membership,
-    ) {
-        if term < self.raft.term || (term == self.raft.term && self.is_leader()) {
+    /// Takes a whole snapshot from a leader, with its last part.
+    pub fn on_snapshot(&mut self, node: &mut Node, from: NodeId, snapshot: Snapshot, part: &SnapshotPart) {
+        let term = part.term;
+        if self.is_superseded() || term < self.raft.term || (term == self.raft.term && self.is_leader()) {
             return;
         }
         self.call(node, |raft| raft.become_follower(term, from.0.into()));
         self.heard_leader(node, from, term);
         let position = Position { index: snapshot.index, term: snapshot.term };
         if self.contradicts(position) {
-            return self.halt_as_diverged();
+            return self.set_aside_as_diverged();
         }
         self.learn_commit(position);
         let cannot_write_it = self.disk.is_refusing && position.index > self.log().last_index();
         if position.index > self.raft.raft_log.committed || cannot_write_it {
-            let result = self.reset_to(snapshot, membership);
+            let result = self.reset_to(snapshot, part);
             if !self.survive(result) {
                 return;
             }
@@ -106,18 +101,16 @@ impl Group {
         }
     }
 
-    /// Whether a leader's entry differs from one that is committed here.
-    fn contradicts(&self, position: Position) -> bool {
+    /// Whether a peer's entry differs from one that is committed here.
+    pub(super) fn contradicts(&self, position: Position) -> bool {
         position.index <= self.raft.raft_log.committed
             && position.term != 0
             && self.term_at(position.index).is_some_and(|term| term != position.term)
     }
 
-    /// Two different entries are committed at one index. That takes more than two bad disks.
-    fn halt_as_diverged(&mut self) {
-        let reason =
-            "this copy holds committed entries that its group has lost; delete its folder to refill it";
-        self.end = Some(End::Halted(reason.into()));
+    /// Two different entries are committed at one index, and the leader's voters agree with the leader.
+    fn set_aside_as_diverged(&mut self) {
+        self.end = Some(End::SetAside("it holds committed entries that the other members do not".into()));
     }
 
     /// Notes a word from the leader, and says whether `from` is the leader.

@@ -58,7 +58,7 @@ impl Group {
 
     /// Whether `id` is current, and within about half a second of the commit index.
     pub(super) fn is_caught_up(&self, node: &Node, id: NodeId) -> bool {
-        self.answering(node, node.now, id) == Some(Standing::Current)
+        self.answering(node, node.now, id).is_some_and(Standing::is_current)
             && self
                 .member(id)
                 .is_none_or(|member| member.copy.is_none() && self.matched(id) >= self.commit_marks[0])

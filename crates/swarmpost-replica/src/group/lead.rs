@@ -12,6 +12,7 @@ use crate::membership::Membership;
 use crate::node::Node;
 use crate::peers::SILENCE;
 use crate::rule::{self, Answer, Standing};
+use crate::seats::Seats;
 use crate::wire::Body;
 use crate::{ENTRY_BYTES_MAX, KIND_DATA, Lead, ProposeError, store};
 
@@ -26,8 +27,12 @@ const ENTRY_OVERHEAD_BYTES: usize = 128;
 
 /// What only a leader keeps.
 pub struct Leadership {
-    /// This term's first entry, which is also the leader's own barrier.
+    /// This term's first entry.
     pub start: u64,
+    /// The leader's own barrier, if it has needed one.
+    pub barrier: Option<u64>,
+    /// The seats in the whole log, written or not.
+    pub seats: Seats,
     pub members: BTreeMap<NodeId, Member>,
     /// The index and size of each proposal that is not yet committed here.
     uncommitted: VecDeque<(u64, usize)>,
@@ -48,8 +53,9 @@ pub struct Leadership {
 pub struct Member {
     /// What it last said in this term, unless it has been lost since.
     pub standing: Option<Standing>,
-    /// Its last nonce, and the barrier appended on hearing that.
-    pub barrier: Option<(u64, u64)>,
+    /// The nonce under which it last replied. The progress and the barrier are that process's alone.
+    pub nonce: Option<u64>,
+    pub barrier: Option<u64>,
     pub is_told_cleared: bool,
     pub told_commit: u64,
     /// Its commit index when it last answered a heartbeat. That may not be fsynced, so it never counts as a copy.
@@ -69,6 +75,8 @@ impl Group {
         self.raft.pending_conf_index = 0;
         self.leadership = Some(Leadership {
             start: self.last_index(),
+            barrier: None,
+            seats: self.disk.seats().clone(),
             members: BTreeMap::new(),
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
@@ -83,12 +91,9 @@ impl Group {
         self.commit_marks = [self.last_index(); 2];
         self.track_members(node, &self.membership.clone());
         let start = self.last_index();
+        self.seat_leader(node);
         for (voter, standing) in self.election.take_supporters() {
-            if let Some(member) = self.member_mut(voter) {
-                // The first entry was appended after this vote was heard, so it serves as the voter's barrier.
-                (member.standing, member.barrier) =
-                    (Some(standing), standing.nonce().map(|nonce| (nonce, start)));
-            }
+            self.note_standing(voter, standing);
             // Its log most likely matches, so proposals need not wait for the answer to the first append.
             if let Some(progress) = self.progress_mut(voter).filter(|progress| progress.next_idx == start) {
                 progress.become_replicate();
@@ -143,12 +148,12 @@ impl Group {
     /// How `id` stands, if it is live and answering for this group.
     pub(super) fn answering(&self, node: &Node, now: Moment, id: NodeId) -> Option<Standing> {
         if id == self.me {
-            return Some(self.standing);
+            return Some(self.seats().judge(id, self.standing));
         }
         let member = self
             .member(id)
             .filter(|member| member.asked_at.is_none_or(|asked_at| now - asked_at < SILENCE))?;
-        member.standing.filter(|_| node.is_live(now, id))
+        Some(self.seats().judge(id, member.standing.filter(|_| node.is_live(now, id))?))
     }
 
     /// Whether the answering members for which `counts` holds are a quorum.
@@ -160,8 +165,6 @@ impl Group {
             _ => Answer::Silent,
         };
         rule::suffices(&self.membership, |id| self.weigh(id, answer(id)))
-            || (self.accepting_loss
-                && rule::is_majority(&self.membership, |id| matches!(answer(id), Answer::Yes(_))))
     }
 
     /// A voter's part in a count. One that the group has moved away from counts only while it is current: if it could
@@ -169,24 +172,24 @@ impl Group {
     ///
     /// Outgoing voters are exempt, since the other half of their configuration must suffice too.
     pub(super) fn weigh(&self, voter: NodeId, answer: Answer) -> Answer {
-        let was_left_behind = self.membership.index < self.plan.config_index
+        let was_left_behind = self.membership.index < self.map_config_index()
             && self.membership.voters.contains(&voter)
             && !self.plan.holders.contains(&voter);
-        let counts = !was_left_behind || self.accepting_loss || answer == Answer::Yes(Standing::Current);
+        let counts = !was_left_behind || matches!(answer, Answer::Yes(Standing::Current(_)));
         if counts { answer } else { Answer::Silent }
     }
 
     /// Whether a majority of current members is answering, so that an election would succeed too.
     pub(super) fn is_sound(&self, node: &Node, membership: &Membership) -> bool {
-        rule::is_majority(membership, |id| self.answering(node, node.now, id) == Some(Standing::Current))
+        rule::is_majority(membership, |id| {
+            self.answering(node, node.now, id).is_some_and(Standing::is_current)
+        })
     }
 
     pub(super) fn lead_here(&self, node: &Node, now: Moment, leadership: &Leadership) -> Lead {
-        let has_enough_voters =
-            self.membership.halves().all(|voters| voters.len() >= node.settings.voters_min);
-        // Only a suspect has to see its own first entry committed, since that is its barrier.
+        // A current leader need not see its own first entry committed.
         let is_starting = self.committed() + u64::from(self.is_current()) < leadership.start;
-        if !has_enough_voters || !self.is_quorum(node, now, |_| true) {
+        if !self.has_enough_voters(node) || !self.is_quorum(node, now, |_| true) {
             Lead::NoQuorum
         } else if is_starting
             || leadership.handover.is_some()
@@ -234,7 +237,6 @@ impl Group {
     pub(super) fn tick_leader(&mut self, node: &mut Node) {
         let (now, last, committed) = (node.now, self.last_index(), self.raft.raft_log.committed);
         let has_quorum = self.is_quorum(node, now, |_| true);
-        self.accepting_loss = self.accepting_loss && !self.is_sound(node, &self.membership);
         let is_confirming_reads = self.raft.pending_read_count() > 0;
         let Some(leadership) = &mut self.leadership else { return };
         if has_quorum {
@@ -250,14 +252,14 @@ impl Group {
         }
         let mut is_settled = leadership.handover.is_none() && leadership.rounds.is_empty();
         for id in self.others().into_iter().filter(|id| node.is_live(now, *id)).collect::<Vec<_>>() {
-            let is_answering = self.answering(node, now, id).is_some();
+            let standing = self.answering(node, now, id);
             let has_everything = self
                 .progress(id)
                 .is_some_and(|progress| progress.matched == last && progress.committed_index >= committed);
             let Some(member) = self.member_mut(id) else { continue };
-            member.answering_at = if is_answering { now } else { member.answering_at };
+            member.answering_at = if standing.is_some() { now } else { member.answering_at };
             let is_at_rest =
-                has_everything && member.standing == Some(Standing::Current) && member.asked_at.is_none();
+                has_everything && standing.is_some_and(Standing::is_current) && member.asked_at.is_none();
             is_settled &= is_at_rest;
             if all_are_due || !is_at_rest {
                 self.send_heartbeat(node, id);

@@ -42,7 +42,10 @@ impl Group {
     pub(super) fn tell_whereabouts(&mut self, to: NodeId) {
         let (membership, commit) = (self.membership.clone(), self.commit_position());
         let holds = self.committed() >= membership.index;
-        self.send_once_synced(to, Body::Where(Whereabouts { membership, commit, holds }));
+        self.send_once_synced(
+            to,
+            Body::Where(Whereabouts { membership, commit, holds, last: self.last_usable() }),
+        );
     }
 
     /// Every voter says so unasked. A copy that lingered would go on pointing sends at a leader that it no longer hears.
@@ -58,9 +61,12 @@ impl Group {
         &mut self,
         node: &mut Node,
         from: NodeId,
-        Whereabouts { membership, commit, holds }: Whereabouts,
+        Whereabouts { membership, commit, holds, last }: Whereabouts,
     ) {
         self.learn_commit(commit);
+        if let (Some(survey), Some(last)) = (&mut self.survey, last) {
+            survey.logs.insert(from, last);
+        }
         if holds {
             self.departure.holders.insert(from, membership.index);
         }
@@ -86,12 +92,17 @@ impl Group {
             || !self.raft.raft_log.unstable_entries().is_empty();
         let is_left_out = !newest.contains(self.me) && !newest.is_joint();
         if is_left_out
+            && !self.is_superseded()
             && !(may_be_rejoining && self.leader().is_some())
             && self.new_voters_can_go_on_alone(newest)
         {
             let heard = self.departure.newest.as_ref().map(|(_, commit)| *commit).unwrap_or_default();
             let commit = std::cmp::max_by_key(heard, self.commit_position(), |commit| commit.index);
-            self.end = Some(End::Left(Tombstone { membership: newest.clone(), commit }));
+            self.end = Some(End::Left(Tombstone {
+                identity: self.disk.recorded.identity,
+                membership: newest.clone(),
+                commit,
+            }));
         }
     }
 
@@ -105,7 +116,7 @@ impl Group {
     pub(super) fn tick_departure(&mut self, node: &mut Node) {
         let is_adrift = self.leader().is_none() && node.now - self.leader_heard_at >= ASK_PERIOD;
         let is_off_the_map =
-            self.plan.config_index > self.membership.index && !self.plan.holders.contains(&self.me);
+            self.map_config_index() > self.membership.index && !self.plan.holders.contains(&self.me);
         let is_left_out = !self.newest_membership().contains(self.me);
         if (is_adrift || is_off_the_map || is_left_out) && node.now - self.departure.asked_at >= ASK_PERIOD {
             self.ask_where(node);

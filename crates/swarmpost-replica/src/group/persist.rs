@@ -4,49 +4,34 @@ use std::collections::VecDeque;
 use std::{io, time::Duration};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use swarmpost_base::{Moment, NodeId, codec};
+use swarmpost_base::{Moment, NodeId};
 use swarmpost_log::{Entry, Error, HardState, Job, Log, Snapshot, Ticket};
 
 use super::{End, Group};
 use crate::membership::Membership;
 use crate::node::Node;
+use crate::recorded::Recorded;
 use crate::rule::Standing;
+use crate::seats::{Seat, Seating, Seats};
 use crate::watermark::Watermark;
-use crate::wire::{Body, Position};
-use crate::{KIND_MEMBERSHIP, ReadError, store};
+use crate::wire::{Body, Position, SnapshotPart};
+use crate::{KIND_MEMBERSHIP, KIND_SEAT, ReadError, store};
 
-const VERSION: u8 = 1;
 /// A log that has been quiet for this long closes its files.
 const QUIET: Duration = Duration::from_secs(1);
-/// An fsync that takes this long makes the node give up the lead, for [`SLOW_DISK_REST`].
+/// A follower whose fsync takes this long declines the lead, for [`SLOW_DISK_REST`].
 const SLOW_SYNC: Duration = Duration::from_secs(2);
+/// So does a leader whose fsync goes on for this long after a majority has fsynced more. One that is merely as busy as
+/// the rest stays.
+const OVERTAKEN_MAX: Duration = Duration::from_millis(750);
+/// How often a copy looks whether its files are still there.
+const FILE_CHECK: Duration = Duration::from_secs(1);
 const SLOW_DISK_REST: Duration = Duration::from_secs(30);
 /// The most that may wait for one fsync. Past this a follower ignores appends, and the leader sends them again.
 const UNSYNCED_WRITES_MAX: usize = 16 * 1024;
 /// The most notes that wait for one write. Past this they are dropped, and asked for again.
 const HELD_NOTES_MAX: usize = 256;
 const SCAN_BYTES: usize = 1024 * 1024;
-
-/// What is stored beside the term, the vote and the commit index.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Recorded {
-    /// The newest configuration that is known to be committed.
-    pub membership: Membership,
-    /// Whether the copy began empty, and has not been current since.
-    pub refilling: bool,
-}
-
-impl Recorded {
-    pub fn encode(&self) -> Bytes {
-        codec::encode_versioned(VERSION, self).into()
-    }
-
-    pub fn of(log: &Log) -> Result<Self, codec::DecodeError> {
-        let recorded: Self = codec::decode_versioned(VERSION, &log.hard_state().extra)?;
-        recorded.membership.is_valid().then_some(recorded).ok_or(codec::DecodeError::Malformed)
-    }
-}
 
 /// What has been written, and how much of it is durable.
 pub struct Writes {
@@ -55,6 +40,10 @@ pub struct Writes {
     must_record: bool,
     /// Configurations in the log that are newer than the recorded one.
     pub changes: VecDeque<Membership>,
+    /// The seats after each entry that changes them, of those that are newer than the recorded ones.
+    seatings: VecDeque<Seats>,
+    /// The seat that a refilling copy has passed, while it records that.
+    pub refilled_at: Option<Seat>,
     /// How far the log has been searched for those. Only a damaged entry stops this short of the end.
     pub scanned: u64,
     unsynced: VecDeque<Write>,
@@ -64,6 +53,9 @@ pub struct Writes {
     /// Whether the last write was refused for lack of space.
     pub is_refusing: bool,
     sync_started_at: Option<Moment>,
+    /// When the running fsync was first seen to be behind the commit index.
+    overtaken_at: Option<Moment>,
+    files_checked_at: Moment,
     busy_at: Moment,
     pub slow_until: Moment,
 }
@@ -82,6 +74,10 @@ impl Writes {
             recorded,
             must_record: false,
             changes: VecDeque::new(),
+            seatings: VecDeque::new(),
+            refilled_at: None,
+            overtaken_at: None,
+            files_checked_at: Moment::default(),
             scanned: log.hard_state().commit.clamp(log.snapshot().index, log.last_index()),
             unsynced: VecDeque::new(),
             held: Vec::new(),
@@ -99,6 +95,18 @@ impl Writes {
 
     pub fn takes_appends(&self) -> bool {
         !self.is_refusing && self.unsynced.len() < UNSYNCED_WRITES_MAX
+    }
+
+    /// The seats in as much of the log as has been searched.
+    pub fn seats(&self) -> &Seats {
+        self.seatings.back().unwrap_or(&self.recorded.seats)
+    }
+
+    /// Forgets what was found in the entries from `index` on.
+    pub fn unscan(&mut self, index: u64) {
+        self.scanned = self.scanned.min(index - 1);
+        self.changes.retain(|change| change.index < index);
+        self.seatings.retain(|seats| seats.through < index);
     }
 
     /// Changes what is recorded, with the next write.
@@ -119,11 +127,20 @@ fn mark_of(log: &Log, recorded: &Recorded) -> Watermark {
 }
 
 impl Group {
-    /// Makes sure that a log which was created a moment ago is fsynced before anything relies on it.
-    pub fn created(mut self, node: &mut Node) -> Self {
+    /// Writes what is recorded again, so that an fsync follows.
+    pub fn rewrite(&mut self, node: &mut Node) {
         self.disk.record();
         self.write(node);
-        self
+    }
+
+    /// Puts the identity in a log that has none, and in its base, where it is read before anything else.
+    pub fn name_log(&mut self, node: &mut Node) {
+        self.rewrite(node);
+        if !self.disk.is_refusing && self.end.is_none() {
+            let log = &mut self.raft.mut_store().log;
+            let result = log.compact(log.snapshot().clone());
+            self.survive(result);
+        }
     }
 
     /// Sends `body` once everything that this copy has taken in so far is fsynced.
@@ -188,8 +205,7 @@ impl Group {
         let entries: Vec<Entry> = unstable.iter().cloned().map(store::from_library).collect();
         let last = entries.last().map(|entry| (entry.index, entry.term));
         if let Some(first) = entries.first() {
-            self.disk.changes.retain(|change| change.index < first.index);
-            self.disk.scanned = self.disk.scanned.min(first.index - 1);
+            self.disk.unscan(first.index);
         }
         let state = self.hard_state();
         let ticket = self.raft.mut_store().append(entries, state)?;
@@ -209,10 +225,11 @@ impl Group {
         HardState { term: self.raft.term, vote: self.raft.vote, commit: self.recordable_commit(), extra }
     }
 
-    /// A start searches for configurations only past the stored commit index, so that must not pass an unrecorded one.
+    /// A start searches for configurations and seats only past the stored commit index, so that must not pass an unrecorded one.
     fn recordable_commit(&self) -> u64 {
         let unrecorded = self.disk.changes.front().map_or(u64::MAX, |change| change.index);
-        self.raft.raft_log.committed.min(self.disk.scanned).min(unrecorded - 1)
+        let unseated = self.disk.seatings.front().map_or(u64::MAX, |seats| seats.through);
+        self.raft.raft_log.committed.min(self.disk.scanned).min(unrecorded.min(unseated) - 1)
     }
 
     fn await_sync(&mut self, ticket: Ticket) {
@@ -221,7 +238,7 @@ impl Group {
         self.disk.unsynced.push_back(Write { ticket, mark, recorded, held: Vec::new() });
     }
 
-    /// Searches new entries for configurations.
+    /// Searches new entries for configurations and seats.
     pub(super) fn find_changes(&mut self) {
         self.disk.scanned = self.disk.scanned.max(self.log().snapshot().index);
         let last = self.log().last_index().min(self.raft.raft_log.unstable.offset - 1);
@@ -233,6 +250,13 @@ impl Group {
                 entry.kind == KIND_MEMBERSHIP && entry.index > self.disk.recorded.membership.index
             });
             self.disk.changes.extend(newer.filter_map(|entry| Membership::decode(entry.index, &entry.data)));
+            for entry in entries.iter().filter(|entry| entry.kind == KIND_SEAT) {
+                let mut seats = self.disk.seats().clone();
+                if let Some(seating) = Seating::decode(&entry.data).filter(|_| entry.index > seats.through) {
+                    seats.add(Position { index: entry.index, term: entry.term }, seating);
+                    self.disk.seatings.push_back(seats);
+                }
+            }
         }
         // A leader proposes a change only once the one before is committed. Without this, a copy that had lost its
         // commit index could campaign under a configuration two steps old.
@@ -241,14 +265,13 @@ impl Group {
         }
     }
 
-    /// Ends a search that damage has stopped short of `index`, by taking the configuration of a peer that is past it.
-    pub(super) fn skip_unscanned(&mut self, node: &mut Node, index: u64, membership: Membership) {
-        if self.disk.scanned < index {
-            self.disk.scanned = index;
-            self.disk.changes.retain(|change| change.index > membership.index);
-            if membership.index > self.disk.recorded.membership.index {
-                self.disk.record().membership = membership;
-            }
+    /// Ends a search that damage has stopped short of a peer's snapshot, by taking that peer's configuration and seats.
+    pub(super) fn skip_unscanned(&mut self, node: &mut Node, part: &SnapshotPart) {
+        if self.disk.scanned < part.position.index {
+            self.disk.scanned = part.position.index;
+            self.disk.changes.retain(|change| change.index > part.membership.index);
+            self.disk.seatings.clear();
+            self.disk.record().catch_up(&part.membership, &part.seats);
             self.write(node);
         }
     }
@@ -259,18 +282,15 @@ impl Group {
         while let Some(change) = self.disk.changes.pop_front_if(|change| change.index <= committed) {
             self.disk.record().membership = change;
         }
+        while let Some(seats) = self.disk.seatings.pop_front_if(|seats| seats.through <= committed) {
+            self.disk.record().seats = seats;
+        }
     }
 
     /// Replaces the log with a leader's snapshot.
-    pub(super) fn reset_to(
-        &mut self,
-        snapshot: Snapshot,
-        membership: Membership,
-    ) -> swarmpost_log::Result<()> {
+    pub(super) fn reset_to(&mut self, snapshot: Snapshot, part: &SnapshotPart) -> swarmpost_log::Result<()> {
         let mut recorded = self.disk.recorded.clone();
-        if membership.index > recorded.membership.index {
-            recorded.membership = membership;
-        }
+        recorded.catch_up(&part.membership, &part.seats);
         let mut restored = raft::eraftpb::Snapshot::default();
         (restored.mut_metadata().index, restored.mut_metadata().term) = (snapshot.index, snapshot.term);
         let (index, state) = (snapshot.index, HardState { extra: recorded.encode(), ..self.hard_state() });
@@ -280,7 +300,7 @@ impl Group {
         self.raft.raft_log.restore(restored);
         self.raft.raft_log.stable_snap(index);
         *self.disk.record() = recorded;
-        self.disk.changes.clear();
+        self.disk.unscan(1);
         self.disk.scanned = index;
         self.await_sync(ticket);
         Ok(())
@@ -295,7 +315,7 @@ impl Group {
     }
 
     pub fn end_sync(&mut self, node: &mut Node, result: io::Result<Bytes>) {
-        (self.disk.sync_started_at, self.disk.busy_at) = (None, node.now);
+        (self.disk.sync_started_at, self.disk.overtaken_at, self.disk.busy_at) = (None, None, node.now);
         let cause = result.as_ref().err().map(|error| format!("an fsync failed: {error}"));
         let synced = match self.raft.mut_store().log.end_sync(result) {
             Ok(ticket) => ticket,
@@ -307,11 +327,10 @@ impl Group {
             recorded = write.recorded.or(recorded);
             write.held.into_iter().for_each(|(to, body)| hold(&mut held, to, body));
         }
-        let has_refilled = matches!(self.standing, Standing::Refilling(_))
-            && recorded.as_ref().is_some_and(|recorded| !recorded.refilling);
-        if has_refilled {
-            self.become_current(node);
-        } else if self.is_current() {
+        let has_refilled = recorded.as_ref().is_some_and(|recorded| !recorded.refilling);
+        if let Some(seat) = self.disk.refilled_at.take_if(|_| has_refilled) {
+            self.take_standing(Standing::Current(seat), node);
+        } else if self.standing.is_vouched_for() {
             self.advance_watermark(node);
         }
         if self.end.is_some() {
@@ -327,44 +346,28 @@ impl Group {
         self.judge_campaign(node);
     }
 
-    /// Written only while the copy is current. Otherwise a bad disk would pass on its second start.
-    pub(super) fn advance_watermark(&mut self, node: &mut Node) {
-        let result = if self.is_current() {
-            node.watermarks.write(self.id, &self.disk.durable)
-        } else {
-            node.watermarks.erase(self.id)
-        };
-        if let Err(error) = result {
-            self.end = Some(End::Failed(format!("the watermark could not be written: {error}")));
-        }
-    }
-
-    /// The copy holds a committed barrier that was appended after it became suspect.
-    pub(super) fn pass_barrier(&mut self, node: &mut Node) {
-        match self.standing {
-            Standing::Current => {}
-            Standing::Suspect(_) => self.become_current(node),
-            // It must not call itself a bad disk again after a power cut, so it first records that it has refilled.
-            Standing::Refilling(_) if self.disk.recorded.refilling => self.disk.record().refilling = false,
-            Standing::Refilling(_) => {}
-        }
-    }
-
-    fn become_current(&mut self, node: &mut Node) {
-        self.standing = Standing::Current;
-        self.advance_watermark(node);
-        self.report_to_leader(node);
-    }
-
     pub(super) fn tick_disk(&mut self, node: &mut Node) {
-        match self.disk.sync_started_at {
-            Some(started_at) if node.now - started_at >= SLOW_SYNC => {
-                self.disk.slow_until = node.now + SLOW_DISK_REST
+        if let Some(started_at) = self.disk.sync_started_at {
+            let is_slow = if !self.is_leader() {
+                node.now - started_at >= SLOW_SYNC
+            } else {
+                self.raft.raft_log.committed > self.raft.raft_log.persisted
+                    && node.now - *self.disk.overtaken_at.get_or_insert(node.now) >= OVERTAKEN_MAX
+            };
+            if is_slow {
+                self.disk.slow_until = node.now + SLOW_DISK_REST;
             }
-            None if node.now - self.disk.busy_at >= QUIET => self.raft.mut_store().log.settle(),
-            _ => {}
+        } else if node.now - self.disk.busy_at >= QUIET {
+            self.raft.mut_store().log.settle();
         }
         node.peers.disk_full |= self.disk.is_refusing;
+        if node.now - self.disk.files_checked_at >= FILE_CHECK {
+            self.disk.files_checked_at = node.now;
+            // Whoever met a failed read looks again.
+            self.reads.changes += u64::from(self.log().read_failure().is_some());
+            let result = self.raft.mut_store().log.check_files();
+            self.survive(result);
+        }
     }
 
     pub fn entries(&self, first: u64, last: u64, bytes_max: usize) -> Result<Vec<Entry>, ReadError> {

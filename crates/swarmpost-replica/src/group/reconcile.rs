@@ -50,7 +50,7 @@ impl Group {
             .is_some_and(|leadership| self.committed() >= leadership.start && leadership.handover.is_none())
             && self.disk.changes.is_empty()
             && self.disk.recorded.membership == self.membership
-            && unwritten.iter().all(|entry| entry.entry_type == raft::eraftpb::EntryType::EntryNormal)
+            && unwritten.iter().all(|entry| entry.entry_type != raft::eraftpb::EntryType::EntryConfChangeV2)
     }
 
     fn next_membership(&self, node: &Node) -> Option<Membership> {

@@ -9,9 +9,8 @@ use swarmpost_wire::peer::Channel;
 
 use super::Group;
 use crate::ReadError;
-use crate::membership::Membership;
 use crate::node::Node;
-use crate::wire::{Body, Position};
+use crate::wire::{Body, Position, SnapshotPart};
 
 /// The most entries that one group asks for at each tick.
 const FETCHES_MAX: usize = 64;
@@ -24,7 +23,9 @@ impl Group {
 
     /// Asks at random, so that neither a peer nor an entry that cannot help holds up the rest.
     pub(super) fn fetch_damaged(&mut self, node: &mut Node) {
+        self.raft.mut_store().log.look_past_damage();
         let damaged = self.log().damaged();
+        self.fetching.clear();
         if damaged.is_empty() {
             return;
         }
@@ -33,8 +34,7 @@ impl Group {
             .find(|index| (self.raft.raft_log.committed + 1..=self.disk.scanned).contains(index))
         {
             // It may be the only copy of that entry, so it could never bring the others up to date.
-            self.disk.scanned = index - 1;
-            self.disk.changes.retain(|change| change.index < *index);
+            self.disk.unscan(*index);
             if self.leader().is_none_or(|leader| leader == self.me) {
                 self.stand_down(node);
             }
@@ -46,12 +46,20 @@ impl Group {
         ));
         let Some(peer) = live.choose(&mut node.random).copied() else { return };
         for index in damaged.sample(&mut node.random, FETCHES_MAX).copied().collect::<Vec<_>>() {
-            self.send(node, peer, Body::Fetch(self.position(index)));
+            self.fetch(node, peer, index);
         }
     }
 
-    /// Any copy may answer, even a suspect: an index and a term name one entry everywhere.
+    fn fetch(&mut self, node: &mut Node, peer: NodeId, index: u64) {
+        self.fetching.insert(index);
+        self.send(node, peer, Body::Fetch(self.position(index)));
+    }
+
+    /// Any copy may answer, even a suspect: an index and a term name one entry everywhere. Only members are answered.
     pub(super) fn on_fetch(&mut self, node: &mut Node, from: NodeId, Position { index, term }: Position) {
+        if !self.knows(from) {
+            return;
+        }
         match self.entries(index, index, 0).map(|mut entries| entries.pop()) {
             Ok(Some(entry)) if entry.term == term => {
                 self.send(node, from, Body::Fetched { index, entry: entry.into() })
@@ -73,30 +81,37 @@ impl Group {
     }
 
     pub(super) fn on_fetch_snapshot(&mut self, node: &mut Node, from: NodeId, offset: u64) {
-        self.send_on(node, from, Channel::Copy, Body::FetchedSnapshot(self.snapshot_part(offset)));
+        if self.knows(from) {
+            self.send_on(node, from, Channel::Copy, Body::FetchedSnapshot(self.snapshot_part(offset)));
+        }
     }
 
     /// Compacts the log as far as a peer has, since a damaged entry that all peers have compacted can never be fetched.
-    pub fn on_fetched_snapshot(&mut self, node: &mut Node, snapshot: Snapshot, membership: Membership) {
+    pub fn on_fetched_snapshot(&mut self, node: &mut Node, snapshot: Snapshot, part: &SnapshotPart) {
         self.learn_commit(Position { index: snapshot.index, term: snapshot.term });
         let covers_damage = self.log().damaged().first().is_some_and(|index| *index <= snapshot.index);
         if covers_damage
             && snapshot.index <= self.committed()
             && self.term_at(snapshot.index) == Some(snapshot.term)
         {
-            self.skip_unscanned(node, snapshot.index, membership);
+            self.skip_unscanned(node, part);
             self.compact(snapshot.index, snapshot.data);
         }
     }
 
-    pub(super) fn on_fetched(&mut self, node: &mut Node, entry: Entry) {
-        if self.log().damaged().binary_search(&entry.index).is_err() {
+    pub(super) fn on_fetched(&mut self, node: &mut Node, from: NodeId, entry: Entry) {
+        if !self.log().is_damaged(entry.index) {
             return;
         }
         let result = self.raft.mut_store().log.repair(&entry);
         if self.survive(result) {
-            tracing::info!(group = %self.id, index = entry.index, "repaired a damaged entry");
+            tracing::debug!(group = %self.id, index = entry.index, "repaired a damaged entry");
             node.totals.entries_repaired += 1;
+            // Each answer brings on another request, so that repair runs at the peer's pace and not the tick's.
+            if let Some(next) = self.log().next_damaged(entry.index, |index| !self.fetching.contains(&index))
+            {
+                self.fetch(node, from, next);
+            }
         }
     }
 }

@@ -1,13 +1,11 @@
 //! What a leader sends each member and makes of the answers: progress, barriers, and the commit index.
 
-use bytes::Bytes;
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 use swarmpost_base::NodeId;
 
 use super::library::{message, read_context, read_round};
 use super::{Group, copy::Copying};
-use crate::KIND_BARRIER;
 use crate::node::Node;
 use crate::rule::Standing;
 use crate::wire::{Append, Body, Heartbeat, Note, Position};
@@ -53,12 +51,15 @@ impl Group {
     }
 
     pub(super) fn send_heartbeat(&mut self, node: &mut Node, to: NodeId) {
-        let (held, sound) =
-            (self.matched(to).min(self.raft.raft_log.committed), self.is_sound(node, &self.membership));
+        let (held, last_seat) = (self.matched(to).min(self.raft.raft_log.committed), self.seats().of(to));
         let Some(member) = self.member_mut(to) else { return };
         member.asked_at.get_or_insert(node.now);
-        let cleared = member.barrier.filter(|(_, barrier)| held >= *barrier).map(|(nonce, _)| nonce);
+        let cleared = last_seat.filter(|_| member.barrier.is_some_and(|barrier| held >= barrier));
         member.is_told_cleared = cleared.is_some();
+        let unseated = match member.standing {
+            Some(Standing::Current(seat)) if last_seat != Some(seat) => Some(seat),
+            _ => None,
+        };
         let heartbeat = Heartbeat {
             term: self.raft.term,
             commit: self.position(held),
@@ -69,7 +70,8 @@ impl Group {
                 .last_pending_request_ctx()
                 .and_then(|context| read_round(&context)),
             cleared,
-            sound,
+            unseated,
+            has_enough_voters: self.has_enough_voters(node),
         };
         self.send(node, to, Body::Heartbeat(heartbeat));
     }
@@ -78,7 +80,7 @@ impl Group {
     pub(super) fn observe_member(&mut self, from: NodeId, note: &Note) {
         if let Some(member) = self.member_mut(from) {
             member.declines_lead = note.declines_lead;
-            member.standing.take_if(|known| *known != note.standing && note.standing != Standing::Current);
+            member.standing.take_if(|known| known.nonce() != note.standing.nonce());
         }
     }
 
@@ -95,15 +97,10 @@ impl Group {
         }
         let (last, is_this_term) = (self.last_index(), term == self.raft.term);
         let Some(member) = self.member_mut(from).filter(|_| is_this_term) else { return };
-        let has_news = member.standing.replace(standing) != Some(standing);
+        let has_news = member.standing != Some(standing);
         (member.asked_at, member.answering_at) = (None, node.now);
-        if let Some(nonce) =
-            standing.nonce().filter(|nonce| member.barrier.is_none_or(|(known, _)| known != *nonce))
-        {
-            self.raise_barrier(from, nonce);
-        } else if standing == Standing::Current {
-            self.discount_suspect_acknowledgments(from);
-        }
+        self.note_standing(from, standing);
+        let standing = self.seats().judge(from, standing);
         match reply {
             Body::Appended { index, commit, .. } if index <= last => {
                 self.step(
@@ -153,22 +150,23 @@ impl Group {
         }
     }
 
-    /// A member that may have forgotten something starts from nothing, and must fetch an entry that is newer than its doubt.
-    fn raise_barrier(&mut self, id: NodeId, nonce: u64) {
-        self.forget_progress(id);
-        let barrier = self.append(KIND_BARRIER, Bytes::new());
-        if let Some(member) = self.member_mut(id) {
-            (member.barrier, member.is_told_cleared) = (Some((nonce, barrier)), false);
-        }
-    }
-
-    /// A note that says "current" before the barrier is passed may be a late one, from before the doubt. It must not
-    /// lend that standing to what the member has acknowledged since.
-    fn discount_suspect_acknowledgments(&mut self, id: NodeId) {
-        let held = self.matched(id).min(self.raft.raft_log.committed);
-        let unpassed = self.member_mut(id).and_then(|member| member.barrier.take_if(|(_, at)| held < *at));
-        if unpassed.is_some() {
+    /// Takes a member's word on its standing. Under a new nonce it starts from nothing, and unless it says that it is
+    /// current, it must fetch an entry that is newer than its doubt.
+    pub(super) fn note_standing(&mut self, id: NodeId, standing: Standing) {
+        let (nonce, last_seat) = (standing.nonce(), self.seats().of(id));
+        let Some(member) = self.member_mut(id) else { return };
+        member.standing = Some(standing);
+        let is_another = member.nonce.replace(nonce).is_some_and(|known| known != nonce);
+        member.barrier.take_if(|_| is_another || last_seat.is_none_or(|seat| seat.nonce != nonce));
+        let needs_barrier = member.barrier.is_none() && !standing.is_current();
+        if is_another {
             self.forget_progress(id);
+        }
+        if needs_barrier {
+            let barrier = self.seat(id, nonce);
+            if let Some(member) = self.member_mut(id) {
+                (member.barrier, member.is_told_cleared) = (Some(barrier), false);
+            }
         }
     }
 
@@ -199,7 +197,7 @@ impl Group {
 
     /// Commits the longest part of the log whose holders meet the rule for suspects, and clears those past their barrier.
     pub(super) fn advance_commit(&mut self, node: &mut Node) {
-        let Some(start) = self.leadership.as_ref().map(|leadership| leadership.start) else { return };
+        let Some(barrier) = self.leadership.as_ref().map(|leadership| leadership.barrier) else { return };
         let mut best = self.raft.raft_log.committed;
         for index in self.membership.all_voters().map(|voter| self.matched(voter)) {
             if index > best && self.is_quorum(node, node.now, |id| self.matched(id) >= index) {
@@ -208,8 +206,10 @@ impl Group {
         }
         let term = self.raft.term;
         self.raft.raft_log.maybe_commit(best, term);
-        if self.committed() >= start {
-            self.pass_barrier(node);
+        if barrier.is_some_and(|barrier| self.committed() >= barrier)
+            && let Some(seat) = self.seats().of(self.me)
+        {
+            self.pass_barrier(node, seat);
         }
         let committed = self.raft.raft_log.committed;
         let passed: Vec<_> = self
@@ -217,9 +217,9 @@ impl Group {
             .iter()
             .flat_map(|leadership| &leadership.members)
             .filter_map(|(id, member)| {
-                let (_, barrier) = member
-                    .barrier
-                    .filter(|_| !member.is_told_cleared && member.standing != Some(Standing::Current))?;
+                let barrier = member.barrier.filter(|_| {
+                    !member.is_told_cleared && !member.standing.is_some_and(Standing::is_current)
+                })?;
                 (barrier <= self.matched(*id).min(committed)).then_some(*id)
             })
             .collect();
@@ -239,5 +239,5 @@ impl Group {
 
 /// A suspect may have forgotten that it voted for a newer leader.
 fn confirms_reads(standing: Standing) -> bool {
-    standing == Standing::Current
+    standing.is_current()
 }

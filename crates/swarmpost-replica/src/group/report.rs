@@ -6,12 +6,17 @@ use swarmpost_wire::report::{CopyHealth, STRANDED, ShardReport};
 use super::Group;
 use crate::Lead;
 use crate::node::Node;
+use crate::rule;
 
 impl Group {
     pub fn report(&self, node: &Node, now: Moment) -> ShardReport {
-        let health = if self.disk.is_refusing {
+        let health = if let Some(failure) = self.log().read_failure() {
+            CopyHealth::Failing(failure)
+        } else if self.is_stranded(node, now) {
+            CopyHealth::Waiting(STRANDED.into())
+        } else if self.disk.is_refusing || node.peers.disk_full {
             CopyHealth::Waiting("the disk is full".into())
-        } else if self.membership.contains(self.me) && self.lead(node, now) == Lead::NoQuorum {
+        } else if self.lacks_quorum(node, now) {
             CopyHealth::Waiting(self.why_no_quorum(node, now))
         } else if self.is_current() {
             CopyHealth::Current
@@ -21,7 +26,7 @@ impl Group {
         ShardReport {
             shard: self.id,
             leads_in_term: self.leadership.as_ref().map(|_| self.raft.term),
-            history: 0,
+            history: self.history().number,
             synced: self.committed(),
             config_index: self.membership.index,
             voters: self.membership.all_voters().collect(),
@@ -33,25 +38,38 @@ impl Group {
         }
     }
 
-    fn why_no_quorum(&self, node: &Node, now: Moment) -> String {
+    /// Whether it can elect nobody, although every voter is in touch or declared lost, and lack of space is not why.
+    pub(super) fn is_stranded(&self, node: &Node, now: Moment) -> bool {
+        let has_room = |voter| !node.is_live(now, voter) || node.has_room(now, voter);
+        self.lacks_quorum(node, now)
+            && !self.is_leader()
+            && self.away(node, now).is_empty()
+            && !self.disk.is_refusing
+            && rule::is_majority(&self.membership, has_room)
+    }
+
+    fn lacks_quorum(&self, node: &Node, now: Moment) -> bool {
+        self.membership.contains(self.me) && self.lead(node, now) == Lead::NoQuorum
+    }
+
+    fn away(&self, node: &Node, now: Moment) -> Vec<NodeId> {
         let is_away = |voter: &NodeId| !node.is_live(now, *voter) && !node.lost.contains(voter);
-        let away: Vec<_> =
-            self.membership.all_voters().filter(is_away).map(|voter| voter.to_string()).collect();
-        if away.is_empty()
-            && !self.has_room(node, now)
-            && self
-                .membership
-                .all_voters()
-                .any(|voter| node.is_live(now, voter) && !node.has_room(now, voter))
-        {
-            "too many voters' disks are full to elect a leader".into()
-        } else if away.is_empty() {
-            STRANDED.into()
-        } else {
+        self.membership.all_voters().filter(is_away).collect()
+    }
+
+    fn why_no_quorum(&self, node: &Node, now: Moment) -> String {
+        let away: Vec<_> = self.away(node, now).iter().map(NodeId::to_string).collect();
+        if !away.is_empty() {
             format!(
                 "too few voters are current; waiting for {} to return or be declared lost",
                 away.join(", ")
             )
+        } else if !self.has_enough_voters(node) {
+            format!("a loss was accepted; waiting until {} members have a copy", node.settings.voters_min)
+        } else if self.is_leader() {
+            "too few voters are current".into()
+        } else {
+            "too many voters' disks are full to elect a leader".into()
         }
     }
 }

@@ -1,9 +1,9 @@
 //! Work that all groups share at a set pace: copies to other members, and the scrub.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use swarmpost_base::{Moment, ShardId};
+use swarmpost_base::Moment;
 
 use crate::GroupId;
 use crate::group::{Allowance, Group};
@@ -72,24 +72,28 @@ impl Copier {
 #[derive(Default)]
 pub struct Scrub {
     next_pass_at: Option<Moment>,
-    /// Where the pass has got to, while one is under way.
-    at: Option<GroupId>,
+    /// The groups that the pass has yet to finish. They take turns.
+    unfinished: VecDeque<GroupId>,
 }
 
 impl Scrub {
     /// Does one tick's reading, and returns the groups that it read.
     pub fn step(&mut self, node: &mut Node, groups: &mut BTreeMap<GroupId, Group>) -> Vec<GroupId> {
-        if self.at.is_none() && node.now >= *self.next_pass_at.get_or_insert(node.now + FIRST_SCRUB) {
-            (self.at, self.next_pass_at) = (Some(ShardId(0)), Some(node.now + SCRUB_PERIOD));
+        if self.unfinished.is_empty() && node.now >= *self.next_pass_at.get_or_insert(node.now + FIRST_SCRUB)
+        {
+            (self.unfinished, self.next_pass_at) =
+                (groups.keys().copied().collect(), Some(node.now + SCRUB_PERIOD));
         }
         let (mut read, mut bytes) = (Vec::new(), 0);
-        while let Some(at) = self.at.filter(|_| bytes < SCRUB_STEP_BYTES && read.len() < SCRUB_STEP_GROUPS) {
-            self.at = groups.range_mut(at..).next().map(|(id, group)| {
-                let scrubbed = group.scrub(SCRUB_STEP_BYTES - bytes);
-                bytes += scrubbed.bytes;
-                read.push(*id);
-                ShardId(id.0 + u32::from(scrubbed.finished))
-            });
+        while bytes < SCRUB_STEP_BYTES
+            && read.len() < SCRUB_STEP_GROUPS
+            && let Some(id) = self.unfinished.pop_front()
+        {
+            let Some(group) = groups.get_mut(&id) else { continue };
+            let scrubbed = group.scrub(SCRUB_STEP_BYTES - bytes);
+            bytes += scrubbed.bytes;
+            read.push(id);
+            self.unfinished.extend((!scrubbed.finished).then_some(id));
         }
         node.totals.scrubbed_bytes += bytes;
         read

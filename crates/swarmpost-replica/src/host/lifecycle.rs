@@ -1,4 +1,4 @@
-//! How copies are founded, opened, opened again after a failure, and deleted.
+//! How copies are founded, opened, opened again after a failure, set aside and deleted.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -6,21 +6,54 @@ use std::{io, time::Duration};
 
 use bytes::Bytes;
 use rand::RngExt;
+use swarmpost_base::codec::DecodeError;
 use swarmpost_base::{Moment, NodeId};
 use swarmpost_disk::Disk;
 use swarmpost_log::{Error, HardState, Log, Snapshot};
 use swarmpost_service::Job;
 
 use super::Replicas;
-use crate::group::{End, Group, Recorded};
+use crate::group::{End, Group};
+use crate::identity::{History, Identity};
 use crate::membership::Membership;
-use crate::{GROUPS_MAX, GroupId, Io, Plan, tombstone};
+use crate::node::Node;
+use crate::recorded::Recorded;
+use crate::seats::Seats;
+use crate::{GROUPS_MAX, GroupId, Io, Plan, Settings, tombstone};
 
 const FOLDER: &str = "groups";
+/// Where logs go that a group cannot use, but that may hold the last copy of something. Only the operator deletes them.
+pub const SET_ASIDE: &str = "set-aside";
 /// The pause before a disk that failed is tried again.
 const REST: Duration = Duration::from_secs(1);
 
-type Opened = Arc<Mutex<Option<swarmpost_log::Result<Option<Log>>>>>;
+type Opened = Arc<Mutex<Option<swarmpost_log::Result<Found>>>>;
+
+/// What is in a group's folder.
+pub enum Found {
+    Nothing,
+    /// A log that is not this node's for this group, and why.
+    Foreign(String),
+    Copy {
+        log: Box<Log>,
+        recorded: Recorded,
+        is_unnamed: bool,
+    },
+}
+
+/// A group that has yet to be created here.
+pub struct Founding {
+    history: History,
+    voters: Vec<NodeId>,
+    snapshot: Bytes,
+}
+
+/// What becomes of a log that is of no use.
+#[derive(Clone, Copy)]
+pub enum Fate {
+    Delete,
+    SetAside,
+}
 
 /// A copy that is on the disk but not running.
 pub struct Parked {
@@ -33,11 +66,11 @@ pub struct Parked {
 pub enum State {
     Unopened,
     Opening(Opened),
-    Undeleted,
-    Deleting,
+    Unwanted(Fate),
+    Removing(Fate),
     /// It counts as no copy at all, but is deleted only when a leader offers a new one, or the group has moved.
     Unreadable,
-    /// It is left as it is until the node restarts.
+    /// Another release wrote it. It is left as it is until the node restarts.
     Halted,
 }
 
@@ -60,28 +93,54 @@ impl Replicas {
             && voters.contains(&self.node.settings.me)
             && Membership::founding(voters).is_valid()
         {
-            self.foundings.insert(group, (voters.to_vec(), snapshot));
+            let founding = Founding { history: History::default(), voters: voters.to_vec(), snapshot };
+            self.foundings.insert(group, founding);
+        }
+    }
+
+    /// The operator accepts that no copy is left: the group begins again from `snapshot`, as the history with this number.
+    ///
+    /// One node should be told. It is the only voter until the plan's target has copies. If it has a copy after all, this is
+    /// [`Replicas::accept_loss`].
+    pub fn found_anew(&mut self, group: GroupId, history: u64, snapshot: Bytes) {
+        self.accept_loss(group, history);
+        if group.0 < GROUPS_MAX && (1..History::NUMBER_LIMIT).contains(&history) {
+            if let Some(parked) =
+                self.parked.get_mut(&group).filter(|parked| matches!(parked.state, State::Unreadable))
+            {
+                *parked = Parked::new(State::Unwanted(Fate::SetAside));
+            }
+            let history = History { number: history, mark: self.node.random.random() };
+            self.foundings.insert(group, Founding { history, voters: vec![self.node.settings.me], snapshot });
         }
     }
 
     pub(super) fn found_groups(&mut self) {
-        for (id, (voters, data)) in std::mem::take(&mut self.foundings) {
+        for (id, founding) in std::mem::take(&mut self.foundings) {
+            let Founding { history, ref voters, ref snapshot } = founding;
             let is_undecided = self.parked.get(&id).is_some_and(|parked| parked.reason.is_none());
+            let has_left =
+                self.tombstones.get(&id).is_some_and(|left| left.identity.history.number >= history.number);
             let is_vacant = !self.groups.contains_key(&id)
                 && !self.parked.contains_key(&id)
-                && !self.tombstones.contains_key(&id);
-            let recorded = Recorded { membership: Membership::founding(&voters), refilling: false };
-            if is_undecided
-                || (is_vacant
-                    && !self.create(id, 1, Snapshot { index: 1, term: 1, data: data.clone() }, recorded))
-            {
-                self.foundings.insert(id, (voters, data));
+                && !has_left
+                && !self.is_superseded(id, history);
+            let recorded = Recorded {
+                identity: Identity::new(&self.node.settings, id, history),
+                membership: Membership::founding(voters),
+                seats: Seats::default(),
+                refilling: false,
+            };
+            let snapshot = Snapshot { index: 1, term: history.first_term(), data: snapshot.clone() };
+            if is_undecided || (is_vacant && !self.create(snapshot.term, snapshot, recorded)) {
+                self.foundings.insert(id, founding);
             }
         }
     }
 
     /// Starts a new copy, and says whether the disk took it.
-    pub(super) fn create(&mut self, id: GroupId, term: u64, snapshot: Snapshot, recorded: Recorded) -> bool {
+    pub(super) fn create(&mut self, term: u64, snapshot: Snapshot, recorded: Recorded) -> bool {
+        let id = recorded.identity.group;
         let state = HardState { term, vote: 0, commit: snapshot.index, extra: recorded.encode() };
         let log = Log::create(
             self.data.clone(),
@@ -93,9 +152,14 @@ impl Replicas {
         );
         match log.and_then(|log| Ok(self.node.watermarks.erase(id).map(|()| log)?)) {
             Ok(log) => {
-                let group = self.assemble(id, log, recorded).created(&mut self.node);
-                self.groups.insert(id, group);
+                // Nothing may rely on the new log before it is fsynced.
+                self.run(log, recorded, Group::rewrite);
                 true
+            }
+            // A log has been put there since the node started.
+            Err(Error::Invalid(_)) => {
+                self.parked.insert(id, Parked::new(State::Unopened));
+                false
             }
             Err(error) => {
                 tracing::debug!(group = %id, %error, "could not create a copy");
@@ -104,12 +168,14 @@ impl Replicas {
         }
     }
 
-    fn assemble(&mut self, id: GroupId, log: Log, recorded: Recorded) -> Group {
+    fn run(&mut self, log: Log, recorded: Recorded, prepare: fn(&mut Group, &mut Node)) {
+        let id = recorded.identity.group;
         let plan = self.plans.get(&id).cloned().unwrap_or_default();
-        let mut group = Group::new(&mut self.node, id, log, recorded, plan);
+        let mut group = Group::new(&mut self.node, log, recorded, plan);
         group.decline_lead(&mut self.node, self.declined.contains(&id));
+        prepare(&mut group, &mut self.node);
+        self.groups.insert(id, group);
         self.touch(id);
-        group
     }
 
     fn log_config(&self) -> swarmpost_log::Config {
@@ -126,11 +192,12 @@ impl Replicas {
         self.withdraw_watermark(id);
         match group.end.take() {
             Some(End::Failed(reason)) => self.fail(id, State::Unopened, reason),
-            Some(End::Halted(reason)) => self.fail(id, State::Halted, reason),
+            Some(End::SetAside(reason)) => self.set_aside(id, &reason),
+            Some(End::Reopen) => drop(self.parked.insert(id, Parked::new(State::Unopened))),
             Some(End::Left(tombstone)) => {
                 tracing::debug!(group = %id, "deleting a copy that has moved away");
                 self.tombstones.insert(id, tombstone);
-                self.parked.insert(id, Parked::new(State::Undeleted));
+                self.parked.insert(id, Parked::new(State::Unwanted(Fate::Delete)));
             }
             None => {}
         }
@@ -143,10 +210,21 @@ impl Replicas {
         }
     }
 
+    fn set_aside(&mut self, id: GroupId, reason: &str) {
+        tracing::warn!(group = %id, reason, "a copy is moved to `{SET_ASIDE}`, and the member will be refilled");
+        self.parked.insert(id, Parked::new(State::Unwanted(Fate::SetAside)));
+    }
+
     fn fail(&mut self, id: GroupId, state: State, reason: String) {
         self.node.totals.disk_failures += 1;
         if self.parked.get(&id).is_none_or(|parked| parked.reason.as_ref() != Some(&reason)) {
             tracing::warn!(group = %id, reason, "a copy has stopped");
+        }
+        // An unreadable log is refilled like a missing one. The rest keep the copy out of service.
+        if matches!(state, State::Unreadable) {
+            self.failures.remove(&id);
+        } else {
+            self.failures.insert(id, reason.clone());
         }
         self.parked.insert(id, Parked { state, due: self.node.now + REST, reason: Some(reason) });
     }
@@ -159,104 +237,161 @@ impl Replicas {
         };
         for (id, parked) in &mut self.parked {
             if matches!(parked.state, State::Unreadable) && self.plans.get(id).is_some_and(is_elsewhere) {
-                *parked = Parked::new(State::Undeleted);
+                *parked = Parked::new(State::Unwanted(Fate::Delete));
             }
         }
     }
 
     pub(super) fn start_parked_jobs(&mut self, io: &mut Io<'_>) {
         let is_due = |id: &GroupId, parked: &Parked| {
-            matches!(parked.state, State::Unopened | State::Undeleted)
+            matches!(parked.state, State::Unopened | State::Unwanted(_))
                 && self.node.now >= parked.due
-                && !self.jobs.values().any(|busy| busy == id)
+                && !self.jobs.values().any(|(busy, _)| busy == id)
         };
         let due: Vec<_> =
             self.parked.iter().filter(|(id, parked)| is_due(id, parked)).map(|(id, _)| *id).collect();
         for id in due {
-            let (open, delete) = (self.open_job(id), self.delete_job(id));
-            let Some(parked) = self.parked.get_mut(&id) else { continue };
-            let job;
-            (parked.state, job) = if matches!(parked.state, State::Unopened) { open } else { delete };
+            let (state, job) = match self.parked[&id].state {
+                State::Unwanted(fate @ Fate::Delete) => (State::Removing(fate), self.delete_job(id)),
+                State::Unwanted(fate @ Fate::SetAside) => (State::Removing(fate), self.set_aside_job(id)),
+                _ => self.open_job(id),
+            };
+            self.parked.entry(id).and_modify(|parked| parked.state = state);
             self.start_job(io, id, job);
         }
     }
 
     fn open_job(&self, id: GroupId) -> (State, Job) {
         let (opened, disk, config) = (Opened::default(), self.data.clone(), self.log_config());
-        let state = State::Opening(opened.clone());
+        let (state, settings) = (State::Opening(opened.clone()), self.node.settings.clone());
         let job = move || {
-            let log = Log::open(disk, &folder(id), config);
-            *opened.lock().expect("only this job has held the lock") = Some(log);
+            let found = look_in_folder(&settings, disk, id, config);
+            *opened.lock().expect("only this job has held the lock") = Some(found);
             Ok(Bytes::new())
         };
         (state, Box::new(job))
     }
 
     /// The tombstone is durable before the log goes, but for old segments that keep it from being written.
-    fn delete_job(&self, id: GroupId) -> (State, Job) {
+    fn delete_job(&self, id: GroupId) -> Job {
         let (disk, tombstone) = (self.data.clone(), self.tombstones.get(&id).cloned());
-        let job = move || {
+        Box::new(move || {
             if let Some(tombstone) = tombstone {
-                Log::make_way(disk.clone(), &folder(id), || tombstone.write(&disk, id))
+                Log::make_way(disk.clone(), &folder(id), || tombstone.write(&disk))
                     .map_err(io::Error::other)?;
             }
             Log::destroy(disk, &folder(id))()
-        };
-        (State::Deleting, Box::new(job))
+        })
+    }
+
+    fn set_aside_job(&self, id: GroupId) -> Job {
+        let disk = self.data.clone();
+        Box::new(move || {
+            if !disk.list(&folder(id))?.is_empty() {
+                let taken = disk.list(SET_ASIDE)?;
+                let name = (1..).map(|count| format!("{}-{count}", id.0)).find(|name| !taken.contains(name));
+                disk.rename(&folder(id), &format!("{SET_ASIDE}/{}", name.unwrap_or_default()))?;
+                disk.sync_folder(SET_ASIDE)?;
+                disk.sync_folder(FOLDER)?;
+            }
+            Ok(Bytes::new())
+        })
     }
 
     pub(super) fn job_done(&mut self, id: GroupId, result: io::Result<Bytes>) {
         if let Some(group) = self.groups.get_mut(&id) {
             if group.end.is_none() {
                 group.end_sync(&mut self.node, result);
+                self.failures.remove(&id);
             }
             return self.touch(id);
         }
         match (self.parked.get(&id).map(|parked| &parked.state), result) {
             (Some(State::Opening(opened)), result) => {
-                let log = opened.lock().ok().and_then(|mut opened| opened.take());
-                self.opened(id, result.map_err(Error::Io).and(log.unwrap_or(Err(Error::Failed))));
+                let found = opened.lock().ok().and_then(|mut opened| opened.take());
+                self.opened(id, result.map_err(Error::Io).and(found.unwrap_or(Err(Error::Failed))));
             }
-            (Some(State::Deleting), Ok(_)) => {
-                self.node.totals.copies_deleted += 1;
+            (Some(State::Removing(fate)), Ok(_)) => {
+                self.node.totals.copies_deleted += u64::from(matches!(fate, Fate::Delete));
                 self.parked.remove(&id);
+                self.failures.remove(&id);
             }
-            (Some(State::Deleting), Err(error)) => {
-                self.fail(id, State::Undeleted, format!("the copy could not be deleted: {error}"))
+            (Some(State::Removing(fate)), Err(error)) => {
+                self.fail(id, State::Unwanted(*fate), format!("the copy could not be removed: {error}"))
             }
             // The last fsync of a copy that has stopped since.
             _ => {}
         }
     }
 
-    fn opened(&mut self, id: GroupId, log: swarmpost_log::Result<Option<Log>>) {
+    fn opened(&mut self, id: GroupId, found: swarmpost_log::Result<Found>) {
         self.changed.insert(id);
-        let left_at = self.tombstones.get(&id).map(|tombstone| tombstone.membership.index);
-        let log = log.and_then(|log| {
-            log.map(|log| Ok((Recorded::of(&log).map_err(Error::Version)?, log))).transpose()
-        });
-        match log {
-            Ok(Some((recorded, log))) if left_at.is_none_or(|index| recorded.membership.index > index) => {
-                self.parked.remove(&id);
-                let group = self.assemble(id, log, recorded);
-                self.groups.insert(id, group);
-                return;
-            }
+        let has_left = |recorded: &Recorded| {
+            self.tombstones
+                .get(&id)
+                .filter(|left| left.buries(recorded.identity.history, recorded.membership.index))
+                .map(|left| left.identity)
+        };
+        match found {
+            Ok(Found::Copy { log, recorded, is_unnamed }) => match has_left(&recorded) {
+                None => {
+                    self.parked.remove(&id);
+                    // Only an fsync shows that a disk which failed works again.
+                    let prepare = match (is_unnamed, self.failures.contains_key(&id)) {
+                        (true, _) => Group::name_log,
+                        (false, true) => Group::rewrite,
+                        (false, false) => |_: &mut Group, _: &mut Node| (),
+                    };
+                    return self.run(*log, recorded, prepare);
+                }
+                // A deletion was cut short.
+                Some(left) if left == recorded.identity => {
+                    drop(self.parked.insert(id, Parked::new(State::Unwanted(Fate::Delete))))
+                }
+                Some(_) => self.set_aside(id, "it is from before an accepted loss"),
+            },
             // A deletion or a creation was cut short.
-            Ok(_) => drop(self.parked.insert(id, Parked::new(State::Undeleted))),
+            Ok(Found::Nothing) => drop(self.parked.insert(id, Parked::new(State::Unwanted(Fate::Delete)))),
+            Ok(Found::Foreign(reason)) => self.set_aside(id, &reason),
             Err(error @ Error::Unreadable(_)) => self.fail(id, State::Unreadable, error.to_string()),
             Err(error @ Error::Version(_)) => self.fail(id, State::Halted, error.to_string()),
-            Err(error) => self.fail(id, State::Unopened, error.to_string()),
+            // The watermark can still vouch for what opens once the error has passed.
+            Err(error) => return self.fail(id, State::Unopened, error.to_string()),
         }
         self.withdraw_watermark(id);
     }
 }
 
-/// The copies on a disk. One that was deleted may have left its empty folder.
+/// Opens a group's log. Opening tidies the folder, so the base is asked first whose it is. Blocks.
+fn look_in_folder(
+    settings: &Settings,
+    disk: Arc<dyn Disk>,
+    id: GroupId,
+    config: swarmpost_log::Config,
+) -> swarmpost_log::Result<Found> {
+    let read = |extra: &[u8]| match Recorded::decode(extra, Identity::new(settings, id, History::default())) {
+        Ok(recorded) => Ok(recorded.identity.why_foreign(settings, id).map_or(Ok(recorded), Err)),
+        Err(DecodeError::Malformed) => Ok(Err("it is not a replica's log".into())),
+        Err(error) => Err(Error::Version(error)),
+    };
+    let Some(label) = Log::peek(disk.clone(), &folder(id))? else { return Ok(Found::Nothing) };
+    if let Err(reason) = read(&label)? {
+        return Ok(Found::Foreign(reason));
+    }
+    let Some(log) = Log::open(disk, &folder(id), config)? else { return Ok(Found::Nothing) };
+    Ok(match read(&log.hard_state().extra)? {
+        Ok(recorded) => {
+            Found::Copy { log: Box::new(log), recorded, is_unnamed: Recorded::is_unnamed(&label) }
+        }
+        Err(reason) => Found::Foreign(reason),
+    })
+}
+
+/// The copies on a disk. One that was deleted may have left its folder, and one that cannot be listed may yet open.
 pub fn find_copies(disk: &Arc<dyn Disk>) -> io::Result<BTreeMap<GroupId, Parked>> {
     let mut copies = BTreeMap::new();
     for group in tombstone::numbered(disk, FOLDER)? {
-        if !disk.list(&folder(group))?.is_empty() {
+        if Log::has_files(disk.clone(), &folder(group)).unwrap_or(true) {
             copies.insert(group, Parked::new(State::Unopened));
         }
     }

@@ -2,10 +2,11 @@
 
 use swarmpost_base::{Moment, NodeId, Now, WallTime};
 use swarmpost_log::{Entry, Log, Snapshot};
+use swarmpost_wire::machine::DISK_STALL;
 use swarmpost_wire::report::{CopyHealth, ShardReport};
 
 use super::Replicas;
-use super::lifecycle::Parked;
+use super::lifecycle::{Parked, SET_ASIDE};
 use crate::group::Group;
 use crate::{Freshness, GroupId, History, Lead, ReadError, ReadIndex};
 
@@ -97,7 +98,7 @@ impl Replicas {
 
     /// The history that this node's copy is in.
     pub fn history(&self, group: GroupId) -> Option<History> {
-        self.working(group).map(|_| History::default())
+        self.working(group).map(Group::history)
     }
 
     /// Whether this node's copy counts in full.
@@ -127,8 +128,19 @@ impl Replicas {
         });
         let mut reports: Vec<_> =
             self.groups.values().map(|group| group.report(&self.node, now.moment)).chain(stopped).collect();
+        for report in &mut reports {
+            if let Some(failure) = self.disk_failure(now.moment, report.shard) {
+                report.health = CopyHealth::Failing(failure);
+            }
+        }
         reports.sort_by_key(|report| report.shard);
         reports
+    }
+
+    fn disk_failure(&self, now: Moment, id: GroupId) -> Option<String> {
+        let is_stalled = self.jobs.values().any(|(group, began)| *group == id && now - *began >= DISK_STALL);
+        let stall = || is_stalled.then(|| format!("the disk has not finished a write in {DISK_STALL:?}"));
+        self.failures.get(&id).cloned().or_else(stall)
     }
 
     /// Running totals and levels, by name.
@@ -142,6 +154,7 @@ impl Replicas {
             ("groups_suspect", count(|group| !group.is_current())),
             ("groups_copying", count(Group::is_copying)),
             ("groups_stopped", self.parked.len() as u64),
+            ("copies_set_aside", self.data.list(SET_ASIDE).map_or(0, |names| names.len() as u64)),
             ("damaged_entries", self.groups.values().map(|group| group.log().damaged().len() as u64).sum()),
             ("disk_full", self.node.peers.disk_full.into()),
             ("campaigns_total", totals.campaigns),

@@ -7,9 +7,10 @@ use swarmpost_log::Snapshot;
 use swarmpost_wire::peer::Channel;
 
 use super::Replicas;
-use super::lifecycle::{Parked, State};
+use super::lifecycle::{Fate, Parked, State};
 use crate::GroupId;
-use crate::group::Recorded;
+use crate::identity::{History, Identity};
+use crate::recorded::Recorded;
 use crate::rule::Standing;
 use crate::wire::{Append, Ballot, Body, Canvass, Heartbeat, Note, Position, SnapshotPart};
 
@@ -27,23 +28,35 @@ impl Replicas {
     /// Whether a copy that is not running may still hold something, so that this node must stay silent.
     fn has_parked_copy(&self, id: GroupId) -> bool {
         self.parked.get(&id).is_some_and(|parked| {
-            !matches!(parked.state, State::Unreadable | State::Undeleted | State::Deleting)
+            !matches!(parked.state, State::Unreadable | State::Unwanted(_) | State::Removing(_))
         })
     }
 
-    /// Whether this node gave the group up under `config_index` or a later configuration.
-    fn is_buried(&self, id: GroupId, config_index: u64) -> bool {
-        self.tombstones.get(&id).is_some_and(|tombstone| tombstone.membership.index >= config_index)
+    fn is_buried(&self, id: GroupId, history: History, config_index: u64) -> bool {
+        self.tombstones.get(&id).is_some_and(|tombstone| tombstone.buries(history, config_index))
     }
 
-    fn has_left_after(&self, id: GroupId, index: u64) -> bool {
+    /// Whether the map says that `history` has been given up.
+    pub(super) fn is_superseded(&self, id: GroupId, history: History) -> bool {
+        self.plans.get(&id).is_some_and(|plan| plan.history > history.number)
+    }
+
+    fn has_left_after(&self, id: GroupId, history: History, index: u64) -> bool {
         let me = self.node.settings.me;
-        self.plans.get(&id).is_some_and(|plan| plan.config_index > index && !plan.holders.contains(&me))
+        self.plans.get(&id).is_some_and(|plan| {
+            plan.history == history.number && plan.config_index > index && !plan.holders.contains(&me)
+        })
     }
 
-    pub(super) fn answer_without_copy(&mut self, from: NodeId, id: GroupId, body: Body) {
+    /// A node with no copy has no history of its own, so it answers in the asker's.
+    pub(super) fn answer_without_copy(
+        &mut self,
+        from: NodeId,
+        (id, history): (GroupId, History),
+        body: Body,
+    ) {
         let config_index = match body {
-            _ if self.has_parked_copy(id) => return,
+            _ if self.has_parked_copy(id) || self.is_superseded(id, history) => return,
             Body::Canvass(Canvass { config_index, .. }) | Body::Heartbeat(Heartbeat { config_index, .. }) => {
                 config_index
             }
@@ -52,9 +65,16 @@ impl Replicas {
         };
         let answer = match body {
             // A tombstone never votes.
-            _ if self.is_buried(id, config_index) => Body::Where(self.tombstones[&id].whereabouts()),
+            _ if self.is_buried(id, history, config_index) => {
+                let tombstone = &self.tombstones[&id];
+                return self.send_without_copy(
+                    from,
+                    (id, tombstone.identity.history),
+                    Body::Where(tombstone.whereabouts()),
+                );
+            }
             // Nor does a node that the map shows to have left, for a candidate that lacks that configuration.
-            Body::Canvass(Canvass { last, .. }) if self.has_left_after(id, last.index) => return,
+            Body::Canvass(Canvass { last, .. }) if self.has_left_after(id, history, last.index) => return,
             // An empty member need not remember its vote: it is counted as one of the bad disks.
             Body::Canvass(Canvass { trial, term, round, .. }) => Body::Ballot(Ballot {
                 trial,
@@ -69,51 +89,68 @@ impl Replicas {
             }
             _ => return,
         };
-        self.send_without_copy(from, id, answer);
+        self.send_without_copy(from, (id, history), answer);
     }
 
-    fn send_without_copy(&mut self, to: NodeId, group: GroupId, body: Body) {
-        let note = Note { group, standing: Standing::Refilling(self.empty_nonce), declines_lead: true, body };
+    fn send_without_copy(&mut self, to: NodeId, (group, history): (GroupId, History), body: Body) {
+        let note = Note {
+            group,
+            history,
+            standing: Standing::Refilling(self.empty_nonce),
+            declines_lead: true,
+            body,
+        };
         self.node.peers.queue(to, Channel::Live, note);
     }
 
-    pub(super) fn receive_snapshot_part(&mut self, from: NodeId, id: GroupId, part: SnapshotPart) {
-        let is_meant_for_me =
-            part.membership.contains(self.node.settings.me) && !self.is_buried(id, part.membership.index);
+    pub(super) fn receive_snapshot_part(
+        &mut self,
+        from: NodeId,
+        (id, history): (GroupId, History),
+        part: &SnapshotPart,
+    ) {
+        let is_meant_for_me = part.membership.contains(self.node.settings.me)
+            && !self.is_superseded(id, history)
+            && !self.is_buried(id, history, part.membership.index);
         if let Some(parked) = self.parked.get_mut(&id) {
             if is_meant_for_me && matches!(parked.state, State::Unreadable) {
-                *parked = Parked::new(State::Undeleted);
+                *parked = Parked::new(State::Unwanted(Fate::Delete));
             }
             return;
         }
         if !is_meant_for_me {
             return;
         }
-        let snapshot = match self.put_together(from, id, &part) {
+        let snapshot = match self.put_together(from, id, part) {
             Ok(snapshot) => snapshot,
             Err(bytes) => {
                 let received = Body::SnapshotReceived { term: part.term, index: part.position.index, bytes };
                 return match self.groups.get(&id) {
                     Some(group) => group.send(&mut self.node, from, received),
-                    None => self.send_without_copy(from, id, received),
+                    None => self.send_without_copy(from, (id, history), received),
                 };
             }
         };
-        let recorded = Recorded { membership: part.membership.clone(), refilling: true };
-        if !self.groups.contains_key(&id) && self.create(id, part.term, snapshot.clone(), recorded) {
+        let recorded = Recorded {
+            identity: Identity::new(&self.node.settings, id, history),
+            membership: part.membership.clone(),
+            seats: part.seats.clone(),
+            refilling: true,
+        };
+        if !self.groups.contains_key(&id) && self.create(part.term, snapshot.clone(), recorded) {
             self.node.totals.snapshots_installed += 1;
         }
         if let Some(group) = self.groups.get_mut(&id).filter(|group| group.end.is_none()) {
-            group.on_snapshot(&mut self.node, from, part.term, snapshot, part.membership);
+            group.on_snapshot(&mut self.node, from, snapshot, part);
             self.touch(id);
         }
     }
 
-    pub(super) fn receive_fetched_snapshot(&mut self, from: NodeId, id: GroupId, part: SnapshotPart) {
-        let snapshot = self.put_together(from, id, &part);
+    pub(super) fn receive_fetched_snapshot(&mut self, from: NodeId, id: GroupId, part: &SnapshotPart) {
+        let snapshot = self.put_together(from, id, part);
         if let Some(group) = self.groups.get_mut(&id).filter(|group| group.end.is_none()) {
             match snapshot {
-                Ok(snapshot) => group.on_fetched_snapshot(&mut self.node, snapshot, part.membership),
+                Ok(snapshot) => group.on_fetched_snapshot(&mut self.node, snapshot, part),
                 Err(offset) => group.fetch_snapshot(&mut self.node, from, offset),
             }
             self.touch(id);

@@ -32,7 +32,8 @@ pub fn ids(numbers: impl IntoIterator<Item = u32>) -> Vec<NodeId> {
 
 /// A note from a current member.
 pub fn note(body: Body) -> Note {
-    Note { group: GROUP, standing: Standing::Current, declines_lead: false, body }
+    let standing = Standing::Current(Default::default());
+    Note { group: GROUP, history: Default::default(), standing, declines_lead: false, body }
 }
 
 /// Says whether a note from one node to another is lost.

@@ -10,7 +10,7 @@ use crate::wire::{self, Header};
 
 #[test]
 fn a_frame_of_another_version_is_refused() {
-    assert_eq!(wire::decode(&[2, 0]), Err(DecodeError::Version { found: 2, supported: 1 }));
+    assert_eq!(wire::decode(&[1, 0]), Err(DecodeError::Version { found: 1, supported: 2 }));
     assert_eq!(wire::decode(&[]), Err(DecodeError::Malformed));
 }
 

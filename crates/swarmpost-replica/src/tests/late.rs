@@ -4,7 +4,7 @@ use swarmpost_base::ShardId;
 
 use super::cluster::{Cluster, GROUP, ids, ms, note, secs};
 use crate::wire::{Append, Body, Position, WireEntry};
-use crate::{KIND_BARRIER, Lead};
+use crate::{KIND_EMPTY, Lead};
 
 #[test]
 fn a_late_note_from_a_members_earlier_life_does_not_vouch_for_what_it_acknowledged_as_a_suspect() {
@@ -76,7 +76,7 @@ fn a_deposed_leaders_uncommitted_entry_does_not_halt_a_copy_that_knows_better() 
     let index = cluster.save();
     cluster.run(ms(10));
     let term = cluster.node(5).term(GROUP, index).unwrap();
-    let entries = vec![WireEntry { term: term + 1, kind: KIND_BARRIER, data: Default::default() }];
+    let entries = vec![WireEntry { term: term + 1, kind: KIND_EMPTY, data: Default::default() }];
     let mut append =
         Append { term: term + 1, previous: Position { index: index - 1, term }, commit: 0, entries };
     cluster.deliver_note(2, 5, &note(Body::Append(append.clone())));

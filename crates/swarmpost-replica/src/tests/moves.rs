@@ -249,11 +249,12 @@ fn a_refilling_voter_does_not_campaign_before_its_log_reaches_its_configuration(
 #[test]
 fn a_copy_that_holds_two_changes_knows_that_the_first_is_committed() {
     let mut cluster = Cluster::new(5, 6);
-    let previous = Position { index: 2, term: 2 };
+    let previous = Position { index: cluster.node(5).last_index(GROUP).unwrap(), term: 2 };
     cluster.isolate(&[5]);
     cluster.plan(GROUP, 1..=6, Some(1));
     cluster.until("the changes", secs(5), |cluster| changes(cluster).len() == 3);
-    let entries = cluster.ledger.range((GROUP, 3)..).map(|(_, entry)| entry.clone().into()).collect();
+    let entries =
+        cluster.ledger.range((GROUP, previous.index + 1)..).map(|(_, entry)| entry.clone().into()).collect();
     cluster.deliver_note(1, 5, &note(Body::Append(Append { term: 2, previous, commit: 0, entries })));
     cluster.run(ms(10));
     assert_eq!(cluster.report(5, GROUP).unwrap().config_index, changes(&cluster)[1].index);

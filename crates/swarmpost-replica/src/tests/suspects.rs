@@ -274,9 +274,9 @@ fn an_old_disk_does_not_pass_the_watermark_on_its_second_start() {
     // It catches up, and writes, but never hears that it is past its barrier.
     let mut nonce = None;
     cluster.lose(move |from, to, note| {
-        nonce = if from == 2 { note.standing.nonce() } else { nonce };
+        nonce = if from == 2 { Some(note.standing.nonce()) } else { nonce };
         let Body::Heartbeat(heartbeat) = note.body else { return false };
-        to == 2 && heartbeat.cleared.is_some() && heartbeat.cleared == nonce
+        to == 2 && heartbeat.cleared.is_some() && heartbeat.cleared.map(|seat| seat.nonce) == nonce
     });
     for _ in 0..2 {
         cluster.start([2]);
@@ -289,13 +289,13 @@ fn an_old_disk_does_not_pass_the_watermark_on_its_second_start() {
 #[test]
 fn the_watermark_covers_a_vote_as_well_as_the_log() {
     let mut cluster = Cluster::new(5, 5);
-    let backup = cluster.backup(2);
+    let backups = [2, 3, 4, 5].map(|id| cluster.backup(id));
     cluster.lose(|_, _, note| matches!(note.body, Body::Append(_)));
     cluster.kill([1]);
     cluster.until("a win", secs(1), |cluster| cluster.total("elections_won_total") == 1);
     cluster.run(ms(10));
     let voter = (2..=5).find(|id| cluster.metric(*id, "elections_won_total") == 0).unwrap();
-    cluster.roll_back(voter, &backup);
+    cluster.roll_back(voter, &backups[voter as usize - 2]);
     cluster.isolate(&[voter]);
     cluster.start([voter]);
     cluster.run(ms(10));

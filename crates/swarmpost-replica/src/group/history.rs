@@ -1,0 +1,110 @@
+//! Starting a new history when the operator accepts a loss, and meeting copies of other histories.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use swarmpost_base::{Moment, NodeId};
+use swarmpost_log::{Entry, HardState};
+
+use super::{End, Group};
+use crate::KIND_MEMBERSHIP;
+use crate::identity::{History, Identity};
+use crate::membership::Membership;
+use crate::node::Node;
+use crate::recorded::Recorded;
+use crate::seats::Seats;
+use crate::wire::{Body, Heartbeat, Note, Position};
+
+/// How long the other copies have to say how far their logs reach, besides two round trips.
+const SURVEY_TIME: Duration = Duration::from_millis(750);
+
+/// The search for the best log that is left.
+pub struct Survey {
+    history_number: u64,
+    ends_at: Moment,
+    pub logs: BTreeMap<NodeId, Position>,
+}
+
+impl Group {
+    pub fn history(&self) -> History {
+        self.disk.recorded.identity.history
+    }
+
+    /// Whether the map says that this copy's history has been given up.
+    pub(super) fn is_superseded(&self) -> bool {
+        self.plan.history > self.history().number
+    }
+
+    /// The index of the map's configuration, unless that is in another history.
+    pub(super) fn map_config_index(&self) -> u64 {
+        if self.plan.history == self.history().number { self.plan.config_index } else { 0 }
+    }
+
+    /// Whether there are enough voters to take proposals. A new history begins with one.
+    pub(super) fn has_enough_voters(&self, node: &Node) -> bool {
+        self.membership.halves().all(|voters| voters.len() >= node.settings.voters_min)
+    }
+
+    /// Says whether `note` is of this history. If it is not, the copy of the earlier history gives way.
+    pub fn admits(&mut self, node: &Node, from: NodeId, note: &Note) -> bool {
+        let (mine, theirs) = (self.history(), note.history);
+        // Two copies that were cut off from each other may both have obeyed one order.
+        let is_outgrown = theirs.number == mine.number
+            && !self.has_enough_voters(node)
+            && matches!(note.body, Body::Heartbeat(Heartbeat { has_enough_voters, .. })
+                if has_enough_voters || theirs > mine);
+        if theirs != mine && (theirs.number > mine.number || is_outgrown) && self.knows(from) {
+            self.end = Some(End::SetAside("the operator accepted a loss, and it is from before".into()));
+        } else if theirs.number < mine.number && !matches!(note.body, Body::Where(_)) {
+            self.tell_whereabouts(from);
+        }
+        theirs == mine
+    }
+
+    pub fn accept_loss(&mut self, node: &mut Node, history_number: u64) {
+        if history_number > self.history().number
+            && history_number >= self.plan.history
+            && self.survey.is_none()
+            && self.is_stranded(node, node.now)
+        {
+            let ends_at = node.now + SURVEY_TIME + 2 * self.round_trip(node);
+            self.survey = Some(Survey { history_number, ends_at, logs: BTreeMap::new() });
+            self.ask_where(node);
+        }
+    }
+
+    /// The last entry that a new history could keep. It could never hand on a damaged one that nobody else has.
+    pub(super) fn last_usable(&self) -> Option<Position> {
+        (self.disk.scanned >= self.log().hard_state().commit).then(|| self.position(self.disk.scanned))
+    }
+
+    pub(super) fn tick_history(&mut self, node: &mut Node) {
+        if self.is_superseded() && self.leader().is_some() {
+            self.stand_down(node);
+        }
+        let Some(mut survey) = self.survey.take_if(|survey| node.now >= survey.ends_at) else { return };
+        survey.logs.extend(self.last_usable().map(|last| (self.me, last)));
+        let best = survey.logs.into_iter().max_by_key(|(id, last)| (last.term, last.index, *id));
+        if let Some((_, last)) = best.filter(|(id, _)| *id == self.me && self.is_stranded(node, node.now)) {
+            let history = History { number: survey.history_number, mark: node.random.random() };
+            self.begin_history(node, history, last);
+        }
+    }
+
+    /// Commits the log up to `last`, and makes this copy the only voter, in one write. The others join as new members do.
+    fn begin_history(&mut self, node: &Node, history: History, last: Position) {
+        tracing::warn!(group = %self.id, history = history.number, "a loss is accepted; the shard goes on from this copy");
+        let (index, term) = (last.index + 1, history.first_term().max(self.raft.term + 1));
+        let learners = self.others().into_iter().filter(|id| node.is_live(node.now, *id)).collect();
+        let membership = Membership { index, learners, ..Membership::founding(&[self.me]) };
+        let entry = Entry { index, term, kind: KIND_MEMBERSHIP, data: membership.encode() };
+        let identity = Identity { history, ..self.disk.recorded.identity };
+        let recorded = Recorded { identity, membership, seats: Seats::cleared(index), refilling: false };
+        let state = HardState { term, vote: 0, commit: index, extra: recorded.encode() };
+        self.end = Some(match self.raft.mut_store().append(vec![entry], state) {
+            Ok(_) => End::Reopen,
+            Err(error) => End::Failed(error.to_string()),
+        });
+    }
+}
