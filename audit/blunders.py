@@ -4,18 +4,17 @@ import random
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from signal import SIGKILL, SIGSTOP, SIGTERM
 
 from estate import Estate, Identity, is_running, say
 from fleet import Node
-from record import now
 
 Blunder = Callable[["Operator"], None]
 WEIGHTS: dict[str, int] = {}
 # Parts of a folder whose loss a running node must notice by itself.
 WHOLE_PARTS = (".", "data")
-BRIEFLY = ("--timeout", "3s")
 
 
 def blunder(weight: int) -> Callable[[Blunder], Blunder]:
@@ -33,9 +32,7 @@ class Operator:
         self.victims: list[Identity] = []
         self.old_folders: list[Path] = []
         self.pool = ThreadPoolExecutor(8)
-        self.commands: list[Future[None]] = []
-        # When a loss was last accepted with --yes.
-        self.gave_up_at = 0.0
+        self.commands: list[Future[tuple[int, str]]] = []
 
     def begin_round(self) -> None:
         """Chooses two storage nodes, and perhaps one of each other role."""
@@ -127,15 +124,7 @@ class Operator:
         """Runs beside whatever comes next, perhaps twice, perhaps from an old copy of the folder."""
         folder = self.draw.choice([self.estate.root, self.draw.choice(self.old_folders)])
 
-        def run() -> None:
-            done = self.estate.command(*words, "--dir", folder, *BRIEFLY)
-            said = " ".join((done.stdout + done.stderr).split())
-            say(f"  {' '.join(map(str, words))}: {done.returncode}, {said:.200}")
-            self.estate.record.expect(0 <= done.returncode <= 6, "exit-code", str(done))
-            if words[1:2] == ("accept-loss",) and words[2] != "directory" and "--yes" in words:
-                # 4 means that it may have been carried out.
-                self.gave_up_at = now() if done.returncode in (0, 4) else self.gave_up_at
-
+        run = partial(self.estate.order, *words, folder=folder)
         self.commands += [self.pool.submit(run) for _ in range(self.draw.choice([1, 1, 2]))]
 
     @blunder(2)
@@ -287,6 +276,18 @@ class Operator:
         if self.chance(0.7):
             self.halt([victim.home])
         self.command("node", "declare-lost", victim.name)
+
+    @blunder(1)
+    def lose_a_machine(self) -> None:
+        victim = self.victim()
+        say(f"{victim.name} is gone for good")
+        self.estate.stop(victim.sites)
+        victim.is_dead = True
+
+    @blunder(1)
+    def replace_key(self) -> None:
+        """Old copies of the operator's folder are useless from now on."""
+        self.estate.order("network", "replace-key")
 
     @blunder(2)
     def retire(self) -> None:

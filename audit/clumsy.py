@@ -12,6 +12,7 @@ from pathlib import Path
 
 from blunders import WEIGHTS, Operator
 from check import VISIBLE_SECONDS, Checker
+from disasters import DISASTERS
 from estate import Estate, say
 from record import Record, Violation
 from remedies import Mender
@@ -20,6 +21,7 @@ from workers import Crew, Device
 
 ROUNDS = 3
 BLUNDERS_IN_A_ROUND = 7
+DISASTER_ODDS = 0.12
 
 
 def start_load(crew: Crew) -> None:
@@ -58,14 +60,15 @@ def exercise(estate: Estate, operator: Operator, seed: int) -> None:
         mender.mend()
         for _ in range(ROUNDS):
             if draw.random() < 0.4:
-                like = draw.choice(estate.identities).home
-                estate.enrol([estate.newcomer(like)], "admit")
-                mender.follow_roster(estate.ask("node", "list"))
+                estate.add_one_like(draw.choice(estate.identities))
             draw.choice(crew.readers[2:-1]).fetch()
             operator.begin_round()
-            operator.blunder_about(BLUNDERS_IN_A_ROUND)
-            operator.finish_commands()
-            mender.mend()
+            if draw.random() < DISASTER_ODDS:
+                draw.choice(DISASTERS)(operator, mender)
+            else:
+                operator.blunder_about(BLUNDERS_IN_A_ROUND)
+                operator.finish_commands()
+                mender.mend()
             expect_service(crew, prober, draw)
         say("a power cut, so that only what is on the disks counts")
         estate.stop(estate.nodes)
@@ -98,13 +101,13 @@ def without_given_up(record: Record, gave_up_at: float) -> Record:
     )
 
 
-def judge(estate: Estate, gave_up_at: float) -> int:
+def judge(estate: Estate) -> int:
     record = estate.record
     estate.stop(estate.nodes)
     for log in estate.root.glob("logs/*"):
         record.expect(b"panicked at" not in log.read_bytes(), "panic", str(log))
     record.save(estate.root / "record.json")
-    checker = Checker(without_given_up(record, gave_up_at))
+    checker = Checker(without_given_up(record, estate.gave_up_at))
     print(f"saved and still owed: {len(checker.saved)}; messages shown: {len(record.shown)}")
     return int(report(checker.violations()))
 
@@ -120,7 +123,7 @@ def main() -> int:
     operator = Operator(estate, options.seed, [n for n in WEIGHTS if n not in options.without])
     with noting_stuck(estate):
         exercise(estate, operator, options.seed)
-    return conclude(judge(estate, operator.gave_up_at), root)
+    return conclude(judge(estate), root)
 
 
 if __name__ == "__main__":

@@ -9,13 +9,14 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 
-from fleet import STOP_SECONDS, Fleet, Node, StuckError
+from fleet import STOP_SECONDS, Fleet, Json, Node, StuckError
 from record import Record, now
 from sandbox import MEMORY
 from wires import new_machine
 
 # What an operator keeps of each node, and can put back.
 PAPERS = ("node.toml", "node.key")
+BRIEFLY = ("--timeout", "3s")
 # Gives a process its own machine's memory, so that runtime folders are where the manual says.
 WITH_MEMORY = ("unshare", "--mount", "sh", "-c", f'mount --bind "$0" {MEMORY} && exec "$@"')
 
@@ -41,6 +42,9 @@ class Identity:
     harmed: bool = False
     # Whether a file changed under its process, which need not notice before the scrub.
     needs_restart: bool = False
+    # Whether its machine is gone, so that it has to be declared lost and replaced.
+    is_dead: bool = False
+    is_replaced: bool = False
 
     @property
     def role(self) -> str:
@@ -56,6 +60,8 @@ class Estate(Fleet):
         self.under_systemd: set[Node] = set()
         self.card_files: list[Path] = []
         self.shelved = 0
+        # When mail was last given up, with --yes or by restoring everything.
+        self.gave_up_at = 0.0
         for folder in ("logs", "papers", "shelf"):
             (root / folder).mkdir()
 
@@ -103,8 +109,26 @@ class Estate(Fleet):
         self.card_files.append(self.shelf("cards"))
         shutil.copy(self.root / "cards", self.card_files[-1])
 
-    def newcomer(self, like: Node) -> Node:
-        return self.create(like.role)
+    def add_one_like(self, identity: Identity) -> None:
+        self.enrol([self.create(identity.role)], "admit")
+        self.learn_names(self.ask("node", "list"))
+
+    def learn_names(self, roster: list[Json]) -> None:
+        names = {row["address"]: f"n{row['node']}" for row in roster}
+        for identity in self.identities:
+            identity.name = identity.name or names.get(identity.home.address, "")
+
+    def order(self, *words: object, folder: Path | None = None) -> tuple[int, str]:
+        """Runs an operator's command that may well be refused, and gives its code and output."""
+        done = self.command(*words, "--dir", folder or self.root, *BRIEFLY)
+        said = " ".join((done.stdout + done.stderr).split())
+        say(f"  {' '.join(map(str, words))}: {done.returncode}, {said:.300}")
+        self.record.expect(0 <= done.returncode <= 6, "exit-code", str(done))
+        gives_up = "accept-loss" in words and "directory" not in words and "--yes" in words
+        # 4 means that it may have been carried out.
+        if gives_up and done.returncode in (0, 4):
+            self.gave_up_at = now()
+        return done.returncode, said
 
     def new_site(self, identity: Identity, source: Path, same_machine: bool) -> Node:
         """A copy of `source`, with the settings changed to a new address."""
@@ -131,7 +155,7 @@ class Estate(Fleet):
 
     def start(self, nodes: Iterable[Node]) -> None:
         for site in nodes:
-            if is_running(site):
+            if is_running(site) or any(site in i.sites and i.is_dead for i in self.identities):
                 continue
             self.note_exit(site)
             environment = dict(os.environ)

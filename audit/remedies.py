@@ -2,11 +2,11 @@
 
 import re
 import time
+from collections.abc import Callable
 from pathlib import Path
 from signal import SIGCONT, SIGTERM
 
-from blunders import BRIEFLY
-from estate import PAPERS, Estate, Identity, is_running, say
+from estate import BRIEFLY, PAPERS, Estate, Identity, is_running, say
 from fleet import HEAL_SECONDS, Json, Node, StuckError
 from record import now
 
@@ -25,11 +25,16 @@ class Mender:
     def __init__(self, estate: Estate) -> None:
         self.estate = estate
         self.last_heard = ""
+        self.on_accepting: Callable[[], None] | None = None
         self.named_since: dict[Identity, float] = {}
         self.copied_since: dict[Identity, float] = {}
 
-    def mend(self) -> None:
-        """Returns once the status is content, which is when the harm counts as over."""
+    def mend(self, on_accepting: Callable[[], None] | None = None) -> None:
+        """Returns once the status is content, which is when the harm counts as over.
+
+        Without `on_accepting`, the harm was within the promises, and no mail is given up.
+        """
+        self.on_accepting = on_accepting
         estate, deadline = self.estate, now() + HEAL_SECONDS
         say("mending")
         estate.stop([site for identity in estate.former for site in identity.sites])
@@ -49,6 +54,8 @@ class Mender:
         """Does what is called for now, and says whether all is well."""
         estate = self.estate
         started = [self.keep_running(identity) for identity in estate.identities]
+        if (estate.root / "operator.key.new").exists():
+            estate.order("network", "replace-key")
         status = estate.ask("network", "status", *BRIEFLY)
         roster = estate.ask("node", "list", *BRIEFLY) if status else []
         if not roster:
@@ -58,9 +65,17 @@ class Mender:
         findings = [each for each in status[0]["findings"] if each["kind"] not in HARMLESS]
         said = "; ".join(finding["message"] for finding in findings)
         self.hear(f"{status[0]['verdict']}: {said:.400}")
+        if self.on_accepting and "accept the loss" in said:
+            swarms = sorted(set(re.findall(r"swarm\d+", said)))
+            if 0 in [estate.order("network", "accept-loss", swarm, "--yes")[0] for swarm in swarms]:
+                self.on_accepting()
         copies = [self.stop_copies(identity, findings) for identity in estate.identities]
         for identity in estate.identities:
-            if identity.harmed and re.search(rf"\b{identity.name}\b", said):
+            if (
+                identity.harmed
+                and not identity.is_dead
+                and re.search(rf"\b{identity.name}\b", said)
+            ):
                 self.attend(identity)
             else:
                 self.named_since.pop(identity, None)
@@ -75,7 +90,7 @@ class Mender:
 
     def keep_running(self, identity: Identity) -> bool:
         site = identity.home
-        if is_running(site):
+        if is_running(site) or identity.is_dead:
             return False
         if site.process and site.process.returncode and not self.put_back_papers(site):
             self.heed(site, self.estate.last_words(site))
@@ -115,29 +130,44 @@ class Mender:
     def wake_directory(self) -> None:
         self.hear("the directory does not answer")
         for identity in self.estate.having("directory"):
-            if identity.harmed:
+            if identity.is_dead:
+                self.estate.order("node", "declare-lost", identity.name)
+            elif identity.harmed:
                 self.estate.stop([site for site in identity.sites if site is not identity.home])
                 self.attend(identity)
+        accept = ("network", "accept-loss", "directory")
+        is_ruined = sum(identity.harmed for identity in self.estate.having("directory")) > 1
+        if is_ruined and "--yes" in self.estate.order(*accept)[1]:
+            self.estate.order(*accept, "--yes")
 
     def follow_roster(self, roster: list[Json]) -> None:
         """Learns names, forgets nodes that have left, and keeps each node's address admitted."""
         estate, rows = self.estate, {f"n{row['node']}": row for row in roster}
+        estate.learn_names(roster)
         for identity in list(estate.identities):
-            at_home = (name for name in rows if rows[name]["address"] == identity.home.address)
-            identity.name = identity.name or next(at_home, "")
             if identity.name not in rows:
                 say(f"{identity.name} has left the roster")
                 estate.stop(identity.sites)
                 estate.identities.remove(identity)
                 estate.former.append(identity)
+            elif identity.is_dead:
+                self.replace(identity, rows[identity.name])
             elif (address := rows[identity.name]["address"]) != identity.home.address:
                 say(f"{identity.name} is on the roster at {address}")
                 there = [s for s in identity.sites if s.address == address and is_running(s)]
                 if there:
                     identity.home = there[0]
                 elif card := estate.card(identity.home):
-                    done = estate.command("network", "admit", card, *BRIEFLY)
-                    say(f"admit {identity.home.folder.name}: {done.stdout}{done.stderr}".strip())
+                    estate.order("network", "admit", card)
+
+    def replace(self, dead: Identity, row: Json) -> None:
+        if row["state"] == "active":
+            self.estate.order("node", "declare-lost", dead.name)
+        if not dead.is_replaced:
+            self.estate.add_one_like(dead)
+            dead.is_replaced = True
+        elif row["state"] == "lost" and not row["shards"]:
+            self.estate.order("node", "retire", dead.name, "--no-wait")
 
     def stop_copies(self, identity: Identity, findings: list[Json]) -> bool:
         """Two processes with one key are left running until the status names them."""
