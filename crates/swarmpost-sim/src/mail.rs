@@ -217,7 +217,7 @@ impl World {
         done.into_values().collect()
     }
 
-    fn keep_trying<T: Default>(
+    pub(crate) fn keep_trying<T: Default>(
         &mut self,
         what: &str,
         mut attempt: impl FnMut(&mut Self) -> Result<T, String>,
