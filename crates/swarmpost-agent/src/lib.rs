@@ -360,7 +360,7 @@ impl<R: Role> Service for Agent<R> {
         self.report_if_due(now, out);
         let published = self.me.and_then(|me| self.network.map.onion_key(me));
         [
-            self.keyring.maintain(now.moment, published, &mut self.random),
+            now.moment + (self.keyring.maintain(now.running, published, &mut self.random) - now.running),
             self.liaison.flush(now.moment, self.network.version, out),
             self.gossip.flush(now.moment, &self.network, &mut self.random, out),
             self.cache.flush(now.moment, &self.network, &self.disks, &mut self.last_job, out),

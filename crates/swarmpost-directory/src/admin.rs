@@ -9,7 +9,7 @@ use swarmpost_map::{Contact, NodeCard, PassRecord};
 use swarmpost_wire::report::{Call, decode_call, encode_call};
 
 pub use crate::status::{
-    CopyStatus, Move, NodeStatus, Outlook, RELAY_HOSTS_TO_SERVE, ShardStatus, Status, SwarmStatus, some,
+    CopyStatus, Move, NodeStatus, Outlook, RelayShortage, ShardStatus, Status, SwarmStatus, some,
 };
 
 /// The most cards in one [`Request::Admit`].
@@ -68,6 +68,8 @@ pub enum Request {
     SetMonitor(Option<PublicKey>),
     /// Sets or removes [`swarmpost_map::About::dns_name`].
     SetDnsName(Option<String>),
+    /// As [`Request::RollCall`], but any directory node answers. It is for when there is no leader.
+    Survey,
 }
 
 /// A good answer.
@@ -141,7 +143,7 @@ pub async fn ask<Answered: Future<Output = io::Result<Bytes>>>(
 impl Request {
     /// Whether it changes nothing, so that the key for monitoring may ask it.
     pub fn only_reads(&self) -> bool {
-        matches!(self, Self::Status | Self::RollCall | Self::Network { .. })
+        matches!(self, Self::Status | Self::RollCall | Self::Survey | Self::Network { .. })
     }
 
     /// The bytes of the call, for a driver that cannot use [`ask`].

@@ -7,6 +7,7 @@ pub mod admin;
 mod admission;
 mod fleet;
 mod founding;
+mod lookout;
 mod moves;
 mod office;
 pub mod planner;

@@ -136,8 +136,8 @@ impl Office {
             _ if self.requests.len() + self.roll_calls.len() >= REQUESTS_MAX => {
                 answer(cx, asked.call, &Answer::Elsewhere(None));
             }
-            Request::RollCall | Request::AcceptLoss(_) | Request::DeclareLost(_) => {
-                self.roll_calls.push(RollCall::start(cx, asked, &self.fleet));
+            Request::RollCall | Request::Survey | Request::AcceptLoss(_) | Request::DeclareLost(_) => {
+                self.roll_calls.push(RollCall::start(cx, asked, self.fleet.up()));
             }
             _ => self.queue(cx.now.moment, asked),
         }
@@ -168,7 +168,7 @@ impl Office {
             self.fleet.advance(cx.now.moment, &state.network);
             let (status, asked) = (self.status(cx, state), roll_call.asked);
             match &asked.request {
-                Request::RollCall => {
+                Request::RollCall | Request::Survey => {
                     answer(cx, asked.call, &Answer::Good(Response::Status(Box::new(status))))
                 }
                 // A leader that has not heard from everyone cannot tell a lost node from a live one.

@@ -51,7 +51,11 @@ impl Draft {
                     *copy_bytes_per_second,
                 )?;
             }
-            Request::Status | Request::RollCall | Request::Network { .. } | Request::AcceptDirectoryLoss => {}
+            Request::Status
+            | Request::RollCall
+            | Request::Survey
+            | Request::Network { .. }
+            | Request::AcceptDirectoryLoss => {}
         }
         *self = draft;
         Ok(response)

@@ -6,7 +6,7 @@ use swarmpost_base::{Moment, NodeId};
 use swarmpost_service::Context;
 use swarmpost_wire::report::Control;
 
-use crate::{fleet::Fleet, office::Asked};
+use crate::office::Asked;
 
 /// Longer than members take to miss a stalled peer, so those who answer have also said what its silence means.
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
@@ -19,8 +19,8 @@ pub(crate) struct RollCall {
 }
 
 impl RollCall {
-    pub fn start(cx: &mut Context<'_>, asked: Asked, fleet: &Fleet) -> Self {
-        let awaited: BTreeSet<_> = fleet.up().collect();
+    pub fn start(cx: &mut Context<'_>, asked: Asked, nodes: impl Iterator<Item = NodeId>) -> Self {
+        let awaited: BTreeSet<_> = nodes.collect();
         awaited.iter().for_each(|&node| cx.send(node, Control::Leading.frame()));
         Self { asked, deadline: cx.now.moment + ANSWER_WAIT, awaited }
     }

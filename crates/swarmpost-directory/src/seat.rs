@@ -11,6 +11,7 @@ use swarmpost_wire::peer::PeerFrame;
 use swarmpost_wire::report::{Call, Control, Enrolment, RoleReport, decode_call, encode_call};
 
 use crate::admin::{Answer, NOT_THE_OPERATOR, Request, Response};
+use crate::lookout::Lookout;
 use crate::office::{Asked, Office, answer};
 use crate::signatures::{OFFER_GAP, Offer};
 use crate::state::{GENESIS_VERSION, State};
@@ -33,6 +34,7 @@ pub(crate) struct Seat {
     /// Directory nodes that the operator declared lost while there was no leader to record it.
     told_lost: BTreeSet<NodeId>,
     office: Option<Office>,
+    lookout: Lookout,
     updates: Updates,
     /// The version last signed, the leader that it went to, and when to send it again.
     endorsed: Option<(u64, NodeId, Moment)>,
@@ -67,6 +69,7 @@ impl Seat {
             plan: Plan::default(),
             told_lost: BTreeSet::new(),
             office: None,
+            lookout: Lookout::default(),
             updates: Updates::default(),
             endorsed: None,
             stopping: false,
@@ -90,7 +93,8 @@ impl Seat {
 
     fn control(&mut self, cx: &mut Context<'_>, from: NodeId, control: Control) {
         let Some(office) = &mut self.office else {
-            if let Control::Report(_) = control {
+            if let Control::Report(report) = control {
+                self.lookout.hear(cx.now, from, &report);
                 cx.send(from, Control::NotLeader(self.leader(cx.now, cx.me)).frame());
             }
             return;
@@ -169,6 +173,9 @@ impl Seat {
                     self.replicas.accept_loss(GROUP, cx.network.version.max(history.number + 1));
                 }
                 Answer::Elsewhere(None)
+            }
+            (request @ Request::Survey, None) => {
+                return self.lookout.start(cx, Asked { call, caller, request });
             }
             (_, None) => Answer::Elsewhere(
                 leader.and_then(|leader| Some(cx.network.roster.nodes.get(&leader)?.contact)),
@@ -318,7 +325,10 @@ impl Role for Seat {
                     self.control(cx, from, control);
                 }
             }
-            Some(Event::PeerDown(node)) => self.office.iter_mut().for_each(|office| office.disconnect(node)),
+            Some(Event::PeerDown(node)) => {
+                self.lookout.disconnect(node);
+                self.office.iter_mut().for_each(|office| office.disconnect(node));
+            }
             Some(Event::Called { call, caller, request }) => self.called(cx, call, caller, &request),
             Some(Event::Stop) => self.stopping = true,
             _ => {}
@@ -333,7 +343,7 @@ impl Role for Seat {
         }
         self.take_or_leave_office(cx);
         self.steer_group(cx);
-        let wakes = [self.endorse(cx), self.govern(cx)];
+        let wakes = [self.endorse(cx), self.govern(cx), self.lookout.flush(cx)];
         let wake = self.replicas.flush(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
         if self.stopping && self.replicas.is_stopped() {
             self.replicas.close(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });

@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::RELAY_HOSTS_MIN;
 use swarmpost_base::{NodeId, PublicKey, ShardId, SwarmId};
 use swarmpost_map::{Duty, NodeRole, NodeState, Policy};
-use swarmpost_wire::report::CopyHealth;
+use swarmpost_wire::{machine::Twin, report::CopyHealth};
 
 /// A guard and a middle.
-pub const RELAY_HOSTS_TO_SERVE: usize = 2;
+const RELAY_HOSTS_TO_SERVE: usize = 2;
 const NAMED_MAX: usize = 8;
 
 /// Everything that the directory knows. It names no mailbox and no worker.
@@ -19,11 +19,13 @@ pub struct Status {
     pub version: u64,
     /// The directory node that answered.
     pub leader: NodeId,
+    /// That node does not lead, and found no leader to ask. Nothing is planned or replaced meanwhile.
+    pub leaderless: bool,
     /// Whether the shards have been created.
     pub founded: bool,
     /// What founding is waiting for, until then.
     pub founding_waits_for: Option<String>,
-    /// Every shard has a leader, and relays on at least two hosts take workers.
+    /// Every shard has a leader, and there are relays for a whole path.
     pub serving: bool,
     /// It is serving, and every active node is up, ready, and holds the workers' newest map.
     pub ready: bool,
@@ -66,11 +68,21 @@ pub struct NodeStatus {
     pub address: SocketAddr,
     /// The swarm that it is planned into.
     pub swarm: Option<SwarmId>,
-    /// Whether it is reporting.
+    /// Whether it is reporting, with a disk that works.
     pub up: bool,
     /// Whether it is up and can serve.
     pub ready: bool,
-    /// Time since its last report, or else since it was admitted or this leader began to listen, whichever is later.
+    /// Why it is not up, if it is reporting.
+    pub disk_failure: Option<String>,
+    /// A second process with its key, which some node turns away.
+    pub twin: Option<Twin>,
+    /// It reaches other nodes, but some cannot dial it at `address`.
+    pub undiallable: bool,
+    /// See [`swarmpost_wire::machine::Machine::capped_udp_bytes`].
+    pub capped_udp_bytes: Option<(u64, u64)>,
+    /// Where it last said that it serves metrics.
+    pub metrics_address: Option<SocketAddr>,
+    /// Time since it was last up, or else since it was admitted or this leader began to listen, whichever is later.
     pub silent_for: Duration,
     /// Its software's version, once it has reported to this leader.
     pub release: Option<String>,
@@ -156,6 +168,15 @@ pub struct Move {
     pub bytes_left: u64,
 }
 
+/// Too few relays to carry mail safely.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RelayShortage {
+    /// Whether some mail has no path at all. Otherwise one more failure would stop it.
+    pub stops_mail: bool,
+    /// For the operator, such as "only 2 hosts relaying".
+    pub words: String,
+}
+
 impl Status {
     /// Why stopping all of `nodes` now would interrupt service. `None` if it would not.
     pub fn why_not_stop(&self, nodes: &[NodeId]) -> Option<String> {
@@ -176,9 +197,8 @@ impl Status {
         let stops = |role| {
             self.nodes.iter().any(|status| status.role == role && status.up && nodes.contains(&status.node))
         };
-        let relay_hosts = self.ready_relay_hosts(nodes);
-        if stops(NodeRole::Relay) && relay_hosts < RELAY_HOSTS_MIN - 1 {
-            return Some(format!("only {relay_hosts} hosts would be left to relay"));
+        if let Some(shortage) = self.relay_shortage(nodes).filter(|_| stops(NodeRole::Relay)) {
+            return Some(format!("that would leave {}", shortage.words));
         }
         let left = self.nodes.iter().filter(|status| status.ready && !nodes.contains(&status.node));
         let signers = left.filter(|status| self.signers.contains(&status.node)).count();
@@ -191,14 +211,38 @@ impl Status {
         self.shards.get(shard.0 as usize).is_some_and(|shard| shard.outlook == Outlook::Stranded)
     }
 
-    /// How many hosts have a relay that takes workers, leaving out the nodes in `without`.
-    pub fn ready_relay_hosts(&self, without: &[NodeId]) -> usize {
-        let relays = self.nodes.iter().filter(|status| status.role == NodeRole::Relay && status.ready);
-        relays
-            .filter(|relay| !without.contains(&relay.node))
-            .map(|relay| &relay.host)
-            .collect::<BTreeSet<_>>()
-            .len()
+    /// Why one of `nodes` is not yet back at full strength. `None` if they all are.
+    pub fn why_not_ready(&self, nodes: &[NodeId]) -> Option<String> {
+        let is_behind = |node| {
+            let mut copies = self.shards.iter().flat_map(|shard| &shard.copies);
+            copies.any(|copy| copy.node == node && copy.health != Some(CopyHealth::Current))
+        };
+        nodes.iter().filter_map(|&node| self.node(node)).find_map(|status| {
+            let why = match &status.disk_failure {
+                Some(reason) => &format!("has a failing disk: {reason}"),
+                None if !status.up => "is not reporting",
+                None if status.undiallable => "cannot be dialled",
+                None if !status.ready => "is not ready",
+                None if is_behind(status.node) => "is still catching up",
+                None => return None,
+            };
+            Some(format!("{} {why}", status.node))
+        })
+    }
+
+    /// What is wrong with the relays that work, leaving out the nodes in `without`.
+    pub fn relay_shortage(&self, without: &[NodeId]) -> Option<RelayShortage> {
+        let relays = self.nodes.iter().filter(|status| {
+            status.role == NodeRole::Relay
+                && status.ready
+                && !status.undiallable
+                && !without.contains(&status.node)
+        });
+        let hosts = relays.map(|relay| &relay.host).collect::<BTreeSet<_>>().len();
+        (hosts < RELAY_HOSTS_MIN - 1).then(|| RelayShortage {
+            stops_mail: hosts < RELAY_HOSTS_TO_SERVE,
+            words: format!("only {hosts} host{} relaying", if hosts == 1 { "" } else { "s" }),
+        })
     }
 
     /// The node with this number, unless it has left or never joined.

@@ -10,9 +10,7 @@ use swarmpost_wire::report::CopyHealth;
 
 use crate::fleet::Fleet;
 use crate::state::Ledger;
-use crate::status::{
-    CopyStatus, Move, NodeStatus, Outlook, RELAY_HOSTS_TO_SERVE, ShardStatus, Status, SwarmStatus,
-};
+use crate::status::{CopyStatus, Move, NodeStatus, Outlook, ShardStatus, Status, SwarmStatus};
 use crate::{founding, moves, planner};
 
 /// A copy calls itself stranded from when the last missing voter returns, or is declared lost, until an election ends.
@@ -33,23 +31,17 @@ pub(crate) fn status(
     let shards: Vec<_> = numbers.map(|shard| shard_status(shard, network, ledger, fleet, hot_load)).collect();
     let nodes = node_statuses(network, ledger, fleet);
 
-    let is_ready = |node: NodeId| fleet.report(node).is_some_and(|report| report.ready);
-    let relay_hosts: BTreeSet<_> =
-        map.relays.iter().filter(|(node, _)| is_ready(**node)).map(|(_, relay)| relay.host).collect();
-    let serving = roster.founded
-        && relay_hosts.len() >= RELAY_HOSTS_TO_SERVE
-        && shards.iter().all(|shard| shard.outlook == Outlook::Serving && shard.spare_voters >= 0);
-    let mut active = nodes.iter().filter(|status| status.state == NodeState::Active);
     let informed = |node| fleet.report(node).is_some_and(|report| report.version >= map.version);
     let swarms: BTreeSet<_> = ledger.layout.swarms.keys().chain(map.swarms.keys()).collect();
     let members = |swarm| ledger.layout.swarms.get(swarm).cloned().unwrap_or_default();
-    Status {
+    let mut status = Status {
         version: network.version,
         leader: me,
+        leaderless: false,
         founded: roster.founded,
         founding_waits_for: founding::waits_for(roster, fleet),
-        serving,
-        ready: serving && active.all(|status| status.ready && informed(status.node)),
+        serving: false,
+        ready: false,
         settled: roster.founded
             && !planning
             && ledger.leaving.is_empty()
@@ -66,7 +58,13 @@ pub(crate) fn status(
             .collect(),
         nodes,
         shards,
-    }
+    };
+    status.serving = roster.founded
+        && status.relay_shortage(&[]).is_none_or(|shortage| !shortage.stops_mail)
+        && status.shards.iter().all(|shard| shard.outlook == Outlook::Serving && shard.spare_voters >= 0);
+    let mut active = status.nodes.iter().filter(|node| node.state == NodeState::Active);
+    status.ready = status.serving && active.all(|node| node.ready && informed(node.node));
+    status
 }
 
 fn shard_status(
@@ -80,7 +78,7 @@ fn shard_status(
     let view = fleet.view(shard, plan);
     let voters = view.config.map_or(&plan.holders, |config| &config.voters).clone();
     let learners = view.config.iter().flat_map(|config| &config.learners);
-    let health = |node| fleet.copy(node, shard).map(|copy| copy.health.clone());
+    let health = |node| health(node, shard, fleet);
     let current = voters.iter().filter(|&&voter| health(voter) == Some(CopyHealth::Current)).count();
     // A joint configuration needs a majority of each half, and reports do not say which voter is in which.
     let needed = match view.config {
@@ -114,6 +112,14 @@ fn shard_status(
     }
 }
 
+/// What a node says of its copy, unless its disk says worse.
+fn health(node: NodeId, shard: ShardId, fleet: &Fleet) -> Option<CopyHealth> {
+    match fleet.fresh_report(node)?.disk_failure() {
+        Some(reason) => Some(CopyHealth::Failing(reason.to_owned())),
+        None => fleet.copy(node, shard).map(|copy| copy.health.clone()),
+    }
+}
+
 fn outlook(
     shard: ShardId,
     voters: &[NodeId],
@@ -122,7 +128,10 @@ fn outlook(
     network: &Network,
     fleet: &Fleet,
 ) -> Outlook {
-    let waits = |node| fleet.copy(node, shard).map(|copy| matches!(copy.health, CopyHealth::Waiting(_)));
+    let waits = |node| {
+        health(node, shard, fleet)
+            .map(|health| matches!(health, CopyHealth::Waiting(_) | CopyHealth::Failing(_)))
+    };
     let count = |wanted| voters.iter().filter(|&&voter| waits(voter) == Some(wanted)).count();
     let (waiting, hopeful) = (count(true), count(false));
     let is_accounted_for = |voter: &NodeId| {
@@ -130,7 +139,7 @@ fn outlook(
             || network.roster.nodes.get(voter).is_none_or(|record| record.state == NodeState::Lost)
     };
     let has_given_up = |voter: &NodeId| fleet.stranded_for(*voter, shard) >= Some(STRANDED_FOR_GOOD);
-    if !voters.iter().any(|&voter| fleet.is_up(voter)) {
+    if voters.iter().all(|&voter| fleet.fresh_report(voter).is_none()) {
         Outlook::Silent
     } else if leader.is_none()
         && hopeful == 0
@@ -155,9 +164,17 @@ fn node_statuses(network: &Network, ledger: &Ledger, fleet: &Fleet) -> Vec<NodeS
     for &holder in network.roster.shards.iter().flat_map(|plan| &plan.holders) {
         *held.entry(holder).or_default() += 1;
     }
+    let machines = network.roster.nodes.keys().filter_map(|&node| Some(&fleet.fresh_report(node)?.machine));
+    let twins: BTreeMap<_, _> =
+        machines.clone().flat_map(|machine| &machine.twins).map(|twin| (twin.node, *twin)).collect();
+    let undiallable: BTreeSet<_> = machines.flat_map(|machine| &machine.undiallable).collect();
     let median_offset_ms = fleet.median_clock_offset_ms();
     let statuses = network.roster.nodes.iter().map(|(&node, record)| {
         let last = fleet.last_sighting(node);
+        let metrics_address = last.and_then(|last| last.report.machine.metrics_address).map(|address| {
+            let ip = if address.ip().is_unspecified() { record.contact.address.ip() } else { address.ip() };
+            (ip, address.port()).into()
+        });
         NodeStatus {
             node,
             role: record.role,
@@ -169,6 +186,14 @@ fn node_statuses(network: &Network, ledger: &Ledger, fleet: &Fleet) -> Vec<NodeS
             swarm: swarms.get(&node).copied(),
             up: fleet.is_up(node),
             ready: fleet.report(node).is_some_and(|report| report.ready),
+            disk_failure: fleet
+                .fresh_report(node)
+                .and_then(|report| report.disk_failure())
+                .map(str::to_owned),
+            twin: twins.get(&node).copied(),
+            undiallable: fleet.is_up(node) && undiallable.contains(&node),
+            capped_udp_bytes: fleet.report(node).and_then(|report| report.machine.capped_udp_bytes),
+            metrics_address,
             silent_for: fleet.silence(node),
             release: last.map(|last| last.report.release.clone()),
             clock_error_ms: last.map_or(0, |last| last.clock_offset_ms.saturating_sub(median_offset_ms)),

@@ -103,7 +103,8 @@ impl Operator {
         self.ask_status(&Request::RollCall).await
     }
 
-    async fn ask_status(&mut self, request: &Request) -> Result<Status, AdminError> {
+    /// Asks something that a status answers.
+    pub async fn ask_status(&mut self, request: &Request) -> Result<Status, AdminError> {
         match self.ask(request).await? {
             Response::Status(status) => Ok(*status),
             _ => Err(AdminError::Unavailable("the answer is not a status".to_owned())),

@@ -88,7 +88,8 @@ impl Keyring {
 
     /// Records the onions peeled so far, and rotates when it is time and `published`, the map's key, is the newest.
     ///
-    /// Call it after each batch of events, and no later than the moment returned.
+    /// Call it after each batch of events, and no later than the moment returned. Both moments are on the clock
+    /// of [`swarmpost_base::Now::running`], which takes nothing from a wall clock after a suspension.
     pub fn maintain(
         &mut self,
         now: Moment,
@@ -101,10 +102,8 @@ impl Keyring {
             return aged_at + AGE_WRITE_INTERVAL;
         }
         self.aged_at = Some(now);
-        // A longer gap is a suspension, whose length comes from the hardware's wall clock.
-        let elapsed = (now - aged_at).min(AGE_WRITE_INTERVAL * 2);
         let named = self.keys.iter().position(|key| Some(key.public) == published).map_or(0, |at| at + 1);
-        self.keys[..named].iter_mut().for_each(|key| key.age += elapsed);
+        self.keys[..named].iter_mut().for_each(|key| key.age += now - aged_at);
         if let Err(error) = self.rotate(named == self.keys.len(), random) {
             tracing::warn!(%error, "could not store the onion keys; keeping the old ones");
         }
@@ -250,14 +249,6 @@ mod tests {
         assert!(node.holds(first));
         node.run(1, None);
         assert!(!node.holds(first) && node.holds(second));
-    }
-
-    #[test]
-    fn a_suspension_that_seems_to_last_a_year_erases_no_key() {
-        let mut node = Node::new();
-        let first = node.keyring.newest();
-        (0..3).for_each(|_| node.jump(Duration::from_hours(365 * 24), None));
-        assert_eq!(node.keyring.newest(), first);
     }
 
     #[test]

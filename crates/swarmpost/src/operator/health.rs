@@ -1,216 +1,31 @@
 //! `network status`: a verdict, and then only the exceptions, so that any fleet fits one screen.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use serde::Serialize;
 use serde_json::json;
-use swarmpost_base::limits::RELAY_HOSTS_MIN;
-use swarmpost_directory::admin::{NodeStatus, Outlook, RELAY_HOSTS_TO_SERVE, Status};
-use swarmpost_map::{NodeRole, NodeState};
+use swarmpost_directory::admin::Status;
+use swarmpost_map::NodeRole;
 
-use super::{session::Session, swarms, words};
+use super::findings::{Findings, Verdict};
+use super::{overview, session::Session, words};
 use crate::{exit::Exit, output::Output};
 
 const LOOK_GAP: Duration = Duration::from_millis(250);
-const WAITING_SWARMS_SHOWN_MAX: usize = 5;
-const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
-const FREE_BYTES_MIN: u64 = 1_000_000_000;
-/// A node needs room for a quarter more than it holds, which is as uneven as the planner lets swarms get.
-const HEADROOM_DIVISOR: u64 = 4;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "lowercase")]
-enum Verdict {
-    /// Some mail is being refused.
-    Failing,
-    /// Mail flows, but the operator should act.
-    Degraded,
-    Healthy,
-}
-
-#[derive(Debug, Serialize)]
-struct Finding {
-    /// The best verdict that the network can get while this holds.
-    verdict: Verdict,
-    kind: &'static str,
-    message: String,
-}
-
-#[derive(Default)]
-struct Findings(Vec<Finding>);
-
-impl Findings {
-    fn of(status: &Status) -> Self {
-        let mut findings = Self::default();
-        findings.add_service(status);
-        findings.add_swarms(status);
-        findings.add_nodes(status);
-        findings.0.sort_by_key(|finding| finding.verdict);
-        findings
-    }
-
-    fn add(&mut self, verdict: Verdict, kind: &'static str, message: String) {
-        self.0.push(Finding { verdict, kind, message });
-    }
-
-    /// One line for all of `items`, if there are any.
-    fn add_list(
-        &mut self,
-        verdict: Verdict,
-        kind: &'static str,
-        lead: &str,
-        items: impl Iterator<Item = String>,
-    ) {
-        let items: Vec<_> = items.collect();
-        if !items.is_empty() {
-            self.add(verdict, kind, format!("{lead}: {}", words::some(items)));
-        }
-    }
-
-    fn add_service(&mut self, status: &Status) {
-        if let Some(awaited) = &status.founding_waits_for {
-            return self.add(Verdict::Failing, "founding", format!("not founded yet: waiting for {awaited}"));
-        }
-        if status.suspects_itself {
-            let message =
-                "over a third of the fleet is silent, so the directory replaces nobody; check its own links";
-            self.add(Verdict::Degraded, "self_doubt", message.to_owned());
-        }
-        let relay_hosts = status.ready_relay_hosts(&[]);
-        if relay_hosts < RELAY_HOSTS_MIN - 1 {
-            let verdict =
-                if relay_hosts < RELAY_HOSTS_TO_SERVE { Verdict::Failing } else { Verdict::Degraded };
-            self.add(verdict, "relays", format!("only {} relaying", words::count(relay_hosts, "host")));
-        }
-        let signers_up =
-            status.signers.iter().filter(|node| status.node(**node).is_some_and(|node| node.up)).count();
-        if signers_up <= status.signers.len() / 2 + 1 {
-            let message = format!(
-                "the directory has no node to spare: {signers_up} of {} are up",
-                status.signers.len()
-            );
-            self.add(Verdict::Degraded, "directory", message);
-        }
-    }
-
-    fn add_swarms(&mut self, status: &Status) {
-        let swarms = swarms::all(status);
-        let mut waiting =
-            swarms.iter().filter(|(_, swarm)| status.founded && swarm.waiting().next().is_some());
-        for (id, swarm) in waiting.by_ref().take(WAITING_SWARMS_SHOWN_MAX) {
-            let (count, all, why) = (swarm.waiting().count(), swarm.shards.len(), swarm.why_waiting());
-            if swarm.is_silent() {
-                let message =
-                    format!("no member of {id} is reporting; `swarmpost check` shows whether it takes mail");
-                self.add(Verdict::Failing, "silent", message);
-            } else {
-                self.add(
-                    Verdict::Failing,
-                    "waiting",
-                    format!("{id} refuses mail for {count} of {all} shards: {why}"),
-                );
-            }
-        }
-        self.add_list(
-            Verdict::Failing,
-            "waiting",
-            "also refusing mail, or not reporting",
-            waiting.map(|(id, _)| id.to_string()),
-        );
-        let working = swarms.iter().filter(|(_, swarm)| status.founded && swarm.waiting().next().is_none());
-        let unconfirmed =
-            working.clone().filter(|(_, swarm)| swarm.with(&[Outlook::Unconfirmed]).next().is_some());
-        self.add_list(
-            Verdict::Degraded,
-            "unconfirmed",
-            "no leader is reporting for some shards",
-            unconfirmed.map(|(id, _)| id.to_string()),
-        );
-        let at_risk = working.filter(|(_, swarm)| swarm.spare_members().is_some_and(|spare| spare <= 0));
-        self.add_list(
-            Verdict::Degraded,
-            "at_risk",
-            "no member to spare",
-            at_risk.map(|(id, _)| id.to_string()),
-        );
-
-        let moves: Vec<_> = status.shards.iter().filter_map(|shard| shard.moving.as_ref()).collect();
-        if !moves.is_empty() {
-            let started = moves.iter().filter(|change| change.started).count();
-            let left = words::bytes(moves.iter().map(|change| change.bytes_left).sum());
-            let message = format!(
-                "{} moving, {} queued, {left} to copy",
-                words::count(started, "shard"),
-                moves.len() - started
-            );
-            self.add(Verdict::Healthy, "moving", message);
-        }
-        let hot = status.shards.iter().filter(|shard| shard.hot);
-        let hot = hot
-            .map(|shard| format!("{} in {} ({:.0}/s)", shard.shard, shard.swarm, shard.requests_per_second));
-        self.add_list(Verdict::Healthy, "hot", "hot", hot);
-    }
-
-    fn add_nodes(&mut self, status: &Status) {
-        use Verdict::{Degraded, Healthy};
-        let mut list = |verdict, kind, lead, pick: &dyn Fn(&NodeStatus) -> Option<String>| {
-            self.add_list(verdict, kind, lead, status.nodes.iter().filter_map(pick));
-        };
-        let name = |node: &NodeStatus, wanted: bool| wanted.then(|| node.node.to_string());
-        let lost = |node: &NodeStatus| node.state == NodeState::Lost;
-        list(Degraded, "disk", "short of disk", &|node| {
-            let least = (node.stored_bytes / HEADROOM_DIVISOR).max(FREE_BYTES_MIN);
-            let free = node.free_bytes.filter(|&free| node.up && free < least)?;
-            Some(format!("{} ({} free)", node.node, words::bytes(free)))
-        });
-        list(Degraded, "clock", "wrong clock", &|node| {
-            let error = Duration::from_millis(node.clock_error_ms.unsigned_abs());
-            let way = if node.clock_error_ms > 0 { "fast" } else { "slow" };
-            (node.up && error > CLOCK_ERROR_MAX)
-                .then(|| format!("{} ({} {way})", node.node, words::time(error)))
-        });
-        list(Degraded, "unreplaced", "lost and not yet replaced", &|node| {
-            name(node, lost(node) && node.shards_held > 0)
-        });
-        list(Healthy, "lost", "lost (retire them to forget them)", &|node| {
-            name(node, lost(node) && node.shards_held == 0)
-        });
-        list(Healthy, "away", "away", &|node| {
-            (!node.up && !lost(node)).then(|| format!("{} ({})", node.node, words::time(node.silent_for)))
-        });
-        list(Healthy, "not_ready", "not ready", &|node| name(node, status.founded && node.up && !node.ready));
-        list(Healthy, "retiring", "retiring", &|node| name(node, node.state == NodeState::Retiring));
-        list(Healthy, "spare", "in no swarm", &|node| {
-            let working = node.role == NodeRole::Storage && node.state == NodeState::Active && node.up;
-            name(node, status.founded && working && node.swarm.is_none())
-        });
-
-        let mut releases = BTreeMap::<&str, usize>::new();
-        for release in status.nodes.iter().filter(|node| node.up).filter_map(|node| node.release.as_deref()) {
-            *releases.entry(release).or_default() += 1;
-        }
-        if releases.len() > 1 {
-            let releases = releases.iter().map(|(release, count)| format!("{release} on {count}"));
-            self.add_list(Healthy, "releases", "mixed releases", releases);
-        }
-    }
-}
 
 pub async fn status(mut session: Session, wait: Option<Duration>, output: Output) -> anyhow::Result<()> {
     let (start, timeout) = (Instant::now(), session.timeout);
     // The directory's own nodes may be the ones that have yet to start.
     session.timeout = timeout.max(wait.unwrap_or_default());
-    let mut status = session.status().await?;
+    let mut status = overview::status(&mut session).await?;
     session.timeout = timeout;
     let waits = |status: &Status| {
         !(status.ready && status.settled) && wait.is_some_and(|wait| start.elapsed() < wait)
     };
     while waits(&status) {
-        while waits(&session.glance().await?) {
+        while waits(&overview::glance(&mut session).await?) {
             tokio::time::sleep(LOOK_GAP).await;
         }
-        status = session.status().await?;
+        status = overview::status(&mut session).await?;
     }
     let Findings(findings) = Findings::of(&status);
     let verdict = findings.first().map_or(Verdict::Healthy, |worst| worst.verdict);
@@ -250,117 +65,5 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
         Err(Exit::Unhealthy.because("the network did not settle in time"))
     } else {
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use swarmpost_base::{NodeId, ShardId, SwarmId};
-    use swarmpost_directory::admin::{CopyStatus, Move, ShardStatus, SwarmStatus};
-    use swarmpost_map::Policy;
-    use swarmpost_wire::report::CopyHealth;
-
-    use super::*;
-
-    /// 1,800 storage nodes, then 200 relays, then 5 directory nodes.
-    fn full_fleet() -> Status {
-        let node = |number: u32| NodeStatus {
-            duty: None,
-            key: swarmpost_base::PublicKey([0; 32]),
-            node: NodeId(number),
-            role: match number {
-                ..1800 => NodeRole::Storage,
-                1800..2000 => NodeRole::Relay,
-                _ => NodeRole::Directory,
-            },
-            state: NodeState::Active,
-            host: format!("host-{}", number / 10),
-            address: ([10, 0, 0, 1], 7400).into(),
-            swarm: (number < 1800).then_some(SwarmId(number / 6)),
-            up: true,
-            ready: true,
-            silent_for: Duration::ZERO,
-            release: Some("1.0.0".to_owned()),
-            clock_error_ms: 40,
-            free_bytes: Some(50_000_000_000),
-            stored_bytes: 27_000_000_000,
-            shards_held: 14,
-        };
-        let members = |swarm: u32| (swarm * 6..swarm * 6 + 6).map(NodeId);
-        let shard = |number: u32| ShardStatus {
-            shard: ShardId(number),
-            swarm: SwarmId(number % 300),
-            outlook: Outlook::Serving,
-            leader: members(number % 300).next(),
-            voters: members(number % 300).collect(),
-            copies: members(number % 300)
-                .map(|node| CopyStatus { node, health: Some(CopyHealth::Current) })
-                .collect(),
-            spare_voters: 2,
-            moving: None,
-            bytes: 2_000_000_000,
-            requests_per_second: 1.0,
-            hot: false,
-        };
-        Status {
-            version: 9,
-            leader: NodeId(2000),
-            founded: true,
-            founding_waits_for: None,
-            serving: true,
-            ready: true,
-            settled: true,
-            suspects_itself: false,
-            listening: false,
-            policy: Policy::default(),
-            pass_epochs: vec![1],
-            signers: (2000..2005).map(NodeId).collect(),
-            nodes: (0..2005).map(node).collect(),
-            swarms: (0..300)
-                .map(|swarm| SwarmStatus { swarm: SwarmId(swarm), members: members(swarm).collect() })
-                .collect(),
-            shards: (0..4096).map(shard).collect(),
-        }
-    }
-
-    fn found(status: &Status) -> Vec<(Verdict, String)> {
-        Findings::of(status).0.into_iter().map(|finding| (finding.verdict, finding.message)).collect()
-    }
-
-    #[test]
-    fn a_restart_is_healthy_and_a_wrong_clock_or_a_full_disk_is_not() {
-        let mut status = full_fleet();
-        assert_eq!(found(&status), []);
-        (status.nodes[1].up, status.nodes[1].silent_for) = (false, Duration::from_secs(12));
-        status.nodes[2].clock_error_ms = -600_000;
-        status.nodes[3].free_bytes = Some(6_000_000_000);
-        let expected = [
-            (Verdict::Degraded, "short of disk: n3 (6.00 GB free)"),
-            (Verdict::Degraded, "wrong clock: n2 (10m slow)"),
-            (Verdict::Healthy, "away: n1 (12s)"),
-        ];
-        assert_eq!(found(&status), expected.map(|(verdict, message)| (verdict, message.to_owned())));
-    }
-
-    #[test]
-    fn a_full_fleet_with_everything_wrong_fits_one_screen() {
-        let mut status = full_fleet();
-        for (index, node) in status.nodes.iter_mut().enumerate() {
-            node.state = [NodeState::Active, NodeState::Retiring, NodeState::Lost][index % 3];
-            (node.up, node.ready, node.swarm, node.free_bytes) = (index % 2 == 0, false, None, Some(0));
-            (node.clock_error_ms, node.release) = (90_000, Some(format!("1.0.{}", index % 50)));
-        }
-        for (index, shard) in status.shards.iter_mut().enumerate() {
-            (shard.spare_voters, shard.hot) = (-(index as i32 % 2), true);
-            shard.outlook = [Outlook::Unconfirmed, Outlook::Refusing][index % 2];
-            shard.moving = Some(Move { to: SwarmId(0), started: index % 2 == 0, bytes_left: 1 });
-            shard.copies.iter_mut().for_each(|copy| copy.health = None);
-        }
-        let findings = found(&status);
-        assert_eq!(findings[0].0, Verdict::Failing);
-        assert!(
-            findings.len() <= 22 && findings.iter().all(|(_, message)| message.len() < 240),
-            "{findings:#?}"
-        );
     }
 }

@@ -1,16 +1,22 @@
 //! Looking after a network.
 
 mod check;
+mod findings;
 mod health;
 mod key;
 mod loss;
+mod monitor;
 mod nodes;
+mod overview;
 mod passes;
+mod restart;
 mod session;
 mod setup;
 mod swarms;
 mod words;
 
+use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Subcommand;
@@ -67,6 +73,18 @@ pub enum NetworkCommand {
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         wait: Option<Duration>,
     },
+    /// Make a folder whose key can only look, for monitoring. The key of any earlier one stops working
+    MonitorKey {
+        /// The folder to make
+        #[arg(value_name = "NEW_FOLDER")]
+        target: PathBuf,
+    },
+    /// Serve Prometheus its targets, and the status as metrics, until stopped
+    Monitor {
+        /// A private address
+        #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7402")]
+        listen: SocketAddr,
+    },
     /// Let a swarm, or the directory, with too many bad disks go on, at the risk of losing what it saved
     AcceptLoss {
         /// A swarm, such as swarm3, or the word directory
@@ -113,7 +131,9 @@ pub enum NodeCommand {
         cancel: bool,
     },
     /// Say whether these nodes can all be stopped now without interrupting service
-    OkToStop(Selection),
+    OkToStop(restart::Question),
+    /// Say whether these nodes are running, and have caught up
+    Ready(restart::Question),
     /// Replace silent nodes now, without waiting for replace_after
     DeclareLost(Selection),
 }
@@ -123,10 +143,10 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
         match command {
             Command::Network { folder, command } => run_network(&folder, command, output).await,
             Command::Swarm { folder, command: SwarmCommand::List } => {
-                swarms::list(folder.open()?, output).await
+                swarms::list(folder.open_to_look()?, output).await
             }
             Command::Swarm { folder, command: SwarmCommand::Show { swarm } } => {
-                swarms::show(folder.open()?, swarm, output).await
+                swarms::show(folder.open_to_look()?, swarm, output).await
             }
             Command::Check(folder) => check::run(folder.open()?, output).await,
         }
@@ -141,7 +161,9 @@ async fn run_network(folder: &Folder, command: NetworkCommand, output: Output) -
         NetworkCommand::Pass(command) => passes::run(folder.open()?, command, output).await,
         NetworkCommand::ReplaceKey => key::replace(folder.open()?, output).await,
         NetworkCommand::Set { settings, yes } => setup::set(folder.open()?, settings, yes, output).await,
-        NetworkCommand::Status { wait } => health::status(folder.open()?, wait, output).await,
+        NetworkCommand::Status { wait } => health::status(folder.open_to_look()?, wait, output).await,
+        NetworkCommand::MonitorKey { target } => monitor::make_key(folder.open()?, &target, output).await,
+        NetworkCommand::Monitor { listen } => monitor::run(folder.open_to_look()?, listen, output).await,
         NetworkCommand::AcceptLoss { group, yes } => loss::accept(folder.open()?, group, yes, output).await,
     }
 }
@@ -149,15 +171,16 @@ async fn run_network(folder: &Folder, command: NetworkCommand, output: Output) -
 pub fn run_node(command: NodeCommand, output: Output) -> anyhow::Result<()> {
     block_on(async {
         match command {
-            NodeCommand::List(folder) => nodes::list(folder.open()?, output).await,
-            NodeCommand::Show { folder, node } => nodes::show(folder.open()?, node, output).await,
+            NodeCommand::List(folder) => nodes::list(folder.open_to_look()?, output).await,
+            NodeCommand::Show { folder, node } => nodes::show(folder.open_to_look()?, node, output).await,
             NodeCommand::Retire { selection, cancel: true, .. } => {
                 nodes::cancel_retire(&selection, output).await
             }
             NodeCommand::Retire { selection, no_wait, .. } => {
                 nodes::retire(&selection, !no_wait, output).await
             }
-            NodeCommand::OkToStop(selection) => nodes::ok_to_stop(&selection, output).await,
+            NodeCommand::OkToStop(question) => restart::ok_to_stop(&question, output).await,
+            NodeCommand::Ready(question) => restart::ready(&question, output).await,
             NodeCommand::DeclareLost(selection) => nodes::declare_lost(&selection, output).await,
         }
     })

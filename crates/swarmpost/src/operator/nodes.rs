@@ -9,7 +9,7 @@ use swarmpost_directory::admin::{NodeStatus, Request, Status};
 use swarmpost_map::{NodeRole, NodeState};
 
 use super::session::{Folder, Session};
-use super::words;
+use super::{overview, words};
 use crate::{exit::Exit, output::Output};
 
 const LOOK_GAP: Duration = Duration::from_secs(1);
@@ -29,10 +29,10 @@ pub struct Selection {
 }
 
 impl Selection {
-    async fn open(&self) -> anyhow::Result<(Session, Vec<NodeId>)> {
+    pub async fn open(&self) -> anyhow::Result<(Session, Vec<NodeId>)> {
         let (mut session, mut nodes) = (self.folder.open()?, self.nodes.clone());
         if !self.host.is_empty() {
-            let status = session.glance().await?;
+            let status = overview::glance(&mut session).await?;
             if let Some(host) =
                 self.host.iter().find(|host| status.nodes.iter().all(|node| node.host != **host))
             {
@@ -55,6 +55,7 @@ pub fn condition(node: &NodeStatus) -> String {
     let presence = match (node.up, node.ready) {
         (true, true) => "ready".to_owned(),
         (true, false) => "not ready".to_owned(),
+        _ if node.disk_failure.is_some() => format!("disk failing for {}", words::time(node.silent_for)),
         (false, _) => format!("silent for {}", words::time(node.silent_for)),
     };
     match node.state {
@@ -86,6 +87,7 @@ pub fn fields(node: &NodeStatus) -> Value {
         "swarm": node.swarm,
         "up": node.up,
         "ready": node.ready,
+        "disk_failure": node.disk_failure,
         "silent_seconds": node.silent_for.as_secs(),
         "release": node.release,
         "clock_error_ms": node.clock_error_ms,
@@ -95,18 +97,22 @@ pub fn fields(node: &NodeStatus) -> Value {
     })
 }
 
-fn find(status: &Status, node: NodeId) -> anyhow::Result<&NodeStatus> {
+pub fn find(status: &Status, node: NodeId) -> anyhow::Result<&NodeStatus> {
     status
         .node(node)
         .ok_or_else(|| Exit::BadInput.because(format!("there is no node {node}; see `swarmpost node list`")))
 }
 
 pub async fn list(mut session: Session, output: Output) -> anyhow::Result<()> {
-    session.status().await?.nodes.iter().try_for_each(|node| output.result("node", &fields(node), line(node)))
+    overview::status(&mut session)
+        .await?
+        .nodes
+        .iter()
+        .try_for_each(|node| output.result("node", &fields(node), line(node)))
 }
 
 pub async fn show(mut session: Session, node: NodeId, output: Output) -> anyhow::Result<()> {
-    let status = session.status().await?;
+    let status = overview::status(&mut session).await?;
     let shown = find(&status, node)?;
     let mut rows = vec![
         ("node", format!("{node}, {} on {}", shown.role, shown.host)),
@@ -129,7 +135,10 @@ pub async fn show(mut session: Session, node: NodeId, output: Output) -> anyhow:
         let signs = if status.signers.contains(&node) { "signs maps" } else { "does not sign maps" };
         rows.push((
             "directory",
-            format!("{}, {signs}", if status.leader == node { "leads" } else { "follows" }),
+            format!(
+                "{}, {signs}",
+                if status.leader == node && !status.leaderless { "leads" } else { "follows" }
+            ),
         ));
     }
     rows.push((
@@ -200,20 +209,6 @@ pub async fn cancel_retire(selection: &Selection, output: Output) -> anyhow::Res
     let (mut session, nodes) = selection.open().await?;
     session.ask(Request::CancelRetire(nodes.clone())).await?;
     output.result("kept", &json!({ "nodes": nodes }), format!("Keeping {}.", words::some(&nodes)))
-}
-
-pub async fn ok_to_stop(selection: &Selection, output: Output) -> anyhow::Result<()> {
-    let (mut session, nodes) = selection.open().await?;
-    let status = session.status().await?;
-    nodes.iter().try_for_each(|&node| find(&status, node).map(drop))?;
-    match status.why_not_stop(&nodes) {
-        Some(why) => Err(Exit::Unhealthy.because(format!("do not stop {} now: {why}", words::some(&nodes)))),
-        None => output.result(
-            "ok_to_stop",
-            &json!({ "nodes": nodes }),
-            format!("{} may be stopped.", words::some(&nodes)),
-        ),
-    }
 }
 
 pub async fn declare_lost(selection: &Selection, output: Output) -> anyhow::Result<()> {

@@ -13,6 +13,7 @@ use swarmpost_node::files::{self, NETWORK_FILE};
 
 use crate::exit::Exit;
 
+pub const MONITOR_KEY_FILE: &str = "monitor.key";
 const RETRY_GAP: Duration = Duration::from_millis(200);
 /// Members give up on an election after five seconds, and say so.
 const ELECTION_WAIT: Duration = Duration::from_secs(6);
@@ -39,6 +40,18 @@ impl Folder {
             Exit::BadInput.because(format!("{error:#}; --dir names the operator's folder"))
         })?;
         Ok(Session { operator, timeout: self.timeout, folder: self.dir.clone() })
+    }
+
+    /// For a command that changes nothing, which a folder from `network monitor-key` may run too.
+    pub fn open_to_look(&self) -> anyhow::Result<Session> {
+        let key = self.dir.join(MONITOR_KEY_FILE);
+        if !key.exists() {
+            return self.open();
+        }
+        let open =
+            || anyhow::Ok((files::read_key(&key)?, files::read_network(&self.dir.join(NETWORK_FILE))?));
+        let (key, genesis) = open().map_err(|error| Exit::BadInput.because(error))?;
+        Ok(Session { operator: Operator::new(key, genesis), timeout: self.timeout, folder: self.dir.clone() })
     }
 }
 

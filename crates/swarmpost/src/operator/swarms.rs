@@ -7,7 +7,7 @@ use swarmpost_base::{NodeId, SwarmId};
 use swarmpost_directory::admin::{Outlook, ShardStatus, Status};
 use swarmpost_wire::report::CopyHealth;
 
-use super::{nodes, session::Session, words};
+use super::{nodes, overview, session::Session, words};
 use crate::{exit::Exit, output::Output};
 
 /// A swarm's planned members, and the shards that it serves now.
@@ -45,6 +45,13 @@ impl Swarm<'_> {
         !self.shards.is_empty() && self.with(&[Outlook::Silent]).count() == self.shards.len()
     }
 
+    /// Whether every member that runs is away from its address, so that no relay can reach the swarm.
+    pub fn is_undiallable(&self, status: &Status) -> bool {
+        let voters = self.shards.iter().flat_map(|shard| &shard.voters);
+        let mut running = voters.filter_map(|&voter| status.node(voter)).filter(|node| node.up).peekable();
+        running.peek().is_some() && running.all(|node| node.undiallable)
+    }
+
     /// How many more members can stop before some shard does.
     pub fn spare_members(&self) -> Option<i32> {
         self.shards.iter().map(|shard| shard.spare_voters).min()
@@ -59,8 +66,11 @@ impl Swarm<'_> {
             Some(CopyHealth::Waiting(reason)) => Some(format!("{} says: {reason}", copy.node)),
             _ => None,
         });
+        let failing = copies.iter().filter(|copy| matches!(copy.health, Some(CopyHealth::Failing(_))));
+        let failing: BTreeSet<_> = failing.map(|copy| copy.node).collect();
+        let failing = (!failing.is_empty()).then(|| format!("failing disks on {}", words::some(failing)));
         let absent = (!absent.is_empty()).then(|| format!("no copy reported by {}", words::some(absent)));
-        absent.into_iter().chain(said).collect::<Vec<_>>().join("; ")
+        absent.into_iter().chain(failing).chain(said).collect::<Vec<_>>().join("; ")
     }
 
     fn condition(&self) -> String {
@@ -100,12 +110,12 @@ impl Swarm<'_> {
 }
 
 pub async fn list(mut session: Session, output: Output) -> anyhow::Result<()> {
-    let status = session.status().await?;
+    let status = overview::status(&mut session).await?;
     all(&status).iter().try_for_each(|(&id, swarm)| output.result("swarm", &swarm.fields(id), swarm.line(id)))
 }
 
 pub async fn show(mut session: Session, id: SwarmId, output: Output) -> anyhow::Result<()> {
-    let status = session.status().await?;
+    let status = overview::status(&mut session).await?;
     let swarm = find(&status, id)?;
     output.result("swarm", &swarm.fields(id), swarm.line(id))?;
     let holders = swarm.shards.iter().flat_map(|shard| &shard.copies).map(|copy| copy.node);

@@ -1,0 +1,51 @@
+//! A status from a directory node that does not lead. The operator needs one most when no leader can be elected.
+
+use swarmpost_base::{Moment, NodeId, Now};
+use swarmpost_service::Context;
+use swarmpost_wire::report::NodeReport;
+
+use crate::admin::{Answer, Response};
+use crate::office::{Asked, answer};
+use crate::planner::Layout;
+use crate::{fleet::Fleet, roll_call::RollCall, state::Ledger, survey};
+
+const SURVEYS_MAX: usize = 8;
+
+/// The surveys that are under way. Each hears the fleet afresh, and changes nothing.
+#[derive(Default)]
+pub(crate) struct Lookout(Vec<(RollCall, Fleet)>);
+
+impl Lookout {
+    pub fn start(&mut self, cx: &mut Context<'_>, asked: Asked) {
+        if self.0.len() >= SURVEYS_MAX {
+            return answer(cx, asked.call, &Answer::Elsewhere(None));
+        }
+        let roster = &cx.network.roster;
+        let fleet = Fleet::new(cx.now.moment, roster, roster.shards.len() as u32);
+        self.0.push((RollCall::start(cx, asked, roster.nodes.keys().copied()), fleet));
+    }
+
+    pub fn hear(&mut self, now: Now, node: NodeId, report: &NodeReport) {
+        for (roll_call, fleet) in &mut self.0 {
+            roll_call.tick_off(node);
+            fleet.hear(now, node, report.clone());
+        }
+    }
+
+    pub fn disconnect(&mut self, node: NodeId) {
+        self.0.iter_mut().for_each(|(roll_call, _)| roll_call.tick_off(node));
+    }
+
+    /// Answers the surveys that are over, and returns when the next one must end.
+    pub fn flush(&mut self, cx: &mut Context<'_>) -> Option<Moment> {
+        let now = cx.now.moment;
+        for (roll_call, fleet) in self.0.extract_if(.., |(roll_call, _)| roll_call.is_over(now)) {
+            // Without a leader the log may be behind the signed map, so only the map is used.
+            let ledger = Ledger { layout: Layout::nearest(cx.network, 0), ..Ledger::default() };
+            let mut status = survey::status(cx.me, cx.network, &ledger, &fleet, true);
+            (status.leaderless, status.listening, status.ready) = (true, false, false);
+            answer(cx, roll_call.asked.call, &Answer::Good(Response::Status(Box::new(status))));
+        }
+        self.0.first().map(|(roll_call, _)| roll_call.deadline)
+    }
+}

@@ -1,0 +1,134 @@
+//! `network monitor`: gives Prometheus its targets from the roster, and the status as metrics.
+//!
+//! A dead swarm has nobody left to report it, so the alert for one has to come from outside.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::http::StatusCode;
+use axum::{Json, Router, routing::get};
+use serde_json::{Value, json};
+use swarmpost_base::{NodeId, SigningKey, system_random};
+use swarmpost_directory::admin::{Request, Status};
+use swarmpost_map::NodeState;
+use swarmpost_node::files::{self, NETWORK_FILE};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+use super::findings::{Findings, Verdict};
+use super::session::{MONITOR_KEY_FILE, Session};
+use super::{overview, swarms};
+use crate::{exit::Exit, output::Output};
+
+/// The pages are never older than this and the gap together.
+const LOOK_WAIT: Duration = Duration::from_secs(20);
+const LOOK_GAP: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+struct Pages {
+    metrics: String,
+    /// `None` until the directory has answered. Prometheus keeps its last list meanwhile.
+    targets: Option<Value>,
+}
+
+/// It is safe to repeat: a key that is in `folder` already is used again.
+pub async fn make_key(mut session: Session, folder: &Path, output: Output) -> anyhow::Result<()> {
+    let (key_file, network_file) = (folder.join(MONITOR_KEY_FILE), folder.join(NETWORK_FILE));
+    if !key_file.exists() {
+        if folder.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+            return Err(Exit::BadInput.because(format!("{} is not empty", folder.display())));
+        }
+        files::write_key(&key_file, &SigningKey::generate(&mut system_random()))?;
+    }
+    if !network_file.exists() {
+        files::write_text(&network_file, &session.operator.genesis.to_toml())?;
+    }
+    session.ask(Request::SetMonitor(Some(files::read_key(&key_file)?.public()))).await?;
+    let text = format!("{} may now see the status, and can change nothing.", folder.display());
+    output.result("monitor_key", &json!({ "folder": folder.to_string_lossy() }), text)
+}
+
+pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> anyhow::Result<()> {
+    let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
+    let address = listener.local_addr()?;
+    let (pages, for_metrics) = watch::channel(Pages { metrics: metrics(None), targets: None });
+    let for_targets = for_metrics.clone();
+    let router =
+        Router::new().route("/metrics", get(async move || for_metrics.borrow().metrics.clone())).route(
+            "/targets",
+            get(async move || {
+                for_targets.borrow().targets.clone().map(Json).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+            }),
+        );
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let text = format!("Serving /metrics and /targets on http://{address}");
+    output.result("monitoring", &json!({ "address": address }), text)?;
+
+    session.timeout = session.timeout.min(LOOK_WAIT);
+    let (mut addresses, mut is_blind) = (BTreeMap::new(), false);
+    loop {
+        match overview::glance(&mut session).await {
+            // To a new leader, running nodes look silent.
+            Ok(status) if status.listening => {}
+            Ok(status) => {
+                is_blind = false;
+                let targets = Some(targets(&status, &mut addresses));
+                pages.send_replace(Pages { metrics: metrics(Some(&status)), targets });
+            }
+            Err(error) => {
+                pages.send_modify(|pages| pages.metrics = metrics(None));
+                if !std::mem::replace(&mut is_blind, true) {
+                    output.note(format!("{error:#}"));
+                }
+            }
+        }
+        tokio::time::sleep(LOOK_GAP).await;
+    }
+}
+
+/// In Prometheus's format for discovery over HTTP. `addresses` remembers nodes that a new leader has never heard.
+fn targets(status: &Status, addresses: &mut BTreeMap<NodeId, SocketAddr>) -> Value {
+    addresses.retain(|node, _| status.node(*node).is_some());
+    addresses.extend(status.nodes.iter().filter_map(|node| Some((node.node, node.metrics_address?))));
+    let expected = status.nodes.iter().filter(|node| node.state != NodeState::Lost);
+    let targets = expected.filter_map(|node| {
+        let labels = json!({
+            "instance": node.node.to_string(),
+            "host": node.host,
+            "swarm": node.swarm.map(|swarm| swarm.to_string()).unwrap_or_default(),
+            "duty": node.duty.map(|duty| duty.to_string()).unwrap_or_default(),
+        });
+        Some(json!({ "targets": [addresses.get(&node.node)?], "labels": labels }))
+    });
+    targets.collect()
+}
+
+fn metrics(status: Option<&Status>) -> String {
+    let mut text = String::new();
+    let mut gauge = |name: &str, series: Vec<(String, usize)>| {
+        let _ = writeln!(text, "# TYPE swarmpost_{name} gauge");
+        for (labels, value) in series {
+            let _ = writeln!(text, "swarmpost_{name}{{{labels}}} {value}");
+        }
+    };
+    gauge("network_status_known", vec![(String::new(), status.is_some().into())]);
+    let Some(status) = status else { return text };
+    let findings = Findings::of(status);
+    for (name, verdict) in [("network_failing", Verdict::Failing), ("network_degraded", Verdict::Degraded)] {
+        let kinds = findings.kinds(verdict).into_iter().map(|kind| (format!("kind=\"{kind}\""), 1));
+        gauge(name, [(String::new(), 0)].into_iter().chain(kinds).collect());
+    }
+    let relays_fail = findings.kinds(Verdict::Failing).contains("relays");
+    let swarms = swarms::all(status).into_iter().map(|(id, swarm)| {
+        let all_are_out = relays_fail || swarm.is_undiallable(status);
+        (format!("swarm=\"{id}\""), if all_are_out { swarm.shards.len() } else { swarm.waiting().count() })
+    });
+    gauge("swarm_shards_out", swarms.collect());
+    let nodes = status.nodes.iter().filter(|node| node.state != NodeState::Lost);
+    gauge("node_up", nodes.map(|node| (format!("node=\"{}\"", node.node), node.up.into())).collect());
+    text
+}
