@@ -70,7 +70,7 @@ impl Client {
         self.0.identity.address()
     }
 
-    /// Seals a message and puts it in the outbox, durably. It goes whenever the client is online.
+    /// Puts a message in the outbox, durably. It goes whenever the client is online.
     pub fn send(&self, draft: &Draft) -> Result<Row> {
         self.write(|tx| tx.queue(draft))
     }
@@ -81,8 +81,9 @@ impl Client {
     pub async fn wait_saved(&self, row: Row, limit: Duration) -> Result<State> {
         let state = || self.read(|tx| tx.entry(row)).map(|entry| entry.state);
         let ended = || {
-            Ok(Some(state()?)
-                .filter(|state| matches!(state, State::Saved | State::Cancelled | State::Failed)))
+            Ok(Some(state()?).filter(|state| {
+                matches!(state, State::Saved | State::Cancelled | State::Abandoned | State::Failed)
+            }))
         };
         if let Ok(state) = timeout(limit, self.until(ended)).await {
             return state;
@@ -90,7 +91,7 @@ impl Client {
         let answered = || Ok(Some(state()?).filter(|state| *state != State::Sending));
         match timeout(LAST_ANSWER_WAIT, self.until(answered)).await {
             Ok(state) => state,
-            Err(_) => self.write(|tx| tx.doubt(row)).and_then(|()| state()),
+            Err(_) => self.write(|tx| tx.outgoing().doubt(row)).and_then(|()| state()),
         }
     }
 
@@ -101,7 +102,7 @@ impl Client {
         self.with_driver(|driver| driver.engine.fetch(driver::moment()));
         self.until(|| {
             let fetched = self.lock().engine.is_fetched()?;
-            Ok((fetched && self.read(|tx| tx.downloads_done())?).then_some(()))
+            Ok((fetched && self.read(|tx| tx.downloading().is_done())?).then_some(()))
         })
         .await
     }
@@ -123,8 +124,8 @@ impl Client {
 
     async fn outbox_settled(&self) -> Result<()> {
         self.until(|| {
-            let settled =
-                self.read(|tx| Ok::<_, Error>(tx.outbox_settled()? && tx.awaited_echoes()?.is_empty()))?;
+            let settled = self
+                .read(|tx| Ok::<_, Error>(tx.outgoing().is_settled()? && tx.awaited_echoes()?.is_empty()))?;
             if !settled {
                 self.lock().engine.check_health()?;
             }
@@ -135,7 +136,8 @@ impl Client {
 
     /// Asks the swarm to drop what this device has fetched from its own mailbox, which frees its quota.
     ///
-    /// It stops short of the first attachment that is not yet here. Like [`Client::fetch`], it needs a timeout.
+    /// It stops short of the first attachment that is not yet here, and fails if it has had to stop short of mail that
+    /// needs a later release. Like [`Client::fetch`], it needs a timeout.
     pub async fn drop_fetched(&self) -> Result<()> {
         self.with_driver(|driver| driver.engine.drop_fetched());
         self.until(|| Ok(self.lock().engine.is_dropped()?.then_some(()))).await

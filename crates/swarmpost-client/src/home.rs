@@ -9,8 +9,9 @@ use swarmpost_base::{WallTime, system_random};
 use swarmpost_envelope::{Identity, KeyFileError};
 use swarmpost_map::Invite;
 
+use crate::database;
+use crate::wreck::{Log, Wreck};
 use crate::{Error, Options, Result, Salvage, Store, StoreMode};
-use swarmpost_mail::store::{Log, Wreck};
 
 /// Two copies, so that damage to one file cannot cost the key.
 const KEY_FILES: [&str; 2] = ["key", "key.copy"];
@@ -139,10 +140,11 @@ impl Home {
 
     /// Opens the store.
     pub fn store(&self, mode: StoreMode) -> Result<Store> {
-        let in_use = (mode == StoreMode::Shared).then(|| self.share()).transpose()?;
-        let store =
-            Store::open(&self.path.join(STORE_FILE), self.identity.clone(), mode, &mut system_random())?;
-        Ok(store.holding(in_use))
+        let folder = match mode {
+            StoreMode::Shared => self.share()?,
+            StoreMode::Scratch => File::open(&self.path).map_err(at(&self.path))?,
+        };
+        database::open(&self.path.join(STORE_FILE), self.identity.clone(), mode, folder)
     }
 
     /// Takes a shared lock on the folder. Whoever is first sees that SQLite is not about to drop commits from the log.
@@ -160,7 +162,7 @@ impl Home {
 
     /// Reads all of the store, and fails with [`Error::Damaged`] if it needs [`Home::rebuild`].
     pub fn check(&self) -> Result<()> {
-        self.store(StoreMode::Shared)?.check()
+        database::check(&self.store(StoreMode::Shared)?)
     }
 
     /// Makes a new store of all that is intact in a damaged one, which is only read, and is then set aside.
@@ -187,17 +189,19 @@ impl Home {
         }
         // SQLite gives its other files the permissions of this one.
         let file = private().open(&next).map_err(at(&next))?;
-        let store = Store::create(&next, self.identity.clone(), &mut system_random())?;
+        let store = database::create(&next, self.identity.clone())?;
         let ((salvage, sealed_invite), _) = store.write((Options::default().wall_clock)(), |tx| {
             let salvage = match wreck {
-                Some(wreck) => tx.salvage(wreck)?,
-                None => tx.start_afresh().map(|()| Salvage::default())?,
+                Some(wreck) => tx.salvage(|| wreck.cells(), wreck.is_mixed())?,
+                None => tx.create().map(|()| Salvage::default())?,
             };
             let invite = tx.invite().or_else(|_| invite.cloned().map_or_else(|| self.spare_invite(), Ok))?;
             tx.set_invite(&invite)?;
-            Ok::<_, Error>((salvage, tx.seal(&invite)))
+            Ok::<_, Error>((salvage, tx.tables().seal(&invite)))
         })?;
-        store.finish()?;
+        // Merely closing it would hide a full disk.
+        store.database().empty_log()?;
+        drop(store);
         file.sync_all().map_err(at(&next))?;
         self.replace(INVITE_FILE, &sealed_invite)?;
         Ok(Salvage { set_aside: self.swap_stores()?, ..salvage })
@@ -223,7 +227,7 @@ impl Home {
 
     fn spare_invite(&self) -> Result<Invite> {
         let sealed = fs::read(self.path.join(INVITE_FILE)).unwrap_or_default();
-        Store::unseal_with(&self.identity, sealed).map_err(|_| Error::NoInvite)
+        Store::vault(&self.identity).open(sealed).map_err(|_| Error::NoInvite)
     }
 
     /// The file whose lock says which process sends the outbox and downloads attachments.

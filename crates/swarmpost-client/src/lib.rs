@@ -19,13 +19,14 @@
 //! ```
 
 mod client;
+mod database;
 mod driver;
 mod home;
 mod options;
-#[cfg(test)]
-mod salvage_tests;
+mod wreck;
 
 pub use client::Client;
+pub use database::StoreMode;
 pub use driver::instant_of;
 pub use engine::{LinkReport, MapMemo, Receive};
 pub use home::Home;
@@ -33,8 +34,8 @@ pub use options::{Observer, Options, WallClock};
 pub use swarmpost_engine as engine;
 pub use swarmpost_envelope::{Address, Destination, GroupKeys, Identity, MailboxKeys, Message};
 pub use swarmpost_mail::{
-    Draft, Entry, Error, Event, OUTBOX_MESSAGES_MAX, PageSeen, Result, Row, Salvage, State, Store, StoreMode,
-    Summary, Tx, Usage, social,
+    DiskBudget, Draft, Entry, Error, Event, FREE_BYTES_MIN, OUTBOX_MESSAGES_MAX, PageSeen, Result, Row,
+    Salvage, State, Store, Summary, Tx, UNOPENED_HEADS_MAX, Usage, social,
 };
 pub use swarmpost_map::Invite;
 pub use swarmpost_wire::mail::Refusal;

@@ -7,26 +7,25 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, PART_BYTES_MAX};
-use swarmpost_base::{MailboxId, MessageId, Moment};
-use swarmpost_envelope::MailboxKeys;
-use swarmpost_wire::link::StreamId;
+use swarmpost_base::{MailboxId, MessageId, Moment, SigningKey};
+use swarmpost_mail::{Result, Row, Tx};
 use swarmpost_wire::mail::{Op, PartRange, Reply, Request};
 
+use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
 use crate::requests::{Class, News, Owner, Report};
 use crate::retry::{Failure, Retry};
-use swarmpost_mail::{Result, Row, Tx};
 
+/// Another mailbox's retries do not count, or one dead swarm would hold up the files from all the others.
 const STREAMS: usize = 3;
-/// Jobs that wait for another try leave their stream to others, up to this many.
+/// Jobs that wait for another try leave their stream to others, up to this many for each mailbox.
 const JOBS_MAX: usize = 12;
 const JOB_BYTES_MIN: usize = 2 * PART_BYTES_MAX;
 const JOB_BYTES_FIRST: usize = 6 * PART_BYTES_MAX;
 const JOB_BYTES_MAX: usize = 32 * PART_BYTES_MAX;
 /// A job should last about this long, which is several times what it takes to replace one.
 const JOB_TIME: Duration = Duration::from_secs(6);
-const ROWS_PER_LOOK: u32 = 64;
 
 pub(crate) struct Downloads {
     /// Whether the store may want parts that no job has.
@@ -38,12 +37,12 @@ pub(crate) struct Downloads {
 }
 
 struct Job {
-    keys: MailboxKeys,
+    mailbox: MailboxId,
+    key: SigningKey,
     /// In the order in which they are asked for, and so will come.
     parts: VecDeque<Wanted>,
     bytes: usize,
-    stream: Option<StreamId>,
-    retry: Retry,
+    exchange: Exchange,
 }
 
 #[derive(Clone, Copy)]
@@ -67,11 +66,11 @@ impl Downloads {
     }
 
     pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
-        self.jobs.values_mut().map(|job| &mut job.retry)
+        self.jobs.values_mut().map(|job| &mut job.exchange.retry)
     }
 
     pub(crate) fn timers(&self) -> impl Iterator<Item = Moment> {
-        self.jobs.values().filter(|job| job.stream.is_none()).map(|job| job.retry.due_at())
+        self.jobs.values().filter_map(|job| job.exchange.due_at())
     }
 
     pub(crate) fn advance(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<()> {
@@ -82,63 +81,63 @@ impl Downloads {
             // Low-data mode, or a deletion, stops a download at once.
             if self.stale && !job.is_all_wanted(tx)? {
                 job.parts.clear();
-                job.stream.take().into_iter().for_each(|stream| network.close(stream));
-            } else if job.stream.is_none() && job.retry.due_at() <= now {
+                job.exchange.close(network);
+            } else if job.exchange.is_due(now) {
                 job.ask(tx, network, now, id)?;
             }
         }
         self.jobs.retain(|_, job| !job.parts.is_empty());
-        while self.stale
-            && self.jobs.len() < JOBS_MAX
-            && self.jobs.values().filter(|job| job.stream.is_some()).count() < STREAMS
-        {
-            match self.next_job(tx)? {
-                Some(mut job) => {
-                    self.jobs_made += 1;
-                    job.ask(tx, network, now, self.jobs_made)?;
-                    self.jobs.insert(self.jobs_made, job);
-                }
-                None => self.stale = false,
-            }
+        while self.stale && self.streams(None) < STREAMS {
+            let Some(mut job) = self.next_job(tx)? else { break };
+            self.jobs_made += 1;
+            job.ask(tx, network, now, self.jobs_made)?;
+            self.jobs.insert(self.jobs_made, job);
         }
         Ok(())
     }
 
-    /// The oldest parts that no job has, all from one mailbox.
-    fn next_job(&self, tx: &Tx) -> Result<Option<Job>> {
+    /// How many of the open requests stand in the way of one more for `mailbox`.
+    fn streams(&self, mailbox: Option<MailboxId>) -> usize {
+        let counts = |job: &&Job| !job.is_failing() || Some(job.mailbox) == mailbox;
+        self.jobs.values().filter(|job| job.exchange.is_open()).filter(counts).count()
+    }
+
+    /// The oldest parts that no job has, from a mailbox that has room for a job. Those that are failing come last.
+    fn next_job(&mut self, tx: &Tx) -> Result<Option<Job>> {
+        let jobs_of = |mailbox: MailboxId| self.jobs.values().filter(move |job| job.mailbox == mailbox);
+        let (mut mailboxes, mut passed_over) = (tx.downloading().mailboxes()?, false);
+        mailboxes.sort_by_cached_key(|mailbox| jobs_of(*mailbox).any(Job::is_failing));
+        for mailbox in mailboxes {
+            if self.streams(Some(mailbox)) >= STREAMS || jobs_of(mailbox).count() >= JOBS_MAX {
+                passed_over = true;
+            } else if let Some(job) = self.job_from(tx, mailbox)? {
+                return Ok(Some(job));
+            }
+        }
+        self.stale = passed_over;
+        Ok(None)
+    }
+
+    fn job_from(&self, tx: &Tx, mailbox: MailboxId) -> Result<Option<Job>> {
         let is_taken = |row, index| {
             self.jobs.values().flat_map(|job| &job.parts).any(|part| part.row == row && part.index == index)
         };
-        let (mut mailbox, mut parts, mut bytes): (Option<MailboxId>, _, _) = (None, VecDeque::new(), 0);
-        let mut after = Row(0);
-        'full: while mailbox.is_none() {
-            let rows = tx.wanted_downloads(after, ROWS_PER_LOOK)?;
-            let Some(&last) = rows.last() else { break };
-            after = last;
-            for row in rows {
-                let Some(lack) =
-                    tx.lack(row)?.filter(|lack| mailbox.is_none_or(|chosen| chosen == lack.mailbox))
-                else {
-                    continue;
-                };
-                for (index, part_bytes) in lack.parts.into_iter().filter(|&(index, _)| !is_taken(row, index))
-                {
-                    (mailbox, bytes) = (Some(lack.mailbox), bytes + part_bytes);
-                    parts.push_back(Wanted { row, id: lack.id, index, skip_bytes: 0 });
-                    if bytes >= self.job_bytes || parts.len() == BATCH_ITEMS_MAX {
-                        break 'full;
-                    }
+        let (mut parts, mut bytes, mut row) = (VecDeque::new(), 0, Row(0));
+        'full: while let Some(missing) = tx.downloading().next(&mailbox, row)? {
+            row = missing.row;
+            for (index, part_bytes) in missing.parts.into_iter().filter(|&(index, _)| !is_taken(row, index)) {
+                bytes += part_bytes;
+                parts.push_back(Wanted { row, id: missing.id, index, skip_bytes: 0 });
+                if bytes >= self.job_bytes || parts.len() == BATCH_ITEMS_MAX {
+                    break 'full;
                 }
             }
         }
-        let Some(mailbox) = mailbox else { return Ok(None) };
-        Ok(Some(Job {
-            keys: tx.mailbox(&mailbox)?.keys,
-            parts,
-            bytes,
-            stream: None,
-            retry: Retry::default(),
-        }))
+        if parts.is_empty() {
+            return Ok(None);
+        }
+        let key = tx.incoming().mailbox(&mailbox)?.key;
+        Ok(Some(Job { mailbox, key, parts, bytes, exchange: Exchange::default() }))
     }
 
     pub(crate) fn hear(
@@ -149,36 +148,27 @@ impl Downloads {
         id: u64,
         report: Report,
     ) -> Result<()> {
-        let Some(job) = self.jobs.get_mut(&id).filter(|job| job.stream == Some(report.stream)) else {
+        let Some(job) = self.jobs.get_mut(&id).filter(|job| job.exchange.awaits(&report)) else {
             return Ok(());
         };
-        let failure = match (report.news, job.parts.front().copied()) {
-            (News::Spare, _) => return Ok(()),
-            (News::Reply { reply: Reply::Part { id: message, index, body }, .. }, Some(next))
-                if (message, index) == (next.id, next.index) =>
-            {
+        let (Some(next), asked_at) = (job.parts.front().copied(), report.started) else { return Ok(()) };
+        if let News::Scrap { id, index, body } = &report.news
+            && (*id, *index) == (next.id, next.index)
+        {
+            return tx.downloading().store_partial(next.row, next.index, &next.resume(tx, body)?);
+        }
+        let failure = job.exchange.hear(network, now, report, |reply| match reply {
+            Reply::Part { id, index, body } if (id, index) == (next.id, next.index) => {
                 let body = body.map(|rest| next.resume(tx, &rest)).transpose()?;
-                tx.store_part(next.row, index, body.as_deref(), next.skip_bytes > 0)?;
-                network.succeed(&mut job.retry);
+                tx.downloading().store_part(next.row, index, body.as_deref(), next.skip_bytes > 0)?;
                 job.parts.pop_front();
-                if job.parts.is_empty() {
-                    network.close(report.stream);
-                    self.finish(now, id, report.started);
-                }
-                return Ok(());
+                Ok(if job.parts.is_empty() { Heard::Last } else { Heard::More })
             }
-            (News::Reply { reply: Reply::Declined(refusal), .. }, _) => Failure::Declined(refusal),
-            (News::Scrap { id, index, body }, Some(next)) if (id, index) == (next.id, next.index) => {
-                return tx.store_scrap(next.row, index, &next.resume(tx, &body)?);
-            }
-            (News::Reply { .. } | News::Scrap { .. }, _) => Failure::Unsettled,
-            (News::Late, _) => Failure::Silence,
-            (News::Ended { failure, .. }, _) => failure,
-        };
-        network.close(report.stream);
-        network.fail(now, &mut job.retry, &failure, report.hops);
-        job.stream = None;
-        if matches!(failure, Failure::Declined(_)) && job.retry.failures() > 1 {
+            _ => Ok(Heard::Wrong),
+        })?;
+        if job.parts.is_empty() {
+            self.finish(now, id, asked_at);
+        } else if matches!(failure, Some(Failure::Declined(_))) && job.exchange.retry.failures() > 1 {
             // A part that no member will serve must not hold up those behind it.
             job.parts.rotate_left(1);
         }
@@ -196,16 +186,21 @@ impl Downloads {
 }
 
 impl Job {
+    fn is_failing(&self) -> bool {
+        self.exchange.retry.failures() > 0
+    }
+
     fn is_all_wanted(&self, tx: &Tx) -> Result<bool> {
         let mut rows: Vec<Row> = self.parts.iter().map(|part| part.row).collect();
         rows.dedup();
-        rows.into_iter().try_fold(true, |all, row| Ok(all && tx.is_wanted(row)?))
+        rows.into_iter().try_fold(true, |all, row| Ok(all && tx.downloading().is_wanted(row)?))
     }
 
     fn ask(&mut self, tx: &Tx, network: &mut Network, now: Moment, id: u64) -> Result<()> {
         let mut ranges: Vec<PartRange> = Vec::new();
         for part in &mut self.parts {
-            part.skip_bytes = tx.scrap(part.row, part.index)?.len().min(PART_BYTES_MAX) as u16;
+            part.skip_bytes =
+                tx.downloading().partial(part.row, part.index)?.len().min(PART_BYTES_MAX) as u16;
             let Wanted { id, index, skip_bytes, .. } = *part;
             match ranges.last_mut() {
                 Some(range) if (range.id, range.first + range.count, 0) == (id, index, skip_bytes) => {
@@ -216,14 +211,14 @@ impl Job {
         }
         let ask = Ask {
             owner: Owner::Downloads(id),
-            request: Request { mailbox: self.keys.mailbox(), op: Op::Parts(ranges) },
-            key: Some(self.keys.signing_key()),
+            request: Request { mailbox: self.mailbox, op: Op::Parts(ranges) },
+            key: Some(&self.key),
             class: Class::Bulk,
             bulk: true,
             aim: Aim::Any,
             spare: true,
         };
-        self.stream = network.ask(now, ask, &mut self.retry);
+        self.exchange.ask(network, now, ask);
         Ok(())
     }
 }
@@ -231,7 +226,8 @@ impl Job {
 impl Wanted {
     /// What was here of the part, followed by `rest`.
     fn resume(&self, tx: &Tx, rest: &[u8]) -> Result<Vec<u8>> {
-        let mut body = if self.skip_bytes > 0 { tx.scrap(self.row, self.index)? } else { Vec::new() };
+        let mut body =
+            if self.skip_bytes > 0 { tx.downloading().partial(self.row, self.index)? } else { Vec::new() };
         body.truncate(self.skip_bytes.into());
         body.extend_from_slice(rest);
         Ok(body)

@@ -1,76 +1,118 @@
 //! Asks the swarm to drop what the device has fetched from its own mailbox.
 
 use swarmpost_base::Moment;
-use swarmpost_wire::link::StreamId;
-use swarmpost_wire::mail::{Cursor, Op, Refusal, Reply, Request};
+use swarmpost_mail::{Error, Result, Tx};
+use swarmpost_wire::mail::{Cursor, Fetch, Lane, Op, Refusal, Reply, Request};
 
+use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
-use crate::requests::{Class, News, Owner, Report};
-use crate::retry::{Failure, Retry, is_final};
-use swarmpost_mail::{Error, Result, Tx};
+use crate::requests::{Class, Owner, Report};
+use crate::retry::{Failure, is_final};
 
 #[derive(Default)]
 pub(crate) struct Dropper {
-    wanted: bool,
-    stream: Option<StreamId>,
-    retry: Retry,
-    refusal: Option<Refusal>,
+    stage: Stage,
+    exchange: Exchange,
+}
+
+enum Stage {
+    /// Something that the device lacks stands in the way, unless it has expired. The oldest item shows whether it has.
+    Looking,
+    /// With the number of the last item that is known to be gone, and the cursor that was sent.
+    Dropping {
+        gone: Option<u64>,
+        cursor: Cursor,
+    },
+    /// With how many heads were left because only the swarm has them.
+    Done {
+        left: u64,
+    },
+    Refused(Refusal),
+}
+
+impl Default for Stage {
+    fn default() -> Self {
+        Self::Done { left: 0 }
+    }
 }
 
 impl Dropper {
     pub(crate) fn request(&mut self) {
-        *self = Self { wanted: true, ..Self::default() };
+        *self = Self { stage: Stage::Dropping { gone: None, cursor: Cursor::default() }, ..Self::default() };
     }
 
     pub(crate) fn is_done(&self) -> Result<bool> {
-        self.refusal.clone().map_or(Ok(!self.wanted), |refusal| Err(Error::Declined(refusal)))
+        match &self.stage {
+            Stage::Looking | Stage::Dropping { .. } => Ok(false),
+            Stage::Done { left: 0 } => Ok(true),
+            Stage::Done { left } => Err(Error::LeftInSwarm(*left)),
+            Stage::Refused(refusal) => Err(Error::Declined(refusal.clone())),
+        }
     }
 
     pub(crate) fn forget(&mut self) {
-        self.stream = None;
+        self.exchange.forget();
     }
 
     pub(crate) fn timer(&self) -> Option<Moment> {
-        (self.wanted && self.stream.is_none()).then(|| self.retry.due_at())
+        self.exchange.due_at().filter(|_| matches!(self.stage, Stage::Looking | Stage::Dropping { .. }))
     }
 
     pub(crate) fn advance(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<()> {
-        if network.link().is_some() && self.timer().is_some_and(|at| at <= now) {
-            let mailbox = tx.identity().mailbox();
-            let cursor = Cursor::untagged(tx.fetched_up_to(&mailbox)?);
-            let ask = Ask {
-                owner: Owner::Dropper,
-                request: Request { mailbox, op: Op::Drop { through: cursor.number, cursor } },
-                key: Some(tx.identity().signing_key()),
-                class: Class::Write,
-                bulk: false,
-                aim: Aim::Leader,
-                spare: true,
-            };
-            self.stream = network.ask(now, ask, &mut self.retry);
+        if network.link().is_none() || self.timer().is_none_or(|at| at > now) {
+            return Ok(());
         }
+        let mailbox = tx.identity().mailbox();
+        let gone = if let Stage::Dropping { gone, .. } = self.stage { gone } else { None };
+        let point = tx.incoming().drop_point(&mailbox, gone.unwrap_or(0))?;
+        let (op, class) = if gone.is_none() && point.through < point.cursor.number {
+            self.stage = Stage::Looking;
+            (
+                Op::Fetch(Fetch {
+                    lane: Lane::Main,
+                    cursor: Cursor::default(),
+                    limit: Some(1),
+                    follow: false,
+                }),
+                Class::Mail,
+            )
+        } else {
+            self.stage = Stage::Dropping { gone, cursor: point.cursor };
+            (Op::Drop { through: point.through, cursor: point.cursor }, Class::Write)
+        };
+        let (request, key) = (Request { mailbox, op }, Some(tx.identity().signing_key()));
+        let ask =
+            Ask { owner: Owner::Dropper, request, key, class, bulk: false, aim: Aim::Leader, spare: true };
+        self.exchange.ask(network, now, ask);
         Ok(())
     }
 
-    pub(crate) fn hear(&mut self, network: &mut Network, now: Moment, report: Report) {
-        let failure = match report.news {
-            _ if self.stream != Some(report.stream) => return network.close(report.stream),
-            News::Spare => return,
-            News::Reply { reply: Reply::Dropped, .. } => None,
-            News::Reply { reply: Reply::Declined(refusal), .. } => Some(Failure::Declined(refusal)),
-            News::Reply { .. } | News::Scrap { .. } => Some(Failure::Unsettled),
-            News::Late => Some(Failure::Silence),
-            News::Ended { failure, .. } => Some(failure),
-        };
-        network.close(report.stream);
-        self.stream = None;
-        match failure {
-            None => self.wanted = false,
-            Some(Failure::Declined(refusal)) if is_final(&refusal) => {
-                (self.wanted, self.refusal) = (false, Some(refusal))
-            }
-            Some(failure) => network.fail(now, &mut self.retry, &failure, report.hops),
+    pub(crate) fn hear(&mut self, tx: &Tx, network: &mut Network, now: Moment, report: Report) -> Result<()> {
+        if !self.exchange.awaits(&report) {
+            network.close(report.stream);
         }
+        let mailbox = tx.identity().mailbox();
+        let failure = self.exchange.hear(network, now, report, |reply| {
+            self.stage = match (reply, &self.stage) {
+                (Reply::Page(page), Stage::Looking) => {
+                    Stage::Dropping { gone: Some(page.gone()), cursor: Cursor::default() }
+                }
+                (Reply::Dropped, Stage::Dropping { .. }) => {
+                    Stage::Done { left: tx.incoming().drop_point(&mailbox, 0)?.left }
+                }
+                _ => return Ok(Heard::Wrong),
+            };
+            Ok(Heard::Last)
+        })?;
+        if let Some(Failure::Declined(refusal)) = failure
+            && is_final(&refusal)
+        {
+            if let (Refusal::Diverged, Stage::Dropping { cursor, .. }) = (&refusal, &self.stage) {
+                tx.incoming().diverged(&mailbox, *cursor)?;
+            }
+            self.stage = Stage::Refused(refusal);
+        }
+        Ok(())
     }
 }

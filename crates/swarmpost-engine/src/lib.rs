@@ -5,6 +5,7 @@
 
 mod downloads;
 mod dropper;
+mod exchange;
 mod guards;
 mod link;
 mod links;
@@ -30,7 +31,7 @@ use reader::Reader;
 use requests::Owner;
 use sender::Sender;
 
-use swarmpost_mail::store::Changes;
+use swarmpost_mail::Changes;
 use swarmpost_mail::{Error, Event, Result, Store, Tx};
 
 /// How long to leave a store alone after it has failed.
@@ -357,7 +358,7 @@ impl Work {
                     }
                 }
                 Owner::Downloads(job) => downloads.hear(tx, network, now, job, report)?,
-                Owner::Dropper => dropper.hear(network, now, report),
+                Owner::Dropper => dropper.hear(tx, network, now, report)?,
             }
         }
         if std::mem::replace(link, network.link()) != *link {

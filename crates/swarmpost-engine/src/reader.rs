@@ -3,18 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swarmpost_base::{MailboxId, Moment};
-use swarmpost_envelope::MailboxKeys;
-use swarmpost_wire::link::{LinkId, StreamId};
+use swarmpost_base::{MailboxId, Moment, SigningKey};
+use swarmpost_mail::{Error, Event, PageSeen, Result, Row, Tx};
+use swarmpost_wire::link::LinkId;
 use swarmpost_wire::mail::{Cursor, Fetch, Lane, Op, Page, Refusal, Reply, Request};
 
 use crate::Receive;
+use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
-use crate::requests::{Class, News, Owner, Report};
+use crate::requests::{Class, Owner, Report};
 use crate::retry::{Failure, Retry, is_final};
-use swarmpost_mail::store::digest;
-use swarmpost_mail::{Error, Event, PageSeen, Result, Row, Tx};
 
 /// Each hop watches the next, but a subscription is still opened again after this much silence, in case one has only dropped it.
 const RESUBSCRIBE_AFTER: Duration = Duration::from_mins(30);
@@ -36,9 +35,13 @@ pub(crate) struct Reader {
 }
 
 struct Reading {
-    keys: MailboxKeys,
+    mailbox: MailboxId,
+    key: SigningKey,
+    /// Whether others read it too.
+    shared: bool,
+    exchange: Exchange,
+    /// Present while the exchange is open.
     open: Option<Open>,
-    retry: Retry,
     /// It is to be read to its end by a request made at this moment or later.
     wanted_since: Option<Moment>,
     /// The link on which it was last read to its end, and when that request was made.
@@ -56,11 +59,10 @@ struct Echo {
 }
 
 struct Open {
-    stream: StreamId,
     started: Moment,
     follow: bool,
-    /// The number after which the next page must start.
-    cursor: u64,
+    /// Where the next page must start.
+    cursor: Cursor,
     /// When the last page came, once the stream has reached the end.
     resting_since: Option<Moment>,
 }
@@ -73,8 +75,8 @@ impl Reader {
     pub(crate) fn set_receive(&mut self, network: &mut Network, receive: Receive) {
         if std::mem::replace(&mut self.receive, receive) != receive {
             for reading in self.readings.values_mut() {
-                if let Some(open) = reading.open.take_if(|open| open.follow) {
-                    network.close(open.stream);
+                if reading.open.take_if(|open| open.follow).is_some() {
+                    reading.exchange.close(network);
                 }
             }
         }
@@ -83,7 +85,8 @@ impl Reader {
     pub(crate) fn fetch(&mut self, now: Moment) {
         self.fetch_at_load = self.readings.is_empty().then_some(now);
         for reading in self.readings.values_mut() {
-            (reading.wanted_since, reading.retry, reading.stuck) = (Some(now), Retry::default(), None);
+            (reading.wanted_since, reading.exchange.retry, reading.stuck) =
+                (Some(now), Retry::default(), None);
         }
     }
 
@@ -113,13 +116,14 @@ impl Reader {
     pub(crate) fn forget(&mut self, now: Moment) {
         self.stale = true;
         for reading in self.readings.values_mut() {
+            reading.exchange.forget();
             (reading.open, reading.finished) = (None, None);
             reading.wanted_since.get_or_insert(now);
         }
     }
 
     pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
-        self.readings.values_mut().map(|reading| &mut reading.retry)
+        self.readings.values_mut().map(|reading| &mut reading.exchange.retry)
     }
 
     pub(crate) fn timers<'a>(&'a self, network: &'a Network) -> impl Iterator<Item = Moment> + 'a {
@@ -128,7 +132,7 @@ impl Reader {
     }
 
     fn mode(&self, place: usize, reading: &Reading) -> Receive {
-        let overflows = place >= SUBSCRIPTIONS_MAX && matches!(reading.keys, MailboxKeys::Group(_));
+        let overflows = place >= SUBSCRIPTIONS_MAX && reading.shared;
         if self.receive == Receive::Push && overflows {
             Receive::Poll(OVERFLOW_POLL_INTERVAL)
         } else {
@@ -154,28 +158,32 @@ impl Reader {
     }
 
     fn reload(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<()> {
+        tx.incoming().open_kept()?;
+        let mailboxes = tx.incoming().mailboxes()?;
         let mut old = std::mem::take(&mut self.readings);
         // A mailbox that is joined during a fetch is part of that fetch.
         let wanted_since = if old.is_empty() { self.fetch_at_load } else { Some(now) };
-        for stored in tx.mailboxes().inspect_err(|_| self.readings = std::mem::take(&mut old))? {
-            let (name, keys) = (stored.keys.mailbox(), stored.keys);
+        for stored in mailboxes {
+            let name = stored.mailbox;
             let new = || Reading {
-                keys,
+                mailbox: name,
+                key: stored.key,
+                shared: stored.shared,
+                exchange: Exchange::default(),
                 open: None,
-                retry: Retry::default(),
                 wanted_since,
                 finished: None,
                 stuck: None,
                 echo: None,
             };
             let mut reading = old.remove(&name).unwrap_or_else(new);
-            if let Some(rewound) = reading.open.take_if(|open| open.cursor > stored.cursor) {
-                network.close(rewound.stream);
+            if reading.open.take_if(|open| open.cursor.number > stored.cursor.number).is_some() {
+                reading.exchange.close(network);
                 reading.wanted_since.get_or_insert(now);
             }
             self.readings.insert(name, reading);
         }
-        old.into_values().filter_map(|reading| reading.open).for_each(|open| network.close(open.stream));
+        old.values_mut().for_each(|reading| reading.exchange.close(network));
         for (mailbox, row) in tx.awaited_echoes()? {
             // If its epoch has closed, the keys to the next will come to the worker's own mailbox.
             let name = if self.readings.contains_key(&mailbox) { mailbox } else { tx.identity().mailbox() };
@@ -199,48 +207,49 @@ impl Reader {
         report: Report,
     ) -> Result<bool> {
         let Some(reading) = self.readings.get_mut(&mailbox) else { return Ok(false) };
-        let Some(mut open) = reading.open.take_if(|open| open.stream == report.stream) else {
-            return Ok(false);
-        };
-        let failure = match report.news {
-            News::Spare => {
-                reading.open = Some(open);
-                return Ok(false);
-            }
-            News::Reply { reply: Reply::Page(page), .. } if page.after == open.cursor => {
-                if reading.store(tx, network, &open, &page)? {
-                    open.cursor = page.next();
-                    if page.end {
-                        reading.check_echoes(tx, now, open.started)?;
-                    }
-                    let was_fresh = reading.finished_at(network).is_some();
-                    reading.continue_after(network, now, open, page.end);
-                    return Ok(page.end && !was_fresh);
+        let Some(open) = reading.open.take_if(|_| reading.exchange.awaits(&report)) else { return Ok(false) };
+        let mut taken = None;
+        let failure = reading.exchange.hear(network, now, report, |reply| {
+            let Reply::Page(page) = reply else { return Ok(Heard::Wrong) };
+            let joins = page.after == open.cursor.number;
+            let Some(digests) =
+                joins.then(|| tx.incoming().take_page(&mailbox, &page)).transpose()?.flatten()
+            else {
+                return Ok(Heard::Wrong);
+            };
+            let heard = if page.end && !open.follow { Heard::Last } else { Heard::More };
+            taken = Some((page, digests));
+            Ok(heard)
+        })?;
+        match (taken, failure) {
+            (Some((page, digests)), _) => {
+                network.emit(Event::Page(open.seen(mailbox, &page, digests)));
+                if page.end {
+                    reading.check_echoes(tx, now, open.started)?;
                 }
-                Failure::Unsettled
+                let was_fresh = reading.finished_at(network).is_some();
+                reading.continue_after(network, now, Open { cursor: page.cursor(), ..open }, page.end);
+                return Ok(page.end && !was_fresh);
             }
-            News::Reply { reply: Reply::Declined(refusal), .. } => Failure::Declined(refusal),
-            News::Reply { .. } | News::Scrap { .. } => Failure::Unsettled,
-            News::Late => Failure::Silence,
-            News::Ended { failure, .. } => failure,
-        };
-        network.close(open.stream);
-        // A subscription that ends after it has caught up was no failed fetch.
-        if open.resting_since.is_none() {
-            network.emit(Event::FetchFailed {
-                mailbox,
-                cursor: open.cursor,
-                started: report.started,
-                cause: failure.to_string(),
-            });
+            (None, Some(failure)) => reading.fail(tx, network, now, &open, failure)?,
+            (None, None) => reading.open = Some(open),
         }
-        if let Failure::Declined(refusal) = &failure
-            && is_final(refusal)
-        {
-            reading.stuck = Some(refusal.clone());
-        }
-        network.fail(now, &mut reading.retry, &failure, report.hops);
         Ok(false)
+    }
+}
+
+impl Open {
+    fn seen(&self, mailbox: MailboxId, page: &Page, digests: Vec<Option<[u8; 32]>>) -> PageSeen {
+        PageSeen {
+            mailbox,
+            cursor: page.after,
+            next: page.next(),
+            expired: page.gone(),
+            end: page.end,
+            pushed: self.resting_since.is_some(),
+            started: self.started,
+            messages: page.items.iter().map(|item| item.id).zip(digests).collect(),
+        }
     }
 }
 
@@ -264,7 +273,7 @@ impl Reading {
             _ => Some(Moment::default()),
         };
         let at = at.into_iter().chain(self.echo.as_ref().map(|echo| echo.next_look)).min()?;
-        Some(at.max(self.retry.due_at()))
+        Some(at.max(self.exchange.retry.due_at()))
     }
 
     /// At the mailbox's end, decides whether to keep looking for this device's own posts.
@@ -274,7 +283,7 @@ impl Reading {
         awaited.retain(|(_, row)| echo.rows.contains(row));
         if asked_at >= echo.since + VISIBLE_AFTER {
             // The swarm had them before, under the same IDs, and they are behind the cursor.
-            awaited.retain(|(mailbox, _)| *mailbox == self.keys.mailbox());
+            awaited.retain(|(mailbox, _)| *mailbox == self.mailbox);
             return awaited.into_iter().try_for_each(|(_, row)| tx.confirm_post(row));
         }
         (echo.rows, echo.next_look) =
@@ -284,64 +293,61 @@ impl Reading {
     }
 
     fn ask(&mut self, tx: &Tx, network: &mut Network, now: Moment, follow: bool) -> Result<()> {
-        if let Some(open) = self.open.take() {
-            network.close(open.stream);
-        }
-        let mailbox = self.keys.mailbox();
-        let cursor = tx.mailbox(&mailbox)?.cursor;
-        let fetch = Fetch { lane: Lane::Main, cursor: Cursor::untagged(cursor), limit: None, follow };
+        let mailbox = self.mailbox;
+        let cursor = tx.incoming().mailbox(&mailbox)?.cursor;
+        let fetch = Fetch { lane: Lane::Main, cursor, limit: None, follow };
         let routine = self.wanted_since.is_none() && self.finished_at(network).is_some();
         let ask = Ask {
             owner: Owner::Reader(mailbox),
             request: Request { mailbox, op: Op::Fetch(fetch) },
-            key: Some(self.keys.signing_key()),
+            key: Some(&self.key),
             class: Class::Mail,
             bulk: false,
-            aim: if matches!(self.keys, MailboxKeys::Group(_)) { Aim::Any } else { Aim::Leader },
+            aim: if self.shared { Aim::Any } else { Aim::Leader },
             spare: !routine,
         };
-        let stream = network.ask(now, ask, &mut self.retry);
-        self.open = stream.map(|stream| Open { stream, started: now, follow, cursor, resting_since: None });
+        self.exchange.ask(network, now, ask);
+        self.open =
+            self.exchange.is_open().then_some(Open { started: now, follow, cursor, resting_since: None });
         Ok(())
     }
 
-    /// Returns `false` if the page does not join up with the stored cursor.
-    fn store(&self, tx: &Tx, network: &mut Network, open: &Open, page: &Page) -> Result<bool> {
-        let mailbox = self.keys.mailbox();
-        let heads: Vec<_> =
-            page.items.iter().map(|item| swarmpost_envelope::open(&self.keys, item).ok()).collect();
-        network.emit(Event::Page(PageSeen {
-            mailbox,
-            cursor: page.after,
-            next: page.next(),
-            expired: page.gone(),
-            end: page.end,
-            pushed: open.resting_since.is_some(),
-            started: open.started,
-            messages: page
-                .items
-                .iter()
-                .zip(&heads)
-                .map(|(item, head)| (item.id, head.as_ref().map(digest)))
-                .collect(),
-        }));
-        tx.store_page(&mailbox, page, heads)
-    }
-
     fn continue_after(&mut self, network: &mut Network, now: Moment, mut open: Open, end: bool) {
-        network.succeed(&mut self.retry);
         self.stuck = None;
         if end {
             self.wanted_since.take_if(|since| *since <= open.started);
             self.finished = network.link().map(|link| (link, open.started));
         }
-        if end && !open.follow {
-            return network.close(open.stream);
-        }
         if end || open.resting_since.is_some() {
             open.resting_since = Some(now);
-            network.rest(open.stream, true);
+            self.exchange.rest(network);
         }
-        self.open = Some(open);
+        self.open = self.exchange.is_open().then_some(open);
+    }
+
+    fn fail(
+        &mut self,
+        tx: &Tx,
+        network: &mut Network,
+        now: Moment,
+        open: &Open,
+        failure: Failure,
+    ) -> Result<()> {
+        // A subscription that ends after it has caught up was no failed fetch.
+        if open.resting_since.is_none() {
+            let (mailbox, cursor, started) = (self.mailbox, open.cursor.number, open.started);
+            network.emit(Event::FetchFailed { mailbox, cursor, started, cause: failure.to_string() });
+        }
+        match failure {
+            // The start is in every history.
+            Failure::Declined(Refusal::Diverged) if open.cursor.number > 0 => {
+                tx.incoming().diverged(&self.mailbox, open.cursor)?;
+                self.wanted_since.get_or_insert(now);
+                self.exchange.retry = Retry::default();
+            }
+            Failure::Declined(refusal) if is_final(&refusal) => self.stuck = Some(refusal),
+            _ => {}
+        }
+        Ok(())
     }
 }

@@ -15,7 +15,7 @@ use crate::paths::Aim;
 use crate::reader::Reader;
 use crate::requests::{Class, News, Owner, Report};
 use crate::retry::{Failure, Retry};
-use swarmpost_mail::store::{Parcel, Verdict};
+use swarmpost_mail::{Parcel, Verdict};
 use swarmpost_mail::{Result, Tx};
 
 const HEAD_JOBS_IN_FLIGHT: usize = 48;
@@ -35,15 +35,20 @@ pub(crate) struct Sender {
     /// Mailboxes that may have heads, or parts, that no job has taken.
     heads: Line,
     parts: Line,
+    /// Mailboxes that have taken a part since they last refused one.
+    taking_parts: BTreeSet<MailboxId>,
     started: bool,
     /// Whether the whole outbox needs another look.
     pub stale: bool,
 }
 
+/// A message's place, and the indexes of some of its parts.
+type Parts = (i64, Vec<u16>);
+
 struct Job {
     mailbox: MailboxId,
-    /// The place and indexes of its parts, or `None` for the mailbox's heads.
-    parts: Option<(i64, Vec<u16>)>,
+    /// `None` for the mailbox's heads.
+    parts: Option<Parts>,
     attempts: Vec<Attempt>,
     retry: Retry,
     routes: u32,
@@ -66,6 +71,7 @@ impl Sender {
             jobs_made: 0,
             heads: Line::default(),
             parts: Line::default(),
+            taking_parts: BTreeSet::new(),
             started: false,
             stale: true,
         }
@@ -92,15 +98,15 @@ impl Sender {
         now: Moment,
     ) -> Result<()> {
         if !std::mem::replace(&mut self.started, true) {
-            tx.abandon_attempts()?;
+            tx.outgoing().abandon_attempts()?;
         }
         if network.link().is_none() {
             return Ok(());
         }
         if std::mem::take(&mut self.stale) {
-            tx.outbox_mailboxes()?.into_iter().for_each(|mailbox| self.wake(mailbox));
+            tx.outgoing().mailboxes()?.into_iter().for_each(|mailbox| self.wake(mailbox));
             for job in self.jobs.values_mut() {
-                if tx.is_retry_wanted(&job.mailbox)? {
+                if tx.outgoing().is_retry_wanted(&job.mailbox)? {
                     job.retry.hurry(now);
                 }
             }
@@ -120,7 +126,7 @@ impl Sender {
         while !self.heads.is_empty() && self.jobs.len() < JOBS_MAX && self.has_room(network, false) {
             let mailbox = self.heads.leave().expect("it is not empty");
             if !self.jobs.values().any(|job| job.mailbox == mailbox && job.parts.is_none()) {
-                let id = self.add_job(mailbox, None);
+                let id = self.add_job(mailbox, None, false);
                 self.try_job(tx, network, reader, now, id)?;
             }
         }
@@ -128,8 +134,8 @@ impl Sender {
             self.parts.first().filter(|_| self.jobs.len() < JOBS_MAX && self.has_room(network, true))
         {
             match self.untaken_parts(tx, network, reader, now, &mailbox)? {
-                Some(parts) => {
-                    let id = self.add_job(mailbox, Some(parts));
+                Some((parts, refused)) => {
+                    let id = self.add_job(mailbox, Some(parts), refused);
                     self.try_job(tx, network, reader, now, id)?;
                 }
                 None => drop(self.parts.leave()),
@@ -151,7 +157,7 @@ impl Sender {
         }
     }
 
-    fn add_job(&mut self, mailbox: MailboxId, parts: Option<(i64, Vec<u16>)>) -> u64 {
+    fn add_job(&mut self, mailbox: MailboxId, parts: Option<Parts>, refused: bool) -> u64 {
         self.jobs_made += 1;
         let job = Job {
             mailbox,
@@ -160,13 +166,15 @@ impl Sender {
             retry: Retry::default(),
             routes: 0,
             just_probed: false,
-            refused: false,
+            refused,
         };
         self.jobs.insert(self.jobs_made, job);
         self.jobs_made
     }
 
     /// The next few parts of one message, unless the mailbox's swarm is turning parts down already.
+    ///
+    /// If they were refused last time, perhaps in another process, this gives only one, and `true`.
     fn untaken_parts(
         &self,
         tx: &Tx,
@@ -174,7 +182,7 @@ impl Sender {
         reader: &mut Reader,
         now: Moment,
         mailbox: &MailboxId,
-    ) -> Result<Option<(i64, Vec<u16>)>> {
+    ) -> Result<Option<(Parts, bool)>> {
         let mut taken = BTreeSet::new();
         for job in self.jobs.values().filter(|job| job.mailbox == *mailbox) {
             let Some((place, indexes)) = &job.parts else { continue };
@@ -184,12 +192,19 @@ impl Sender {
             taken.extend(indexes.iter().map(|&index| (*place, index)));
         }
         let count = (network.batch_bytes() / PART_BYTES_MAX).max(1);
-        let mut uploads = tx.unsaved_parts(mailbox, taken.len() + count)?;
+        let mut uploads = tx.outgoing().unsaved_parts(mailbox, taken.len() + count)?;
         uploads.retain(|upload| !taken.contains(&(upload.place, upload.index)));
         let first = uploads.first().filter(|first| !first.gated || reader.freshen(network, now, mailbox));
         Ok(first.map(|first| {
             let same = uploads.iter().take_while(|upload| upload.place == first.place);
-            (first.place, same.take(count).map(|upload| upload.index).collect())
+            let refused = first.refused && !self.taking_parts.contains(mailbox);
+            (
+                (
+                    first.place,
+                    same.take(if refused { 1 } else { count }).map(|upload| upload.index).collect(),
+                ),
+                refused,
+            )
         }))
     }
 
@@ -229,10 +244,10 @@ impl Sender {
         };
         let Some(stream) = network.ask(now, ask, &mut job.retry) else { return Ok(()) };
         if !probe {
-            tx.open_attempt(&parcels)?;
+            tx.outgoing().open_attempt(&parcels)?;
         }
         (job.routes, job.just_probed) = (job.routes + 1, false);
-        tx.count_route(&parcels, job.routes)?;
+        tx.outgoing().count_route(&parcels, job.routes)?;
         job.attempts.push(Attempt { stream, parcels, probe, late: false });
         Ok(())
     }
@@ -248,6 +263,7 @@ impl Sender {
     /// While a mailbox's parts are refused, one part alone keeps trying, since every try is paid for by the byte.
     fn narrow(&mut self, tx: &Tx, network: &mut Network, id: u64) -> Result<()> {
         let mailbox = self.jobs[&id].mailbox;
+        self.taking_parts.remove(&mailbox);
         let is_taken =
             self.jobs.iter().any(|(&other, job)| other != id && job.mailbox == mailbox && job.refused);
         match self.jobs.get_mut(&id) {
@@ -276,7 +292,7 @@ impl Sender {
         let (saved, failure, certain) = match report.news {
             News::Spare => {
                 job.routes += 1;
-                return tx.count_route(&job.attempts[place].parcels, job.routes);
+                return tx.outgoing().count_route(&job.attempts[place].parcels, job.routes);
             }
             News::Scrap { .. } => (Vec::new(), Some(Failure::Unsettled), false),
             News::Late => {
@@ -296,7 +312,7 @@ impl Sender {
         let mut unsaved = Vec::new();
         for (index, parcel) in attempt.parcels.into_iter().enumerate() {
             match saved.get(index) {
-                Some(true) => tx.mark_saved(&parcel)?,
+                Some(true) => tx.outgoing().mark_saved(&parcel)?,
                 _ => unsaved.push(parcel),
             }
         }
@@ -304,11 +320,13 @@ impl Sender {
             network.succeed(&mut job.retry);
             // The swarm takes this mailbox's mail, so its other jobs need not sit out their back-off.
             let mailbox = job.mailbox;
+            self.taking_parts.extend(job.parts.is_some().then_some(mailbox));
             self.jobs.values_mut().filter(|job| job.mailbox == mailbox).for_each(|job| job.retry.hurry(now));
             return self.end_job(tx, network, id);
         }
         if !attempt.probe {
-            tx.close_attempt(&unsaved, if certain { Verdict::NotStored } else { Verdict::Unknown })?;
+            tx.outgoing()
+                .close_attempt(&unsaved, if certain { Verdict::NotStored } else { Verdict::Unknown })?;
         }
         let Some(failure) = failure else {
             job.just_probed = true;
@@ -323,14 +341,16 @@ impl Sender {
         match failure {
             Failure::Declined(Refusal::PartsMissing) => {
                 self.parts.join(mailbox);
-                tx.upload_again(&unsaved[0])
+                tx.outgoing().upload_again(&unsaved[0])
             }
             Failure::Declined(Refusal::Elsewhere(_) | Refusal::Damaged) if !persistent => Ok(()),
             Failure::Declined(refusal) => {
-                tx.mark_refused(&mailbox, &unsaved, &refusal)?;
+                tx.outgoing().mark_refused(&mailbox, &unsaved, &refusal)?;
                 self.narrow(tx, network, id)
             }
-            Failure::Member if persistent => tx.mark_refused(&mailbox, &unsaved, &Refusal::NoQuorum),
+            Failure::Member if persistent => {
+                tx.outgoing().mark_refused(&mailbox, &unsaved, &Refusal::NoQuorum)
+            }
             _ => Ok(()),
         }
     }
@@ -344,18 +364,21 @@ impl Job {
     /// What is left to send. Beside an open attempt it takes nothing new, so that either answer ends the job.
     fn load(&self, tx: &Tx, network: &Network, reader: &mut Reader, now: Moment) -> Result<Vec<Parcel>> {
         if let Some((place, indexes)) = &self.parts {
-            return indexes.iter().filter_map(|&index| tx.part_parcel(*place, index).transpose()).collect();
+            return indexes
+                .iter()
+                .filter_map(|&index| tx.outgoing().part_parcel(*place, index).transpose())
+                .collect();
         }
         let heads = match self.attempts.last() {
             Some(open) => open.parcels.iter().map(|parcel| (parcel.place, false)).collect(),
-            None => tx.ready_heads(&self.mailbox, BATCH_ITEMS_MAX)?,
+            None => tx.outgoing().ready_heads(&self.mailbox, BATCH_ITEMS_MAX)?,
         };
         let (mut parcels, mut bytes) = (Vec::new(), 0);
         for (place, gated) in heads {
             if gated && !reader.freshen(network, now, &self.mailbox) {
                 break;
             }
-            let Some(parcel) = tx.head_parcel(&self.mailbox, place)? else { continue };
+            let Some(parcel) = tx.outgoing().head_parcel(&self.mailbox, place)? else { continue };
             bytes += parcel.item.body.len();
             if bytes > network.batch_bytes() && !parcels.is_empty() {
                 break;
@@ -385,7 +408,7 @@ impl Attempt {
 
     fn abandon(self, tx: &Tx, network: &mut Network) -> Result<()> {
         network.close(self.stream);
-        if self.probe { Ok(()) } else { tx.close_attempt(&self.parcels, Verdict::Unknown) }
+        if self.probe { Ok(()) } else { tx.outgoing().close_attempt(&self.parcels, Verdict::Unknown) }
     }
 }
 

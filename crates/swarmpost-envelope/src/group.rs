@@ -42,6 +42,16 @@ impl GroupKeys {
         Seeds(epoch, random.random(), random.random()).into()
     }
 
+    /// The keys that [`GroupKeys::read_key`]'s seed and [`GroupKeys::write_key`] stand for.
+    pub fn from_seeds(epoch: u32, read: [u8; 32], write: [u8; 32]) -> Self {
+        Seeds(epoch, read, write).into()
+    }
+
+    /// The key that seals posts.
+    pub fn write_key(&self) -> &[u8; 32] {
+        &self.write
+    }
+
     /// Counts from 0.
     pub fn epoch(&self) -> u32 {
         self.epoch

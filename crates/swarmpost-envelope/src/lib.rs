@@ -1,20 +1,23 @@
 //! Identities, addresses and end-to-end encryption: all that only a sender and a recipient can read.
 //!
-//! [`seal`] turns a [`Message`] into the items that a swarm stores, and [`open`] turns a head back into one.
+//! A [`Message`] is [`Packed`] into [`Content`] and sealed parts. [`seal_head`] seals content, and [`open`] gives it back.
 //! Nothing here touches a socket, a disk or a clock, or knows how items travel.
 
 mod address;
+mod content;
 mod group;
 mod head;
 mod identity;
 mod key_file;
+mod letter;
 mod message;
 mod parts;
 
 pub use address::{Address, AddressError};
+pub use content::{Content, HEAD_CONTENT_BYTES_MAX, Packed};
 pub use group::{GroupId, GroupKeys};
-pub use head::{Destination, MailboxKeys, Opened, open, seal};
+pub use head::{Destination, KNOWN_FORMATS, MailboxKeys, Opened, open, seal, seal_head};
 pub use identity::{Identity, PhraseError};
 pub use key_file::KeyFileError;
-pub use message::{FILE_NAME_BYTES_MAX, Kind, LABEL_BYTES_MAX, Message, OpenError, SealError, Stamp};
+pub use message::{FILE_NAME_BYTES_MAX, LABEL_BYTES_MAX, Message, OpenError, SealError, Stamp};
 pub use parts::{Manifest, PART_PLAIN_BYTES};

@@ -1,7 +1,6 @@
 //! What a sender writes and a recipient reads.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use swarmpost_base::{WallTime, limits::MESSAGE_BYTES_MAX};
 
 /// The longest label that travels with a message.
@@ -10,17 +9,15 @@ pub const LABEL_BYTES_MAX: usize = 128;
 pub const FILE_NAME_BYTES_MAX: usize = 255;
 
 /// Text, a file, or both. Every field is the sender's word, so none is safe to print or use as a path.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Message {
-    /// Who it is meant for: a person, or the recipient's software.
-    pub kind: Kind,
     /// The sender's own name for it.
     pub label: Option<String>,
     /// The text, or a file's caption.
     pub text: String,
     /// Present if `data` is a file.
     pub file_name: Option<String>,
-    /// The file's contents, or what `kind` calls for.
+    /// The file's contents.
     pub data: Bytes,
 }
 
@@ -54,19 +51,8 @@ impl Message {
     }
 }
 
-/// What a message is for. A reader passes over kinds that it does not know.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Kind(pub u8);
-
-impl Kind {
-    /// For a person to read.
-    pub const CHAT: Self = Self(0);
-    /// A change to a group, in `data`.
-    pub const GROUP: Self = Self(1);
-}
-
 /// Where and when a message was written.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stamp {
     /// Chosen at random for each installation, so that a restored identity starts a new sequence.
     pub device: u32,

@@ -3,19 +3,16 @@
 use std::fmt;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use swarmpost_base::crypto::{Cipher, TAG_BYTES};
 use swarmpost_base::limits::{MESSAGE_BYTES_MAX, PART_BYTES_MAX};
-use swarmpost_base::{MailboxId, MessageId, codec, padding::padded_len};
-use swarmpost_wire::mail::{Item, ItemKind};
 
-use crate::{Identity, Message, OpenError};
+use crate::{Message, OpenError};
 
 /// The plaintext in every part but the last.
 pub const PART_PLAIN_BYTES: usize = PART_BYTES_MAX - TAG_BYTES;
 
 /// What a head says of its parts. Their plaintext is the text, if the head had no room for it, then the data.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Manifest {
     /// The plaintext's length.
     pub bytes: u32,
@@ -23,33 +20,22 @@ pub struct Manifest {
     pub text_bytes: u32,
     /// The plaintext's BLAKE3 hash.
     pub digest: [u8; 32],
-    key: [u8; 16],
+    /// The key that seals them.
+    pub key: [u8; 16],
 }
 
 impl Manifest {
     /// Cuts `plaintext` into sealed parts.
-    pub(crate) fn seal(
-        sender: &Identity,
-        mailbox: &MailboxId,
-        id: MessageId,
-        text_bytes: usize,
-        plaintext: &[u8],
-    ) -> (Self, Vec<Item>) {
-        let digest: [u8; 32] = blake3::hash(plaintext).into();
-        // The key follows from the content, so the same message sealed again, even on a restored device, matches
-        // the parts that the swarm already holds. Other content gets another key, so the index is a safe nonce.
-        let secret = sender.derive_secret("swarmpost 1 part key", &codec::encode(&(mailbox, id, digest)));
-        let key = *secret.first_chunk().expect("a secret has 32 bytes");
-        let manifest = Self { bytes: plaintext.len() as u32, text_bytes: text_bytes as u32, digest, key };
-        let cipher = manifest.cipher();
+    pub(crate) fn seal(&self, plaintext: &[u8]) -> Vec<Bytes> {
+        let cipher = self.cipher();
         let parts = (0..).zip(plaintext.chunks(PART_PLAIN_BYTES)).map(|(index, chunk)| {
-            let sealed_bytes = manifest.sealed_part_bytes(index);
+            let sealed_bytes = self.sealed_part_bytes(index);
             let mut padded = Vec::with_capacity(sealed_bytes);
             padded.extend_from_slice(chunk);
             padded.resize(sealed_bytes - TAG_BYTES, 0);
-            Item { id, kind: ItemKind::Part { index }, body: cipher.seal(nonce(index), &[], padded).into() }
+            cipher.seal(nonce(index), &[], padded).into()
         });
-        (manifest, parts.collect())
+        parts.collect()
     }
 
     /// How many parts there are.
@@ -59,7 +45,9 @@ impl Manifest {
 
     /// The stored size of part `index`.
     pub fn sealed_part_bytes(&self, index: u16) -> usize {
-        padded_len(self.plain_part_bytes(index) + TAG_BYTES)
+        // These steps never follow the heads'. Other padding would reuse a key and nonce, and break waiting mail.
+        let bytes = self.plain_part_bytes(index) + TAG_BYTES;
+        bytes.next_multiple_of(if bytes <= 4096 { 128 } else { (1 << (bytes - 1).ilog2()) / 16 })
     }
 
     /// The stored size of all parts together.

@@ -26,12 +26,14 @@ fn group(seed: u64) -> (Destination, MailboxKeys) {
 }
 
 fn items(to: &Destination, message: &Message) -> Vec<Item> {
-    seal(&alice(), to, ID, STAMP, message).unwrap().1
+    seal(&alice(), to, ID, STAMP, message).unwrap()
 }
 
 fn read(keys: &MailboxKeys, items: &[Item]) -> Result<Message, OpenError> {
     let (head, parts) = items.split_last().unwrap();
-    let Opened { from, stamp, mut message, manifest } = open(keys, head)?;
+    let Opened { from, stamp, content: Content::Chat { mut message, manifest } } = open(keys, head)? else {
+        panic!()
+    };
     assert_eq!((from, stamp), (alice().address(), STAMP));
     if let Some(manifest) = manifest {
         let opened: Result<Vec<_>, _> =
@@ -56,7 +58,7 @@ fn the_fullest_head_fits_and_holds_8000_bytes() {
         let file = Message::file("n".repeat(FILE_NAME_BYTES_MAX), vec![0; data_bytes]);
         let message =
             Message { text: "x".repeat(text_bytes), ..file }.with_label(&"l".repeat(LABEL_BYTES_MAX));
-        let (_, items) = seal(&alice(), &bob().0, ID, stamp, &message).unwrap();
+        let items = seal(&alice(), &bob().0, ID, stamp, &message).unwrap();
         assert_eq!(items.len(), count);
         assert!(items[count - 1].body.len() <= HEAD_BYTES_MAX);
     }
@@ -93,8 +95,10 @@ fn a_head_opens_only_for_its_mailbox_and_id() {
 #[test]
 fn a_part_is_checked_alone_and_only_in_its_own_place() {
     let data = vec![5; 2 * PART_PLAIN_BYTES + 10];
-    let (opened, items) = seal(&alice(), &bob().0, ID, STAMP, &Message::file("photo", data.clone())).unwrap();
-    let manifest = opened.manifest.unwrap();
+    let items = seal(&alice(), &bob().0, ID, STAMP, &Message::file("photo", data.clone())).unwrap();
+    let Content::Chat { manifest: Some(manifest), .. } = open(&bob().1, &items[3]).unwrap().content else {
+        panic!()
+    };
     assert_eq!((manifest.bytes as usize, manifest.digest), (data.len(), blake3::hash(&data).into()));
     assert_eq!(manifest.sealed_bytes(), 2 * PART_BYTES_MAX + 128);
     assert_eq!(manifest.open_part(2, &items[2].body).unwrap(), vec![5; 10]);
@@ -106,7 +110,7 @@ fn a_part_is_checked_alone_and_only_in_its_own_place() {
 #[test]
 fn sealing_again_gives_the_same_parts() {
     let message = Message::file("photo", vec![5; 40_000]);
-    let (_, again) = seal(&alice(), &bob().0, ID, Stamp::default(), &message).unwrap();
+    let again = seal(&alice(), &bob().0, ID, Stamp::default(), &message).unwrap();
     assert_eq!(items(&bob().0, &message)[..2], again[..2]);
 }
 

@@ -25,16 +25,21 @@ fn the_published_vectors_hold() {
 
     let stamp = Stamp { device: 7, sequence: 1, written_at: WallTime(1_800_000_000_000) };
     let message = Message::text("hello");
-    let head = Item { id, kind: ItemKind::Head { parts: 0 }, body: bytes("head").into() };
-    let expected = Opened { from: sender.address(), stamp, message: message.clone(), manifest: None };
-    assert_eq!(open(&MailboxKeys::Person(recipient.clone()), &head), Ok(expected));
-
-    let keys = codec::decode(&codec::encode(&(2u32, [3u8; 32], [4u8; 32]))).unwrap();
-    let (_, items) = seal(&sender, &Destination::Group(keys), id, stamp, &message).unwrap();
-    assert_eq!(items[0].body, bytes("post"));
+    let content = Content::Chat { message: message.clone(), manifest: None };
+    let keys: GroupKeys = codec::decode(&codec::encode(&(2u32, [3u8; 32], [4u8; 32]))).unwrap();
+    let (person, group) = (MailboxKeys::Person(recipient.clone()), MailboxKeys::Group(keys.clone()));
+    for (name, reader) in [("head", &person), ("post", &group), ("head 1", &person), ("post 1", &group)] {
+        let head = Item { id, kind: ItemKind::Head { parts: 0 }, body: bytes(name).into() };
+        assert_eq!(
+            open(reader, &head),
+            Ok(Opened { from: sender.address(), stamp, content: content.clone() }),
+            "{name}"
+        );
+    }
+    assert_eq!(seal(&sender, &Destination::Group(keys), id, stamp, &message).unwrap()[0].body, bytes("post"));
 
     let file = Message::file("photo", vec![5; 32_762]);
-    let (_, items) = seal(&sender, &Destination::Person(recipient.address()), id, stamp, &file).unwrap();
+    let items = seal(&sender, &Destination::Person(recipient.address()), id, stamp, &file).unwrap();
     assert_eq!(items[1].body, bytes("part"));
 }
 
@@ -46,8 +51,8 @@ fn the_published_text_lengths_are_the_most_that_fit() {
     let stamp = Stamp { device: 7, sequence: 1, written_at: WallTime(1_800_000_000_000) };
     let id = swarmpost_base::MessageId([0; 16]);
     let sealed =
-        |to, len| seal(&sender, to, id, stamp, &Message::text("x".repeat(len))).unwrap().1[0].body.len();
-    for (to, len, bytes) in [(&person, 94, 256), (&person, 221, 384), (&group, 126, 256), (&group, 253, 384)]
+        |to, len| seal(&sender, to, id, stamp, &Message::text("x".repeat(len))).unwrap()[0].body.len();
+    for (to, len, bytes) in [(&person, 98, 256), (&person, 225, 384), (&group, 128, 256), (&group, 256, 384)]
     {
         assert_eq!((sealed(to, len), sealed(to, len + 1)), (bytes, bytes + 128));
     }

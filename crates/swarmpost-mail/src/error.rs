@@ -2,7 +2,6 @@
 
 use std::{io, path::PathBuf};
 
-use rusqlite::ErrorCode;
 use swarmpost_envelope::{KeyFileError, SealError};
 use swarmpost_wire::mail::Refusal;
 
@@ -24,7 +23,7 @@ pub enum Error {
     /// The key file gave no identity.
     #[error(transparent)]
     Key(#[from] KeyFileError),
-    /// The store was cut short or changed. [`crate::Home::rebuild`] saves what is intact.
+    /// The store was cut short or changed. `Home::rebuild` saves what is intact.
     #[error(
         "the local store is damaged ({0}); the key is safe, and `swarmpost repair` saves all that is intact"
     )]
@@ -44,6 +43,17 @@ pub enum Error {
     /// Past [`crate::OUTBOX_MESSAGES_MAX`].
     #[error("the outbox is full; wait for it to drain, or cancel some messages")]
     OutboxFull,
+    /// A file would leave less than [`crate::FREE_BYTES_MIN`] on the disk.
+    #[error("the disk has no room for this file; free {} MB more", short_bytes.div_ceil(1_000_000))]
+    NoRoom {
+        /// How much is lacking.
+        short_bytes: u64,
+    },
+    /// A drop stopped short, because this release could neither open nor keep so many messages.
+    #[error(
+        "{0} messages need a newer Swarmpost and are only in the swarm, so they were not dropped; upgrade, and fetch"
+    )]
+    LeftInSwarm(u64),
     /// No message has that row.
     #[error("there is no such message")]
     NoMessage,
@@ -72,24 +82,18 @@ pub enum Error {
     },
 }
 
+impl From<swarmpost_store::Error> for Error {
+    fn from(error: swarmpost_store::Error) -> Self {
+        match error {
+            swarmpost_store::Error::Damaged(what) => Self::Damaged(what),
+            swarmpost_store::Error::Version(version) => Self::StoreVersion(version),
+            swarmpost_store::Error::Sql(error) => Self::Store(error),
+        }
+    }
+}
+
 impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
-        use rusqlite::Error::{
-            FromSqlConversionFailure, IntegralValueOutOfRange, InvalidColumnType, SqlInputError, Utf8Error,
-        };
-        // The statements are fixed, so one that SQLite cannot make sense of has met a changed schema.
-        let corrupt = matches!(
-            error.sqlite_error_code(),
-            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown)
-        );
-        let misshapen = matches!(
-            error,
-            FromSqlConversionFailure(..)
-                | IntegralValueOutOfRange(..)
-                | InvalidColumnType(..)
-                | SqlInputError { .. }
-                | Utf8Error(..)
-        );
-        if corrupt || misshapen { Self::Damaged(error.to_string()) } else { Self::Store(error) }
+        swarmpost_store::Error::from(error).into()
     }
 }

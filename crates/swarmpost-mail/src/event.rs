@@ -39,6 +39,11 @@ pub enum Event {
         /// How many were passed over.
         missing: u64,
     },
+    /// A mailbox's swarm has given up mail, or gone back to an earlier state. All that it still has is fetched.
+    Loss {
+        /// The mailbox.
+        mailbox: MailboxId,
+    },
     /// A page arrived. This comes before its deliveries, and shows it before de-duplication.
     Page(PageSeen),
     /// A read of a mailbox ended without a page to show for it, or broke off. It will be tried again.

@@ -1,16 +1,38 @@
-//! Taking mail in and composing it, inside the store's transactions.
+//! Taking mail in and composing it: what a worker's device does between an envelope and its store.
+//!
+//! All of it happens inside one transaction, a [`Tx`]. Its own methods are what programs use. [`Tx::outgoing`],
+//! [`Tx::incoming`] and [`Tx::downloading`] are what the engine uses, and they give and take only sealed items.
+//! Nothing here touches a socket, a file, a thread or a clock.
 
-#![allow(missing_docs)]
-
+mod budget;
+mod compose;
+mod delete;
+mod downloading;
+mod entry;
 mod error;
 mod event;
+mod incoming;
+mod outgoing;
+mod repair;
+mod settings;
 pub mod social;
-pub mod store;
+mod store;
+mod stored;
+mod take;
+#[cfg(test)]
+mod tests;
 #[doc(hidden)]
 pub mod toy_swarm;
 
+pub use budget::{DiskBudget, FREE_BYTES_MIN};
+pub use compose::{Draft, OUTBOX_MESSAGES_MAX};
+pub use downloading::{Downloading, MissingParts};
+pub use entry::{Entry, State};
 pub use error::{Error, Result};
 pub use event::{Event, PageSeen};
-pub use store::{
-    Draft, Entry, OUTBOX_MESSAGES_MAX, Row, Salvage, State, Store, StoreMode, Summary, Tx, Usage,
-};
+pub use incoming::{DropPoint, Followed, Incoming, UNOPENED_HEADS_MAX};
+pub use outgoing::{Outgoing, Parcel, Verdict};
+pub use repair::Salvage;
+pub use settings::{Summary, Usage};
+pub use store::{Changes, Disk, Store, Tx};
+pub use swarmpost_store::Row;

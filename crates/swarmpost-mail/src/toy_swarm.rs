@@ -1,11 +1,13 @@
 //! Real stores and real envelopes, joined by mailboxes that are plain lists, so that each test chooses its own races.
 
+#![allow(missing_docs)]
+
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use rand::SeedableRng;
 use swarmpost_base::{MailboxId, PublicKey, Random, WallTime};
-use swarmpost_envelope::{Address, GroupKeys, Identity, Kind, MailboxKeys, Message};
+use swarmpost_envelope::{Address, Content, GroupKeys, Identity, MailboxKeys, Message};
 use swarmpost_map::testing::TestNetwork;
 use swarmpost_wire::mail::{Item, ItemKind, Page};
 
@@ -38,7 +40,9 @@ impl Swarm {
             .values()
             .flat_map(|(items, _)| items)
             .flat_map(|item| swarmpost_envelope::open(&keys, item));
-        opened.filter(|opened| opened.message.kind == Kind::CHAT).map(|opened| opened.message.text).collect()
+        let text =
+            |content| if let Content::Chat { message, .. } = content { Some(message.text) } else { None };
+        opened.filter_map(|opened| text(opened.content)).collect()
     }
 }
 
@@ -74,23 +78,30 @@ impl Device<'_> {
     /// Reads each mailbox once. Returns whether there was anything new.
     pub fn fetch(&self) -> bool {
         let mut news = false;
-        for mailbox in self.run(|tx| tx.mailboxes()) {
-            let (name, after) = (mailbox.keys.mailbox(), mailbox.cursor);
+        for mailbox in self.run(|tx| tx.incoming().mailboxes()) {
+            let (name, after) = (mailbox.mailbox, mailbox.cursor.number);
             let (items, expired) = self.swarm.0.borrow().get(&name).cloned().unwrap_or_default();
             let first = expired.max(after as usize);
             let (items, expired) = (items[first..].to_vec(), first as u64 - after);
-            let heads = items.iter().map(|item| swarmpost_envelope::open(&mailbox.keys, item).ok()).collect();
             let page = Page { after, expired, items, end: true, ..Page::default() };
             news |= page.next() > after;
-            self.run(|tx| tx.store_page(&name, &page, heads));
+            self.run(|tx| tx.incoming().take_page(&name, &page));
         }
         self.run(|tx| {
-            for row in tx.wanted_downloads(Row(0), 1000)? {
-                let (lack, parts) = (tx.lack(row)?.unwrap(), self.swarm.1.borrow());
-                for (index, _) in lack.parts {
-                    let part =
-                        parts.iter().find(|part| (part.id, part.kind) == (lack.id, ItemKind::Part { index }));
-                    tx.store_part(row, index, part.map(|part| &part.body[..]), false)?;
+            for mailbox in tx.downloading().mailboxes()? {
+                while let Some(missing) = tx.downloading().next(&mailbox, Row(0))? {
+                    let parts = self.swarm.1.borrow();
+                    for (index, _) in missing.parts {
+                        let part = parts
+                            .iter()
+                            .find(|part| (part.id, part.kind) == (missing.id, ItemKind::Part { index }));
+                        tx.downloading().store_part(
+                            missing.row,
+                            index,
+                            part.map(|part| &part.body[..]),
+                            false,
+                        )?;
+                    }
                 }
             }
             Ok(news)
@@ -100,28 +111,28 @@ impl Device<'_> {
     /// Sends what the engine would once the mailboxes had been read. Returns whether there was anything.
     pub fn send(&self) -> bool {
         self.run(|tx| {
-            let reading: Vec<_> = tx.mailboxes()?.iter().map(|mailbox| mailbox.keys.mailbox()).collect();
+            let reading: Vec<_> = tx.incoming().mailboxes()?.iter().map(|mailbox| mailbox.mailbox).collect();
             let mut sent = false;
-            for mailbox in tx.outbox_mailboxes()? {
-                for upload in tx.unsaved_parts(&mailbox, 1000)? {
-                    let parcel = tx.part_parcel(upload.place, upload.index)?.unwrap();
+            for mailbox in tx.outgoing().mailboxes()? {
+                for upload in tx.outgoing().unsaved_parts(&mailbox, 1000)? {
+                    let parcel = tx.outgoing().part_parcel(upload.place, upload.index)?.unwrap();
                     self.swarm.1.borrow_mut().push(parcel.item.clone());
-                    tx.mark_saved(&parcel)?;
+                    tx.outgoing().mark_saved(&parcel)?;
                 }
-                let queued = tx.ready_heads(&mailbox, 1000)?.into_iter();
+                let queued = tx.outgoing().ready_heads(&mailbox, 1000)?.into_iter();
                 for (place, _) in queued.take_while(|(_, gated)| !gated || reading.contains(&mailbox)) {
-                    let parcel = tx.head_parcel(&mailbox, place)?.unwrap();
+                    let parcel = tx.outgoing().head_parcel(&mailbox, place)?.unwrap();
                     let held = |index| {
                         let name = (parcel.item.id, ItemKind::Part { index });
                         self.swarm.1.borrow().iter().any(|part| (part.id, part.kind) == name)
                     };
                     sent = true;
                     if matches!(parcel.item.kind, ItemKind::Head { parts } if !(0..parts).all(held)) {
-                        tx.upload_again(&parcel)?;
+                        tx.outgoing().upload_again(&parcel)?;
                         break;
                     }
                     self.swarm.0.borrow_mut().entry(mailbox).or_default().0.push(parcel.item.clone());
-                    tx.mark_saved(&parcel)?;
+                    tx.outgoing().mark_saved(&parcel)?;
                 }
             }
             Ok(sent)

@@ -114,9 +114,13 @@ impl Work {
         let sender = Identity::generate(&mut system_random());
         let message = Message { data: vec![0; bytes].into(), ..Message::default() };
         let to = Destination::Person(sender.address());
-        Ok(Self::Sends(
-            swarmpost_envelope::seal(&sender, &to, MessageId([0; 16]), Stamp::default(), &message)?.1,
-        ))
+        Ok(Self::Sends(swarmpost_envelope::seal(
+            &sender,
+            &to,
+            MessageId([0; 16]),
+            Stamp::default(),
+            &message,
+        )?))
     }
 
     pub fn items(&self) -> &[Item] {

@@ -5,7 +5,7 @@ use swarmpost_base::PublicKey;
 use swarmpost_envelope::{Address, AddressError};
 
 use super::InputError;
-use crate::{Error, Result, Row, Tx};
+use crate::{Error, Result, Tx};
 
 /// The longest name of a contact or group.
 pub const NAME_CHARACTERS_MAX: usize = 48;
@@ -73,12 +73,6 @@ impl Tx<'_> {
     /// From now on, passes over what a person sends, in groups too; or stops doing so. They are not told.
     pub fn set_blocked(&self, address: &Address, blocked: bool) -> Result<()> {
         self.put_about(&address.0, &About { blocked, ..self.person(&address.0)? })
-    }
-
-    /// Counts a conversation's messages up to `row` as read.
-    pub fn mark_read(&self, conversation: &PublicKey, row: Row) -> Result<()> {
-        let sql = "UPDATE conversations SET read_up_to = ?1 WHERE key = ?2 AND read_up_to < ?1";
-        self.execute(sql, (row.0, conversation.0)).map(drop)
     }
 
     pub(super) fn about(&self, key: &PublicKey) -> Result<Option<About>> {

@@ -138,6 +138,7 @@ impl Tx<'_> {
         self.value("SELECT EXISTS (SELECT 1 FROM unechoed WHERE row = ?)", [row.0])
     }
 
+    /// Stops waiting for a post to be read back.
     pub fn confirm_post(&self, row: Row) -> Result<()> {
         self.execute("DELETE FROM unechoed WHERE row = ?", [row.0]).map(drop)
     }
@@ -169,13 +170,19 @@ impl Tx<'_> {
         for row in self.unechoed(group)? {
             let entry = self.entry(row)?;
             // A repair can leave a saved post without its file, or newer than all the keys that are left.
-            let movable = self.parts_held(row)? == entry.parts
+            let movable = self.can_be_sent(row, &self.listed(row)?.record)?
                 && self.group_keys_of(row)?.is_some_and(|old| old.epoch() <= keys.epoch());
-            if movable && !matches!(entry.state, State::Cancelled | State::Failed) {
-                self.reseal(row, &to)?;
+            if movable && !matches!(entry.state, State::Cancelled | State::Abandoned | State::Failed) {
+                self.redirect(row, &to)?;
             }
         }
         Ok(())
+    }
+
+    /// The keys that a post is sealed with.
+    pub(super) fn group_keys_of(&self, row: Row) -> Result<Option<GroupKeys>> {
+        let to = crate::stored::destination(&self.listed(row)?.record);
+        Ok(if let Some(Destination::Group(keys)) = to { Some(keys) } else { None })
     }
 
     fn unechoed(&self, group: &PublicKey) -> Result<Vec<Row>> {

@@ -49,6 +49,18 @@ pub enum InputError {
     /// It is too late to cancel the message, or it is somebody else's.
     #[error("#{0} is not in the outbox")]
     NotInOutbox(Row),
+    /// The recipient would keep the first and never see this one.
+    #[error("that ID was used for a different message, #{0}; choose another")]
+    IdReused(Row),
+    /// As from a variable that was never set. Every message but the first would be discarded as a repeat.
+    #[error("an ID cannot be empty")]
+    EmptyId,
+    /// The message is text alone.
+    #[error("#{0} has no file")]
+    NoFile(Row),
+    /// Its file has yet to be sent.
+    #[error("#{0} is still in the outbox; cancel it first")]
+    StillInOutbox(Row),
     /// A repair could not save them.
     #[error("this device has lost the group's keys; sync, or ask its admin to add you again")]
     KeysLost,

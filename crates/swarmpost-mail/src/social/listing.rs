@@ -77,7 +77,7 @@ pub struct Line {
     pub written_at: WallTime,
     /// How far it has come.
     pub state: LineState,
-    /// Why it was refused.
+    /// Why it was refused, or that it may have been delivered although it was cancelled.
     pub reason: Option<String>,
     /// Its file; or its text, if that is long and not here yet.
     pub file: Option<File>,
@@ -97,7 +97,7 @@ pub enum LineState {
     Refused,
     /// See [`State::Saved`].
     Saved,
-    /// See [`State::Cancelled`].
+    /// See [`State::Cancelled`]; or [`State::Abandoned`], if the line has a reason.
     Cancelled,
     /// See [`State::Failed`].
     Failed,
@@ -130,6 +130,8 @@ pub enum FileState {
     Waiting,
     /// Expired, or not what its head announced.
     Lost,
+    /// Removed by [`Tx::delete_file`].
+    Deleted,
 }
 
 impl LineState {
@@ -139,7 +141,7 @@ impl LineState {
             State::Unknown => Self::Unknown,
             State::Refused(_) => Self::Refused,
             State::Saved => Self::Saved,
-            State::Cancelled => Self::Cancelled,
+            State::Cancelled | State::Abandoned => Self::Cancelled,
             State::Failed => Self::Failed,
             State::Delivered | State::Downloading | State::Held { .. } | State::Lost => Self::Received,
         }
@@ -160,13 +162,13 @@ pub fn parse_key(text: &str) -> Result<PublicKey> {
 impl Tx<'_> {
     /// Every contact and group, and the 1,000 other people who wrote or were written to last. The latest comes first.
     pub fn conversations(&self) -> Result<Vec<Conversation>> {
-        let sql = "SELECT key, read_up_to, sealed FROM conversations WHERE name NOT NULL
+        let sql = "SELECT key, sealed FROM conversations WHERE name NOT NULL
                    UNION ALL SELECT * FROM (
-                       SELECT key, read_up_to, sealed FROM conversations WHERE name IS NULL
+                       SELECT key, sealed FROM conversations WHERE name IS NULL
                        ORDER BY (SELECT max(row) FROM messages WHERE conversation = key) DESC LIMIT ?
                    )";
         let mut all = self.rows(sql, [UNNAMED_MAX], |found| {
-            self.conversation(PublicKey(found.get(0)?), found.get(1)?, self.unseal(found.get(2)?)?)
+            self.conversation(PublicKey(found.get(0)?), self.unseal(found.get(1)?)?)
         })?;
         all.retain(|one| one.name.is_some() || one.blocked || one.last.is_some());
         all.sort_by_cached_key(|one| {
@@ -175,11 +177,8 @@ impl Tx<'_> {
         Ok(all)
     }
 
-    fn conversation(&self, key: PublicKey, read_up_to: i64, about: About) -> Result<Conversation> {
-        let unread = self.value(
-            "SELECT count(*) FROM (SELECT 1 FROM messages WHERE conversation = ? AND row > ? AND NOT outgoing LIMIT ?)",
-            (key.0, read_up_to, UNREAD_MAX),
-        )?;
+    fn conversation(&self, key: PublicKey, about: About) -> Result<Conversation> {
+        let unread = self.db.messages().unread_count(&key, UNREAD_MAX)?;
         let last = self.history(&key, None, 1)?.pop().map(|mut entry| {
             entry.message.text = entry.message.text.chars().take(PREVIEW_CHARACTERS).collect();
             self.line_of_head(entry)
@@ -226,7 +225,7 @@ impl Tx<'_> {
         let request = !entry.outgoing && self.is_request(&entry.conversation, &about)?;
         let to_person = entry.outgoing && entry.conversation == entry.mailbox.0;
         Ok(Line {
-            file: File::of(&entry, entry.parts == 0 || self.parts_held(entry.row)? == entry.parts),
+            file: File::of(&entry, entry.parts == 0 || self.db.files().parts_held(entry.row)? == entry.parts),
             row: entry.row,
             id: entry.message.label.unwrap_or_else(|| HEXLOWER.encode(&entry.id.0)),
             from: entry.from.to_string(),
@@ -238,15 +237,24 @@ impl Tx<'_> {
             text: entry.message.text,
             written_at: entry.stamp.written_at,
             state: LineState::of(&entry.state),
-            reason: if let State::Refused(refusal) = entry.state { Some(refusal.to_string()) } else { None },
+            reason: match entry.state {
+                State::Refused(refusal) => Some(refusal.to_string()),
+                State::Abandoned => Some("it may have been delivered".to_owned()),
+                _ => None,
+            },
         })
     }
 }
 
 impl File {
     fn of(entry: &Entry, whole: bool) -> Option<Self> {
-        let name = entry.message.file_name.as_deref().or((entry.parts > 0).then_some("long message"))?;
+        let name = entry
+            .message
+            .file_name
+            .as_deref()
+            .or((entry.parts > 0 || entry.file_deleted).then_some("long message"))?;
         let (state, expires_at) = match entry.state {
+            _ if entry.file_deleted => (FileState::Deleted, None),
             State::Downloading => (FileState::Fetching, None),
             State::Held { expires_at } => (FileState::Waiting, Some(expires_at)),
             State::Lost | State::Failed => (FileState::Lost, None),

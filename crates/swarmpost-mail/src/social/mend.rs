@@ -1,7 +1,7 @@
 //! What a repair does for contacts and groups, once the intact rows of a damaged store have been copied.
 
-use swarmpost_base::{MailboxId, PublicKey};
-use swarmpost_envelope::{GroupId, GroupKeys, MailboxKeys};
+use swarmpost_base::PublicKey;
+use swarmpost_envelope::{GroupId, MailboxKeys};
 
 use super::contacts::{About, Group};
 use super::notices::Notice;
@@ -9,12 +9,6 @@ use super::{Membership, NOTICES};
 use crate::{Result, Row, Salvage, Tx};
 
 impl Tx<'_> {
-    /// The group whose mailbox this is, and the keys to it.
-    pub(crate) fn group_at(&self, mailbox: &MailboxId) -> Result<Option<(PublicKey, GroupKeys)>> {
-        let Some(epoch) = self.epoch_of(mailbox)? else { return Ok(None) };
-        Ok(Some((epoch.group, self.keys_from(&epoch.group, epoch.number)?.remove(0))))
-    }
-
     /// Takes groups' keys from the other places that hold them.
     pub(crate) fn remake_keys(&self, keys_whole: bool, members_whole: bool) -> Result<()> {
         if !keys_whole {
@@ -43,8 +37,7 @@ impl Tx<'_> {
                 }
             }
         }
-        let sql =
-            "INSERT OR IGNORE INTO unechoed SELECT row, conversation FROM outbox JOIN messages USING (row)
+        let sql = "INSERT OR IGNORE INTO unechoed SELECT row, conversation FROM outbox
                    WHERE gated AND conversation IN (SELECT conversation FROM epochs)";
         self.execute(sql, [])?;
         self.list_nameless_people()?;
@@ -80,8 +73,11 @@ impl Tx<'_> {
                 self.keep_epoch(&entry.conversation, &keys)?;
             }
         }
-        for mailbox in self.mailboxes()? {
-            let (name, MailboxKeys::Group(keys)) = (mailbox.keys.mailbox(), mailbox.keys) else { continue };
+        for mailbox in self.db.mailboxes().reading()? {
+            let (name, MailboxKeys::Group(keys)) = (mailbox.name, crate::stored::mailbox_keys(&mailbox.keys))
+            else {
+                continue;
+            };
             if self.epoch_of(&name)?.is_some() {
                 continue;
             }
@@ -103,13 +99,13 @@ impl Tx<'_> {
         let known = self.active_groups()?;
         for entry in self.history(&NOTICES, None, u32::MAX)?.into_iter().rev() {
             // An epoch that ended long ago must not be opened again: its `Close` has expired.
-            if let Some(Notice::Welcome { nonce, keys, .. }) = Notice::of(&entry.message)
+            if let Some(Notice::Welcome { nonce, keys, .. }) = Notice::of(&entry.message.data)
                 && entry.mailbox == entry.from.mailbox()
                 && self
                     .keys_from(&GroupId::new(&entry.from, &nonce).conversation(), keys.epoch() + 1)?
                     .is_empty()
             {
-                self.hear_again(&entry.mailbox, entry.from, &entry.message)?;
+                self.hear_again(&entry.mailbox, entry.from, &entry.message.data)?;
             }
         }
         for (key, group) in self.active_groups()? {

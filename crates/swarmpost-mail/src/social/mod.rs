@@ -16,7 +16,7 @@ pub mod testing;
 mod tests;
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey};
-use swarmpost_envelope::{Address, Destination, Kind, Message, Opened};
+use swarmpost_envelope::{Address, Content, Destination, Message, Opened, Packed};
 
 pub use admin::{GROUP_MEMBERS_MAX, GROUPS_MAX};
 pub use contacts::{Membership, NAME_CHARACTERS_MAX};
@@ -26,8 +26,6 @@ pub use progress::Progress;
 
 use crate::{Draft, Result, Row, State, Tx};
 
-/// This module's tables.
-pub(crate) const SCHEMA: &str = include_str!("schema.sql");
 /// The conversation that holds outgoing notices. It is of small order, so it is nobody's address.
 const NOTICES: PublicKey = PublicKey([0; 32]);
 
@@ -36,7 +34,6 @@ impl Tx<'_> {
     ///
     /// A `label` fixes the message's ID, so that posting under it again changes nothing.
     pub fn post(&self, conversation: &PublicKey, message: Message, label: Option<&str>) -> Result<Row> {
-        let id = label.map(|label| self.labelled_id(conversation, label, &message)).transpose()?;
         let message = match label {
             // The recipient tells a repeat by its label, so one that is too long to travel is stood in for.
             Some(label) if label.len() > swarmpost_envelope::LABEL_BYTES_MAX => {
@@ -45,18 +42,20 @@ impl Tx<'_> {
             Some(label) => message.with_label(label),
             None => message,
         };
+        let packed = Packed::new(&message)?;
+        let id = label.map(|label| self.id_for(conversation, label, &packed)).transpose()?;
         let mut about = self.about(conversation)?.unwrap_or_default();
         if !about.written_to {
             about.written_to = true;
             self.put_about(conversation, &about)?;
         }
         if about.group.is_none() {
-            return self.queue(&Draft { id, ..Draft::to(Address(*conversation), message) });
+            return self.queue_packed(&Draft { id, ..Draft::to(Address(*conversation), message) }, &packed);
         }
         self.active_group(conversation)?;
         let to = Destination::Group(self.newest_epoch(conversation)?);
         let draft = Draft { to, conversation: *conversation, message, id, gated: true };
-        let row = self.queue(&draft)?;
+        let row = self.queue_packed(&draft, &packed)?;
         if LineState::of(&self.entry(row)?.state).is_unsent() {
             self.execute("INSERT OR IGNORE INTO unechoed VALUES (?, ?)", (row.0, conversation.0))?;
         }
@@ -69,16 +68,24 @@ impl Tx<'_> {
         if entry.conversation == NOTICES {
             Err(InputError::NoticeStays.into())
         } else if self.cancel(row)? {
-            Ok(matches!(entry.state, State::Sending | State::Unknown))
+            Ok(self.entry(row)?.state == State::Abandoned)
         } else {
             Err(InputError::NotInOutbox(row).into())
         }
     }
 }
 
-/// Where this device keeps what it writes to a conversation.
-pub(crate) fn conversation_of(kind: Kind, conversation: PublicKey) -> PublicKey {
-    if kind == Kind::GROUP { NOTICES } else { conversation }
+/// Whether a stranger started a conversation, and the worker has not taken it up.
+pub(crate) fn is_request(tx: &Tx, conversation: &PublicKey) -> Result<bool> {
+    tx.about(conversation)?.map_or(Ok(false), |about| tx.is_request(conversation, &about))
+}
+
+/// Forgets a conversation whose messages are deleted, unless it has a name or a block.
+pub(crate) fn forget_if_unknown(tx: &Tx, conversation: &PublicKey) -> Result<()> {
+    if tx.about(conversation)?.is_some_and(|about| about.name.is_none() && !about.blocked) {
+        tx.execute("DELETE FROM conversations WHERE key = ?", [conversation.0])?;
+    }
+    Ok(())
 }
 
 /// Judges each new and authentic head, in the mailbox's order, inside the transaction that moves the cursor.
@@ -99,8 +106,8 @@ pub(crate) fn admit(
     if !epoch.is_open() {
         return Ok(None);
     }
-    if opened.message.kind == Kind::GROUP {
-        tx.hear_in_group(&epoch, opened)?;
+    if let Content::Group(event) = &opened.content {
+        tx.hear_in_group(&epoch, opened.from, event)?;
     }
     if opened.from == tx.identity().address()
         && let Some(row) = tx.find(&epoch.group, id, true)?
@@ -109,16 +116,16 @@ pub(crate) fn admit(
         return Ok(None);
     }
     let blocked = tx.about(&opened.from.0)?.is_some_and(|about| about.blocked);
-    let shown = opened.message.kind == Kind::CHAT && !blocked;
+    let shown = matches!(opened.content, Content::Chat { .. }) && !blocked;
     Ok(shown.then_some(epoch.group))
 }
 
 fn admit_personal(tx: &Tx, opened: &Opened) -> Result<Option<PublicKey>> {
     let conversation = opened.from.0;
-    match (opened.message.kind, tx.about(&conversation)?) {
-        (Kind::GROUP, _) => tx.hear_in_person(opened).map(|()| None),
-        (Kind::CHAT, Some(about)) if !about.blocked => Ok(Some(conversation)),
-        (Kind::CHAT, None) => {
+    match (&opened.content, tx.about(&conversation)?) {
+        (Content::Group(event), _) => tx.hear_in_person(opened.from, event).map(|()| None),
+        (Content::Chat { .. }, Some(about)) if !about.blocked => Ok(Some(conversation)),
+        (Content::Chat { .. }, None) => {
             tx.put_about(&conversation, &contacts::About::default())?;
             Ok(Some(conversation))
         }

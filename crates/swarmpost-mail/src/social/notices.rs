@@ -2,13 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, codec};
-use swarmpost_envelope::{Address, Destination, GroupId, GroupKeys, Kind, Message, Opened};
+use swarmpost_envelope::{Address, Destination, GroupId, GroupKeys};
 
 use super::contacts::{About, Group};
 use super::epochs::Epoch;
 use super::{GROUP_MEMBERS_MAX, GROUPS_MAX, Membership, NOTICES};
-use crate::store::REFUSED;
-use crate::{Draft, Error, Result, Tx};
+use crate::{Error, Result, Tx};
+use swarmpost_store::REFUSED;
 
 const VERSION: u8 = 1;
 /// The most addresses in one notice, so that it fits a head.
@@ -49,30 +49,28 @@ pub(super) enum Notice {
 }
 
 impl Notice {
-    /// The notice that a message holds, unless it is of another kind or malformed.
-    pub(super) fn of(message: &Message) -> Option<Self> {
-        codec::decode_versioned(VERSION, &message.data).ok().filter(|_| message.kind == Kind::GROUP)
+    /// The notice that an event holds, unless it is malformed.
+    pub(super) fn of(event: &[u8]) -> Option<Self> {
+        codec::decode_versioned(VERSION, event).ok()
     }
 }
 
 impl Tx<'_> {
     /// How many notices of changes to groups are in the outbox, and how many of those are refused.
     pub fn unsent_notices(&self) -> Result<(u64, u64)> {
-        let sql = "SELECT count(*) FROM outbox JOIN messages USING (row) WHERE conversation = ?";
+        let sql = "SELECT count(*) FROM outbox WHERE conversation = ?";
         let refused = format!("{sql} AND {REFUSED}");
         Ok((self.value::<u32>(sql, [NOTICES.0])?.into(), self.value::<u32>(&refused, [NOTICES.0])?.into()))
     }
 
     pub(super) fn notify(&self, to: Destination, notice: &Notice) -> Result<()> {
-        let data = codec::encode_versioned(VERSION, notice).into();
-        let message = Message { kind: Kind::GROUP, data, ..Message::default() };
-        self.queue(&Draft { conversation: NOTICES, ..Draft::new(to, message) }).map(drop)
+        self.queue_event(&NOTICES, &to, codec::encode_versioned(VERSION, notice).into()).map(drop)
     }
 
     /// Acts on a notice in this worker's own mailbox. One that is malformed or out of place is ignored.
-    pub(super) fn hear_in_person(&self, opened: &Opened) -> Result<()> {
-        let (me, from) = (self.identity().address(), opened.from);
-        let heard = match Notice::of(&opened.message) {
+    pub(super) fn hear_in_person(&self, from: Address, event: &[u8]) -> Result<()> {
+        let me = self.identity().address();
+        let heard = match Notice::of(event) {
             Some(Notice::Welcome { nonce, name, keys, joining }) => {
                 self.hear_welcome(from, nonce, &name, &keys, joining)
             }
@@ -135,10 +133,10 @@ impl Tx<'_> {
     }
 
     /// Acts on a notice in an open epoch's mailbox. Only the admin's count.
-    pub(super) fn hear_in_group(&self, epoch: &Epoch, opened: &Opened) -> Result<()> {
+    pub(super) fn hear_in_group(&self, epoch: &Epoch, from: Address, event: &[u8]) -> Result<()> {
         let key = &epoch.group;
-        let Some(group) = self.group(key)?.filter(|group| group.admin == opened.from) else { return Ok(()) };
-        match Notice::of(&opened.message) {
+        let Some(group) = self.group(key)?.filter(|group| group.admin == from) else { return Ok(()) };
+        match Notice::of(event) {
             Some(Notice::Members { count, listed }) => self.hear_members(epoch, group, count, listed),
             Some(Notice::Close { removed }) => self.hear_close(epoch, group, &removed),
             _ => Ok(()),
@@ -173,7 +171,7 @@ impl Tx<'_> {
             let mut notices = self.history(&NOTICES, before, NOTICES_AT_ONCE)?;
             before = notices.first().map(|first| first.row);
             notices.retain(|entry| entry.mailbox == epoch.mailbox);
-            let list = notices.iter().rev().find_map(|entry| match Notice::of(&entry.message) {
+            let list = notices.iter().rev().find_map(|entry| match Notice::of(&entry.message.data) {
                 Some(Notice::Members { count, listed }) => Some((count, listed)),
                 _ => None,
             });
@@ -197,8 +195,8 @@ impl Tx<'_> {
     }
 
     /// Meets a notice for the second time, after a repair. Only those that can do no harm twice are acted on.
-    pub(crate) fn hear_again(&self, mailbox: &MailboxId, from: Address, message: &Message) -> Result<()> {
-        let (me, notice) = (self.identity().address(), Notice::of(message));
+    pub(crate) fn hear_again(&self, mailbox: &MailboxId, from: Address, event: &[u8]) -> Result<()> {
+        let (me, notice) = (self.identity().address(), Notice::of(event));
         if let Some(Notice::Welcome { nonce, name, keys, .. }) = &notice
             && *mailbox == me.mailbox()
         {

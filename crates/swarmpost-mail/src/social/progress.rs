@@ -29,13 +29,21 @@ pub struct Progress {
     pub fetch_bytes_left: u64,
     /// An estimate of all that is left to send.
     pub send_bytes_left: u64,
-    /// Attachments that low-data mode has left in the swarm.
+    /// Attachments that low-data mode, the disk budget or a full disk has left in the swarm.
     pub files_waiting: u64,
     /// When the first of them expires.
     pub files_expire_at: Option<WallTime>,
     /// Messages that expired before they were fetched.
     pub expired: u64,
-    /// Items that could not be opened: rubbish, or mail from a later release.
+    /// Messages that another device dropped before this one fetched them.
+    pub dropped: u64,
+    /// How often a swarm has been found to have given up mail.
+    pub losses: u64,
+    /// Messages that need a later release. They are opened after an upgrade.
+    pub unopened: u64,
+    /// What received files take of the disk budget.
+    pub file_bytes: u64,
+    /// Items that were not mail.
     pub unreadable: u64,
     /// When the worker's own mailbox was last read to its end.
     pub last_sync: Option<WallTime>,
@@ -67,6 +75,10 @@ impl Tx<'_> {
             files_waiting: all.held,
             files_expire_at: all.held_expires_at,
             expired: all.expired,
+            dropped: all.dropped,
+            losses: all.losses,
+            unopened: all.unopened + all.left_in_swarm,
+            file_bytes: all.file_bytes,
             unreadable: all.unreadable,
             last_sync: all.last_sync,
             bytes_sent: all.usage.sent_bytes,

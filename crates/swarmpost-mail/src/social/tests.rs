@@ -1,7 +1,7 @@
 use proptest::prelude::*;
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::{PublicKey, Random, codec};
-use swarmpost_envelope::{Destination, GroupKeys, Kind, Message};
+use swarmpost_envelope::{Destination, GroupKeys, Message};
 
 use super::notices::Notice;
 use super::{InputError, Membership, listing::safe_file_name};
@@ -49,7 +49,9 @@ fn withdrawing_a_post_says_whether_it_may_have_left_and_a_notice_cannot_be_withd
     let [alice, bob] = [1, 2].map(|seed| swarm.device(seed));
     let [leaving, queued] =
         ["a", "b"].map(|text| alice.run(|tx| tx.post(&bob.address.0, Message::text(text), None)));
-    alice.run(|tx| tx.open_attempt(tx.head_parcel(&bob.address.mailbox(), 1)?.as_slice()));
+    alice.run(|tx| {
+        tx.outgoing().open_attempt(tx.outgoing().head_parcel(&bob.address.mailbox(), 1)?.as_slice())
+    });
     assert_eq!([leaving, queued].map(|row| alice.run(|tx| tx.withdraw(row))), [true, false]);
     assert_eq!(alice.refusal(|tx| tx.withdraw(queued)), InputError::NotInOutbox(queued));
     let notice = alice.run(|tx| tx.create_group("team").and_then(|_| tx.outbox(1)))[0].row;
@@ -93,7 +95,8 @@ fn an_admin_who_skips_epochs_makes_a_device_read_only_the_newest_few() {
         stranger.run(|tx| tx.notify(Destination::Person(bob.address), &welcome));
     }
     sync_all(&[&stranger, &bob]);
-    let reading: Vec<_> = bob.run(|tx| tx.mailboxes()).iter().map(|mailbox| mailbox.keys.mailbox()).collect();
+    let reading: Vec<_> =
+        bob.run(|tx| tx.incoming().mailboxes()).iter().map(|mailbox| mailbox.mailbox).collect();
     assert_eq!(reading.len(), 1 + super::epochs::OPEN_EPOCHS_MAX);
     assert!(reading.contains(&epochs[39].mailbox()));
 }
@@ -151,7 +154,7 @@ fn a_member_who_missed_several_changes_reads_them_in_order() {
     }
     sync_all(&[&bob, &carol]);
     assert_eq!(bob.texts(&group), expected);
-    assert_eq!(bob.run(|tx| tx.mailboxes()).len(), 2);
+    assert_eq!(bob.run(|tx| tx.incoming().mailboxes()).len(), 2);
     assert_eq!(carol.membership(&group), Some(Membership::Active));
 }
 
@@ -281,7 +284,7 @@ proptest! {
         let swarm = Swarm::default();
         let [stranger, bob] = [1, 2].map(|seed| swarm.device(seed));
         let data = [codec::encode(&(1u8, variant)), bytes].concat().into();
-        stranger.run(|tx| tx.queue(&Draft::to(bob.address, Message { kind: Kind::GROUP, data, ..Message::default() })));
+        stranger.run(|tx| tx.queue_event(&bob.address.0, &Destination::Person(bob.address), data));
         stranger.post(&bob.address.0, "after");
         sync_all(&[&stranger, &bob]);
         prop_assert_eq!(bob.texts(&stranger.address.0), ["after"]);

@@ -6,8 +6,7 @@ use std::{fs::File, path::Path, path::PathBuf, time::Duration};
 use clap::Args;
 use swarmpost_base::limits::MESSAGE_BYTES_MAX;
 use swarmpost_client::social::{Line, LineState};
-use swarmpost_client::{Client, Error, Message, OUTBOX_MESSAGES_MAX, Row, State, Tx};
-use swarmpost_envelope::Kind;
+use swarmpost_client::{Client, Error, Message, OUTBOX_MESSAGES_MAX, Row, Tx};
 
 use super::{link, session::Session, words};
 use crate::exit::Exit;
@@ -67,19 +66,7 @@ impl Delivery {
 pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
     let message = compose(send.text, send.file.as_deref()).map_err(|error| Exit::BadInput.because(error))?;
     let client = session.offline()?;
-    let (row, differs) = client.write(|tx| {
-        let row = tx.post(&tx.resolve(&send.to)?, message.clone(), send.id.as_deref())?;
-        Ok::<_, Error>((row, send.id.is_some() && !tx.says(row, &message)?))
-    })?;
-    if differs && matches!(client.read(|tx| tx.entry(row))?.state, State::Cancelled | State::Failed) {
-        return Err(Exit::BadInput
-            .because("that --id names another message, which was cancelled or damaged; choose a new --id"));
-    }
-    if differs {
-        session
-            .output
-            .note("That --id already names another message, which stands. This one was not queued.");
-    }
+    let row = client.write(|tx| tx.post(&tx.resolve(&send.to)?, message, send.id.as_deref()))?;
     let look = || client.read(|tx| tx.line(tx.entry(row)?));
     let mut is_turned_away = false;
     if look()?.state.is_unsent() {
@@ -151,7 +138,7 @@ pub fn outbox(session: &Session) -> anyhow::Result<()> {
         session.output.note("The outbox is empty.");
     }
     for entry in entries {
-        let notice = entry.message.kind != Kind::CHAT;
+        let notice = entry.notice;
         let line = client.read(|tx| tx.line(entry))?;
         let line = if notice { Line { text: "(a change to a group)".to_owned(), ..line } } else { line };
         session.output.result("message", &line, words::message(&line, None))?;

@@ -8,7 +8,7 @@ use std::process::Command;
 use swarmpost_client::social::LineState;
 use swarmpost_client::{Client, Home, MailboxKeys, Message, Options};
 use swarmpost_directory::admin::{Request, Response};
-use swarmpost_envelope::Kind;
+use swarmpost_envelope::Content;
 use swarmpost_map::{NodeRole, PassRecord};
 use swarmpost_wire::mail::{Item, Lane};
 use tempfile::TempDir;
@@ -62,17 +62,18 @@ fn every_storage_node_serves_its_mail_with_its_old_onion_key() {
         for member in nodes.all() {
             let parts = nodes.fetch(member, &bob, Lane::Bulk);
             let open = |head: &Item| {
-                let mut opened = swarmpost_envelope::open(&MailboxKeys::Person(bob.clone()), head).unwrap();
-                if let Some(manifest) = opened.manifest {
+                let opened = swarmpost_envelope::open(&MailboxKeys::Person(bob.clone()), head).unwrap();
+                let Content::Chat { mut message, manifest } = opened.content else { return None };
+                if let Some(manifest) = manifest {
                     let plain = (0..)
                         .zip(&parts)
                         .flat_map(|(index, part)| manifest.open_part(index, &part.body).unwrap());
-                    manifest.complete(&mut opened.message, plain.collect()).unwrap();
+                    manifest.complete(&mut message, plain.collect()).unwrap();
                 }
-                opened.message
+                Some(message)
             };
             let mail = nodes.fetch(member, &bob, Lane::Main);
-            let chat: Vec<_> = mail.iter().map(open).filter(|message| message.kind == Kind::CHAT).collect();
+            let chat: Vec<_> = mail.iter().filter_map(open).collect();
             assert_eq!(chat, from_ann());
             for loss in [
                 "member_index_rebuilds_total",

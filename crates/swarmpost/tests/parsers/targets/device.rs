@@ -8,9 +8,7 @@ use swarmpost_base::hpke::SealingKey;
 use swarmpost_base::limits::MESSAGE_BYTES_MAX;
 use swarmpost_base::{MessageId, Random, WallTime, codec};
 use swarmpost_client::{Error, Store, social};
-use swarmpost_envelope::{
-    Address, GroupId, GroupKeys, Identity, Kind, MailboxKeys, Manifest, Message, Opened, Stamp,
-};
+use swarmpost_envelope::{Address, Content, GroupId, GroupKeys, Identity, MailboxKeys, Opened, Stamp};
 use swarmpost_map::testing::TestNetwork;
 use swarmpost_wire::mail::{Item, ItemKind};
 
@@ -35,42 +33,46 @@ impl Target for Identities {
     }
 }
 
-/// What follows the sender's address in a letter, as `docs/protocol/envelope.md` gives it.
-type Content = ([u8; 4], u64, u64, Message, Option<Manifest>);
-
-/// The input is a letter's content, which is then properly signed and sealed.
+/// The input is a version, and what follows the sender's address in a letter. It is then properly signed and sealed.
 pub struct Envelopes;
 
 impl Target for Envelopes {
     fn samples() -> Vec<Vec<u8>> {
-        let file = Message::file("name", Bytes::new()).with_label("label");
-        let manifest = Some((40_000u32, 10u32, [1u8; 32], [2u8; 16]));
+        let (stamp, manifest) = (([0u8; 4], 1u64, 2u64), (40_000u32, 10u32, [1u8; 32], [2u8; 16]));
+        let (none, label, name) = (None::<()>, Some("label"), Some("name"));
         vec![
-            codec::encode(&([0u8; 4], 1u64, 2u64, Message::text("text"), None::<()>)),
-            codec::encode(&([0u8; 4], 1u64, 2u64, file, manifest)),
+            codec::encode(&(1u8, stamp, 0u8, none, "text", none, "", none)),
+            codec::encode(&(1u8, stamp, 0u8, label, "", name, "", Some(manifest))),
+            codec::encode(&(2u8, stamp, 0u8, none, "text")),
+            codec::encode(&(2u8, stamp, 1u8, label, "text", name, "data")),
+            codec::encode(&(2u8, stamp, 2u8, label, "", name, manifest)),
+            codec::encode(&(2u8, stamp, 3u8, "event")),
         ]
     }
 
     fn run(input: &[u8]) -> bool {
-        let content = codec::decode_prefix::<Content>(input).ok();
-        let parts =
-            content.as_ref().and_then(|((.., manifest), _)| *manifest).map_or(0, |found| found.parts());
-        let used = input.len() - content.map_or(0, |(_, rest)| rest.len());
-        let (id, kind) = (MessageId([1; 16]), ItemKind::Head { parts });
-        let context = [&[0x11][..], READER.address().as_bytes(), &id.0].concat();
+        let Some((&version, rest)) = input.split_first() else { return false };
+        let (id, first_byte) = (MessageId([1; 16]), if version == 1 { 0x11 } else { 0x21 });
+        let context = [&[first_byte][..], READER.address().as_bytes(), &id.0].concat();
         let key = SealingKey(READER.address().0.point().unwrap().to_montgomery().to_bytes());
         let open_from = |named: Address| {
-            let letter = [&codec::encode(&(0u32, named))[..], &input[..used]].concat();
-            let signature =
-                SENDER.signing_key().sign("swarmpost 1 envelope", &[&context[..], &letter].concat());
-            let sealed = key.seal(&context, &[letter, codec::encode(&signature)].concat()).unwrap();
-            let head = Item { id, kind, body: [&[0x11], &sealed[..]].concat().into() };
-            swarmpost_envelope::open(&MailboxKeys::Person(READER.clone()), &head)
+            let letter = [if version == 1 { &[0][..] } else { &[] }, named.as_bytes(), rest].concat();
+            let signature = codec::encode(
+                &SENDER.signing_key().sign("swarmpost 1 envelope", &[&context[..], &letter].concat()),
+            );
+            let plaintext = if version == 1 { [letter, signature] } else { [signature, letter] };
+            let body: Bytes =
+                [vec![first_byte], key.seal(&context, &plaintext.concat()).unwrap()].concat().into();
+            let open = |parts| {
+                let head = Item { id, kind: ItemKind::Head { parts }, body: body.clone() };
+                swarmpost_envelope::open(&MailboxKeys::Person(READER.clone()), &head).ok()
+            };
+            (0..3).find_map(open)
         };
-        assert!(open_from(READER.address()).is_err(), "a sender passed as another");
-        let Ok(Opened { mut message, manifest, .. }) = open_from(SENDER.address()) else { return false };
-        assert_eq!(message.check(), Ok(()));
-        if let Some(manifest) = manifest {
+        assert!(open_from(READER.address()).is_none(), "a sender passed as another");
+        let Some(Opened { content, .. }) = open_from(SENDER.address()) else { return false };
+        assert_eq!(content.check(), Ok(()));
+        if let Content::Chat { mut message, manifest: Some(manifest) } = content {
             assert!(manifest.bytes as usize <= MESSAGE_BYTES_MAX && manifest.sealed_bytes() > 0);
             assert!(manifest.open_part(0, input).is_err());
             manifest.complete(&mut message, Bytes::copy_from_slice(input)).ok();
@@ -113,9 +115,8 @@ impl Target for GroupNotices {
         let hear_all = |tx: &swarmpost_client::Tx| {
             for (number, (epoch, data)) in (0u128..).zip(notices) {
                 let mailbox = epoch.map_or(READER.mailbox(), |epoch| group_keys(epoch.into()).mailbox());
-                let message = Message { kind: Kind::GROUP, data, ..Message::default() };
                 let opened =
-                    Opened { from: SENDER.address(), stamp: Stamp::default(), message, manifest: None };
+                    Opened { from: SENDER.address(), stamp: Stamp::default(), content: Content::Group(data) };
                 social::testing::hear(tx, &mailbox, MessageId(number.to_le_bytes()), &opened)?;
             }
             tx.conversations()?;

@@ -5,16 +5,17 @@ use std::fs;
 use std::path::Path;
 
 use rand::{RngExt, SeedableRng};
-use swarmpost_base::{MessageId, PublicKey, Random};
+use swarmpost_base::{MessageId, PublicKey, Random, codec};
 use swarmpost_map::testing::TestNetwork;
-use swarmpost_wire::mail::{Item, Refusal};
+use swarmpost_wire::mail::Refusal;
 use tempfile::TempDir;
 
+use super::PAGE_BYTES;
+use crate::social::InputError;
 use crate::{Entry, Error, Home, Identity, Message, Row, Salvage, State, StoreMode};
-use swarmpost_mail::store::Verdict;
+use swarmpost_mail::Verdict;
 use swarmpost_mail::toy_swarm::{Device, Swarm, sync_all};
 
-const PAGE_BYTES: usize = 4096;
 const OWNER: u8 = 1;
 const ANN: u8 = 2;
 
@@ -30,20 +31,18 @@ struct Scene {
 #[derive(Debug, PartialEq)]
 struct Contents {
     messages: BTreeMap<Row, (Entry, Option<Message>)>,
-    outbox: Vec<(Row, Item)>,
+    outbox: Vec<(Row, Vec<u8>)>,
     new: Vec<Row>,
     names: Vec<String>,
 }
 
 fn contents(device: &Device) -> Contents {
     device.run(|tx| {
-        let rows = tx.column("SELECT row FROM messages", [])?.into_iter().map(Row);
-        let head = |found: &rusqlite::Row| {
-            Ok((Row(found.get(0)?), tx.unseal::<(PublicKey, Item)>(found.get(1)?)?.1))
-        };
+        let rows = tx.tables().messages().rows()?.into_iter();
+        let copy = |row| (row, codec::encode(&tx.tables().outbox().record(row).unwrap()));
         Ok(Contents {
             messages: rows.map(|row| (row, (tx.entry(row).unwrap(), tx.content(row).ok()))).collect(),
-            outbox: tx.rows("SELECT row, sealed FROM outbox ORDER BY place", [], head)?,
+            outbox: tx.outbox_rows()?.into_iter().map(copy).collect(),
             new: tx.new_messages(1000)?.iter().map(|entry| entry.row).collect(),
             names: tx.conversations()?.into_iter().filter_map(|one| one.name).collect(),
         })
@@ -99,11 +98,14 @@ impl Scene {
         write(&owner, ANN, "unsent", 30);
         owner.run(|tx| {
             let mailbox = ann.address.mailbox();
-            let heads =
-                tx.ready_heads(&mailbox, 9)?.into_iter().map(|(place, _)| tx.head_parcel(&mailbox, place));
+            let heads = tx
+                .outgoing()
+                .ready_heads(&mailbox, 9)?
+                .into_iter()
+                .map(|(place, _)| tx.outgoing().head_parcel(&mailbox, place));
             let parcels: Vec<_> = heads.flat_map(Result::unwrap).collect();
-            tx.close_attempt(&parcels[..5], Verdict::Unknown)?;
-            tx.mark_refused(&mailbox, &parcels, &Refusal::NoQuorum)?;
+            tx.outgoing().close_attempt(&parcels[..5], Verdict::Unknown)?;
+            tx.outgoing().mark_refused(&mailbox, &parcels, &Refusal::NoQuorum)?;
             // Neither of these may come back.
             tx.cancel(tx.post(&key(ANN), Message::text("cancelled"), None)?)?;
             tx.delete(tx.post(&key(ANN), message("deleted", 9), None)?)
@@ -326,7 +328,9 @@ fn w11_no_one_page_holds_the_only_copy_of_a_queued_text() {
 fn w11_a_page_that_changes_its_type_is_noticed_even_if_it_is_empty() {
     let scene = Scene::new(None);
     let owner = scene.swarm.device_on(scene.home.store(StoreMode::Scratch).unwrap());
-    let roots = owner.run(|tx| tx.column::<u32>("SELECT rootpage FROM sqlite_schema WHERE rootpage > 0", []));
+    let roots = owner.run(|tx| {
+        Ok(tx.tables().column::<u32>("SELECT rootpage FROM sqlite_schema WHERE rootpage > 0", [])?)
+    });
     drop(owner);
     for (root, bit) in roots.into_iter().flat_map(|root| (0..8).map(move |bit| (root as usize, bit))) {
         let report = scene.survives(edit(|bytes| bytes[(root - 1) * PAGE_BYTES] ^= 1 << bit));
@@ -335,17 +339,19 @@ fn w11_a_page_that_changes_its_type_is_noticed_even_if_it_is_empty() {
 }
 
 #[test]
-fn a_message_that_loses_one_copy_at_each_of_two_repairs_is_reported_as_failed() {
+fn a_message_that_loses_one_copy_at_each_of_two_repairs_is_still_whole() {
     let scene = Scene::new(None);
     let (_copy, home, _) = scene.damaged(|_| {});
     let (row, _) = scene.before.outbox[0];
     let [first, second] = ["messages", "outbox"].map(|table| {
         let owner = scene.swarm.device_on(home.store(StoreMode::Scratch).unwrap());
-        owner.run(|tx| tx.execute(&format!("DELETE FROM {table} WHERE row = ?"), [row.0]));
+        owner.run(|tx| Ok(tx.tables().execute(&format!("DELETE FROM {table} WHERE row = ?"), [row])?));
         drop(owner);
         home.rebuild(None).unwrap()
     });
-    assert_eq!((first.unreadable, second.failed), (vec![row], vec![row]));
+    assert_eq!((first.unreadable, second.failed), (vec![], vec![]));
+    let after = contents(&scene.swarm.device_on(home.store(StoreMode::Scratch).unwrap()));
+    assert!(after.outbox == scene.before.outbox && after.messages[&row].1 == scene.before.messages[&row].1);
 }
 
 #[test]
@@ -369,11 +375,14 @@ fn a_message_that_lost_its_file_goes_once_if_it_is_sent_again_under_its_id() {
     let scene = Scene::new(None);
     let (_copy, home, _) = scene.damaged(|_| {});
     let open = || scene.swarm.device_on(home.store(StoreMode::Scratch).unwrap());
-    open().run(|tx| tx.execute("DELETE FROM parts WHERE part = 1", []));
+    open().run(|tx| Ok(tx.tables().execute("DELETE FROM parts WHERE part = 1", [])?));
     let failed = home.rebuild(None).unwrap().failed;
     let (owner, label) = (open(), Some("unsent 9"));
-    let other = owner.run(|tx| tx.entry(tx.post(&key(ANN), message("other", 9), label)?));
-    assert_eq!((other.row, other.state), (failed[0], State::Failed));
+    let other = owner.refusal(|tx| tx.post(&key(ANN), message("other", 9), label));
+    assert_eq!(
+        (other, owner.run(|tx| tx.entry(failed[0])).state),
+        (InputError::IdReused(failed[0]), State::Failed)
+    );
     let again = owner.run(|tx| tx.entry(tx.post(&key(ANN), message("unsent", 9), label)?));
     assert_eq!((again.row, again.state), (failed[0], State::Unknown));
 }
@@ -385,7 +394,7 @@ fn an_admin_whose_group_tables_are_lost_can_still_change_the_group_without_the_s
     let open = || scene.swarm.device_on(home.store(StoreMode::Scratch).unwrap());
     let wipe =
         "DROP TRIGGER members_DELETE; DROP TRIGGER epochs_DELETE; DELETE FROM members; DELETE FROM epochs";
-    open().run(|tx| Ok(tx.sql().execute_batch(wipe)?));
+    open().run(|tx| Ok(tx.tables().sql().execute_batch(wipe)?));
     assert!(home.rebuild(None).unwrap().is_whole());
     open().run(|tx| tx.remove_members(&tx.resolve("Mine")?, &[crate::Address(key(ANN))]));
 }
@@ -393,9 +402,10 @@ fn an_admin_whose_group_tables_are_lost_can_still_change_the_group_without_the_s
 #[test]
 fn reading_a_mailbox_again_calls_nothing_expired_that_had_been_fetched() {
     let scene = Scene::new(None);
-    let (_copy, home, _) = scene.damaged(edit(|bytes| bytes[PAGE_BYTES..2 * PAGE_BYTES].fill(0)));
+    // Page 3 is the tally, without which a repair cannot tell what is lost.
+    let (_copy, home, _) = scene.damaged(edit(|bytes| bytes[2 * PAGE_BYTES..3 * PAGE_BYTES].fill(0)));
     let owner = scene.swarm.device_on(home.store(StoreMode::Scratch).unwrap());
-    assert!(owner.run(|tx| tx.mailboxes()).iter().all(|mailbox| mailbox.cursor == 0));
+    assert!(owner.run(|tx| tx.incoming().mailboxes()).iter().all(|mailbox| mailbox.cursor.number == 0));
     scene.swarm.expire_everything();
     owner.fetch();
     assert_eq!(owner.run(|tx| tx.summary()).expired, 0);

@@ -7,14 +7,14 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use super::pages::{PAGE_BYTES, word};
+use super::{PAGE_BYTES, word};
 
 const HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
 const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES;
 
 /// The committed pages of a log.
-pub struct Log {
+pub(crate) struct Log {
     file: File,
     /// Where the last version of each page is.
     offsets: BTreeMap<u32, u64>,
@@ -30,7 +30,7 @@ struct Frame {
 
 impl Log {
     /// Reads a log that nobody is writing.
-    pub fn read(path: &Path) -> Option<Self> {
+    pub(crate) fn read(path: &Path) -> Option<Self> {
         let (file, mut header) = (File::open(path).ok()?, [0; HEADER_BYTES]);
         file.read_exact_at(&mut header, 0).ok()?;
         let big_endian = header[3] & 1 == 1;

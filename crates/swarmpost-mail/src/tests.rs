@@ -1,11 +1,14 @@
+use std::cell::RefCell;
+
 use bytes::Bytes;
 use rand::SeedableRng;
-use swarmpost_base::MessageId;
-use swarmpost_envelope::{Destination, MailboxKeys, Message, Stamp};
+use swarmpost_base::{MailboxId, MessageId, Random, WallTime};
+use swarmpost_envelope::{Destination, Identity, Message, Stamp};
 use swarmpost_map::testing::TestNetwork;
 use swarmpost_wire::mail::{Item, ItemKind, Page, Refusal};
 
-use super::*;
+use crate::social::InputError;
+use crate::*;
 
 struct Device {
     store: Store,
@@ -26,14 +29,14 @@ impl Device {
     }
 
     fn mailbox(&self) -> MailboxId {
-        self.store.identity.mailbox()
+        self.store.identity().mailbox()
     }
 
     /// The items of a peer's `sequence`th message to this device.
     fn letter(&self, sequence: u8, message: &Message) -> Vec<Item> {
-        let to = Destination::Person(self.store.identity.address());
+        let to = Destination::Person(self.store.identity().address());
         let stamp = Stamp { device: 1, sequence: sequence.into(), written_at: WallTime(0) };
-        swarmpost_envelope::seal(&peer(), &to, MessageId([sequence; 16]), stamp, message).unwrap().1
+        swarmpost_envelope::seal(&peer(), &to, MessageId([sequence; 16]), stamp, message).unwrap()
     }
 
     fn text(&self, sequence: u8) -> Item {
@@ -41,11 +44,9 @@ impl Device {
     }
 
     fn page(&self, tx: &Tx, after: u64, expired: u64, items: &[Item]) -> Result<bool> {
-        let keys = MailboxKeys::Person(self.store.identity.clone());
-        let heads = items.iter().map(|item| swarmpost_envelope::open(&keys, item).ok()).collect();
         let items = items.to_vec();
         let page = Page { after, expired, items, end: true, expires_in_seconds: 60, ..Page::default() };
-        tx.store_page(&self.mailbox(), &page, heads)
+        Ok(tx.incoming().take_page(&self.mailbox(), &page)?.is_some())
     }
 
     fn receive(&self, after: u64, items: &[Item]) -> bool {
@@ -57,7 +58,19 @@ impl Device {
     }
 
     fn cursor(&self) -> u64 {
-        self.with(|tx| tx.mailbox(&self.mailbox())).cursor
+        self.with(|tx| tx.incoming().mailbox(&self.mailbox())).cursor.number
+    }
+
+    fn droppable(&self, gone: u64) -> u64 {
+        self.with(|tx| tx.incoming().drop_point(&self.mailbox(), gone)).through
+    }
+
+    fn wanted(&self) -> Option<Row> {
+        self.with(|tx| tx.downloading().next(&self.mailbox(), Row(0))).map(|missing| missing.row)
+    }
+
+    fn refusal<T>(&self, work: impl FnOnce(&Tx) -> Result<T>) -> Error {
+        self.store.write(WallTime(0), work).map(drop).unwrap_err()
     }
 
     fn state(&self, row: Row) -> State {
@@ -70,17 +83,19 @@ impl Device {
 
     fn ready(&self) -> Vec<Parcel> {
         self.with(|tx| {
-            let heads = tx.ready_heads(&peer().mailbox(), 100)?.into_iter();
-            heads.filter_map(|(place, _)| tx.head_parcel(&peer().mailbox(), place).transpose()).collect()
+            let heads = tx.outgoing().ready_heads(&peer().mailbox(), 100)?.into_iter();
+            heads
+                .filter_map(|(place, _)| tx.outgoing().head_parcel(&peer().mailbox(), place).transpose())
+                .collect()
         })
     }
 
     fn attempt(&self, verdict: Verdict) {
         let parcels = self.ready();
         self.with(|tx| {
-            tx.open_attempt(&parcels)?;
-            tx.close_attempt(&parcels, verdict)?;
-            tx.mark_refused(&peer().mailbox(), &parcels, &Refusal::NoQuorum)
+            tx.outgoing().open_attempt(&parcels)?;
+            tx.outgoing().close_attempt(&parcels, verdict)?;
+            tx.outgoing().mark_refused(&peer().mailbox(), &parcels, &Refusal::NoQuorum)
         });
     }
 }
@@ -136,7 +151,7 @@ fn an_id_that_the_swarm_stores_again_is_not_delivered_again_even_after_deletion(
 #[test]
 fn a_label_that_a_restored_device_uses_for_other_content_is_delivered_once() {
     let device = Device::new();
-    let to = Destination::Person(device.store.identity.address());
+    let to = Destination::Person(device.store.identity().address());
     let head = |message: Message, id: Option<MessageId>| {
         let labelled = Device::new().with(|tx| tx.labelled_id(&device.mailbox().0, "x", &message));
         let sealed = swarmpost_envelope::seal(
@@ -146,7 +161,7 @@ fn a_label_that_a_restored_device_uses_for_other_content_is_delivered_once() {
             Stamp::default(),
             &message.with_label("x"),
         );
-        sealed.unwrap().1.pop().unwrap()
+        sealed.unwrap().pop().unwrap()
     };
     let unrelated = head(Message::text("under an ID of its own"), Some(MessageId([3; 16])));
     device.receive(0, &[head(photo(), None), head(Message::text("other"), None), unrelated]);
@@ -199,13 +214,15 @@ fn an_attachment_is_delivered_with_its_last_part_and_holds_up_no_text() {
     let mut parts = device.letter(1, &photo());
     device.receive(0, &[parts.pop().unwrap(), device.text(2)]);
     assert_eq!((device.shown(), device.state(Row(1))), (vec!["2".into()], State::Downloading));
-    assert_eq!(device.with(|tx| tx.fetched_up_to(&device.mailbox())), 0);
+    assert_eq!(device.droppable(0), 0);
     for index in [2, 0, 0, 1] {
-        device.with(|tx| tx.store_part(Row(1), index, Some(&parts[usize::from(index)].body), false));
+        device.with(|tx| {
+            tx.downloading().store_part(Row(1), index, Some(&parts[usize::from(index)].body), false)
+        });
     }
     assert_eq!(device.shown(), ["photo", "2"]);
     assert_eq!(device.with(|tx| tx.content(Row(1))), photo());
-    assert_eq!(device.with(|tx| tx.fetched_up_to(&device.mailbox())), 2);
+    assert_eq!(device.droppable(0), 2);
 }
 
 #[test]
@@ -213,9 +230,9 @@ fn an_attachment_with_a_missing_or_wrong_part_is_lost_and_never_shown() {
     for body in [None, Some(&[0; 32 * 1024][..])] {
         let device = Device::new();
         device.receive(0, &[device.letter(1, &photo()).pop().unwrap()]);
-        device.with(|tx| tx.store_part(Row(1), 0, body, false));
+        device.with(|tx| tx.downloading().store_part(Row(1), 0, body, false));
         assert_eq!((device.state(Row(1)), device.shown().len()), (State::Lost, 0));
-        assert!(device.with(|tx| tx.downloads_done()));
+        assert!(device.with(|tx| tx.downloading().is_done()));
     }
 }
 
@@ -224,19 +241,22 @@ fn a_lost_attachment_is_fetched_if_its_sender_stores_it_again() {
     let device = Device::new();
     let head = [device.letter(1, &photo()).pop().unwrap()];
     device.receive(0, &head);
-    device.with(|tx| tx.store_part(Row(1), 0, None, false));
+    device.with(|tx| tx.downloading().store_part(Row(1), 0, None, false));
     device.receive(1, &head);
-    assert_eq!(device.with(|tx| tx.wanted_downloads(Row(0), 9)), [Row(1)]);
+    assert_eq!(device.wanted(), Some(Row(1)));
 }
 
 #[test]
 fn a_resumed_part_that_fails_its_check_is_fetched_again_whole() {
     let device = Device::new();
     device.receive(0, &[device.letter(1, &photo()).pop().unwrap()]);
-    device.with(|tx| tx.store_scrap(Row(1), 0, &[0; 100]));
-    assert_eq!(device.with(|tx| tx.scrap(Row(1), 0)).len(), 100);
-    device.with(|tx| tx.store_part(Row(1), 0, Some(&[0; 32 * 1024]), true));
-    assert_eq!((device.state(Row(1)), device.with(|tx| tx.scrap(Row(1), 0))), (State::Downloading, vec![]));
+    device.with(|tx| tx.downloading().store_partial(Row(1), 0, &[0; 100]));
+    assert_eq!(device.with(|tx| tx.downloading().partial(Row(1), 0)).len(), 100);
+    device.with(|tx| tx.downloading().store_part(Row(1), 0, Some(&[0; 32 * 1024]), true));
+    assert_eq!(
+        (device.state(Row(1)), device.with(|tx| tx.downloading().partial(Row(1), 0))),
+        (State::Downloading, vec![])
+    );
 }
 
 #[test]
@@ -245,34 +265,37 @@ fn low_data_mode_holds_an_attachment_until_it_is_asked_for() {
     device.with(|tx| tx.set_low_data(true));
     device.receive(0, &[device.letter(1, &photo()).pop().unwrap()]);
     assert_eq!(device.state(Row(1)), State::Held { expires_at: WallTime(60_000) });
-    assert!(device.with(|tx| tx.downloads_done()));
+    assert!(device.with(|tx| tx.downloading().is_done()));
     device.with(|tx| tx.request_attachment(Row(1)));
-    assert_eq!(device.with(|tx| tx.wanted_downloads(Row(0), 9)), [Row(1)]);
+    assert_eq!(device.wanted(), Some(Row(1)));
 }
 
 #[test]
-fn queueing_an_id_again_changes_nothing() {
-    let device = Device::new();
-    let draft = |text| Draft::to(peer().address(), Message::text(text)).with_id(MessageId([9; 16]));
-    let row = device.with(|tx| tx.queue(&draft("first")));
-    let sealed = device.ready().remove(0).item;
-    assert_eq!(device.with(|tx| tx.queue(&draft("second"))), row);
-    assert_eq!(device.ready().into_iter().map(|parcel| parcel.item).collect::<Vec<_>>(), [sealed]);
+fn queueing_an_id_again_changes_nothing_and_is_refused_if_the_message_differs() {
+    let renamed = Message { file_name: Some("other.jpg".into()), ..photo() };
+    let other_data = Message { data: vec![8; 70_000].into(), ..photo() };
+    for (first, second) in
+        [(Message::text("first"), Message::text("second")), (photo(), renamed), (photo(), other_data)]
+    {
+        let (device, to) = (Device::new(), peer().address().0);
+        let row = device.with(|tx| tx.post(&to, first.clone(), Some("x")));
+        let before = device.with(|tx| tx.outbox(9));
+        assert_eq!(device.with(|tx| tx.post(&to, first, Some("x"))), row);
+        let refusal = device.refusal(|tx| tx.post(&to, second, Some("x")));
+        assert!(matches!(refusal, Error::Input(InputError::IdReused(used)) if used == row));
+        assert_eq!(device.with(|tx| tx.outbox(9)), before);
+    }
 }
 
 #[test]
 fn a_cancelled_message_comes_back_only_if_it_is_queued_again_unchanged() {
     let device = Device::new();
-    let queue = |text| {
-        device.with(|tx| {
-            tx.queue(&Draft::to(peer().address(), Message::text(text)).with_id(MessageId([9; 16])))
-        })
-    };
-    let row = queue("secret");
+    let draft = |text| Draft::to(peer().address(), Message::text(text)).with_id(MessageId([9; 16]));
+    let row = device.with(|tx| tx.queue(&draft("secret")));
     device.with(|tx| tx.cancel(row));
-    assert_eq!(device.state(queue("corrected")), State::Cancelled);
-    // It is back in the outbox, with no record of whether it left before it was cancelled.
-    assert_eq!(device.state(queue("secret")), State::Unknown);
+    device.refusal(|tx| tx.queue(&draft("corrected")));
+    assert_eq!(device.state(row), State::Cancelled);
+    assert_eq!(device.state(device.with(|tx| tx.queue(&draft("secret")))), State::Unknown);
 }
 
 #[test]
@@ -301,10 +324,10 @@ fn an_attempt_left_open_by_a_crash_makes_a_later_refusal_unknown() {
     let device = Device::new();
     let row = device.queue(Message::text("a"));
     let parcels = device.ready();
-    device.with(|tx| tx.open_attempt(&parcels));
+    device.with(|tx| tx.outgoing().open_attempt(&parcels));
     device.attempt(Verdict::NotStored);
     assert_eq!(device.state(row), State::Sending);
-    device.with(|tx| tx.abandon_attempts());
+    device.with(|tx| tx.outgoing().abandon_attempts());
     device.attempt(Verdict::NotStored);
     assert_eq!(device.state(row), State::Unknown);
 }
@@ -314,7 +337,7 @@ fn a_saved_message_that_is_resent_is_never_refused() {
     let device = Device::new();
     let row = device.queue(Message::text("a"));
     let parcels = device.ready();
-    device.with(|tx| tx.mark_saved(&parcels[0]).and_then(|()| tx.resend(row)));
+    device.with(|tx| tx.outgoing().mark_saved(&parcels[0]).and_then(|()| tx.resend(row)));
     device.attempt(Verdict::NotStored);
     assert_eq!(device.state(row), State::Unknown);
 }
@@ -325,7 +348,11 @@ fn text_overtakes_an_attachment_but_an_attachment_overtakes_nothing() {
     let rows =
         [photo(), Message::text("a"), photo(), Message::text("b")].map(|message| device.queue(message));
     let save_parts = |place| {
-        device.with(|tx| (0..3).try_for_each(|index| tx.mark_saved(&tx.part_parcel(place, index)?.unwrap())))
+        device.with(|tx| {
+            (0..3).try_for_each(|index| {
+                tx.outgoing().mark_saved(&tx.outgoing().part_parcel(place, index)?.unwrap())
+            })
+        })
     };
     let ready = || device.ready().iter().map(|parcel| parcel.row).collect::<Vec<_>>();
     save_parts(3);

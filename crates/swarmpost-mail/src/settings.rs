@@ -5,13 +5,12 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use swarmpost_base::WallTime;
 use swarmpost_envelope::MailboxKeys;
 use swarmpost_map::Invite;
+use swarmpost_store::Mailbox;
 
-use super::REFUSED;
 use crate::{Error, Result, Tx};
 
-pub(super) const DEVICE: &str = "device";
+const DEVICE: &str = "device";
 const INVITE: &str = "invite";
-const LOW_DATA: &str = "low data";
 const USAGE: &str = "usage";
 const LAST_SYNC: &str = "last sync";
 
@@ -51,7 +50,17 @@ pub struct Summary {
     pub held_expires_at: Option<WallTime>,
     /// Messages that expired before they were fetched.
     pub expired: u64,
-    /// Items that could not be opened, and were passed over.
+    /// Messages that another device dropped before this one fetched them.
+    pub dropped: u64,
+    /// How often a swarm has been found to have given up mail, or gone back to an earlier state.
+    pub losses: u64,
+    /// Messages from a later release, which are kept until this one is upgraded.
+    pub unopened: u64,
+    /// More of them, past [`crate::UNOPENED_HEADS_MAX`], which are left in the swarm.
+    pub left_in_swarm: u64,
+    /// What received files take of the [`crate::DiskBudget`].
+    pub file_bytes: u64,
+    /// Items that were not mail, and were passed over.
     pub unreadable: u64,
     /// When the device's own mailbox was last read to its end, by the device's clock.
     pub last_sync: Option<WallTime>,
@@ -64,44 +73,45 @@ pub struct Summary {
 impl Tx<'_> {
     /// Counts what is queued, waiting and used.
     pub fn summary(&self) -> Result<Summary> {
-        let count = |sql: &str| Ok::<_, Error>(self.value::<i64>(sql, [])? as u64);
-        let first_expiry: Option<i64> =
-            self.value("SELECT min(expires_at) FROM downloads WHERE NOT wanted", [])?;
-        let mailboxes = self.mailboxes()?;
+        let (outbox, files, mailboxes) = (self.db.outbox(), self.db.files(), self.db.mailboxes().reading()?);
+        let sum = |count: fn(&Mailbox) -> u64| mailboxes.iter().map(count).fold(0, u64::saturating_add);
+        let [refused, unknown, upload_parts] = outbox.counts()?;
+        let ((downloads, download_bytes), (held, held_expires_at)) =
+            (files.wanted_totals()?, files.held_totals()?);
         Ok(Summary {
-            outbox: count("SELECT count(*) FROM outbox")?,
-            refused: count(&format!("SELECT count(*) FROM outbox WHERE {REFUSED}"))?,
-            unknown: count("SELECT count(*) FROM outbox WHERE doubted")?,
-            failed: count("SELECT count(*) FROM messages WHERE phase = 3 AND outgoing")?,
-            upload_parts: count("SELECT count(*) FROM uploads")?,
-            new: count("SELECT count(*) FROM messages WHERE new")?,
-            waiting: mailboxes.iter().fold(0, |sum, mailbox| sum.saturating_add(mailbox.waiting)),
-            downloads: count("SELECT count(*) FROM downloads WHERE wanted")?,
-            download_bytes: count("SELECT coalesce(sum(bytes_left), 0) FROM downloads WHERE wanted")?,
-            held: count("SELECT count(*) FROM downloads WHERE NOT wanted")?,
-            held_expires_at: first_expiry.map(|at| WallTime(at as u64)),
-            expired: mailboxes.iter().fold(0, |sum, mailbox| sum.saturating_add(mailbox.expired)),
-            unreadable: mailboxes.iter().map(|mailbox| mailbox.unreadable).sum(),
+            outbox: outbox.count()?,
+            refused,
+            unknown,
+            failed: self.db.messages().failed_count()?,
+            upload_parts,
+            new: self.db.messages().unshown_count()?,
+            waiting: sum(|mailbox| mailbox.waiting),
+            downloads,
+            download_bytes,
+            held,
+            held_expires_at,
+            expired: sum(|mailbox| mailbox.expired),
+            dropped: sum(|mailbox| mailbox.dropped),
+            losses: sum(|mailbox| mailbox.losses),
+            unopened: self.db.mailboxes().kept_count()?,
+            left_in_swarm: sum(|mailbox| mailbox.left.map_or(0, |left| left.count)),
+            file_bytes: files.budget_used()?.0,
+            unreadable: sum(|mailbox| mailbox.unreadable),
             last_sync: self.setting(LAST_SYNC)?,
             usage: self.setting(USAGE)?.unwrap_or_default(),
             low_data: self.low_data()?,
         })
     }
 
-    /// Whether all that is left in the outbox has been turned down since [`Tx::retry_refused`].
-    pub fn outbox_settled(&self) -> Result<bool> {
-        self.value("SELECT NOT EXISTS (SELECT 1 FROM outbox WHERE refusal IS NULL OR NOT settled)", [])
-    }
-
-    pub fn downloads_done(&self) -> Result<bool> {
-        self.value("SELECT NOT EXISTS (SELECT 1 FROM downloads WHERE wanted)", [])
-    }
-
     /// Makes this a new device that reads its own mailbox. Its sequence numbers can then repeat none from before.
-    pub fn start_afresh(&self) -> Result<()> {
+    pub(crate) fn start_afresh(&self) -> Result<()> {
         self.set_setting(DEVICE, &self.random(|random| random.random::<u32>()))?;
-        self.execute("DELETE FROM sequences WHERE outgoing", [])?;
+        self.db.seen().restart_sequences()?;
         self.start_reading(&MailboxKeys::Person(self.identity().clone()))
+    }
+
+    pub(crate) fn device(&self) -> Result<u32> {
+        self.required_setting(DEVICE)
     }
 
     /// The invite in use.
@@ -115,20 +125,7 @@ impl Tx<'_> {
         self.set_setting(INVITE, invite)
     }
 
-    /// See [`Tx::set_low_data`].
-    pub fn low_data(&self) -> Result<bool> {
-        Ok(self.setting(LOW_DATA)?.unwrap_or(false))
-    }
-
-    /// In low-data mode, attachments are fetched only on request. The change covers those now waiting too.
-    pub fn set_low_data(&self, low_data: bool) -> Result<()> {
-        if low_data != self.low_data()? {
-            self.execute("UPDATE downloads SET wanted = ?", [!low_data])?;
-            self.changes.borrow_mut().downloads = true;
-        }
-        self.set_setting(LOW_DATA, &low_data)
-    }
-
+    /// Counts data that has crossed the link.
     pub fn add_usage(&self, more: Usage) -> Result<()> {
         let mut usage: Usage = self.setting(USAGE)?.unwrap_or_default();
         usage.sent_bytes += more.sent_bytes;
@@ -136,20 +133,21 @@ impl Tx<'_> {
         self.set_setting(USAGE, &usage)
     }
 
-    pub(super) fn note_sync(&self) -> Result<()> {
-        self.set_setting(LAST_SYNC, &self.wall)
+    pub(crate) fn note_sync(&self) -> Result<()> {
+        self.set_setting(LAST_SYNC, &self.wall())
     }
 
+    /// A value that the engine keeps between runs.
     pub fn setting<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
-        let sealed = self.column("SELECT sealed FROM settings WHERE name = ?", [name])?.pop();
-        sealed.map(|sealed| self.unseal(sealed)).transpose()
+        Ok(self.db.setting(name)?)
     }
 
-    pub(super) fn required_setting<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
+    fn required_setting<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
         self.setting(name)?.ok_or_else(|| Error::Damaged(format!("the {name} is missing")))
     }
 
+    /// Keeps one.
     pub fn set_setting<T: Serialize + ?Sized>(&self, name: &str, value: &T) -> Result<()> {
-        self.execute("INSERT OR REPLACE INTO settings VALUES (?, ?)", (name, self.seal(value))).map(drop)
+        Ok(self.db.set_setting(name, value)?)
     }
 }

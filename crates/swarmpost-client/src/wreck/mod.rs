@@ -3,6 +3,10 @@
 //! SQLite itself reaches a row only through the header, the schema and every page above it. Here nothing is trusted,
 //! and nothing is needed but the row's own page. What comes out may be rubbish, which its checksum will show.
 
+mod log;
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -10,9 +14,9 @@ use std::path::Path;
 
 use rusqlite::types::ValueRef;
 
-use super::Log;
+pub(crate) use log::Log;
 
-pub(in crate::store) const PAGE_BYTES: usize = 4096;
+pub(crate) const PAGE_BYTES: usize = 4096;
 /// Far above the largest row, which is the map. It bounds what a wrong length can cost.
 const ROW_BYTES_MAX: usize = 16 << 20;
 
@@ -22,28 +26,28 @@ const INDEX_LEAF: u8 = 10;
 const TABLE_LEAF: u8 = 13;
 
 /// A damaged store's files, which are only read.
-pub struct Wreck {
+pub(crate) struct Wreck {
     file: Option<File>,
     log: Option<Log>,
 }
 
 /// What may be one row.
-pub(super) struct Cell {
+pub(crate) struct Cell {
     row_id: Option<i64>,
     payload: Vec<u8>,
 }
 
 impl Wreck {
-    pub fn new(store: &Path, log: &Path) -> std::io::Result<Self> {
+    pub(crate) fn new(store: &Path, log: &Path) -> std::io::Result<Self> {
         Ok(Self { file: store.exists().then(|| File::open(store)).transpose()?, log: Log::read(log) })
     }
 
     /// Whether some pages may be older than others.
-    pub(super) fn is_mixed(&self) -> bool {
+    pub(crate) fn is_mixed(&self) -> bool {
         self.log.as_ref().is_some_and(|log| log.damaged)
     }
 
-    pub(super) fn cells(&self) -> impl Iterator<Item = Cell> {
+    pub(crate) fn cells(&self) -> impl Iterator<Item = Cell> {
         let bytes = self.file.as_ref().and_then(|file| file.metadata().ok()).map_or(0, |facts| facts.len());
         // Page 1 holds only the schema.
         let in_file = 2..=bytes.div_ceil(PAGE_BYTES as u64) as u32;
@@ -91,9 +95,9 @@ impl Wreck {
     }
 }
 
-impl Cell {
+impl swarmpost_store::Cell for Cell {
     /// Its columns, if it has the shape of a row and only the types that the store uses.
-    pub(super) fn values(&self) -> Option<Vec<ValueRef<'_>>> {
+    fn values(&self) -> Option<Vec<ValueRef<'_>>> {
         let header_bytes = usize::try_from(varint(&mut &self.payload[..])?).ok()?;
         let (mut header, mut body) = self.payload.split_at_checked(header_bytes)?;
         varint(&mut header)?;
@@ -133,6 +137,6 @@ fn number(big_endian: &[u8]) -> u64 {
     big_endian.iter().fold(0, |value, &byte| value << 8 | u64::from(byte))
 }
 
-pub(super) fn word(bytes: &[u8], at: usize) -> u32 {
+pub(crate) fn word(bytes: &[u8], at: usize) -> u32 {
     number(&bytes[at..at + 4]) as u32
 }

@@ -1,0 +1,104 @@
+//! The store's file: how it is made, opened and shared on a disk.
+
+use std::fs::File;
+use std::path::Path;
+use std::time::Duration;
+
+use rusqlite::{Connection, ErrorCode, OpenFlags};
+use swarmpost_base::{WallTime, system_random};
+use swarmpost_envelope::Identity;
+use swarmpost_mail::Disk;
+
+use crate::wreck::PAGE_BYTES;
+use crate::{Error, Result, Store};
+
+/// How long to wait for another process's transaction.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
+/// It fills only with use. With less, a catch-up writes the same pages of the indexes over and over.
+const PAGE_CACHE_KIB: i32 = 8192;
+/// One process may hold thousands of these stores.
+const SCRATCH_PAGE_CACHE_KIB: i32 = 256;
+/// The log is cut back to this after a large file has passed through it.
+const LOG_BYTES_KEPT: u32 = 8 << 20;
+
+/// How a store on disk is used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum StoreMode {
+    /// Every commit is fsynced, and other processes may use the store too.
+    #[default]
+    Shared,
+    /// For load tests: one process only, and no fsync. It survives a crash of the process, but not a power cut.
+    Scratch,
+}
+
+/// A home's folder, with any lock on it.
+struct Folder(File);
+
+impl Disk for Folder {
+    fn free_bytes(&self) -> u64 {
+        rustix::fs::fstatvfs(&self.0).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+}
+
+/// A new store with no tables yet. The caller syncs the file once it is filled and closed.
+pub(crate) fn create(path: &Path, identity: Identity) -> Result<Store> {
+    let connection = Connection::open(path)?;
+    connection.pragma_update(None, "page_size", PAGE_BYTES as u32)?;
+    // Without the vacuum, the room of a deleted file would never go back to the disk.
+    connection
+        .execute_batch("PRAGMA auto_vacuum = FULL; PRAGMA synchronous = OFF; PRAGMA journal_mode = WAL")?;
+    Store::around(connection, identity, &mut system_random())
+}
+
+/// Opens a store, and keeps `folder` open for as long.
+pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: File) -> Result<Store> {
+    // SQLite would take an empty file for a new store, and delete its log.
+    let Some(bytes) = path.metadata().ok().map(|facts| facts.len()).filter(|bytes| *bytes > 0) else {
+        return Err(Error::Damaged("its file is missing or empty".into()));
+    };
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = Connection::open_with_flags(path, flags)?;
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    let (pragmas, cache_kib) = match mode {
+        // On macOS a plain fsync stops at the drive's cache.
+        StoreMode::Shared => ("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON", PAGE_CACHE_KIB),
+        StoreMode::Scratch => {
+            ("PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = OFF", SCRATCH_PAGE_CACHE_KIB)
+        }
+    };
+    connection.execute_batch(&format!(
+        "{pragmas}; PRAGMA cache_size = -{cache_kib}; PRAGMA journal_size_limit = {LOG_BYTES_KEPT}"
+    ))?;
+    let (is_older, folder) = (
+        connection.pragma_query_value(None, "user_version", |found| found.get::<_, i64>(0))? < 3,
+        Folder(folder),
+    );
+    let has_room_for_copies = folder.free_bytes() > 3 * bytes;
+    let store = Store::open(connection, identity, Box::new(folder), &mut system_random())?;
+    if is_older
+        && has_room_for_copies
+        && let Err(error) = start_vacuuming(&store)
+    {
+        tracing::warn!(%error, "the store will reuse the room of deleted files, but not give it back");
+    }
+    Ok(store)
+}
+
+/// A store from before version 3 can only learn to shrink by being rewritten.
+fn start_vacuuming(store: &Store) -> Result<()> {
+    let connection = store.database().connection();
+    let vacuumed = connection.execute_batch("PRAGMA temp_store = FILE; PRAGMA auto_vacuum = FULL; VACUUM");
+    connection.execute_batch("PRAGMA temp_store = MEMORY").and(vacuumed)?;
+    Ok(store.database().empty_log()?)
+}
+
+/// Checks every row, and that the file's header still allows writing.
+pub(crate) fn check(store: &Store) -> Result<()> {
+    store.read(WallTime(0), |tx| tx.check_integrity())?;
+    match store.database().write().map_err(Error::from) {
+        Err(Error::Store(error)) if error.sqlite_error_code() == Some(ErrorCode::ReadOnly) => {
+            Err(Error::Damaged("it cannot be written".into()))
+        }
+        began => began.map(drop),
+    }
+}

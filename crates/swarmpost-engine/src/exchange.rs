@@ -1,0 +1,104 @@
+//! The one loop of ask, hear and retry, for work that has one request open at a time.
+
+use swarmpost_base::Moment;
+use swarmpost_mail::Result;
+use swarmpost_wire::link::StreamId;
+use swarmpost_wire::mail::Reply;
+
+use crate::network::{Ask, Network};
+use crate::requests::{News, Report};
+use crate::retry::{Failure, Retry};
+
+/// One piece of work's open request, and its history of failure. The default is due at once.
+#[derive(Default)]
+pub(crate) struct Exchange {
+    pub retry: Retry,
+    stream: Option<StreamId>,
+}
+
+/// What the work makes of a reply.
+pub(crate) enum Heard {
+    /// It was of use, and more will follow.
+    More,
+    /// It was of use, and the last.
+    Last,
+    /// It makes no sense here.
+    Wrong,
+}
+
+impl Exchange {
+    pub(crate) fn is_open(&self) -> bool {
+        self.stream.is_some()
+    }
+
+    /// Whether a report is of the open request, and not of one that has been given up.
+    pub(crate) fn awaits(&self, report: &Report) -> bool {
+        self.stream == Some(report.stream)
+    }
+
+    /// When to ask next, unless a request is open.
+    pub(crate) fn due_at(&self) -> Option<Moment> {
+        (!self.is_open()).then(|| self.retry.due_at())
+    }
+
+    pub(crate) fn is_due(&self, now: Moment) -> bool {
+        self.due_at().is_some_and(|at| at <= now)
+    }
+
+    /// Makes a request in place of any that is open. It stays unmade if it must wait its turn.
+    pub(crate) fn ask(&mut self, network: &mut Network, now: Moment, ask: Ask) {
+        self.close(network);
+        self.stream = network.ask(now, ask, &mut self.retry);
+    }
+
+    pub(crate) fn close(&mut self, network: &mut Network) {
+        if let Some(stream) = self.stream.take() {
+            network.close(stream);
+        }
+    }
+
+    /// Forgets a request that the network has given up already.
+    pub(crate) fn forget(&mut self) {
+        self.stream = None;
+    }
+
+    /// Says that silence is now to be expected.
+    pub(crate) fn rest(&self, network: &mut Network) {
+        if let Some(stream) = self.stream {
+            network.rest(stream, true);
+        }
+    }
+
+    /// Hands a reply to `take`. Anything else ends the request, sets when it is next due, and is returned.
+    pub(crate) fn hear(
+        &mut self,
+        network: &mut Network,
+        now: Moment,
+        report: Report,
+        take: impl FnOnce(Reply) -> Result<Heard>,
+    ) -> Result<Option<Failure>> {
+        if !self.awaits(&report) {
+            return Ok(None);
+        }
+        let failure = match report.news {
+            News::Spare => return Ok(None),
+            News::Reply { reply: Reply::Declined(refusal), .. } => Failure::Declined(refusal),
+            News::Reply { reply, .. } => match take(reply)? {
+                Heard::Wrong => Failure::Unsettled,
+                heard => {
+                    network.succeed(&mut self.retry);
+                    if matches!(heard, Heard::Last) {
+                        self.close(network);
+                    }
+                    return Ok(None);
+                }
+            },
+            News::Scrap { .. } => Failure::Unsettled,
+            News::Late => Failure::Silence,
+            News::Ended { failure, .. } => failure,
+        };
+        self.close(network);
+        network.fail(now, &mut self.retry, &failure, report.hops);
+        Ok(Some(failure))
+    }
+}

@@ -1,0 +1,97 @@
+//! Which files are fetched unasked. The rest wait in the swarm, so that the disk always has room for text.
+
+use swarmpost_base::PublicKey;
+
+use crate::{Error, Result, Row, Tx, social, stored};
+
+const BUDGET: &str = "disk budget";
+const LOW_DATA: &str = "low data";
+
+/// What files leave free on the disk: room for some 20,000 texts, and for the store's log.
+pub const FREE_BYTES_MIN: u64 = 32 << 20;
+
+/// The most that received files may take on the device, unless a person asks for them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskBudget {
+    /// All of them together.
+    pub bytes: u64,
+    /// Those in conversations that a stranger started, and the worker has not taken up.
+    pub stranger_bytes: u64,
+}
+
+impl Default for DiskBudget {
+    fn default() -> Self {
+        Self { bytes: 4 << 30, stranger_bytes: 256 << 20 }
+    }
+}
+
+impl Tx<'_> {
+    /// See [`Tx::set_disk_budget`].
+    pub fn disk_budget(&self) -> Result<DiskBudget> {
+        let stored = self.db.setting(BUDGET)?;
+        Ok(stored
+            .map_or_else(DiskBudget::default, |(bytes, stranger_bytes)| DiskBudget { bytes, stranger_bytes }))
+    }
+
+    /// Past its budget, a file is held until it is asked for. Held files that now fit are fetched, and none is deleted.
+    pub fn set_disk_budget(&self, budget: DiskBudget) -> Result<()> {
+        self.db.set_setting(BUDGET, &(budget.bytes, budget.stranger_bytes))?;
+        self.db.files().downloads(u32::MAX)?.into_iter().try_for_each(|row| self.want_if_it_fits(row))
+    }
+
+    /// See [`Tx::set_low_data`].
+    pub fn low_data(&self) -> Result<bool> {
+        Ok(self.db.setting(LOW_DATA)?.unwrap_or(false))
+    }
+
+    /// In low-data mode, attachments are fetched only on request. The change covers those now waiting too.
+    pub fn set_low_data(&self, low_data: bool) -> Result<()> {
+        if low_data == self.low_data()? {
+            return Ok(());
+        }
+        self.db.set_setting(LOW_DATA, &low_data)?;
+        self.changes.borrow_mut().downloads = true;
+        for row in self.db.files().downloads(u32::MAX)? {
+            if low_data { self.db.files().hold(row)? } else { self.want_if_it_fits(row)? }
+        }
+        Ok(())
+    }
+
+    /// Fetches an attachment that is held, whatever the budget. It fails if the disk has no room for it.
+    pub fn request_attachment(&self, row: Row) -> Result<()> {
+        let listed = self.listed(row)?;
+        let (Some(download), Some(manifest)) =
+            (self.db.files().download(row)?, stored::manifest(&listed.record))
+        else {
+            return Ok(());
+        };
+        self.check_room(download.bytes_left)?;
+        self.want(row, &listed.conversation, manifest.sealed_bytes() as u64)
+    }
+
+    pub(crate) fn want_if_it_fits(&self, row: Row) -> Result<()> {
+        let listed = self.listed(row)?;
+        let bytes = stored::manifest(&listed.record).map_or(0, |manifest| manifest.sealed_bytes() as u64);
+        let (budget, (used, by_strangers)) = (self.disk_budget()?, self.db.files().budget_used()?);
+        let fits = used + bytes <= budget.bytes
+            && (by_strangers + bytes <= budget.stranger_bytes
+                || !social::is_request(self, &listed.conversation)?);
+        if fits && !self.low_data()? && self.check_room(bytes).is_ok() {
+            self.want(row, &listed.conversation, bytes)?;
+        }
+        Ok(())
+    }
+
+    fn want(&self, row: Row, conversation: &PublicKey, bytes: u64) -> Result<()> {
+        self.changes.borrow_mut().downloads = true;
+        Ok(self.db.files().want(row, bytes, social::is_request(self, conversation)?)?)
+    }
+
+    /// Fails unless the disk can take `bytes` of a file.
+    pub(crate) fn check_room(&self, bytes: u64) -> Result<()> {
+        match (bytes + FREE_BYTES_MIN).saturating_sub(self.free_bytes()) {
+            0 => Ok(()),
+            short_bytes => Err(Error::NoRoom { short_bytes }),
+        }
+    }
+}

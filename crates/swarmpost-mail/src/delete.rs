@@ -1,0 +1,56 @@
+//! Deleting. What is deleted is overwritten in the store's files, and its room goes back to the disk.
+
+use swarmpost_base::PublicKey;
+use swarmpost_store::{Body, Phase, Record};
+
+use crate::social::{self, InputError};
+use crate::{Error, Result, Row, Tx};
+
+impl Tx<'_> {
+    /// Removes a message from the device, and from the outbox. One that was delivered is not delivered again.
+    pub fn delete(&self, row: Row) -> Result<()> {
+        match self.listed(row) {
+            // Cut loose from its row, it is not something that a repair should bring back.
+            Ok(listed) if listed.record.to.is_none() => {
+                self.remember(&listed.conversation, &listed.record, None)?
+            }
+            Ok(_) | Err(Error::Damaged(_) | Error::NoMessage) => {}
+            Err(error) => return Err(error),
+        }
+        self.changes.borrow_mut().deleted = true;
+        self.leave_outbox(row)?;
+        self.drop_parts(row)?;
+        Ok(self.db.messages().remove(row)?)
+    }
+
+    /// Removes every message of a conversation, unsent ones too, and returns how many. A contact, block or group stays.
+    pub fn delete_conversation(&self, conversation: &PublicKey) -> Result<usize> {
+        let rows = self.db.messages().rows_of(conversation)?;
+        rows.iter().try_for_each(|row| self.delete(*row))?;
+        social::forget_if_unknown(self, conversation).map(|()| rows.len())
+    }
+
+    /// Removes a message's file, or gives up fetching it. Its text stays.
+    pub fn delete_file(&self, row: Row) -> Result<()> {
+        let (entry, record) = (self.entry(row)?, self.listed(row)?.record);
+        if entry.file_deleted {
+            return Ok(());
+        } else if entry.message.file_name.is_none() && entry.parts == 0 {
+            return Err(InputError::NoFile(row).into());
+        } else if self.db.outbox().get(row)?.is_some() {
+            return Err(InputError::StillInOutbox(row).into());
+        }
+        let text = match entry.message.file_name {
+            Some(_) if entry.text_bytes > 0 => self.content(row).map(|whole| whole.text).unwrap_or_default(),
+            _ => entry.message.text,
+        };
+        let (label, file_name) = (entry.message.label, entry.message.file_name);
+        let body = Body::FileDeleted { bytes: entry.bytes - text.len() as u64, label, text, file_name };
+        self.changes.borrow_mut().deleted = true;
+        self.drop_parts(row)?;
+        if !entry.outgoing {
+            self.db.messages().set_phase(row, Phase::Done)?;
+        }
+        Ok(self.db.messages().put(row, &Record { body, ..record })?)
+    }
+}

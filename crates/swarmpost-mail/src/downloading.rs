@@ -1,0 +1,147 @@
+//! Parts on their way in. Each is stored as it arrives, so a cut link repeats only the frame that was in flight.
+
+use swarmpost_base::{MailboxId, MessageId, WallTime};
+use swarmpost_envelope::Manifest;
+use swarmpost_store::{Phase, Record};
+
+use crate::{Error, Result, Row, Tx, stored};
+
+/// What one message still lacks.
+pub struct MissingParts {
+    /// The message.
+    pub row: Row,
+    /// Its name in its mailbox.
+    pub id: MessageId,
+    /// Each missing part, with its stored size.
+    pub parts: Vec<(u16, usize)>,
+}
+
+/// What the engine needs in order to fetch parts.
+pub struct Downloading<'a>(&'a Tx<'a>);
+
+impl Downloading<'_> {
+    /// Whether nothing is left to fetch but what is held.
+    pub fn is_done(&self) -> Result<bool> {
+        Ok(!self.0.db.files().is_any_wanted()?)
+    }
+
+    /// The mailboxes with parts to fetch, longest waiting first.
+    pub fn mailboxes(&self) -> Result<Vec<MailboxId>> {
+        Ok(self.0.db.files().wanted_mailboxes()?)
+    }
+
+    /// Whether a message's parts are still to be fetched.
+    pub fn is_wanted(&self, row: Row) -> Result<bool> {
+        Ok(self.0.db.files().download(row)?.is_some_and(|download| download.wanted))
+    }
+
+    /// What a mailbox's first wanted message after a row lacks.
+    pub fn next(&self, mailbox: &MailboxId, mut after: Row) -> Result<Option<MissingParts>> {
+        while let Some(row) = self.0.db.files().next_wanted(mailbox, after)? {
+            after = row;
+            let Some((record, manifest)) = self.may_go_on(row)? else { continue };
+            let held = self.0.db.files().indexes_held(row)?;
+            let missing = (0..manifest.parts()).filter(|index| held.binary_search(index).is_err());
+            let parts = missing.map(|index| (index, manifest.sealed_part_bytes(index))).collect();
+            return Ok(Some(MissingParts { row, id: record.id, parts }));
+        }
+        Ok(None)
+    }
+
+    /// What has arrived of a part that is not yet whole.
+    pub fn partial(&self, row: Row, index: u16) -> Result<Vec<u8>> {
+        Ok(self.0.db.files().partial(row, index)?)
+    }
+
+    /// Keeps it.
+    pub fn store_partial(&self, row: Row, index: u16, body: &[u8]) -> Result<()> {
+        Ok(self.0.db.files().put_partial(row, index, body)?)
+    }
+
+    /// Stores one part, and delivers the message with its last. A part that is gone or wrong loses the message,
+    /// unless it was `resumed` from a partial one, which may be what is wrong: then it is fetched again.
+    pub fn store_part(&self, row: Row, index: u16, body: Option<&[u8]>, resumed: bool) -> Result<()> {
+        let files = self.0.db.files();
+        files.remove_partial(row, index)?;
+        let Some((record, manifest)) = self.may_go_on(row)? else { return Ok(()) };
+        let Some(body) = body.filter(|body| manifest.open_part(index, body).is_ok()) else {
+            self.0.changes.borrow_mut().downloads = true;
+            return if resumed { Ok(()) } else { self.0.lose(row) };
+        };
+        files.add_part(row, index, body)?;
+        if files.parts_held(row)? == manifest.parts() { self.finish(row, &record, &manifest) } else { Ok(()) }
+    }
+
+    /// A download is given up if its head is damaged on this device, and held if the disk has lost the room for it.
+    fn may_go_on(&self, row: Row) -> Result<Option<(Record, Manifest)>> {
+        let (tx, files) = (self.0, self.0.db.files());
+        let Some(download) = files.download(row)?.filter(|download| download.wanted) else { return Ok(None) };
+        if tx.check_room(download.bytes_left).is_err() {
+            tx.changes.borrow_mut().downloads = true;
+            return Ok(files.remove_parts(row).and_then(|()| files.hold(row)).map(|()| None)?);
+        }
+        match tx.listed(row).map(|listed| (stored::manifest(&listed.record), listed.record)) {
+            Ok((Some(manifest), record)) => Ok(Some((record, manifest))),
+            Ok(_) | Err(Error::Damaged(_) | Error::NoMessage) => tx.lose(row).map(|()| None),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn finish(&self, row: Row, record: &Record, manifest: &Manifest) -> Result<()> {
+        let (tx, files) = (self.0, self.0.db.files());
+        // One part at a time, so that memory does not grow with the attachment. Only long text is kept, to check it.
+        let (mut hasher, mut text) = (blake3::Hasher::new(), Vec::new());
+        for index in 0..manifest.parts() {
+            let Ok(plaintext) = manifest.open_part(index, &files.part(row, index)?) else {
+                // It was right when it arrived, so the device damaged it: fetch it again.
+                tx.changes.borrow_mut().downloads = true;
+                return Ok(files.remove_part(row, index)?);
+            };
+            hasher.update(&plaintext);
+            text.extend_from_slice(
+                &plaintext[..plaintext.len().min(manifest.text_bytes as usize - text.len())],
+            );
+        }
+        if hasher.finalize() != manifest.digest || str::from_utf8(&text).is_err() {
+            return tx.lose(row);
+        }
+        files.remove_download(row)?;
+        tx.deliver(row, record, manifest.digest)
+    }
+}
+
+impl Tx<'_> {
+    /// The engine's way to the parts that are wanted.
+    pub fn downloading(&self) -> Downloading<'_> {
+        Downloading(self)
+    }
+
+    /// Starts the download of a message whose head has `number` in its mailbox, or holds it.
+    pub(crate) fn await_parts(
+        &self,
+        row: Row,
+        record: &Record,
+        number: u64,
+        expires_at: WallTime,
+    ) -> Result<()> {
+        let bytes = stored::manifest(record).map_or(0, |manifest| manifest.sealed_bytes() as u64);
+        self.db.files().add_download(row, &record.mailbox, number, bytes, expires_at)?;
+        self.want_if_it_fits(row)
+    }
+
+    pub(crate) fn lose(&self, row: Row) -> Result<()> {
+        self.drop_parts(row)?;
+        Ok(self.db.messages().set_phase(row, Phase::Failed)?)
+    }
+
+    /// Removes a message's parts, and ends their download.
+    pub(crate) fn drop_parts(&self, row: Row) -> Result<()> {
+        self.changes.borrow_mut().downloads |= self.db.files().remove_download(row)?;
+        Ok(self.db.files().remove_parts(row)?)
+    }
+
+    pub(crate) fn lacks_parts(&self, row: Row, record: &Record) -> Result<bool> {
+        let parts = stored::parts(record);
+        Ok(parts > 0 && self.db.files().parts_held(row)? < parts)
+    }
+}

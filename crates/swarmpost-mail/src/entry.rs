@@ -1,0 +1,257 @@
+//! Messages as programs see them, and the ways to list them.
+
+use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime, codec};
+use swarmpost_envelope::{Address, Message, Stamp};
+use swarmpost_store::{Body, Listed, Phase};
+use swarmpost_wire::mail::Refusal;
+
+use crate::{Error, Result, Row, Tx, stored};
+
+/// Stands in for a text that only its recipient can still read.
+const LOST_TEXT: &str = "(This device lost the text. The recipient gets it as it was written.)";
+
+/// How far a message has come.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum State {
+    /// In the outbox, and certainly not stored by the swarm.
+    Queued,
+    /// An attempt is under way, or a group's post has yet to be read back.
+    Sending,
+    /// An attempt went unanswered, so the swarm may have it. It is sent again under the same ID, and never turns refused.
+    Unknown,
+    /// Certainly not stored. It stays in the outbox, and is tried again until it is cancelled.
+    Refused(Refusal),
+    /// Fsynced on at least three members of the recipient's swarm.
+    Saved,
+    /// Taken out of the outbox by its sender, and certainly not stored.
+    Cancelled,
+    /// Taken out of the outbox after an attempt that may have stored it. It turns saved if that attempt is answered.
+    Abandoned,
+    /// Damaged on this device before it was saved.
+    Failed,
+    /// Received, whole.
+    Delivered,
+    /// Its head is here, and its parts are on their way.
+    Downloading,
+    /// Its head is here, and its parts wait for [`Tx::request_attachment`].
+    Held {
+        /// When the swarm will drop them, by the device's clock.
+        expires_at: WallTime,
+    },
+    /// Its head is here, but its parts expired or are not what the head announced.
+    Lost,
+}
+
+/// A message, without the contents of its parts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// Its name on this device.
+    pub row: Row,
+    /// The other person's key, or the group's.
+    pub conversation: PublicKey,
+    /// Whether this device wrote it.
+    pub outgoing: bool,
+    /// The mailbox that it goes to, or came from.
+    pub mailbox: MailboxId,
+    /// Its name in that mailbox.
+    pub id: MessageId,
+    /// Who signed it.
+    pub from: Address,
+    /// Where and when they wrote it.
+    pub stamp: Stamp,
+    /// All of it if `parts` is 0. Otherwise [`Tx::content`] supplies the data, and a text too long for a head.
+    pub message: Message,
+    /// Whether it is an event of a group, in `message.data`, and not for a person to read.
+    pub notice: bool,
+    /// Whether [`Tx::delete_file`] has removed its file.
+    pub file_deleted: bool,
+    /// The size of its text and data.
+    pub bytes: u64,
+    /// The size of a text that is too long for a head, and so is in the parts; otherwise 0.
+    pub text_bytes: u32,
+    /// How many parts it has.
+    pub parts: u16,
+    /// How many of them have been saved, or received.
+    pub parts_done: u16,
+    /// How far it has come.
+    pub state: State,
+    /// Its place in the order of delivery, once it has been delivered. See [`Tx::delivered_after`].
+    pub delivery: Option<u64>,
+    /// Whether it was received, and is past what [`Tx::mark_read`] has been given.
+    pub unread: bool,
+    /// When it was queued or its head arrived, by the device's clock.
+    pub stored_at: WallTime,
+}
+
+impl Tx<'_> {
+    /// One message.
+    pub fn entry(&self, row: Row) -> Result<Entry> {
+        self.describe(self.listed(row)?)
+    }
+
+    /// The last `limit` messages of a conversation that come before a row, oldest first.
+    ///
+    /// A message that its sender's later ones overtook stands where it was written.
+    pub fn history(&self, conversation: &PublicKey, before: Option<Row>, limit: u32) -> Result<Vec<Entry>> {
+        self.db
+            .messages()
+            .before(conversation, before, limit)?
+            .into_iter()
+            .rev()
+            .map(|one| self.describe(one))
+            .collect()
+    }
+
+    /// The first `limit` delivered messages that are not yet marked as shown, whichever process received them.
+    pub fn new_messages(&self, limit: u32) -> Result<Vec<Entry>> {
+        self.db.messages().unshown(limit)?.into_iter().map(|one| self.describe(one)).collect()
+    }
+
+    /// The first `limit` messages that were delivered after the one with this [`Entry::delivery`]; 0 is the start.
+    pub fn delivered_after(&self, delivery: u64, limit: u32) -> Result<Vec<Entry>> {
+        self.db
+            .messages()
+            .delivered_after(delivery, limit)?
+            .into_iter()
+            .map(|one| self.describe(one))
+            .collect()
+    }
+
+    /// Takes a message out of [`Tx::new_messages`]. Returns whether it was still there.
+    pub fn mark_shown(&self, row: Row) -> Result<bool> {
+        Ok(self.db.messages().mark_shown(row)?)
+    }
+
+    /// Counts a conversation's messages up to `row` as read.
+    pub fn mark_read(&self, conversation: &PublicKey, row: Row) -> Result<()> {
+        Ok(self.db.messages().mark_read(conversation, row)?)
+    }
+
+    /// The first `limit` messages of the outbox.
+    pub fn outbox(&self, limit: u32) -> Result<Vec<Entry>> {
+        self.db.outbox().rows(limit)?.into_iter().map(|row| self.entry(row)).collect()
+    }
+
+    /// Every message in the outbox, without opening any.
+    pub fn outbox_rows(&self) -> Result<Vec<Row>> {
+        Ok(self.db.outbox().rows(u32::MAX)?)
+    }
+
+    /// The first `limit` messages whose parts are downloading or held.
+    pub fn downloads(&self, limit: u32) -> Result<Vec<Entry>> {
+        self.db.files().downloads(limit)?.into_iter().map(|row| self.entry(row)).collect()
+    }
+
+    /// The message with this ID in a conversation, in one direction.
+    pub fn find(&self, conversation: &PublicKey, id: MessageId, outgoing: bool) -> Result<Option<Row>> {
+        Ok(self.db.messages().find(conversation, id, outgoing)?)
+    }
+
+    /// A whole message, with what its parts hold. If its file has been deleted, that is its text alone.
+    pub fn content(&self, row: Row) -> Result<Message> {
+        let record = self.listed(row)?.record;
+        let (manifest, is_whole) = (stored::manifest(&record), !self.lacks_parts(row, &record)?);
+        let deleted = matches!(record.body, Body::FileDeleted { .. });
+        let mut message = head_of(record.body);
+        message.file_name.take_if(|_| deleted);
+        let Some(manifest) = manifest else { return Ok(message) };
+        if !is_whole {
+            return Err(Error::Incomplete);
+        }
+        let damaged = |_| Error::Damaged("an attachment fails its check".into());
+        let mut plaintext = Vec::with_capacity(manifest.bytes as usize);
+        for index in 0..manifest.parts() {
+            plaintext.extend_from_slice(
+                &manifest.open_part(index, &self.db.files().part(row, index)?).map_err(damaged)?,
+            );
+        }
+        manifest.complete(&mut message, plaintext.into()).map_err(damaged)?;
+        Ok(message)
+    }
+
+    pub(crate) fn listed(&self, row: Row) -> Result<Listed> {
+        self.db.messages().get(row)?.ok_or(Error::NoMessage)
+    }
+
+    /// The state of a message in the outbox, or `None` if it is not there.
+    pub(crate) fn outbox_state(&self, row: Row) -> Result<Option<State>> {
+        Ok(self.db.outbox().get(row)?.map(|queued| {
+            match queued.refusal.and_then(|bytes| codec::decode(&bytes).ok()) {
+                _ if queued.doubted => State::Unknown,
+                _ if queued.attempting => State::Sending,
+                Some(refusal) => State::Refused(refusal),
+                None => State::Queued,
+            }
+        }))
+    }
+
+    fn download_state(&self, row: Row) -> Result<Option<State>> {
+        Ok(self.db.files().download(row)?.map(|download| match download.wanted {
+            true => State::Downloading,
+            false => State::Held { expires_at: download.expires_at },
+        }))
+    }
+
+    fn describe(&self, listed: Listed) -> Result<Entry> {
+        let Listed { row, conversation, phase, delivery, unread, record, .. } = listed;
+        let (outgoing, parts, manifest) =
+            (record.to.is_some(), stored::parts(&record), stored::manifest(&record));
+        let state = match (outgoing, phase) {
+            (true, Phase::UnderWay) => self.outbox_state(row)?.unwrap_or(State::Failed),
+            (true, Phase::Done) if self.is_unechoed(row)? => State::Sending,
+            (true, Phase::Done) => State::Saved,
+            (true, Phase::Cancelled) => State::Cancelled,
+            (true, Phase::Abandoned) => State::Abandoned,
+            (true, Phase::Failed) => State::Failed,
+            (false, Phase::UnderWay) => self.download_state(row)?.unwrap_or(State::Lost),
+            (false, Phase::Done) if parts == 0 => State::Delivered,
+            // After a repair, the parts of a delivered message may be on their way again.
+            (false, Phase::Done) => self.download_state(row)?.unwrap_or(State::Delivered),
+            (false, _) => State::Lost,
+        };
+        let parts_done = match (outgoing, phase) {
+            _ if parts == 0 || state == State::Delivered => parts,
+            (true, Phase::Done) => parts,
+            (true, Phase::UnderWay) => parts.saturating_sub(self.db.outbox().uploads_left(row)?),
+            (true, _) => 0,
+            (false, _) => self.db.files().parts_held(row)?,
+        };
+        let (stamp, notice) = (stored::stamp(&record), matches!(record.body, Body::Group(_)));
+        let (file_deleted, other_bytes) = match record.body {
+            Body::FileDeleted { bytes, .. } => (true, bytes),
+            _ => (false, manifest.map_or(0, |manifest| manifest.bytes.into())),
+        };
+        let message = head_of(record.body);
+        Ok(Entry {
+            row,
+            conversation,
+            outgoing,
+            mailbox: record.mailbox,
+            id: record.id,
+            from: if outgoing { self.identity().address() } else { Address(record.from) },
+            stamp,
+            bytes: (message.text.len() + message.data.len()) as u64 + other_bytes,
+            message,
+            notice,
+            file_deleted,
+            text_bytes: manifest.map_or(0, |manifest| manifest.text_bytes),
+            parts,
+            parts_done,
+            state,
+            delivery,
+            unread,
+            stored_at: record.stored_at,
+        })
+    }
+}
+
+fn head_of(body: Body) -> Message {
+    match body {
+        Body::Chat { label, text, file_name, data, .. } => Message { label, text, file_name, data },
+        Body::Group(data) => Message { data, ..Message::default() },
+        Body::FileDeleted { label, text, file_name, .. } => {
+            Message { label, file_name, ..Message::text(text) }
+        }
+        Body::Sealed { .. } => Message::text(LOST_TEXT),
+    }
+}

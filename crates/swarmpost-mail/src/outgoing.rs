@@ -1,0 +1,224 @@
+//! What the engine takes from the outbox, and what it learns of each attempt. A head is sealed here, as it leaves.
+
+use std::collections::BTreeSet;
+
+use swarmpost_base::{MailboxId, codec};
+use swarmpost_store::{Body, Phase, Record, Upload};
+use swarmpost_wire::mail::{Item, ItemKind, Refusal};
+
+use crate::{Error, Event, Result, Row, State, Tx, stored};
+
+/// One item on its way out.
+#[derive(Clone)]
+pub struct Parcel {
+    /// Its message's stay in the outbox. Queueing the message again gives a new place.
+    pub place: i64,
+    /// Its message.
+    pub row: Row,
+    /// What to send.
+    pub item: Item,
+    /// Whether an earlier attempt may have stored it.
+    pub tried: bool,
+}
+
+impl Parcel {
+    fn is_head(&self) -> bool {
+        matches!(self.item.kind, ItemKind::Head { .. })
+    }
+}
+
+/// What one attempt showed about one parcel.
+#[derive(Clone, Copy)]
+pub enum Verdict {
+    /// The attempt certainly did not store it.
+    NotStored,
+    /// It may have.
+    Unknown,
+}
+
+/// What the engine needs in order to empty the outbox.
+pub struct Outgoing<'a>(&'a Tx<'a>);
+
+impl Tx<'_> {
+    /// The engine's way to the outbox.
+    pub fn outgoing(&self) -> Outgoing<'_> {
+        Outgoing(self)
+    }
+}
+
+impl Outgoing<'_> {
+    /// Every mailbox with mail in the outbox, longest waiting first.
+    pub fn mailboxes(&self) -> Result<Vec<MailboxId>> {
+        Ok(self.0.db.outbox().mailboxes()?)
+    }
+
+    /// Whether someone waits for another try of this mailbox's refused mail.
+    pub fn is_retry_wanted(&self, mailbox: &MailboxId) -> Result<bool> {
+        Ok(self.0.db.outbox().is_retry_wanted(mailbox)?)
+    }
+
+    /// Whether all that is left has been turned down since [`Tx::retry_refused`].
+    pub fn is_settled(&self) -> Result<bool> {
+        Ok(self.0.db.outbox().is_settled()?)
+    }
+
+    /// The places of the heads that may go next, in order, and whether each is gated.
+    ///
+    /// Text overtakes a message whose parts are still on their way. Nothing else changes places.
+    pub fn ready_heads(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<(i64, bool)>> {
+        let mut heads = Vec::new();
+        for with_parts in [false, true] {
+            let queued = self.0.db.outbox().heads(mailbox, with_parts, limit)?.into_iter();
+            heads.extend(queued.map_while(|(place, gated, early)| (!early).then_some((place, gated))));
+        }
+        heads.sort_unstable();
+        heads.truncate(limit);
+        Ok(heads)
+    }
+
+    /// A mailbox's first parts that are not yet saved, in order.
+    pub fn unsaved_parts(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<Upload>> {
+        Ok(self.0.db.outbox().uploads(mailbox, limit)?)
+    }
+
+    /// The head at `place`, sealed. If it is damaged, the message fails and this gives `None`.
+    pub fn head_parcel(&self, mailbox: &MailboxId, place: i64) -> Result<Option<Parcel>> {
+        let Some(queued) = self.0.db.outbox().at(place)? else { return Ok(None) };
+        let item = self.unless_damaged(queued.row, |record| {
+            Ok(self.seal(record).filter(|_| record.mailbox == *mailbox))
+        })?;
+        Ok(item.map(|item| Parcel { place, row: queued.row, item, tried: queued.doubted }))
+    }
+
+    /// One part, unless it has been saved or cancelled. If it is damaged, the message fails.
+    pub fn part_parcel(&self, place: i64, index: u16) -> Result<Option<Parcel>> {
+        let outbox = self.0.db.outbox();
+        let Some(row) = outbox.at(place)?.map(|queued| queued.row) else { return Ok(None) };
+        let Some(tried) = outbox.is_part_tried(row, index)? else { return Ok(None) };
+        let item = self.unless_damaged(row, |record| {
+            let body = self.0.db.files().part(row, index)?;
+            let opens =
+                stored::manifest(record).is_none_or(|manifest| manifest.open_part(index, &body).is_ok());
+            Ok(opens.then_some(Item { id: record.id, kind: ItemKind::Part { index }, body }))
+        })?;
+        Ok(item.map(|item| Parcel { place, row, item, tried }))
+    }
+
+    fn seal(&self, record: &Record) -> Option<Item> {
+        if let Body::Sealed { parts, head } = &record.body {
+            return Some(Item { id: record.id, kind: ItemKind::Head { parts: *parts }, body: head.clone()? });
+        }
+        let (to, content) = stored::destination(record).zip(stored::content(record))?;
+        swarmpost_envelope::seal_head(self.0.identity(), &to, record.id, stored::stamp(record), &content).ok()
+    }
+
+    fn unless_damaged(
+        &self,
+        row: Row,
+        load: impl FnOnce(&Record) -> Result<Option<Item>>,
+    ) -> Result<Option<Item>> {
+        let record = self.0.db.outbox().record(row).map_err(Error::from);
+        match record.and_then(|record| record.as_ref().map_or(Ok(None), load)) {
+            Ok(None) | Err(Error::Damaged(_)) => self.end(row, Phase::Failed, State::Failed).map(|()| None),
+            loaded => loaded,
+        }
+    }
+
+    /// Counts an attempt. This commits before the onion leaves, so that a crash cannot hide it.
+    pub fn open_attempt(&self, parcels: &[Parcel]) -> Result<()> {
+        let outbox = self.0.db.outbox();
+        Ok(parcels.iter().try_for_each(|parcel| match parcel.item.kind {
+            ItemKind::Head { .. } => outbox.add_attempts(parcel.place, 1),
+            ItemKind::Part { index } => outbox.try_part(parcel.row, index),
+        })?)
+    }
+
+    /// Ends an attempt that did not save these parcels. Only a head can leave doubt: parts alone are never read.
+    pub fn close_attempt(&self, parcels: &[Parcel], verdict: Verdict) -> Result<()> {
+        let outbox = self.0.db.outbox();
+        for parcel in parcels.iter().filter(|parcel| parcel.is_head()) {
+            outbox.add_attempts(parcel.place, -1)?;
+            if matches!(verdict, Verdict::Unknown) && outbox.at(parcel.place)?.is_some() {
+                self.doubt(parcel.row)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The safeguard behind "refused means not stored": from now on this message is unknown until it is saved.
+    pub fn doubt(&self, row: Row) -> Result<()> {
+        if self.0.db.outbox().doubt(row)? { self.announce(row, State::Unknown) } else { Ok(()) }
+    }
+
+    /// Turns the attempts of a process that is gone, or has hung up, into doubts.
+    pub fn abandon_attempts(&self) -> Result<()> {
+        let outbox = self.0.db.outbox();
+        for queued in outbox.attempting()? {
+            outbox.add_attempts(queued.place, i32::MIN)?;
+            self.doubt(queued.row)?;
+        }
+        Ok(())
+    }
+
+    /// Counts one more route for these parcels. For parts, `routes` is how many they have now had.
+    pub fn count_route(&self, parcels: &[Parcel], routes: u32) -> Result<()> {
+        let outbox = self.0.db.outbox();
+        Ok(parcels.iter().try_for_each(|parcel| match parcel.is_head() {
+            true => outbox.count_head_route(parcel.place),
+            false => outbox.count_part_routes(parcel.place, routes),
+        })?)
+    }
+
+    /// Records an acknowledgment.
+    pub fn mark_saved(&self, parcel: &Parcel) -> Result<()> {
+        let (tx, row) = (self.0, parcel.row);
+        match (tx.db.outbox().at(parcel.place)?, parcel.item.kind) {
+            (Some(_), ItemKind::Part { index }) => Ok(tx.db.outbox().part_saved(row, index)?),
+            (Some(_), ItemKind::Head { .. }) => {
+                tx.changes.borrow_mut().mailboxes |= tx.is_unechoed(row)?;
+                self.end(row, Phase::Done, State::Saved)
+            }
+            // It was cancelled too late.
+            (None, ItemKind::Head { .. })
+                if tx.listed(row).is_ok_and(|listed| listed.phase == Phase::Abandoned) =>
+            {
+                Ok(tx.db.messages().set_phase(row, Phase::Done)?)
+            }
+            (None, _) => Ok(()),
+        }
+    }
+
+    /// Shows a refusal on these parcels' messages, and on the mail that waits behind them.
+    pub fn mark_refused(&self, mailbox: &MailboxId, parcels: &[Parcel], refusal: &Refusal) -> Result<()> {
+        let Some(first) = parcels.first() else { return Ok(()) };
+        let changed =
+            self.0.db.outbox().refuse(mailbox, first.place, first.is_head(), &codec::encode(refusal))?;
+        let rows: BTreeSet<Row> =
+            changed.into_iter().chain(parcels.iter().map(|parcel| parcel.row)).collect();
+        for row in rows {
+            if let Some(state @ State::Refused(_)) = self.0.outbox_state(row)? {
+                self.announce(row, state)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Queues all of a message's parts again, for a swarm that no longer has them.
+    pub fn upload_again(&self, head: &Parcel) -> Result<()> {
+        let outbox = self.0.db.outbox();
+        Ok(outbox.at(head.place)?.map_or(Ok(()), |queued| outbox.upload_all(queued.row))?)
+    }
+
+    pub(crate) fn end(&self, row: Row, phase: Phase, state: State) -> Result<()> {
+        self.announce(row, state)?;
+        self.0.leave_outbox(row)?;
+        Ok(self.0.db.messages().set_phase(row, phase)?)
+    }
+
+    fn announce(&self, row: Row, state: State) -> Result<()> {
+        if let Some((queued, id)) = self.0.db.outbox().get(row)?.zip(self.0.db.messages().id(row)?) {
+            self.0.emit(Event::Outcome { row, mailbox: queued.mailbox, id, state, attempts: queued.routes });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,160 @@
+//! Mends the holes that damage has left among a store's intact rows, and gives an account of them.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::Serialize;
+use swarmpost_store::{Body, Cell, Listed, Phase};
+
+use crate::{Result, Row, State, Tx, stored};
+
+/// The swarm's word on when parts expire was lost with them.
+const RETENTION_USUAL: Duration = Duration::from_hours(14 * 24);
+
+/// What a repair kept and lost. A count of losses is `None` if the store's own count was lost too.
+///
+/// The field names are the JSON of `swarmpost repair`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Salvage {
+    /// Where the damaged file is now, unless it was missing.
+    #[serde(serialize_with = "lossily")]
+    pub set_aside: Option<PathBuf>,
+    /// Messages that were kept, counting those in the outbox and notices to groups.
+    pub messages: u64,
+    /// Those of them that are in the outbox.
+    pub unsent: u64,
+    /// Messages of which nothing is left. Received ones are fetched again, if the swarm still has them.
+    pub lost_messages: Option<u64>,
+    /// How many of those were in the outbox.
+    pub lost_unsent: Option<u64>,
+    /// People and groups whose name, and any block, is lost.
+    pub lost_names: Option<u64>,
+    /// Messages that were in the outbox and lost a part or their last copy, so that they are now [`crate::State::Failed`].
+    pub failed: Vec<Row>,
+    /// Messages in the outbox of which an earlier release's damage left only the ciphertext. They are still sent.
+    pub unreadable: Vec<Row>,
+    /// Messages sent earlier whose attachment is no longer on the device.
+    pub lost_files: Vec<Row>,
+    /// Received messages whose attachment is fetched again, if the swarm still has it.
+    pub refetched_files: Vec<Row>,
+    /// The names of groups whose keys are lost.
+    pub lost_keys: Vec<String>,
+    /// The names of groups that this worker administers, and whose list of members may not be whole.
+    pub lost_members: Vec<String>,
+}
+
+impl Salvage {
+    /// Whether it is certain that nothing was lost.
+    pub fn is_whole(&self) -> bool {
+        let (set_aside, messages, unsent, none) =
+            (self.set_aside.clone(), self.messages, self.unsent, Some(0));
+        let (lost_messages, lost_unsent, lost_names) = (none, none, none);
+        *self
+            == Self { set_aside, messages, unsent, lost_messages, lost_unsent, lost_names, ..Self::default() }
+    }
+}
+
+/// A path need not be UTF-8.
+fn lossily<S: serde::Serializer>(path: &Option<PathBuf>, to: S) -> Result<S::Ok, S::Error> {
+    path.as_ref().map(|path| path.to_string_lossy()).serialize(to)
+}
+
+impl Tx<'_> {
+    /// Fills an empty database from the `cells` of a damaged store, of which some may be older than others if `mixed`.
+    pub fn salvage<C: Cell, I: Iterator<Item = C>>(
+        &self,
+        cells: impl Fn() -> I,
+        mixed: bool,
+    ) -> Result<Salvage> {
+        let (db, counts) = (&self.db, self.db.salvage(cells)?);
+        let keys_whole = counts.missing(db, "epochs")? == Some(0);
+        let members_whole = counts.missing(db, "members")? == Some(0);
+        let mut salvage = Salvage {
+            messages: db.messages().rows()?.len() as u64,
+            lost_messages: counts.missing(db, "messages")?,
+            lost_unsent: counts.missing_unsent(db)?,
+            lost_names: counts.missing(db, "conversations")?,
+            ..Salvage::default()
+        };
+        self.start_afresh()?;
+        self.remake_keys(keys_whole, members_whole)?;
+        self.mend_outbox(mixed, &mut salvage)?;
+        db.tidy()?;
+        // Before the repair queues any notice of its own.
+        salvage.unsent = db.outbox().count()?;
+        self.mend_groups(keys_whole, members_whole, &mut salvage)?;
+        db.messages()
+            .rows()?
+            .into_iter()
+            .try_for_each(|row| self.mend_message(self.listed(row)?, &mut salvage))?;
+        let lost_kept = counts.missing(db, "unopened")? != Some(0);
+        if !keys_whole || lost_kept || salvage.lost_messages != Some(0) || salvage.lost_names != Some(0) {
+            self.read_everything_again()?;
+        }
+        Ok(salvage)
+    }
+
+    fn mend_outbox(&self, doubt_all: bool, salvage: &mut Salvage) -> Result<()> {
+        for row in self.db.unsent()? {
+            let record = self.listed(row)?.record;
+            if !self.can_be_sent(row, &record)? {
+                self.outgoing().end(row, Phase::Failed, State::Failed)?;
+                salvage.failed.push(row);
+                continue;
+            }
+            if matches!(record.body, Body::Sealed { .. }) {
+                salvage.unreadable.push(row);
+            }
+            // If the outbox has lost it, and so all word of its attempts, this leaves it unknown.
+            self.resend(row)?;
+            if doubt_all {
+                self.outgoing().doubt(row)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn mend_message(&self, listed: Listed, salvage: &mut Salvage) -> Result<()> {
+        let Listed { row, conversation, phase, new, record, .. } = listed;
+        let (files, outgoing) = (self.db.files(), record.to.is_some());
+        if !outgoing {
+            self.remember(&conversation, &record, Some(row))?;
+        }
+        if phase == Phase::Failed || !self.lacks_parts(row, &record)? {
+            return Ok(());
+        }
+        if outgoing {
+            salvage.lost_files.push(row);
+        } else if self.db.mailboxes().get(&record.mailbox).is_err() {
+            // One that has been shown stays done, so that it is not shown again if its file comes back.
+            if phase == Phase::Done && !new { self.drop_parts(row) } else { self.lose(row) }?;
+            salvage.lost_files.push(row);
+        } else if let Some((download, manifest)) = files.download(row)?.zip(stored::manifest(&record)) {
+            files.add_download(
+                row,
+                &record.mailbox,
+                0,
+                manifest.sealed_bytes() as u64,
+                download.expires_at,
+            )?;
+        } else {
+            if new {
+                self.db.messages().set_phase(row, Phase::UnderWay)?;
+            }
+            self.await_parts(row, &record, 0, record.stored_at + RETENTION_USUAL)?;
+            salvage.refetched_files.push(row);
+        }
+        Ok(())
+    }
+
+    /// Sets every cursor back, so that what was lost and has not expired is fetched again.
+    fn read_everything_again(&self) -> Result<()> {
+        // Those that are not being read too, since they may be opened again.
+        for mut mailbox in self.db.mailboxes().all()? {
+            mailbox.repeated_through = mailbox.repeated_through.max(mailbox.cursor.number);
+            mailbox.rewind();
+            self.db.mailboxes().put(&mailbox)?;
+        }
+        Ok(())
+    }
+}

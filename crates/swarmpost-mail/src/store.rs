@@ -1,0 +1,213 @@
+//! A worker's database with the identity that it belongs to, and one transaction on it.
+
+use std::cell::RefCell;
+
+use rusqlite::{Connection, Params, types::FromSql};
+use serde::{Serialize, de::DeserializeOwned};
+use swarmpost_base::{MailboxId, Random, WallTime};
+use swarmpost_envelope::Identity;
+use swarmpost_map::Invite;
+use swarmpost_store::{Database, Transaction, Vault};
+
+use crate::{Error, Event, Result};
+
+/// Where a store lies. It is kept for as long as the store is open.
+pub trait Disk: Send {
+    /// How much more the store could grow.
+    fn free_bytes(&self) -> u64;
+}
+
+/// An open database, with the identity that it belongs to.
+pub struct Store {
+    database: Database,
+    identity: Identity,
+    /// Dropped after the connection has closed.
+    disk: Option<Box<dyn Disk>>,
+}
+
+impl Store {
+    /// A new store that lives only in memory.
+    pub fn in_memory(identity: Identity, invite: &Invite, random: &mut Random) -> Result<Self> {
+        let store = Self::around(Connection::open_in_memory()?, identity, random)?;
+        store.write(WallTime(0), |tx| tx.create().and_then(|()| tx.set_invite(invite)))?;
+        Ok(store)
+    }
+
+    /// The store in `connection`, which is brought up to date if an earlier release wrote it.
+    pub fn open(
+        connection: Connection,
+        identity: Identity,
+        disk: Box<dyn Disk>,
+        random: &mut Random,
+    ) -> Result<Self> {
+        let store = Self { disk: Some(disk), ..Self::around(connection, identity, random)? };
+        store.database.migrate()?;
+        Ok(store)
+    }
+
+    /// A store in an empty database, for [`Tx::create`] or [`Tx::salvage`] to fill.
+    pub fn around(connection: Connection, identity: Identity, random: &mut Random) -> Result<Self> {
+        Ok(Self {
+            database: Database::new(connection, Self::vault(&identity), random)?,
+            identity,
+            disk: None,
+        })
+    }
+
+    /// The key to what an identity's store has sealed. A passphrase on the identity therefore covers the store too.
+    pub fn vault(identity: &Identity) -> Vault {
+        Vault::new(&identity.derive_secret("swarmpost 1 local store", &[]))
+    }
+
+    /// Whose store it is.
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// The database beneath it.
+    pub fn database(&self) -> &Database {
+        &self.database
+    }
+
+    /// Runs `work` on one consistent view. Whatever it writes is thrown away.
+    pub fn read<T, E: From<Error>>(
+        &self,
+        wall: WallTime,
+        work: impl FnOnce(&Tx) -> Result<T, E>,
+    ) -> Result<T, E> {
+        work(&self.lend(wall, self.database.read().map_err(Error::from)?))
+    }
+
+    /// Runs `work` in one transaction, which commits if it succeeds.
+    pub fn write<T, E: From<Error>>(
+        &self,
+        wall: WallTime,
+        work: impl FnOnce(&Tx) -> Result<T, E>,
+    ) -> Result<(T, Changes), E> {
+        let tx = self.lend(wall, self.database.write().map_err(Error::from)?);
+        let value = work(&tx)?;
+        tx.db.commit().map_err(Error::from)?;
+        let changes = tx.changes.into_inner();
+        // The commit stands either way, and the log is also emptied when the store closes.
+        if changes.deleted
+            && let Err(error) = self.database.empty_log()
+        {
+            tracing::warn!(%error, "what was deleted is still in the store's log");
+        }
+        Ok((value, changes))
+    }
+
+    /// A number that rises with each row that this process changes.
+    pub fn own_version(&self) -> u64 {
+        self.database.own_version()
+    }
+
+    /// A number that changes when another process commits.
+    pub fn foreign_version(&self) -> Result<i64> {
+        Ok(self.database.foreign_version()?)
+    }
+
+    fn lend<'a>(&'a self, wall: WallTime, db: Transaction<'a>) -> Tx<'a> {
+        Tx { db, store: self, wall, changes: RefCell::default() }
+    }
+}
+
+/// What a transaction did that the engine must act on.
+#[derive(Default)]
+pub struct Changes {
+    /// What to tell listeners.
+    pub events: Vec<Event>,
+    /// Mailboxes whose part of the outbox changed.
+    pub outbox: Vec<MailboxId>,
+    /// Whether refused mail is to be tried again now.
+    pub retry: bool,
+    /// Whether the mailboxes to read have changed, or a cursor has gone back.
+    pub mailboxes: bool,
+    /// Whether the wanted downloads have changed.
+    pub downloads: bool,
+    /// Whether the invite has.
+    pub invite: bool,
+    /// Whether a person has deleted something.
+    pub deleted: bool,
+}
+
+/// One transaction on a [`Store`].
+pub struct Tx<'a> {
+    pub(crate) db: Transaction<'a>,
+    pub(crate) changes: RefCell<Changes>,
+    store: &'a Store,
+    wall: WallTime,
+}
+
+impl Tx<'_> {
+    /// Whose store it is.
+    pub fn identity(&self) -> &Identity {
+        &self.store.identity
+    }
+
+    /// The device's clock. It may be far off, so it serves only for display.
+    pub fn wall(&self) -> WallTime {
+        self.wall
+    }
+
+    /// Lends the store's random generator.
+    pub fn random<T>(&self, draw: impl FnOnce(&mut Random) -> T) -> T {
+        self.db.random(draw)
+    }
+
+    /// The tables beneath it. Changing them behind its back can lose mail.
+    pub fn tables(&self) -> &Transaction<'_> {
+        &self.db
+    }
+
+    /// Makes the tables of a new store, which reads its own mailbox.
+    pub fn create(&self) -> Result<()> {
+        self.db.create()?;
+        self.start_afresh()
+    }
+
+    /// Checks the database's structure, and every row against its checksum and its seal. It reads all of the store.
+    pub fn check_integrity(&self) -> Result<()> {
+        Ok(self.db.check_integrity()?)
+    }
+
+    pub(crate) fn free_bytes(&self) -> u64 {
+        self.store.disk.as_ref().map_or(u64::MAX, |disk| disk.free_bytes())
+    }
+
+    pub(crate) fn emit(&self, event: Event) {
+        self.changes.borrow_mut().events.push(event);
+    }
+}
+
+/// [`Transaction`]'s plain SQL, for the tables of contacts and groups.
+impl Tx<'_> {
+    pub(crate) fn execute(&self, sql: &str, params: impl Params) -> Result<usize> {
+        Ok(self.db.execute(sql, params)?)
+    }
+
+    pub(crate) fn rows<T>(
+        &self,
+        sql: &str,
+        params: impl Params,
+        read: impl FnMut(&rusqlite::Row) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        self.db.sql().prepare_cached(sql)?.query_and_then(params, read)?.collect()
+    }
+
+    pub(crate) fn column<T: FromSql>(&self, sql: &str, params: impl Params) -> Result<Vec<T>> {
+        Ok(self.db.column(sql, params)?)
+    }
+
+    pub(crate) fn value<T: FromSql>(&self, sql: &str, params: impl Params) -> Result<T> {
+        Ok(self.db.value(sql, params)?)
+    }
+
+    pub(crate) fn seal<T: Serialize + ?Sized>(&self, value: &T) -> Vec<u8> {
+        self.db.seal(value)
+    }
+
+    pub(crate) fn unseal<T: DeserializeOwned>(&self, sealed: Vec<u8>) -> Result<T> {
+        Ok(self.db.unseal(sealed)?)
+    }
+}

@@ -1,0 +1,89 @@
+//! Between the envelope's types and the store's. Either can change without the other.
+
+use swarmpost_envelope::{
+    Address, Content, Destination, GroupKeys, Identity, MailboxKeys, Manifest, Message, Stamp,
+};
+use swarmpost_store::{Body, Keys, Parts, Record, SharedKeys, To};
+
+pub(crate) fn body(content: Content) -> Body {
+    match content {
+        Content::Chat { message: Message { label, text, file_name, data }, manifest } => {
+            let parts = manifest.map(|Manifest { bytes, text_bytes, digest, key }| Parts {
+                bytes,
+                text_bytes,
+                digest,
+                key,
+            });
+            Body::Chat { label, text, file_name, data, parts }
+        }
+        Content::Group(event) => Body::Group(event),
+    }
+}
+
+/// What a message's head said, unless some of that is no longer on the device.
+pub(crate) fn content(record: &Record) -> Option<Content> {
+    match record.body.clone() {
+        Body::Chat { label, text, file_name, data, .. } => Some(Content::Chat {
+            message: Message { label, text, file_name, data },
+            manifest: manifest(record),
+        }),
+        Body::Group(event) => Some(Content::Group(event)),
+        Body::FileDeleted { .. } | Body::Sealed { .. } => None,
+    }
+}
+
+pub(crate) fn manifest(record: &Record) -> Option<Manifest> {
+    let Body::Chat { parts: Some(Parts { bytes, text_bytes, digest, key }), .. } = record.body else {
+        return None;
+    };
+    Some(Manifest { bytes, text_bytes, digest, key })
+}
+
+/// How many parts a message should have.
+pub(crate) fn parts(record: &Record) -> u16 {
+    match record.body {
+        Body::Sealed { parts, .. } => parts,
+        _ => manifest(record).map_or(0, |manifest| manifest.parts()),
+    }
+}
+
+pub(crate) fn stamp(record: &Record) -> Stamp {
+    Stamp { device: record.device, sequence: record.sequence, written_at: record.written_at }
+}
+
+pub(crate) fn to(destination: &Destination, gated: bool) -> To {
+    match destination {
+        Destination::Person(_) => To::Person,
+        Destination::Group(keys) => To::Holders { keys: shared_keys(keys), gated },
+    }
+}
+
+/// Whom an outgoing message is sealed for.
+pub(crate) fn destination(record: &Record) -> Option<Destination> {
+    Some(match record.to.as_ref()? {
+        To::Person => Destination::Person(Address(record.mailbox.0)),
+        To::Holders { keys, .. } => Destination::Group(group_keys(keys)),
+    })
+}
+
+pub(crate) fn keys(keys: &MailboxKeys) -> Keys {
+    match keys {
+        MailboxKeys::Person(identity) => Keys::Person(*identity.signing_key().seed()),
+        MailboxKeys::Group(keys) => Keys::Shared(shared_keys(keys)),
+    }
+}
+
+pub(crate) fn mailbox_keys(keys: &Keys) -> MailboxKeys {
+    match keys {
+        Keys::Person(seed) => MailboxKeys::Person(Identity::from_seed(*seed)),
+        Keys::Shared(keys) => MailboxKeys::Group(group_keys(keys)),
+    }
+}
+
+fn shared_keys(keys: &GroupKeys) -> SharedKeys {
+    SharedKeys { epoch: keys.epoch(), read: *keys.read_key().seed(), write: *keys.write_key() }
+}
+
+fn group_keys(keys: &SharedKeys) -> GroupKeys {
+    GroupKeys::from_seeds(keys.epoch, keys.read, keys.write)
+}

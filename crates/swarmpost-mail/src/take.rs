@@ -1,0 +1,171 @@
+//! What becomes of one head that has been opened: it is shown once, in its place, or passed over.
+
+use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
+use swarmpost_envelope::{Address, Content, Opened};
+use swarmpost_store::{Body, Phase, Record};
+
+use crate::compose::LABEL_ID_BYTES;
+use crate::{Error, Event, Result, Row, Tx, social, stored};
+
+/// How far back in its conversation an overtaken message may be shown.
+const OVERTAKERS_MAX: u8 = u8::MAX;
+
+/// Where a head was found.
+pub(crate) struct Arrival {
+    pub mailbox: MailboxId,
+    pub id: MessageId,
+    pub number: u64,
+    pub expires_at: WallTime,
+    /// Whether the cursor is past its number already.
+    pub passed: bool,
+    /// Whether it was acted on before a repair set the cursor back.
+    pub repeated: bool,
+}
+
+impl Tx<'_> {
+    /// How many of a sender's messages have been overtaken by later ones and are still missing.
+    pub fn missing_from(&self, sender: &Address) -> Result<u64> {
+        Ok(self.db.seen().missing_from(&sender.0)?)
+    }
+
+    pub(crate) fn take_head(&self, arrival: &Arrival, opened: Opened, digest: [u8; 32]) -> Result<()> {
+        let Arrival { mailbox, id, .. } = *arrival;
+        let is_new = self.first_sight(&mailbox, id)?;
+        match &opened.content {
+            _ if arrival.passed && !is_new => return Ok(()),
+            Content::Group(event) if arrival.repeated || !is_new => {
+                return self.unless_rejected(|| self.hear_again(&mailbox, opened.from, event)).map(drop);
+            }
+            Content::Chat { manifest, .. } if !is_new => {
+                return manifest.map_or(Ok(()), |_| self.await_lost_parts(arrival, digest));
+            }
+            _ => {}
+        }
+        let overtaken = !arrival.repeated && self.count_sequence(&mailbox, &opened)?;
+        let conversation = self.unless_rejected(|| social::admit(self, &mailbox, id, &opened))?.flatten();
+        let Opened { from, stamp, content } = opened;
+        let (has_parts, body) = (content.parts() > 0, stored::body(content));
+        let (device, sequence, written_at, stored_at) =
+            (stamp.device, stamp.sequence, stamp.written_at, self.wall());
+        let record =
+            Record { mailbox, id, from: from.0, device, sequence, written_at, stored_at, body, to: None };
+        match conversation {
+            Some(conversation) if !self.is_repeat(&conversation, &record)? => {
+                let row = self.db.messages().add(&conversation, &record)?;
+                self.remember(&conversation, &record, Some(row))?;
+                if overtaken {
+                    self.show_where_written(row, &conversation, &record)?;
+                }
+                match has_parts {
+                    true => self.await_parts(row, &record, arrival.number, arrival.expires_at),
+                    false => self.deliver(row, &record, digest),
+                }
+            }
+            _ => Ok(self.db.seen().add(&name(&mailbox, id), None)?),
+        }
+    }
+
+    pub(crate) fn deliver(&self, row: Row, record: &Record, digest: [u8; 32]) -> Result<()> {
+        self.emit(Event::Delivered { row, mailbox: record.mailbox, id: record.id, digest });
+        Ok(self.db.messages().deliver(row)?)
+    }
+
+    /// Records a received message as seen, under every name that it has.
+    pub(crate) fn remember(&self, conversation: &PublicKey, record: &Record, row: Option<Row>) -> Result<()> {
+        let mut names =
+            label_name(conversation, record).into_iter().chain([name(&record.mailbox, record.id)]);
+        Ok(names.try_for_each(|name| self.db.seen().add(&name, row))?)
+    }
+
+    /// Runs what a message calls for. If that fails for any reason but the store itself, it is undone and the page
+    /// goes on, since the same failure would otherwise block the mailbox for good.
+    pub(crate) fn unless_rejected<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
+        self.execute("SAVEPOINT message", [])?;
+        let outcome = match work() {
+            Ok(value) => Some(value),
+            Err(error @ (Error::Store(_) | Error::Damaged(_))) => return Err(error),
+            Err(error) => {
+                tracing::warn!(%error, "passing over a message that cannot be acted on");
+                self.execute("ROLLBACK TO message", [])?;
+                None
+            }
+        };
+        self.execute("RELEASE message", []).map(|_| outcome)
+    }
+
+    /// The safeguard behind "once": whether this ID is new to this mailbox.
+    fn first_sight(&self, mailbox: &MailboxId, id: MessageId) -> Result<bool> {
+        Ok(!self.db.seen().contains(&name(mailbox, id))?)
+    }
+
+    /// Whether a conversation has had this message already, by another mailbox or ID.
+    fn is_repeat(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
+        // A post may be stored in two of a group's mailboxes, one after the other.
+        let earlier = self.find(conversation, record.id, false)?.and_then(|row| self.listed(row).ok());
+        Ok(earlier.is_some_and(|earlier| earlier.record.from == record.from)
+            || label_name(conversation, record).map_or(Ok(false), |name| self.db.seen().contains(&name))?)
+    }
+
+    /// If a message lacks its parts, the swarm has them at its new number, now that its head has come again.
+    fn await_lost_parts(&self, arrival: &Arrival, digest: [u8; 32]) -> Result<()> {
+        for row in self.db.messages().received_as(arrival.id)? {
+            let Ok(listed) = self.listed(row) else { continue };
+            let is_same = listed.record.mailbox == arrival.mailbox
+                && stored::manifest(&listed.record).is_some_and(|manifest| manifest.digest == digest);
+            if is_same && self.lacks_parts(row, &listed.record)? {
+                if listed.phase == Phase::Failed {
+                    self.db.messages().set_phase(row, Phase::UnderWay)?;
+                }
+                self.await_parts(row, &listed.record, arrival.number, arrival.expires_at)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether a later message from the same device has come first.
+    fn count_sequence(&self, mailbox: &MailboxId, opened: &Opened) -> Result<bool> {
+        // The sender chooses the number, so it is kept where arithmetic cannot overflow.
+        let sequence = u32::try_from(opened.stamp.sequence).unwrap_or(u32::MAX);
+        let Some(highest) =
+            self.db.seen().add_sequence(&opened.from.0, mailbox, opened.stamp.device, sequence)?
+        else {
+            return Ok(false);
+        };
+        if let missing @ 1.. = sequence.saturating_sub(highest).saturating_sub(1) {
+            self.emit(Event::Gap { from: opened.from, missing: missing.into() });
+        }
+        Ok(sequence < highest)
+    }
+
+    /// Shows a message before the first of those that overtook it.
+    fn show_where_written(&self, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
+        let source = |record: &Record| (record.from, record.mailbox, record.device);
+        let mut recent = match self.db.messages().before(conversation, Some(row), OVERTAKERS_MAX.into()) {
+            // A damaged neighbour must not stop the mailbox.
+            Err(swarmpost_store::Error::Damaged(_)) => return Ok(()),
+            recent => recent?,
+        };
+        recent.retain(|other| {
+            source(&other.record) == source(record) && other.record.sequence > record.sequence
+        });
+        let Some(first) = recent.last() else { return Ok(()) };
+        let places = u8::try_from(first.record.sequence - record.sequence).unwrap_or(OVERTAKERS_MAX);
+        Ok(self.db.messages().show_before(row, first.row, places)?)
+    }
+}
+
+/// What `seen` knows a head by.
+fn name(mailbox: &MailboxId, id: MessageId) -> [u8; 16] {
+    short_hash(mailbox.as_bytes(), &id.0)
+}
+
+/// A label has two IDs if a restored device used it for other content; see [`Tx::labelled_id`].
+fn label_name(conversation: &PublicKey, record: &Record) -> Option<[u8; 16]> {
+    let (Body::Chat { label, .. } | Body::FileDeleted { label, .. }) = &record.body else { return None };
+    let subject = [&record.from.0, &record.id.0[..LABEL_ID_BYTES], label.as_ref()?.as_bytes()].concat();
+    Some(short_hash(&conversation.0, &subject))
+}
+
+fn short_hash(key: &[u8; 32], subject: &[u8]) -> [u8; 16] {
+    *blake3::keyed_hash(key, subject).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}

@@ -1,0 +1,176 @@
+//! The parts of large messages, their downloads, and the room that they take.
+
+use bytes::Bytes;
+use swarmpost_base::{MailboxId, WallTime};
+
+use crate::mailboxes::mailbox_id;
+use crate::{Error, Result, Row, Transaction};
+
+/// A message whose head is here and whose parts are not.
+pub struct Download {
+    /// Whether its parts are being fetched, and not held back.
+    pub wanted: bool,
+    /// What is left of them.
+    pub bytes_left: u64,
+    /// When the swarm drops them, by the device's clock.
+    pub expires_at: WallTime,
+}
+
+/// See [`Transaction::files`].
+pub struct Files<'a>(pub(crate) &'a Transaction<'a>);
+
+impl Files<'_> {
+    /// One part, as it travels.
+    pub fn part(&self, row: Row, index: u16) -> Result<Bytes> {
+        let body = self
+            .0
+            .column::<Vec<u8>>("SELECT body FROM parts WHERE row = ? AND part = ?", (row, index))?
+            .pop();
+        body.map(Bytes::from).ok_or_else(|| Error::Damaged("a part is missing".into()))
+    }
+
+    /// How many of a message's parts are here.
+    pub fn parts_held(&self, row: Row) -> Result<u16> {
+        self.0.value("SELECT count(*) FROM parts WHERE row = ?", [row])
+    }
+
+    /// Which they are, in order.
+    pub fn indexes_held(&self, row: Row) -> Result<Vec<u16>> {
+        self.0.column("SELECT part FROM parts WHERE row = ? ORDER BY part", [row])
+    }
+
+    /// Stores a part, unless it is here.
+    pub fn add_part(&self, row: Row, index: u16, body: &[u8]) -> Result<()> {
+        if self.0.execute("INSERT OR IGNORE INTO parts VALUES (?, ?, ?)", (row, index, body))? > 0 {
+            self.0.run(
+                "UPDATE downloads SET bytes_left = bytes_left - ? WHERE row = ?",
+                (body.len() as i64, row),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Removes one part.
+    pub fn remove_part(&self, row: Row, index: u16) -> Result<()> {
+        self.0.run("DELETE FROM parts WHERE row = ? AND part = ?", (row, index))
+    }
+
+    /// Removes a message's parts, whole or begun, and gives their room back. Its download stays.
+    pub fn remove_parts(&self, row: Row) -> Result<()> {
+        let sql = "UPDATE downloads SET bytes_left = bytes_left + (SELECT total(length(body)) FROM parts WHERE row = ?1)
+                   WHERE row = ?1";
+        self.0.run(sql, [row])?;
+        ["parts", "scraps", "budget"]
+            .iter()
+            .try_for_each(|table| self.0.run(&format!("DELETE FROM {table} WHERE row = ?"), [row]))
+    }
+
+    /// What has arrived of a part that is not yet whole.
+    pub fn partial(&self, row: Row, index: u16) -> Result<Vec<u8>> {
+        let sql = "SELECT body FROM scraps WHERE row = ? AND part = ?";
+        Ok(self.0.column(sql, (row, index))?.pop().unwrap_or_default())
+    }
+
+    /// Replaces it, if the part is still wanted.
+    pub fn put_partial(&self, row: Row, index: u16, body: &[u8]) -> Result<()> {
+        let sql = "INSERT OR REPLACE INTO scraps SELECT row, ?, ? FROM downloads WHERE row = ? AND wanted";
+        self.0.run(sql, (index, body, row))
+    }
+
+    /// Forgets it.
+    pub fn remove_partial(&self, row: Row, index: u16) -> Result<()> {
+        self.0.run("DELETE FROM scraps WHERE row = ? AND part = ?", (row, index))
+    }
+
+    /// Lists a download of `bytes` in all, held back. If it is listed already, this only renews its number and expiry.
+    pub fn add_download(
+        &self,
+        row: Row,
+        mailbox: &MailboxId,
+        number: u64,
+        bytes: u64,
+        expires_at: WallTime,
+    ) -> Result<()> {
+        self.0.run(
+            "INSERT INTO downloads VALUES (?1, ?2, ?3, 0, ?4 - (SELECT total(length(body)) FROM parts WHERE row = ?1), ?5)
+             ON CONFLICT DO UPDATE SET number = ?3, bytes_left = excluded.bytes_left, expires_at = ?5",
+            (row, mailbox.as_bytes(), number as i64, bytes as i64, expires_at.0 as i64),
+        )
+    }
+
+    /// Ends a download. Returns whether there was one.
+    pub fn remove_download(&self, row: Row) -> Result<bool> {
+        Ok(self.0.execute("DELETE FROM downloads WHERE row = ?", [row])? > 0)
+    }
+
+    /// A message's download.
+    pub fn download(&self, row: Row) -> Result<Option<Download>> {
+        let mut found = self.0.rows(
+            "SELECT wanted, bytes_left, expires_at FROM downloads WHERE row = ?",
+            [row],
+            |found| {
+                let (wanted, bytes_left, expires_at) = <(_, i64, i64)>::try_from(found)?;
+                Ok(Download {
+                    wanted,
+                    bytes_left: bytes_left.max(0) as u64,
+                    expires_at: WallTime(expires_at as u64),
+                })
+            },
+        )?;
+        Ok(found.pop())
+    }
+
+    /// The first `limit` downloads, wanted or held.
+    pub fn downloads(&self, limit: u32) -> Result<Vec<Row>> {
+        self.0.column("SELECT row FROM downloads ORDER BY row LIMIT ?", [limit])
+    }
+
+    /// The mailboxes with wanted downloads, longest waiting first.
+    pub fn wanted_mailboxes(&self) -> Result<Vec<MailboxId>> {
+        let keys = self
+            .0
+            .column("SELECT mailbox FROM downloads WHERE wanted GROUP BY mailbox ORDER BY min(row)", [])?;
+        Ok(keys.into_iter().map(mailbox_id).collect())
+    }
+
+    /// A mailbox's first wanted download after a row.
+    pub fn next_wanted(&self, mailbox: &MailboxId, after: Row) -> Result<Option<Row>> {
+        let sql = "SELECT min(row) FROM downloads WHERE wanted AND mailbox = ? AND row > ?";
+        self.0.value(sql, (mailbox.as_bytes(), after))
+    }
+
+    /// Wants a download, and counts its `bytes` in the budget.
+    pub fn want(&self, row: Row, bytes: u64, stranger: bool) -> Result<()> {
+        self.0.run("UPDATE downloads SET wanted = 1 WHERE row = ?", [row])?;
+        self.0.run("INSERT OR IGNORE INTO budget VALUES (?, ?, ?)", (row, bytes as i64, stranger))
+    }
+
+    /// Holds a download back, and takes it out of the budget.
+    pub fn hold(&self, row: Row) -> Result<()> {
+        self.0.run("UPDATE downloads SET wanted = 0 WHERE row = ?", [row])?;
+        self.0.run("DELETE FROM budget WHERE row = ?", [row])
+    }
+
+    /// The bytes that count in the budget, and how many of them are strangers'.
+    pub fn budget_used(&self) -> Result<(u64, u64)> {
+        Ok((self.0.tally("file bytes")?, self.0.tally("stranger bytes")?))
+    }
+
+    /// How many downloads are wanted, and what is left of them.
+    pub fn wanted_totals(&self) -> Result<(u64, u64)> {
+        let bytes: f64 = self.0.value("SELECT total(bytes_left) FROM downloads WHERE wanted", [])?;
+        Ok((self.0.count("downloads WHERE wanted")?, bytes as u64))
+    }
+
+    /// Whether any download is wanted.
+    pub fn is_any_wanted(&self) -> Result<bool> {
+        self.0.value("SELECT EXISTS (SELECT 1 FROM downloads WHERE wanted)", [])
+    }
+
+    /// How many downloads are held back, and when the first of them expires.
+    pub fn held_totals(&self) -> Result<(u64, Option<WallTime>)> {
+        let first: Option<i64> =
+            self.0.value("SELECT min(expires_at) FROM downloads WHERE NOT wanted", [])?;
+        Ok((self.0.count("downloads WHERE NOT wanted")?, first.map(|at| WallTime(at as u64))))
+    }
+}

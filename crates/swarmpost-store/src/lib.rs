@@ -1,0 +1,235 @@
+//! A worker's database, in SQLite: its tables, their encryption at rest, migrations, and salvage.
+//!
+//! It holds no protocol: it opens no envelope and decides nothing about mail. It is handed an open connection, so it
+//! knows of no path or lock. The types that it seals are its own, and change only with a migration.
+
+mod files;
+mod layout;
+mod mailboxes;
+mod messages;
+mod migrations;
+mod outbox;
+mod record;
+mod salvage;
+mod seen;
+mod vault;
+
+use std::cell::RefCell;
+
+use rand::SeedableRng;
+use rusqlite::types::FromSql;
+use rusqlite::{Connection, ErrorCode, Params, TransactionBehavior};
+use serde::{Serialize, de::DeserializeOwned};
+use swarmpost_base::Random;
+
+pub use files::{Download, Files};
+pub use mailboxes::{Keys, Left, Mailbox, Mailboxes, Place, Unopened};
+pub use messages::{Listed, Messages, Phase, Row};
+pub use outbox::{Outbox, Queued, REFUSED, Upload};
+pub use record::{Body, Parts, Record, SharedKeys, To};
+pub use salvage::{Cell, Counts};
+pub use seen::Seen;
+pub use vault::Vault;
+
+const STATEMENTS_CACHED: usize = 96;
+
+/// The result of a call into this crate.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The store was cut short or changed.
+    #[error("the store is damaged: {0}")]
+    Damaged(String),
+    /// It was written by a later release.
+    #[error("the store is of version {0}")]
+    Version(u32),
+    /// The database failed, as when the disk is full.
+    #[error(transparent)]
+    Sql(rusqlite::Error),
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        use rusqlite::Error::{
+            FromSqlConversionFailure, IntegralValueOutOfRange, InvalidColumnIndex, InvalidColumnType,
+            SqlInputError, Utf8Error,
+        };
+        // The statements are fixed, so one that SQLite cannot make sense of has met a changed schema.
+        let corrupt = matches!(
+            error.sqlite_error_code(),
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown)
+        );
+        let misshapen = matches!(
+            error,
+            FromSqlConversionFailure(..)
+                | IntegralValueOutOfRange(..)
+                | InvalidColumnIndex(..)
+                | InvalidColumnType(..)
+                | SqlInputError { .. }
+                | Utf8Error(..)
+        );
+        if corrupt || misshapen { Self::Damaged(error.to_string()) } else { Self::Sql(error) }
+    }
+}
+
+/// An open database. Several processes may have one open at once.
+pub struct Database {
+    connection: Connection,
+    vault: Vault,
+    random: RefCell<Random>,
+}
+
+impl Database {
+    /// Takes a connection over. Next comes [`Database::migrate`], [`Transaction::create`] or [`Transaction::salvage`].
+    pub fn new(connection: Connection, vault: Vault, random: &mut Random) -> Result<Self> {
+        connection.set_prepared_statement_cache_capacity(STATEMENTS_CACHED);
+        layout::prepare(&connection)?;
+        // Otherwise deleted rows would linger in the file, where a repair or a thief would find them.
+        connection.pragma_update(None, "secure_delete", true)?;
+        // What each statement would need to undo itself is otherwise written to a file outside the home.
+        connection.pragma_update(None, "temp_store", "MEMORY")?;
+        Ok(Self { connection, vault, random: RefCell::new(Random::from_rng(random)) })
+    }
+
+    /// The connection, for what differs between platforms.
+    pub fn connection(&self) -> &Connection {
+        &self.connection
+    }
+
+    /// Starts one consistent view.
+    pub fn read(&self) -> Result<Transaction<'_>> {
+        self.begin(TransactionBehavior::Deferred)
+    }
+
+    /// Starts a change, and keeps other writers out until it ends.
+    pub fn write(&self) -> Result<Transaction<'_>> {
+        self.begin(TransactionBehavior::Immediate)
+    }
+
+    fn begin(&self, behavior: TransactionBehavior) -> Result<Transaction<'_>> {
+        let inner = rusqlite::Transaction::new_unchecked(&self.connection, behavior)?;
+        Ok(Transaction { inner, database: self })
+    }
+
+    /// Moves all commits into the main file and empties the log, which still holds what was deleted.
+    pub fn empty_log(&self) -> Result<()> {
+        Ok(self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?)
+    }
+
+    /// A number that rises with each row that this connection changes.
+    pub fn own_version(&self) -> u64 {
+        self.connection.total_changes()
+    }
+
+    /// A number that changes when another connection commits.
+    pub fn foreign_version(&self) -> Result<i64> {
+        Ok(self.connection.prepare_cached("PRAGMA data_version")?.query_row([], |row| row.get(0))?)
+    }
+}
+
+/// One transaction. Dropping it undoes it.
+pub struct Transaction<'a> {
+    inner: rusqlite::Transaction<'a>,
+    database: &'a Database,
+}
+
+impl Transaction<'_> {
+    /// Makes the tables of a new store.
+    pub fn create(&self) -> Result<()> {
+        layout::CURRENT.create(self.sql())
+    }
+
+    /// Makes it last.
+    pub fn commit(self) -> Result<()> {
+        Ok(self.inner.commit()?)
+    }
+
+    /// Messages in both directions.
+    pub fn messages(&self) -> Messages<'_> {
+        Messages(self)
+    }
+
+    /// What waits to be sent.
+    pub fn outbox(&self) -> Outbox<'_> {
+        Outbox(self)
+    }
+
+    /// The mailboxes that are read.
+    pub fn mailboxes(&self) -> Mailboxes<'_> {
+        Mailboxes(self)
+    }
+
+    /// The parts of large messages, and their downloads.
+    pub fn files(&self) -> Files<'_> {
+        Files(self)
+    }
+
+    /// The IDs, labels and sequence numbers that have been met.
+    pub fn seen(&self) -> Seen<'_> {
+        Seen(self)
+    }
+
+    /// One setting.
+    pub fn setting<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        self.unseal_first("SELECT sealed FROM settings WHERE name = ?", [name])
+    }
+
+    /// Sets one.
+    pub fn set_setting<T: Serialize + ?Sized>(&self, name: &str, value: &T) -> Result<()> {
+        self.run("INSERT OR REPLACE INTO settings VALUES (?, ?)", (name, self.seal(value)))
+    }
+
+    /// Lends the store's random generator.
+    pub fn random<T>(&self, draw: impl FnOnce(&mut Random) -> T) -> T {
+        draw(&mut self.database.random.borrow_mut())
+    }
+
+    /// The connection, inside this transaction.
+    pub fn sql(&self) -> &Connection {
+        &self.inner
+    }
+
+    /// Runs a statement, and returns how many rows it changed.
+    pub fn execute(&self, sql: &str, params: impl Params) -> Result<usize> {
+        Ok(self.sql().prepare_cached(sql)?.execute(params)?)
+    }
+
+    /// Runs a query, and passes each row through `read`.
+    pub fn rows<T>(
+        &self,
+        sql: &str,
+        params: impl Params,
+        read: impl FnMut(&rusqlite::Row) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        self.sql().prepare_cached(sql)?.query_and_then(params, read)?.collect()
+    }
+
+    /// The first column of each row.
+    pub fn column<T: FromSql>(&self, sql: &str, params: impl Params) -> Result<Vec<T>> {
+        self.rows(sql, params, |row| Ok(row.get(0)?))
+    }
+
+    /// The one value that a query always gives.
+    pub fn value<T: FromSql>(&self, sql: &str, params: impl Params) -> Result<T> {
+        Ok(self.sql().prepare_cached(sql)?.query_row(params, |row| row.get(0))?)
+    }
+
+    fn run(&self, sql: &str, params: impl Params) -> Result<()> {
+        self.execute(sql, params).map(drop)
+    }
+
+    /// `rows` is a table, and perhaps a `WHERE` clause.
+    fn count(&self, rows: &str) -> Result<u64> {
+        Ok(self.value::<i64>(&format!("SELECT count(*) FROM {rows}"), [])? as u64)
+    }
+
+    fn tally(&self, name: &str) -> Result<u64> {
+        Ok(self.value::<i64>("SELECT count FROM tally WHERE name = ?", [name])? as u64)
+    }
+
+    fn unseal_first<T: DeserializeOwned>(&self, sql: &str, params: impl Params) -> Result<Option<T>> {
+        self.column(sql, params)?.pop().map(|sealed| self.unseal(sealed)).transpose()
+    }
+}

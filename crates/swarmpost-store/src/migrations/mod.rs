@@ -1,0 +1,124 @@
+//! Brings a store of any released version up to date, in one transaction.
+//!
+//! A step leaves alone each table whose definition is the same, so files are never copied. Any other is set aside as
+//! `old_NAME`. What the step's `convert` does not drop is then copied, column by column.
+
+mod to_3;
+
+use rusqlite::Connection;
+
+use crate::layout::{self, APPLICATION, CURRENT, Layout};
+use crate::{Database, Error, Result, Transaction};
+
+/// The way to one version from the one before.
+pub(crate) struct Migration {
+    pub to: Layout,
+    convert: fn(&Transaction) -> Result<()>,
+}
+
+/// Oldest first.
+pub(crate) const MIGRATIONS: [Migration; 2] = [
+    Migration {
+        to: Layout {
+            version: 2,
+            schema: include_str!("schema_2.sql"),
+            tallied: &["messages", "outbox", "conversations", "epochs", "members"],
+        },
+        // It only added checksums.
+        convert: |_| Ok(()),
+    },
+    Migration { to: CURRENT, convert: to_3::convert },
+];
+
+impl Database {
+    /// Makes the tables this release's, if they are an earlier one's.
+    pub fn migrate(&self) -> Result<()> {
+        if self.read()?.version()? == CURRENT.version {
+            return Ok(());
+        }
+        let tx = self.write()?;
+        tx.migrate().and_then(|()| tx.commit())
+    }
+}
+
+impl Transaction<'_> {
+    pub(crate) fn migrate(&self) -> Result<()> {
+        let version = self.version()?;
+        MIGRATIONS.iter().filter(|step| step.to.version > version).try_for_each(|step| self.take_step(step))
+    }
+
+    fn version(&self) -> Result<u32> {
+        let [version, application] =
+            ["user_version", "application_id"].map(|name| self.value::<i64>(&format!("PRAGMA {name}"), []));
+        match (version? as u32, application? as u32) {
+            (0, _) => Err(Error::Damaged("it is empty".into())),
+            (1, 0) => Ok(1),
+            (version, application) if application != APPLICATION.wrapping_add(version) => {
+                Err(Error::Damaged("its header has changed".into()))
+            }
+            (later, _) if later > CURRENT.version => Err(Error::Version(later)),
+            (version, _) => Ok(version),
+        }
+    }
+
+    fn take_step(&self, step: &Migration) -> Result<()> {
+        let (model, last_row) = (step.to.model()?, self.messages().last_row()?);
+        self.set_changed_tables_aside(&model)?;
+        self.create_missing(&model)?;
+        (step.convert)(self)?;
+        let tables = layout::tables(self.sql())?;
+        for old in &tables {
+            let Some(name) = old.name.strip_prefix("old_") else { continue };
+            if let Some(new) = tables.iter().find(|table| table.name == name) {
+                let shared: Vec<_> =
+                    new.columns.iter().filter(|column| old.columns.contains(column)).cloned().collect();
+                let shared = shared.join(", ");
+                self.sql().execute_batch(&format!(
+                    "INSERT INTO {name} ({shared}) SELECT {shared} FROM old_{name}"
+                ))?;
+            }
+            self.sql().execute_batch(&format!("DROP TABLE old_{name}"))?;
+        }
+        self.messages().use_rows_after(last_row)?;
+        step.to.mark(self.sql())
+    }
+
+    fn set_changed_tables_aside(&self, model: &Connection) -> Result<()> {
+        let (ours, wanted) = (layout::definitions(self.sql())?, layout::definitions(model)?);
+        let is_changed = |table: &str| ours.iter().any(|one| one.name == table && !wanted.contains(one));
+        for one in
+            ours.iter().filter(|one| one.kind != "table" && (is_changed(&one.table) || !wanted.contains(one)))
+        {
+            self.sql().execute_batch(&format!("DROP {} {}", one.kind, one.name))?;
+        }
+        let has_checksums = self.version()? > 1;
+        for table in layout::tables(self.sql())?.iter().filter(|table| is_changed(&table.name)) {
+            let name = &table.name;
+            // A copy gets a fresh checksum, which would hide damage for good.
+            if has_checksums {
+                self.check_rows(table)?;
+                if self.tally(name).is_ok() {
+                    self.check_tally(name)?;
+                    self.run("DELETE FROM tally WHERE name = ?", [name])?;
+                }
+            }
+            self.sql().execute_batch(&format!("ALTER TABLE {name} RENAME TO old_{name}"))?;
+        }
+        Ok(())
+    }
+
+    fn create_missing(&self, model: &Connection) -> Result<()> {
+        let ours = layout::definitions(self.sql())?;
+        for missing in layout::definitions(model)?.iter().filter(|one| !ours.contains(one)) {
+            let sql = "SELECT sql FROM sqlite_schema WHERE name = ?";
+            self.sql()
+                .execute_batch(&model.query_row(sql, [&missing.name], |found| found.get::<_, String>(0))?)?;
+        }
+        for name in
+            model.prepare("SELECT name FROM tally")?.query_map([], |found| found.get::<_, String>(0))?
+        {
+            self.run("INSERT OR IGNORE INTO tally VALUES (?, 0)", [name?])?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,217 @@
+//! The outbox: which messages wait, in what order, and what is known of their attempts.
+
+use rusqlite::Params;
+use swarmpost_base::{MailboxId, PublicKey};
+
+use crate::mailboxes::mailbox_id;
+use crate::{Record, Result, Row, To, Transaction};
+
+/// Which rows of `outbox` are refused, and certainly not stored.
+pub const REFUSED: &str = "refusal NOT NULL AND NOT doubted AND attempts_open = 0";
+
+/// A message's stay in the outbox.
+pub struct Queued {
+    /// The order of sending. Queueing the message again gives a new place.
+    pub place: i64,
+    /// The message.
+    pub row: Row,
+    /// Where it goes.
+    pub mailbox: MailboxId,
+    /// Whether an onion with its head has yet to be answered.
+    pub attempting: bool,
+    /// Whether its head may have been stored.
+    pub doubted: bool,
+    /// Why it was last turned down.
+    pub refusal: Option<Vec<u8>>,
+    /// The most routes that its head, or any one part, has had.
+    pub routes: u32,
+}
+
+/// A part that waits to be sent.
+pub struct Upload {
+    /// Its message's place.
+    pub place: i64,
+    /// Which part.
+    pub index: u16,
+    /// Whether it waits until its mailbox has been read.
+    pub gated: bool,
+    /// Whether its message was turned down at the last try.
+    pub refused: bool,
+}
+
+/// See [`Transaction::outbox`].
+pub struct Outbox<'a>(pub(crate) &'a Transaction<'a>);
+
+impl Outbox<'_> {
+    /// Puts a message at the back, with all of its parts.
+    pub fn add(&self, row: Row, conversation: &PublicKey, record: &Record, doubted: bool) -> Result<()> {
+        let gated = matches!(record.to, Some(To::Holders { gated: true, .. }));
+        self.0.run(
+            "INSERT INTO outbox (row, mailbox, parts, gated, doubted, conversation, sealed)
+             VALUES (?1, ?2, (SELECT count(*) FROM parts WHERE row = ?1), ?3, ?4, ?5, ?6)",
+            (row, record.mailbox.as_bytes(), gated, doubted, conversation.0, self.0.seal(record)),
+        )?;
+        self.upload_all(row)
+    }
+
+    /// Takes a message out, and returns what was known of it.
+    pub fn remove(&self, row: Row) -> Result<Option<Queued>> {
+        let queued = self.get(row)?;
+        self.0.run("DELETE FROM outbox WHERE row = ?", [row])?;
+        self.0.run("DELETE FROM uploads WHERE row = ?", [row]).map(|()| queued)
+    }
+
+    /// A message's stay, if it is here.
+    pub fn get(&self, row: Row) -> Result<Option<Queued>> {
+        Ok(self.list("row = ?", [row])?.pop())
+    }
+
+    /// The stay at a place, unless it has ended.
+    pub fn at(&self, place: i64) -> Result<Option<Queued>> {
+        Ok(self.list("place = ?", [place])?.pop())
+    }
+
+    /// Those with an attempt under way.
+    pub fn attempting(&self) -> Result<Vec<Queued>> {
+        self.list("attempts_open > 0", [])
+    }
+
+    /// The outbox's own copy of a message.
+    pub fn record(&self, row: Row) -> Result<Option<Record>> {
+        self.0.unseal_first("SELECT sealed FROM outbox WHERE row = ?", [row])
+    }
+
+    /// The first `limit` messages.
+    pub fn rows(&self, limit: u32) -> Result<Vec<Row>> {
+        self.0.column("SELECT row FROM outbox ORDER BY place LIMIT ?", [limit])
+    }
+
+    /// How many messages it holds.
+    pub fn count(&self) -> Result<u64> {
+        self.0.tally("outbox")
+    }
+
+    /// How many of them are refused, how many are doubted, and how many parts wait.
+    pub fn counts(&self) -> Result<[u64; 3]> {
+        let refused = self.0.count(&format!("outbox WHERE {REFUSED}"))?;
+        Ok([refused, self.0.count("outbox WHERE doubted")?, self.0.count("uploads")?])
+    }
+
+    /// Every mailbox with mail here, longest waiting first.
+    pub fn mailboxes(&self) -> Result<Vec<MailboxId>> {
+        let keys = self.0.column("SELECT mailbox FROM outbox GROUP BY mailbox ORDER BY min(place)", [])?;
+        Ok(keys.into_iter().map(mailbox_id).collect())
+    }
+
+    /// A mailbox's first messages with parts, or without: each one's place, whether it is gated, and whether parts wait.
+    pub fn heads(
+        &self,
+        mailbox: &MailboxId,
+        with_parts: bool,
+        limit: usize,
+    ) -> Result<Vec<(i64, bool, bool)>> {
+        let sql = "SELECT place, gated, EXISTS (SELECT 1 FROM uploads WHERE row = outbox.row) FROM outbox
+                   WHERE mailbox = ? AND (parts > 0) = ? ORDER BY place LIMIT ?";
+        self.0.rows(sql, (mailbox.as_bytes(), with_parts, limit as u32), |found| Ok(found.try_into()?))
+    }
+
+    /// A mailbox's first parts that are not yet saved, in order.
+    pub fn uploads(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<Upload>> {
+        let sql = "SELECT place, part, gated, refusal NOT NULL FROM outbox JOIN uploads USING (row)
+                   WHERE mailbox = ? AND (parts > 0) = 1 ORDER BY place, part LIMIT ?";
+        self.0.rows(sql, (mailbox.as_bytes(), limit as u32), |found| {
+            let (place, index, gated, refused) = found.try_into()?;
+            Ok(Upload { place, index, gated, refused })
+        })
+    }
+
+    /// How many of a message's parts are not yet saved.
+    pub fn uploads_left(&self, row: Row) -> Result<u16> {
+        self.0.value("SELECT count(*) FROM uploads WHERE row = ?", [row])
+    }
+
+    /// Whether a part has been sent before, or `None` if it does not wait.
+    pub fn is_part_tried(&self, row: Row, index: u16) -> Result<Option<bool>> {
+        Ok(self.0.column("SELECT tried FROM uploads WHERE row = ? AND part = ?", (row, index))?.pop())
+    }
+
+    /// Has every part of a message wait to be sent.
+    pub fn upload_all(&self, row: Row) -> Result<()> {
+        self.0.run("INSERT OR IGNORE INTO uploads SELECT row, part, 0 FROM parts WHERE row = ?", [row])
+    }
+
+    /// Notes that a part is being sent.
+    pub fn try_part(&self, row: Row, index: u16) -> Result<()> {
+        self.0.run("UPDATE uploads SET tried = 1 WHERE row = ? AND part = ?", (row, index))
+    }
+
+    /// Notes that a part is saved.
+    pub fn part_saved(&self, row: Row, index: u16) -> Result<()> {
+        self.0.run("DELETE FROM uploads WHERE row = ? AND part = ?", (row, index))?;
+        // A short last part may fit where the others did not.
+        let sql = "UPDATE outbox SET refusal = NULL WHERE row = ? AND refusal NOT NULL
+                   AND NOT EXISTS (SELECT 1 FROM uploads WHERE row = outbox.row AND tried)";
+        self.0.run(sql, [row])
+    }
+
+    /// Changes the count of onions with a head that have not been answered. It stops at 0.
+    pub fn add_attempts(&self, place: i64, change: i32) -> Result<()> {
+        self.0.run(
+            "UPDATE outbox SET attempts_open = max(attempts_open + ?, 0) WHERE place = ?",
+            (change, place),
+        )
+    }
+
+    /// Notes for good that a head may have been stored. Returns whether that is news.
+    pub fn doubt(&self, row: Row) -> Result<bool> {
+        Ok(self.0.execute("UPDATE outbox SET doubted = 1 WHERE row = ? AND NOT doubted", [row])? > 0)
+    }
+
+    /// Counts one more route for a head.
+    pub fn count_head_route(&self, place: i64) -> Result<()> {
+        self.0.run("UPDATE outbox SET head_routes = head_routes + 1 WHERE place = ?", [place])
+    }
+
+    /// Notes how many routes one of a message's parts has had.
+    pub fn count_part_routes(&self, place: i64, routes: u32) -> Result<()> {
+        self.0.run("UPDATE outbox SET part_routes = max(part_routes, ?) WHERE place = ?", (routes, place))
+    }
+
+    /// Puts a refusal on a mailbox's messages from `place` on: those with parts, or `all`. Returns those that changed.
+    pub fn refuse(&self, mailbox: &MailboxId, place: i64, all: bool, refusal: &[u8]) -> Result<Vec<Row>> {
+        self.0.column(
+            "UPDATE outbox SET refusal = ?1, settled = 1
+             WHERE mailbox = ?2 AND (parts > 0 OR ?3) AND place >= ?4
+                 AND (refusal IS NOT ?1 OR NOT settled) RETURNING row",
+            (refusal, mailbox.as_bytes(), all, place),
+        )
+    }
+
+    /// Asks for another try of all refused mail. Returns whether there is any.
+    pub fn unsettle(&self) -> Result<bool> {
+        Ok(self.0.execute("UPDATE outbox SET settled = 0 WHERE settled", [])? > 0)
+    }
+
+    /// Whether some of a mailbox's refused mail has not been tried since [`Outbox::unsettle`].
+    pub fn is_retry_wanted(&self, mailbox: &MailboxId) -> Result<bool> {
+        let sql =
+            "SELECT EXISTS (SELECT 1 FROM outbox WHERE mailbox = ? AND refusal NOT NULL AND NOT settled)";
+        self.0.value(sql, [mailbox.as_bytes()])
+    }
+
+    /// Whether all that is left has been turned down since [`Outbox::unsettle`].
+    pub fn is_settled(&self) -> Result<bool> {
+        self.0.value("SELECT NOT EXISTS (SELECT 1 FROM outbox WHERE refusal IS NULL OR NOT settled)", [])
+    }
+
+    fn list(&self, filter: &str, params: impl Params) -> Result<Vec<Queued>> {
+        let sql = format!(
+            "SELECT place, row, mailbox, attempts_open > 0, doubted, refusal, max(head_routes, part_routes)
+             FROM outbox WHERE {filter}"
+        );
+        self.0.rows(&sql, params, |found| {
+            let (place, row, mailbox, attempting, doubted, refusal, routes) = found.try_into()?;
+            Ok(Queued { place, row, mailbox: mailbox_id(mailbox), attempting, doubted, refusal, routes })
+        })
+    }
+}
