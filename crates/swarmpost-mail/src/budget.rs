@@ -21,7 +21,7 @@ pub struct DiskBudget {
 
 impl Default for DiskBudget {
     fn default() -> Self {
-        Self { bytes: 4 << 30, stranger_bytes: 256 << 20 }
+        Self { bytes: 4_000_000_000, stranger_bytes: 250_000_000 }
     }
 }
 

@@ -23,9 +23,14 @@ impl Tx<'_> {
         Ok(self.db.messages().remove(row)?)
     }
 
+    /// Every message of a conversation, in the order stored, without opening any.
+    pub fn rows_of(&self, conversation: &PublicKey) -> Result<Vec<Row>> {
+        Ok(self.db.messages().rows_of(conversation)?)
+    }
+
     /// Removes every message of a conversation, unsent ones too, and returns how many. A contact, block or group stays.
     pub fn delete_conversation(&self, conversation: &PublicKey) -> Result<usize> {
-        let rows = self.db.messages().rows_of(conversation)?;
+        let rows = self.rows_of(conversation)?;
         rows.iter().try_for_each(|row| self.delete(*row))?;
         social::forget_if_unknown(self, conversation).map(|()| rows.len())
     }

@@ -86,9 +86,9 @@ impl Messages<'_> {
         self.0.column("SELECT row FROM messages ORDER BY row", [])
     }
 
-    /// Every row of a conversation.
+    /// Every row of a conversation, in order.
     pub fn rows_of(&self, conversation: &PublicKey) -> Result<Vec<Row>> {
-        self.0.column("SELECT row FROM messages WHERE conversation = ?", [conversation.0])
+        self.0.column("SELECT row FROM messages WHERE conversation = ? ORDER BY row", [conversation.0])
     }
 
     /// The last `limit` messages of a conversation that are shown before a row, latest first.

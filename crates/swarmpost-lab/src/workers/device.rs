@@ -5,7 +5,7 @@ use std::{rc::Rc, sync::Arc};
 use anyhow::Result;
 use data_encoding::HEXLOWER;
 use swarmpost_base::{MessageId, WallTime};
-use swarmpost_client::{Client, Draft, Home, Options, Receive, StoreMode};
+use swarmpost_client::{Client, DiskBudget, Draft, Home, Options, Receive, StoreMode};
 use swarmpost_envelope::{Identity, MailboxKeys, Message};
 use swarmpost_history::record;
 use swarmpost_link::Dialer;
@@ -65,10 +65,13 @@ impl Setup {
             map_memo: site.map_memo.clone(),
             wall_clock: Arc::new(move || WallTime(((wall_at_zero + clock.now()) * 1000.0) as u64)),
         };
-        Ok(match &self.storage {
+        let client = match &self.storage {
             Storage::Memory(identity) => Client::in_memory(identity.clone(), &site.invite, options)?,
             Storage::Files(home) => Client::open(home, options)?,
-        })
+        };
+        // The checker expects every file, and to these devices most senders are strangers.
+        client.write(|tx| tx.set_disk_budget(DiskBudget { bytes: u64::MAX, stranger_bytes: u64::MAX }))?;
+        Ok(client)
     }
 }
 

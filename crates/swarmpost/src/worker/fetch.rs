@@ -27,7 +27,7 @@ pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
         fetch.downloads.or_else(|| (!session.is_locked()).then(|| files::default_folder(session)));
     let turn_wait = if fetch.follow { Duration::MAX } else { fetch.patience.timeout };
     let mut printer = Printer::new(session, &client, downloads, turn_wait)?;
-    let mut expired = client.read(|tx| tx.progress())?.expired;
+    let mut warned = client.read(|tx| tx.progress())?;
     client.set_online(true);
 
     if fetch.follow {
@@ -35,7 +35,7 @@ pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
         let following = async {
             loop {
                 printer.print_while(client.fetch()).await??;
-                expired = status::warn(&client, session.output, expired)?;
+                warned = status::warn(&client, session.output, &warned)?;
                 printer.print_while(disconnection(&client)).await?;
             }
         };
@@ -56,7 +56,7 @@ pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
     let printed = printer.finish().await;
     let ended = ended?.ok_or_else(link::interrupted)?;
     let fetched = if is_fetched { Ok(()) } else { ended };
-    status::warn(&client, session.output, expired)?;
+    status::warn(&client, session.output, &warned)?;
     if fetched.is_ok() && printed == 0 && !session.output.is_json() {
         session.output.note("No new messages.");
     }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail};
 use clap::Args;
 use serde_json::json;
-use swarmpost_client::{Row, State, social::FileState};
+use swarmpost_client::{FREE_BYTES_MIN, Row, State, social::FileState};
 
 use super::link::{self, Patience};
 use super::{session::Session, unfinished::Unfinished, words};
@@ -48,6 +48,9 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
     let line = client.read(|tx| tx.line(tx.entry(row)?))?;
     match &line.file {
         None => session.output.result("message", &line, words::message(&line, None))?,
+        Some(file) if file.state == FileState::Waiting => {
+            bail!("the disk has no room for the file; it is still in the swarm")
+        }
         Some(file) if file.state != FileState::Here => {
             bail!("the file is no longer available; ask for it again")
         }
@@ -69,16 +72,22 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
 pub fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<PathBuf> {
     let write = || {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let disk = rustix::fs::statvfs(folder)?;
+        // Text must still find room. A disk that gives no size is taken to have it.
+        if disk.f_blocks > 0
+            && disk.f_bavail.saturating_mul(disk.f_frsize) < data.len() as u64 + FREE_BYTES_MIN / 2
+        {
+            return Err(ErrorKind::StorageFull.into());
+        }
         let mut file = Unfinished::create(folder)?;
         file.write_synced(data)?;
         let mut number = 1;
         loop {
             let path = folder.join(numbered(name, number));
-            let is_same = |facts: fs::Metadata| facts.is_file() && facts.len() == data.len() as u64;
             match file.name(&path) {
                 Ok(()) => return Ok(path),
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-                Err(_) if is_same(path.symlink_metadata()?) && fs::read(&path)? == data => return Ok(path),
+                Err(_) if holds(&path, data)? => return Ok(path),
                 Err(_) => number += 1,
             }
         }
@@ -87,6 +96,27 @@ pub fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<PathB
     // Some folders cannot be synced. That must not hold up the mail, and the store keeps the file for `save`.
     File::open(folder).and_then(|folder| folder.sync_all()).ok();
     Ok(path)
+}
+
+/// Removes each file that [`write_new`] would take for `data` under `name`.
+pub fn remove_copies(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<()> {
+    let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let is_named = |path: &PathBuf| {
+        let found = path.file_name().unwrap_or_default().to_string_lossy();
+        let mut numbers = found.split(['-', '.']).filter_map(|word| word.parse().ok()).chain([1]);
+        numbers.any(|number| numbered(name, number) == found)
+    };
+    for path in paths.filter(is_named) {
+        if holds(&path, data)? {
+            fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
+        }
+    }
+    Ok(())
+}
+
+fn holds(path: &Path, data: &[u8]) -> std::io::Result<bool> {
+    let facts = path.symlink_metadata()?;
+    Ok(facts.is_file() && facts.len() == data.len() as u64 && fs::read(path)? == data)
 }
 
 fn numbered(name: &str, number: u64) -> String {

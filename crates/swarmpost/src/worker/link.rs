@@ -115,7 +115,7 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     client.set_online(true);
     patience.run(&client, progress_bar(output), async { Ok(client.sync().await?) }).await?;
     let after = client.read(|tx| tx.progress())?;
-    status::warn(&client, output, before.expired)?;
+    status::warn(&client, output, &before)?;
 
     // A message also leaves the outbox when it is damaged, or its author turns out to have been removed from the group.
     let sent = client.read(|tx| {

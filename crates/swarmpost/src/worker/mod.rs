@@ -1,6 +1,7 @@
 //! Sending and reading mail.
 
 mod account;
+mod disk;
 mod doctor;
 mod fetch;
 mod files;
@@ -71,6 +72,10 @@ pub enum Command {
     Save(files::Save),
     /// Fetch photos and files only on request
     LowData { mode: Switch },
+    /// Delete a message, its file or a conversation from this device
+    Delete(disk::Delete),
+    /// Show or set how much room received files may take
+    DiskBudget(disk::Budget),
     /// Delete from the swarm what this device has fetched, to free your quota
     Drop(Patience),
     /// Print the 24 words that restore your identity
@@ -127,6 +132,8 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::Cancel { row } => send::cancel(session, Row(row)),
         Command::Save(save) => files::save(session, save).await,
         Command::LowData { mode } => status::low_data(session, mode == Switch::On),
+        Command::Delete(delete) => disk::delete(session, delete),
+        Command::DiskBudget(budget) => disk::budget(session, budget),
         Command::Drop(patience) => link::drop_fetched(session, patience).await,
         Command::Phrase => account::phrase(session),
         Command::Restore(join) => account::restore(session, join),
@@ -161,7 +168,7 @@ fn with_exit_code(error: anyhow::Error) -> anyhow::Error {
             | Error::HomeExists(_),
         ) => Exit::BadInput.because(error),
         Some(Error::BadPass) => Exit::Refused.because(words::bad_pass()),
-        Some(Error::Declined(_)) => Exit::Refused.because(error),
+        Some(Error::Declined(_) | Error::LeftInSwarm(_)) => Exit::Refused.because(error),
         _ => error,
     }
 }

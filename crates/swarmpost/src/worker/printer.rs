@@ -1,6 +1,7 @@
 //! Printing each new message once, whichever process received it.
 
 use std::fs::{File, TryLockError};
+use std::io::{self, ErrorKind};
 use std::{os::unix::fs::OpenOptionsExt, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
@@ -147,11 +148,28 @@ impl Writer {
         let line = self.client.read(|tx| tx.line(entry.clone()))?;
         let whole = entry.state == State::Delivered;
         let path = match (&self.downloads, &line.file) {
-            (Some(folder), Some(file)) if whole => {
+            (Some(folder), Some(file)) if whole && !entry.file_deleted => {
                 let data = self.client.read(|tx| tx.content(entry.row))?.data;
-                let path = files::write_new(folder, &file.name, &data)
-                    .context("choose another folder with --downloads")?;
-                Some(path.to_string_lossy().into_owned())
+                match files::write_new(folder, &file.name, &data) {
+                    // The store keeps it for `save`, and the text behind it must not wait.
+                    Err(error)
+                        if error
+                            .downcast_ref()
+                            .is_some_and(|error: &io::Error| error.kind() == ErrorKind::StorageFull) =>
+                    {
+                        self.output.note(format!(
+                            "There is no room in {} for the file of #{}.",
+                            folder.display(),
+                            entry.row
+                        ));
+                        None
+                    }
+                    path => Some(
+                        path.context("choose another folder with --downloads")?
+                            .to_string_lossy()
+                            .into_owned(),
+                    ),
+                }
             }
             _ => None,
         };

@@ -100,6 +100,9 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
             Ok(())
         }
         _ if !send.delivery.wait => Ok(()),
+        LineState::Cancelled if line.reason.is_some() => {
+            Err(Exit::Unknown.because(format!("it was {outcome}")))
+        }
         LineState::Cancelled => {
             anyhow::bail!("it was cancelled, by hand or because you are no longer in the group")
         }

@@ -1,4 +1,4 @@
-//! `status`, low-data mode, and warnings about mail that has expired or soon will.
+//! `status`, low-data mode, and warnings about mail that is gone or soon will be.
 
 use std::time::Duration;
 
@@ -27,11 +27,13 @@ pub fn status(session: &Session) -> anyhow::Result<()> {
     let if_any =
         |number: u64, what: &str| if number > 0 { format!(", {number} {what}") } else { String::new() };
     let (failed, unreadable) =
-        (if_any(failed, "damaged and not sent"), if_any(unreadable, "that could not be opened"));
+        (if_any(failed, "damaged and not sent"), if_any(unreadable, "that were not mail"));
+    let others = if_any(progress.dropped, "dropped by another device")
+        + &if_any(progress.unopened, "that need a newer Swarmpost");
     let mut text = format!(
         "Address    {address}\n\
          Outbox     {queued} queued, {refused} refused, {unknown} unknown{failed}\n\
-         Inbox      {new} not printed yet, {messages_left} still to fetch, {expired} expired before you fetched them{unreadable}\n\
+         Inbox      {new} not printed yet, {messages_left} still to fetch, {expired} expired before you fetched them{others}{unreadable}\n\
          Last sync  {}\n\
          Data used  {} sent, {} received\n\
          Low data   {}",
@@ -42,13 +44,16 @@ pub fn status(session: &Session) -> anyhow::Result<()> {
     );
     if let Some(at) = progress.files_expire_at {
         text += &format!(
-            ": {} in the swarm, the first until {}",
+            "\nFiles      {} in the swarm, the first until {}",
             count(progress.files_waiting, "file"),
             time(at)
         );
     }
+    if progress.losses > 0 {
+        text += "\nLoss       a swarm has given up some mail, which may have been for you";
+    }
     session.output.result("status", &Status { address, progress }, text)?;
-    warn(&client, session.output, expired).map(drop)
+    warn(&client, session.output, &progress).map(drop)
 }
 
 pub fn low_data(session: &Session, on: bool) -> anyhow::Result<()> {
@@ -60,12 +65,32 @@ pub fn low_data(session: &Session, on: bool) -> anyhow::Result<()> {
     session.output.result("low_data", &json!({ "on": on }), text)
 }
 
-/// Warns of mail that has expired since the count was `expired_before`, and of files about to. Returns the count now.
-pub fn warn(client: &Client, output: Output, expired_before: u64) -> anyhow::Result<u64> {
+/// Warns of mail that has been missed since `before`, and of files that soon will be. Returns the counts now.
+pub fn warn(client: &Client, output: Output, before: &Progress) -> anyhow::Result<Progress> {
     let (progress, now) = client.read(|tx| Ok::<_, Error>((tx.progress()?, tx.wall())))?;
-    if let expired @ 1.. = progress.expired.saturating_sub(expired_before) {
-        let text = format!("warning: {} expired before you could fetch", count(expired, "message"));
-        output.notice("expired", &json!({ "count": expired }), text);
+    let missed = [
+        ("expired", progress.expired.saturating_sub(before.expired), "expired before you could fetch"),
+        (
+            "dropped",
+            progress.dropped.saturating_sub(before.dropped),
+            "dropped by another of your devices before this one fetched",
+        ),
+        (
+            "unopened",
+            progress.unopened.saturating_sub(before.unopened),
+            "from a newer Swarmpost, to be opened when you upgrade",
+        ),
+    ];
+    for (kind, number, what) in missed.into_iter().filter(|(_, number, _)| *number > 0) {
+        output.notice(
+            kind,
+            &json!({ "count": number }),
+            format!("warning: {} {what}", count(number, "message")),
+        );
+    }
+    if progress.losses > before.losses {
+        let text = "warning: a swarm that holds your mail has given some up after a failure. You get all that it still has; ask for anything that you were expecting";
+        output.notice("loss", &json!({}), text);
     }
     if let Some(at) = progress.files_expire_at.filter(|at| *at - now < EXPIRY_WARNING) {
         let text = format!(
@@ -74,5 +99,5 @@ pub fn warn(client: &Client, output: Output, expired_before: u64) -> anyhow::Res
         );
         output.notice("expiring", &json!({ "files": progress.files_waiting, "first_at": at }), text);
     }
-    Ok(progress.expired)
+    Ok(progress)
 }

@@ -20,6 +20,7 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
     let file = line.file.as_ref().map(|file| {
         let place = match (file.state, path, file.expires_at) {
             (_, Some(path), _) => path.to_owned(),
+            (FileState::Deleted, ..) => "deleted".to_owned(),
             (FileState::Lost, ..) => "no longer available".to_owned(),
             (FileState::Waiting, _, Some(at)) => {
                 format!("`swarmpost save {}` fetches it until {}", line.row, time(at))
@@ -40,6 +41,7 @@ pub fn state(line: &Line) -> String {
         LineState::Unknown => "unknown: no answer yet",
         LineState::Refused => return format!("refused: {}", line.reason.as_deref().unwrap_or_default()),
         LineState::Saved => "saved",
+        LineState::Cancelled if line.reason.is_some() => "cancelled, but it may have been delivered",
         LineState::Cancelled => "cancelled",
         LineState::Failed => "damaged on this device",
     }

@@ -1,7 +1,9 @@
 //! A worker's flows, through the shipped binary and a real local network.
 
+mod disk;
 mod field;
 mod harness;
+mod honesty;
 mod input;
 mod mail;
 mod oversized;
