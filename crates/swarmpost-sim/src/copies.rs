@@ -21,6 +21,8 @@ pub(crate) struct Witness {
     pub time: Duration,
     pub network: Arc<Network>,
     pub disks: Rc<[Vec<Rc<Image>>]>,
+    /// How many more were bad in a way that hides what they have fsynced. Each is taken at its word.
+    pub undermined: usize,
 }
 
 /// A disk as a power cut would have left it.
@@ -37,13 +39,23 @@ impl World {
         // A clone's disk counts with its original's, as one copy.
         let mut disks = BTreeMap::<_, Vec<_>>::new();
         let machines = self.nodes.iter_mut().chain(&mut self.clones.machines);
+        let mut undermined = 0;
         for node in machines.filter(|node| node.card.role == NodeRole::Storage) {
+            if node.undermined.is_some() {
+                undermined += 1;
+                continue;
+            }
             let image = node.image.get_or_insert_with(|| Image::of(&node.data));
             let mended = (!node.flips.is_empty()).then(|| Image::without_flips(&node.data, &node.flips));
             let images = [image.clone()].into_iter().chain(mended).chain(node.spoiled_images.iter().cloned());
             disks.entry(node.id).or_default().extend(images);
         }
-        Witness { disks: disks.into_values().collect(), network: self.network.clone(), time: self.time() }
+        Witness {
+            undermined,
+            disks: disks.into_values().collect(),
+            network: self.network.clone(),
+            time: self.time(),
+        }
     }
 }
 
@@ -54,7 +66,7 @@ impl Witness {
         let within = |depth| {
             let holds =
                 |images: &&Vec<Rc<Image>>| images.iter().any(|image| image.holds(shard, id, pieces, depth));
-            self.disks.iter().filter(holds).take(enough).count()
+            enough.min(self.undermined + self.disks.iter().filter(holds).take(enough).count())
         };
         if within(RECENT_ENTRIES) == enough { enough } else { within(usize::MAX) }
     }

@@ -1,19 +1,22 @@
-//! What can go wrong. No time passes in any of these.
+//! What can go wrong. No time passes in these, unless one says that it waits.
 
 use std::{sync::Arc, time::Duration};
 
 use rand::RngExt;
 use swarmpost_base::NodeId;
-use swarmpost_disk::MemoryDisk;
+use swarmpost_disk::{Disk, MemoryDisk};
 use swarmpost_member::MemoryIndex;
 use swarmpost_service::Event;
 use swarmpost_wire::peer::PeerFrame;
 
-use crate::{World, copies::Image};
+use crate::{World, copies::Image, node::Node};
 
-/// A node's data folder at some earlier time.
+const STOP_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// A node's folder at some earlier time.
 #[derive(Clone)]
 pub struct Backup {
+    keys: MemoryDisk,
     pub(crate) data: MemoryDisk,
     pub(crate) index: MemoryIndex,
 }
@@ -31,6 +34,21 @@ impl World {
         self.note(format_args!("stop {node}"));
         self.process(node).into_iter().for_each(|process| process.restarts = false);
         self.deliver(node, Event::Stop, None);
+    }
+
+    /// Asks the process to stop, and waits until it has. One that takes too long is killed, as systemd would.
+    pub fn stop_and_wait(&mut self, node: NodeId) {
+        self.stop(node);
+        if !self.run_until(STOP_TIME_MAX, |world| !world.is_running(node)) {
+            self.kill(node);
+        }
+    }
+
+    /// Waits for the process to stop, and starts it again on a machine that has forgotten its watermarks.
+    pub fn reboot_cleanly(&mut self, node: NodeId) {
+        self.stop_and_wait(node);
+        self.power_cut(node);
+        self.start(node);
     }
 
     /// Cuts the machine's power: unsynced writes are lost or torn, and no connection is closed.
@@ -70,6 +88,7 @@ impl World {
         if let Some(process) = self.process(node).filter(|process| process.paused != paused) {
             process.paused = paused;
             self.note(format_args!("{} {node}", if paused { "pause" } else { "resume" }));
+            self.node_mut(node).has_stalled = true;
             self.schedule_step(node, Duration::ZERO);
         }
     }
@@ -79,21 +98,38 @@ impl World {
         self.note(format_args!("set the clock of {node} {ahead_ms} ms ahead"));
         self.node_mut(node).clock_error_ms = ahead_ms;
     }
+
+    /// The machine wakes from an instant's suspension, which its hardware clock says took `time`. Its timers believe that.
+    pub fn oversleep(&mut self, node: NodeId, time: Duration) {
+        self.note(format_args!("{node} thinks that it slept for {time:?}"));
+        self.node_mut(node).supposed_sleep += time;
+        self.node_mut(node).has_stalled = true;
+        self.schedule_step(node, Duration::ZERO);
+    }
 }
 
 /// Disks.
 impl World {
-    /// Copies the node's data folder.
+    /// Copies the node's folder.
     pub fn backup(&self, node: NodeId) -> Backup {
-        Backup { data: self.disk(node).copy(), index: (*self.node(node).index).clone() }
+        let Node { keys, data, index, .. } = self.node(node);
+        Backup { keys: keys.copy(), data: data.copy(), index: (**index).clone() }
     }
 
-    /// Kills the process and puts an old data folder back. The watermarks stay, unless the power is cut as well.
+    /// Kills the process and puts in an old data folder, or another node's. The watermarks stay, unless the power is cut as well.
     pub fn roll_back(&mut self, node: NodeId, backup: &Backup) {
         self.note(format_args!("roll back the disk of {node}"));
         self.end_process(node, true);
         self.spoil(node).restore(&backup.data);
         self.node_mut(node).index = Arc::new(backup.index.clone());
+    }
+
+    /// Starts the node on a new machine, with all of its folder from a backup.
+    pub fn restore_folder(&mut self, node: NodeId, backup: &Backup) {
+        self.power_cut(node);
+        self.roll_back(node, backup);
+        self.node(node).keys.restore(&backup.keys);
+        self.start(node);
     }
 
     /// Kills the process and empties its data folder. The watermarks stay, unless the power is cut as well.
@@ -102,6 +138,31 @@ impl World {
         self.end_process(node, true);
         self.spoil(node).wipe();
         self.node_mut(node).index = Arc::default();
+    }
+
+    /// Kills the process, and puts in only the index from a backup.
+    pub fn replace_index(&mut self, node: NodeId, backup: &Backup) {
+        self.note(format_args!("replace the index of {node}"));
+        self.end_process(node, true);
+        self.node_mut(node).index = Arc::new(backup.index.clone());
+    }
+
+    /// Deletes the files whose paths start with `part`, whether or not a process has them open.
+    pub fn delete_files(&mut self, node: NodeId, part: &str) {
+        self.note(format_args!("delete {part}* on {node}"));
+        let disk = self.undermine(node);
+        for (path, _) in disk.files().into_iter().filter(|(path, _)| path.starts_with(part)) {
+            let folder = path.rsplit_once('/').map_or("", |(folder, _)| folder);
+            // A disk that is failing may refuse, as it would the operator.
+            disk.remove(&path).and_then(|()| disk.sync_folder(folder)).ok();
+        }
+    }
+
+    /// Copies in the backup's files whose paths start with `part`, whether or not a process is running.
+    pub fn copy_files(&mut self, node: NodeId, backup: &Backup, part: &str) {
+        self.note(format_args!("copy {part}* onto {node}"));
+        let disk = self.undermine(node).shared();
+        backup.data.any_durable(|path, bytes| path.starts_with(part) && disk.replace(path, bytes).is_err());
     }
 
     /// Flips one bit somewhere in the node's data folder.
@@ -155,16 +216,25 @@ impl World {
         self.node_mut(node).disk_may_fail |= count > 0;
     }
 
+    /// Makes every read, change and sync on the node's disk fail, or work again. No byte is changed.
+    pub fn fail_disk(&mut self, node: NodeId, fails: bool) {
+        self.note(format_args!("fail the disk of {node}: {fails}"));
+        self.disk(node).fail_everything(fails);
+        self.node_mut(node).disk_may_fail |= fails;
+    }
+
     /// Adds up to `delay` to each of the node's jobs.
     pub fn slow_disk(&mut self, node: NodeId, delay: Duration) {
         self.note(format_args!("slow the disk of {node} by {delay:?}"));
         self.node_mut(node).extra_disk_delay = delay;
+        self.node_mut(node).has_stalled = true;
     }
 
     /// Holds back the node's jobs, its syncs among them, or lets them run. A power cut meanwhile saves nothing unsynced.
     pub fn hold_jobs(&mut self, node: NodeId, hold: bool) {
         self.note(format_args!("hold the jobs of {node}: {hold}"));
         self.node_mut(node).holds_jobs = hold;
+        self.node_mut(node).has_stalled = true;
         let jobs: Vec<_> =
             self.process(node).iter().flat_map(|process| process.jobs.keys().copied()).collect();
         jobs.into_iter().filter(|_| !hold).for_each(|job| self.schedule_job(node, job));
@@ -178,6 +248,13 @@ impl World {
         });
         places.iter().for_each(|(path, offset)| harm(&disk, path, *offset));
         !places.is_empty()
+    }
+
+    /// The node's disk, whose files are about to change, perhaps under its process.
+    fn undermine(&mut self, id: NodeId) -> MemoryDisk {
+        let node = self.node_mut(id);
+        node.undermined = node.process.as_ref().map(|_| node.starts).or(node.undermined);
+        self.spoil(id)
     }
 
     /// The node's disk, which is about to lose something that it had synced.

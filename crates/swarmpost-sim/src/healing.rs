@@ -34,6 +34,7 @@ impl World {
             let node = self.node_mut(id);
             node.data.set_capacity(None);
             node.data.fail_syncs(0);
+            node.data.fail_everything(false);
             (node.extra_disk_delay, node.clock_error_ms) = (Duration::ZERO, 0);
             self.set_paused(id, false);
             self.start(id);
@@ -49,12 +50,15 @@ impl World {
             let verdict =
                 self.check_copies().and_then(|()| self.check_status()).and_then(|()| self.check_copies());
             match verdict {
-                Ok(()) => return,
+                Ok(()) => break,
                 Err(why) if self.elapsed > deadline => {
                     self.fail(format!("healing: after {HEALING_TIME_MAX:?}, {why}\n{}", self.describe()));
                 }
                 Err(_) => self.run(LOOK_GAP),
             }
+        }
+        for node in &mut self.nodes {
+            node.undermined.take_if(|process| *process != node.starts);
         }
     }
 
@@ -89,6 +93,18 @@ impl World {
         });
         if let Some(id) = self.overdue_letter().filter(|_| !is_done) {
             self.fail(format!("healing: {id:?} is still not saved, or not delivered\n{}", self.describe()));
+        }
+    }
+
+    /// One bad member never stops a good one.
+    pub(crate) fn check_good_members(&mut self) {
+        for id in self.all_nodes() {
+            let node = self.node(id);
+            let is_good = node.spoiled_images.is_empty() && !node.disk_may_fail && !node.has_stalled;
+            let failing = |copy: &ShardReport| matches!(copy.health, CopyHealth::Failing(_));
+            if let Some(copy) = self.report(id).shards.into_iter().find(failing).filter(|_| is_good) {
+                self.fail(format!("{id} has a sound disk, and reports {:?}", copy.health));
+            }
         }
     }
 

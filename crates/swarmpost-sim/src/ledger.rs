@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use swarmpost_base::{MailboxId, MessageId, SigningKey, limits::ACK_COPIES_MIN};
 use swarmpost_replica::READ_FRESHNESS;
-use swarmpost_wire::mail::{Cursor, Tag};
+use swarmpost_wire::mail::{Cursor, LossMark, Tag};
 
 use crate::copies::Witness;
 
@@ -36,7 +36,12 @@ pub(crate) struct Account {
     /// The highest number that the owner has asked to drop.
     pub dropped_through: u64,
     /// The highest number that any page has called expired.
-    expired_through: u64,
+    pub expired_through: u64,
+    /// The mark of loss on the latest page, and those from before losses, which no page may have again.
+    mark: Option<Option<LossMark>>,
+    old_marks: Vec<Option<LossMark>>,
+    /// Cursors from before a loss, each with the message that it followed.
+    pub old_cursors: Vec<(Cursor, MessageId)>,
 }
 
 struct Message {
@@ -52,6 +57,8 @@ struct Message {
     number: Option<u64>,
     /// The lowest end that a member has claimed since the message had to be visible.
     due_by: u64,
+    /// If it was saved again once this number had expired: that number, and when.
+    renewed: Option<(u64, Duration)>,
 }
 
 /// A page as a reader saw it.
@@ -90,6 +97,7 @@ impl Ledger {
             open_attempts: 0,
             number: None,
             due_by: u64::MAX,
+            renewed: None,
         };
         let message = self.account(mailbox).messages.entry(id).or_insert(new);
         message.open_attempts += 1;
@@ -122,6 +130,16 @@ impl Ledger {
         })
     }
 
+    /// `id` was saved by a request that was made when `expired_through` had gone. If it was among those, it is owed again.
+    pub fn renewed(&mut self, mailbox: MailboxId, id: MessageId, expired_through: u64, now: Duration) {
+        let account = self.account(mailbox);
+        let last = account.order.iter().rfind(|(_, each)| **each == id).map(|(number, _)| *number);
+        let expired = last.filter(|number| (account.dropped_through + 1..=expired_through).contains(number));
+        if let Some((message, number)) = account.messages.get_mut(&id).zip(expired) {
+            message.renewed = Some((number, now));
+        }
+    }
+
     pub fn page(&mut self, mailbox: MailboxId, page: &Reading<'_>) -> Verdict {
         self.pages += 1;
         let retention = self.retention;
@@ -141,6 +159,12 @@ impl Ledger {
             if is_due && !message.may_be_gone(page.time, retention, account.dropped_through) {
                 message.due_by = message.due_by.min(last);
                 message.check_visible(*id)?;
+            }
+            if let Some((after, _)) = message.renewed.take_if(|(_, at)| *at + STALENESS_MAX < page.time) {
+                let may_be_there = |number| account.order.get(&number).is_none_or(|found| found == id);
+                ensure((after + 1..=last).any(may_be_there), || {
+                    format!("saved: {id:?} was acknowledged after it had expired, and was not stored again")
+                })?;
             }
         }
         Ok(())
@@ -186,6 +210,26 @@ impl Account {
     pub fn hand_out(&mut self, Cursor { number, tag }: Cursor) -> Verdict {
         let known = *self.tags.entry(number).or_insert(tag);
         ensure(known == tag, || format!("ordered: number {number} had {known:?}, and now has {tag:?}"))
+    }
+
+    /// After an accepted loss, a reader can always tell that there was one.
+    pub fn note_mark(&mut self, mark: Option<LossMark>) -> Verdict {
+        self.mark = Some(mark);
+        ensure(!self.old_marks.contains(&mark), || "honest: a page does not tell of an accepted loss".into())
+    }
+
+    /// Forgets the order, and owes only those saved messages for which `survives` is true, given their pieces.
+    pub fn give_up(&mut self, survives: impl Fn(MessageId, usize) -> bool) {
+        let Self { key, mut messages, order, tags, mark, mut old_marks, .. } = std::mem::take(self);
+        for (id, message) in &mut messages {
+            // Of a worker's file, only the least number of pieces is known.
+            message.saved.take_if(|_| message.digest.is_none() || !survives(*id, message.pieces));
+            (message.number, message.due_by, message.renewed) = (None, u64::MAX, None);
+        }
+        old_marks.extend(mark);
+        let old_cursors =
+            tags.into_iter().map(|(number, tag)| (Cursor { number, tag }, order[&number])).collect();
+        *self = Self { key, messages, old_marks, old_cursors, ..Self::default() };
     }
 
     fn check_expiry(&mut self, through: u64, now: Duration, retention: Duration) -> Verdict {
@@ -264,7 +308,7 @@ impl Message {
     }
 }
 
-fn ensure(holds: bool, broken: impl FnOnce() -> String) -> Verdict {
+pub(crate) fn ensure(holds: bool, broken: impl FnOnce() -> String) -> Verdict {
     if holds { Ok(()) } else { Err(broken()) }
 }
 

@@ -42,6 +42,8 @@ pub(crate) struct Node {
     pub spoiled_images: Vec<Rc<Image>>,
     /// The synced bytes in which a bit has been flipped.
     pub flips: Vec<(String, u64)>,
+    /// The process, by its number of `starts`, under which files have changed. What it fsyncs may go nowhere.
+    pub undermined: Option<u64>,
     pub process: Option<Process>,
     pub starts: u64,
     pub powered: bool,
@@ -51,9 +53,13 @@ pub(crate) struct Node {
     pub disk_may_fail: bool,
     pub extra_disk_delay: Duration,
     pub holds_jobs: bool,
+    /// Whether a write may have seemed to hang.
+    pub has_stalled: bool,
     pub clock_error_ms: i64,
     /// What the monotonic clock would have read when the world began.
     pub moment_origin: Moment,
+    /// How long its hardware clock has wrongly said that it was suspended.
+    pub supposed_sleep: Duration,
 }
 
 pub(crate) struct Process {
@@ -61,6 +67,8 @@ pub(crate) struct Process {
     inbox: Vec<(Event, Option<Witness>)>,
     next_step: Option<Duration>,
     idle_steps: u32,
+    /// The last that has been checked.
+    network_version: u64,
     pub paused: bool,
     /// Whether it is started again as soon as it has stopped.
     pub restarts: bool,
@@ -122,6 +130,7 @@ impl Node {
             image: None,
             spoiled_images: Vec::new(),
             flips: Vec::new(),
+            undermined: None,
             process: None,
             starts: 0,
             powered: false,
@@ -129,8 +138,10 @@ impl Node {
             disk_may_fail: false,
             extra_disk_delay: Duration::ZERO,
             holds_jobs: false,
+            has_stalled: false,
             clock_error_ms: 0,
             moment_origin: Moment(0),
+            supposed_sleep: Duration::ZERO,
         }
     }
 }
@@ -188,6 +199,7 @@ impl World {
                     inbox: Vec::new(),
                     next_step: None,
                     idle_steps: 0,
+                    network_version: 0,
                     paused: false,
                     restarts: false,
                     jobs: BTreeMap::new(),
@@ -295,7 +307,8 @@ impl World {
     fn now(&self, id: NodeId) -> Now {
         let node = self.node(id);
         let wall = WallTime(self.wall().0.saturating_add_signed(node.clock_error_ms));
-        Now::new(node.moment_origin + self.time(), wall)
+        let running = node.moment_origin + self.time();
+        Now { moment: running + node.supposed_sleep, running, wall }
     }
 
     fn step(&mut self, id: NodeId) {
@@ -316,10 +329,14 @@ impl World {
         witnesses.resize(actions.len(), None);
         process.idle_steps = if was_idle && wait.is_zero() { process.idle_steps + 1 } else { 0 };
         let spins = process.idle_steps > IDLE_STEPS_MAX;
-        if let Some(network) =
-            process.logic.network().cloned().filter(|new| new.version > self.network.version)
+        if let Some(network) = process.logic.network().cloned()
+            && mem::replace(&mut process.network_version, network.version) != network.version
         {
-            self.network = network;
+            let verdict = self.maps.check(&network);
+            self.check(verdict);
+            if network.version > self.network.version {
+                self.network = network;
+            }
         }
         if spins {
             self.fail(format!("{id} spins: it keeps asking to be woken at once"));

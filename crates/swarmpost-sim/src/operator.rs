@@ -47,6 +47,11 @@ impl World {
         self.operator.last_answer.take().unwrap_or_else(|| Err("no answer".into()))
     }
 
+    /// Repeats `request` until it is carried out. Being refused for a minute is a failure.
+    pub fn insist(&mut self, request: Request) {
+        self.keep_trying(&format!("{request:?}"), |world| world.admin(request.clone()).map(drop));
+    }
+
     /// The directory's view.
     pub fn status(&mut self) -> Status {
         match self.admin(Request::Status) {

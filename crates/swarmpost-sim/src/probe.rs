@@ -25,6 +25,8 @@ pub(crate) struct Probe {
     /// Until the stream ends.
     open: Option<(LinkId, ReplyReader)>,
     replies: Vec<Reply>,
+    /// How much had been seen to expire when the request was made.
+    expired_through: u64,
 }
 
 impl World {
@@ -56,7 +58,8 @@ impl World {
             }
             _ => {}
         }
-        self.probes.push(Probe { request, open, replies: Vec::new() });
+        let expired_through = self.ledger.account(mailbox).expired_through;
+        self.probes.push(Probe { request, open, replies: Vec::new(), expired_through });
         exchange
     }
 
@@ -136,8 +139,10 @@ impl World {
                 if saved > items.len() || rest.is_none() != (saved == items.len()) {
                     return Err(format!("{reply:?} does not account for {} items", items.len()));
                 }
-                heads(&items[..saved])
-                    .try_for_each(|(item, _)| self.ledger.saved(mailbox, item.id, witness))?;
+                for (item, _) in heads(&items[..saved]) {
+                    self.ledger.saved(mailbox, item.id, witness)?;
+                    self.ledger.renewed(mailbox, item.id, probe.expired_through, witness.time);
+                }
                 if matches!(rest, Some(NotSaved::Refused(_))) {
                     self.refuse_from(exchange, saved)
                 } else {
@@ -154,6 +159,7 @@ impl World {
                 if page.after != cursor {
                     return Err(format!("ordered: a page after {} answered cursor {cursor}", page.after));
                 }
+                self.ledger.account(mailbox).note_mark(page.loss)?;
                 if !page.items.is_empty() {
                     self.ledger.account(mailbox).hand_out(page.cursor())?;
                 }

@@ -1,5 +1,6 @@
 //! Random runs. A seed chooses a network, the kinds of fault that it suffers, and when.
 
+mod disasters;
 mod storm;
 mod traffic;
 
@@ -18,6 +19,7 @@ use {storm::Storm, traffic::Traffic};
 const HOUR: Duration = Duration::from_hours(1);
 /// How long after its time mail may still be served.
 const EXPIRY_TIME_MAX: Duration = Duration::from_secs(30);
+const DELETION_TIME_MAX: Duration = Duration::from_secs(120);
 
 thread_local! {
     static RUNNING_SEED: Cell<Option<u64>> = const { Cell::new(None) };
@@ -121,6 +123,9 @@ fn simulate(seed: u64) -> Outcome {
         world.note(format_args!("{:?}", world.layout));
         let (mut storm, mut traffic) = (Storm::new(&mut world), Traffic::new(&mut world));
         let ages = world.layout.policy.retention > HOUR && world.random.random_bool(0.1);
+        let policy = &world.layout.policy;
+        let is_patient = policy.retention > HOUR && policy.replace_after == Policy::default().replace_after;
+        faults += u64::from(is_patient && disasters::perhaps_strike(&mut world, &mut traffic));
         for _ in 0..if world.random.random_bool(0.2) { 2 } else { 1 } {
             storm.rage(&mut world, &mut traffic);
             traffic.hang_up(&mut world);
@@ -130,7 +135,7 @@ fn simulate(seed: u64) -> Outcome {
         if ages {
             outlive_retention(&mut world, &mut traffic);
         }
-        faults = storm.faults;
+        faults += storm.faults;
     }
     let (acknowledgments, pages) = (world.ledger.acknowledgments, world.ledger.pages);
     let totals = Totals { simulated: world.elapsed, faults, acknowledgments, pages };
@@ -185,6 +190,13 @@ fn outlive_retention(world: &mut World, traffic: &mut Traffic) {
         });
     }
     world.heal();
+    // With no more mail, nothing fills the last segment, and it must go all the same.
+    let letters: Vec<_> = traffic.mailboxes.iter().flat_map(|mailbox| world.save_many(mailbox, 1)).collect();
+    world.wait_for("an idle shard to delete its expired mail", DELETION_TIME_MAX, |world| {
+        world.run(Duration::from_secs(5));
+        world.leap(retention / 4);
+        letters.iter().all(|id| world.holders(*id).is_empty())
+    });
 }
 
 impl Summary {

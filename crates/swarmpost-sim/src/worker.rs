@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use swarmpost_base::{MailboxId, MessageId, Moment, Now, Random, WallTime, limits::PART_BYTES_MAX};
+use swarmpost_base::{
+    MailboxId, MessageId, Moment, Now, Random, WallTime, limits::ACK_COPIES_MIN, limits::PART_BYTES_MAX,
+};
 use swarmpost_client::engine::{Engine, Input, Output};
 use swarmpost_client::{Address, Draft, Event, Identity, Message, PageSeen, Receive, State, Store};
 use swarmpost_map::Pass;
@@ -47,6 +49,8 @@ struct Letter {
     is_text: bool,
     was_unknown: bool,
     is_saved: bool,
+    /// Whether it was saved before a loss that the operator accepted.
+    is_given_up: bool,
 }
 
 impl World {
@@ -111,7 +115,15 @@ impl World {
         let follows = if is_text { last_texts.insert(mailbox, id) } else { None };
         letters.insert(
             id,
-            Letter { to: mailbox, queued, follows, is_text, was_unknown: false, is_saved: false },
+            Letter {
+                to: mailbox,
+                queued,
+                follows,
+                is_text,
+                was_unknown: false,
+                is_saved: false,
+                is_given_up: false,
+            },
         );
         let draft = Draft::to(to, message).with_id(id);
         self.with_engine(worker, |engine, now| engine.write(now.wall, |tx| tx.queue(&draft)))
@@ -163,9 +175,16 @@ impl World {
         let is_overdue = |(id, letter): &(&MessageId, &Letter)| {
             let is_awaited =
                 reader_of(letter).is_some_and(|reader| !self.devices[reader.0].delivered.contains(id));
-            !letter.is_saved || (is_awaited && !self.may_have_expired(letter))
+            let survives =
+                || !letter.is_given_up || (letter.is_text && self.holders(**id).len() >= ACK_COPIES_MIN);
+            !letter.is_saved || (is_awaited && !self.may_have_expired(letter) && survives())
         };
         self.devices.iter().flat_map(|device| &device.letters).find(is_overdue).map(|(id, _)| *id)
+    }
+
+    pub(crate) fn give_up_letters(&mut self, mailbox: MailboxId) {
+        let letters = self.devices.iter_mut().flat_map(|device| device.letters.values_mut());
+        letters.filter(|letter| letter.to == mailbox).for_each(|letter| letter.is_given_up = letter.is_saved);
     }
 
     pub(crate) fn tell_worker(
@@ -270,7 +289,8 @@ impl World {
                     letter(id).filter(|letter| letter.is_text).and_then(|letter| letter.follows.as_ref());
                 let overtaken = earlier.filter(|earlier| {
                     !self.devices[worker.0].delivered.contains(earlier)
-                        && letter(earlier).is_some_and(|letter| !self.may_have_expired(letter))
+                        && letter(earlier)
+                            .is_some_and(|letter| !letter.is_given_up && !self.may_have_expired(letter))
                 });
                 overtaken.map_or(Ok(()), |earlier| {
                     Err(format!("ordered: {id:?} overtook {earlier:?} from the same outbox"))

@@ -9,7 +9,7 @@ use swarmpost_map::{Genesis, Network, NodeRole, Policy};
 use tracing_subscriber::EnvFilter;
 
 use crate::{
-    calls::Calls, clones::Clones, ledger::Ledger, links::Links, network::Wires, node::Node,
+    calls::Calls, clones::Clones, ledger::Ledger, links::Links, maps::Maps, network::Wires, node::Node,
     operator::Operator, probe::Probe, worker::Device,
 };
 
@@ -80,6 +80,7 @@ pub struct World {
     pub(crate) probes: Vec<Probe>,
     pub(crate) devices: Vec<Device>,
     pub(crate) ledger: Ledger,
+    pub(crate) maps: Maps,
     /// Time that has been simulated.
     pub(crate) elapsed: Duration,
     /// Time that has been leapt over.
@@ -133,6 +134,7 @@ impl World {
             operator: Operator::new(operator),
             ledger: Ledger::new(layout.policy.retention),
             clones: Clones::default(),
+            maps: Maps::default(),
             wires: Wires::default(),
             calls: Calls::default(),
             links: Links::default(),
@@ -208,10 +210,11 @@ impl World {
         }
     }
 
-    /// Moves every clock on at once, as if all machines had been suspended for `duration`. It is how days pass.
+    /// Moves every clock on at once, as if all machines had stalled for `duration`. It is how days pass.
     pub fn leap(&mut self, duration: Duration) {
         self.note(format_args!("leap {duration:?}"));
         self.leapt += duration;
+        self.nodes.iter_mut().for_each(|node| node.has_stalled = true);
         self.machines().into_iter().for_each(|node| self.schedule_step(node, Duration::ZERO));
         self.workers().for_each(|worker| self.schedule_worker(worker, Duration::ZERO));
     }
@@ -236,7 +239,9 @@ impl World {
     }
 
     pub(crate) fn note(&self, what: std::fmt::Arguments<'_>) {
-        tracing::info!("{:.6} {what}", self.elapsed.as_secs_f64());
+        if self.failure.is_none() {
+            tracing::info!("{:.6} {what}", self.elapsed.as_secs_f64());
+        }
     }
 
     /// Records a broken promise, which stops the world.

@@ -33,7 +33,11 @@ fn acknowledge(ledger: &mut Ledger, id: MessageId, second: u64, third_disk: Memo
     let disks = [disk(&[id], true), disk(&[id], true), third_disk].map(|disk| vec![Image::of(&disk)]);
     let network = TestNetwork::new(4, 1, 5, 1).network;
     ledger.attempt(MAILBOX, id, 1, Some(7), Duration::from_secs(second));
-    ledger.saved(MAILBOX, id, &Witness { time: Duration::from_secs(second), network, disks: disks.into() })
+    ledger.saved(
+        MAILBOX,
+        id,
+        &Witness { time: Duration::from_secs(second), network, disks: disks.into(), undermined: 0 },
+    )
 }
 
 /// A was saved at second 1, and B at second 2.

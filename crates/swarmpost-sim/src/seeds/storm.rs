@@ -1,17 +1,19 @@
-//! Random faults, kept within what the promises allow: at most two bad disks and two wrong clocks at a time.
+//! Random faults, kept within what the promises allow: at most two bad disks at a time.
+
+mod ambush;
+mod disks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rand::{RngExt, seq::SliceRandom};
-use swarmpost_base::{NodeId, ShardId, limits::CRASHES_TOLERATED, limits::SWARM_MEMBERS_MIN};
+use rand::{RngExt, seq::IndexedRandom, seq::SliceRandom};
+use swarmpost_base::{NodeId, ShardId, limits::SWARM_MEMBERS_MIN};
 use swarmpost_directory::admin::Request;
 use swarmpost_map::{NodeRole, NodeState, Policy};
 
 use super::traffic::Traffic;
 use crate::{Backup, World};
 
-const WRONG_CLOCKS_MAX: usize = 2;
 const STORAGE_NODES_MAX: usize = 14;
 const DAY_MS: i64 = 86_400_000;
 
@@ -19,6 +21,7 @@ const DAY_MS: i64 = 86_400_000;
 enum Fault {
     Kill,
     Stop,
+    CleanReboot,
     PowerCut,
     Blackout,
     Pause,
@@ -31,13 +34,21 @@ enum Fault {
     CutLink,
     RollBack,
     Wipe,
+    ForeignDisk,
+    SwapDisks,
+    DeleteFiles,
+    StartClone,
+    LeftoverWatermark,
     FlipBits,
     BreakSectors,
     DamageIndex,
     FillDisk,
     FailSync,
+    FailDisk,
     SlowDisk,
+    HangDisk,
     WrongClock,
+    Oversleep,
     Leap,
     Join,
     Retire,
@@ -48,42 +59,44 @@ enum Fault {
 
 use Fault::*;
 
-/// Each seed suffers a few of these, so that rare pairs meet often. Those listed twice are twice as likely.
-const FAULTS: [Fault; 34] = [
-    Ambush,
-    Ambush,
-    Ambush,
-    Kill,
-    Stop,
-    PowerCut,
-    PowerCut,
-    Blackout,
-    Pause,
-    Isolate,
-    Isolate,
-    Split,
-    Split,
-    OneWay,
-    Delay,
-    ResetConnection,
-    Scramble,
-    CutLink,
-    RollBack,
-    RollBack,
-    Wipe,
-    FlipBits,
-    BreakSectors,
-    DamageIndex,
-    FillDisk,
-    FailSync,
-    SlowDisk,
-    WrongClock,
-    Leap,
-    Join,
-    Retire,
-    Retire,
-    Destroy,
-    ReplaceOther,
+/// Each seed suffers a few of these, so that rare pairs meet often. The number says how likely each is.
+const FAULTS: &[(Fault, u32)] = &[
+    (Ambush, 5),
+    (Kill, 1),
+    (Stop, 1),
+    (CleanReboot, 2),
+    (PowerCut, 2),
+    (Blackout, 1),
+    (Pause, 1),
+    (Isolate, 2),
+    (Split, 2),
+    (OneWay, 1),
+    (Delay, 1),
+    (ResetConnection, 1),
+    (Scramble, 1),
+    (CutLink, 1),
+    (RollBack, 2),
+    (Wipe, 1),
+    (ForeignDisk, 1),
+    (SwapDisks, 1),
+    (DeleteFiles, 1),
+    (StartClone, 2),
+    (LeftoverWatermark, 1),
+    (FlipBits, 1),
+    (BreakSectors, 1),
+    (DamageIndex, 1),
+    (FillDisk, 1),
+    (FailSync, 1),
+    (FailDisk, 1),
+    (SlowDisk, 1),
+    (HangDisk, 1),
+    (WrongClock, 1),
+    (Oversleep, 1),
+    (Leap, 1),
+    (Join, 1),
+    (Retire, 2),
+    (Destroy, 1),
+    (ReplaceOther, 1),
 ];
 
 pub struct Storm {
@@ -93,7 +106,8 @@ pub struct Storm {
     backups: BTreeMap<NodeId, Vec<Backup>>,
     /// Each bad disk, and whether it stays bad after healing, as damage does that nobody has read yet.
     bad_disks: BTreeMap<NodeId, bool>,
-    wrong_clocks: BTreeSet<NodeId>,
+    /// Another network, whose disks may turn up in this one.
+    trial: Option<World>,
     leaving: BTreeSet<NodeId>,
     destroyed: Vec<NodeId>,
     has_ambushed: bool,
@@ -107,7 +121,10 @@ type Ending = Box<dyn FnOnce(&mut World)>;
 impl Storm {
     pub fn new(world: &mut World) -> Self {
         let count = world.random.random_range(2..9);
-        let kinds: Vec<_> = (0..count).filter_map(|_| world.pick(&FAULTS)).collect();
+        let kinds: Vec<_> = (0..count)
+            .flat_map(|_| FAULTS.choose_weighted(&mut world.random, |(_, weight)| *weight))
+            .map(|(kind, _)| *kind)
+            .collect();
         world.note(format_args!("faults: {kinds:?}"));
         Self {
             loses_patience: kinds.contains(&Leap)
@@ -115,7 +132,7 @@ impl Storm {
             kinds,
             backups: BTreeMap::new(),
             bad_disks: BTreeMap::new(),
-            wrong_clocks: BTreeSet::new(),
+            trial: None,
             leaving: BTreeSet::new(),
             destroyed: Vec::new(),
             has_ambushed: false,
@@ -129,18 +146,12 @@ impl Storm {
         let gap = world.draw(Duration::from_millis(20)..Duration::from_millis(250));
         let fault_share = world.random.random_range(0.1..0.5);
         self.bad_disks.retain(|_, stays| *stays);
-        self.wrong_clocks.clear();
         self.has_ambushed = false;
         for step in 0..world.random.random_range(40..90) {
-            if self.kinds.contains(&RollBack) && step % 12 == 0 {
-                for node in world
-                    .all_nodes()
-                    .into_iter()
-                    .filter(|node| world.node(*node).card.role != NodeRole::Relay)
-                {
-                    self.backups.entry(node).or_default().push(world.backup(node));
-                }
+            if step % 12 == 0 && [RollBack, StartClone].iter().any(|kind| self.kinds.contains(kind)) {
+                world.all_nodes().into_iter().for_each(|node| self.back_up(world, node));
             }
+            world.check_good_members();
             if world.random.random_bool(fault_share) {
                 let kind = world.pick(&self.kinds).expect("there are some");
                 self.faults += u64::from(self.strike(world, traffic, kind).is_some());
@@ -176,12 +187,30 @@ impl Storm {
 
     /// Injects one fault, unless the promises would not cover it.
     fn strike(&mut self, world: &mut World, traffic: &mut Traffic, kind: Fault) -> Option<()> {
-        let node = victim(world)?;
+        let suits_clones = matches!(kind, Kill | Stop | CleanReboot | PowerCut | Pause | Isolate);
+        let clone = world.pick(&world.clones()).filter(|_| suits_clones && world.random.random_bool(0.3));
+        let node = clone.or_else(|| victim(world))?;
         let role = world.node(node).card.role;
         let other = victim(world)?;
         match kind {
             Kill => world.kill(node),
             Stop => world.stop(node),
+            CleanReboot => {
+                let mut nodes = if world.random.random_bool(0.5) {
+                    some_of(world, world.nodes(role))
+                } else {
+                    Vec::new()
+                };
+                nodes.push(node);
+                nodes.iter().for_each(|node| world.stop(*node));
+                for node in nodes {
+                    world.stop_and_wait(node);
+                    // A backup from now has the note of a clean stop in it.
+                    self.back_up(world, world.node(node).id);
+                    world.power_cut(node);
+                    self.later(world, move |world| world.start(node));
+                }
+            }
             PowerCut => world.power_cut(node),
             Blackout => {
                 let role = world.pick(&[
@@ -232,17 +261,20 @@ impl Storm {
                 self.later(world, |world| world.scramble(0.0));
             }
             CutLink => world.cut_random_link(),
-            RollBack | Wipe => {
-                let backup =
-                    if kind == RollBack { Some(world.pick(self.backups.get(&node)?)?) } else { None };
+            RollBack => self.old_folder(world, node).and_then(|folder| self.put_in(world, node, &folder))?,
+            ForeignDisk => {
+                self.foreign_folder(world, node).and_then(|folder| self.put_in(world, node, &folder))?
+            }
+            SwapDisks => self.swap_disks(world, [node, other])?,
+            DeleteFiles => self.delete_files(world, node)?,
+            StartClone => self.start_clone(world, node)?,
+            LeftoverWatermark => self.leave_watermark(world, node)?,
+            Wipe => {
                 self.count_bad_disk(world, node, false)?;
                 if world.random.random_bool(0.6) {
                     world.power_cut(node);
                 }
-                match backup {
-                    Some(backup) => world.roll_back(node, &backup),
-                    None => world.wipe(node),
-                }
+                world.wipe(node);
             }
             FlipBits => {
                 self.count_bad_disk(world, node, true)?;
@@ -262,15 +294,20 @@ impl Storm {
                 let count = world.random.random_range(1..4);
                 world.fail_syncs(node, count);
             }
+            FailDisk => {
+                world.fail_disk(node, true);
+                self.later(world, move |world| world.fail_disk(node, false));
+            }
             SlowDisk => {
                 let delay = span(world) / 2;
                 world.slow_disk(node, delay);
                 self.later(world, move |world| world.slow_disk(node, Duration::ZERO));
             }
+            HangDisk => {
+                world.hold_jobs(node, true);
+                self.later(world, move |world| world.hold_jobs(node, false));
+            }
             WrongClock => {
-                (self.wrong_clocks.len() < WRONG_CLOCKS_MAX || self.wrong_clocks.contains(&node))
-                    .then_some(())?;
-                self.wrong_clocks.insert(node);
                 let error_ms = world.pick(&[
                     -20_000 * DAY_MS,
                     -15 * DAY_MS,
@@ -280,7 +317,20 @@ impl Storm {
                     600_000,
                     15 * DAY_MS,
                 ])?;
-                world.set_clock_error(node, error_ms);
+                let mut nodes = if world.random.random_bool(0.5) {
+                    some_of(world, world.all_nodes())
+                } else {
+                    Vec::new()
+                };
+                nodes.push(node);
+                nodes.iter().for_each(|node| world.set_clock_error(*node, error_ms));
+                self.later(world, move |world| nodes.iter().for_each(|node| world.set_clock_error(*node, 0)));
+            }
+            Oversleep => {
+                let time = Duration::from_secs(world.pick(&[3, 600, 15 * 86_400])?);
+                some_of(world, world.nodes(NodeRole::Storage))
+                    .into_iter()
+                    .for_each(|node| world.oversleep(node, time));
             }
             Leap => {
                 let leap = world.pick(&[3, 70, 3_600, 86_400, 7 * 86_400])?;
@@ -302,44 +352,9 @@ impl Storm {
                 world.retire(old);
             }
         }
-        if matches!(kind, Kill | Stop | PowerCut | RollBack | Wipe) {
+        if matches!(kind, Kill | Stop | PowerCut | RollBack | Wipe | ForeignDisk | SwapDisks) {
             self.later(world, move |world| world.start(node));
         }
-        Some(())
-    }
-
-    /// Mail is saved on a bare majority. Then some of those lose it, or only their power, and join the others.
-    fn ambush(&mut self, world: &mut World, traffic: &mut Traffic) -> Option<()> {
-        // Each takes seconds, and uses up the bad disks.
-        (!std::mem::replace(&mut self.has_ambushed, true)).then_some(())?;
-        let mailbox = world.pick(&traffic.mailboxes)?;
-        let mut majority = world.members(&mailbox);
-        majority.shuffle(&mut world.random);
-        let minority = majority.split_off(majority.len() / 2 + 1);
-        let mut work = |world: &mut World| {
-            let gap = world.draw(Duration::from_millis(20)..Duration::from_millis(400));
-            for _ in 0..10 {
-                traffic.act(world);
-                world.run(gap);
-            }
-        };
-        let turncoats = majority.split_off(majority.len().checked_sub(world.random.random_range(1..=2))?);
-        let backups: Vec<_> = turncoats.iter().map(|node| world.backup(*node)).collect();
-        world.partition(&minority, &[&majority[..], &turncoats].concat());
-        work(world);
-        for (&node, backup) in turncoats.iter().zip(&backups) {
-            if world.random.random_bool(0.6) {
-                world.power_cut(node);
-            }
-            if self.count_bad_disk(world, node, false).is_some() {
-                if world.random.random_bool(0.7) { world.roll_back(node, backup) } else { world.wipe(node) }
-            }
-            world.start(node);
-        }
-        world.partition(&turncoats, &majority);
-        world.rejoin(&turncoats, &minority);
-        work(world);
-        self.later(world, move |world| world.rejoin(&majority, &[minority, turncoats].concat()));
         Some(())
     }
 
@@ -368,19 +383,6 @@ impl Storm {
         Some(())
     }
 
-    fn count_bad_disk(&mut self, world: &World, node: NodeId, stays: bool) -> Option<()> {
-        let role = world.node(node).card.role;
-        let tolerated = match role {
-            NodeRole::Storage => CRASHES_TOLERATED,
-            NodeRole::Directory => world.layout.directory / 2,
-            NodeRole::Relay => usize::MAX,
-        };
-        let others =
-            self.bad_disks.keys().filter(|bad| **bad != node && world.node(**bad).card.role == role).count();
-        (!self.loses_patience && others < tolerated)
-            .then(|| *self.bad_disks.entry(node).or_default() |= stays)
-    }
-
     fn later(&mut self, world: &mut World, end: impl FnOnce(&mut World) + 'static) {
         self.endings.push((world.elapsed + span(world), Box::new(end)));
     }
@@ -398,6 +400,13 @@ fn victim(world: &mut World) -> Option<NodeId> {
         _ => NodeRole::Relay,
     };
     world.pick(&world.nodes(role))
+}
+
+/// Any number of them, from none to all.
+fn some_of(world: &mut World, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+    nodes.shuffle(&mut world.random);
+    nodes.truncate(world.random.random_range(0..=nodes.len()));
+    nodes
 }
 
 /// From 10 ms to 10 s, evenly on a logarithmic scale.

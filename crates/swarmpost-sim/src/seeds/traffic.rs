@@ -17,9 +17,10 @@ pub struct Traffic {
     /// The messages that have parts.
     split: Vec<(Mailbox, PartRange)>,
     /// Whether owners drop what they have read. Few do, since that excuses what would otherwise be a loss.
-    drops: bool,
+    pub drops: bool,
     exchanges: Vec<Exchange>,
     workers: Vec<Worker>,
+    pub away: Option<Worker>,
 }
 
 impl Traffic {
@@ -28,7 +29,30 @@ impl Traffic {
         let count = world.pick(&[0, 1, 2, 2]).unwrap_or_default();
         let workers = (0..count).map(|_| world.add_worker()).collect();
         let drops = world.random.random_bool(0.15);
-        Self { workers, mailboxes, drops, split: Vec::new(), batches: Vec::new(), exchanges: Vec::new() }
+        Self {
+            away: None,
+            workers,
+            mailboxes,
+            drops,
+            split: Vec::new(),
+            batches: Vec::new(),
+            exchanges: Vec::new(),
+        }
+    }
+
+    /// Makes `count` requests, with pauses.
+    pub fn work_for(&mut self, world: &mut World, count: usize) {
+        let gap = world.draw(Duration::from_millis(20)..Duration::from_millis(400));
+        for _ in 0..count {
+            self.act(world);
+            world.run(gap);
+        }
+    }
+
+    /// Takes a worker offline until the network has healed. Others go on writing to it.
+    pub fn send_a_worker_away(&mut self, world: &mut World) {
+        self.away = world.pick(&self.workers);
+        self.away.into_iter().for_each(|worker| world.set_online(worker, false));
     }
 
     /// Starts one request.
@@ -42,6 +66,7 @@ impl Traffic {
     fn work(&self, world: &mut World, worker: Worker) {
         let to = world.pick(&self.workers).unwrap_or(worker);
         let message = match world.random.random_range(0..40) {
+            _ if self.away == Some(worker) => return,
             0..3 => return world.crash_worker(worker),
             3..5 => return world.set_online(worker, false),
             5..11 => return world.set_online(worker, true),

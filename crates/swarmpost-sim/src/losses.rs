@@ -1,0 +1,49 @@
+//! Mail that the operator gives up, and what readers are owed all the same.
+
+use swarmpost_base::{MailboxId, MessageId, NodeId, ShardId};
+use swarmpost_wire::mail::{Op, Refusal, Reply, Request};
+
+use crate::{Mailbox, World, copies::Image};
+
+impl World {
+    /// Excuses the loss of what `shards` have saved so far, except for messages that all of `survivors` hold now.
+    /// No reply from before may still be on its way.
+    pub fn give_up(&mut self, shards: &[ShardId], survivors: &[NodeId]) {
+        self.note(format_args!("give up what {survivors:?} lack of {shards:?}"));
+        let images: Vec<_> = survivors.iter().map(|node| Image::of(self.disk(*node))).collect();
+        let mailboxes: Vec<MailboxId> = self.ledger.mailboxes.keys().copied().collect();
+        for mailbox in mailboxes {
+            let shard = self.network.map.shard_of(&mailbox);
+            let survives = |id: MessageId, pieces| {
+                !images.is_empty() && images.iter().all(|image| image.holds(shard, id, pieces, usize::MAX))
+            };
+            if shards.contains(&shard) {
+                self.ledger.account(mailbox).give_up(survives);
+                self.give_up_letters(mailbox);
+            }
+        }
+    }
+
+    /// A cursor from before a loss must be refused, by fetches and drops, unless its message is where it was.
+    pub fn check_old_cursors(&mut self, mailbox: &Mailbox) {
+        for (cursor, id) in std::mem::take(&mut self.ledger.account(mailbox.id).old_cursors) {
+            let member = self.members(mailbox)[0];
+            let held = self.read(member, mailbox);
+            if cursor.number <= held.expired {
+                continue;
+            }
+            let is_in_place = held.ids.get((cursor.number - held.expired - 1) as usize) == Some(&id);
+            let fetched = self.fetch(member, mailbox, cursor, None);
+            if fetched.end && !is_in_place {
+                self.fail(format!("ordered: {cursor:?} is from before a loss, and was honoured"));
+            }
+            if fetched.refusal == Some(Refusal::Diverged) {
+                let op = Op::Drop { through: cursor.number, cursor };
+                let drop = self.ask(member, Request { mailbox: mailbox.id, op }, Some(&mailbox.key));
+                if self.finish(drop).iter().any(|reply| !matches!(reply, Reply::Declined(_))) {
+                    self.fail(format!("saved: a drop at {cursor:?}, from before a loss, was carried out"));
+                }
+            }
+        }
+    }
+}

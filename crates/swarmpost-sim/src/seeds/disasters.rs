@@ -1,0 +1,148 @@
+//! More harm than the promises cover, and the operator's way back from each.
+
+use std::time::Duration;
+
+use rand::{RngExt, seq::SliceRandom};
+use swarmpost_base::{NodeId, ShardId};
+use swarmpost_directory::admin::{Outlook, Request, Response};
+use swarmpost_map::{NodeRole, PassRecord};
+
+use super::traffic::Traffic;
+use crate::World;
+
+const MINUTE: Duration = Duration::from_secs(60);
+/// Long enough for every reply to reach its worker, and for every node to get a new map.
+const QUIET: Duration = Duration::from_secs(3);
+
+type Disaster = fn(&mut World, &mut Traffic) -> Option<()>;
+
+/// Each with the share of seeds that it strikes.
+const DISASTERS: &[(&str, Disaster, f64)] = &[
+    ("most of a swarm is lost", lose_a_swarm, 0.0),
+    ("the directory is restored", restore_the_directory, 0.0),
+];
+
+/// Now and then strikes a new network with one disaster, and sees it healed.
+pub fn perhaps_strike(world: &mut World, traffic: &mut Traffic) -> bool {
+    let Some((name, disaster, _)) = DISASTERS.iter().find(|(.., odds)| world.random.random_bool(*odds))
+    else {
+        return false;
+    };
+    world.note(format_args!("disaster: {name}"));
+    // A drop would excuse a loss.
+    traffic.drops = false;
+    if disaster(world, traffic).is_none() {
+        world.fail("the directory refused the remedy that its status called for".into());
+    }
+    traffic.hang_up(world);
+    traffic.away = None;
+    world.heal();
+    traffic.mailboxes.iter().for_each(|mailbox| world.check_old_cursors(mailbox));
+    true
+}
+
+/// All but one or two of a swarm are lost, and those may be behind. Some of the lost come back afterwards.
+fn lose_a_swarm(world: &mut World, traffic: &mut Traffic) -> Option<()> {
+    traffic.work_for(world, 12);
+    let mailbox = world.pick(&traffic.mailboxes)?;
+    let mut lost = world.members(&mailbox);
+    lost.shuffle(&mut world.random);
+    let survivors = lost.split_off(lost.len() - world.random.random_range(1..=2));
+    let backups: Vec<_> = survivors.iter().map(|node| world.backup(*node)).collect();
+    if world.random.random_bool(0.5) {
+        world.partition(&survivors, &lost);
+    }
+    traffic.work_for(world, 20);
+    traffic.send_a_worker_away(world);
+
+    let sleepers = world.random.random_range(0..=2);
+    for (place, &node) in lost.iter().enumerate() {
+        match place < sleepers {
+            true if world.random.random_bool(0.5) => world.kill(node),
+            true => world.power_cut(node),
+            false => world.destroy(node),
+        }
+        world.join(NodeRole::Storage);
+    }
+    for (&node, backup) in survivors.iter().zip(&backups) {
+        if world.random.random_bool(0.4) {
+            world.roll_back(node, backup);
+            world.start(node);
+        }
+    }
+    world.heal_network();
+    world.insist(Request::DeclareLost(lost.clone()));
+    let stranded = await_stranded(world, world.shard_of(&mailbox));
+    traffic.hang_up(world);
+    world.run(QUIET);
+    world.give_up(&stranded, &survivors);
+    world.admin(Request::AcceptLoss(stranded.clone())).ok()?;
+
+    if world.random.random_bool(0.3) {
+        world.order(Request::AcceptLoss(stranded));
+    }
+    let directory_fails = world.random.random_bool(0.3);
+    for step in 0..4 {
+        let pause = world.draw(Duration::ZERO..Duration::from_millis(20) * 4_u32.pow(step));
+        world.run(pause);
+        if directory_fails && world.random.random_bool(0.5) {
+            world.nodes(NodeRole::Directory).into_iter().for_each(|node| world.power_cut(node));
+        }
+        world.pick(&lost).into_iter().for_each(|node| world.start(node));
+        traffic.work_for(world, 8);
+    }
+    Some(())
+}
+
+/// Waits until `shard` has given up, and all that have are the only ones not to serve.
+fn await_stranded(world: &mut World, shard: ShardId) -> Vec<ShardId> {
+    let mut stranded = Vec::new();
+    world.wait_for("the status to say that a loss must be accepted", MINUTE, |world| {
+        world.run(Duration::from_millis(500));
+        let Ok(Response::Status(status)) = world.admin(Request::RollCall) else { return false };
+        let with = |outlook| status.shards.iter().filter(move |each| each.outlook == outlook);
+        stranded = with(Outlook::Stranded).map(|each| each.shard).collect();
+        stranded.contains(&shard) && stranded.len() + with(Outlook::Serving).count() == status.shards.len()
+    });
+    stranded
+}
+
+/// Every directory node goes back to before a revocation and a retirement, and may be up long before it hears the fleet.
+fn restore_the_directory(world: &mut World, traffic: &mut Traffic) -> Option<()> {
+    let directory = world.nodes(NodeRole::Directory);
+    let fleet: Vec<_> = world.all_nodes().into_iter().filter(|node| !directory.contains(node)).collect();
+    let (revoked, newcomer) = (add_pass(world), world.join(NodeRole::Storage));
+    add_pass(world);
+    let backups: Vec<_> = directory.iter().map(|node| world.backup(*node)).collect();
+    traffic.work_for(world, 10);
+    world.insist(Request::RevokePass(revoked));
+    let leaver = world.pick(&world.nodes(NodeRole::Storage))?;
+    if world.random.random_bool(0.7) {
+        world.retire(leaver);
+    }
+    traffic.work_for(world, 10);
+    world.admin(Request::Status).ok()?;
+    world.run(QUIET);
+
+    let hidden: Vec<NodeId> = fleet.into_iter().chain([newcomer]).collect();
+    if world.random.random_bool(0.7) {
+        world.partition(&directory, &hidden);
+    }
+    for (&node, backup) in directory.iter().zip(&backups) {
+        world.restore_folder(node, backup);
+    }
+    let replace_after = Some(world.draw(20 * MINUTE..40 * MINUTE));
+    let (retention, mailbox_bytes_max, copy_bytes_per_second) = (None, None, None);
+    world.order(Request::SetPolicy { retention, replace_after, mailbox_bytes_max, copy_bytes_per_second });
+    traffic.work_for(world, 10);
+    let alone = world.draw(Duration::ZERO..MINUTE / 2);
+    world.run(alone);
+    Some(())
+}
+
+fn add_pass(world: &mut World) -> u32 {
+    let epoch = world.network.roster.newest_pass_epoch() + 1;
+    world.insist(Request::AddPass(PassRecord::derive(&world.operator.key, epoch)));
+    world.wait_for("a new pass", MINUTE, |world| world.network.roster.newest_pass_epoch() == epoch);
+    epoch
+}
