@@ -12,10 +12,12 @@ from record import now
 
 # How long the status may take to name a fault, once it answers at all.
 NOTICE_SECONDS = 15
+# How long a node may take to notice that its folder has changed.
+SELF_CHECK_SECONDS = 2
 # How long a harmed node is left to recover unaided, while the status names it.
 PATIENCE_SECONDS = 8
 # Findings that ask for nothing.
-HARMLESS = ("spare", "hot")
+HARMLESS = ("spare", "hot", "udp_buffers", "few_shards")
 COPY_FINDING = "clone"
 
 
@@ -43,6 +45,9 @@ class Mender:
         for identity in (each for each in estate.identities if each.needs_restart):
             estate.stop([identity.home], SIGTERM)
             identity.needs_restart = False
+        noticed_by = now() + SELF_CHECK_SECONDS
+        self.look()
+        time.sleep(max(0, noticed_by - now()))
         while not self.look():
             if now() > deadline:
                 raise StuckError(f"no remedy worked in {HEAL_SECONDS} s")
@@ -58,7 +63,7 @@ class Mender:
             estate.order("network", "replace-key")
         status = estate.ask("network", "status", *BRIEFLY)
         roster = estate.ask("node", "list", *BRIEFLY) if status else []
-        if not roster:
+        if not roster or any(each["kind"] == "leaderless" for each in status[0]["findings"]):
             self.wake_directory()
             return False
         self.follow_roster(roster)
@@ -128,7 +133,7 @@ class Mender:
             del self.named_since[identity]
 
     def wake_directory(self) -> None:
-        self.hear("the directory does not answer")
+        self.hear("the directory has no leader")
         for identity in self.estate.having("directory"):
             if identity.is_dead:
                 self.estate.order("node", "declare-lost", identity.name)

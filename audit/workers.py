@@ -44,6 +44,7 @@ class Device:
         self.line = [str(crew.fleet.binary), "--json", "--home", str(self.home)]
         self.mailboxes: tuple[str, ...] = (self.owner,)
         self.is_revoked = False
+        self.written: dict[str, Letter] = {}
         self.must("restore" if phrase else "init", "--invite", str(crew.fleet.invite), text=phrase)
         self.address = str(json.loads(self.must("address"))["address"])
         crew.addresses[self.owner] = self.address
@@ -71,6 +72,7 @@ class Device:
         return named[1]
 
     def send(self, letter: Letter, seconds: int = 4) -> Send:
+        self.written.setdefault(letter.label, letter)
         to = self.crew.addresses.get(letter.to, letter.to)
         words = ["send", to, "-", "--id", letter.label, "--wait", "--timeout", str(seconds)]
         attachment = self.home / f"{PLAINTEXT}-{letter.label}"
@@ -240,7 +242,8 @@ class Crew:
         saved = {send.label for send in sends if send.code == 0}
         for send in {s.label: s for s in sends if s.device in devices}.values():
             if send.label not in saved:
-                again = devices[send.device].send(Letter(send.to, send.label, "again"), 30)
+                device = devices[send.device]
+                again = device.send(device.written[send.label], 30)
                 self.fleet.record.expect(again.code == 0, "available", f"never saved: {again}")
 
     @staticmethod

@@ -77,6 +77,8 @@ fn a_start_fsyncs_what_the_last_process_only_wrote() {
     let item = world.item(100);
     let send = world.begin_send(a, &mailbox, std::slice::from_ref(&item));
     world.run(Duration::from_millis(200));
+    // The leader must meet the new process before it misses the old one, or it rightly answers "unknown" at once.
+    world.delay(c, a, Duration::from_millis(50));
     world.kill(c);
     world.hold_jobs(c, false);
     assert!(!world.holders(item.id).contains(&c));
