@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use swarmpost_base::Moment;
 use swarmpost_disk::Disk;
-use swarmpost_map::{Network, Signers};
+use swarmpost_map::{Genesis, Network};
 use swarmpost_service::{Action, Disks, JobId};
 
 use crate::NEVER;
@@ -15,7 +15,7 @@ const FILE: &str = "map";
 const WRITE_GAP: Duration = Duration::from_secs(2);
 
 /// Two copies. The data folder has the newest. The spare, beside the keys, outlives a wiped data folder, and is written
-/// only when the list of nodes or the operator changes: with that list a node can reach its peers, who have the rest.
+/// only when the list of nodes, or who is let in, changes: with that list a node can reach its peers, who have the rest.
 pub(crate) struct Cache {
     main_is_stale: bool,
     spare_is_stale: bool,
@@ -27,9 +27,9 @@ pub(crate) struct Cache {
 
 impl Cache {
     /// The newer of the copies that still verify, or a blank network.
-    pub fn load(disks: &Disks, first_signers: Signers) -> (Self, Network) {
-        let blank = Network::blank(first_signers);
-        let [main, spare] = [&disks.data, &disks.keys].map(|disk| read(disk.as_ref(), &blank));
+    pub fn load(disks: &Disks, genesis: &Genesis) -> (Self, Network) {
+        let blank = Network::blank(genesis.signers());
+        let [main, spare] = [&disks.data, &disks.keys].map(|disk| read(disk.as_ref(), genesis));
         let in_step = matches!((&main, &spare), (Some(main), Some(spare)) if !outdates(main, spare));
         let cache = Self {
             main_is_stale: !in_step && (main.is_some() || spare.is_some()),
@@ -98,14 +98,21 @@ impl Cache {
 }
 
 /// The copy on `disk`, if it has one that verifies.
-pub(crate) fn read(disk: &(dyn Disk + 'static), blank: &Network) -> Option<Network> {
+pub fn read(disk: &(dyn Disk + 'static), genesis: &Genesis) -> Option<Network> {
     let bytes = disk.read(FILE).ok()??;
-    blank.updated(&bytes).inspect_err(|error| tracing::warn!(%error, "ignoring a cached map")).ok()?
+    Network::blank(genesis.signers())
+        .updated(&bytes)
+        .inspect_err(|error| tracing::warn!(%error, "ignoring a cached map"))
+        .ok()?
 }
 
 /// Whether `new` differs from `old` in what the spare is for.
 fn outdates(new: &Network, old: &Network) -> bool {
     new.roster.founded != old.roster.founded
         || new.roster.nodes != old.roster.nodes
-        || new.operator() != old.operator()
+        || new.roster.passes != old.roster.passes
+        || new.roster.monitor != old.roster.monitor
+        || new.map.about != old.map.about
+        || new.signers() != old.signers()
+        || new.is_released() != old.is_released()
 }

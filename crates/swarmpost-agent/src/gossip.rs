@@ -22,6 +22,7 @@ pub(crate) struct Gossip {
     next_round: Moment,
     /// The version last asked from, and until when that request stands.
     asked: Option<(u64, Moment)>,
+    next_whole: Moment,
 }
 
 impl Gossip {
@@ -52,6 +53,14 @@ impl Gossip {
         } else if version > network.version && !waiting {
             self.asked = Some((network.version, now + PATIENCE));
             send(out, peer, &Control::Want(network.version));
+        }
+    }
+
+    /// An update did not fit, so the map in hand may be one that the directory has lost.
+    pub fn ask_for_whole(&mut self, now: Moment, peer: NodeId, out: &mut Vec<Action>) {
+        if now >= self.next_whole {
+            self.next_whole = now + ROUND;
+            send(out, peer, &Control::Want(0));
         }
     }
 

@@ -9,7 +9,7 @@ use swarmpost_map::{Contact, Network, NodeRole};
 use swarmpost_service::{Action, CallId};
 use swarmpost_wire::report::{self, Call, CopyHealth, Enrolment, ShardReport};
 
-use crate::NEVER;
+use crate::{NEVER, addresses::Addresses};
 
 /// How long a directory node has to answer a report.
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
@@ -44,6 +44,7 @@ pub(crate) struct Liaison {
     stirred_until: Moment,
     standing: Standing,
     last_call: CallId,
+    pub last_called: Option<Contact>,
     call_due: Moment,
     told_not_admitted: bool,
 }
@@ -65,18 +66,19 @@ impl Liaison {
             stirred_until: Moment::default(),
             standing: Standing::default(),
             last_call: CallId(0),
+            last_called: None,
             call_due: Moment::default(),
             told_not_admitted: false,
         }
     }
 
-    pub fn learn(&mut self, now: Moment, network: &Network) {
+    pub fn learn(&mut self, now: Moment, network: &Network, addresses: &Addresses) {
         if self.directory.is_empty() {
             self.adrift_since = Some(now);
         }
         let directory = network.roster.with_role(NodeRole::Directory);
         let (nodes, mut contacts): (_, Vec<_>) =
-            directory.map(|(node, record)| (node, record.contact)).unzip();
+            directory.map(|(node, record)| (node, addresses.contact(record))).unzip();
         // The file may be newer than a cached map.
         self.contacts.retain(|contact| !contacts.contains(contact));
         contacts.append(&mut self.contacts);
@@ -197,6 +199,7 @@ impl Liaison {
             self.call_due = call_due;
             self.last_call.0 += 1;
             let contact = self.contacts[(self.turn + self.last_call.0 as usize) % self.contacts.len()];
+            self.last_called = Some(contact);
             out.push(Action::Call(self.last_call, contact, report::encode_call(&Call::Enrol(version))));
         }
         if enrolled { call_due.min(self.next_look()) } else { call_due }

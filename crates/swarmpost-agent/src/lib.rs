@@ -3,12 +3,15 @@
 //! An [`Agent`] is the [`Service`] around one [`Role`]. It knows nothing of mail or onions' contents, and it never makes
 //! its role wait for the directory once it has a map.
 
+mod addresses;
 mod cache;
+mod calls;
 mod gossip;
+mod introductions;
 mod liaison;
 mod peers;
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, codec};
@@ -16,16 +19,19 @@ use swarmpost_disk::Disk;
 use swarmpost_map::{Genesis, Network, NodeRole, UpdateError};
 use swarmpost_onion::Keyring;
 use swarmpost_service::{
-    Action, Context, Disks, Event, Exit, JobId, LinkAction, LinkEvent, Peers, Role, Service,
+    Action, CallId, Context, Disks, Event, Exit, JobId, LinkAction, LinkEvent, Peers, Role, Service,
 };
 use swarmpost_wire::link::Notice;
 use swarmpost_wire::machine::Machine;
 use swarmpost_wire::peer::{Channel, PeerFrame};
 use swarmpost_wire::report::{
-    Control, Enrolment, FEATURE_LEVEL, NodeReport, Order, RoleReport, disk_failure,
+    Control, Enrolment, FEATURE_LEVEL, NodeReport, Order, RoleReport, decode_call, disk_failure, encode_call,
 };
 
-use crate::{cache::Cache, gossip::Gossip, liaison::Liaison};
+pub use crate::cache::read as cached_network;
+use crate::{
+    addresses::Addresses, cache::Cache, gossip::Gossip, introductions::Introductions, liaison::Liaison,
+};
 
 /// How soon a worker may come back to a relay that is still starting.
 const STARTING_RETRY_MS: u32 = 250;
@@ -35,6 +41,7 @@ type Build<R> = Box<dyn FnOnce(&mut Context<'_>) -> io::Result<R>>;
 /// One node. A directory node's role also gets calls, and the control frames that other roles never see.
 pub struct Agent<R> {
     key: PublicKey,
+    genesis: Genesis,
     disks: Disks,
     random: Random,
     keyring: Keyring,
@@ -53,6 +60,10 @@ pub struct Agent<R> {
     cache: Cache,
     gossip: Gossip,
     liaison: Liaison,
+    introductions: Introductions,
+    addresses: Addresses,
+    /// Each job that stores them, and the call that waits for it.
+    storing_addresses: BTreeMap<JobId, Option<CallId>>,
     machine: Machine,
 }
 
@@ -67,9 +78,14 @@ impl<R: Role> Agent<R> {
         mut random: Random,
         build: impl FnOnce(&mut Context<'_>) -> io::Result<R> + 'static,
     ) -> io::Result<Self> {
-        let (cache, network) = Cache::load(&disks, genesis.signers());
+        let (cache, network) = Cache::load(&disks, genesis);
+        let operator = network.operator().unwrap_or(genesis.operator);
         Ok(Self {
             key,
+            genesis: genesis.clone(),
+            addresses: Addresses::load(&disks, |list| list.is_by(operator, &genesis.salt)),
+            storing_addresses: BTreeMap::new(),
+            introductions: Introductions::default(),
             keyring: Keyring::open(disks.keys.clone(), &mut random)?,
             liaison: Liaison::new(key, genesis.directory(), &mut random),
             disks,
@@ -135,9 +151,6 @@ impl<R: Role> Agent<R> {
     fn pass_to_role(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
         if self.role.is_some() {
             self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.handle(cx, event)));
-        } else if let Event::Called { call, .. } = event {
-            // A directory node that has yet to enrol. An empty answer sends the caller on at once.
-            out.push(Action::Answer(call, Bytes::new()));
         } else if let Event::Link(link, LinkEvent::Opened(_)) = event {
             let notice = Notice::GoAway { retry_after_ms: STARTING_RETRY_MS };
             out.extend(
@@ -178,7 +191,10 @@ impl<R: Role> Agent<R> {
                 Ok(()) if from_directory => send(out, from, &Control::Have(self.network.version)),
                 Ok(()) => {}
                 Err(UpdateError::Gap) => send(out, from, &Control::Want(self.network.version)),
-                Err(error) => tracing::warn!(%from, %error, "ignoring a map update"),
+                Err(error) => {
+                    tracing::warn!(%from, %error, "ignoring a map update");
+                    self.gossip.ask_for_whole(now.moment, from, out);
+                }
             },
             Control::Noted(orders) if from_directory => {
                 self.liaison.noted(now.moment, from);
@@ -189,6 +205,7 @@ impl<R: Role> Agent<R> {
             Control::NotLeader(leader) if from_directory => {
                 self.liaison.turn_from(now.moment, from, leader, &mut self.random);
             }
+            Control::Addresses(list) if from_directory => _ = self.renumber(now, list, None, out),
             Control::Leading if from_directory => self.liaison.follow(now.moment, from),
             _ => {}
         }
@@ -212,6 +229,10 @@ impl<R: Role> Agent<R> {
                 .shards
                 .iter()
                 .any(|copy| copy.shard == *shard && copy.health.is_stranded()),
+            // The directory records the first configuration of a history as soon as it has one.
+            Order::FoundAnew { shard, history } => (self.network.roster.shards.get(shard.0 as usize))
+                .is_some_and(|plan| (plan.history, plan.config_index) == (*history, 0)),
+            Order::Vouch(_) => true,
         }
     }
 
@@ -242,12 +263,13 @@ impl<R: Role> Agent<R> {
             return;
         };
         (self.me, self.my_role) = (Some(me), self.role_of(me));
-        let peers = Arc::new(peers::table(&self.network, me));
+        self.addresses.forget_spent(&self.network);
+        let peers = Arc::new(peers::table(&self.network, &self.addresses, me));
         if self.peers.as_ref() != Some(&peers) {
             out.push(Action::Peers(peers.clone()));
             self.peers = Some(peers);
         }
-        self.liaison.learn(now.moment, &self.network);
+        self.liaison.learn(now.moment, &self.network, &self.addresses);
         if self.role.is_some() {
             self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.network_changed(cx)));
         } else if self.has_work(me) && self.leaving.is_none() {
@@ -279,15 +301,35 @@ impl<R: Role> Agent<R> {
         self.liaison.report_now(now.moment);
     }
 
-    fn enrolled(&mut self, now: Now, answer: io::Result<Bytes>, out: &mut Vec<Action>) {
-        match self.liaison.answered(now.moment, answer, &mut self.random) {
+    /// Only the directory dials everyone, so only it passes the operator's addresses on.
+    fn pass_addresses_on(&self, peer: NodeId, out: &mut Vec<Action>) {
+        for list in self.addresses.lists().iter().filter(|_| self.my_role == Some(NodeRole::Directory)) {
+            send(out, peer, &Control::Addresses(list.clone()));
+        }
+    }
+
+    fn answered(&mut self, now: Now, call: CallId, answer: io::Result<Bytes>, out: &mut Vec<Action>) {
+        let enrolment = match Introductions::owns(call) {
+            true => answer
+                .ok()
+                .and_then(|answer| decode_call(&answer).ok())
+                .filter(|answer| matches!(answer, Enrolment::Update(_))),
+            false => self.liaison.answered(now.moment, answer, &mut self.random),
+        };
+        match enrolment {
             Some(Enrolment::Update(update)) => {
                 if let Err(error) = self.update(now, &update, out) {
                     tracing::warn!(%error, "ignoring the directory's map; is the network file this network's?");
                 }
             }
             Some(Enrolment::Retired) => self.leave(now, Exit::Retired, out),
-            Some(Enrolment::NothingNew | Enrolment::NotAdmitted) | None => {}
+            // This node's map says otherwise, so the directory has been restored from before it.
+            Some(Enrolment::NotAdmitted) => {
+                if let Some((contact, have)) = self.liaison.last_called.zip(self.have()) {
+                    self.introductions.call(contact, &have, out);
+                }
+            }
+            Some(Enrolment::NothingNew) | None => {}
         }
     }
 
@@ -317,6 +359,8 @@ impl<R: Role> Service for Agent<R> {
     fn handle(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
         self.adopt_network(now, out);
         match event {
+            // An evicted node's frames may have been on their way.
+            Event::Peer(from, _) if self.role_of(from).is_none() => {}
             Event::Peer(from, PeerFrame::Ping) => {
                 out.push(Action::Send(from, Channel::Live, PeerFrame::Pong))
             }
@@ -334,6 +378,7 @@ impl<R: Role> Service for Agent<R> {
             }
             Event::PeerUp(peer) => {
                 self.gossip.greet(peer, &self.network, out);
+                self.pass_addresses_on(peer, out);
                 self.pass_to_role(now, event, out);
             }
             Event::PeerDown(peer) => {
@@ -343,7 +388,14 @@ impl<R: Role> Service for Agent<R> {
                 self.pass_to_role(now, event, out);
             }
             Event::JobDone(job, result) if self.cache.owns(job) => self.cache.written(now.moment, result),
-            Event::Answered(_, answer) => self.enrolled(now, answer, out),
+            Event::JobDone(job, result) if self.storing_addresses.contains_key(&job) => {
+                let answer = encode_call(&result.map(drop).map_err(|error| error.to_string()));
+                out.extend(
+                    self.storing_addresses.remove(&job).flatten().map(|call| Action::Answer(call, answer)),
+                );
+            }
+            Event::Called { call, caller, request } => self.called(now, call, caller, request, out),
+            Event::Answered(call, answer) => self.answered(now, call, answer, out),
             Event::Machine(machine) => {
                 self.machine = *machine;
                 self.liaison.report_now(now.moment);
@@ -362,6 +414,7 @@ impl<R: Role> Service for Agent<R> {
         [
             now.moment + (self.keyring.maintain(now.running, published, &mut self.random) - now.running),
             self.liaison.flush(now.moment, self.network.version, out),
+            self.look_for_strays(now.moment, out),
             self.gossip.flush(now.moment, &self.network, &mut self.random, out),
             self.cache.flush(now.moment, &self.network, &self.disks, &mut self.last_job, out),
         ]
@@ -391,7 +444,7 @@ pub fn expect_cached_role(
     key: PublicKey,
     role: NodeRole,
 ) -> io::Result<()> {
-    let Some(network) = cache::read(disk, &Network::blank(genesis.signers())) else { return Ok(()) };
+    let Some(network) = cache::read(disk, genesis) else { return Ok(()) };
     network.node_with(key).map_or(Ok(()), |node| expect_role_in(&network, node, role))
 }
 

@@ -7,8 +7,10 @@ use swarmpost_map::{Network, NodeRole, ShardPlan};
 use swarmpost_service::Peers;
 use swarmpost_wire::peer::PeerFrame;
 
+use crate::addresses::Addresses;
+
 /// A relay keeps a link to every node that workers can name. A storage node keeps one to all who share a shard with it.
-pub(crate) fn table(network: &Network, me: NodeId) -> Peers {
+pub(crate) fn table(network: &Network, addresses: &Addresses, me: NodeId) -> Peers {
     let roster = &network.roster;
     let wanted: BTreeSet<NodeId> = match roster.nodes[&me].role {
         NodeRole::Relay => network.map.onion_keys.keys().copied().collect(),
@@ -20,7 +22,7 @@ pub(crate) fn table(network: &Network, me: NodeId) -> Peers {
     };
     Peers {
         me,
-        admitted: roster.nodes.iter().map(|(&node, record)| (node, record.contact)).collect(),
+        admitted: roster.nodes.iter().map(|(&node, record)| (node, addresses.contact(record))).collect(),
         warm: wanted.into_iter().filter(|node| *node != me && roster.nodes.contains_key(node)).collect(),
     }
 }

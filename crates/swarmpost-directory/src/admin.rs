@@ -5,9 +5,10 @@ use std::{io, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{NodeId, PublicKey, ShardId, codec};
-use swarmpost_map::{Contact, NodeCard, PassRecord};
+use swarmpost_map::{Contact, History, NodeCard, PassRecord};
 use swarmpost_wire::report::{Call, decode_call, encode_call};
 
+pub use crate::changes::{Change, ChangeLog};
 pub use crate::status::{
     CopyStatus, Move, NodeStatus, Outlook, RelayShortage, ShardStatus, Status, SwarmStatus, some,
 };
@@ -70,6 +71,12 @@ pub enum Request {
     SetDnsName(Option<String>),
     /// As [`Request::RollCall`], but any directory node answers. It is for when there is no leader.
     Survey,
+    /// Takes these nodes off the roster now, whatever they hold and whether or not they run.
+    Evict(Vec<NodeId>),
+    /// Begins a new history of maps, which holders of lost maps then follow.
+    NewHistory(History),
+    /// Answered by [`Response::Log`].
+    Log,
 }
 
 /// A good answer.
@@ -83,6 +90,10 @@ pub enum Response {
     Status(Box<Status>),
     /// An update for [`swarmpost_map::Network::updated`], or `None` if there is nothing newer.
     Network(Option<Bytes>),
+    /// The nodes will be declared lost once these others have reported or are declared lost too. See [`Status::awaited`].
+    Awaiting(Vec<NodeId>),
+    /// What the operator has changed.
+    Log(ChangeLog),
 }
 
 /// Why there was no good answer.
@@ -103,6 +114,8 @@ pub(crate) enum Answer {
     Refused(String),
     /// Ask the leader, if one is known, or try again soon.
     Elsewhere(Option<Contact>),
+    /// The leader can change nothing yet, for this reason.
+    NotYet(String),
 }
 
 /// Asks the nodes of `directory` in turn, once, and follows redirects. `call` makes one call with the operator's key.
@@ -130,6 +143,7 @@ pub async fn ask<Answered: Future<Output = io::Result<Bytes>>>(
                 return Ok(response);
             }
             Ok(Answer::Refused(reason)) => return Err(AdminError::Refused(reason)),
+            Ok(Answer::NotYet(reason)) => return Err(AdminError::Unavailable(reason)),
             Ok(Answer::Elsewhere(leader)) => {
                 trouble = "it has no leader that is ready".to_owned();
                 untried.extend(leader);
@@ -158,6 +172,7 @@ impl Response {
         match decode_call(answer).map_err(|error| AdminError::Unavailable(error.to_string()))? {
             Answer::Good(response) => Ok(response),
             Answer::Refused(reason) => Err(AdminError::Refused(reason)),
+            Answer::NotYet(reason) => Err(AdminError::Unavailable(reason)),
             Answer::Elsewhere(_) => Err(AdminError::Unavailable("this node does not lead".to_owned())),
         }
     }

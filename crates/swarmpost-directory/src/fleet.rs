@@ -9,6 +9,8 @@ use swarmpost_wire::report::{NodeReport, ShardReport, report_interval};
 
 /// Long enough that a passing storm moves nothing.
 const LOAD_MEMORY: Duration = Duration::from_secs(60);
+/// How long a running node may take to learn that it has been admitted.
+const ENROLMENT_WAIT: Duration = Duration::from_secs(5);
 /// So few silent nodes are never a reason for the directory to doubt itself.
 const SILENT_NODES_BELIEVED: usize = 2;
 
@@ -151,14 +153,15 @@ impl Fleet {
                 .all(|(node, record)| record.state == NodeState::Lost || self.sightings.contains_key(node))
     }
 
-    /// Whether a new leader can tell that the fleet holds nothing newer than `version`.
-    ///
-    /// One whose log was restored from a backup must first get the newest map from its peers. Otherwise it would sign a
-    /// second version with the same number, and nodes with the first could take no update.
-    pub fn has_nothing_newer(&self, version: u64, roster: &Roster) -> bool {
-        self.now - self.listening_since > self.patience
-            || self.sightings.len() > roster.nodes.len() / 2
-                && self.sightings.values().all(|sighting| sighting.report.version <= version)
+    /// Whether most of the fleet has reported to this leader, or has had the time to.
+    pub fn has_heard_most(&self, roster: &Roster) -> bool {
+        self.now - self.listening_since > self.patience || self.sightings.len() > roster.nodes.len() / 2
+    }
+
+    /// Whether a node is so new that it may be running, though it has yet to report.
+    pub fn expects_a_newcomer(&self) -> bool {
+        let mut unheard = self.listed_since.iter().filter(|(node, _)| !self.sightings.contains_key(node));
+        unheard.any(|(_, since)| self.now - *since < ENROLMENT_WAIT)
     }
 
     /// The last report, however old.
@@ -250,11 +253,13 @@ impl Fleet {
         let mut term = None;
         for (node, copy) in plan.members().filter_map(|node| Some((node, self.last_copy(node, shard)?))) {
             view.bytes = view.bytes.max(copy.bytes);
-            let newest = view.config.map_or(plan.config_index, |config| config.config_index + 1);
-            if copy.config_index >= newest && !copy.voters.is_empty() {
+            let newest = view.config.map_or((plan.history, plan.config_index), |config| {
+                (config.history, config.config_index + 1)
+            });
+            if (copy.history, copy.config_index) >= newest && !copy.voters.is_empty() {
                 view.config = Some(copy);
             }
-            if copy.leads_in_term > term && self.is_up(node) {
+            if copy.leads_in_term > term && copy.history >= plan.history && self.is_up(node) {
                 (term, view.leader) = (copy.leads_in_term, Some(node));
             }
         }

@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::limits::{CRASHES_TOLERATED, RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
 use swarmpost_base::{NodeId, ShardId};
-use swarmpost_map::{NodeRole, NodeState, Roster};
+use swarmpost_map::{Duty, NodeRole, NodeState, Roster};
 use swarmpost_wire::report::Order;
 
 use crate::{fleet::Fleet, status::some};
+
+/// The fewest hosts with each duty.
+pub(crate) const DUTY_HOSTS_MIN: usize = RELAY_HOSTS_MIN / Duty::ALL.len();
 
 /// The orders that create `node`'s shards. There are none once the network is founded, whatever the node lacks.
 pub(crate) fn orders(roster: &Roster, fleet: &Fleet, node: NodeId) -> Vec<Order> {
@@ -50,7 +53,20 @@ pub(crate) fn shortage(roster: &Roster, fleet: &Fleet) -> Option<String> {
             .filter(|(node, record)| record.state == NodeState::Active && fleet.is_up(*node));
         running.map(|(_, record)| record.host).collect::<BTreeSet<_>>().len()
     };
-    shortages(running_hosts).next()
+    shortages(running_hosts).next().or_else(|| {
+        Duty::ALL.into_iter().find_map(|duty| {
+            let hosts = running_hosts_with(roster, fleet, duty);
+            (hosts < DUTY_HOSTS_MIN).then(|| format!("{duty}s on {DUTY_HOSTS_MIN} hosts; {hosts} so far"))
+        })
+    })
+}
+
+/// How many hosts have a relay with `duty` that is running and staying.
+pub(crate) fn running_hosts_with(roster: &Roster, fleet: &Fleet, duty: Duty) -> usize {
+    let running = roster.with_role(NodeRole::Relay).filter(|(node, record)| {
+        record.state == NodeState::Active && fleet.is_up(*node) && roster.duty(*node) == Some(duty)
+    });
+    running.map(|(_, record)| record.host).collect::<BTreeSet<_>>().len()
 }
 
 /// Each thing that the smallest network needs and a network lacks, given how many hosts it has in each role.
@@ -69,7 +85,9 @@ pub(crate) fn founders_missing(roster: &Roster, fleet: &Fleet) -> BTreeSet<NodeI
     for (shard, plan) in (0..).map(ShardId).zip(&roster.shards) {
         let lacking = plan.target.iter().copied().filter(|&node| fleet.copy(node, shard).is_none());
         let excusable = lacking.clone().count() <= CRASHES_TOLERATED;
-        missing.extend(lacking.filter(|node| !excusable || roster.nodes[node].state != NodeState::Lost));
+        missing.extend(lacking.filter(|node| {
+            !excusable || roster.nodes.get(node).is_some_and(|record| record.state != NodeState::Lost)
+        }));
     }
     missing
 }

@@ -5,12 +5,15 @@
 
 pub mod admin;
 mod admission;
+mod changes;
+mod departures;
 mod fleet;
 mod founding;
 mod lookout;
 mod moves;
 mod office;
 pub mod planner;
+mod recall;
 mod released;
 mod requests;
 mod roll_call;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use swarmpost_base::limits::ACK_COPIES_MIN;
+use swarmpost_base::limits::{ACK_COPIES_MIN, SWARM_MEMBERS_MIN};
 use swarmpost_base::{Moment, NodeId, ShardId, SwarmId};
 use swarmpost_map::{NodeState, Placement, ShardPlan};
 
@@ -18,6 +18,9 @@ const CHANGES_PER_SWARM_MAX: usize = 16;
 const ROLLOUT: Duration = Duration::from_secs(10);
 /// The longest gap between two starts. Moves may also start this far ahead of their pace, since rounds are not continuous.
 const STEP: Duration = Duration::from_secs(1);
+
+/// What a member keeps free for itself. Below it, it takes no mail.
+const RESERVE_BYTES: u64 = 64 << 20;
 
 /// Spaces out each swarm's moves, so that a fault meets few of its shards between two sets of voters.
 #[derive(Default)]
@@ -42,6 +45,35 @@ pub(crate) fn has_arrived(plan: &ShardPlan, view: &ShardView<'_>, fleet: &Fleet)
         && view.config.is_none_or(|config| config.learners.iter().all(|&learner| !fleet.is_up(learner)))
 }
 
+/// Whether `node` could take this much more, and a quarter again for its index and for new mail.
+pub(crate) fn has_room(fleet: &Fleet, node: NodeId, bytes: u64) -> bool {
+    let needed = bytes.saturating_add(bytes / 4).saturating_add(RESERVE_BYTES);
+    fleet.report(node).is_some_and(|report| report.free_bytes >= needed)
+}
+
+/// What each node has still to be sent, by the moves that are under way.
+#[derive(Default)]
+struct Incoming(BTreeMap<NodeId, u64>);
+
+impl Incoming {
+    fn add(&mut self, fleet: &Fleet, shard: ShardId, plan: &ShardPlan) {
+        let bytes = fleet.view(shard, plan).bytes;
+        for &member in plan.target.iter().filter(|member| !plan.holders.contains(member)) {
+            let copied = fleet.last_copy(member, shard).map_or(0, |copy| copy.bytes);
+            *self.0.entry(member).or_default() += bytes.saturating_sub(copied);
+        }
+    }
+
+    /// Whether each of `wanted` that is new to the shard is up, and has room for it.
+    fn fits(&self, fleet: &Fleet, shard: ShardId, plan: &ShardPlan, wanted: &[NodeId]) -> bool {
+        let bytes = fleet.view(shard, plan).bytes;
+        let mut new = wanted.iter().filter(|&&member| plan.members().all(|old| old != member));
+        new.all(|member| {
+            has_room(fleet, *member, bytes.saturating_add(self.0.get(member).copied().unwrap_or(0)))
+        })
+    }
+}
+
 impl Draft {
     /// Gives every shard its first members. Nothing calls this twice, since the shards are never empty again.
     pub fn place_first_shards(&mut self) {
@@ -53,7 +85,7 @@ impl Draft {
             self.roster.shards.push(ShardPlan {
                 target: members.clone(),
                 holders: members.clone(),
-                config_index: 0,
+                ..ShardPlan::default()
             });
         }
         for (swarm, shards) in self.shards_by_swarm() {
@@ -73,13 +105,15 @@ impl Draft {
                 continue;
             };
             let applied = |voter: &&NodeId| {
-                fleet.last_copy(**voter, shard).is_some_and(|copy| copy.config_index >= config.config_index)
+                fleet.last_copy(**voter, shard).is_some_and(|copy| {
+                    (copy.history, copy.config_index) >= (config.history, config.config_index)
+                })
             };
             if config.voters.iter().filter(applied).count() > config.voters.len() / 2 {
                 plan.holders = config.voters.iter().chain(&config.learners).copied().collect();
                 plan.holders.sort_unstable();
                 plan.holders.dedup();
-                plan.config_index = config.config_index;
+                (plan.history, plan.config_index) = (config.history, config.config_index);
             }
         }
     }
@@ -88,7 +122,8 @@ impl Draft {
     pub fn start_moves(&mut self, fleet: &Fleet, pace: &mut Pace) {
         let layout = &self.ledger.layout;
         let mut running = BTreeMap::<(SwarmId, bool), usize>::new();
-        let mut queued = Vec::new();
+        let (mut queued, mut incoming) = (Vec::new(), Incoming::default());
+        let up = |nodes: &[NodeId]| nodes.iter().filter(|&&node| fleet.is_up(node)).count();
         let lanes = |shard: usize| match (self.map.shards[shard].swarm, layout.shards[shard]) {
             (from, to) if from == to => (vec![(from, false)], CHANGES_PER_SWARM_MAX),
             (from, to) => (vec![(from, true), (to, true)], TRANSFERS_PER_SWARM_MAX),
@@ -97,12 +132,17 @@ impl Draft {
             let wanted = &layout.swarms[&layout.shards[shard]];
             if !has_arrived(plan, &fleet.view(ShardId(shard as u32), plan), fleet) {
                 // A move under way follows the plan at once, rather than finish a copy that nobody wants.
-                plan.target.clone_from(wanted);
+                let id = ShardId(shard as u32);
+                if incoming.fits(fleet, id, plan, wanted) {
+                    plan.target.clone_from(wanted);
+                }
+                incoming.add(fleet, id, plan);
                 lanes(shard).0.into_iter().for_each(|lane| *running.entry(lane).or_default() += 1);
             } else if plan.target != *wanted
-                && wanted.iter().all(|&member| plan.holders.contains(&member) || fleet.is_up(member))
+                // A member that runs does not give way to one that is away.
+                && up(wanted) >= up(&plan.holders).min(SWARM_MEMBERS_MIN)
             {
-                queued.push((plan.holders.iter().filter(|&&holder| fleet.is_up(holder)).count(), shard));
+                queued.push((up(&plan.holders), shard));
             }
         }
         queued.sort_unstable();
@@ -110,12 +150,15 @@ impl Draft {
         for (copies_up, shard) in queued {
             let (lanes, limit) = lanes(shard);
             // A shard that is short of a copy does not wait its turn.
-            let is_repair = copies_up < self.roster.shards[shard].holders.len();
+            let (id, plan) = (ShardId(shard as u32), &mut self.roster.shards[shard]);
+            let (is_repair, wanted) = (copies_up < plan.holders.len(), &layout.swarms[&layout.shards[shard]]);
             if lanes.iter().all(|lane| running.get(lane).is_none_or(|&count| count < limit))
+                && incoming.fits(fleet, id, plan, wanted)
                 && (is_repair || pace.admits(self.map.shards[shard].swarm, fleet.now(), gap))
             {
                 lanes.into_iter().for_each(|lane| *running.entry(lane).or_default() += 1);
-                self.roster.shards[shard].target.clone_from(&layout.swarms[&layout.shards[shard]]);
+                plan.target.clone_from(wanted);
+                incoming.add(fleet, id, plan);
             }
         }
     }

@@ -1,6 +1,7 @@
 //! What a directory node does while it leads: one change at a time is drafted, committed, signed and sent out.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId, PublicKey, ShardId};
@@ -9,9 +10,11 @@ use swarmpost_wire::report::{Control, NodeReport, Order, encode_call};
 
 use crate::admin::{Answer, NOT_THE_OPERATOR, Request, Response, Status};
 use crate::fleet::Fleet;
+use crate::recall::{self, Recall};
 use crate::roll_call::RollCall;
 use crate::signatures::{Offer, Signatures};
 use crate::state::{GENESIS_VERSION, State};
+use crate::status::some;
 use crate::steward::Steward;
 use crate::updates::Updates;
 use crate::{founding, survey};
@@ -37,6 +40,14 @@ pub(crate) struct Office {
     requests: Vec<Waiting>,
     roll_calls: Vec<RollCall>,
     signatures: Signatures,
+    recall: Recall,
+    /// From this version on, the directory is known not to be behind the fleet. Its nodes pass that to each other.
+    pub sure_from: Option<u64>,
+    /// Shards whose loss is accepted, until a member is seen in the new history. It is not stored, so it can never apply
+    /// to some later outage. If no copy is left, it names the node that is to begin the shard again.
+    losses: BTreeMap<ShardId, Option<NodeId>>,
+    /// Nodes that the operator has declared lost while the directory still waits for others.
+    given_up: BTreeSet<NodeId>,
 }
 
 /// One of the operator's calls.
@@ -73,6 +84,10 @@ impl Office {
             requests: Vec::new(),
             roll_calls: Vec::new(),
             signatures: Signatures::default(),
+            recall: Recall::default(),
+            sure_from: None,
+            losses: BTreeMap::new(),
+            given_up: BTreeSet::new(),
         }
     }
 
@@ -95,8 +110,31 @@ impl Office {
         let sighting = self.fleet.hear(cx.now, node, report);
         updates.push(cx, node, &mut sighting.version_sent);
         // The committed roster, not the signed one: no order to found may follow the entry that ends the founding.
-        cx.send(node, Control::Noted(founding::orders(&state.network.roster, &self.fleet, node)).frame());
+        let mut orders = founding::orders(&state.network.roster, &self.fleet, node);
+        orders.extend(self.orders_after_loss(cx, node));
+        if state.ledger.directory.contains(&node) {
+            orders.push(Order::Vouch(cx.network.version));
+        }
+        orders.retain(|_| self.is_sure(cx));
+        cx.send(node, Control::Noted(orders).frame());
         self.has_news = true;
+    }
+
+    fn is_sure(&self, cx: &Context<'_>) -> bool {
+        self.sure_from.is_some_and(|version| version <= cx.network.version)
+    }
+
+    fn orders_after_loss(&mut self, cx: &Context<'_>, node: NodeId) -> Vec<Order> {
+        let plan = |shard: ShardId| &cx.network.roster.shards[shard.0 as usize];
+        let copy = |shard| self.fleet.last_copy(node, shard);
+        self.losses.retain(|&shard, _| copy(shard).is_none_or(|copy| copy.history < plan(shard).history));
+        let order = |(&shard, founder): (&ShardId, &Option<NodeId>)| match founder {
+            Some(founder) => {
+                (*founder == node).then(|| Order::FoundAnew { shard, history: plan(shard).history })
+            }
+            None => copy(shard).map(|_| Order::AcceptLoss { shard }),
+        };
+        self.losses.iter().filter_map(order).collect()
     }
 
     pub fn holds_version(&mut self, node: NodeId, version: u64) {
@@ -133,10 +171,16 @@ impl Office {
                 let status = Box::new(self.status(cx, state));
                 answer(cx, asked.call, &Answer::Good(Response::Status(status)));
             }
+            Request::Log => answer(cx, asked.call, &Answer::Good(Response::Log(state.log.clone()))),
             _ if self.requests.len() + self.roll_calls.len() >= REQUESTS_MAX => {
                 answer(cx, asked.call, &Answer::Elsewhere(None));
             }
-            Request::RollCall | Request::Survey | Request::AcceptLoss(_) | Request::DeclareLost(_) => {
+            Request::RollCall
+            | Request::Survey
+            | Request::AcceptLoss(_)
+            | Request::DeclareLost(_)
+            | Request::Retire(_)
+            | Request::Evict(_) => {
                 self.roll_calls.push(RollCall::start(cx, asked, self.fleet.up()));
             }
             _ => self.queue(cx.now.moment, asked),
@@ -155,6 +199,10 @@ impl Office {
             || !self.fleet.has_listened(&state.network.roster);
         let mut status = survey::status(cx.me, &state.network, &state.ledger, &self.fleet, planning);
         status.version = cx.network.version;
+        if !self.is_sure(cx) {
+            status.awaited = recall::awaited(&state.network, &self.fleet, &self.given_up);
+            status.settled = false;
+        }
         status.settled &= cx.network.version == state.network.version.max(self.drafted_version);
         status
     }
@@ -173,6 +221,7 @@ impl Office {
                 }
                 // A leader that has not heard from everyone cannot tell a lost node from a live one.
                 _ if status.listening => answer(cx, asked.call, &Answer::Elsewhere(None)),
+                Request::AcceptLoss(_) if !self.is_sure(cx) => self.put_off(cx, &asked, &status.awaited),
                 Request::AcceptLoss(shards) => match shards.iter().find(|&&shard| !status.is_stranded(shard))
                 {
                     Some(shard) => {
@@ -192,11 +241,12 @@ impl Office {
 
     /// Answers the requests whose change is signed, and those that have waited too long.
     pub fn answer_requests(&mut self, cx: &mut Context<'_>) {
+        let mut lost = Vec::new();
         self.requests.retain_mut(|waiting| {
             let reply = match waiting.granted.take_if(|(version, _)| *version <= cx.network.version) {
                 Some((_, response)) => {
                     if let Request::AcceptLoss(shards) = &waiting.asked.request {
-                        order_loss_accepted(cx, shards, &self.fleet);
+                        lost.extend_from_slice(shards);
                     }
                     Answer::Good(response)
                 }
@@ -206,6 +256,21 @@ impl Office {
             answer(cx, waiting.asked.call, &reply);
             false
         });
+        if !lost.is_empty() {
+            tracing::warn!(shards = lost.len(), "the operator has accepted that mail may be lost");
+            let members: BTreeSet<_> =
+                lost.iter().flat_map(|shard| cx.network.roster.shards[shard.0 as usize].members()).collect();
+            for shard in lost {
+                let plan = &cx.network.roster.shards[shard.0 as usize];
+                let is_gone = plan.members().all(|member| self.fleet.copy(member, shard).is_none());
+                let mut running = plan.target.iter().copied().filter(|&member| self.fleet.is_up(member));
+                self.losses.insert(shard, running.next().filter(|_| is_gone));
+            }
+            for member in members {
+                let orders = self.orders_after_loss(cx, member);
+                cx.send(member, Control::Noted(orders).frame());
+            }
+        }
     }
 
     pub fn next_round(&self, state: &State) -> Moment {
@@ -217,12 +282,22 @@ impl Office {
     pub fn draft(&mut self, cx: &mut Context<'_>, state: &State, voters: &[NodeId]) -> Option<Bytes> {
         (self.last_round, self.has_news) = (cx.now.moment, false);
         self.fleet.advance(cx.now.moment, &state.network);
-        if cx.network.version > GENESIS_VERSION
-            && !self.fleet.has_nothing_newer(cx.network.version, &cx.network.roster)
+        let is_early = cx.network.version > GENESIS_VERSION && !self.fleet.has_heard_most(&cx.network.roster);
+        let is_sure = self.is_sure(cx);
+        if self.recall.fleet_is_ahead(cx, &self.fleet)
+            || !is_sure && !self.has_recalled(cx, state)
+            || is_early
         {
             return None;
         }
-        let mut draft = state.draft();
+        let mut draft = state.draft(cx.now.wall);
+        if !is_sure {
+            draft.version += recall::versions_to_skip(&state.network, &self.fleet);
+        }
+        for node in std::mem::take(&mut self.given_up) {
+            // One that has come back meanwhile is refused.
+            draft.grant(&Request::DeclareLost(vec![node]), &self.fleet, &state.network).ok();
+        }
         let mut responses = Vec::new();
         self.requests.retain(|waiting| {
             if waiting.granted.is_some() {
@@ -231,10 +306,14 @@ impl Office {
             let granted = match draft.map.about.operator {
                 // The key was replaced while this request waited.
                 Some(operator) if operator != waiting.asked.caller => Err(NOT_THE_OPERATOR.to_owned()),
-                _ => draft.grant(&waiting.asked.request, &self.fleet),
+                _ => draft.grant(&waiting.asked.request, &self.fleet, &state.network),
             };
             match granted {
                 Ok(response) => responses.push((waiting.asked.call, response)),
+                // Its replacement may have been admitted a moment ago.
+                Err(_)
+                    if matches!(waiting.asked.request, Request::Retire(_))
+                        && self.fleet.expects_a_newcomer() => {}
                 Err(reason) => {
                     answer(cx, waiting.asked.call, &Answer::Refused(reason));
                     return false;
@@ -244,8 +323,12 @@ impl Office {
         });
         draft.handover = self.signatures.handover(cx.now.moment, state);
         self.steward.tend(&mut draft, &self.fleet, state.network.signers(), voters);
+        let version = draft.version;
         let entry = state.entry_for(draft);
-        self.drafted_version = state.network.version + u64::from(entry.is_some());
+        self.drafted_version = if entry.is_some() { version } else { state.network.version };
+        if !is_sure {
+            self.sure_from = Some(self.drafted_version);
+        }
         for (call, response) in responses {
             if let Some(waiting) = self.requests.iter_mut().find(|waiting| waiting.asked.call == call) {
                 waiting.granted = Some((self.drafted_version, response));
@@ -254,26 +337,57 @@ impl Office {
         entry
     }
 
+    /// Whether a directory that may have been restored has heard enough. Until then, requests are told what it waits for.
+    fn has_recalled(&mut self, cx: &mut Context<'_>, state: &State) -> bool {
+        let mut given_up = self.given_up.clone();
+        for waiting in &self.requests {
+            if let Request::DeclareLost(nodes) | Request::Evict(nodes) = &waiting.asked.request {
+                given_up.extend(nodes);
+            }
+        }
+        let awaited = recall::awaited(&state.network, &self.fleet, &given_up);
+        self.recall.summon(cx, &awaited);
+        if !awaited.is_empty() && self.fleet.has_listened(&state.network.roster) {
+            for Waiting { asked, .. } in std::mem::take(&mut self.requests) {
+                self.put_off(cx, &asked, &awaited);
+            }
+        }
+        awaited.is_empty()
+    }
+
+    fn put_off(&mut self, cx: &mut Context<'_>, asked: &Asked, awaited: &[NodeId]) {
+        let is_silent =
+            |node: &NodeId| cx.network.roster.nodes.contains_key(node) && !self.fleet.is_up(*node);
+        let reply = match &asked.request {
+            _ if awaited.is_empty() => Answer::Elsewhere(None),
+            Request::DeclareLost(nodes) if nodes.iter().all(is_silent) => {
+                self.given_up.extend(nodes);
+                Answer::Good(Response::Awaiting(awaited.to_vec()))
+            }
+            _ => Answer::NotYet(format!(
+                "all its nodes have restarted, so it changes nothing until it has heard from {}, which may hold a newer map. \
+                 Start them, or run `swarmpost node declare-lost`",
+                some(awaited)
+            )),
+        };
+        answer(cx, asked.call, &reply);
+    }
+
+    /// The entry from [`Office::draft`] can never be appended.
+    pub fn refuse(&mut self, cx: &mut Context<'_>, state: &State, reason: &str) {
+        let is_drafted = |waiting: &mut Waiting| {
+            waiting.granted.as_ref().is_some_and(|(version, _)| *version > state.network.version)
+        };
+        for waiting in self.requests.extract_if(.., is_drafted) {
+            answer(cx, waiting.asked.call, &Answer::Refused(reason.to_owned()));
+        }
+    }
+
     /// The entry from [`Office::draft`] was not appended, so its requests must be drafted again.
     pub fn withdraw(&mut self, state: &State) {
+        self.sure_from.take_if(|version| *version > state.network.version);
         for waiting in &mut self.requests {
             waiting.granted.take_if(|(version, _)| *version > state.network.version);
         }
-    }
-}
-
-/// The order goes out once and is not stored, so it can never apply to some later outage.
-fn order_loss_accepted(cx: &mut Context<'_>, shards: &[ShardId], fleet: &Fleet) {
-    let mut orders = BTreeMap::<NodeId, Vec<Order>>::new();
-    for &shard in shards {
-        for member in
-            cx.network.roster.shards[shard.0 as usize].members().filter(|&member| fleet.is_up(member))
-        {
-            orders.entry(member).or_default().push(Order::AcceptLoss { shard });
-        }
-    }
-    for (node, orders) in orders {
-        tracing::warn!(%node, shards = orders.len(), "the operator has accepted that mail may be lost");
-        cx.send(node, Control::Noted(orders).frame());
     }
 }

@@ -1,20 +1,19 @@
 //! The operator's changes, and the rules that refuse one.
 
-use std::collections::BTreeSet;
-
-use swarmpost_base::NodeId;
-use swarmpost_base::limits::{RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
-use swarmpost_map::{DIRECTORY_NODES_MIN, NodeRecord, NodeRole, NodeState, PassRecord};
+use swarmpost_base::{NodeId, ShardId, WallTime};
+use swarmpost_map::{History, Network, NodeRecord, NodeState, PassRecord, Roster};
 
 use crate::admin::{CARDS_MAX, Request, Response};
 use crate::fleet::Fleet;
 use crate::state::Draft;
 
 const PASSES_MAX: usize = 16;
+/// How far the operator's clock may be from the directory's, in milliseconds, when it numbers a history.
+const CLOCK_ERROR_MAX: u64 = 3_600_000;
 
 impl Draft {
-    /// Makes the whole change, or none of it.
-    pub fn grant(&mut self, request: &Request, fleet: &Fleet) -> Result<Response, String> {
+    /// Makes the whole change, or none of it. `base` is the version that this draft follows.
+    pub fn grant(&mut self, request: &Request, fleet: &Fleet, base: &Network) -> Result<Response, String> {
         let mut draft = self.clone();
         let mut response = Response::Done;
         match request {
@@ -22,18 +21,16 @@ impl Draft {
                 return Err(format!("at most {CARDS_MAX} nodes can be admitted at once"));
             }
             Request::Admit(cards) => response = Response::Admitted(draft.admit(cards)?),
-            Request::Retire(nodes) => draft.retire(nodes)?,
+            Request::Retire(nodes) => draft.retire(nodes, fleet)?,
             Request::CancelRetire(nodes) => nodes.iter().try_for_each(|&node| draft.cancel_retire(node))?,
+            Request::Evict(nodes) => draft.evict(nodes, base.signers())?,
             Request::DeclareLost(nodes) => {
                 nodes.iter().try_for_each(|&node| draft.declare_lost(node, fleet))?
             }
-            // What is left may end before the recorded configuration, and would then never campaign or be believed.
             Request::AcceptLoss(shards) => {
-                for shard in shards {
-                    let plan = draft.roster.shards.get_mut(shard.0 as usize);
-                    plan.ok_or_else(|| format!("there is no {shard}"))?.config_index = 0;
-                }
+                shards.iter().try_for_each(|&shard| draft.accept_loss(shard, fleet))?
             }
+            Request::NewHistory(history) => draft.begin_history(history, base)?,
             Request::AddPass(pass) => draft.add_pass(*pass)?,
             Request::ReplaceOperator { key, pass } => {
                 key.point().ok_or("the new key is not a usable Ed25519 key")?;
@@ -51,61 +48,50 @@ impl Draft {
                     *copy_bytes_per_second,
                 )?;
             }
-            Request::Status
-            | Request::RollCall
-            | Request::Survey
-            | Request::Network { .. }
-            | Request::AcceptDirectoryLoss => {}
+            // The rest change nothing in the log.
+            _ => {}
+        }
+        if (&draft.map, &draft.roster, &draft.ledger) != (&self.map, &self.roster, &self.ledger) {
+            draft.changes.extend(in_words(request, &self.roster, &draft.roster));
         }
         *self = draft;
         Ok(response)
     }
 
-    fn record(&mut self, node: NodeId) -> Result<&mut NodeRecord, String> {
+    pub fn record(&mut self, node: NodeId) -> Result<&mut NodeRecord, String> {
         self.roster.nodes.get_mut(&node).ok_or_else(|| format!("there is no node {node}"))
     }
 
-    fn retire(&mut self, nodes: &[NodeId]) -> Result<(), String> {
-        let mut roles = Vec::new();
-        for &node in nodes {
-            let has_left =
-                (1..=self.roster.nodes_admitted).contains(&node.0) && !self.roster.nodes.contains_key(&node);
-            if has_left {
-                continue;
-            }
-            let record = self.record(node)?;
-            roles.push(record.role);
-            if record.state == NodeState::Active {
-                record.state = NodeState::Retiring;
-            }
-            self.ledger.leaving.insert(node);
-        }
-        let least = [
-            (NodeRole::Relay, RELAY_HOSTS_MIN, "hosts with relays"),
-            (NodeRole::Storage, SWARM_MEMBERS_MIN, "hosts with storage nodes"),
-            (NodeRole::Directory, DIRECTORY_NODES_MIN, "directory nodes"),
-        ];
-        for (role, least, what) in least.into_iter().filter(|(role, ..)| roles.contains(role)) {
-            let staying = self.roster.with_role(role).filter(|(_, record)| record.state == NodeState::Active);
-            let places: BTreeSet<_> = staying
-                .map(|(node, record)| if role == NodeRole::Directory { node.0 } else { record.host.0 })
-                .collect();
-            if places.len() < least && (self.roster.founded || role == NodeRole::Directory) {
-                return Err(format!(
-                    "that would leave {} {what}, and a network needs {least}; admit a replacement first",
-                    places.len()
-                ));
-            }
-        }
+    fn accept_loss(&mut self, shard: ShardId, fleet: &Fleet) -> Result<(), String> {
+        let plan =
+            self.roster.shards.get_mut(shard.0 as usize).ok_or_else(|| format!("there is no {shard}"))?;
+        let reported =
+            plan.members().filter_map(|node| fleet.last_copy(node, shard)).map(|copy| copy.history);
+        plan.history = log_history_after(reported.fold(plan.history, u64::max), self.now);
+        // What is left may end before the recorded configuration, and would then never campaign or be believed.
+        plan.config_index = 0;
         Ok(())
     }
 
-    fn cancel_retire(&mut self, node: NodeId) -> Result<(), String> {
-        let record = self.record(node)?;
-        if record.state == NodeState::Retiring {
-            record.state = NodeState::Active;
+    fn begin_history(&mut self, history: &History, base: &Network) -> Result<(), String> {
+        let about = &mut self.map.about;
+        if about.history.as_ref() == Some(history) {
+            return Ok(());
         }
-        self.ledger.leaving.remove(&node);
+        if !about.operator.is_some_and(|operator| history.is_by(operator, &self.map.salt)) {
+            return Err("the history is not signed by the operator's key".to_owned());
+        }
+        // One that started far ahead could not be followed by the next.
+        if history.start.abs_diff(History::start_at(self.now)) > History::start_at(WallTime(CLOCK_ERROR_MAX))
+        {
+            return Err(
+                "this machine's clock is over an hour from the directory's; put it right first".to_owned()
+            );
+        }
+        if history.start < self.version || history.signers != *base.signers() {
+            return Err("the network has changed meanwhile; ask again".to_owned());
+        }
+        (self.version, about.history) = (history.start, Some(history.clone()));
         Ok(())
     }
 
@@ -140,4 +126,52 @@ impl Draft {
         self.roster.passes.retain(|pass| pass.epoch != epoch);
         Ok(())
     }
+}
+
+/// The number of a log's next history. The clock keeps it above any that a restore has made everyone forget.
+pub(crate) fn log_history_after(last: u64, now: WallTime) -> u64 {
+    last.saturating_add(1).max((now.0 / 1000).min(u32::MAX.into()))
+}
+
+/// The lines for `network log`, for a request that has changed `before` into `after`.
+fn in_words(request: &Request, before: &Roster, after: &Roster) -> Vec<String> {
+    fn all(items: &[impl ToString]) -> String {
+        items.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+    }
+    vec![match request {
+        Request::Admit(_) => {
+            let changed = after.nodes.iter().filter(|(node, record)| before.nodes.get(node) != Some(record));
+            let line = |(node, record): (&NodeId, &NodeRecord)| {
+                let verb = if before.nodes.contains_key(node) { "updated" } else { "admitted" };
+                let (host, address) = (&after.hosts[&record.host].name, record.contact.address);
+                format!("{verb} {node}: {} on {host}, {address}", record.role)
+            };
+            return changed.map(line).collect();
+        }
+        Request::Retire(nodes) => format!("began to retire {}", all(nodes)),
+        Request::CancelRetire(nodes) => format!("cancelled the retirement of {}", all(nodes)),
+        Request::Evict(nodes) => format!("evicted {}", all(nodes)),
+        Request::DeclareLost(nodes) => format!("declared lost {}", all(nodes)),
+        Request::AcceptLoss(shards) => format!("accepted the loss of mail in {}", all(shards)),
+        Request::NewHistory(_) => "began a new history of maps".to_owned(),
+        Request::AddPass(pass) => format!("started pass {}", pass.epoch),
+        Request::RevokePass(epoch) => format!("revoked pass {epoch}"),
+        Request::ReplaceOperator { pass, .. } => {
+            format!("replaced the operator's key, and started pass {}", pass.epoch)
+        }
+        Request::SetMonitor(Some(_)) => "set the key for monitoring".to_owned(),
+        Request::SetMonitor(None) => "removed the key for monitoring".to_owned(),
+        Request::SetDnsName(name) => format!("set the DNS name to {}", name.as_deref().unwrap_or("none")),
+        Request::SetPolicy { .. } => {
+            let policy = &after.policy;
+            format!(
+                "set retention to {} s, replace-after to {} s, mailbox-bytes to {} and copy-bytes-per-second to {}",
+                policy.retention.as_secs(),
+                policy.replace_after.as_secs(),
+                policy.mailbox_bytes_max,
+                policy.copy_bytes_per_second
+            )
+        }
+        _ => return Vec::new(),
+    }]
 }

@@ -5,14 +5,15 @@ use std::{cmp, collections::BTreeSet, io};
 use rand::SeedableRng;
 use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, ShardId, SigningKey, codec};
 use swarmpost_map::{DIRECTORY_NODES_MIN, NodeRole, NodeState, UpdateError};
-use swarmpost_replica::{GroupId, Io, KIND_DATA, Lead, Plan, Replicas, Settings};
+use swarmpost_replica::{ENTRY_BYTES_MAX, GroupId, Io, KIND_DATA, Lead, Plan, Replicas, Settings};
 use swarmpost_service::{Action, CallId, Context, Disks, Event, Exit, Role};
 use swarmpost_wire::peer::PeerFrame;
-use swarmpost_wire::report::{Call, Control, Enrolment, RoleReport, decode_call, encode_call};
+use swarmpost_wire::report::{Call, Control, Enrolment, Order, RoleReport, decode_call, encode_call};
 
 use crate::admin::{Answer, NOT_THE_OPERATOR, Request, Response};
 use crate::lookout::Lookout;
 use crate::office::{Asked, Office, answer};
+use crate::requests::log_history_after;
 use crate::signatures::{OFFER_GAP, Offer};
 use crate::state::{GENESIS_VERSION, State};
 use crate::updates::Updates;
@@ -38,6 +39,8 @@ pub(crate) struct Seat {
     updates: Updates,
     /// The version last signed, the leader that it went to, and when to send it again.
     endorsed: Option<(u64, NodeId, Moment)>,
+    /// See [`Office::sure_from`]. It is never stored, since a backup would bring it back.
+    sure_from: Option<u64>,
     stopping: bool,
 }
 
@@ -72,6 +75,7 @@ impl Seat {
             lookout: Lookout::default(),
             updates: Updates::default(),
             endorsed: None,
+            sure_from: None,
             stopping: false,
         })
     }
@@ -92,6 +96,16 @@ impl Seat {
     }
 
     fn control(&mut self, cx: &mut Context<'_>, from: NodeId, control: Control) {
+        let role = cx.network.roster.nodes.get(&from).map(|record| record.role);
+        if role == Some(NodeRole::Directory) && from != cx.me {
+            match control {
+                Control::Vouch(version) => self.take_vouch(cx, version),
+                Control::Leading if self.is_sure(cx) => {
+                    cx.send(from, Control::Vouch(cx.network.version).frame())
+                }
+                _ => {}
+            }
+        }
         let Some(office) = &mut self.office else {
             if let Control::Report(report) = control {
                 self.lookout.hear(cx.now, from, &report);
@@ -99,7 +113,6 @@ impl Seat {
             }
             return;
         };
-        let role = cx.network.roster.nodes.get(&from).map(|record| record.role);
         match control {
             Control::Report(mut report) => {
                 // Made-up loads from a seized relay would move shards.
@@ -113,6 +126,18 @@ impl Seat {
             }
             _ => {}
         }
+    }
+
+    /// A leader tells each follower that reports, and a follower each new leader, so that one running process is enough.
+    fn take_vouch(&mut self, cx: &Context<'_>, version: u64) {
+        if !self.is_sure(cx) {
+            self.sure_from = Some(version);
+            self.office.iter_mut().for_each(|office| office.sure_from = Some(version));
+        }
+    }
+
+    fn is_sure(&self, cx: &Context<'_>) -> bool {
+        self.sure_from.is_some_and(|version| version <= cx.network.version)
     }
 
     fn called(&mut self, cx: &mut Context<'_>, call: CallId, caller: PublicKey, request: &[u8]) {
@@ -130,6 +155,7 @@ impl Seat {
                 Ok(_) => NOT_THE_OPERATOR.to_owned(),
                 Err(error) => format!("the request is unreadable: {error}"),
             },
+            Ok(_) => "that is not a request for the directory".to_owned(),
             Err(error) => format!("the request is unreadable: {error}"),
         };
         answer(cx, call, &Answer::Refused(refusal));
@@ -164,13 +190,10 @@ impl Seat {
                 Answer::Elsewhere(None)
             }
             (Request::AcceptDirectoryLoss, None) if leader.is_none() => {
-                // A restored log may name voters that have since been retired.
-                self.told_lost.extend(cx.network.departed());
-                self.name_the_lost(cx);
                 // Not while it is only electing, or waits for a node that may have the best log.
                 if self.replicas.reports(cx.now).iter().any(|copy| copy.health.is_stranded()) {
                     let history = self.replicas.history(GROUP).unwrap_or_default();
-                    self.replicas.accept_loss(GROUP, cx.network.version.max(history.number + 1));
+                    self.replicas.accept_loss(GROUP, log_history_after(history.number, cx.now.wall));
                 }
                 Answer::Elsewhere(None)
             }
@@ -190,7 +213,9 @@ impl Seat {
             .roster
             .with_role(NodeRole::Directory)
             .filter(|(_, record)| record.state == NodeState::Lost);
-        self.replicas.set_lost(lost.map(|(node, _)| node).chain(self.told_lost.iter().copied()).collect());
+        // A log may name voters that have since been evicted, or retired if it was restored.
+        let gone = cx.network.departed().chain(self.told_lost.iter().copied());
+        self.replicas.set_lost(lost.map(|(node, _)| node).chain(gone).collect());
     }
 
     fn apply_committed(&mut self) -> Result<(), UpdateError> {
@@ -228,7 +253,7 @@ impl Seat {
             office.resign(cx);
         }
         if let (None, Some(term)) = (&self.office, term) {
-            self.office = Some(Office::take(cx, term, &self.state));
+            self.office.insert(Office::take(cx, term, &self.state)).sure_from = self.sure_from;
         }
     }
 
@@ -289,13 +314,15 @@ impl Seat {
     fn govern(&mut self, cx: &mut Context<'_>) -> Option<Moment> {
         let office = self.office.as_mut()?;
         let applied_all = self.replicas.last_index(GROUP) == Some(self.applied);
-        if applied_all && let Some(entry) = self.state.entry_to_catch_up(cx.network) {
+        if applied_all && let Some(entry) = self.state.entry_to_catch_up(cx.network, cx.now.wall) {
             tracing::warn!(
                 from = self.state.network.version,
                 to = cx.network.version,
                 "the log is behind the signed map"
             );
-            self.replicas.propose(cx.now, GROUP, entry).ok();
+            if let Err(error) = self.replicas.propose(cx.now, GROUP, entry) {
+                tracing::error!(%error, "could not record the signed map");
+            }
         }
         // A version of format 1 is never signed now. The next one takes its place.
         let State { network, .. } = &self.state;
@@ -305,11 +332,21 @@ impl Seat {
         if idle
             && cx.now.moment >= office.next_round(&self.state)
             && let Some(entry) = office.draft(cx, &self.state, &self.replicas.voters(GROUP))
-            && let Err(error) = self.replicas.propose(cx.now, GROUP, entry)
         {
-            tracing::debug!(%error, "could not record a change");
-            office.withdraw(&self.state);
+            let is_too_large = entry.len() > ENTRY_BYTES_MAX;
+            if let Err(error) = self.replicas.propose(cx.now, GROUP, entry) {
+                tracing::warn!(%error, "could not record a change");
+                if is_too_large {
+                    office.refuse(
+                        cx,
+                        &self.state,
+                        "the change is too large for the directory's log; make it in parts",
+                    );
+                }
+                office.withdraw(&self.state);
+            }
         }
+        self.sure_from = office.sure_from;
         office.answer_requests(cx);
         let roll_call_ends = office.end_roll_calls(cx, &self.state);
         let wake = if idle { office.next_round(&self.state) } else { cx.now.moment + OFFER_GAP };
@@ -360,6 +397,12 @@ impl Role for Seat {
         self.name_the_lost(cx);
         self.replicas.set_copy_pace(cx.network.roster.policy.copy_bytes_per_second);
         self.office.iter_mut().for_each(|office| office.send_out(cx, &mut self.updates));
+    }
+
+    fn obey(&mut self, cx: &mut Context<'_>, order: Order) {
+        if let Order::Vouch(version) = order {
+            self.take_vouch(cx, version);
+        }
     }
 
     fn report(&self, now: Now) -> RoleReport {

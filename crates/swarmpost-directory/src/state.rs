@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{NodeId, codec};
+use swarmpost_base::{NodeId, WallTime, codec};
 use swarmpost_map::{Genesis, Handover, Map, Network, NodeRole, NodeState, Roster, Signers, UpdateError};
 
+use crate::changes::{Change, ChangeLog};
 use crate::planner::Layout;
 use crate::released;
 
@@ -21,6 +22,7 @@ pub(crate) struct State {
     /// Committed, but without signatures.
     pub network: Network,
     pub ledger: Ledger,
+    pub log: ChangeLog,
     /// What the log's entries of format 1 come to, until one of this format follows them.
     released: released::State,
 }
@@ -41,11 +43,14 @@ pub(crate) struct Ledger {
 /// The next state, while the leader edits it.
 #[derive(Clone)]
 pub(crate) struct Draft {
+    pub now: WallTime,
     pub version: u64,
     pub map: Map,
     pub roster: Roster,
     pub ledger: Ledger,
     pub handover: Option<Handover>,
+    /// What the operator has changed in it.
+    pub changes: Vec<String>,
 }
 
 /// An entry or a snapshot. The leader has decided everything, so applying one decides nothing.
@@ -54,6 +59,13 @@ struct Record {
     network: Bytes,
     /// `None` if it is unchanged.
     ledger: Option<Ledger>,
+    log: Logged,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Logged {
+    More(Vec<Change>),
+    Whole(ChangeLog),
 }
 
 impl State {
@@ -63,21 +75,31 @@ impl State {
         Self {
             network: Network::blank(genesis.signers()).next(map, roster, None),
             ledger: Ledger { shard_count: genesis.shard_count, directory, ..Ledger::default() },
+            log: ChangeLog::default(),
             released: released::State::default(),
         }
     }
 
-    pub fn draft(&self) -> Draft {
+    pub fn draft(&self, now: WallTime) -> Draft {
         let Network { version, map, roster, .. } = &self.network;
         let ledger = self.ledger.clone();
-        Draft { version: version + 1, map: map.clone(), roster: roster.clone(), ledger, handover: None }
+        Draft {
+            now,
+            changes: Vec::new(),
+            version: version + 1,
+            map: map.clone(),
+            roster: roster.clone(),
+            ledger,
+            handover: None,
+        }
     }
 
     /// The entry that turns this state into `draft`, unless there is nothing to record.
     pub fn entry_for(&self, draft: Draft) -> Option<Bytes> {
-        let Draft { version, map, roster, ledger, handover } = draft;
+        let Draft { now, version, map, roster, ledger, handover, changes } = draft;
         let ledger = (ledger != self.ledger).then_some(ledger);
-        let same = ledger.is_none()
+        let same = version == self.network.version + 1
+            && ledger.is_none()
             && handover.is_none()
             && map == self.network.map
             && roster == self.network.roster;
@@ -85,14 +107,16 @@ impl State {
         (!same || self.network.version == GENESIS_VERSION || self.network.is_released()).then(|| {
             let network =
                 self.network.next_at(version, map, roster, handover).update_for_node(self.network.version);
-            codec::encode_versioned(VERSION, &Record { network, ledger }).into()
+            let log =
+                Logged::More(changes.into_iter().map(|what| Change { at: now, version, what }).collect());
+            codec::encode_versioned(VERSION, &Record { network, ledger, log }).into()
         })
     }
 
     /// The entry that takes over `signed`, if that is newer than the whole log, as it is after a restore.
     ///
     /// The fleet already holds that version, so the next one must follow from it.
-    pub fn entry_to_catch_up(&self, signed: &Network) -> Option<Bytes> {
+    pub fn entry_to_catch_up(&self, signed: &Network, now: WallTime) -> Option<Bytes> {
         if signed.version <= self.network.version {
             return None;
         }
@@ -102,15 +126,24 @@ impl State {
         ledger.layout = Layout::nearest(signed, ledger.layout.swarms_formed);
         ledger.directory = signed.signing_nodes().collect();
         ledger.next_signers = None;
-        let record = Record { network: signed.update_for_node(self.network.version), ledger: Some(ledger) };
+        let what = format!(
+            "the directory was restored; changes since version {} are in force, but not listed here",
+            self.network.version
+        );
+        let log = Logged::More(vec![Change { at: now, version: signed.version, what }]);
+        // Whole, since a log that was founded again may not lead to it.
+        let record = Record { network: signed.update_for_node(0), ledger: Some(ledger), log };
         Some(codec::encode_versioned(VERSION, &record).into())
     }
 
     /// There is none of a network that is still in format 1.
     pub fn snapshot(&self) -> Option<Bytes> {
         (!self.network.is_released()).then(|| {
-            let record =
-                Record { network: self.network.update_for_node(0), ledger: Some(self.ledger.clone()) };
+            let record = Record {
+                network: self.network.update_for_node(0),
+                ledger: Some(self.ledger.clone()),
+                log: Logged::Whole(self.log.clone()),
+            };
             codec::encode_versioned(VERSION, &record).into()
         })
     }
@@ -122,7 +155,7 @@ impl State {
             self.network = self.released.upgraded(&self.network);
             return Ok(());
         }
-        let Record { network, ledger } = codec::decode_versioned(VERSION, record)?;
+        let Record { network, ledger, log } = codec::decode_versioned(VERSION, record)?;
         let next = match network.first() == Some(&released::VERSION) {
             true => self.released.catch_up(&network)?.then(|| self.released.upgraded(&self.network)),
             false => self.network.patched(&network)?,
@@ -131,6 +164,11 @@ impl State {
             self.network = network;
             if let Some(ledger) = ledger {
                 self.ledger = ledger;
+            }
+            match log {
+                Logged::More(changes) if changes.is_empty() => {}
+                Logged::More(changes) => self.log.extend(changes),
+                Logged::Whole(log) => self.log = log,
             }
         }
         Ok(())

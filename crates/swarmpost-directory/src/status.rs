@@ -35,6 +35,8 @@ pub struct Status {
     pub suspects_itself: bool,
     /// The leader is new, and nodes that look silent may simply not have reported to it yet.
     pub listening: bool,
+    /// The directory may have been restored, and changes nothing until these nodes have reported or are declared lost.
+    pub awaited: Vec<NodeId>,
     /// The settings in force.
     pub policy: Policy,
     /// The epochs of the passes that guards accept.

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use swarmpost_base::limits::{CRASHES_TOLERATED, RELAY_HOSTS_MIN};
 use swarmpost_base::{Moment, NodeId, ShardId};
-use swarmpost_map::{DIRECTORY_NODES_MIN, Departure, NodeRole, NodeState, Roster, Signers};
+use swarmpost_map::{DIRECTORY_NODES_MIN, Departure, NodeRecord, NodeRole, NodeState, Roster, Signers};
 
 use crate::fleet::Fleet;
-use crate::founding;
+use crate::founding::{self, DUTY_HOSTS_MIN};
 use crate::moves::Pace;
 use crate::planner::{self, Candidate, Weight};
 use crate::state::Draft;
@@ -65,18 +65,16 @@ impl Steward {
 
     /// Notes the storage nodes that are staying, and how many nodes are awaited. Returns the former.
     fn take_stock(&mut self, draft: &Draft, fleet: &Fleet) -> BTreeMap<NodeId, Candidate> {
-        let placed: BTreeSet<_> = draft.ledger.layout.swarms.values().flatten().collect();
-        let mut candidates = BTreeMap::new();
-        let mut awaited = 0;
-        for (&node, record) in &draft.roster.nodes {
-            let (active, up) = (record.state == NodeState::Active, fleet.is_up(node));
-            if active && record.role == NodeRole::Storage && (up || placed.contains(&node)) {
-                candidates.insert(node, Candidate { host: record.host, up });
-            } else if active && !up && record.role != NodeRole::Directory {
-                awaited += usize::from(!draft.map.onion_keys.contains_key(&node));
-            }
-        }
-        let stock = (candidates.keys().copied().collect(), awaited);
+        let candidates = draft.candidates(fleet);
+        let is_awaited = |(node, record): &(&NodeId, &NodeRecord)| {
+            record.state == NodeState::Active
+                && record.role != NodeRole::Directory
+                && !(fleet.is_up(**node)
+                    || candidates.contains_key(node)
+                    || draft.map.onion_keys.contains_key(node))
+        };
+        let stock =
+            (candidates.keys().copied().collect(), draft.roster.nodes.iter().filter(is_awaited).count());
         if stock != self.stock {
             (self.stock, self.stock_changed) = (stock, fleet.now());
             self.unplanned_since.get_or_insert(fleet.now());
@@ -106,16 +104,7 @@ impl Steward {
         if settling || fleet.suspects_itself() {
             return;
         }
-        let weigh = |(index, plan)| {
-            let shard = ShardId(index as u32);
-            Weight {
-                bytes: fleet.view(shard, plan).bytes,
-                requests_per_second: fleet.load(shard),
-                in_transit: draft.map.placement(shard).swarm != draft.ledger.layout.shards[index],
-            }
-        };
-        let weights: Vec<_> = draft.roster.shards.iter().enumerate().map(weigh).collect();
-        draft.ledger.layout = planner::plan(&draft.ledger.layout, &candidates, &weights);
+        draft.ledger.layout = planner::plan(&draft.ledger.layout, &candidates, &draft.weights(fleet));
         self.unplanned_since = None;
     }
 
@@ -151,13 +140,30 @@ impl Steward {
         for node in unneeded {
             if fleet.now() - *self.unneeded_since.entry(node).or_insert(fleet.now()) >= DRAIN {
                 tracing::info!(%node, "a retired node has left");
-                if let Some(record) = roster.nodes.remove(&node) {
-                    roster.bar(record.contact.key, Departure::Retired);
-                }
-                ledger.leaving.remove(&node);
-                map.onion_keys.remove(&node);
+                draft.remove(node, Departure::Retired);
             }
         }
+    }
+}
+
+impl Draft {
+    /// The storage nodes that a plan may use: those that are staying, and are up or have a place.
+    pub fn candidates(&self, fleet: &Fleet) -> BTreeMap<NodeId, Candidate> {
+        let placed: BTreeSet<_> = self.ledger.layout.swarms.values().flatten().collect();
+        let staying =
+            self.roster.with_role(NodeRole::Storage).filter(|(_, record)| record.state == NodeState::Active);
+        let all =
+            staying.map(|(node, record)| (node, Candidate { host: record.host, up: fleet.is_up(node) }));
+        all.filter(|(node, candidate)| candidate.up || placed.contains(node)).collect()
+    }
+
+    pub fn weights(&self, fleet: &Fleet) -> Vec<Weight> {
+        let weigh = |(shard, plan): (ShardId, _)| Weight {
+            bytes: fleet.view(shard, plan).bytes,
+            requests_per_second: fleet.load(shard),
+            in_transit: self.map.placement(shard).swarm != self.ledger.layout.shards[shard.0 as usize],
+        };
+        (0..).map(ShardId).zip(&self.roster.shards).map(weigh).collect()
     }
 }
 
@@ -184,9 +190,15 @@ fn publish_nodes(draft: &mut Draft, fleet: &Fleet) {
         if let Some(duty) = roster.duty(node).filter(|_| active && map.onion_keys.contains_key(&node)) {
             map.relays.insert(node, record.relay(duty));
         }
-        if !active && map.relays.contains_key(&node) {
+        if let Some(duty) = map.relays.get(&node).filter(|_| !active).map(|relay| relay.duty) {
             let others = map.relays.iter().filter(|(other, _)| **other != node);
-            if others.map(|(_, relay)| relay.host).collect::<BTreeSet<_>>().len() >= RELAY_HOSTS_MIN {
+            let hosts: BTreeMap<_, _> = others.map(|(_, relay)| (relay.host, relay.duty)).collect();
+            let is_listed_enough = hosts.len() >= RELAY_HOSTS_MIN
+                && hosts.values().filter(|other| **other == duty).count() >= DUTY_HOSTS_MIN;
+            // Its replacements may have died since its retirement was granted.
+            if is_listed_enough
+                && (!fleet.is_up(node) || founding::running_hosts_with(roster, fleet, duty) >= DUTY_HOSTS_MIN)
+            {
                 map.relays.remove(&node);
             }
         }
@@ -212,7 +224,9 @@ fn reseat_directory(draft: &mut Draft, fleet: &Fleet, signers: &Signers, voters:
         }
     }
     ledger.directory = members;
-    let differs = keys != signers.keys && keys.len() >= DIRECTORY_NODES_MIN;
+    // An evicted key goes at once, without waiting for a replacement.
+    let has_evicted = signers.keys.iter().any(|&key| roster.departure(key) == Some(Departure::Evicted));
+    let differs = keys != signers.keys && keys.len() >= DIRECTORY_NODES_MIN - usize::from(has_evicted);
     ledger.next_signers = differs.then_some(Signers { epoch: signers.epoch + 1, keys });
 }
 

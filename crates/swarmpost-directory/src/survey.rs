@@ -49,6 +49,7 @@ pub(crate) fn status(
             && shards.iter().all(|shard| shard.moving.is_none()),
         suspects_itself: fleet.suspects_itself(),
         listening: !fleet.has_listened(roster),
+        awaited: Vec::new(),
         policy: roster.policy.clone(),
         pass_epochs: roster.passes.iter().map(|pass| pass.epoch).collect(),
         signers: network.signing_nodes().collect(),

@@ -26,6 +26,7 @@ struct Bench {
     /// Each shard's true configuration.
     configs: Vec<ShardReport>,
     feature_level: fn(NodeId) -> u32,
+    free_bytes: u64,
 }
 
 fn card(number: u32, role: NodeRole) -> NodeCard {
@@ -45,7 +46,8 @@ impl Bench {
         let state = State::genesis(&genesis);
         let fleet = Fleet::new(Moment(0), &state.network.roster, shards);
         let (steward, now, silent, configs) = Default::default();
-        let mut bench = Self { state, fleet, steward, now, silent, configs, feature_level: |_| 1 };
+        let mut bench =
+            Self { state, fleet, steward, now, silent, configs, feature_level: |_| 1, free_bytes: 1 << 40 };
         bench.run(1);
         let found = |(shard, plan): (u32, &ShardPlan)| ShardReport {
             shard: ShardId(shard),
@@ -78,7 +80,7 @@ impl Bench {
             release: String::new(),
             feature_level: (self.feature_level)(node),
             wall: WallTime(0),
-            free_bytes: 0,
+            free_bytes: self.free_bytes,
             onion_key: Some(OnionKey { serial: 0, key: onion_key(NodeId(0)).public() }),
             ready: true,
             shards: self.configs.iter().filter(|config| config.voters.contains(&node)).map(copy).collect(),
@@ -88,8 +90,9 @@ impl Bench {
 
     fn decide(&mut self, request: Option<Request>) -> Result<Response, String> {
         self.fleet.advance(self.now, &self.state.network);
-        let mut draft = self.state.draft();
-        let response = request.map_or(Ok(Response::Done), |request| draft.grant(&request, &self.fleet));
+        let mut draft = self.state.draft(WallTime(0));
+        let response = request
+            .map_or(Ok(Response::Done), |request| draft.grant(&request, &self.fleet, &self.state.network));
         self.steward.tend(
             &mut draft,
             &self.fleet,
@@ -318,6 +321,7 @@ fn a_feature_turns_on_only_when_every_node_has_it_and_then_stays_on() {
 fn a_relays_host_never_stores_even_after_the_relay_has_left() {
     let mut bench = Bench::new(5, 1);
     bench.decide(Some(Request::Admit(vec![card(13, NodeRole::Relay)]))).unwrap();
+    bench.run(1);
     bench.decide(Some(Request::Retire(vec![NodeId(4)]))).unwrap();
     bench.run(10);
     assert!(!bench.state.network.roster.nodes.contains_key(&NodeId(4)));
@@ -369,13 +373,13 @@ proptest! {
 
     #[test]
     fn any_request_that_decodes_is_granted_or_changes_nothing(
-        requests in prop::collection::vec((0..14u8, prop::collection::vec(0..16u8, 0..5)), 100),
+        requests in prop::collection::vec((0..18u8, prop::collection::vec(0..16u8, 0..5)), 100),
     ) {
         let mut bench = Bench::new(6, 2);
         for (variant, rest) in requests {
             let Ok((request, _)) = codec::decode_prefix::<Request>(&[&[variant], &rest[..], &[0; 40]].concat()) else { continue };
-            let mut draft = bench.state.draft();
-            if draft.grant(&request, &bench.fleet).is_err() {
+            let mut draft = bench.state.draft(WallTime(0));
+            if draft.grant(&request, &bench.fleet, &bench.state.network).is_err() {
                 prop_assert!(bench.state.entry_for(draft).is_none());
             }
             bench.decide(Some(request)).ok();

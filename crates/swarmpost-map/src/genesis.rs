@@ -9,7 +9,8 @@ use swarmpost_base::{HostId, NetworkId, NodeId, PublicKey, SigningKey};
 
 use crate::{
     About, Contact, DIRECTORY_NODES_MAX, DIRECTORY_NODES_MIN, Duty, FORMAT, Host, Invite, Map, NODES_MAX,
-    NodeCard, NodeRecord, NodeRole, Pass, PassRecord, Policy, Roster, SHARDS_MAX, Signers, released,
+    Network, NodeCard, NodeRecord, NodeRole, Pass, PassRecord, Policy, Roster, SHARDS_MAX, Signers,
+    UpdateError, released,
 };
 
 const SHARDS_PER_SWARM: usize = 12;
@@ -74,6 +75,14 @@ impl Genesis {
     /// The network's name.
     pub fn network_id(&self) -> NetworkId {
         crate::map::network_id(&self.salt)
+    }
+
+    /// As [`Network::updated`], but only to a map of this network. Another may have been founded on the same cards.
+    pub fn updated(&self, held: &Network, update: &[u8]) -> Result<Option<Network>, UpdateError> {
+        match held.updated(update)? {
+            Some(network) if network.map.salt != self.salt => Err(UpdateError::Unsigned),
+            next => Ok(next),
+        }
     }
 
     /// The first map and roster. Hosts with relays take each duty in turn, and no relay is in the map until it starts.

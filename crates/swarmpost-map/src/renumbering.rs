@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, net::SocketAddr};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, Signature, SigningKey, codec};
 
-use crate::{Contact, Network, NodeCard, NodeRecord};
+use crate::{Network, NodeCard, NodeRecord};
 
 const PURPOSE: &str = "swarmpost addresses 1";
 
@@ -32,14 +32,13 @@ impl Renumbering {
         operator.verify(PURPOSE, &codec::encode(&(salt, &self.addresses)), &self.signature).is_ok()
     }
 
-    /// Where to dial the node with this record, if the list knows better than the record.
-    pub fn contact(&self, record: &NodeRecord) -> Option<Contact> {
-        let &(serial, address) = self.addresses.get(&record.contact.key)?;
-        (serial > record.serial).then_some(Contact { address, ..record.contact })
+    /// The serial and address of the node with this record, if the list has a newer card's.
+    pub fn newer_than(&self, record: &NodeRecord) -> Option<(u64, SocketAddr)> {
+        self.addresses.get(&record.contact.key).copied().filter(|(serial, _)| *serial > record.serial)
     }
 
     /// Whether it says anything that `network` does not.
     pub fn is_news_to(&self, network: &Network) -> bool {
-        network.roster.nodes.values().any(|record| self.contact(record).is_some())
+        network.roster.nodes.values().any(|record| self.newer_than(record).is_some())
     }
 }

@@ -198,6 +198,8 @@ pub struct ShardPlan {
     pub holders: Vec<NodeId>,
     /// That configuration's log index. A copy with an older one never campaigns.
     pub config_index: u64,
+    /// The number of the history that the operator's last accepted loss began, or 0. A copy from an earlier one counts for nothing.
+    pub history: u64,
 }
 
 impl ShardPlan {

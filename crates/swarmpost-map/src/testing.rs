@@ -52,7 +52,7 @@ impl TestNetwork {
             roster.shards.push(ShardPlan {
                 target: members.clone(),
                 holders: members.clone(),
-                config_index: 0,
+                ..ShardPlan::default()
             });
         }
         let directory: Vec<_> = (0..3).map(|number| key("directory", number)).collect();

@@ -246,7 +246,13 @@ impl Role for Member {
             Order::Found { shards, voters } => {
                 shards.into_iter().for_each(|shard| replicas.found(shard, &voters, Bytes::new()));
             }
-            Order::AcceptLoss { shard } => replicas.accept_loss(shard, cx.network.version),
+            Order::AcceptLoss { shard } => {
+                if let Some(plan) = cx.network.roster.shards.get(shard.0 as usize) {
+                    replicas.accept_loss(shard, plan.history);
+                }
+            }
+            Order::FoundAnew { shard, history } => replicas.found_anew(shard, history, Bytes::new()),
+            Order::Vouch(_) => {}
         }
     }
 

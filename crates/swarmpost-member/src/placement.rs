@@ -19,7 +19,7 @@ pub fn announce(cx: &Context<'_>, replicas: &mut Replicas) {
             preferred: Some(placement.leader),
             holders: plan.holders.clone(),
             config_index: plan.config_index,
-            history: 0,
+            history: plan.history,
         };
         replicas.set_plan(shard, plan);
     }

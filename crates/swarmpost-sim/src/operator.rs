@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use swarmpost_base::{NodeId, SigningKey};
 use swarmpost_directory::admin::{AdminError, Request, Response, Status};
-use swarmpost_map::NodeRole;
+use swarmpost_map::{NodeRole, NodeState};
 
 use crate::{World, node::Node};
 
@@ -110,6 +110,15 @@ impl World {
         self.order(Request::Retire(vec![node]));
     }
 
+    /// Does as a directory says that has restarted, and waits to hear from nodes that are gone.
+    fn give_up_destroyed_nodes(&mut self) {
+        let active = self.network.roster.nodes.iter().filter(|(_, record)| record.state != NodeState::Lost);
+        let gone: Vec<_> = active.map(|(&node, _)| node).filter(|&node| self.node(node).gone).collect();
+        if !gone.is_empty() && !matches!(self.operator.waiting.front(), Some(Request::DeclareLost(_))) {
+            self.operator.waiting.push_front(Request::DeclareLost(gone));
+        }
+    }
+
     fn call_directory(&mut self) {
         let Some(request) = self.operator.waiting.front().map(Request::to_call) else { return };
         let awake: Vec<_> =
@@ -121,6 +130,10 @@ impl World {
             let answer = match answer.map(|answer| Response::from_answer(&answer)) {
                 Ok(Ok(response)) => Ok(response),
                 Ok(Err(AdminError::Refused(why))) => Err(why),
+                Ok(Err(AdminError::Unavailable(why))) if why.contains("declare-lost") => {
+                    world.give_up_destroyed_nodes();
+                    return world.after(STATUS_GAP, Self::call_directory);
+                }
                 Ok(Err(AdminError::Unavailable(_))) | Err(_) => {
                     world.operator.turn += 1;
                     return world.after(RETRY_GAP, Self::call_directory);

@@ -1,12 +1,12 @@
 //! What nodes tell the directory, and what it tells them.
 
-use std::time::Duration;
+use std::{net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::{self, DecodeError};
 use swarmpost_base::{NodeId, ShardId, WallTime};
-use swarmpost_map::{Endorsement, OnionKey, Policy};
+use swarmpost_map::{Endorsement, OnionKey, Policy, Renumbering};
 
 use crate::{machine::Machine, peer::PeerFrame};
 
@@ -44,6 +44,11 @@ pub enum Control {
         /// On the keys that should follow that version's, if they differ.
         handover: Option<Endorsement>,
     },
+    /// Between directory nodes: the sender has run since the directory last made sure of the fleet, and knows of no map
+    /// newer than this version.
+    Vouch(u64),
+    /// From a directory node: addresses that the roster does not have yet.
+    Addresses(Renumbering),
 }
 
 impl Control {
@@ -53,13 +58,33 @@ impl Control {
     }
 }
 
-/// A one-off request to a directory node.
+/// A one-off request to a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Call {
     /// From a node that holds this version, or 0, and cannot reach the directory as a peer. Answered by an [`Enrolment`].
     Enrol(u64),
     /// From the operator, in the directory crate's encoding.
     Admin(Bytes),
+    /// From a node that finds this one silent, or ignorant of it. If this one is behind, it enrols there. The answer is empty.
+    Have {
+        /// The caller's version.
+        version: u64,
+        /// Where the caller listens.
+        address: SocketAddr,
+    },
+    /// From the operator, to any node. Answered by an optional [`Description`], which no other key gets.
+    Describe,
+    /// From the operator, to any node. Answered by a `Result<(), String>`, once the list is stored.
+    Renumber(Renumbering),
+}
+
+/// All that an operator with only the key needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    /// The text of the network file.
+    pub network_file: String,
+    /// The node's whole signed network.
+    pub update: Bytes,
 }
 
 /// The answer to [`Call::Enrol`].
@@ -198,8 +223,19 @@ pub enum Order {
         voters: Vec<NodeId>,
     },
     /// The operator accepts that mail may be lost, so that a shard past two bad disks serves again.
+    ///
+    /// It goes on in the history that the signed plan names, so a repeat or a late order does nothing.
     AcceptLoss {
         /// The shard.
         shard: ShardId,
     },
+    /// As [`Order::AcceptLoss`], when no copy is left: this one node begins the shard again, empty.
+    FoundAnew {
+        /// The shard.
+        shard: ShardId,
+        /// The history to begin. The order is void once the signed plan names another.
+        history: u64,
+    },
+    /// To a directory node: as [`Control::Vouch`].
+    Vouch(u64),
 }

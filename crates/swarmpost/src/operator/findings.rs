@@ -88,6 +88,13 @@ impl Findings {
         if let Some(awaited) = &status.founding_waits_for {
             return self.add(Verdict::Failing, "founding", format!("not founded yet: waiting for {awaited}"));
         }
+        if !status.awaited.is_empty() {
+            let message = format!(
+                "the directory has restarted, and changes nothing until it hears from {}: start them, or declare them lost",
+                words::some(&status.awaited)
+            );
+            self.add(Verdict::Degraded, "awaited", message);
+        }
         if status.suspects_itself {
             let message =
                 "over a third of the fleet is silent, so the directory replaces nobody; check its own links";
@@ -325,6 +332,7 @@ mod tests {
             settled: true,
             suspects_itself: false,
             listening: false,
+            awaited: Vec::new(),
             policy: Policy::default(),
             pass_epochs: vec![1],
             signers: (2000..2005).map(NodeId).collect(),

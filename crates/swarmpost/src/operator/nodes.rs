@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use clap::Args;
 use serde_json::{Value, json};
 use swarmpost_base::NodeId;
-use swarmpost_directory::admin::{NodeStatus, Request, Status};
+use swarmpost_directory::admin::{NodeStatus, Request, Response, Status};
 use swarmpost_map::{NodeRole, NodeState};
 
 use super::session::{Folder, Session};
@@ -213,7 +213,13 @@ pub async fn cancel_retire(selection: &Selection, output: Output) -> anyhow::Res
 
 pub async fn declare_lost(selection: &Selection, output: Output) -> anyhow::Result<()> {
     let (mut session, nodes) = selection.open().await?;
-    session.ask(Request::DeclareLost(nodes.clone())).await?;
+    if let Response::Awaiting(others) = session.ask(Request::DeclareLost(nodes.clone())).await? {
+        return Err(Exit::Unknown.because(format!(
+            "noted, but the directory has restarted, and changes nothing until it has also heard from {}. \
+             Start them, or declare them lost too",
+            words::some(others)
+        )));
+    }
     let text = format!(
         "Declared lost: {}. A node that comes back rejoins, unless it is retired.",
         words::some(&nodes)

@@ -9,7 +9,7 @@ use swarmpost_client::social::LineState;
 use swarmpost_client::{Client, Home, MailboxKeys, Message, Options};
 use swarmpost_directory::admin::{Request, Response};
 use swarmpost_envelope::Content;
-use swarmpost_map::{NodeRole, PassRecord};
+use swarmpost_map::{Duty, NodeRole, PassRecord};
 use swarmpost_wire::mail::{Item, Lane};
 use tempfile::TempDir;
 
@@ -95,11 +95,14 @@ fn the_directory_keeps_its_roster_and_settings_and_can_sign_a_change() {
             Response::Done
         );
         let Response::Status(status) = nodes.administer(&Request::Status) else { panic!("not a status") };
-        assert!(status.founded);
+        assert!(status.founded && status.signers.len() == 3);
+        assert!(status.nodes.iter().all(|node| node.host == format!("host-{}", node.node.0)));
+        let duties: Vec<_> = status.nodes.iter().filter_map(|node| node.duty).collect();
+        assert_eq!(duties, Duty::GUARDS.repeat(2));
         assert_eq!((status.nodes.len(), status.shards.len()), (12, 12));
         assert_eq!((status.policy.mailbox_bytes_max, status.pass_epochs), (123_456_789, vec![1, 2]));
         assert!(
-            nodes.all().into_iter().all(|node| nodes.metric(node, "replica_snapshots_installed_total") == 0)
+            status.signers.iter().all(|&node| nodes.metric(node, "replica_snapshots_installed_total") == 0)
         );
     }
 }

@@ -15,6 +15,7 @@ use swarmpost_map::{Network, NodeRole};
 use swarmpost_member::{FjallIndex, Member};
 use swarmpost_node::Config;
 use swarmpost_onion::{Hop, Keyring};
+use swarmpost_relay::Relay;
 use swarmpost_service::{Action, CallId, Disks, Event, Service};
 use swarmpost_wire::mail::{Cursor, Fetch, Item, Lane, Op, Reply, Request};
 use swarmpost_wire::peer::{Back, CircuitId, Forward, PeerFrame};
@@ -35,7 +36,9 @@ impl Nodes {
         let operator = Operator::open(folder).unwrap();
         let now = Now::new(Moment(1), WallTime(u64::MAX / 2));
         let (mut services, mut network) = (BTreeMap::new(), Network::blank(operator.genesis.signers()));
-        for (node, _) in operator.genesis.numbered_nodes().filter(|(_, card)| card.role == role) {
+        // A directory that has restarted signs nothing until it has heard from the rest.
+        let runs = |of: NodeRole| of == role || role == NodeRole::Directory;
+        for (node, card) in operator.genesis.numbered_nodes().filter(|(_, card)| runs(card.role)) {
             let config = Config::load(&folder.join(format!("nodes/{node}"))).unwrap();
             let (key, genesis) = (config.key().unwrap(), config.genesis().unwrap());
             let [keys, data] = [config.keys_folder(), config.data_folder()]
@@ -43,8 +46,13 @@ impl Nodes {
             network = network.updated(&data.read("map").unwrap().unwrap()).unwrap().unwrap_or(network);
             let disks = Disks { keys, data, runtime: MemoryDisk::new().shared() };
             let random = Random::seed_from_u64(node.0.into());
-            let service: Box<dyn Service> = if role == NodeRole::Directory {
+            let service: Box<dyn Service> = if card.role == NodeRole::Directory {
                 Box::new(Directory::open(key, &genesis, disks, random, now).unwrap())
+            } else if card.role == NodeRole::Relay {
+                Box::new(
+                    Agent::open(key.public(), &genesis, disks, random, |cx| Ok(Relay::new(cx.random)))
+                        .unwrap(),
+                )
             } else {
                 let index = Arc::new(FjallIndex::open(&config.data_folder().join("index")).unwrap());
                 let agent = Agent::open(key.public(), &genesis, disks.clone(), random, move |cx| {

@@ -1,0 +1,134 @@
+//! Taking nodes off the roster: in good order, or at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use swarmpost_base::NodeId;
+use swarmpost_base::limits::{RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
+use swarmpost_map::{DIRECTORY_NODES_MIN, Departure, Duty, NodeRole, NodeState, Roster, Signers};
+
+use crate::founding::DUTY_HOSTS_MIN;
+use crate::status::some;
+use crate::{fleet::Fleet, moves, planner, state::Draft};
+
+impl Draft {
+    pub fn retire(&mut self, nodes: &[NodeId], fleet: &Fleet) -> Result<(), String> {
+        let nodes = self.still_here(nodes)?;
+        for &node in &nodes {
+            let record = self.record(node)?;
+            if record.state == NodeState::Active {
+                record.state = NodeState::Retiring;
+            }
+            self.ledger.leaving.insert(node);
+        }
+        let roster = &self.roster;
+        let has_role = |role| move |node: NodeId| roster.nodes[&node].role == role;
+        let directory = roster
+            .with_role(NodeRole::Directory)
+            .filter(|(_, record)| record.state == NodeState::Active)
+            .count();
+        if nodes.iter().copied().any(has_role(NodeRole::Directory)) && directory < DIRECTORY_NODES_MIN {
+            return Err(too_few(directory, "directory nodes", DIRECTORY_NODES_MIN));
+        }
+        if !roster.founded {
+            return Ok(());
+        }
+        check_hosts(roster, fleet, &nodes, has_role(NodeRole::Relay), RELAY_HOSTS_MIN, "relays")?;
+        for duty in Duty::ALL {
+            let has_duty = |node| roster.duty(node) == Some(duty);
+            check_hosts(roster, fleet, &nodes, has_duty, DUTY_HOSTS_MIN, &format!("{duty}s"))?;
+        }
+        check_hosts(roster, fleet, &nodes, has_role(NodeRole::Storage), SWARM_MEMBERS_MIN, "storage nodes")?;
+        match nodes.iter().any(|&node| has_role(NodeRole::Storage)(node) && fleet.is_up(node)) {
+            true => self.check_room(fleet),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether the nodes that stay can hold what the next plan would give them.
+    fn check_room(&self, fleet: &Fleet) -> Result<(), String> {
+        let weights = self.weights(fleet);
+        let layout = planner::plan(&self.ledger.layout, &self.candidates(fleet), &weights);
+        let mut incoming = BTreeMap::<NodeId, u64>::new();
+        for ((plan, swarm), weight) in self.roster.shards.iter().zip(&layout.shards).zip(&weights) {
+            for &member in layout.swarms[swarm].iter().filter(|member| !plan.holders.contains(member)) {
+                *incoming.entry(member).or_default() += weight.bytes;
+            }
+        }
+        incoming.retain(|&node, bytes| fleet.is_up(node) && !moves::has_room(fleet, node, *bytes));
+        match incoming.values().max() {
+            None => Ok(()),
+            Some(bytes) => Err(format!(
+                "there is no room on {} for the mail that would move there, up to {} MB each; add space or nodes first",
+                some(incoming.keys()),
+                bytes.div_ceil(1_000_000)
+            )),
+        }
+    }
+
+    pub fn cancel_retire(&mut self, node: NodeId) -> Result<(), String> {
+        let record = self.record(node)?;
+        if record.state == NodeState::Retiring {
+            record.state = NodeState::Active;
+        }
+        self.ledger.leaving.remove(&node);
+        Ok(())
+    }
+
+    /// Its copies count as bad disks from now on, and are made again as a lost node's are.
+    pub fn evict(&mut self, nodes: &[NodeId], signers: &Signers) -> Result<(), String> {
+        for node in self.still_here(nodes)? {
+            self.remove(node, Departure::Evicted);
+        }
+        let signing = self.roster.nodes.values().filter(|record| signers.keys.contains(&record.contact.key));
+        if signing.count() < signers.majority() {
+            return Err(
+                "too few directory nodes would be left to sign any map; admit replacements first".to_owned()
+            );
+        }
+        Ok(())
+    }
+
+    pub fn remove(&mut self, node: NodeId, departure: Departure) {
+        if let Some(record) = self.roster.nodes.remove(&node) {
+            self.roster.bar(record.contact.key, departure);
+        }
+        self.ledger.leaving.remove(&node);
+        self.map.relays.remove(&node);
+        self.map.onion_keys.remove(&node);
+    }
+
+    /// Passes over those that have left already.
+    fn still_here(&self, nodes: &[NodeId]) -> Result<Vec<NodeId>, String> {
+        match nodes.iter().find(|node| !(1..=self.roster.nodes_admitted).contains(&node.0)) {
+            Some(node) => Err(format!("there is no node {node}")),
+            None => Ok(nodes.iter().copied().filter(|node| self.roster.nodes.contains_key(node)).collect()),
+        }
+    }
+}
+
+/// Refuses to leave fewer than `least` hosts of one kind. A node that runs may give way only to nodes that run.
+fn check_hosts(
+    roster: &Roster,
+    fleet: &Fleet,
+    leavers: &[NodeId],
+    is_of_kind: impl Fn(NodeId) -> bool,
+    least: usize,
+    kind: &str,
+) -> Result<(), String> {
+    let leavers: Vec<_> = leavers.iter().copied().filter(|&node| is_of_kind(node)).collect();
+    let must_run = leavers.iter().any(|&node| fleet.is_up(node));
+    let staying =
+        roster.nodes.iter().filter(|(node, record)| record.state == NodeState::Active && is_of_kind(**node));
+    let hosts: BTreeSet<_> =
+        staying.filter(|(node, _)| !must_run || fleet.is_up(**node)).map(|(_, record)| record.host).collect();
+    if leavers.is_empty() || hosts.len() >= least {
+        return Ok(());
+    }
+    Err(too_few(hosts.len(), &format!("hosts with {kind}{}", if must_run { " running" } else { "" }), least))
+}
+
+fn too_few(left: usize, what: &str, least: usize) -> String {
+    format!(
+        "that would leave {left} {what}, and a network needs {least}; admit a replacement first, and start it"
+    )
+}
