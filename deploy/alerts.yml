@@ -1,10 +1,60 @@
-# Prometheus alert rules. They expect nodes to be scraped under the job name `swarmpost`.
+# Prometheus alert rules. They expect the jobs in prometheus.yml.
 groups:
   - name: swarmpost
     rules:
+      # By the status. While there is none, by whether three of the swarm's members say that they serve.
+      - alert: SwarmpostSwarmOut
+        expr: >-
+          max by (swarm) (swarmpost_swarm_shards_out) > 0
+          or (
+            count by (swarm) (up{job="swarmpost", swarm!=""})
+            unless count by (swarm) (swarmpost_ready == 1 unless swarmpost_copies_waiting > 0) >= 3
+            unless on () swarmpost_network_status_known == 1
+          )
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "Mail cannot be written to or read from {{ $labels.swarm }}"
+          runbook: docs/runbooks.md#swarmpostswarmout
+
+      - alert: SwarmpostRelaysOut
+        expr: >-
+          count by (duty) (up{job="swarmpost", duty!=""})
+          unless count by (duty) (swarmpost_ready == 1)
+          unless on () swarmpost_network_status_known == 1
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "No {{ $labels.duty }} relay is running, so every swarm is cut off"
+          runbook: docs/runbooks.md#swarmpostrelaysout
+
+      - alert: SwarmpostNetworkDegraded
+        expr: >-
+          swarmpost_network_degraded > 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The status is Degraded: {{ $labels.kind }}"
+          runbook: docs/runbooks.md#swarmpostnetworkdegraded
+
+      - alert: SwarmpostMonitorBlind
+        expr: >-
+          up{job="swarmpost-monitor"} == 0
+          or swarmpost_network_status_known == 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The monitor is down, or gets no status from the directory"
+          runbook: docs/runbooks.md#swarmpostmonitorblind
+
       - alert: SwarmpostNodeDown
         expr: >-
-          up{job="swarmpost"} == 0
+          max by (instance) (up{job="swarmpost"}) == 0
+          or max by (instance) (label_replace(swarmpost_node_up, "instance", "$1", "node", "(.*)")) == 0
         for: 10m
         labels:
           severity: warning
@@ -107,3 +157,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is near its limit, or is pushing requests back"
           runbook: docs/runbooks.md#swarmpostnodeoverloaded
+
+      - alert: SwarmpostLogUnread
+        expr: >-
+          increase(swarmpost_log_lines_dropped_total[10m]) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} is dropping log lines"
+          runbook: docs/runbooks.md#swarmpostlogunread

@@ -118,10 +118,8 @@ fn metrics(status: Option<&Status>) -> String {
     gauge("network_status_known", vec![(String::new(), status.is_some().into())]);
     let Some(status) = status else { return text };
     let findings = Findings::of(status);
-    for (name, verdict) in [("network_failing", Verdict::Failing), ("network_degraded", Verdict::Degraded)] {
-        let kinds = findings.kinds(verdict).into_iter().map(|kind| (format!("kind=\"{kind}\""), 1));
-        gauge(name, [(String::new(), 0)].into_iter().chain(kinds).collect());
-    }
+    let kinds = findings.kinds(Verdict::Degraded).into_iter().map(|kind| (format!("kind=\"{kind}\""), 1));
+    gauge("network_degraded", [(String::new(), 0)].into_iter().chain(kinds).collect());
     let relays_fail = findings.kinds(Verdict::Failing).contains("relays");
     let swarms = swarms::all(status).into_iter().map(|(id, swarm)| {
         let all_are_out = relays_fail || swarm.is_undiallable(status);

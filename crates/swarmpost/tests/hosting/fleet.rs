@@ -1,7 +1,7 @@
 //! A network of one swarm, and workers on it.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::io::{self, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -80,11 +80,7 @@ impl Fleet {
 
     /// The whole HTTP response from a node's private port.
     pub fn page(&mut self, node: NodeId, path: &str) -> String {
-        let mut stream = TcpStream::connect(self.network.node(node).config().metrics.unwrap()).unwrap();
-        write!(stream, "GET {path} HTTP/1.1\r\nHost: node\r\n\r\n").unwrap();
-        let mut response = String::new();
-        stream.read_to_string(&mut response).unwrap();
-        response
+        get(self.network.node(node).config().metrics.unwrap(), path).unwrap()
     }
 
     pub fn metric(&mut self, node: NodeId, name: &str) -> u64 {
@@ -105,6 +101,13 @@ impl Reader {
         timeout(PATIENCE, self.client.fetch()).await.expect("the fetch finishes").unwrap();
         self.served.lock().unwrap().clone()
     }
+}
+
+/// The whole HTTP response.
+pub fn get(address: SocketAddr, path: &str) -> io::Result<String> {
+    let mut stream = TcpStream::connect(address)?;
+    stream.write_all(format!("GET {path} HTTP/1.1\r\nConnection: close\r\nHost: node\r\n\r\n").as_bytes())?;
+    io::read_to_string(stream)
 }
 
 pub async fn eventually(what: &str, mut holds: impl FnMut() -> bool) {

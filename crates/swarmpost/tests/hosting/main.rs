@@ -1,10 +1,16 @@
 //! Real networks of the shipped binary: the five promises, and the commands that run nodes.
 
 mod commands;
+mod disks;
 mod fleet;
+mod folders;
 mod guards;
+mod monitoring;
 mod nodes;
+mod operating;
+mod outages;
 mod promises;
 mod tcp;
+mod twins;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_swarmpost");

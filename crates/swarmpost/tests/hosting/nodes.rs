@@ -9,6 +9,7 @@ use swarmpost_map::NodeRole;
 
 use crate::PROGRAM;
 use crate::fleet::{Fleet, eventually, id, letter, person, save};
+use crate::monitoring::Monitor;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_is_healthy_at_once_and_ready_only_when_it_can_serve() {
@@ -27,7 +28,8 @@ async fn a_node_is_healthy_at_once_and_ready_only_when_it_can_serve() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_metric_in_the_alerts_and_the_dashboard_exists_and_every_alert_has_a_runbook() {
     let mut fleet = Fleet::start().await;
-    let mut pages = String::new();
+    let monitor = Monitor::start(&fleet).await;
+    let mut pages = monitor.metrics();
     for role in [NodeRole::Directory, NodeRole::Relay, NodeRole::Storage] {
         for node in fleet.network.nodes_with(role) {
             pages += &fleet.page(node, "/metrics");

@@ -1,0 +1,40 @@
+//! Preloaded into a node, so that the shipped binary meets a bad disk.
+//!
+//! While the link named by `BAD_DISK` exists, it points to `hang`, for syncs that wait, or to the errno that writes give.
+
+use std::ffi::{c_char, c_int, c_void};
+use std::time::Duration;
+
+unsafe extern "C" {
+    fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
+    fn __errno_location() -> *mut c_int;
+}
+
+const RTLD_NEXT: *mut c_void = -1isize as _;
+
+fn fault() -> Option<String> {
+    std::fs::read_link(std::env::var_os("BAD_DISK")?).ok()?.into_os_string().into_string().ok()
+}
+
+macro_rules! intercept {
+    ($name:ident($($argument:ident: $type:ty),*) -> $result:ty, hangs: $hangs:expr) => {
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name($($argument: $type),*) -> $result {
+            while $hangs && fault().as_deref() == Some("hang") {
+                std::thread::sleep(Duration::from_millis(50));
+            }
+            unsafe {
+                if let Some(errno) = fault().and_then(|fault| fault.parse().ok()).filter(|_| !$hangs) {
+                    *__errno_location() = errno;
+                    return -1;
+                }
+                let real = dlsym(RTLD_NEXT, concat!(stringify!($name), "\0").as_ptr().cast());
+                std::mem::transmute::<*mut c_void, extern "C" fn($($type),*) -> $result>(real)($($argument),*)
+            }
+        }
+    };
+}
+
+intercept!(fsync(file: c_int) -> c_int, hangs: true);
+intercept!(fdatasync(file: c_int) -> c_int, hangs: true);
+intercept!(pwrite64(file: c_int, bytes: *const c_void, count: usize, offset: i64) -> isize, hangs: false);
