@@ -2,21 +2,41 @@
 
 use std::ops::Deref;
 
+use swarmpost_base::PublicKey;
 use swarmpost_onion::UncheckedRequest;
-use swarmpost_wire::mail::{Refusal, Request};
+use swarmpost_wire::held::Held;
+use swarmpost_wire::mail::{Op, Refusal, Request};
 
 /// A request that is within the limits, and signed by whoever may make it.
 #[derive(Clone, Copy)]
-pub struct CheckedRequest<'a>(&'a Request);
+pub struct CheckedRequest<'a> {
+    request: &'a Request,
+    signer: Option<PublicKey>,
+}
 
 impl<'a> CheckedRequest<'a> {
-    pub fn new(unchecked: &'a UncheckedRequest) -> Result<Self, Refusal> {
+    /// `held` is the record of the request's mailbox.
+    pub fn new(unchecked: &'a UncheckedRequest, held: &Held) -> Result<Self, Refusal> {
         let request = &unchecked.request;
         request.check()?;
-        if request.op.is_owner_only() && !unchecked.is_signed_by(&request.mailbox.0) {
+        let key = match &request.op {
+            Op::Send(_) | Op::Probe(_) | Op::GetRecord(_) => None,
+            Op::Fetch(_) | Op::CatchUp(_) | Op::Parts(_) => Some(held.reader(&request.mailbox)),
+            Op::Drop { .. } => Some(held.admin(&request.mailbox)),
+            Op::Post { .. } => held.record().and_then(|signed| signed.record.poster),
+            Op::PutRecord(put) => Some(put.record.record.reader),
+        };
+        let signer = key.filter(|key| unchecked.is_signed_by(key));
+        if request.op.is_owner_only() && signer.is_none() {
             return Err(Refusal::NotOwner);
         }
-        Ok(Self(request))
+        Ok(Self { request, signer })
+    }
+
+    /// The key that a post or a put should be signed with, if it is. The record's own rules judge those two, since a
+    /// resend is saved, and a stale request is told so, whoever signed.
+    pub fn signer(&self) -> Option<PublicKey> {
+        self.signer
     }
 }
 
@@ -24,6 +44,6 @@ impl Deref for CheckedRequest<'_> {
     type Target = Request;
 
     fn deref(&self) -> &Request {
-        self.0
+        self.request
     }
 }

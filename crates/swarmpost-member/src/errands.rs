@@ -1,11 +1,11 @@
-//! Sends, probes and drops, at the member that the worker reached: getting each to the leader, and its outcome back.
+//! Every request but a read, at the member that the worker reached: getting each to the leader, and its outcome back.
 //!
 //! Sending again is harmless, so a request that is caught by a change of leader goes on to the next one. All that must be
 //! remembered is that it may have been stored, after which it is never called refused.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use swarmpost_base::{Moment, NodeId, ShardId};
+use swarmpost_base::{Moment, NodeId, ShardId, codec};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::Lead;
 use swarmpost_service::Context;
@@ -195,7 +195,8 @@ impl Errands {
 impl Errand {
     fn bytes(&self) -> usize {
         match &self.unchecked.request.op {
-            Op::Send(items) => items.iter().map(|item| item.body.len()).sum(),
+            Op::PutRecord(put) => codec::encoded_len(put),
+            Op::Send(items) | Op::Post { items, .. } => items.iter().map(|item| item.body.len()).sum(),
             Op::Probe(items) => size_of_val(&items[..]),
             _ => 0,
         }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{Moment, ShardId, codec};
+use swarmpost_base::{Moment, NetworkId, ShardId, codec};
 use swarmpost_service::{Context, JobId};
 
 use crate::index::Index;
@@ -25,11 +25,13 @@ const SHRINK_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 struct Catalog {
+    network: NetworkId,
     last_generation: u32,
     shards: BTreeMap<ShardId, Generation>,
 }
 
 pub struct Keeper {
+    network: NetworkId,
     index: Arc<dyn Index>,
     last_generation: u32,
     unsaved_items: usize,
@@ -47,11 +49,13 @@ enum Task {
 
 impl Keeper {
     /// Also returns the ledgers that were saved. Each has yet to be checked against its log.
-    pub fn open(index: Arc<dyn Index>) -> (Self, Vec<(ShardId, Ledger)>) {
-        let loaded = load(&index).inspect_err(|fault| tracing::warn!(%fault, "rebuilding the index"));
+    pub fn open(index: Arc<dyn Index>, network: NetworkId) -> (Self, Vec<(ShardId, Ledger)>) {
+        let loaded =
+            load(&index, network).inspect_err(|fault| tracing::warn!(%fault, "rebuilding the index"));
         let must_clear = loaded.is_err();
         let (last_generation, ledgers) = loaded.unwrap_or_default();
         let keeper = Self {
+            network,
             index,
             last_generation,
             unsaved_items: 0,
@@ -131,7 +135,8 @@ impl Keeper {
                 Some((cx.start_job(Box::new(move || index.clear().map(|()| Bytes::new()))), Task::Clear));
             return;
         }
-        let mut catalog = Catalog { last_generation: self.last_generation, shards: BTreeMap::new() };
+        let mut catalog =
+            Catalog { network: self.network, last_generation: self.last_generation, shards: BTreeMap::new() };
         let (mut batches, mut reached, mut forgotten) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         for (shard, ledger) in ledgers {
             catalog.shards.insert(shard, ledger.generation());
@@ -191,9 +196,13 @@ impl Keeper {
     }
 }
 
-fn load(index: &Arc<dyn Index>) -> Result<(u32, Vec<(ShardId, Ledger)>), Fault> {
+fn load(index: &Arc<dyn Index>, network: NetworkId) -> Result<(u32, Vec<(ShardId, Ledger)>), Fault> {
     let Some(row) = index.get(&keys::CATALOG)? else { return Ok(Default::default()) };
     let catalog: Catalog = codec::decode_versioned(VERSION, &row)?;
+    // Two networks' logs can have the same terms, and need hold no item that tells them apart.
+    if catalog.network != network {
+        return Err(Fault::Mismatch);
+    }
     let ledgers = catalog.shards.into_iter().map(|(shard, of)| Ok((shard, Ledger::load(index.clone(), of)?)));
     Ok((catalog.last_generation, ledgers.collect::<Result<_, Fault>>()?))
 }

@@ -13,14 +13,13 @@ use swarmpost_wire::mail::{Reply, Request};
 use swarmpost_wire::peer::{Forward, PeerFrame};
 use swarmpost_wire::report::{CopyHealth, Order, RoleReport, ShardReport};
 
-use crate::checked::CheckedRequest;
 use crate::circuit::{self, Circuit, CircuitKey};
 use crate::errands::Errands;
 use crate::index::Index;
 use crate::metrics::Totals;
 use crate::peer::Message;
 use crate::placement;
-use crate::reads::{Reads, Task};
+use crate::reads::Reads;
 use crate::shard::Standing;
 use crate::shards::Shards;
 
@@ -73,12 +72,12 @@ impl Member {
         disks: &Disks,
         index: Arc<dyn Index>,
     ) -> io::Result<Self> {
-        let me = settings.me;
+        let (me, network) = (settings.me, settings.network);
         let replicas =
             Replicas::open(settings, disks.data.clone(), disks.runtime.clone(), Random::from_rng(random))?;
         Ok(Self {
             me,
-            shards: Shards::new(replicas, index, now),
+            shards: Shards::new(replicas, index, network, now),
             errands: Errands::new(random.random::<u64>() / 2),
             reads: Reads::default(),
             totals: Totals::default(),
@@ -106,13 +105,10 @@ impl Member {
         self.shards.count_request(shard);
         if !self.takes(request) {
             self.decline(cx, circuit, &Reply::Declined(placement::elsewhere(cx, shard)));
-        } else if !request.op.is_read() {
-            self.errands.start(cx, &mut self.shards, &mut self.totals, circuit, (shard, unchecked));
+        } else if request.op.is_read() {
+            self.reads.start(cx, &mut self.totals, circuit, (shard, unchecked));
         } else {
-            match CheckedRequest::new(&unchecked).and_then(Task::new) {
-                Ok(task) => self.reads.start(cx, &mut self.totals, circuit, (shard, request.mailbox), task),
-                Err(refusal) => self.decline(cx, circuit, &Reply::Declined(refusal)),
-            }
+            self.errands.start(cx, &mut self.shards, &mut self.totals, circuit, (shard, unchecked));
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use swarmpost_base::{MailboxId, Moment, Now, ShardId};
+use swarmpost_base::{MailboxId, Moment, NetworkId, Now, ShardId};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{Lead, Replicas};
 use swarmpost_service::Context;
@@ -47,8 +47,8 @@ pub struct Shards {
 }
 
 impl Shards {
-    pub fn new(replicas: Replicas, index: Arc<dyn Index>, now: Now) -> Self {
-        let (keeper, ledgers) = Keeper::open(index);
+    pub fn new(replicas: Replicas, index: Arc<dyn Index>, network: NetworkId, now: Now) -> Self {
+        let (keeper, ledgers) = Keeper::open(index, network);
         Self {
             replicas,
             keeper,
@@ -136,7 +136,8 @@ impl Shards {
         if mem::replace(&mut shard.declined, decline) != decline {
             self.replicas.decline_lead(id, decline);
         }
-        if matches!(lead, Lead::Here { .. }) && shard.ledger.as_ref().is_some_and(Ledger::has_mail) {
+        let has_chores = |ledger: &Ledger| ledger.has_mail() || ledger.reserved() > 0;
+        if matches!(lead, Lead::Here { .. }) && shard.ledger.as_ref().is_some_and(has_chores) {
             let is_due = cx.now.moment >= shard.next_chores;
             if is_due {
                 shard.next_chores = cx.now.moment + CHORES_INTERVAL_MIN;
@@ -167,7 +168,7 @@ impl Shards {
         Some(Desk { now: cx.now, shard: id, leader, ledger, replicas: &mut self.replicas, published })
     }
 
-    /// Takes a send, probe or drop as the shard's leader. Its outcome appears in `outcomes`, at once or on its commit.
+    /// Takes any request but a read, as the shard's leader. Its outcome appears in `outcomes`, at once or on its commit.
     pub fn take(&mut self, cx: &Context<'_>, id: ShardId, asker: Asker, request: &UncheckedRequest) {
         let backlog = NodeBacklog::of(self.held.values().filter_map(|shard| shard.leader.as_ref()));
         let outcome = match self.desk(cx, id).map(|mut desk| desk.take(asker, request, backlog)) {

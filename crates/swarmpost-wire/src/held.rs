@@ -9,7 +9,7 @@ use swarmpost_base::{MailboxId, PublicKey, codec};
 
 use crate::record::{
     HISTORY, Known, PAGE_BYTES_MAX, Put, RECORD_BYTES_MAX, RecordId, RecordPage, SHELVES,
-    SLOT_OVERHEAD_BYTES, SUCCESSIONS, SUMS, ShelfSum, Shelves, SignedRecord, Slot, Succession, batches,
+    SLOT_OVERHEAD_BYTES, SUCCESSIONS, SUMS, ShelfSum, Shelves, SignedRecord, Slot, Succession,
 };
 
 /// Unfinished uploads kept for one mailbox. Another pushes out the oldest.
@@ -97,6 +97,48 @@ impl Slots {
     }
 }
 
+/// The pages of one answer. Each is made when it is asked for, so a slow reader holds no copy of the slots.
+#[derive(Clone, Debug)]
+pub struct RecordPages {
+    record: Option<SignedRecord>,
+    slots: Slots,
+    lacking: Shelves,
+    shelves: Shelves,
+    since: u32,
+    oldest: u32,
+    /// The shelf and index at which the next page starts.
+    next: Option<(u8, u32)>,
+}
+
+impl Iterator for RecordPages {
+    type Item = RecordPage;
+
+    fn next(&mut self) -> Option<RecordPage> {
+        let (first_shelf, first_index) = self.next?;
+        let shelves = self.slots.0.range(first_shelf..).filter(|(shelf, _)| self.shelves.contains(**shelf));
+        let mut rest = shelves
+            .flat_map(|(&shelf, slots)| {
+                let slots = slots.range(if shelf == first_shelf { first_index } else { 0 }..);
+                let news = slots.filter(|(_, (written, _))| *written > self.since);
+                news.map(move |(&index, (written, data))| Slot {
+                    shelf,
+                    index,
+                    written: *written,
+                    data: data.clone(),
+                })
+            })
+            .peekable();
+        let (mut slots, mut bytes) = (Vec::new(), 0);
+        while let Some(slot) = rest.next_if(|slot| bytes == 0 || bytes + slot.bytes() <= PAGE_BYTES_MAX) {
+            bytes += slot.bytes();
+            slots.push(slot);
+        }
+        self.next = rest.peek().map(|slot| (slot.shelf, slot.index));
+        let (record, end) = (self.record.take(), self.next.is_none());
+        Some(RecordPage { record, lacking: self.lacking, oldest: self.oldest, slots, end })
+    }
+}
+
 /// A mailbox's record and slots. The default is a mailbox without one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Held {
@@ -164,18 +206,10 @@ impl Held {
     }
 
     /// The answer to `known`: one page at least. See [`RecordPage::oldest`] for `oldest`.
-    pub fn pages(&self, known: &Known, oldest: u32) -> Vec<RecordPage> {
-        let slots = self.slots.since(known.id.number, Shelves(known.shelves.0 & !self.lacking.0));
-        let batches = batches(slots, PAGE_BYTES_MAX);
-        let (count, mut record) = (batches.len(), self.record.clone());
-        let page = |(place, slots)| RecordPage {
-            record: record.take(),
-            lacking: self.lacking,
-            oldest,
-            slots,
-            end: place + 1 == count,
-        };
-        batches.into_iter().enumerate().map(page).collect()
+    pub fn pages(&self, known: &Known, oldest: u32) -> RecordPages {
+        let shelves = Shelves(known.shelves.0 & !self.lacking.0);
+        let (record, slots, lacking) = (self.record.clone(), self.slots.clone(), self.lacking);
+        RecordPages { record, slots, lacking, shelves, since: known.id.number, oldest, next: Some((0, 0)) }
     }
 
     /// Whether a send that names `record`, in an onion signed by `signer`, may store items. The leader asks this of

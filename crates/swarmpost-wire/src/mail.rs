@@ -6,6 +6,9 @@ use swarmpost_base::limits::{BATCH_ITEMS_MAX, HEAD_BYTES_MAX, PART_BYTES_MAX, PA
 use swarmpost_base::padding::padded_len;
 use swarmpost_base::{MailboxId, MessageId, NodeId, codec};
 
+use crate::held::RecordError;
+use crate::record::{Known, Put, RecordId, RecordPage};
+
 /// One onion's request. It names one mailbox.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
@@ -20,10 +23,13 @@ impl Request {
     pub fn check(&self) -> Result<(), Refusal> {
         let is_batch = |len| (1..=BATCH_ITEMS_MAX).contains(&len);
         let valid = match &self.op {
-            Op::Send(items) => is_batch(items.len()) && items.iter().all(Item::is_valid),
+            Op::Send(items) | Op::Post { items, .. } => {
+                is_batch(items.len()) && items.iter().all(Item::is_valid)
+            }
             Op::Probe(items) => is_batch(items.len()),
             Op::Parts(ranges) => is_batch(ranges.len()) && ranges.iter().all(PartRange::is_valid),
-            Op::Fetch(_) => true,
+            Op::Fetch(_) | Op::CatchUp(_) | Op::GetRecord(_) => true,
+            Op::PutRecord(put) => put.is_valid(),
             Op::Drop { through, cursor } => *through <= cursor.number,
         };
         if valid { Ok(()) } else { Err(Refusal::Malformed) }
@@ -48,24 +54,39 @@ pub enum Op {
         /// The reader's cursor, at or past `through`. It shows that the reader has seen this history's items.
         cursor: Cursor,
     },
+    /// A send to a mailbox with a record, in an onion signed by its posting key. Answered by [`Reply::Sent`].
+    Post {
+        /// The record that the items were sealed for. It must be the one in force.
+        record: RecordId,
+        /// As for [`Op::Send`].
+        items: Vec<Item>,
+    },
+    /// Reads the mailbox's record. Answered by [`Reply::Record`]s.
+    GetRecord(Known),
+    /// Changes or renews the record, in an onion signed by the put's read key. Answered by [`Reply::RecordPut`].
+    PutRecord(Box<Put>),
+    /// A fetch by a reader who says what else it holds. Owner only.
+    CatchUp(CatchUp),
 }
 
 impl Op {
     /// Whether any member answers it from its own copy. All else goes to the shard's leader.
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::Fetch(_) | Self::Parts(_))
+        matches!(self, Self::Fetch(_) | Self::CatchUp(_) | Self::Parts(_) | Self::GetRecord(_))
     }
 
-    /// Whether the onion must be signed with the mailbox's key.
+    /// Whether the onion must be signed with the mailbox's key. With a record, reads take its read key instead, and a drop
+    /// its admin key.
     pub fn is_owner_only(&self) -> bool {
-        !matches!(self, Self::Send(_) | Self::Probe(_))
+        matches!(self, Self::Fetch(_) | Self::CatchUp(_) | Self::Parts(_) | Self::Drop { .. })
     }
 }
 
 /// A mailbox's two sequences.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// Small messages, and the heads of large ones.
+    #[default]
     Main,
     /// The parts of large messages.
     Bulk,
@@ -188,8 +209,8 @@ impl Cursor {
     }
 }
 
-/// A read of one lane.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A read of one lane. The default reads all of the main lane, once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fetch {
     /// The lane.
     pub lane: Lane,
@@ -199,6 +220,21 @@ pub struct Fetch {
     pub limit: Option<u32>,
     /// Keeps the stream open at the end, and pushes new mail.
     pub follow: bool,
+}
+
+/// A [`Fetch`], and what its reader holds beside the cursor.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatchUp {
+    /// The read itself.
+    pub fetch: Fetch,
+    /// The mailbox's record. Once it is not the one in force, [`Reply::Record`]s end the stream.
+    pub record: Option<Known>,
+}
+
+impl From<Fetch> for CatchUp {
+    fn from(fetch: Fetch) -> Self {
+        Self { fetch, ..Self::default() }
+    }
 }
 
 /// One message in the stream that answers a request.
@@ -228,6 +264,10 @@ pub enum Reply {
     Dropped,
     /// The request was not carried out, or the stream cannot go on. For a send it means certainly not stored.
     Declined(Refusal),
+    /// The mailbox's record, or some of its slots.
+    Record(Box<RecordPage>),
+    /// The put is committed.
+    RecordPut,
 }
 
 impl Reply {
@@ -321,7 +361,7 @@ pub enum Refusal {
     /// The member's copy is being repaired.
     #[error("this member's copy is damaged")]
     Damaged,
-    /// The onion was not signed with the mailbox's key.
+    /// The onion was not signed with the key that the mailbox needs for this.
     #[error("only the mailbox's owner may do that")]
     NotOwner,
     /// The cursor is not of the mailbox's present history, judged after a fresh read index. Read again from the start.
@@ -333,6 +373,30 @@ pub enum Refusal {
     /// The recipient has never had mail, and its shard has lately taken too many new mailboxes.
     #[error("the swarm takes no new mailboxes just now")]
     TooManyMailboxes,
+    /// The record in force is later than the one named, or another of that number. Get it, and seal again.
+    #[error("the group has changed")]
+    Stale,
+    /// The record in force is earlier than the one named, so the swarm has lost a change. Put it back.
+    #[error("the swarm has lost a change to the group")]
+    Behind,
+    /// An earlier piece of the put is not there, or the slots are not those that the record names.
+    #[error("the group's keys must be sent again")]
+    SlotsMissing,
+    /// The record is past its limit, or its shard has no room for it.
+    #[error("the swarm has no room for the group's keys")]
+    RecordFull,
+}
+
+impl From<RecordError> for Refusal {
+    fn from(error: RecordError) -> Self {
+        match error {
+            RecordError::Stale => Self::Stale,
+            RecordError::Behind => Self::Behind,
+            RecordError::Forged => Self::NotOwner,
+            RecordError::SlotsMissing => Self::SlotsMissing,
+            RecordError::Full => Self::RecordFull,
+        }
+    }
 }
 
 #[cfg(test)]

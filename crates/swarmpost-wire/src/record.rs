@@ -242,7 +242,7 @@ impl Put {
 }
 
 /// Cuts `slots` into runs that count for at most `bytes_max`, or hold one slot. There is always one run at least.
-pub(crate) fn batches(slots: impl IntoIterator<Item = Slot>, bytes_max: usize) -> Vec<Vec<Slot>> {
+fn batches(slots: impl IntoIterator<Item = Slot>, bytes_max: usize) -> Vec<Vec<Slot>> {
     let (mut full, mut run, mut bytes) = (Vec::new(), Vec::new(), 0);
     for slot in slots {
         if bytes + slot.bytes() > bytes_max && !run.is_empty() {

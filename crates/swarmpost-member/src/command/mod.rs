@@ -14,6 +14,7 @@ use swarmpost_base::{
 };
 use swarmpost_map::Network;
 use swarmpost_wire::mail::{Item, ItemId, ItemKind, Lane, Tag};
+use swarmpost_wire::record::Put;
 
 use crate::clock::ShardTime;
 
@@ -35,6 +36,10 @@ pub enum Command<'a> {
     Drop { mailbox: MailboxId, through: Lanes<u64> },
     /// The operator's settings from here on.
     Rules(Rules),
+    /// A change to a mailbox's record, or a piece of one, when the shard's clock read `at`. It renews the lease.
+    Put { mailbox: MailboxId, at: ShardTime, reserved: u64, put: Box<Put> },
+    /// A record's lease has run out.
+    Lapse(MailboxId),
 }
 
 impl<'a> Command<'a> {
@@ -57,6 +62,8 @@ pub struct Mail<'a> {
     /// Its number in its lane.
     pub number: u64,
     pub tag: Tag,
+    /// The number of the mailbox's record, or 0.
+    pub record: u32,
     pub id: MessageId,
     pub kind: ItemKind,
     /// Where a head's parts are.

@@ -43,7 +43,7 @@ impl<'a> From<Entry<'a>> for Command<'a> {
                     last_number,
                     bytes: 0,
                 });
-                Self::Mail(Mail { mailbox, number, tag: Tag::default(), id, kind, parts, body })
+                Self::Mail(Mail { mailbox, number, tag: Tag::default(), record: 0, id, kind, parts, body })
             }
             // A wall clock may have been wrong either way, so the mail waits for the shard's own first stamp.
             Entry::Confirm | Entry::Stamp { .. } => Self::Confirm,

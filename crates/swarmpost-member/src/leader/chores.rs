@@ -1,8 +1,8 @@
-//! The entries that a leader writes unasked: rules, stamps and expiries. A shard without mail writes none.
+//! The entries that a leader writes unasked: rules, stamps, expiries and lapses. A shard that holds nothing writes none.
 
 use swarmpost_wire::mail::Refusal;
 
-use super::Desk;
+use super::{Desk, records::LEASE_STEP};
 use crate::command::Command;
 
 #[derive(PartialEq, Eq)]
@@ -23,9 +23,12 @@ impl Desk<'_> {
         self.adopt_rules()?;
         let rules = self.rules();
         let now = self.time();
-        if calendar.wants_stamp(&rules, now) {
+        if calendar.wants_stamp(&rules, now)
+            || (self.ledger.reserved() > 0 && now - calendar.time() >= LEASE_STEP)
+        {
             self.propose(&Command::Stamp { through: self.ledger.applied(), at: now })?;
         }
+        self.end_leases()?;
         let claimed = self.leader.draft.claimed_parts().map(|(_, parts)| parts.first_index).min();
         let through = calendar.expirable(&rules, now, self.ledger.expired(), claimed);
         if through == self.ledger.expired() {

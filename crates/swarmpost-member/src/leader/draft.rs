@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
-use swarmpost_base::MailboxId;
+use swarmpost_base::{MailboxId, codec};
 use swarmpost_wire::mail::{Cursor, ItemId, Lane};
 
 use crate::command::{Command, Lanes, Parts, Rules};
-use crate::ledger::Place;
+use crate::ledger::{Lease, Place};
 
 #[derive(Default)]
 pub struct Draft {
@@ -22,6 +22,8 @@ pub struct Draft {
     bytes: u64,
     ids: BTreeMap<(MailboxId, ItemId), Place>,
     tails: BTreeMap<MailboxId, Tail>,
+    /// What the last entry about each record makes of it, and that entry's log index.
+    leases: BTreeMap<MailboxId, (u64, Lease)>,
 }
 
 /// An entry that concerns one mailbox.
@@ -74,11 +76,32 @@ impl Draft {
                 let tail = self.push(Proposed { index, mailbox, item: None, bytes: 0, parts: None });
                 tail.dropped_parts = tail.dropped_parts.max(through[Lane::Bulk]);
             }
-            Command::Confirm => {}
+            Command::Put { mailbox, ref put, .. } => {
+                self.push(Proposed {
+                    index,
+                    mailbox,
+                    item: None,
+                    bytes: codec::encoded_len(put) as u64,
+                    parts: None,
+                });
+            }
+            Command::Confirm | Command::Lapse(_) => {}
             Command::Stamp { .. } => self.last_chore = index,
             Command::Expire(through) => (self.expired, self.last_chore) = (through, index),
             Command::Rules(rules) => self.rules = Some(rules),
         }
+    }
+
+    pub fn note_lease(&mut self, index: u64, mailbox: MailboxId, lease: Lease) {
+        self.leases.insert(mailbox, (index, lease));
+    }
+
+    pub fn lease(&self, mailbox: &MailboxId) -> Option<&Lease> {
+        self.leases.get(mailbox).map(|(_, lease)| lease)
+    }
+
+    pub fn leases(&self) -> impl Iterator<Item = (&MailboxId, &Lease)> {
+        self.leases.iter().map(|(mailbox, (_, lease))| (mailbox, lease))
     }
 
     fn push(&mut self, proposed: Proposed) -> &mut Tail {
@@ -93,6 +116,7 @@ impl Draft {
 
     /// Forgets what the ledger now holds.
     pub fn note_applied(&mut self, applied: u64) {
+        self.leases.retain(|_, (index, _)| *index > applied);
         while let Some(done) = self.proposed.pop_front_if(|proposed| proposed.index <= applied) {
             self.bytes -= done.bytes;
             if let Some((item, _)) = done.item

@@ -4,6 +4,7 @@ use swarmpost_base::{
     MailboxId, MessageId,
     limits::{MESSAGE_BYTES_MAX, PART_GRACE},
 };
+use swarmpost_wire::held::RecordError;
 use swarmpost_wire::mail::{Cursor, Item, ItemId, ItemKind, Lane, NotSaved, Refusal, Reply, Tag};
 
 use super::{Desk, Verdict};
@@ -34,11 +35,20 @@ impl From<Fault> for Stop {
 }
 
 impl Desk<'_> {
-    pub(super) fn judge_send(&mut self, mailbox: &MailboxId, items: &[Item]) -> Result<Verdict, Fault> {
+    /// `right` is whether the mailbox's record lets the sender store anything. A resend needs none.
+    pub(super) fn judge_send(
+        &mut self,
+        mailbox: &MailboxId,
+        items: &[Item],
+        right: Result<(), RecordError>,
+    ) -> Result<Verdict, Fault> {
         let (mut saved, mut rest) = (0, None);
         for item in items {
-            let stored =
-                if self.holds(mailbox, item.item_id())? { Ok(()) } else { self.store(mailbox, item) };
+            let stored = match right {
+                _ if self.holds(mailbox, item.item_id())? => Ok(()),
+                Ok(()) => self.store(mailbox, item),
+                Err(error) => Err(Stop::Refused(error.into())),
+            };
             match stored {
                 Ok(()) => saved += 1,
                 Err(Stop::Fault(fault)) => return Err(fault),
@@ -49,7 +59,8 @@ impl Desk<'_> {
             }
         }
         let reply = Reply::Sent { saved, rest };
-        Ok(if saved == 0 { Verdict::Now(reply) } else { Verdict::OnCommit(reply) })
+        // A word about the record must be true of the one in force.
+        Ok(if saved == 0 && right.is_ok() { Verdict::Now(reply) } else { Verdict::OnCommit(reply) })
     }
 
     /// A `true` stands in for an acknowledgment, so it waits as one does.
@@ -104,8 +115,17 @@ impl Desk<'_> {
         self.pay_if_new(mailbox)?;
         let number = self.last_number(mailbox, item.kind.lane()) + 1;
         let tag = Tag::default();
-        let mail =
-            Mail { mailbox: *mailbox, number, tag, id: item.id, kind: item.kind, parts, body: &item.body };
+        let record = self.held(mailbox).id().number;
+        let mail = Mail {
+            mailbox: *mailbox,
+            number,
+            tag,
+            record,
+            id: item.id,
+            kind: item.kind,
+            parts,
+            body: &item.body,
+        };
         self.propose(&Command::Mail(mail))?;
         Ok(())
     }

@@ -5,6 +5,7 @@ mod backlog;
 mod chores;
 mod draft;
 mod judge;
+mod records;
 
 use std::collections::VecDeque;
 
@@ -38,6 +39,7 @@ pub struct Leader {
     allowance: Allowance,
     /// As it stood when the lead began. Counting on from there, the leader loses none of the time that its stamps take.
     clock: Clock,
+    next_lease_review: ShardTime,
 }
 
 struct Held {
@@ -75,6 +77,7 @@ impl Leader {
             flushed: 0,
             allowance: Allowance::default(),
             clock,
+            next_lease_review: ShardTime::default(),
         }
     }
 
@@ -104,22 +107,24 @@ impl Leader {
 }
 
 impl Desk<'_> {
-    /// Takes a send, probe or drop. Returns its outcome, unless that awaits a commit.
+    /// Takes any request but a read. Returns its outcome, unless that awaits a commit.
     pub fn take(
         &mut self,
         asker: Asker,
         unchecked: &UncheckedRequest,
         node: NodeBacklog,
     ) -> Result<Option<Outcome>, Fault> {
-        let request = match CheckedRequest::new(unchecked) {
-            Ok(request) => request,
-            Err(refusal) => return Ok(Some(Outcome::Done(Reply::Declined(refusal)))),
-        };
+        let op = &unchecked.request.op;
         let admitted = Backlog::of(self.leader, self.now.moment).admit(node);
         if let Err(refusal) = admitted.and_then(|()| self.adopt_rules()) {
-            return Ok(Some(Outcome::Done(refused(&request.op, refusal))));
+            return Ok(Some(Outcome::Done(refused(op, refusal))));
         }
-        let reply = match self.judge(request)? {
+        let verdict = match CheckedRequest::new(unchecked, self.held(&unchecked.request.mailbox)) {
+            Ok(request) => self.judge(request)?,
+            // A leader that has been deposed may not know the mailbox's admin.
+            Err(refusal) => Verdict::OnCommit(Reply::Declined(refusal)),
+        };
+        let reply = match verdict {
             Verdict::Now(reply) => reply,
             Verdict::OnCommit(reply) => match self.confirm_quorum() {
                 Ok(index) => {
@@ -127,7 +132,7 @@ impl Desk<'_> {
                     return Ok(None);
                 }
                 // Nothing was proposed for this request, or no other entry would have been needed.
-                Err(refusal) => refused(&request.op, refusal),
+                Err(refusal) => refused(op, refusal),
             },
         };
         Ok(Some(Outcome::Done(reply)))
@@ -136,10 +141,18 @@ impl Desk<'_> {
     fn judge(&mut self, request: CheckedRequest<'_>) -> Result<Verdict, Fault> {
         let mailbox = &request.mailbox;
         match &request.op {
-            Op::Send(items) => self.judge_send(mailbox, items),
+            Op::Send(items) => self.judge_send(mailbox, items, self.held(mailbox).check_post(None, None)),
+            Op::Post { record, items } => self.judge_send(
+                mailbox,
+                items,
+                self.held(mailbox).check_post(Some(*record), request.signer()),
+            ),
+            Op::PutRecord(put) => Ok(self.judge_put(mailbox, put, request.signer())),
             Op::Probe(items) => self.judge_probe(mailbox, items),
             Op::Drop { through, cursor } => self.judge_drop(mailbox, *through, *cursor),
-            Op::Fetch(_) | Op::Parts(_) => Ok(Verdict::Now(Reply::Declined(Refusal::Malformed))),
+            Op::Fetch(_) | Op::CatchUp(_) | Op::Parts(_) | Op::GetRecord(_) => {
+                Ok(Verdict::Now(Reply::Declined(Refusal::Malformed)))
+            }
         }
     }
 
@@ -186,7 +199,7 @@ impl Desk<'_> {
 /// The reply which says that nothing of a request was carried out.
 pub fn refused(op: &Op, refusal: Refusal) -> Reply {
     match op {
-        Op::Send(_) => Reply::Sent { saved: 0, rest: Some(NotSaved::Refused(refusal)) },
+        Op::Send(_) | Op::Post { .. } => Reply::Sent { saved: 0, rest: Some(NotSaved::Refused(refusal)) },
         _ => Reply::Declined(refusal),
     }
 }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::MailboxId;
 use swarmpost_wire::mail::Tag;
 
+use super::Lease;
 use crate::clock::ShardTime;
 use crate::command::Lanes;
 
@@ -16,6 +17,7 @@ pub struct Mailbox {
     /// The number of the newest part that a head has claimed. Later ones belong to uploads under way.
     pub last_claimed_part: u64,
     pub unclaimed: Unclaimed,
+    pub lease: Option<Box<Lease>>,
     /// Whether the index's copy of this is out of date.
     #[serde(skip)]
     pub changed: bool,
@@ -28,6 +30,7 @@ impl Mailbox {
             lanes: Lanes::default(),
             last_claimed_part: 0,
             unclaimed: Unclaimed::default(),
+            lease: None,
             changed: false,
         }
     }
@@ -35,6 +38,12 @@ impl Mailbox {
     /// What counts against its quota: heads, and the parts that they claim. An unfinished upload does not.
     pub fn bytes(&self) -> u64 {
         self.lanes.main.bytes
+    }
+
+    /// Stops counting what it holds against its quota.
+    pub fn forgive(&mut self) {
+        let main = &mut self.lanes.main;
+        (main.forgiven, main.bytes, self.unclaimed) = (main.last, 0, Unclaimed::default());
     }
 }
 
@@ -70,7 +79,9 @@ pub struct Sequence {
     pub gone: u64,
     /// The number of the last item that the owner dropped.
     pub dropped: u64,
-    /// The sum of [`Slot::charge`] for the items held.
+    /// Items up to this number count against no quota.
+    pub forgiven: u64,
+    /// The sum of [`Slot::charge`] for the other items held.
     pub bytes: u64,
     /// The log index of the oldest item held, if there is one.
     pub oldest_index: u64,
@@ -90,7 +101,9 @@ impl Sequence {
             self.oldest_index = slot.index;
         }
         self.last += 1;
-        self.bytes += slot.charge();
+        if self.last > self.forgiven {
+            self.bytes += slot.charge();
+        }
         self.recent.push(slot);
     }
 }
@@ -107,6 +120,8 @@ pub struct Slot {
     /// The size of its parts' bodies.
     pub part_bytes: u32,
     pub tag: Tag,
+    /// The number of the mailbox's record when it was stored.
+    pub record: u32,
 }
 
 impl Slot {

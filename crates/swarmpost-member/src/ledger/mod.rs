@@ -5,6 +5,7 @@
 mod calendar;
 pub mod keys;
 mod mailbox;
+mod records;
 #[cfg(test)]
 mod released_tests;
 mod saving;
@@ -23,6 +24,7 @@ use swarmpost_wire::report::FEATURE_LEVEL;
 pub use self::calendar::{Calendar, stamp_gap};
 use self::keys::Generation;
 pub use self::mailbox::{Mailbox, Place, Sequence, Slot};
+pub use self::records::Lease;
 pub use self::saving::Batch;
 use self::snapshot::{Remains, Snapshot};
 use crate::command::{Command, LANES, Lanes, Mail, Rules};
@@ -73,6 +75,10 @@ struct Header {
     /// The log index through which each lane has expired.
     expired: Lanes<u64>,
     calendar: Calendar,
+    /// The term and log index up to which the snapshot had already applied changes to records.
+    records_through: (u64, u64),
+    /// The sum of [`Lease::reserved`].
+    reserved: u64,
     /// The mailboxes and their counters, summed, so that a row which is missing or stale is noticed.
     tally: u64,
 }
@@ -89,11 +95,15 @@ impl Ledger {
         (applied, applied_term): (u64, u64),
         snapshot: &[u8],
     ) -> Result<Self, Fault> {
-        let Snapshot { rules, expired, time, mailboxes } =
+        let Snapshot { rules, expired, time, records_through, mailboxes } =
             Snapshot::decode(snapshot).map_err(|_| Fault::Unsupported)?;
         let calendar = Calendar::starting_at(time);
-        let header = Header { applied, applied_term, rules, expired, calendar, ..Header::default() };
-        Ok(Self::new(index, generation, header, mailboxes.into_iter().map(Remains::into_mailbox).collect()))
+        let header =
+            Header { applied, applied_term, rules, expired, calendar, records_through, ..Header::default() };
+        let mut ledger =
+            Self::new(index, generation, header, mailboxes.into_iter().map(Remains::into_mailbox).collect());
+        ledger.header.reserved = ledger.leases().map(|(_, lease)| lease.reserved).sum();
+        Ok(ledger)
     }
 
     fn new(index: Arc<dyn Index>, generation: Generation, header: Header, mailboxes: Vec<Mailbox>) -> Self {
@@ -114,7 +124,8 @@ impl Ledger {
     pub fn snapshot(&self) -> Vec<u8> {
         let Header { rules, expired, ref calendar, .. } = self.header;
         let mailboxes = self.mailboxes.iter().map(Remains::of).collect();
-        Snapshot { rules, expired, time: calendar.time(), mailboxes }.encode()
+        let records_through = self.header.records_through.max((self.applied_term(), self.applied()));
+        Snapshot { rules, expired, time: calendar.time(), records_through, mailboxes }.encode()
     }
 
     pub fn generation(&self) -> Generation {
@@ -243,7 +254,7 @@ impl Ledger {
         Ok(())
     }
 
-    /// Applies the next entry, and returns the mailbox that got mail from it. Raft's own entries are empty.
+    /// Applies the next entry, and returns the mailbox that got mail or a record from it. Raft's own entries are empty.
     pub fn apply(&mut self, index: u64, term: u64, entry: &[u8]) -> Result<Option<MailboxId>, Fault> {
         let command = match entry {
             [] => Command::Confirm,
@@ -264,6 +275,21 @@ impl Ledger {
                 let mailbox = *self.places.get(&mailbox).ok_or(Fault::OutOfSequence)?;
                 self.drop_through(mailbox, through)?;
             }
+            Command::Put { mailbox, at, reserved, put } => {
+                self.header.calendar.note_time(at);
+                // So that the entry leaves the log in its turn, as mail does.
+                self.header.calendar.note_item(index, None);
+                if (term, index) > self.header.records_through {
+                    self.put(mailbox, &put, reserved);
+                }
+                recipient = Some(mailbox);
+            }
+            Command::Lapse(mailbox) => {
+                if (term, index) > self.header.records_through {
+                    self.lapse(mailbox);
+                }
+                recipient = Some(mailbox);
+            }
             Command::Rules(rules) if rules.feature_level > FEATURE_LEVEL => return Err(Fault::Unsupported),
             Command::Rules(rules) => self.header.rules = Some(rules),
         }
@@ -271,17 +297,21 @@ impl Ledger {
         Ok(recipient)
     }
 
-    fn store(&mut self, index: u64, mail: &Mail<'_>) -> Result<(), Fault> {
-        let place = *self.places.entry(mail.mailbox).or_insert_with(|| {
-            self.mailboxes.push(Mailbox::new(mail.mailbox));
+    fn place_or_new(&mut self, mailbox: MailboxId) -> u32 {
+        *self.places.entry(mailbox).or_insert_with(|| {
+            self.mailboxes.push(Mailbox::new(mailbox));
             self.mailboxes.len() as u32 - 1
-        });
+        })
+    }
+
+    fn store(&mut self, index: u64, mail: &Mail<'_>) -> Result<(), Fault> {
+        let place = self.place_or_new(mail.mailbox);
         let mailbox = &mut self.mailboxes[place as usize];
         let sequence = &mut mailbox.lanes[mail.kind.lane()];
         let bytes = mail.body.len() as u32;
         let (first_part, part_bytes) = mail.parts.map_or((0, 0), |parts| (parts.first_number, parts.bytes));
         if mail.number == sequence.last + 1 {
-            sequence.push(Slot { index, bytes, first_part, part_bytes, tag: mail.tag });
+            sequence.push(Slot { index, bytes, first_part, part_bytes, tag: mail.tag, record: mail.record });
         } else if mail.number > sequence.gone || sequence.last > sequence.gone {
             // Only a snapshot can have counted an item already, and then as gone.
             return Err(Fault::OutOfSequence);
@@ -293,6 +323,9 @@ impl Ledger {
                 mailbox.unclaimed.add(self.header.calendar.time(), rules.part_grace(), bytes)
             }
             _ => mailbox.unclaimed.claim(part_bytes),
+        }
+        if let Some(lease) = mailbox.lease.as_mut().filter(|_| mail.record > 0) {
+            lease.renewed = self.header.calendar.time();
         }
         mailbox.changed = true;
         self.recent_ids.insert((place, mail.item_id()), Place { index, number: mail.number, bytes });
@@ -331,12 +364,13 @@ impl Ledger {
     /// Counts a lane's oldest items as gone, for as long as `goes` says so.
     fn release(&mut self, mailbox: u32, lane: Lane, goes: impl Fn(u64, Slot) -> bool) -> Result<(), Fault> {
         let (mut count, mut bytes, mut oldest_index) = (0, 0, 0);
+        let forgiven = self.mailboxes[mailbox as usize].lanes[lane].forgiven;
         self.walk_lane(mailbox, lane, 0, |number, slot| {
             oldest_index = slot.index;
             let going = goes(number, slot);
             if going {
                 count += 1;
-                bytes += slot.charge();
+                bytes += if number > forgiven { slot.charge() } else { 0 };
             }
             going
         })?;

@@ -57,11 +57,13 @@ pub fn slots_after(key: &[u8], value: &[u8], after: u64) -> Option<impl Iterator
     Some(run.into_iter().skip(skipped))
 }
 
-/// Every change to a mailbox raises this.
+/// Every change to a mailbox changes this.
 fn tally(mailboxes: &[Mailbox]) -> u64 {
     let counters =
         |mailbox: &Mailbox| LANES.map(|lane| 1 + mailbox.lanes[lane].last + mailbox.lanes[lane].gone);
-    mailboxes.iter().flat_map(counters).sum()
+    let leases = mailboxes.iter().filter_map(|mailbox| mailbox.lease.as_ref());
+    let leases = leases.map(|lease| lease.renewed.0 + lease.reserved + u64::from(lease.held.id().number));
+    mailboxes.iter().flat_map(counters).chain(leases).fold(0, u64::wrapping_add)
 }
 
 impl Ledger {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::MailboxId;
 use swarmpost_base::codec::{self, DecodeError};
 
-use super::Mailbox;
+use super::{Lease, Mailbox};
 use crate::clock::ShardTime;
 use crate::command::{Lanes, Rules};
 
@@ -15,6 +15,8 @@ pub struct Snapshot {
     pub rules: Option<Rules>,
     pub expired: Lanes<u64>,
     pub time: ShardTime,
+    /// The term and log index up to which its records hold every change.
+    pub records_through: (u64, u64),
     pub mailboxes: Vec<Remains>,
 }
 
@@ -24,6 +26,8 @@ pub struct Remains {
     id: MailboxId,
     gone: Lanes<u64>,
     dropped: Lanes<u64>,
+    forgiven: Lanes<u64>,
+    lease: Option<Box<Lease>>,
 }
 
 /// As release 0.1.0 wrote it: the rules, the expiry indexes, and how many items are gone from each mailbox.
@@ -55,6 +59,8 @@ impl Remains {
             id: mailbox.id,
             gone: Lanes::from_fn(|lane| mailbox.lanes[lane].gone),
             dropped: Lanes::from_fn(|lane| mailbox.lanes[lane].dropped),
+            forgiven: Lanes::from_fn(|lane| mailbox.lanes[lane].forgiven),
+            lease: mailbox.lease.clone(),
         }
     }
 
@@ -63,8 +69,9 @@ impl Remains {
             last: self.gone[lane],
             gone: self.gone[lane],
             dropped: self.dropped[lane],
+            forgiven: self.forgiven[lane],
             ..Default::default()
         });
-        Mailbox { lanes, changed: true, ..Mailbox::new(self.id) }
+        Mailbox { lanes, lease: self.lease, changed: true, ..Mailbox::new(self.id) }
     }
 }

@@ -26,6 +26,7 @@ fn mail(number: u64) -> Command<'static> {
         mailbox: MAILBOX,
         number,
         tag: Tag([7; 8]),
+        record: 0,
         id: name(number).id,
         kind,
         parts: None,

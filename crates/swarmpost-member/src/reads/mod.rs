@@ -1,6 +1,7 @@
 //! Readers' streams: who is served next, who waits for what, and who is sent away.
 
 mod cache;
+mod reader;
 mod stream;
 mod task;
 
@@ -8,15 +9,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{mem, time::Duration};
 
 use swarmpost_base::{MailboxId, Moment, NodeId, ShardId};
+use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::Freshness;
 use swarmpost_service::Context;
 use swarmpost_wire::mail::{Refusal, Reply};
 use swarmpost_wire::peer::CircuitId;
 
 use self::cache::Cache;
+use self::reader::Reader;
 use self::stream::{Stream, unavailable};
 use self::task::Next;
-pub use self::task::Task;
 use crate::circuit::{self, Circuit, CircuitKey};
 use crate::metrics::Totals;
 use crate::placement;
@@ -72,8 +74,7 @@ impl Reads {
         cx: &mut Context<'_>,
         totals: &mut Totals,
         circuit: Circuit,
-        (shard, mailbox): (ShardId, MailboxId),
-        task: Task,
+        (shard, unchecked): (ShardId, UncheckedRequest),
     ) {
         if self.streams.len() >= STREAMS_MAX {
             let reply = Reply::Declined(Refusal::Busy { retry_after_ms: RETRY_AFTER_MS });
@@ -82,7 +83,8 @@ impl Reads {
         }
         let key = circuit.key;
         self.remove(key);
-        if task.follows() {
+        let (mailbox, reader) = (unchecked.request.mailbox, Reader::new(unchecked));
+        if reader.follows() {
             self.audiences.entry(shard).or_default().followers.insert((mailbox, key));
         }
         let stream = Stream {
@@ -90,7 +92,7 @@ impl Reads {
             shard,
             mailbox,
             asked_at: cx.now.moment,
-            task: Some(task),
+            reader: Some(reader),
             ready: false,
             awaiting_freshness_since: None,
             blocked_since: None,
@@ -178,7 +180,7 @@ impl Reads {
         let Some(stream) = self.streams.get_mut(&key) else { return 0 };
         stream.ready = false;
         let mut bytes = 0;
-        while stream.task.is_some() && stream.circuit.writer.has_room() {
+        while stream.reader.is_some() && stream.circuit.writer.has_room() {
             match stream.next(cx, shards, &mut self.cache) {
                 Next::More(reply) => bytes += stream.write(totals, &reply),
                 Next::Last(reply) => bytes += stream.write_last(totals, &reply),
@@ -226,7 +228,7 @@ impl Reads {
         woken.into_iter().for_each(|key| self.wake(key));
         for key in closed {
             let Some(stream) = self.streams.get_mut(&key) else { continue };
-            if stream.task.as_ref().is_some_and(Task::is_subscribed) {
+            if stream.reader.as_ref().is_some_and(Reader::is_subscribed) {
                 stream.write_last(totals, &Reply::Declined(unavailable(cx, shards, stream.shard)));
                 self.transmit(cx, key);
             }
@@ -236,7 +238,7 @@ impl Reads {
     /// Sends every reader to another member.
     pub fn abandon(&mut self, cx: &mut Context<'_>, totals: &mut Totals) {
         for (key, mut stream) in mem::take(self).streams {
-            if stream.task.is_some() {
+            if stream.reader.is_some() {
                 stream.write_last(totals, &Reply::Declined(placement::elsewhere(cx, stream.shard)));
             }
             stream.circuit.transmit(cx);

@@ -1,4 +1,4 @@
-//! One reader's stream: running its task against the shard, and writing the replies.
+//! One reader's stream: running its request against the shard, and writing the replies.
 
 use std::time::Duration;
 
@@ -8,7 +8,8 @@ use swarmpost_service::Context;
 use swarmpost_wire::mail::{Refusal, Reply};
 
 use super::cache::Cache;
-use super::task::{Failure, Next, Source, Task};
+use super::reader::Reader;
+use super::task::{Failure, Next, Source};
 use crate::circuit::Circuit;
 use crate::metrics::Totals;
 use crate::placement;
@@ -24,7 +25,7 @@ pub struct Stream {
     pub mailbox: MailboxId,
     pub asked_at: Moment,
     /// `None` once the last reply is written.
-    pub task: Option<Task>,
+    pub reader: Option<Reader>,
     pub ready: bool,
     pub awaiting_freshness_since: Option<Moment>,
     pub blocked_since: Option<Moment>,
@@ -36,7 +37,7 @@ impl Stream {
         // A member answers no reader until it is known to be current.
         let ledger =
             shards.held.get(&shard).and_then(Shard::serving).filter(|_| shards.replicas.is_current(shard));
-        let (Some(ledger), Some(task)) = (ledger, &mut self.task) else {
+        let (Some(ledger), Some(reader)) = (ledger, &mut self.reader) else {
             return Next::Last(Reply::Declined(unavailable(cx, shards, shard)));
         };
         let mut source = Source {
@@ -52,7 +53,7 @@ impl Stream {
             replicas: &mut shards.replicas,
             cache,
         };
-        let refusal = match task.next(&mut source) {
+        let refusal = match reader.next(&mut source) {
             Ok(next) => return next,
             Err(Failure::Refused(refusal)) => refusal,
             Err(Failure::Fault(fault)) => {
@@ -74,7 +75,7 @@ impl Stream {
     pub fn write_last(&mut self, totals: &mut Totals, reply: &Reply) -> usize {
         let bytes = self.write(totals, reply);
         self.circuit.writer.finish();
-        self.task = None;
+        self.reader = None;
         bytes
     }
 }

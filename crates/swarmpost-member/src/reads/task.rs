@@ -4,7 +4,9 @@ use std::{collections::VecDeque, time::Duration};
 
 use swarmpost_base::{MailboxId, Moment, Now, ShardId};
 use swarmpost_replica::{Freshness, ReadError, Replicas};
-use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemId, Lane, Op, Page, PartRange, Refusal, Reply, Tag};
+use swarmpost_wire::mail::{
+    CatchUp, Cursor, Fetch, Item, ItemId, Lane, LossMark, Op, Page, PartRange, Refusal, Reply, Tag,
+};
 
 use super::cache::Cache;
 use crate::checked::CheckedRequest;
@@ -75,7 +77,8 @@ pub struct Source<'a> {
 impl Task {
     pub fn new(request: CheckedRequest<'_>) -> Result<Self, Refusal> {
         match &request.op {
-            &Op::Fetch(Fetch { lane, cursor, limit, follow }) => {
+            Op::Fetch(fetch) | Op::CatchUp(CatchUp { fetch, .. }) => {
+                let Fetch { lane, cursor, limit, follow } = *fetch;
                 let left = limit.unwrap_or(u32::MAX);
                 Ok(Self::Pages(Pages {
                     lane,
@@ -90,10 +93,6 @@ impl Task {
             Op::Parts(ranges) => Ok(Self::Parts(ranges.iter().copied().collect())),
             _ => Err(Refusal::Malformed),
         }
-    }
-
-    pub fn follows(&self) -> bool {
-        matches!(self, Self::Pages(pages) if pages.follow)
     }
 
     pub fn is_subscribed(&self) -> bool {
@@ -160,7 +159,7 @@ impl Pages {
             tag,
             remaining: last - next,
             end,
-            loss: None,
+            loss: source.loss(),
             age_seconds: seconds(age),
             expires_in_seconds: seconds(life - age.min(life)),
         });
@@ -183,10 +182,8 @@ fn next_part(ranges: &mut VecDeque<PartRange>, source: &mut Source<'_>) -> Resul
             }
             Some(item.body.slice(item.body.len().min(range.skip_bytes.into())..))
         }
-        None => match source.freshness_since_asked() {
-            Freshness::Fresh => None,
-            freshness => return source.await_freshness(freshness),
-        },
+        None if source.is_certain()? => None,
+        None => return Ok(Next::AwaitFreshness),
     };
     *range = PartRange { id, first: index + 1, count: range.count - 1, skip_bytes: 0 };
     ranges.pop_front_if(|range| range.count == 0);
@@ -200,16 +197,21 @@ impl Source<'_> {
         self.replicas.freshness(self.now, self.shard, self.ledger.applied())
     }
 
-    /// Only `Fresh` shows that something had not been saved when the reader asked.
-    fn freshness_since_asked(&mut self) -> Freshness {
-        self.replicas.freshness_since(self.now, self.shard, self.ledger.applied(), self.asked_at)
+    /// Whether this copy holds all that had been saved when the reader asked. If not yet, the reader should wait.
+    pub fn is_certain(&mut self) -> Result<bool, Failure> {
+        match self.replicas.freshness_since(self.now, self.shard, self.ledger.applied(), self.asked_at) {
+            Freshness::Fresh => Ok(true),
+            freshness => self.await_freshness(freshness).map(|_| false),
+        }
     }
 
-    fn once_certain(&mut self, next: Next) -> Result<Next, Failure> {
-        match self.freshness_since_asked() {
-            Freshness::Fresh => Ok(next),
-            freshness => self.await_freshness(freshness),
-        }
+    pub fn once_certain(&mut self, next: Next) -> Result<Next, Failure> {
+        Ok(if self.is_certain()? { next } else { Next::AwaitFreshness })
+    }
+
+    fn loss(&self) -> Option<LossMark> {
+        let history = self.replicas.history(self.shard).filter(|history| history.number > 0)?;
+        Some(LossMark(history.mark.to_le_bytes()))
     }
 
     fn is_hopeless(&self, freshness: Freshness) -> bool {

@@ -7,6 +7,7 @@ mod floods;
 mod forwarded;
 mod index;
 mod reads;
+mod records;
 mod sends;
 mod uploads;
 mod worker;

@@ -6,7 +6,7 @@ use swarmpost_base::{MailboxId, MessageId, NodeId, SigningKey};
 use swarmpost_onion::{Hop, Keyring, MiddleCircuit, Path, PeelError, ReplyReader};
 use swarmpost_service::Event;
 use swarmpost_wire::mail::{
-    Cursor, Fetch, Item, ItemKind, Lane, NotSaved, Op, Page, PartRange, Refusal, Reply, Request,
+    Cursor, Fetch, Item, ItemKind, NotSaved, Op, Page, PartRange, Refusal, Reply, Request,
 };
 use swarmpost_wire::peer::{Back, CircuitId, Forward, PeerFrame};
 
@@ -73,7 +73,7 @@ impl Owner {
 
     /// Reads the main lane from its start.
     pub fn fetch(&self) -> Fetch {
-        Fetch { lane: Lane::Main, cursor: Cursor::default(), limit: None, follow: false }
+        Fetch::default()
     }
 }
 
@@ -145,7 +145,8 @@ impl Fleet {
             middle: Hop { node: MIDDLE, key: self.streams.middle.newest() },
             member: Hop { node: member, key: self.nodes[&member].keyring.newest() },
         };
-        let signer = op.is_owner_only().then_some(&signer.0);
+        let is_signed = op.is_owner_only() || matches!(op, Op::Post { .. } | Op::PutRecord(_));
+        let signer = is_signed.then_some(&signer.0);
         let request = Request { mailbox, op };
         let (peeled, reader) = loop {
             let (onion, reader) =

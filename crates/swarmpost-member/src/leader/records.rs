@@ -1,0 +1,91 @@
+//! The leader's decisions on mailboxes' records: which change is taken, how much room each has, and when one lapses.
+
+use std::time::Duration;
+
+use swarmpost_base::{MailboxId, PublicKey};
+use swarmpost_wire::held::Held;
+use swarmpost_wire::mail::{Refusal, Reply};
+use swarmpost_wire::record::{LEASE, Put};
+
+use super::{Desk, Verdict};
+use crate::command::Command;
+use crate::ledger::Lease;
+
+/// What the records of one shard may reserve together. They must fit in its snapshot, beside its counters.
+const SHARD_BYTES_MAX: u64 = 128 << 20;
+const _: () = assert!(SHARD_BYTES_MAX <= swarmpost_replica::SNAPSHOT_BYTES_MAX as u64 / 2);
+/// A record reserves twice its size and this much, so that in a full shard it can still change, or be replaced whole.
+const HEADROOM_BYTES: u64 = 4096;
+/// A put that changes nothing is logged only if the lease is older than this.
+const RENEWAL_AGE_MIN: Duration = Duration::from_hours(24);
+/// How long the pieces of a mailbox's first record wait for the last.
+const FIRST_UPLOAD_WAIT: Duration = Duration::from_hours(24);
+/// How finely leases are timed. A shard that holds only records stamps this often.
+pub const LEASE_STEP: Duration = Duration::from_hours(12);
+
+impl Desk<'_> {
+    /// The last in the log, committed or not.
+    fn lease(&self, mailbox: &MailboxId) -> Option<&Lease> {
+        self.leader.draft.lease(mailbox).or_else(|| self.ledger.lease(mailbox))
+    }
+
+    /// The last in the log, committed or not.
+    pub(super) fn held(&self, mailbox: &MailboxId) -> &Held {
+        self.leader.draft.lease(mailbox).map_or_else(|| self.ledger.held(mailbox), |lease| &lease.held)
+    }
+
+    pub(super) fn judge_put(&mut self, mailbox: &MailboxId, put: &Put, signer: Option<PublicKey>) -> Verdict {
+        match self.held(mailbox).check(mailbox, put, signer) {
+            Err(error) => Verdict::OnCommit(Reply::Declined(error.into())),
+            Ok(next) => match self.propose_put(mailbox, put, next) {
+                Ok(()) => Verdict::OnCommit(Reply::RecordPut),
+                Err(refusal) => Verdict::Now(Reply::Declined(refusal)),
+            },
+        }
+    }
+
+    fn propose_put(&mut self, mailbox: &MailboxId, put: &Put, held: Held) -> Result<(), Refusal> {
+        let (at, lease) = (self.time(), self.lease(mailbox));
+        if lease.is_some_and(|lease| lease.held == held && at - lease.renewed < RENEWAL_AGE_MIN) {
+            return Ok(());
+        }
+        let (had, bytes) = (lease.map_or(0, |lease| lease.reserved), held.bytes() as u64);
+        let wanted = 2 * bytes + HEADROOM_BYTES;
+        let reserved = wanted.min(had + self.unreserved());
+        if reserved < if had == 0 { wanted } else { bytes } {
+            return Err(Refusal::RecordFull);
+        }
+        if !self.replicas.has_room(self.now, self.shard) {
+            return Err(Refusal::DiskFull);
+        }
+        self.pay_if_new(mailbox)?;
+        let index =
+            self.propose(&Command::Put { mailbox: *mailbox, at, reserved, put: Box::new(put.clone()) })?;
+        self.leader.draft.note_lease(index, *mailbox, Lease { held, reserved, renewed: at });
+        Ok(())
+    }
+
+    fn unreserved(&self) -> u64 {
+        let reserved = self.leader.draft.leases().fold(self.ledger.reserved(), |sum, (mailbox, lease)| {
+            sum + lease.reserved - self.ledger.lease(mailbox).map_or(0, |applied| applied.reserved)
+        });
+        SHARD_BYTES_MAX.saturating_sub(reserved)
+    }
+
+    /// Forgets the records whose leases have run out.
+    pub(super) fn end_leases(&mut self) -> Result<(), Refusal> {
+        let (now, ledger) = (self.time(), self.ledger);
+        if now < self.leader.next_lease_review {
+            return Ok(());
+        }
+        for (mailbox, lease) in ledger.leases() {
+            let life = if lease.held.record().is_some() { LEASE } else { FIRST_UPLOAD_WAIT };
+            if now - lease.renewed > life + RENEWAL_AGE_MIN && self.leader.draft.tail(&mailbox).is_none() {
+                let index = self.propose(&Command::Lapse(mailbox))?;
+                self.leader.draft.note_lease(index, mailbox, Lease::default());
+            }
+        }
+        self.leader.next_lease_review = now + LEASE_STEP;
+        Ok(())
+    }
+}

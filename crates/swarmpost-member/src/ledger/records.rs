@@ -1,0 +1,78 @@
+//! Mailboxes' records. They are held in memory, and outlive the log in its snapshot.
+
+use std::sync::LazyLock;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MailboxId, PublicKey};
+use swarmpost_wire::held::Held;
+use swarmpost_wire::mail::Lane;
+use swarmpost_wire::record::Put;
+
+use super::{Fault, Ledger};
+use crate::clock::ShardTime;
+
+/// A mailbox's record, and its terms.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Lease {
+    pub held: Held,
+    /// Its share of the shard's room for records.
+    pub reserved: u64,
+    pub renewed: ShardTime,
+}
+
+impl Ledger {
+    pub fn lease(&self, mailbox: &MailboxId) -> Option<&Lease> {
+        self.mailbox(mailbox)?.lease.as_deref()
+    }
+
+    pub fn leases(&self) -> impl Iterator<Item = (MailboxId, &Lease)> {
+        self.mailboxes.iter().filter_map(|mailbox| Some((mailbox.id, mailbox.lease.as_deref()?)))
+    }
+
+    /// A mailbox's record, which is blank if it has none.
+    pub fn held(&self, mailbox: &MailboxId) -> &Held {
+        static NONE: LazyLock<Held> = LazyLock::new(Held::default);
+        self.lease(mailbox).map_or(&NONE, |lease| &lease.held)
+    }
+
+    /// The room that all records have reserved.
+    pub fn reserved(&self) -> u64 {
+        self.header.reserved
+    }
+
+    /// The number of the record under which the oldest head was stored, or of the one in force.
+    pub fn oldest_record(&self, mailbox: &MailboxId) -> Result<u32, Fault> {
+        let mut oldest = self.held(mailbox).id().number;
+        self.walk(mailbox, Lane::Main, 0, |_, slot| {
+            oldest = oldest.min(slot.record);
+            false
+        })?;
+        Ok(oldest)
+    }
+
+    pub(super) fn put(&mut self, mailbox: MailboxId, put: &Put, reserved: u64) {
+        let place = self.place_or_new(mailbox);
+        let mailbox = &mut self.mailboxes[place as usize];
+        let lease = mailbox.lease.get_or_insert_default();
+        let old_poster = poster(&lease.held);
+        lease.held.apply(put);
+        self.header.reserved = self.header.reserved + reserved - lease.reserved;
+        (lease.reserved, lease.renewed) = (reserved, self.header.calendar.time());
+        // Whoever filled the mailbox may just have been shut out, and the others must be able to go on.
+        if poster(&lease.held) != old_poster {
+            mailbox.forgive();
+        }
+        mailbox.changed = true;
+    }
+
+    pub(super) fn lapse(&mut self, mailbox: MailboxId) {
+        let place = self.place_or_new(mailbox);
+        let mailbox = &mut self.mailboxes[place as usize];
+        self.header.reserved -= mailbox.lease.take().map_or(0, |lease| lease.reserved);
+        mailbox.changed = true;
+    }
+}
+
+fn poster(held: &Held) -> Option<PublicKey> {
+    held.record()?.record.poster
+}

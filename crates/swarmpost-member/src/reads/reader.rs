@@ -1,0 +1,70 @@
+//! Whether a reader may have the next reply. That is judged afresh whenever the mailbox's record has changed.
+
+use swarmpost_base::PublicKey;
+use swarmpost_onion::UncheckedRequest;
+use swarmpost_wire::held::RecordPages;
+use swarmpost_wire::mail::{CatchUp, Op, Reply};
+
+use super::task::{Failure, Next, Source, Task};
+use crate::checked::CheckedRequest;
+
+pub struct Reader {
+    unchecked: UncheckedRequest,
+    state: State,
+}
+
+enum State {
+    New,
+    /// The request was signed by this read key.
+    Reading(PublicKey, Task),
+    /// It is sent the record, and no more mail.
+    Learning(Box<RecordPages>),
+}
+
+impl Reader {
+    pub fn new(unchecked: UncheckedRequest) -> Self {
+        Self { unchecked, state: State::New }
+    }
+
+    pub fn follows(&self) -> bool {
+        matches!(&self.unchecked.request.op, Op::Fetch(fetch) | Op::CatchUp(CatchUp { fetch, .. }) if fetch.follow)
+    }
+
+    pub fn is_subscribed(&self) -> bool {
+        matches!(&self.state, State::Reading(_, task) if task.is_subscribed())
+    }
+
+    pub fn next(&mut self, source: &mut Source<'_>) -> Result<Next, Failure> {
+        if let State::Learning(pages) = &mut self.state {
+            let page = pages.next().expect("the stream ends with the last page");
+            let next = if page.end { Next::Last } else { Next::More };
+            return Ok(next(Reply::Record(page.into())));
+        }
+        let held = source.ledger.held(source.mailbox);
+        let news = match &self.unchecked.request.op {
+            Op::GetRecord(known) => Some(*known),
+            Op::CatchUp(catch_up) => catch_up.record.filter(|known| !held.is_current(known)),
+            _ => None,
+        };
+        // This copy may be behind the reader, so neither its record nor its refusal is given without a read index.
+        if let Some(known) = news {
+            if !source.is_certain()? {
+                return Ok(Next::AwaitFreshness);
+            }
+            self.state =
+                State::Learning(held.pages(&known, source.ledger.oldest_record(source.mailbox)?).into());
+            return self.next(source);
+        }
+        let key = held.reader(source.mailbox);
+        match &mut self.state {
+            State::Reading(signer, task) if *signer == key => task.next(source),
+            _ => match CheckedRequest::new(&self.unchecked, held).and_then(Task::new) {
+                Ok(task) => {
+                    self.state = State::Reading(key, task);
+                    self.next(source)
+                }
+                Err(refusal) => source.once_certain(Next::Last(Reply::Declined(refusal))),
+            },
+        }
+    }
+}
