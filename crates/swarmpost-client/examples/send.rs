@@ -12,7 +12,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let [home, address, text] = &arguments[..] else { return Err("usage: send HOME ADDRESS TEXT".into()) };
 
     let client = Client::open(&Home::unlock(home, None)?, Options::default())?;
-    let row = client.send(&Draft::to(address.parse()?, Message::text(text)))?;
+    // Unlike `parse`, this refuses an address of another network.
+    let to = client.read(|tx| tx.resolve_person(address))?;
+    let row = client.send(&Draft::to(to, Message::text(text)))?;
     match client.wait_saved(row, Duration::from_secs(30)).await? {
         State::Saved => println!("saved"),
         State::Refused(reason) => println!("refused, and still queued: {reason}"),

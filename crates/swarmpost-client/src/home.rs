@@ -196,7 +196,11 @@ impl Home {
                 None => tx.create().map(|()| Salvage::default())?,
             };
             let invite = tx.invite().or_else(|_| invite.cloned().map_or_else(|| self.spare_invite(), Ok))?;
-            tx.set_invite(&invite)?;
+            if wreck.is_some() {
+                tx.set_invite(&invite)?
+            } else {
+                tx.join(&invite)?
+            }
             Ok::<_, Error>((salvage, tx.tables().seal(&invite)))
         })?;
         // Merely closing it would hide a full disk.

@@ -4,11 +4,15 @@ use std::{fmt, str::FromStr};
 
 use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MailboxId, PublicKey, hpke::SealingKey};
+use swarmpost_base::{MailboxId, NetworkId, PublicKey, hpke::SealingKey};
 
 const PREFIX: Hrp = Hrp::parse_unchecked("sp");
-const VERSION: u8 = 1;
-const CHARACTERS: usize = 62;
+/// The key alone.
+const PLAIN_VERSION: u8 = 1;
+const PLAIN_CHARACTERS: usize = 62;
+/// The key, and a check of its network.
+const CHECKED_VERSION: u8 = 2;
+const CHECKED_CHARACTERS: usize = 69;
 
 /// Where to send mail, written `sp1…`. It is the key that signs its owner's mail, and names their mailbox.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -25,20 +29,71 @@ impl Address {
         &self.0.0
     }
 
+    /// How it is written: with a check of `network`, or without one.
+    pub fn written(self, network: Option<NetworkId>) -> WrittenAddress {
+        WrittenAddress { address: self, check: network.map(|network| self.check(network)) }
+    }
+
+    /// It depends on the key too, so that an outsider cannot tell which addresses share a network.
+    fn check(&self, network: NetworkId) -> [u8; 4] {
+        let hash =
+            blake3::derive_key("swarmpost 2 address check", &[&network.0[..], self.as_bytes()].concat());
+        *hash.first_chunk().expect("a hash has 32 bytes")
+    }
+
     /// The same point on the Montgomery curve, as RFC 7748 maps it.
-    pub(crate) fn sealing_key(&self) -> Option<SealingKey> {
+    pub fn sealing_key(&self) -> Option<SealingKey> {
         Some(SealingKey(self.0.point()?.to_montgomery().to_bytes()))
     }
 }
 
+/// Writes it without a check of its network.
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let data = [&[VERSION][..], self.as_bytes()].concat();
+        self.written(None).fmt(f)
+    }
+}
+
+/// Reads a [`WrittenAddress`], and does not check its network.
+impl FromStr for Address {
+    type Err = AddressError;
+
+    fn from_str(text: &str) -> Result<Self, AddressError> {
+        text.parse().map(|written: WrittenAddress| written.address)
+    }
+}
+
+/// An address as text, which may say what network it belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WrittenAddress {
+    /// Whose it is.
+    pub address: Address,
+    check: Option<[u8; 4]>,
+}
+
+impl WrittenAddress {
+    /// Whether it says anything about its network.
+    pub fn has_check(&self) -> bool {
+        self.check.is_some()
+    }
+
+    /// Whether it was certainly made on a network other than `ours`. Mail to it would be saved, and never read.
+    pub fn is_foreign(&self, ours: NetworkId) -> bool {
+        self.check.is_some_and(|check| check != self.address.check(ours))
+    }
+}
+
+impl fmt::Display for WrittenAddress {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let data = match self.check {
+            None => [&[PLAIN_VERSION][..], self.address.as_bytes()].concat(),
+            Some(check) => [&[CHECKED_VERSION][..], self.address.as_bytes(), &check].concat(),
+        };
         f.pad(&bech32::encode::<Bech32m>(PREFIX, &data).map_err(|_| fmt::Error)?)
     }
 }
 
-impl FromStr for Address {
+impl FromStr for WrittenAddress {
     type Err = AddressError;
 
     /// Ignores letter case, and the spaces, line breaks, quotes and invisible marks that pasting adds.
@@ -49,19 +104,23 @@ impl FromStr for Address {
             return Err(AddressError::NotAnAddress);
         }
         let checked = CheckedHrpstring::new::<Bech32m>(&text).map_err(|_| match text.chars().count() {
-            CHARACTERS => AddressError::Typo,
+            PLAIN_CHARACTERS | CHECKED_CHARACTERS => AddressError::Typo,
             found => AddressError::Length { found },
         })?;
-        let data: Vec<u8> = checked.byte_iter().collect();
-        match data.split_first() {
-            _ if checked.hrp() != PREFIX => Err(AddressError::NotAnAddress),
-            Some((&VERSION, key)) => {
-                let key = PublicKey(key.try_into().map_err(|_| AddressError::NotAKey)?);
-                key.point().map(|_| Self(key)).ok_or(AddressError::NotAKey)
-            }
-            Some((&found, _)) => Err(AddressError::Version { found }),
-            None => Err(AddressError::NotAKey),
+        if checked.hrp() != PREFIX {
+            return Err(AddressError::NotAnAddress);
         }
+        let data: Vec<u8> = checked.byte_iter().collect();
+        let (key, check) = match data.split_first().ok_or(AddressError::NotAKey)? {
+            (&PLAIN_VERSION, key) => (key, None),
+            (&CHECKED_VERSION, rest) => rest
+                .split_last_chunk()
+                .map(|(key, &check)| (key, Some(check)))
+                .ok_or(AddressError::NotAKey)?,
+            (&found, _) => return Err(AddressError::Version { found }),
+        };
+        let key = PublicKey(key.try_into().map_err(|_| AddressError::NotAKey)?);
+        key.point().map(|_| Self { address: Address(key), check }).ok_or(AddressError::NotAKey)
     }
 }
 
@@ -72,7 +131,9 @@ pub enum AddressError {
     #[error("an address starts with sp1")]
     NotAnAddress,
     /// It was cut short, or runs on.
-    #[error("an address has {CHARACTERS} characters and this has {found}; copy it again")]
+    #[error(
+        "an address has {CHECKED_CHARACTERS} characters, or {PLAIN_CHARACTERS} if it is an older one, and this has {found}; copy it again"
+    )]
     Length {
         /// Its letters and digits.
         found: usize,

@@ -18,6 +18,9 @@ struct Heading {
     written_at_seconds: u64,
 }
 
+/// A flag in the byte that gives a letter's kind.
+const HAS_CHECKED_ADDRESS: u8 = 0x80;
+
 /// New variants go at the end.
 #[derive(Serialize, Deserialize)]
 enum Said {
@@ -64,7 +67,9 @@ pub(crate) fn encode(from: &Address, stamp: Stamp, content: &Content) -> Vec<u8>
         },
         Content::Group(event) => Said::Group(event),
     };
-    codec::encode(&(heading, said))
+    let mut said = codec::encode(&said);
+    said[0] |= if stamp.has_checked_address { HAS_CHECKED_ADDRESS } else { 0 };
+    [codec::encode(&heading), said].concat()
 }
 
 /// The sender that a letter names.
@@ -74,11 +79,12 @@ pub(crate) fn sender(bytes: &[u8]) -> Result<PublicKey, OpenError> {
 
 /// Reads a letter, and ignores what follows it.
 pub(crate) fn decode(bytes: &[u8]) -> Result<Opened, OpenError> {
-    let (heading, rest) = decode_prefix::<Heading>(bytes)?;
-    if rest.first().is_some_and(|kind| *kind >= KINDS) {
+    let ((heading, flagged_kind), fields) = decode_prefix::<(Heading, u8)>(bytes)?;
+    let kind = flagged_kind & !HAS_CHECKED_ADDRESS;
+    if kind >= KINDS {
         return Err(OpenError::Unsupported);
     }
-    let content = match decode_prefix(rest)?.0 {
+    let content = match decode_prefix(&[&[kind], fields].concat())?.0 {
         Said::Text { label, text } => chat(Message { label, ..Message::text(text) }, None),
         Said::Data { label, text, file_name, data } => chat(Message { label, text, file_name, data }, None),
         Said::InParts { label, text, file_name, parts } => {
@@ -86,7 +92,7 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<Opened, OpenError> {
         }
         Said::Group(event) => Content::Group(event),
     };
-    Ok(heading.opened(content))
+    Ok(heading.opened(flagged_kind & HAS_CHECKED_ADDRESS != 0, content))
 }
 
 /// Reads a letter of version 1 that was sealed for `key_epoch`, and returns what follows it too.
@@ -99,7 +105,7 @@ pub(crate) fn decode_first_version(bytes: &[u8], key_epoch: u32) -> Result<(Open
         1 => Content::Group(data),
         _ => return Err(OpenError::Malformed),
     };
-    Ok((letter.heading.opened(content), rest))
+    Ok((letter.heading.opened(false, content), rest))
 }
 
 pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), OpenError> {
@@ -113,9 +119,14 @@ fn chat(message: Message, parts: Option<Parts>) -> Content {
 }
 
 impl Heading {
-    fn opened(self, content: Content) -> Opened {
+    fn opened(self, has_checked_address: bool, content: Content) -> Opened {
         let written_at = WallTime(self.written_at_seconds.saturating_mul(1000));
-        let stamp = Stamp { device: u32::from_le_bytes(self.device), sequence: self.sequence, written_at };
+        let stamp = Stamp {
+            device: u32::from_le_bytes(self.device),
+            sequence: self.sequence,
+            written_at,
+            has_checked_address,
+        };
         Opened { from: Address(self.from), stamp, content }
     }
 }

@@ -13,7 +13,7 @@ mod letter;
 mod message;
 mod parts;
 
-pub use address::{Address, AddressError};
+pub use address::{Address, AddressError, WrittenAddress};
 pub use content::{Content, HEAD_CONTENT_BYTES_MAX, Packed};
 pub use group::{GroupId, GroupKeys};
 pub use head::{Destination, KNOWN_FORMATS, MailboxKeys, Opened, open, seal, seal_head};

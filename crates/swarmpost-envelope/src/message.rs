@@ -60,6 +60,8 @@ pub struct Stamp {
     pub sequence: u64,
     /// By the sender's clock, and only for display. It travels in whole seconds.
     pub written_at: WallTime,
+    /// Whether the sender gives out their address with a check of its network, so that a reader shows it the same way.
+    pub has_checked_address: bool,
 }
 
 /// Why a message cannot be sent.

@@ -136,3 +136,18 @@ proptest! {
         prop_assert!(Identity::from_key_file(text.as_bytes(), None).is_err());
     }
 }
+
+#[test]
+fn an_address_with_a_check_knows_its_network_and_one_without_fits_any() {
+    let (ours, other) = (swarmpost_base::NetworkId([1; 8]), swarmpost_base::NetworkId([2; 8]));
+    let text = alice().address().written(Some(ours)).to_string();
+    let (checked, plain): (WrittenAddress, WrittenAddress) =
+        (text.parse().unwrap(), alice().address().to_string().parse().unwrap());
+    assert_eq!([checked.address, plain.address], [alice().address(); 2]);
+    assert_eq!(
+        [checked.is_foreign(ours), checked.is_foreign(other), plain.is_foreign(other)],
+        [false, true, false]
+    );
+    let typo = format!("{}{}", &text[..68], if text.ends_with('q') { 'p' } else { 'q' });
+    assert_eq!(typo.parse::<WrittenAddress>(), Err(AddressError::Typo));
+}

@@ -9,7 +9,12 @@ use swarmpost_envelope::*;
 use swarmpost_wire::mail::{Item, ItemKind};
 
 const ID: MessageId = MessageId([3; 16]);
-const STAMP: Stamp = Stamp { device: u32::MAX, sequence: 1_000_000, written_at: WallTime(1_800_000_000_000) };
+const STAMP: Stamp = Stamp {
+    device: u32::MAX,
+    sequence: 1_000_000,
+    written_at: WallTime(1_800_000_000_000),
+    has_checked_address: false,
+};
 
 fn alice() -> Identity {
     Identity::from_seed([1; 32])

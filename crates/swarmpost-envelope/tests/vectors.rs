@@ -23,7 +23,8 @@ fn the_published_vectors_hold() {
     let id = sender.message_id(&recipient.address().0, "report");
     assert_eq!(id.0[..], bytes("id"));
 
-    let stamp = Stamp { device: 7, sequence: 1, written_at: WallTime(1_800_000_000_000) };
+    let stamp =
+        Stamp { device: 7, sequence: 1, written_at: WallTime(1_800_000_000_000), has_checked_address: false };
     let message = Message::text("hello");
     let content = Content::Chat { message: message.clone(), manifest: None };
     let keys: GroupKeys = codec::decode(&codec::encode(&(2u32, [3u8; 32], [4u8; 32]))).unwrap();
@@ -48,7 +49,8 @@ fn the_published_text_lengths_are_the_most_that_fit() {
     let sender = Identity::from_seed([1; 32]);
     let person = Destination::Person(sender.address());
     let group = Destination::Group(GroupKeys::generate(0, &mut swarmpost_base::system_random()));
-    let stamp = Stamp { device: 7, sequence: 1, written_at: WallTime(1_800_000_000_000) };
+    let stamp =
+        Stamp { device: 7, sequence: 1, written_at: WallTime(1_800_000_000_000), has_checked_address: false };
     let id = swarmpost_base::MessageId([0; 16]);
     let sealed =
         |to, len| seal(&sender, to, id, stamp, &Message::text("x".repeat(len))).unwrap()[0].body.len();

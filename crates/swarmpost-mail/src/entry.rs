@@ -216,7 +216,8 @@ impl Tx<'_> {
             (true, _) => 0,
             (false, _) => self.db.files().parts_held(row)?,
         };
-        let (stamp, notice) = (stored::stamp(&record), matches!(record.body, Body::Group(_)));
+        let stamp = stored::stamp(&record, self.is_written_with_check(&Address(record.from))?);
+        let notice = matches!(record.body, Body::Group(_));
         let (file_deleted, other_bytes) = match record.body {
             Body::FileDeleted { bytes, .. } => (true, bytes),
             _ => (false, manifest.map_or(0, |manifest| manifest.bytes.into())),

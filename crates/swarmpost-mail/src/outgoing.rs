@@ -84,8 +84,9 @@ impl Outgoing<'_> {
     /// The head at `place`, sealed. If it is damaged, the message fails and this gives `None`.
     pub fn head_parcel(&self, mailbox: &MailboxId, place: i64) -> Result<Option<Parcel>> {
         let Some(queued) = self.0.db.outbox().at(place)? else { return Ok(None) };
+        let has_checked_address = self.0.is_written_with_check(&self.0.identity().address())?;
         let item = self.unless_damaged(queued.row, |record| {
-            Ok(self.seal(record).filter(|_| record.mailbox == *mailbox))
+            Ok(self.seal(record, has_checked_address).filter(|_| record.mailbox == *mailbox))
         })?;
         Ok(item.map(|item| Parcel { place, row: queued.row, item, tried: queued.doubted }))
     }
@@ -104,12 +105,19 @@ impl Outgoing<'_> {
         Ok(item.map(|item| Parcel { place, row, item, tried }))
     }
 
-    fn seal(&self, record: &Record) -> Option<Item> {
+    fn seal(&self, record: &Record, has_checked_address: bool) -> Option<Item> {
         if let Body::Sealed { parts, head } = &record.body {
             return Some(Item { id: record.id, kind: ItemKind::Head { parts: *parts }, body: head.clone()? });
         }
         let (to, content) = stored::destination(record).zip(stored::content(record))?;
-        swarmpost_envelope::seal_head(self.0.identity(), &to, record.id, stored::stamp(record), &content).ok()
+        swarmpost_envelope::seal_head(
+            self.0.identity(),
+            &to,
+            record.id,
+            stored::stamp(record, has_checked_address),
+            &content,
+        )
+        .ok()
     }
 
     fn unless_damaged(

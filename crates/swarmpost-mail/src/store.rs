@@ -11,6 +11,9 @@ use swarmpost_store::{Database, Transaction, Vault};
 
 use crate::{Error, Event, Result};
 
+/// Set once [`Tx::derive`] has run.
+const DERIVED: &str = "derived";
+
 /// Where a store lies. It is kept for as long as the store is open.
 pub trait Disk: Send {
     /// How much more the store could grow.
@@ -29,7 +32,7 @@ impl Store {
     /// A new store that lives only in memory.
     pub fn in_memory(identity: Identity, invite: &Invite, random: &mut Random) -> Result<Self> {
         let store = Self::around(Connection::open_in_memory()?, identity, random)?;
-        store.write(WallTime(0), |tx| tx.create().and_then(|()| tx.set_invite(invite)))?;
+        store.write(WallTime(0), |tx| tx.create().and_then(|()| tx.join(invite)))?;
         Ok(store)
     }
 
@@ -42,6 +45,9 @@ impl Store {
     ) -> Result<Self> {
         let store = Self { disk: Some(disk), ..Self::around(connection, identity, random)? };
         store.database.migrate()?;
+        if store.read(WallTime(0), |tx| tx.setting::<()>(DERIVED))?.is_none() {
+            store.write(WallTime(0), |tx| tx.derive())?;
+        }
         Ok(store)
     }
 
@@ -163,7 +169,15 @@ impl Tx<'_> {
     /// Makes the tables of a new store, which reads its own mailbox.
     pub fn create(&self) -> Result<()> {
         self.db.create()?;
+        self.derive()?;
         self.start_afresh()
+    }
+
+    /// The part of an upgrade that needs the identity or the map's format, which the tables' migrations do not know.
+    fn derive(&self) -> Result<()> {
+        self.index_names_again()?;
+        self.note_network_of_stored_map()?;
+        self.set_setting(DERIVED, &())
     }
 
     /// Checks the database's structure, and every row against its checksum and its seal. It reads all of the store.

@@ -47,8 +47,13 @@ pub(crate) fn parts(record: &Record) -> u16 {
     }
 }
 
-pub(crate) fn stamp(record: &Record) -> Stamp {
-    Stamp { device: record.device, sequence: record.sequence, written_at: record.written_at }
+pub(crate) fn stamp(record: &Record, has_checked_address: bool) -> Stamp {
+    Stamp {
+        device: record.device,
+        sequence: record.sequence,
+        written_at: record.written_at,
+        has_checked_address,
+    }
 }
 
 pub(crate) fn to(destination: &Destination, gated: bool) -> To {

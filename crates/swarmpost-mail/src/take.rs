@@ -41,6 +41,9 @@ impl Tx<'_> {
             }
             _ => {}
         }
+        if opened.stamp.has_checked_address {
+            self.write_with_check_if_new(&opened.from)?;
+        }
         let overtaken = !arrival.repeated && self.count_sequence(&mailbox, &opened)?;
         let conversation = self.unless_rejected(|| social::admit(self, &mailbox, id, &opened))?.flatten();
         let Opened { from, stamp, content } = opened;

@@ -35,7 +35,12 @@ impl Device {
     /// The items of a peer's `sequence`th message to this device.
     fn letter(&self, sequence: u8, message: &Message) -> Vec<Item> {
         let to = Destination::Person(self.store.identity().address());
-        let stamp = Stamp { device: 1, sequence: sequence.into(), written_at: WallTime(0) };
+        let stamp = Stamp {
+            device: 1,
+            sequence: sequence.into(),
+            written_at: WallTime(0),
+            has_checked_address: false,
+        };
         swarmpost_envelope::seal(&peer(), &to, MessageId([sequence; 16]), stamp, message).unwrap()
     }
 

@@ -101,6 +101,8 @@ impl Transaction<'_> {
         if ours?.into_iter().collect::<BTreeSet<_>>() != model?.into_iter().collect() {
             return damaged("the definitions of its tables have changed");
         }
+        // SQLite defines the table of row numbers itself, so only using it shows a damaged definition.
+        self.messages().last_row()?;
         let report: String = self.value("PRAGMA integrity_check(1)", [])?;
         if report != "ok" {
             return damaged(&report);

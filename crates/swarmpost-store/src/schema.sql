@@ -172,10 +172,25 @@ CREATE TRIGGER budget_DELETE AFTER DELETE ON budget BEGIN
     UPDATE tally SET count = count - old.bytes WHERE name = 'file bytes' OR (name = 'stranger bytes' AND old.stranger);
 END;
 
+-- People whose address this device first met with a check of its network, and so shows with one.
+CREATE TABLE checked_addresses (
+    key BLOB PRIMARY KEY,
+    sum AS (checksum('checked_addresses', key)) STORED
+) WITHOUT ROWID;
+
+-- Names that nobody else may give a conversation, hashed as in `conversations`: each that the worker ever chose, and
+-- each that two strangers have claimed.
+CREATE TABLE reserved_names (
+    name BLOB PRIMARY KEY,
+    -- The conversation that last had it, or NULL.
+    key BLOB,
+    sum AS (checksum('reserved_names', name, key)) STORED
+) WITHOUT ROWID;
+
 -- One row for each person or group. `key` is the person's key or the group's ID.
 CREATE TABLE conversations (
     key BLOB PRIMARY KEY,
-    -- A keyed hash of the name in lower case, so that a name is found without opening every row.
+    -- A keyed hash of the name, folded, so that a name is found without opening every row.
     name BLOB UNIQUE,
     sealed BLOB NOT NULL,
     sum AS (checksum('conversations', key, name, sealed)) STORED

@@ -70,12 +70,11 @@ async fn state(State(app): Shared, Query(seen): Query<Seen>) -> Result<Json<Page
     let mut change = app.change.clone();
     // With no change in time the answer is the same state again, which shows the page that the server is alive.
     let _ = tokio::time::timeout(CHANGE_WAIT, change.wait_for(|change| Some(*change) != seen.after)).await;
-    let (change, address, online) =
-        (*change.borrow(), app.client.address().to_string(), app.client.link().is_some());
+    let (change, online) = (*change.borrow(), app.client.link().is_some());
     app.client.read(|tx| {
         Ok(Json(PageState {
             change,
-            address,
+            address: tx.own_address_text()?,
             online,
             progress: tx.progress()?,
             conversations: tx.conversations()?,
@@ -189,10 +188,10 @@ async fn file(State(app): Shared, Path(row): Path<Row>) -> Result<Response, Fail
     Ok(([(header::CONTENT_TYPE, kind), (header::CONTENT_DISPOSITION, "attachment")], data).into_response())
 }
 
-async fn address_code(State(app): Shared) -> Response {
-    let code =
-        QrCode::new(app.client.address().to_string().to_uppercase()).expect("an address fits a QR code");
-    ([(header::CONTENT_TYPE, "image/svg+xml")], code.render::<svg::Color>().build()).into_response()
+async fn address_code(State(app): Shared) -> Result<Response, Failure> {
+    let address = app.client.read(|tx| tx.own_address_text())?;
+    let code = QrCode::new(address.to_uppercase()).expect("an address fits a QR code");
+    Ok(([(header::CONTENT_TYPE, "image/svg+xml")], code.render::<svg::Color>().build()).into_response())
 }
 
 /// Why a request failed, in words that the page shows as they are.

@@ -11,6 +11,22 @@ pub enum InputError {
     /// It looks like an address, and is not a good one.
     #[error(transparent)]
     Address(#[from] AddressError),
+    /// Its check is of another network.
+    #[error("that address belongs to another Swarmpost network, and mail to it would never arrive")]
+    ForeignAddress,
+    /// One of several names or addresses is at fault.
+    #[error("number {place} in the list, \"{text}\": {cause}")]
+    InList {
+        /// Its place, from 1.
+        place: usize,
+        /// As it was given.
+        text: String,
+        /// What is wrong with it.
+        cause: Box<InputError>,
+    },
+    /// The person has no name on this device.
+    #[error("that person is not a contact")]
+    NotAContact,
     /// It is neither an address nor a known name.
     #[error("no contact or group is called \"{0}\", and an address starts with sp1")]
     UnknownName(String),

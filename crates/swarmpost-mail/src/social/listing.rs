@@ -185,16 +185,20 @@ impl Tx<'_> {
         });
         let group = match about.group {
             Some(group) => Some(GroupSummary {
-                admin: group.admin.to_string(),
+                admin: self.address_text(&group.admin)?,
                 state: group.membership,
                 member_count: group.member_count,
-                members: self.members(&key, LISTED_MAX)?.iter().map(Address::to_string).collect(),
+                members: self
+                    .members(&key, LISTED_MAX)?
+                    .iter()
+                    .map(|member| self.address_text(member))
+                    .collect::<Result<_>>()?,
             }),
             None => None,
         };
         Ok(Conversation {
             key: HEXLOWER.encode(&key.0),
-            address: group.is_none().then(|| Address(key).to_string()),
+            address: group.is_none().then(|| self.address_text(&Address(key))).transpose()?,
             request: self.is_request(&key, &about)?,
             name: about.name,
             blocked: about.blocked,
@@ -228,9 +232,9 @@ impl Tx<'_> {
             file: File::of(&entry, entry.parts == 0 || self.db.files().parts_held(entry.row)? == entry.parts),
             row: entry.row,
             id: entry.message.label.unwrap_or_else(|| HEXLOWER.encode(&entry.id.0)),
-            from: entry.from.to_string(),
+            from: self.address_text(&entry.from)?,
             from_name: self.name_of(&entry.from)?,
-            to: to_person.then(|| Address(entry.conversation).to_string()),
+            to: to_person.then(|| self.address_text(&Address(entry.conversation))).transpose()?,
             to_name: about.name.clone().filter(|_| to_person),
             group: about.group.and(about.name),
             request,

@@ -3,12 +3,14 @@
 //! It all runs inside the store's transactions, as methods of [`Tx`], and knows nothing of the network.
 //! `docs/protocol/groups.md` explains how groups change their keys.
 
+mod addresses;
 mod admin;
 mod contacts;
 mod epochs;
 mod error;
 mod listing;
 mod mend;
+mod names;
 mod notices;
 mod progress;
 pub mod testing;
@@ -19,9 +21,10 @@ use swarmpost_base::{MailboxId, MessageId, PublicKey};
 use swarmpost_envelope::{Address, Content, Destination, Message, Opened, Packed};
 
 pub use admin::{GROUP_MEMBERS_MAX, GROUPS_MAX};
-pub use contacts::{Membership, NAME_CHARACTERS_MAX};
+pub use contacts::Membership;
 pub use error::InputError;
 pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, parse_key};
+pub use names::NAME_CHARACTERS_MAX;
 pub use progress::Progress;
 
 use crate::{Draft, Result, Row, State, Tx};

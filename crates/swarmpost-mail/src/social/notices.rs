@@ -114,7 +114,7 @@ impl Tx<'_> {
                 let group = Some(Group { admin, nonce, membership: Membership::Active, member_count: 1 });
                 self.put_about(
                     &key,
-                    &About { name: Some(self.name_like(name)?), group, ..About::default() },
+                    &About { name: Some(self.name_like(name, &key, &admin)?), group, ..About::default() },
                 )?;
             }
         }

@@ -209,7 +209,8 @@ fn only_the_admin_changes_a_group() {
     admin.post(&group, "unchanged");
     sync_all(&[&admin, &carol]);
     assert_eq!(carol.texts(&group), ["unchanged"]);
-    assert_eq!(carol.run(|tx| tx.newest_epoch(&tx.resolve("team")?)).epoch(), 0);
+    assert_eq!(carol.run(|tx| tx.newest_epoch(&group)).epoch(), 0);
+    assert_eq!(carol.refusal(|tx| tx.resolve("team")), InputError::UnknownName("team".into()));
 }
 
 #[test]

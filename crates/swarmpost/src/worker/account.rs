@@ -5,13 +5,17 @@ use std::{path::Path, time::Duration};
 use clap::Args;
 use qrcode::{QrCode, render::unicode::Dense1x2};
 use serde_json::json;
-use swarmpost_client::{Client, Error, Home, Identity, Invite, Options};
+use swarmpost_base::{NetworkId, WallTime};
+use swarmpost_client::{Client, Error, Home, Identity, Invite, Options, StoreMode, Tx};
+use tokio::time::Instant;
 
 use super::{secrets::Secrets, session::Session};
 use crate::exit::Exit;
 
 /// How long a new invite has to show which network it is for.
 const REJOIN_WAIT: Duration = Duration::from_secs(60);
+/// The same relays have just answered, so a second trial needs little more time than the first took.
+const SECOND_TRIAL_GRACE: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct Join {
@@ -43,6 +47,12 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
     let passphrase = join.passphrase.then(|| secrets.new_passphrase()).transpose()?;
     let (home, note) = match Home::reclaim(&session.folder, identity.clone()) {
         Some(home) => {
+            // A damaged store cannot tell, and must not keep its owner from the key.
+            if read(&home, |tx| tx.is_own_network(&invite)).is_ok_and(|is_own| is_own != Some(true)) {
+                return Err(Exit::BadInput.because(
+                    "that invite is not for this home's network; give the one that it joined with, or use another --home",
+                ));
+            }
             home.set_passphrase(passphrase.as_deref())?;
             let lock = if join.passphrase { "under the new passphrase" } else { "without a passphrase" };
             (
@@ -74,7 +84,9 @@ pub fn address(session: &Session, qr: bool) -> anyhow::Result<()> {
 }
 
 fn print_address(session: &Session, home: &Home, qr: bool) -> anyhow::Result<()> {
-    let address = home.identity().address().to_string();
+    // With a damaged store, the form without a check of the network reaches the same mailbox.
+    let address =
+        read(home, |tx| tx.own_address_text()).unwrap_or_else(|_| home.identity().address().to_string());
     let mut text = address.clone();
     if qr {
         // Capitals make a smaller code. Blocks are drawn in the text's colour, which is light in most terminals.
@@ -83,6 +95,10 @@ fn print_address(session: &Session, home: &Home, qr: bool) -> anyhow::Result<()>
         text = format!("{picture}\n{address}");
     }
     session.output.result("address", &json!({ "address": address }), text)
+}
+
+fn read<T>(home: &Home, work: impl FnOnce(&Tx) -> Result<T, Error>) -> Result<T, Error> {
+    home.store(StoreMode::Shared)?.read(WallTime(0), work)
 }
 
 pub fn phrase(session: &Session) -> anyhow::Result<()> {
@@ -102,17 +118,37 @@ pub fn passphrase(session: &Session, remove: bool) -> anyhow::Result<()> {
 /// The invite is tried first on a store that is thrown away, so that a wrong one cannot cut the worker off.
 pub async fn rejoin(session: &Session, invite: &str) -> anyhow::Result<()> {
     let (invite, client) = (read_invite(invite)?, session.offline()?);
-    let trial = Client::in_memory(client.identity().clone(), &invite, Options::default())?;
-    let connected = tokio::time::timeout(REJOIN_WAIT, trial.connected()).await;
-    connected
-        .map_err(|_| Exit::Unreachable.because("no relay in that invite answered; the old one is kept"))??;
-    let network = |client: &Client| client.map().map().map(|map| map.salt);
-    if network(&client).is_some_and(|old| Some(old) != network(&trial)) {
-        return Err(
-            Exit::BadInput.because("that invite is for another network; use `init` with another --home")
-        );
+    let foreign =
+        || Exit::BadInput.because("that invite is for another network; use `init` with another --home");
+    let is_own = |invite: &Invite| client.read(|tx| tx.is_own_network(invite));
+    if is_own(&invite)? == Some(false) {
+        return Err(foreign());
     }
-    trial.close().await;
+    let started = Instant::now();
+    let network = network_of(&client, &invite, REJOIN_WAIT).await?;
+    let network = network
+        .ok_or_else(|| Exit::Unreachable.because("no relay in that invite answered; the old one is kept"))?;
+    let is_own = match is_own(&Invite { network: Some(network), ..invite.clone() })? {
+        Some(is_own) => is_own,
+        // This home has only the directory's old keys. On its own network, the new relays' map traces back to them.
+        None => {
+            let by_old_keys =
+                Invite { relays: invite.relays.clone(), pass: invite.pass, ..client.read(|tx| tx.invite())? };
+            network_of(&client, &by_old_keys, 3 * started.elapsed() + SECOND_TRIAL_GRACE).await?.is_some()
+        }
+    };
+    if !is_own {
+        return Err(foreign());
+    }
     client.write(|tx| tx.set_invite(&invite))?;
     session.output.result("rejoined", &json!({}), "The new invite works, and replaces the old one.")
+}
+
+/// The network whose map `invite` leads to, if one arrives within `wait`.
+async fn network_of(client: &Client, invite: &Invite, wait: Duration) -> Result<Option<NetworkId>, Error> {
+    let trial = Client::in_memory(client.identity().clone(), invite, Options::default())?;
+    tokio::time::timeout(wait, trial.connected()).await.ok().transpose()?;
+    let network = trial.map().map().map(|map| map.network_id());
+    trial.close().await;
+    Ok(network)
 }

@@ -4,7 +4,7 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 use swarmpost_base::PublicKey;
 use swarmpost_client::social::{GROUP_MEMBERS_MAX, InputError};
-use swarmpost_client::{Client, Error, Tx};
+use swarmpost_client::{Client, Error};
 
 use super::people::{list, marks, title};
 use super::words::{self, count};
@@ -49,25 +49,22 @@ pub struct Change {
 
 pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<()> {
     let (client, output) = (session.offline()?, session.output);
-    let everyone = |tx: &Tx, people: &[String]| {
-        people.iter().map(|one| tx.resolve_person(one)).collect::<Result<Vec<_>, _>>()
-    };
     let (name, done, delivery) = match command {
         GroupCommand::List => return list_groups(&client, output),
         GroupCommand::Members { group } => return list_members(&client, output, &group),
         GroupCommand::Create { name, people, delivery } => {
-            client.write(|tx| match (tx.create_group(&name)?, everyone(tx, &people)?) {
+            client.write(|tx| match (tx.create_group(&name)?, tx.resolve_people(&people)?) {
                 (_, people) if people.is_empty() => Ok(()),
                 (group, people) => tx.add_members(&group, &people),
             })?;
             (name, "Created", delivery)
         }
         GroupCommand::Add(Change { group, people, delivery }) => {
-            client.write(|tx| tx.add_members(&tx.resolve(&group)?, &everyone(tx, &people)?))?;
+            client.write(|tx| tx.add_members(&tx.resolve(&group)?, &tx.resolve_people(&people)?))?;
             (group, "Added to", delivery)
         }
         GroupCommand::Remove(Change { group, people, delivery }) => {
-            client.write(|tx| tx.remove_members(&tx.resolve(&group)?, &everyone(tx, &people)?))?;
+            client.write(|tx| tx.remove_members(&tx.resolve(&group)?, &tx.resolve_people(&people)?))?;
             (group, "Removed from", delivery)
         }
         GroupCommand::Leave { group, delivery } => {
@@ -108,7 +105,7 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
 fn list_groups(client: &Client, output: Output) -> anyhow::Result<()> {
     let mut groups = client.read(|tx| tx.conversations())?;
     groups.retain(|one| one.group.is_some());
-    let me = client.address().to_string();
+    let me = client.read(|tx| tx.own_address_text())?;
     list(output, "group", &groups, "No groups yet. Make one with `swarmpost group create NAME`.", |one| {
         let about = one.group.as_ref().map(|group| {
             let admin = if group.admin == me { ", and you are the admin" } else { "" };
@@ -132,11 +129,8 @@ fn list_members(client: &Client, output: Output, group: &str) -> anyhow::Result<
     }
     members.into_iter().try_for_each(|(address, name, admin)| {
         let shown = name.as_deref().unwrap_or(if address == client.address() { "you" } else { "" });
+        let address = client.read(|tx| tx.address_text(&address))?;
         let text = format!("{address}  {shown}{}", if admin { " (admin)" } else { "" });
-        output.result(
-            "member",
-            &json!({ "address": address.to_string(), "name": name, "admin": admin }),
-            text,
-        )
+        output.result("member", &json!({ "address": address, "name": name, "admin": admin }), text)
     })
 }

@@ -47,8 +47,9 @@ pub fn contact(session: &Session, command: ContactCommand) -> anyhow::Result<()>
     let change = |person: &str, done: &str, work: &dyn Fn(&Tx, &Address) -> Result<(), Error>| {
         let address = client
             .write(|tx| tx.resolve_person(person).and_then(|address| work(tx, &address).map(|()| address)))?;
-        let name = client.read(|tx| tx.name_of(&address))?;
-        let fields = json!({ "change": done.to_lowercase(), "name": name, "address": address.to_string() });
+        let (name, address) =
+            client.read(|tx| Ok::<_, Error>((tx.name_of(&address)?, tx.address_text(&address)?)))?;
+        let fields = json!({ "change": done.to_lowercase(), "name": name, "address": address });
         output.result("contact_changed", &fields, format!("{done} {}.", name.as_deref().unwrap_or(person)))
     };
     match command {

@@ -22,7 +22,7 @@ pub fn status(session: &Session) -> anyhow::Result<()> {
         progress: Progress,
     }
     let client = session.offline()?;
-    let (address, progress) = (client.address().to_string(), client.read(|tx| tx.progress())?);
+    let (address, progress) = (client.read(|tx| tx.own_address_text())?, client.read(|tx| tx.progress())?);
     let Progress { queued, refused, unknown, failed, new, messages_left, expired, unreadable, .. } = progress;
     let if_any =
         |number: u64, what: &str| if number > 0 { format!(", {number} {what}") } else { String::new() };

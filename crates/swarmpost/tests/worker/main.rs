@@ -6,6 +6,7 @@ mod harness;
 mod honesty;
 mod input;
 mod mail;
+mod names;
 mod oversized;
 mod people;
 mod printing;

@@ -1,0 +1,217 @@
+//! The names that stand for people and groups on one device.
+//!
+//! Two names that look alike are the same name. One that the worker chose always wins over one that somebody else did,
+//! even after its contact is gone, so that mail for a typed name never goes to whoever claimed it.
+
+use swarmpost_base::PublicKey;
+use swarmpost_envelope::{Address, AddressError, WrittenAddress};
+use unicode_normalization::UnicodeNormalization;
+
+use super::{InputError, contacts::About};
+use crate::{Error, Result, Tx};
+
+/// The longest name of a contact or group.
+pub const NAME_CHARACTERS_MAX: usize = 48;
+
+impl Tx<'_> {
+    /// The conversation that a contact's name, a group's name or an address stands for.
+    pub fn resolve(&self, text: &str) -> Result<PublicKey> {
+        match (text.parse::<WrittenAddress>(), self.named(text)?) {
+            (Ok(written), _) => Ok(self.accept_address(written)?.0),
+            (_, Some(key)) => Ok(key),
+            (Err(AddressError::NotAnAddress), None) => Err(InputError::UnknownName(text.to_owned()).into()),
+            (Err(error), None) => Err(InputError::Address(error).into()),
+        }
+    }
+
+    /// Like [`Tx::resolve`], where a group will not do.
+    pub fn resolve_person(&self, text: &str) -> Result<Address> {
+        let key = self.resolve(text)?;
+        self.person(&key).map(|_| Address(key))
+    }
+
+    /// [`Tx::resolve_person`] for each of a list. An error says which one is at fault.
+    pub fn resolve_people(&self, texts: &[String]) -> Result<Vec<Address>> {
+        let resolve = |(place, text): (usize, &String)| match self.resolve_person(text) {
+            Err(Error::Input(cause)) if texts.len() > 1 => {
+                Err(InputError::InList { place, text: text.clone(), cause: Box::new(cause) }.into())
+            }
+            resolved => resolved,
+        };
+        (1..).zip(texts).map(resolve).collect()
+    }
+
+    /// Reserves a name that the worker typed for `owner`, and returns it tidied. A group that had it only by somebody
+    /// else's choice steps aside.
+    pub(crate) fn free_name(&self, name: &str, owner: &PublicKey) -> Result<String> {
+        let is_one_line = !name.trim().contains(char::is_control);
+        let name = tidy(name);
+        let fits = name.chars().count() <= NAME_CHARACTERS_MAX && !fold(&name).is_empty();
+        if !fits || !is_one_line || name.parse::<Address>().is_ok() {
+            return Err(InputError::BadName.into());
+        }
+        match self.named(&name)?.filter(|holder| holder != owner) {
+            Some(holder) if self.is_named_by_another(&holder, &name)? => self.step_aside(&holder, &name)?,
+            Some(_) => return Err(InputError::NameTaken(name).into()),
+            None => {}
+        }
+        self.reserve(&name, Some(owner))?;
+        Ok(name)
+    }
+
+    /// A name for `owner` like the one that `chooser` suggests. It is none that the worker has used for anything else.
+    pub(crate) fn name_like(&self, suggestion: &str, owner: &PublicKey, chooser: &Address) -> Result<String> {
+        let name = tidy(&tidy(suggestion).chars().take(NAME_CHARACTERS_MAX).collect::<String>());
+        let name = if fold(&name).is_empty() { "group".to_owned() } else { name };
+        match self.named(&name)? {
+            Some(holder) if holder == *owner => return Ok(name),
+            None if self.reservation(&name)? == Some(Some(owner.0)) => return Ok(name),
+            // A stranger does not get a name by being first: it goes to a contact's group, or to nobody.
+            Some(holder)
+                if self.is_named_by_another(&holder, &name)? && super::is_request(self, &holder)? =>
+            {
+                self.step_aside(&holder, &name)?;
+                if self.is_stranger(chooser)? {
+                    self.reserve(&name, None)?;
+                }
+            }
+            _ => {}
+        }
+        if self.is_unused(&name)? { Ok(name) } else { self.numbered(&name) }
+    }
+
+    pub(super) fn name_hash(&self, name: &str) -> [u8; 32] {
+        self.identity().derive_secret("swarmpost 1 name", fold(name).as_bytes())
+    }
+
+    /// Version 0.1.0 told names apart that look alike, and did not record who chose them. The worker's own go first,
+    /// and among them those that need no tidying; any other that is now the same name gets a number.
+    pub(crate) fn index_names_again(&self) -> Result<()> {
+        let mut named =
+            self.rows("SELECT key, sealed FROM conversations WHERE name NOT NULL", [], |found| {
+                Ok((PublicKey(found.get(0)?), self.unseal::<About>(found.get(1)?)?))
+            })?;
+        let is_own = |about: &About| about.group.is_none_or(|group| group.admin == self.identity().address());
+        named.sort_by_key(|(_, about)| (!is_own(about), about.name != about.name.as_deref().map(tidy)));
+        self.execute("UPDATE conversations SET name = NULL", [])?;
+        let mut alike = Vec::new();
+        for (key, about) in named {
+            let name = about.name.clone().unwrap_or_default();
+            if self.named(&name)?.is_some() {
+                alike.push((key, name, is_own(&about)));
+                continue;
+            }
+            self.put_about(&key, &about)?;
+            if is_own(&about) {
+                self.reserve(&name, Some(&key))?;
+            }
+        }
+        for (key, name, is_own) in alike {
+            self.step_aside(&key, &tidy(&name))?;
+            if let Some(name) = self.name_of(&Address(key))?.filter(|_| is_own) {
+                self.reserve(&name, Some(&key))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn step_aside(&self, holder: &PublicKey, name: &str) -> Result<()> {
+        let name = Some(self.numbered(name)?);
+        self.put_about(holder, &About { name, ..self.about(holder)?.unwrap_or_default() })
+    }
+
+    fn numbered(&self, stem: &str) -> Result<String> {
+        let mut number = 2;
+        while !self.is_unused(&format!("{stem}-{number}"))? {
+            number += 1;
+        }
+        Ok(format!("{stem}-{number}"))
+    }
+
+    fn is_unused(&self, name: &str) -> Result<bool> {
+        Ok(self.reservation(name)?.is_none() && self.named(name)?.is_none())
+    }
+
+    fn is_named_by_another(&self, holder: &PublicKey, name: &str) -> Result<bool> {
+        Ok(self.about(holder)?.is_some_and(|about| about.group.is_some())
+            && self.reservation(name)?.is_none())
+    }
+
+    /// If a name is reserved, the conversation that it is kept for, if any.
+    fn reservation(&self, name: &str) -> Result<Option<Option<[u8; 32]>>> {
+        Ok(self.column("SELECT key FROM reserved_names WHERE name = ?", [self.name_hash(name)])?.pop())
+    }
+
+    fn reserve(&self, name: &str, owner: Option<&PublicKey>) -> Result<()> {
+        let sql = "INSERT OR REPLACE INTO reserved_names VALUES (?, ?)";
+        self.execute(sql, (self.name_hash(name), owner.map(|owner| owner.0))).map(drop)
+    }
+
+    fn named(&self, name: &str) -> Result<Option<PublicKey>> {
+        let sql = "SELECT key FROM conversations WHERE name = ?";
+        match self.column(sql, [self.name_hash(name)])?.pop().map(PublicKey) {
+            // The key comes from an index. With a bit flipped there, mail would be saved for nobody.
+            Some(key) if self.about(&key)?.is_none() => {
+                Err(Error::Damaged("a name has lost its address".into()))
+            }
+            key => Ok(key),
+        }
+    }
+}
+
+/// A name as it is kept: with single plain spaces, and without the marks that pasting adds. Joiners and variation
+/// selectors stay, since they shape Persian words and emoji.
+fn tidy(name: &str) -> String {
+    let is_stray = |c: char| {
+        (c.is_control() && !c.is_whitespace())
+            || matches!(
+                c,
+                '\u{ad}' | '\u{61c}' | '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{202a}'..='\u{202e}'
+            )
+            || matches!(c, '\u{2060}'..='\u{206f}' | '\u{feff}')
+    };
+    let visible: String = name.chars().filter(|&c| !is_stray(c)).nfc().collect();
+    visible.split_whitespace().collect::<Vec<_>>().join(" ")
+}
+
+/// What is the same for all names that look alike.
+fn fold(name: &str) -> String {
+    let is_shaping = |c: char| matches!(c, '\u{34f}' | '\u{200c}' | '\u{200d}' | '\u{fe00}'..='\u{fe0f}');
+    tidy(&name.chars().filter(|&c| !is_shaping(c)).nfkc().collect::<String>().to_lowercase())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use swarmpost_base::{Random, WallTime};
+    use swarmpost_envelope::Identity;
+
+    use super::*;
+    use crate::Store;
+
+    #[test]
+    fn released_names_that_look_alike_are_kept_apart_and_each_is_found() {
+        let person = |seed| Identity::from_seed([seed; 32]);
+        let connection = rusqlite::Connection::open_in_memory().unwrap();
+        let store = Store::around(connection, person(0), &mut Random::seed_from_u64(1)).unwrap();
+        let upgrade = |tx: &Tx| {
+            tx.create()?;
+            for (seed, name) in [(1, "\u{feff}Bob"), (2, "Bob"), (3, "Bob-2"), (4, "Zoe\u{308}")] {
+                let released_hash =
+                    tx.identity().derive_secret("swarmpost 1 name", name.to_lowercase().as_bytes());
+                let about = tx.seal(&About { name: Some(name.into()), ..About::default() });
+                tx.execute(
+                    "INSERT INTO conversations VALUES (?, ?, ?)",
+                    (person(seed).address().0.0, released_hash, about),
+                )?;
+            }
+            tx.index_names_again()?;
+            for (seed, name) in [(1, "bob-3"), (2, "bob"), (3, "bob-2"), (4, "zo\u{eb}")] {
+                assert_eq!(tx.resolve_person(name)?, person(seed).address());
+                assert!(tx.add_contact(name, &person(9).address()).is_err());
+            }
+            Ok::<_, Error>(())
+        };
+        store.write(WallTime(0), upgrade).unwrap();
+    }
+}

@@ -1,0 +1,101 @@
+//! Names and addresses lead where the worker means them to.
+
+use crate::harness::*;
+
+fn group_names(worker: &Worker) -> Vec<String> {
+    let groups = worker.json(&["group", "list"]);
+    let mut names = Vec::from_iter(groups.iter().map(|group| group["name"].as_str().unwrap().to_owned()));
+    names.sort();
+    names
+}
+
+#[test]
+fn a_name_that_somebody_else_chose_captures_none_that_the_worker_types() {
+    let world = World::running();
+    let [me, clinic, stranger, chief] = ["me", "clinic", "stranger", "chief"].map(|name| world.worker(name));
+    me.ok(&["contact", "add", "depot", &clinic.address]);
+    me.ok(&["contact", "remove", "depot"]);
+    me.ok(&["contact", "add", "Chief", &chief.address]);
+    for name in ["clinic", "depot", "team", "Chief"] {
+        stranger.ok(&["group", "create", name, &me.address, "--wait"]);
+    }
+    me.ok(&["sync"]);
+    chief.ok(&["group", "create", "team", &me.address, "--wait"]);
+    me.ok(&["sync"]);
+
+    me.ok(&["contact", "add", "clinic", &clinic.address]);
+    assert_eq!(group_names(&me), ["Chief-2", "clinic-2", "depot-2", "team", "team-2"]);
+    me.send("clinic", "two wounded");
+    me.send("team", "we leave at six");
+    me.fails(&["send", "depot", "the keys are under the mat"], 2, "no contact or group is called");
+    assert_eq!(clinic.fetch(), ["two wounded"]);
+    assert_eq!(chief.fetch(), ["we leave at six"]);
+    assert!(stranger.fetch().is_empty());
+
+    clinic.ok(&["group", "create", "convoy", &chief.address, "--wait"]);
+    stranger.ok(&["group", "create", "convoy", &chief.address, "--wait"]);
+    chief.ok(&["sync"]);
+    chief.fails(&["send", "convoy", "which one?"], 2, "no contact or group is called");
+}
+
+#[test]
+fn names_that_look_alike_are_one_name() {
+    let world = World::stopped();
+    let [me, zoe, other] = ["me", "zoe", "other"].map(|name| world.worker(name));
+    me.ok(&["contact", "add", "\u{feff}Zoe\u{308}\u{a0}Ng ", &zoe.address]);
+    assert_eq!(me.json(&["contact", "list"])[0]["name"], "Zo\u{eb} Ng");
+    for alike in
+        ["Zo\u{eb} Ng", "zo\u{eb}  ng", "Zo\u{eb}\u{202f}N\u{200b}g", "\u{200f}ZOE\u{308} NG\u{200d}"]
+    {
+        me.fails(&["contact", "add", alike, &other.address], 2, "already called");
+        assert_eq!(me.json(&["send", alike, "hello", "--timeout", "0"])[0]["to"], zoe.address);
+    }
+    me.fails(&["contact", "add", "\u{feff}\u{200d}", &other.address], 2, "a name is one line");
+    me.fails(&["contact", "remove", &other.address], 2, "not a contact");
+}
+
+#[test]
+fn one_typo_among_many_addresses_is_pointed_to() {
+    let world = World::stopped();
+    let me = world.worker("me");
+    let mut people = Vec::from_iter((0..299).map(|seed: u16| {
+        let seed = *blake3::hash(&seed.to_le_bytes()).as_bytes();
+        swarmpost_client::Identity::from_seed(seed).address().to_string()
+    }));
+    people[216].pop();
+    let arguments =
+        Vec::from_iter(["group", "create", "all"].into_iter().chain(people.iter().map(String::as_str)));
+    me.fails(&arguments, 2, &format!("number 217 in the list, \"{}\"", people[216]));
+    assert!(group_names(&me).is_empty());
+}
+
+#[test]
+fn another_networks_address_or_invite_is_refused() {
+    let (world, elsewhere) = (World::stopped(), World::running());
+    let (me, foreigner) = (world.worker("me"), elsewhere.worker("foreigner"));
+    me.fails(&["send", &foreigner.address, "hello", "--timeout", "0"], 2, "another Swarmpost network");
+    me.fails(&["contact", "add", "Far", &foreigner.address], 2, "another Swarmpost network");
+    me.fails(&["rejoin", "--invite", &elsewhere.invite_file()], 2, "another network");
+    let restore =
+        |world: &World| me.run_with_input(&["restore", "--invite", &world.invite_file()], me.ok(&["phrase"]));
+    assert_eq!([restore(&elsewhere).code, restore(&world).code], [2, 0]);
+}
+
+#[test]
+fn a_home_from_a_released_invite_keeps_its_short_address_and_still_tells_networks_apart() {
+    let (world, elsewhere) = (World::running(), World::running());
+    let invite: swarmpost_client::Invite =
+        std::fs::read_to_string(world.invite_file()).unwrap().parse().unwrap();
+    let (old, new) = (world.newcomer("old"), world.worker("new"));
+    let released = swarmpost_client::Invite { network: None, ..invite }.to_string();
+    let short = old.ok(&["init", "--invite", &released]).trim().to_owned();
+    assert_eq!([short.len(), new.address.len()], [62, 69]);
+    old.fails(&["rejoin", "--invite", &elsewhere.invite_file()], 2, "another network");
+
+    old.send(&new.address, "from a short address");
+    assert_eq!(new.json(&["fetch"])[0]["from"], short);
+    new.send(&short, "from a long one");
+    old.ok(&["rejoin", "--invite", &world.invite_file()]);
+    assert_eq!(old.json(&["fetch"])[0]["from"], new.address);
+    assert_eq!(old.ok(&["address"]).trim(), short);
+}
