@@ -19,7 +19,7 @@ type Disaster = fn(&mut World, &mut Traffic) -> Option<()>;
 /// Each with the share of seeds that it strikes.
 const DISASTERS: &[(&str, Disaster, f64)] = &[
     ("most of a swarm is lost", lose_a_swarm, 0.0),
-    ("the directory is restored", restore_the_directory, 0.0),
+    ("the directory is restored", restore_the_directory, 0.05),
 ];
 
 /// Now and then strikes a new network with one disaster, and sees it healed.

@@ -75,15 +75,18 @@ fn a_start_fsyncs_what_the_last_process_only_wrote() {
     each(&mut world, &[d, e], World::kill);
     world.hold_jobs(c, true);
     let item = world.item(100);
-    let send = world.begin_send(a, &mailbox, std::slice::from_ref(&item));
+    world.begin_send(a, &mailbox, std::slice::from_ref(&item));
     world.run(Duration::from_millis(200));
-    // The leader must meet the new process before it misses the old one, or it rightly answers "unknown" at once.
-    world.delay(c, a, Duration::from_millis(50));
     world.kill(c);
-    world.hold_jobs(c, false);
     assert!(!world.holders(item.id).contains(&c));
+    let is_committed =
+        |world: &mut World| world.fetch(a, &mailbox, Cursor::default(), None).ids.contains(&item.id);
     world.start(c);
-    assert_eq!(world.finish_send(send), Sent::Saved);
+    world.run(Duration::from_millis(500));
+    let is_honest = !is_committed(&mut world) || world.holders(item.id).contains(&c);
+    assert!(is_honest, "the new process vouched for what it had not fsynced");
+    world.hold_jobs(c, false);
+    world.wait_for("the commit", seconds(1), is_committed);
     assert!(world.holders(item.id).contains(&c));
 }
 
