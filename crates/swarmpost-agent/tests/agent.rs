@@ -7,7 +7,10 @@ use rand::SeedableRng;
 use swarmpost_agent::Agent;
 use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, ShardId, SigningKey, WallTime, codec};
 use swarmpost_disk::MemoryDisk;
-use swarmpost_map::testing::{TestNetwork, node_key, node_record};
+use swarmpost_map::{
+    Duty,
+    testing::{TestNetwork, node_key, node_record},
+};
 use swarmpost_map::{Genesis, NodeCard, NodeRole};
 use swarmpost_service::{Action, CallId, Context, Disks, Event, Exit, LinkAction, LinkEvent, Role, Service};
 use swarmpost_wire::link::{Hello, LinkId, Notice};
@@ -198,7 +201,7 @@ fn a_loss_is_accepted_only_for_a_copy_that_is_stranded_when_the_order_arrives() 
 #[test]
 fn a_relay_sends_workers_away_until_the_network_is_founded() {
     let mut rig = Rig::enrolled(RELAY);
-    let hello = Hello { pass: rig.test.invite.pass, map_version: 0 };
+    let hello = Hello { pass: rig.test.invite.pass, duty: Duty::Read, map_version: Some(0) };
     let actions = rig.step(Some(Event::Link(LinkId(1), LinkEvent::Opened(hello))));
     assert!(matches!(
         actions[..],

@@ -7,7 +7,8 @@ use std::time::Duration;
 use rand::SeedableRng;
 use swarmpost_base::{Random, system_random};
 use swarmpost_envelope::{Address, Identity};
-use swarmpost_map::{Invite, WorkerMap};
+use swarmpost_map::{Duty, Invite, WorkerMap};
+use swarmpost_wire::link::Obstacle;
 use tokio::sync::{Notify, broadcast, watch};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
@@ -196,9 +197,19 @@ impl Client {
         self.lock().subscribe()
     }
 
-    /// The link to the guard, if there is one.
+    /// The read link, or else the send link, if there is one.
     pub fn link(&self) -> Option<LinkReport> {
         self.lock().engine.link()
+    }
+
+    /// One of the two links.
+    pub fn link_for(&self, duty: Duty) -> Option<LinkReport> {
+        self.lock().engine.link_for(duty)
+    }
+
+    /// Why dials have failed since a guard last let this client in.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        self.lock().engine.obstacle().cloned()
     }
 
     /// The newest verified map.

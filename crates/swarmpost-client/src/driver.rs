@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use swarmpost_base::{Moment, Now};
-use swarmpost_link::{Dialer, GuardEvent, GuardLink};
+use swarmpost_link::{Dialer, GuardEvent, GuardLink, LinkStatus};
 use swarmpost_wire::link::LinkId;
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 
@@ -145,12 +145,9 @@ impl Driver {
             self.engine.handle(now.moment, link, input(event));
         }
         for (&id, link) in &self.links {
-            let status = link.status();
-            if let Some(rtt) = status.rtt {
-                let (silent_for, received_bytes, tcp) =
-                    (status.silent_for, status.bytes_received, status.is_tcp);
-                self.engine.handle(now.moment, id, Input::Status { rtt, silent_for, received_bytes, tcp });
-            }
+            let LinkStatus { rtt, silent_for, bytes_received: received_bytes, is_tcp: tcp, .. } =
+                link.status();
+            self.engine.handle(now.moment, id, Input::Status { rtt, silent_for, received_bytes, tcp });
         }
         self.record_usage(now);
         let mut outputs = Vec::new();
@@ -168,10 +165,10 @@ impl Driver {
 
     fn act(&mut self, output: Output) {
         match output {
-            Output::Dial { link, guard, hello, persist } => {
-                let dial = if persist { Dialer::dial } else { Dialer::dial_once };
-                self.links.insert(link, dial(&self.dialer, link, guard, hello, self.link_events.clone()));
+            Output::Dial { link, target, hello } => {
+                self.links.insert(link, self.dialer.dial(link, target, hello, self.link_events.clone()));
             }
+            Output::Probe { link } => self.links.get(&link).into_iter().for_each(GuardLink::probe),
             Output::Open { link, stream, onion } => {
                 if let Some(link) = self.links.get(&link) {
                     link.open(stream, onion);
@@ -248,9 +245,10 @@ fn input(event: GuardEvent) -> Input {
         GuardEvent::Notice(notice) => Input::Notice(notice),
         GuardEvent::Delivered(stream) => Input::Delivered(stream),
         GuardEvent::Down(stream, down) => Input::Down(stream, down),
-        GuardEvent::Closed(error) => {
-            tracing::debug!(%error, "a link to a guard ended");
-            Input::Closed
+        GuardEvent::Echo => Input::Echo,
+        GuardEvent::Closed(obstacle) => {
+            tracing::debug!(%obstacle, "a link to a guard ended");
+            Input::Closed(obstacle)
         }
     }
 }

@@ -3,15 +3,19 @@
 //! Feed an [`Engine`] each [`Input`], then call [`Engine::flush`] and carry out its [`Output`]s. Call it again after any
 //! other method, and at the moment that it returns. One flush is one transaction, and nothing leaves before it commits.
 
+mod discretion;
+mod doubt;
 mod downloads;
 mod dropper;
 mod exchange;
 mod guards;
+mod line;
 mod link;
 mod links;
 mod map_cache;
 mod network;
 mod paths;
+mod race;
 mod reader;
 mod requests;
 mod retry;
@@ -20,8 +24,8 @@ mod sender;
 use std::time::Duration;
 
 use swarmpost_base::{Moment, NodeId, Now, Random, WallTime};
-use swarmpost_map::{Contact, WorkerMap};
-use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, StreamId};
+use swarmpost_map::{Contact, Duty, WorkerMap};
+use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Obstacle, Onion, StreamId, Target};
 
 use downloads::Downloads;
 use dropper::Dropper;
@@ -51,10 +55,12 @@ pub enum Input {
     Delivered(StreamId),
     /// A frame on an onion's stream.
     Down(StreamId, Down),
-    /// What the transport knows. Give it before each flush; without it, a guard that hangs is noticed only when used.
+    /// The guard has answered an [`Output::Probe`].
+    Echo,
+    /// What the transport knows. Give it before each flush if there is any; without it, the engine probes more often.
     Status {
-        /// The smoothed round trip.
-        rtt: Duration,
+        /// The smoothed round trip, once the handshake is done.
+        rtt: Option<Duration>,
         /// The time since any packet arrived, keep-alives included.
         silent_for: Duration,
         /// All bytes received on the link.
@@ -63,7 +69,7 @@ pub enum Input {
         tcp: bool,
     },
     /// The link ended, or the dial failed.
-    Closed,
+    Closed(Obstacle),
 }
 
 /// Something for the driver to do.
@@ -74,11 +80,9 @@ pub enum Output {
         /// Its name from now on.
         link: LinkId,
         /// The relay.
-        guard: Contact,
+        target: Target,
         /// The first words.
         hello: Hello,
-        /// Whether to make several attempts, on both transports, rather than one.
-        persist: bool,
     },
     /// Sends an onion on a new stream.
     Open {
@@ -95,6 +99,11 @@ pub enum Output {
         link: LinkId,
         /// The stream.
         stream: StreamId,
+    },
+    /// Asks the guard for an [`Input::Echo`], ahead of all data.
+    Probe {
+        /// A link that is up.
+        link: LinkId,
     },
     /// Hangs up, or forgets a link that has ended.
     Close {
@@ -116,11 +125,13 @@ pub enum Receive {
     Manual,
 }
 
-/// The link to the guard.
+/// A link to a guard.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LinkReport {
     /// The guard in use.
     pub guard: NodeId,
+    /// What the link is for.
+    pub duty: Duty,
     /// Its address and key.
     pub contact: Contact,
     /// All of this worker's guards.
@@ -159,8 +170,8 @@ struct Work {
     downloads: Downloads,
     dropper: Dropper,
     transfers: bool,
-    /// The link at the last run.
-    link: Option<LinkId>,
+    /// The read and send links at the last run.
+    links: [Option<LinkId>; 2],
 }
 
 impl Engine {
@@ -183,7 +194,7 @@ impl Engine {
             downloads: Downloads::new(),
             dropper: Dropper::default(),
             transfers: true,
-            link: None,
+            links: [None; 2],
         };
         Ok(Self { store, work, events: Vec::new(), trouble: None, revision: 0 })
     }
@@ -216,12 +227,13 @@ impl Engine {
 
     /// Chooses when to fetch.
     pub fn set_receive(&mut self, receive: Receive) {
+        self.work.network.set_staying(receive != Receive::Manual);
         self.work.reader.set_receive(&mut self.work.network, receive);
     }
 
     /// Reads every mailbox to its end, with requests made from now on. See [`Engine::is_fetched`].
     pub fn fetch(&mut self, now: Moment) {
-        self.work.network.hurry(now);
+        self.work.network.hurry();
         self.work.reader.fetch(now);
     }
 
@@ -233,6 +245,7 @@ impl Engine {
 
     /// Drops from the device's own mailbox what it has fetched. See [`Engine::is_dropped`].
     pub fn drop_fetched(&mut self) {
+        self.work.network.hurry();
         self.work.dropper.request();
     }
 
@@ -247,17 +260,26 @@ impl Engine {
         match &self.trouble {
             Some((_, Error::Damaged(what))) => Err(Error::Damaged(what.clone())),
             Some((_, error)) => Err(Error::Stalled(error.to_string())),
-            None if self.work.network.is_turned_away() => Err(Error::BadPass),
-            None => Ok(()),
+            None => self.work.network.refusal().map_or(Ok(()), Err),
         }
     }
 
-    /// The link, once a guard has let this worker in and there is a map.
+    /// The read link, or else the send link, once a guard has let this worker in and there is a map.
     pub fn link(&self) -> Option<LinkReport> {
-        self.work.network.report()
+        Duty::GUARDS.into_iter().find_map(|duty| self.link_for(duty))
     }
 
-    /// This worker's guards, the last one to have worked first.
+    /// One of the two links.
+    pub fn link_for(&self, duty: Duty) -> Option<LinkReport> {
+        self.work.network.report(duty)
+    }
+
+    /// Why dials have failed since a guard last let this worker in.
+    pub fn obstacle(&self) -> Option<&Obstacle> {
+        self.work.network.obstacle()
+    }
+
+    /// This worker's guards for reads and then for sends, each with the last one to have worked first.
     pub fn guards(&self) -> &[NodeId] {
         self.work.network.guards()
     }
@@ -347,8 +369,8 @@ impl Engine {
 
 impl Work {
     fn run(&mut self, tx: &Tx, now: Moment) -> Result<()> {
-        let Self { network, reader, sender, downloads, dropper, transfers, link } = self;
-        network.advance(tx, now)?;
+        let Self { network, reader, sender, downloads, dropper, transfers, links } = self;
+        network.advance(tx, now, *transfers)?;
         while let Some((owner, report)) = network.next_report() {
             match owner {
                 Owner::Sender(job) => sender.hear(tx, network, now, job, report)?,
@@ -361,7 +383,7 @@ impl Work {
                 Owner::Dropper => dropper.hear(tx, network, now, report)?,
             }
         }
-        if std::mem::replace(link, network.link()) != *link {
+        if std::mem::replace(links, [network.link(), network.send_link()]) != *links {
             let retries = reader.retries().chain(sender.retries()).chain(downloads.retries());
             retries.for_each(|retry| retry.on_new_link(now));
         }

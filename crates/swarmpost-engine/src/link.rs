@@ -1,178 +1,188 @@
-//! One link to a relay, and the signs that it has stopped working.
+//! One link to a relay, and when it falls into doubt.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use swarmpost_base::{Moment, NodeId};
-use swarmpost_map::Contact;
-use swarmpost_wire::link::{LinkId, TCP_BATCH_BYTES, probe_after};
+use swarmpost_base::{Moment, NodeId, PublicKey};
+use swarmpost_wire::link::{LinkId, TCP_BATCH_BYTES, pulse_missed_after};
 
-/// What a probe is allowed beyond three round trips, while mail may be waiting on it, and otherwise.
-const PROBE_SLACK: Duration = Duration::from_millis(300);
-const IDLE_PROBE_SLACK: Duration = Duration::from_secs(10);
-const STALL_SLACK: Duration = Duration::from_millis(700);
-/// The least silence in mid-stream that counts against a guard, since a busy member also pauses.
-const DRY_MIN: Duration = Duration::from_millis(1500);
-const MUTE_SLACK: Duration = Duration::from_secs(3);
-/// Requests in a row that a guard may take without a word, not even of a spare route.
-const MUTE_REQUESTS: u32 = 3;
-/// Onions lost short of a middle, after which a further onion buys the guard no more time.
-const STRANDED_LOSSES: u32 = 3;
+/// The least silence that is worth a probe, since busy guards and members also pause.
+const SILENCE_MIN: Duration = Duration::from_millis(500);
+/// What an answer may take beyond a round trip, if the guard alone is to give it.
+const ANSWER_SLACK: Duration = Duration::from_millis(50);
+/// The same, if it is to come from beyond the guard.
+const REPLY_SLACK: Duration = Duration::from_millis(700);
+/// Requests in a row whose loss chance does not explain.
+const LOSSES_BY_CHANCE: u32 = 3;
 /// More than acknowledgments and keep-alives amount to between two looks.
 const BUSY_BYTES: u64 = 1000;
-/// What each byte of a TCP batch is allowed, since only a whole one is acknowledged: the time of a 16 kbit/s link.
+/// What each byte of a TCP batch is allowed, since no probe can pass it: the time of a 16 kbit/s link.
 const TCP_BYTE_TIME: Duration = Duration::from_micros(500);
 
 /// What a link owes the worker.
 #[derive(Clone, Copy)]
 pub(crate) struct Owed {
-    /// When the oldest onion that the guard lacks was queued, and the size of the largest.
+    /// When the oldest onion that the guard lacks was queued, and the size of them all.
     pub unsent: Option<(Moment, usize)>,
-    /// Whether it lacks more than one, so that a single lost packet cannot explain silence.
-    pub several: bool,
     /// Whether some reply has begun and not ended.
     pub mid_stream: bool,
     /// Whether a subscription is waiting for new mail.
     pub following: bool,
+    /// Whether any request is open.
+    pub anything: bool,
+}
+
+/// What is wrong with a link.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Trouble {
+    /// It owes something, and nothing comes. The guard or the worker's own link may be why.
+    Silent,
+    /// The guard answers, but brings no reply, or has asked the worker to leave.
+    Useless,
 }
 
 pub(crate) struct Link {
     pub id: LinkId,
-    pub contact: Contact,
-    pub dialled_at: Moment,
-    pub up_at: Moment,
+    /// `None` for whoever answers at the invite's name.
+    pub key: Option<PublicKey>,
     pub rtt: Duration,
-    /// The round trip without queues.
-    pub least_rtt: Duration,
     pub tcp: bool,
-    /// The version of the relay's map, once it has said that the pass is good.
-    pub welcome: Option<u64>,
     /// Whether the relay itself has said anything, and not only its transport.
     pub spoke: bool,
+    pub is_welcome: bool,
+    /// Whether it has ever brought a member's reply.
+    pub has_answered: bool,
     /// The relay has asked the worker to go elsewhere.
     pub leaving: bool,
     pub heard_at: Moment,
-    /// When data, and not only acknowledgments, last arrived.
+    pub asked_at: Moment,
+    /// When data, and not only acknowledgments, last arrived on this link.
+    pub flowed_at: Moment,
+    /// The same on either link, since the two share their queues.
     pub busy_at: Moment,
-    /// The middles that the guard has failed to reach since it last reached any. It may be cut off from them all.
+    /// Unknown where the transport keeps no statistics.
+    pub received_bytes: Option<u64>,
+    /// The middles that the guard has failed to reach since it last reached any.
     pub lost_middles: BTreeSet<NodeId>,
-    /// As [`Link::judge`] last found.
-    pub is_stranded: bool,
-    pub received_bytes: u64,
-    keeps_alive: bool,
-    /// When the first of the requests that were met by silence ran out of time, and how many have.
-    unanswered: Option<(Moment, u32)>,
     /// Since when, and for how many onions, it has been losing middles.
-    stranded: Option<(Moment, u32)>,
+    losing: Option<(Moment, u32)>,
+    /// When the last of the requests that it met without a word ran out of time, and how many have.
+    ignoring: Option<(Moment, u32)>,
 }
 
 impl Link {
-    pub(crate) fn new(id: LinkId, contact: Contact, now: Moment) -> Self {
+    pub(crate) fn new(id: LinkId, key: Option<PublicKey>, now: Moment) -> Self {
         Self {
             id,
-            contact,
-            dialled_at: now,
-            up_at: now,
+            key,
             rtt: Duration::ZERO,
-            least_rtt: Duration::MAX,
             tcp: false,
-            welcome: None,
             spoke: false,
+            is_welcome: false,
+            has_answered: false,
             leaving: false,
             heard_at: now,
+            asked_at: now,
+            flowed_at: Moment::default(),
             busy_at: Moment::default(),
+            received_bytes: None,
             lost_middles: BTreeSet::new(),
-            is_stranded: false,
-            received_bytes: 0,
-            keeps_alive: false,
-            unanswered: None,
-            stranded: None,
+            losing: None,
+            ignoring: None,
         }
     }
 
-    pub(crate) fn note_rtt(&mut self, rtt: Duration) {
-        (self.rtt, self.least_rtt) = (rtt, self.least_rtt.min(rtt));
-    }
-
     pub(crate) fn note_word(&mut self, now: Moment) {
-        (self.spoke, self.heard_at, self.unanswered) = (true, now, None);
+        (self.spoke, self.heard_at, self.ignoring) = (true, now, None);
     }
 
     /// A frame has come that a middle sealed, so the guard does reach the network.
     pub(crate) fn note_middle_heard(&mut self) {
-        self.stranded = None;
+        self.losing = None;
         self.lost_middles.clear();
     }
 
     pub(crate) fn note_middles_lost(&mut self, now: Moment, routes: &[[NodeId; 2]]) {
         self.lost_middles.extend(routes.iter().map(|[middle, _]| middle));
-        self.stranded.get_or_insert((now, 0)).1 += 1;
+        self.losing.get_or_insert((now, 0)).1 += 1;
     }
 
     /// The guard has a whole onion, and gets time to bring its answer.
     pub(crate) fn note_delivery(&mut self, now: Moment) {
         self.heard_at = now;
-        if let Some((since, ..STRANDED_LOSSES)) = &mut self.stranded {
+        if let Some((since, ..LOSSES_BY_CHANCE)) = &mut self.losing {
             *since = now;
+        }
+    }
+
+    pub(crate) fn note_late_request(&mut self, now: Moment) {
+        let (at, count) = self.ignoring.get_or_insert((now, 0));
+        if *count < LOSSES_BY_CHANCE {
+            (*at, *count) = (now, *count + 1);
         }
     }
 
     pub(crate) fn note_status(&mut self, now: Moment, silent_for: Duration, received_bytes: u64) {
         let heard_at = Moment(now.0.saturating_sub(silent_for.as_micros() as u64));
         // The handshake's bytes are no sign of a download.
-        if self.keeps_alive && received_bytes >= self.received_bytes + BUSY_BYTES {
-            self.busy_at = self.busy_at.max(heard_at);
+        if self
+            .received_bytes
+            .replace(received_bytes)
+            .is_some_and(|before| received_bytes >= before + BUSY_BYTES)
+        {
+            (self.flowed_at, self.busy_at) = (self.flowed_at.max(heard_at), self.busy_at.max(heard_at));
         }
-        (self.heard_at, self.received_bytes, self.keeps_alive) =
-            (self.heard_at.max(heard_at), received_bytes, true);
+        self.heard_at = self.heard_at.max(heard_at);
     }
 
-    pub(crate) fn note_late_request(&mut self, now: Moment) {
-        self.unanswered.get_or_insert((now, 0)).1 += 1;
+    /// This link's answers wait behind whatever `other` is bringing.
+    pub(crate) fn share_queue_with(&mut self, other: &Self, now: Moment) {
+        self.busy_at = self.busy_at.max(other.flowed_at);
+        if now <= other.flowed_at + other.rtt {
+            self.rtt = self.rtt.max(other.rtt);
+        }
     }
 
-    /// When to start looking for another guard, unless this one is heard from first.
-    ///
-    /// `doublings` lengthen the waits, so that a link that is slower than it seems is not replaced for ever.
-    pub(crate) fn suspect_at(&self, owed: Owed, doublings: u32) -> Option<Moment> {
-        self.silent_at(owed, doublings).into_iter().chain(self.stranded_at(owed, doublings)).min()
+    /// When a follower asks for a sign of life, with one probe. Most missed pulses are only lost packets.
+    pub(crate) fn pulse_missed_at(&self, owed: Owed) -> Option<Moment> {
+        owed.following.then(|| self.heard_at + pulse_missed_after(self.rtt))
     }
 
-    /// Notes whether all that is wrong with the guard is that it reaches no middle.
-    pub(crate) fn judge(&mut self, now: Moment, owed: Owed, doublings: u32) {
-        self.is_stranded =
-            self.stranded.is_some() && self.silent_at(owed, doublings).is_none_or(|at| at > now);
+    pub(crate) fn trouble(&self, now: Moment, owed: Owed) -> Option<Trouble> {
+        self.troubles(owed).find(|(at, _)| *at <= now).map(|(_, trouble)| trouble)
     }
 
-    fn stranded_at(&self, owed: Owed, doublings: u32) -> Option<Moment> {
-        let (since, losses) = self.stranded?;
-        // A subscription that stays open shows that the guard still reaches some middle.
-        let is_telling = !owed.following && (losses >= STRANDED_LOSSES || owed.unsent.is_none());
-        // If the middles themselves are down, no guard does better, so this wait keeps doubling.
-        is_telling.then(|| since.max(self.busy_at) + (2 * self.rtt + STALL_SLACK) * (1 << doublings.min(8)))
+    /// When each trouble begins, unless the guard does better first.
+    pub(crate) fn troubles(&self, owed: Owed) -> impl Iterator<Item = (Moment, Trouble)> {
+        let useless = self.useless_at(owed).map(|at| (at, Trouble::Useless));
+        useless.into_iter().chain(self.silent_at(owed).map(|at| (at, Trouble::Silent)))
     }
 
-    fn silent_at(&self, owed: Owed, doublings: u32) -> Option<Moment> {
-        let patience = 1 << doublings.min(3);
-        let stalled = owed.unsent.map(|(since, bytes)| {
-            let batch = if owed.several { TCP_BATCH_BYTES } else { bytes.min(TCP_BATCH_BYTES) };
-            let upload = if self.tcp { TCP_BYTE_TIME * batch as u32 } else { Duration::ZERO };
-            // Over TCP, one lost packet holds up every onion.
-            let round_trips = self.rtt + self.least_rtt * if owed.several && !self.tcp { 1 } else { 2 };
-            since.max(self.heard_at) + (round_trips + STALL_SLACK) * patience + upload
+    fn silent_at(&self, owed: Owed) -> Option<Moment> {
+        let round_trip = self.rtt + ANSWER_SLACK;
+        let patience = round_trip.max(SILENCE_MIN);
+        let upload = owed.unsent.map(|(since, bytes)| {
+            let batch = if self.tcp { bytes.min(TCP_BATCH_BYTES) } else { 0 };
+            since.max(self.heard_at) + patience + TCP_BYTE_TIME * batch as u32
         });
-        let dry = (owed.mid_stream && self.keeps_alive)
-            .then(|| self.heard_at + (self.rtt + self.least_rtt).max(DRY_MIN) * patience);
-        let mute_since = match self.unanswered {
-            _ if !self.spoke => Some(self.up_at),
-            Some((since, requests)) if requests >= MUTE_REQUESTS => Some(since),
-            _ => None,
-        };
-        let mute = mute_since.map(|since| since.max(self.busy_at) + (4 * self.rtt + MUTE_SLACK) * patience);
-        // An upload holds up a probe, and has a rule of its own.
-        let following = owed.following && owed.unsent.is_none();
-        let probe_wait = 3 * self.rtt + if following { PROBE_SLACK * patience } else { IDLE_PROBE_SLACK };
-        let idle = self.keeps_alive.then(|| self.heard_at + probe_after(self.rtt, following) + probe_wait);
-        [stalled, dry, mute, idle, self.leaving.then_some(self.up_at)].into_iter().flatten().min()
+        let download = owed.mid_stream.then(|| self.heard_at + (self.rtt / 2).max(SILENCE_MIN));
+        let welcome = (!self.spoke).then(|| self.heard_at + patience);
+        let pulse = self.pulse_missed_at(owed).map(|at| at + round_trip);
+        [upload, download, welcome, pulse].into_iter().flatten().min()
+    }
+
+    fn useless_at(&self, owed: Owed) -> Option<Moment> {
+        let patience = 2 * self.rtt + REPLY_SLACK;
+        // A subscription that stays open shows that the guard still reaches some middle.
+        let is_telling = |losses| !owed.following && (losses >= LOSSES_BY_CHANCE || owed.unsent.is_none());
+        let losing = self.losing.filter(|&(_, losses)| is_telling(losses)).map(|(since, _)| since);
+        let ignoring =
+            self.ignoring.filter(|&(_, count)| count >= LOSSES_BY_CHANCE).map(|(at, _)| at + patience);
+        let failing = losing.into_iter().chain(ignoring).min().filter(|_| owed.anything || losing.is_some());
+        if self.leaving {
+            Some(Moment::default())
+        } else {
+            failing.map(|since| since.max(self.flowed_at) + patience)
+        }
     }
 }

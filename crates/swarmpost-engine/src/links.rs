@@ -1,178 +1,287 @@
-//! Getting and keeping one working link to a guard.
+//! A worker's two links: one to a guard for reads, and one to a guard for whatever causes a push.
 //!
-//! While there is none, or it is in doubt, dials are raced at growing intervals and the first to connect wins. A relay
-//! that is not a guard is a *scout*: it brings the map, and shows that the worker's own link works. It becomes a guard
-//! only if none of the guards answers even then.
+//! No relay then sees both ends of a message. The send link opens with an outbox, or else soon after the first answer, and
+//! is kept in silence, since a cold send takes two more round trips. Each link is the other's witness.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rand::RngExt;
-use rand::seq::IteratorRandom;
 use swarmpost_base::{Moment, NodeId, PublicKey, Random};
-use swarmpost_map::Contact;
-use swarmpost_wire::link::{LinkId, Notice};
+use swarmpost_mail::{Error, Result, Tx};
+use swarmpost_map::{Duty, Relay};
+use swarmpost_wire::link::{LinkId, Notice, Obstacle};
 
 use crate::Output;
 use crate::guards::Guards;
+use crate::line::{Line, Setting};
 use crate::link::{Link, Owed};
 use crate::map_cache::MapCache;
-use swarmpost_mail::{Result, Tx};
+use crate::race::{DIAL_GAP_MAX, Pace};
 
-const HANDSHAKE: &str = "handshake";
+const GUARDS: &str = "guards";
+const ROUND_TRIP: &str = "round trip";
 const USED_TCP: &str = "used tcp";
-const HANDSHAKE_GUESS: Duration = Duration::from_millis(1500);
-const FAILOVER_SLACK: Duration = Duration::from_millis(300);
-const STAGGER_MAX: Duration = Duration::from_secs(8);
-/// Dials that follow one another closely, before the intervals grow.
-const EARLY_DIALS: u32 = 10;
-/// With the early ones, this comes to about 90 attempts in the first hour without a link.
-const DIAL_INTERVAL_MAX: Duration = Duration::from_secs(60);
-const DIALS_AT_ONCE: usize = 5;
-/// A link that lasts this long ends the back-off.
-const PROVEN_AFTER: Duration = Duration::from_secs(3);
-/// How long a scout may be silent while its map is awaited, beyond four round trips.
-const SCOUT_SILENCE_MAX: Duration = Duration::from_secs(5);
-const SCOUT_GRACE: Duration = Duration::from_secs(2);
+const ROUND_TRIP_GUESS: Duration = Duration::from_millis(500);
+/// How long the link that nothing waits for leaves the other one a clear path. A command that only sends is over by then.
+const SECOND_LINK_AFTER: Duration = Duration::from_secs(1);
+const UNASKED_READ_LINK_AFTER: Duration = Duration::from_secs(4);
+/// Vain dials after which a send link is no longer sought without an outbox.
+const SPARE_DIALS_MAX: u32 = 8;
+/// TCP cannot stay open in silence.
+const TCP_SEND_IDLE_MAX: Duration = Duration::from_secs(20);
+/// The longest gap between dials once a person is waiting.
+const HURRIED_GAP: Duration = Duration::from_secs(8);
 const HOLD_MAX: Duration = Duration::from_secs(300);
-/// One guard alone may only be behind with the map.
-const BAD_PASSES_TO_BELIEVE: u32 = 2;
+/// One guard alone may only be behind with the map, or with its upgrade.
+const REFUSALS_TO_BELIEVE: u32 = 2;
 
-/// What dialling needs from the rest of the engine.
+/// What both duties know.
+pub(crate) struct Memory {
+    pub guards: Guards,
+    /// Relays that are left alone for a while.
+    held: BTreeMap<PublicKey, Moment>,
+    pub links_made: u64,
+    /// That of the last handshake, perhaps in an earlier process.
+    pub rtt: Duration,
+    /// Whether the last link that worked was TCP, likewise.
+    pub used_tcp: bool,
+    /// When a link last came back after a silence that was not its guard's fault.
+    pub outage_ended_at: Option<Moment>,
+    pub is_any_relay_answering: bool,
+}
+
+/// What a line needs from the rest of the engine.
 pub(crate) struct World<'a> {
     pub now: Moment,
     pub map_cache: &'a MapCache,
+    pub memory: &'a mut Memory,
     pub random: &'a mut Random,
     pub out: &'a mut Vec<Output>,
 }
 
-pub(crate) struct Links {
-    pub guards: Guards,
-    pub active: Option<Link>,
-    dials: Vec<Link>,
-    /// With the moment until which the guards may still win.
-    scout: Option<(Link, Moment)>,
-    race: Option<Race>,
-    /// Relays that have asked to be left alone.
-    held: BTreeMap<PublicKey, Moment>,
-    online: bool,
-    links_made: u64,
-    handshake: Duration,
-    handshake_saved: Duration,
-    /// Whether the last link that worked was TCP, as the store has it.
-    pub used_tcp: bool,
-    /// Links in a row that were given up without having answered anything.
-    fruitless: u32,
-    bad_passes: u32,
+impl World<'_> {
+    pub(crate) fn guards(&self, duty: Duty) -> impl Iterator<Item = &Relay> {
+        let map = self.map_cache.map().into_iter();
+        map.flat_map(move |map| self.memory.guards.of(duty, map).map(|node| &map.relays[&node]))
+    }
+
+    pub(crate) fn is_guard(&self, duty: Duty, link: &Link) -> bool {
+        self.guards(duty).any(|relay| Some(relay.contact.key) == link.key)
+    }
+
+    pub(crate) fn has_duty(&self, duty: Duty, link: &Link) -> bool {
+        relay_of(self.map_cache, link).is_some_and(|(_, relay)| relay.duty == duty)
+    }
+
+    pub(crate) fn is_held(&self, key: PublicKey) -> bool {
+        self.memory.held.get(&key).is_some_and(|&until| until > self.now)
+    }
+
+    fn hold(&mut self, link: &Link, wait: Duration) {
+        self.memory.held.retain(|_, until| *until > self.now);
+        if let Some(key) = link.key {
+            let until = self.memory.held.entry(key).or_default();
+            *until = (*until).max(self.now + wait.min(HOLD_MAX));
+        }
+    }
+
+    /// Dials this link's relay last from now on, and not at all for `wait`.
+    pub(crate) fn give_up(&mut self, link: &Link, wait: Duration) {
+        self.hold(link, wait);
+        relay_of(self.map_cache, link).into_iter().for_each(|(node, _)| self.memory.guards.demote(node));
+    }
+
+    /// A stranger becomes a guard only if all the guards were dialled in vain, and not while one is merely passed over.
+    pub(crate) fn promote(&mut self, duty: Duty, link: &Link) {
+        let is_earned =
+            self.is_guard(duty, link) || !self.guards(duty).any(|relay| self.is_held(relay.contact.key));
+        if let Some(((node, _), map)) =
+            relay_of(self.map_cache, link).zip(self.map_cache.map()).filter(|_| is_earned)
+        {
+            self.memory.guards.promote(node, map, self.random);
+        }
+    }
+
+    pub(crate) fn close(&mut self, link: Link) {
+        self.out.push(Output::Close { link: link.id });
+    }
 }
 
-struct Race {
-    started_at: Moment,
-    dials: u32,
-    last_at: Moment,
-    next_at: Moment,
-    /// Which guard is dialled next.
-    turn: usize,
-    /// Relays that have been dialled as scouts. None is dialled twice before all have been.
-    scouted: BTreeSet<PublicKey>,
+/// The link's relay, if the map lists it.
+pub(crate) fn relay_of<'a>(map_cache: &'a MapCache, link: &Link) -> Option<(NodeId, &'a Relay)> {
+    let relays = &map_cache.map()?.relays;
+    relays.iter().find(|(_, relay)| Some(relay.contact.key) == link.key).map(|(&node, relay)| (node, relay))
 }
 
-impl Links {
+impl Memory {
+    /// None of it is worth an error, since all can be learned again.
     pub(crate) fn load(tx: &Tx) -> Result<Self> {
-        let handshake = tx.setting(HANDSHAKE).unwrap_or_default().unwrap_or(HANDSHAKE_GUESS);
+        let guards = match tx.setting(GUARDS) {
+            Err(Error::Damaged(_)) => None,
+            guards => guards?,
+        };
         Ok(Self {
-            guards: Guards::load(tx)?,
-            active: None,
-            dials: Vec::new(),
-            scout: None,
-            race: None,
+            guards: Guards(guards.unwrap_or_default()),
             held: BTreeMap::new(),
-            online: false,
             links_made: 0,
-            handshake,
-            handshake_saved: handshake,
+            rtt: tx.setting(ROUND_TRIP).unwrap_or_default().unwrap_or(ROUND_TRIP_GUESS),
             used_tcp: tx.setting(USED_TCP).unwrap_or_default().unwrap_or_default(),
-            fruitless: 0,
-            bad_passes: 0,
+            outage_ended_at: None,
+            is_any_relay_answering: false,
         })
     }
 
-    pub(crate) fn save(&mut self, tx: &Tx) -> Result<()> {
-        if self.handshake.abs_diff(self.handshake_saved) > Duration::from_millis(250) {
-            self.handshake_saved = self.handshake;
-            tx.set_setting(HANDSHAKE, &self.handshake)?;
+    /// The part that is stored, with the round trip in steps, so that it seldom changes.
+    pub(crate) fn stored(&self) -> Stored {
+        let rtt = Duration::from_millis((self.rtt.as_millis() as u64).next_multiple_of(125));
+        Stored(self.guards.clone(), rtt, self.used_tcp)
+    }
+}
+
+#[derive(PartialEq, Eq)]
+pub(crate) struct Stored(Guards, Duration, bool);
+
+impl Stored {
+    pub(crate) fn save(&self, tx: &Tx) -> Result<()> {
+        tx.set_setting(GUARDS, &self.0.0)?;
+        tx.set_setting(ROUND_TRIP, &self.1)?;
+        tx.set_setting(USED_TCP, &self.2)
+    }
+}
+
+pub(crate) struct Links {
+    /// By [`place`].
+    lines: [Line; 2],
+    /// When the worker went online.
+    online_at: Option<Moment>,
+    /// Whether anything is to be read, and whether the worker means to stay for more.
+    pub is_reading: bool,
+    pub is_staying: bool,
+    /// From when a send link is kept without an outbox.
+    spare_link_at: Option<Moment>,
+    timer: Option<Moment>,
+    /// Why the last dial failed, until a guard lets the worker in.
+    pub obstacle: Option<Obstacle>,
+    bad_passes: u32,
+    older_relays: u32,
+}
+
+/// Where a guard's duty has its things, in a pair.
+pub(crate) fn place(duty: Duty) -> usize {
+    usize::from(duty == Duty::Send)
+}
+
+impl Links {
+    pub(crate) fn new() -> Self {
+        Self {
+            lines: Duty::GUARDS.map(Line::new),
+            online_at: None,
+            is_reading: false,
+            is_staying: false,
+            spare_link_at: None,
+            timer: None,
+            obstacle: None,
+            bad_passes: 0,
+            older_relays: 0,
         }
-        if self.active.as_ref().is_some_and(|link| link.spoke && link.tcp != self.used_tcp) {
-            self.used_tcp = !self.used_tcp;
-            tx.set_setting(USED_TCP, &self.used_tcp)?;
-        }
-        self.guards.save(tx)
     }
 
-    pub(crate) fn is_turned_away(&self) -> bool {
-        self.bad_passes >= BAD_PASSES_TO_BELIEVE
+    pub(crate) fn link(&self, duty: Duty) -> Option<&Link> {
+        self.lines[place(duty)].link()
     }
 
-    pub(crate) fn set_online(&mut self, online: bool, out: &mut Vec<Output>) {
-        self.online = online;
-        if !online {
-            self.start_over(out);
+    pub(crate) fn link_mut(&mut self, duty: Duty) -> Option<&mut Link> {
+        self.lines[place(duty)].link_mut()
+    }
+
+    pub(crate) fn is_closed(&self, duty: Duty) -> bool {
+        self.link(duty).is_none() && !self.lines[place(duty)].is_racing()
+    }
+
+    pub(crate) fn find(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.lines.iter_mut().find_map(|line| line.find(id))
+    }
+
+    /// Whether a read is waiting for the first handshake of the read link.
+    pub(crate) fn is_read_link_near(&self) -> bool {
+        let read = &self.lines[place(Duty::Read)];
+        self.is_reading && read.link().is_none() && read.pace.vain_dials == 1
+    }
+
+    /// Why waiting will not help.
+    pub(crate) fn refusal(&self) -> Option<Error> {
+        let is_older =
+            self.older_relays >= REFUSALS_TO_BELIEVE && self.lines.iter().all(|line| line.link().is_none());
+        (self.bad_passes >= REFUSALS_TO_BELIEVE)
+            .then_some(Error::BadPass)
+            .or(is_older.then_some(Error::OlderNetwork))
+    }
+
+    pub(crate) fn set_online(&mut self, world: &mut World, online: bool) {
+        if online {
+            self.online_at.get_or_insert(world.now);
+        } else {
+            self.online_at = None;
+            self.start_over(world);
         }
     }
 
     /// Closes everything, and forgets the back-off.
-    pub(crate) fn start_over(&mut self, out: &mut Vec<Output>) {
-        self.close_contenders(out);
-        close(self.active.take(), out);
-        (self.race, self.bad_passes) = (None, 0);
+    pub(crate) fn start_over(&mut self, world: &mut World) {
+        self.lines.iter_mut().for_each(|line| line.close(world));
+        world.memory.held.clear();
+        let Self { online_at, is_reading, is_staying, .. } = *self;
+        *self = Self { online_at, is_reading, is_staying, ..Self::new() };
     }
 
     /// Cuts a long back-off short, because a person is waiting.
     pub(crate) fn hurry(&mut self) {
-        if let Some(race) = &mut self.race {
-            race.next_at = race.next_at.min(race.last_at + STAGGER_MAX);
+        self.lines.iter_mut().for_each(|line| line.pace.hurry(HURRIED_GAP));
+    }
+
+    /// A member's reply has come, so the dials that led to this link were not in vain.
+    pub(crate) fn note_answer(&mut self, now: Moment, duty: Duty) {
+        if self.link_mut(duty).is_some_and(|link| !std::mem::replace(&mut link.has_answered, true)) {
+            self.lines[place(duty)].pace = Pace::default();
+            self.spare_link_at.get_or_insert(now + SECOND_LINK_AFTER);
         }
-    }
-
-    pub(crate) fn note_answer(&mut self) {
-        self.fruitless = 0;
-    }
-
-    /// The active link or the scout, if `id` is one of them.
-    pub(crate) fn open_link(&mut self, id: LinkId) -> Option<&mut Link> {
-        self.active.iter_mut().chain(self.scout.iter_mut().map(|(link, _)| link)).find(|link| link.id == id)
     }
 
     pub(crate) fn on_up(&mut self, world: &mut World, id: LinkId, rtt: Duration) {
-        let Some(place) = self.dials.iter().position(|link| link.id == id) else { return };
-        let mut link = self.dials.remove(place);
-        (link.up_at, link.heard_at) = (world.now, world.now);
-        link.note_rtt(rtt);
-        // A handshake that sat through an outage says little about the next one.
-        self.handshake = (world.now - link.dialled_at).min(3 * rtt + Duration::from_millis(100));
-        if self.is_guard(world.map_cache, &link) {
-            self.adopt(world, link);
-        } else if self.scout.is_some() {
-            close(Some(link), world.out);
-        } else {
-            self.scout = Some((link, world.now));
-            self.challenge_scout(world, usize::MAX);
-        }
+        world.memory.rtt = rtt;
+        self.lines.iter_mut().for_each(|line| line.on_up(world, id, rtt));
+    }
+
+    pub(crate) fn on_echo(&mut self, now: Moment, id: LinkId) {
+        let Some(link) = self.find(id) else { return };
+        link.heard_at = now;
+        self.lines.iter_mut().for_each(|line| line.on_echo(id));
     }
 
     pub(crate) fn on_notice(&mut self, world: &mut World, id: LinkId, notice: &Notice) {
-        let Some(link) = self.open_link(id) else { return };
+        let Some(link) = self.find(id) else { return };
         link.note_word(world.now);
+        // Anyone may answer at a name, so only its map, which is signed, is believed.
+        if link.key.is_none() {
+            return;
+        }
         match *notice {
-            Notice::Welcome { map_version } => (link.welcome, self.bad_passes) = (Some(map_version), 0),
+            Notice::Welcome { .. } => {
+                (link.is_welcome, world.memory.used_tcp) = (true, link.tcp);
+                (self.bad_passes, self.older_relays, self.obstacle) = (0, 0, None);
+            }
             Notice::GoAway { retry_after_ms } => {
                 link.leaving = true;
-                let (key, wait) = (link.contact.key, Duration::from_millis(retry_after_ms.into()));
-                self.held.insert(key, world.now + wait.min(HOLD_MAX));
+                world.hold(link, Duration::from_millis(retry_after_ms.into()));
+            }
+            Notice::WrongDuty => link.leaving = true,
+            Notice::Idle => {
+                self.spare_link_at = Some(Moment(u64::MAX));
+                self.on_closed(world, id, Obstacle::HungUp);
             }
             Notice::BadPass => {
                 self.bad_passes += 1;
-                self.on_closed(world, id);
+                self.on_closed(world, id, Obstacle::HungUp);
             }
             Notice::Map(_) => {}
         }
@@ -180,229 +289,83 @@ impl Links {
 
     pub(crate) fn on_new_map(&mut self, world: &mut World) {
         let Some(map) = world.map_cache.map() else { return };
-        let before = self.guards.nodes().to_vec();
-        self.guards.refresh(map, world.random);
-        match self.scout.take() {
-            Some((link, _)) if self.is_guard(world.map_cache, &link) => self.adopt(world, link),
-            scout => self.scout = scout,
-        }
-        if self.scout.is_some() && self.guards.nodes() != before {
-            self.challenge_scout(world, 1);
-        }
+        world.memory.guards.refresh(map, world.random);
+        self.lines.iter_mut().for_each(|line| line.on_new_map(world));
+        self.hurry();
     }
 
-    pub(crate) fn on_closed(&mut self, world: &mut World, id: LinkId) {
+    pub(crate) fn on_closed(&mut self, world: &mut World, id: LinkId, obstacle: Obstacle) {
         world.out.push(Output::Close { link: id });
-        let known = self.open_link(id).is_some() || self.dials.iter().any(|link| link.id == id);
-        self.dials.retain(|link| link.id != id);
-        self.scout.take_if(|(link, _)| link.id == id);
-        if self.active.take_if(|link| link.id == id).is_some() && self.race.is_none() {
-            // Everyone on a guard that stops comes here at once, and is spread out a little.
-            self.race = Some(Race::new(
-                world.now + world.random.random_range(Duration::ZERO..Duration::from_millis(50)),
-                1,
-            ));
-        } else if let Some(race) = self.race.as_mut().filter(|race| known && race.dials < EARLY_DIALS) {
-            race.next_at = race.next_at.min(race.last_at + Duration::from_millis(25 << race.dials));
+        if self.find(id).is_some_and(|link| !link.spoke && link.key.is_some()) {
+            self.older_relays += u32::from(obstacle == Obstacle::OlderNetwork);
+            self.obstacle = self.obstacle.take().max(Some(obstacle));
         }
+        self.lines.iter_mut().for_each(|line| line.on_closed(world, id));
     }
 
-    /// Starts, feeds or ends the race.
-    pub(crate) fn advance(&mut self, world: &mut World, owed: Owed) {
-        if !self.online {
-            return;
+    /// Whether [`Links::advance`] needs to be told truly of the outbox.
+    pub(crate) fn heeds_outbox(&self) -> bool {
+        self.online_at.is_some()
+            && (self.is_closed(Duty::Read) || self.link(Duty::Send).is_none_or(|link| link.tcp))
+    }
+
+    pub(crate) fn advance(&mut self, world: &mut World, owed: [Owed; 2], has_outbox: bool) {
+        let (Some(online_at), now) = (self.online_at, world.now) else { return };
+        // Until there is a map, one link is enough to ask for it.
+        let has_map = world.map_cache.map().is_some();
+        let is_sending_well = match self.link(Duty::Send) {
+            // A message that is not under way may be waiting for a read.
+            Some(link) => !(link.spoke && has_outbox && !owed[place(Duty::Send)].anything),
+            None => has_outbox,
+        };
+        let is_only_sending = has_map && !self.is_reading && self.is_closed(Duty::Read) && is_sending_well;
+        let read_at = online_at + if is_only_sending { UNASKED_READ_LINK_AFTER } else { Duration::ZERO };
+        let [read, send] = &mut self.lines;
+        let can_spare = self.is_staying && !world.memory.used_tcp && send.pace.vain_dials < SPARE_DIALS_MAX;
+        let send_at =
+            if has_outbox { Some(now) } else { self.spare_link_at.filter(|_| can_spare) }.filter(|_| has_map);
+        let is_idle = |link: &&Link| link.tcp && !has_outbox && !owed[place(Duty::Send)].anything;
+        let idle_at = send.link().filter(is_idle).map(|link| link.asked_at + TCP_SEND_IDLE_MAX);
+        if idle_at.is_some_and(|at| at <= now) {
+            send.close(world);
         }
-        let doublings = self.doublings();
-        self.active.iter_mut().for_each(|link| link.judge(world.now, owed, doublings));
-        if let Some(link) = &self.active
-            && self.suspect_at(owed).is_none_or(|at| at > world.now)
-        {
-            if link.spoke && world.now - link.up_at >= PROVEN_AFTER {
-                self.race = None;
+        if let Some((send, read)) = send.link_mut().zip(read.link()) {
+            send.share_queue_with(read, now);
+        }
+        self.timer = [Some(read_at), send_at, idle_at].into_iter().flatten().filter(|&at| at > now).min();
+        world.memory.is_any_relay_answering =
+            read.is_open() || send.link().is_some_and(|link| now < link.heard_at + DIAL_GAP_MAX);
+
+        let version = world.map_cache.version_to_ask_from();
+        // The read link brings the map, unless it is put off or the send link's first dial did no good.
+        let has_other_source = read.link().is_some() || read_at <= now && send.pace.vain_dials == 0;
+        let settings = [(Some(read_at), Some(version)), (send_at, (!has_other_source).then_some(version))];
+        for (duty, (wanted_at, map_version)) in settings.into_iter().enumerate() {
+            let [line, other] = self.lines.get_disjoint_mut([duty, 1 - duty]).expect("there are two");
+            let (was_cut_off, dialled_at) = (line.link().is_none(), line.pace.last_at);
+            let (is_wanted, witness) =
+                (wanted_at.is_some_and(|at| at <= now), other.link().map(|link| link.id));
+            line.advance(world, Setting { is_wanted, owed: owed[duty], witness, map_version });
+            let is_back = was_cut_off && line.is_open() || world.memory.outage_ended_at == Some(now);
+            let gap = line.pace.next_at.max(now) - now;
+            if is_back && other.link().is_none() && other.pace.next_at > now + HURRIED_GAP {
+                (other.pace, other.timer) = (Pace::default(), Some(now));
+            } else if line.pace.last_at != dialled_at && other.is_racing() && gap > DIAL_GAP_MAX / 2 {
+                // In a long outage they take turns, since either one's answer wakes the other.
+                (line.pace.next_at, other.pace.next_at) = (now + 2 * gap, other.pace.next_at.min(now + gap));
+                other.timer = other.timer.min(Some(now + gap));
             }
-            return self.close_contenders(world.out);
-        }
-        if self.scout.is_some() {
-            return self.judge_scout(world, owed);
-        }
-        let race = self.race.get_or_insert(Race::new(world.now, self.active.is_some().into()));
-        if race.next_at <= world.now {
-            self.dial_next(world);
         }
     }
 
-    pub(crate) fn next_timer(&self, now: Moment, owed: Owed) -> Option<Moment> {
-        let suspect_at = self.suspect_at(owed);
-        match (&self.active, &self.scout, &self.race) {
-            (Some(link), _, race) if suspect_at.is_none_or(|at| at > now) => {
-                let proven_at = race.as_ref().map(|_| link.up_at + PROVEN_AFTER).filter(|&at| at > now);
-                suspect_at.into_iter().chain(proven_at).min()
-            }
-            (_, Some((link, grace)), _) => Some(if *grace > now { *grace } else { scout_silent_at(link) }),
-            // A request made since the last look can put the link in doubt at once.
-            (Some(_), _, None) => Some(now),
-            (_, _, race) => race.as_ref().map(|race| race.next_at),
-        }
+    pub(crate) fn next_timer(&self, now: Moment, owed: [Owed; 2]) -> Option<Moment> {
+        // A request made since the last look brings its own deadline.
+        let open = self.lines.iter().zip(owed).filter(|(line, _)| line.is_open());
+        let fresh = open.flat_map(|(line, owed)| {
+            let link = line.link().expect("it is open");
+            link.troubles(owed).map(|(at, _)| at).chain(link.pulse_missed_at(owed).filter(|&at| at > now))
+        });
+        let timers = self.lines.iter().filter_map(|line| line.timer).chain(self.timer).chain(fresh);
+        timers.min().filter(|_| self.online_at.is_some())
     }
-
-    fn suspect_at(&self, owed: Owed) -> Option<Moment> {
-        self.active.as_ref()?.suspect_at(owed, self.doublings())
-    }
-
-    fn doublings(&self) -> u32 {
-        self.fruitless.saturating_sub(1)
-    }
-
-    fn dial_next(&mut self, world: &mut World) {
-        let stagger = (2 * self.handshake + Duration::from_secs(1)).min(STAGGER_MAX);
-        // A link that was working a moment ago says better what a handshake should take.
-        let failover =
-            self.active.as_ref().map(|link| (link.least_rtt * 3 / 2 + FAILOVER_SLACK).min(stagger));
-        let guards = self.guard_contacts(world);
-        let Some(race) = &mut self.race else { return };
-        let number = race.dials;
-        let early = number < EARLY_DIALS;
-        let interval = if early {
-            failover.filter(|_| number == 0).unwrap_or(stagger)
-        } else {
-            ((world.now - race.started_at) / 3).clamp(stagger, DIAL_INTERVAL_MAX)
-        };
-        race.next_at = world.now + interval.mul_f64(world.random.random_range(0.85..1.0));
-        (race.dials, race.last_at) = (number + 1, world.now);
-
-        let first_round = (number as usize) < guards.len().max(2);
-        let scouting =
-            guards.is_empty() || !first_round && if early { number % 4 != 2 } else { number % 3 == 0 };
-        let guard = (!guards.is_empty()).then(|| guards[race.turn % guards.len()]);
-        race.turn += usize::from(!scouting);
-        if let Some(contact) = scouting.then(|| self.choose_scout(world, &guards)).flatten().or(guard) {
-            self.dial(world, contact, first_round);
-        }
-    }
-
-    /// Half of the scouts come from the invite, which may be newer than the map.
-    fn choose_scout(&mut self, world: &mut World, guards: &[Contact]) -> Option<Contact> {
-        // Only a relay that the guard cannot reach, and the worker can, shows that the guard is to blame. Any other
-        // may be the last live middle, which a new guard would use up.
-        let may_succeed = |link: &Link, contact: &Contact| match link.is_stranded {
-            true => node_of(world.map_cache, contact).is_some_and(|node| link.lost_middles.contains(&node)),
-            false => link.contact != *contact,
-        };
-        let free = |contact: &Contact| {
-            !guards.contains(contact)
-                && self.active.as_ref().is_none_or(|link| may_succeed(link, contact))
-                && self.held.get(&contact.key).is_none_or(|&until| until <= world.now)
-                && self.dials.iter().all(|link| link.contact != *contact)
-        };
-        let mapped: Vec<_> = world
-            .map_cache
-            .map()
-            .iter()
-            .flat_map(|map| map.relays.values())
-            .map(|relay| relay.contact)
-            .collect();
-        let invited = &world.map_cache.invite.relays.iter().map(|relay| relay.contact).collect();
-        let mut pools = [&mapped, invited];
-        pools.rotate_left(usize::from(world.random.random_bool(0.5)));
-        let scouted = &mut self.race.as_mut()?.scouted;
-        if mapped
-            .iter()
-            .chain(invited)
-            .filter(|contact| free(contact))
-            .all(|contact| scouted.contains(&contact.key))
-        {
-            scouted.clear();
-        }
-        let is_fresh = |contact: &Contact| free(contact) && !scouted.contains(&contact.key);
-        let fresh =
-            pools.into_iter().find_map(|pool| pool.iter().copied().filter(is_fresh).choose(world.random));
-        scouted.extend(fresh.map(|contact| contact.key));
-        let is_desperate = guards.is_empty() && self.active.is_none();
-        fresh.or_else(|| invited.iter().copied().filter(|_| is_desperate).choose(world.random))
-    }
-
-    fn dial(&mut self, world: &mut World, contact: Contact, persist: bool) {
-        if self.dials.len() >= DIALS_AT_ONCE {
-            close(Some(self.dials.remove(0)), world.out);
-        }
-        self.links_made += 1;
-        let link = LinkId(self.links_made);
-        self.dials.push(Link::new(link, contact, world.now));
-        world.out.push(Output::Dial { link, guard: contact, hello: world.map_cache.hello(), persist });
-    }
-
-    /// The worker's link works, so up to `count` guards get a fair chance to answer before the scout replaces one.
-    fn challenge_scout(&mut self, world: &mut World, count: usize) {
-        close(self.dials.drain(..), world.out);
-        for contact in self.guard_contacts(world).into_iter().take(count) {
-            self.dial(world, contact, false);
-        }
-        if let Some((link, grace)) = &mut self.scout {
-            *grace = world.now + 8 * link.rtt + SCOUT_GRACE;
-        }
-    }
-
-    fn judge_scout(&mut self, world: &mut World, owed: Owed) {
-        let Some((link, grace)) = self.scout.take() else { return };
-        let current = link.welcome.is_some_and(|version| version <= world.map_cache.verified.version());
-        let usable = current && !link.leaving && node_of(world.map_cache, &link.contact).is_some();
-        if usable && world.now >= grace {
-            self.adopt(world, link);
-        } else if world.now >= grace && world.now >= scout_silent_at(&link) {
-            close(Some(link), world.out);
-            self.advance(world, owed);
-        } else {
-            self.scout = Some((link, grace));
-        }
-    }
-
-    fn adopt(&mut self, world: &mut World, link: Link) {
-        if let Some((node, map)) = node_of(world.map_cache, &link.contact).zip(world.map_cache.map()) {
-            // A stranded guard is the one to go. If it was sound after all, and the scout the last live middle, it can stand in.
-            let stranded = self.active.as_ref().filter(|link| link.is_stranded);
-            self.guards.promote(node, stranded.and_then(|link| node_of(world.map_cache, &link.contact)), map);
-        }
-        if let Some(race) = &mut self.race {
-            race.turn = 1;
-        }
-        self.close_contenders(world.out);
-        self.fruitless += u32::from(self.active.is_some());
-        close(self.active.replace(link), world.out);
-    }
-
-    fn close_contenders(&mut self, out: &mut Vec<Output>) {
-        close(self.dials.drain(..).chain(self.scout.take().map(|(link, _)| link)), out);
-    }
-
-    fn is_guard(&self, map_cache: &MapCache, link: &Link) -> bool {
-        node_of(map_cache, &link.contact).is_some_and(|node| self.guards.nodes().contains(&node))
-    }
-
-    fn guard_contacts(&mut self, world: &World) -> Vec<Contact> {
-        self.held.retain(|_, until| *until > world.now);
-        let relays = self.guards.nodes().iter().filter_map(|node| world.map_cache.map()?.relays.get(node));
-        // A guard that is cut off from the network would answer a dial, and so keep any other from taking over.
-        let stranded = self.active.as_ref().filter(|link| link.is_stranded).map(|link| link.contact);
-        let is_free = |contact: &Contact| !self.held.contains_key(&contact.key) && Some(*contact) != stranded;
-        relays.map(|relay| relay.contact).filter(is_free).collect()
-    }
-}
-
-impl Race {
-    fn new(at: Moment, turn: usize) -> Self {
-        Self { started_at: at, dials: 0, last_at: at, next_at: at, turn, scouted: BTreeSet::new() }
-    }
-}
-
-/// A relay's number, if the map lists it.
-pub(crate) fn node_of(map_cache: &MapCache, contact: &Contact) -> Option<NodeId> {
-    map_cache.map()?.relays.iter().find(|(_, relay)| relay.contact.key == contact.key).map(|(&node, _)| node)
-}
-
-fn scout_silent_at(link: &Link) -> Moment {
-    link.up_at.max(link.busy_at) + 4 * link.rtt + SCOUT_SILENCE_MAX
-}
-
-fn close(links: impl IntoIterator<Item = Link>, out: &mut Vec<Output>) {
-    out.extend(links.into_iter().map(|link| Output::Close { link: link.id }));
 }

@@ -5,7 +5,6 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use swarmpost_base::codec;
 use swarmpost_map::{Invite, Map, UpdateError, WorkerMap};
-use swarmpost_wire::link::Hello;
 
 use crate::Settings;
 use swarmpost_mail::{Error, Result, Tx};
@@ -68,9 +67,8 @@ impl MapCache {
         self.verified.map().map(Arc::as_ref)
     }
 
-    pub(crate) fn hello(&self) -> Hello {
-        let map_version = if self.wants_whole { 0 } else { self.verified.version() };
-        Hello { pass: self.invite.pass, map_version }
+    pub(crate) fn version_to_ask_from(&self) -> u64 {
+        if self.wants_whole { 0 } else { self.verified.version() }
     }
 
     /// Returns whether the map is now newer.
@@ -89,6 +87,11 @@ impl MapCache {
         let newer = self.verified.version() > before;
         self.unsaved |= newer && self.store_map;
         Ok(newer)
+    }
+
+    /// The transaction of the last save may have failed.
+    pub(crate) fn save_again(&mut self) {
+        self.unsaved = self.store_map && self.map().is_some();
     }
 
     pub(crate) fn save(&mut self, tx: &Tx) -> Result<()> {

@@ -1,20 +1,22 @@
-//! All between a request and its answer: the map, the link, paths, onions and the retry policy.
+//! All between a request and its answer: the map, the links, paths, onions and the retry policy.
 
 use std::time::Duration;
 
 use swarmpost_base::limits::PART_BYTES_MAX;
 use swarmpost_base::{Moment, NodeId, Random, SigningKey};
-use swarmpost_map::WorkerMap;
-use swarmpost_wire::link::{LinkId, Notice, StreamId};
+use swarmpost_map::{Duty, WorkerMap};
+use swarmpost_wire::link::{Down, LinkId, Notice, Obstacle, StreamId, duty_of};
 use swarmpost_wire::mail::{self, Refusal};
 
-use crate::links::{Links, World, node_of};
+use crate::discretion::Discretion;
+use crate::link::Owed;
+use crate::links::{Links, Memory, Stored, World, place, relay_of};
 use crate::map_cache::MapCache;
 use crate::paths::{Aim, Paths, Trip};
-use crate::requests::{Class, Owner, Report, Request, Requests};
+use crate::requests::{Answered, Class, Owner, Report, Request, Requests};
 use crate::retry::{Budget, Failure, Retry};
 use crate::{Input, LinkReport, Output, Settings};
-use swarmpost_mail::{Event, Result, Tx};
+use swarmpost_mail::{Error, Event, Result, Tx};
 
 const BATCH_BYTES_MIN: usize = 4 * 1024;
 const BATCH_BYTES_MAX: usize = 4 * PART_BYTES_MAX;
@@ -39,13 +41,20 @@ pub(crate) struct Network {
     pub invite_stale: bool,
     map_cache: MapCache,
     links: Links,
+    memory: Memory,
+    /// What the store has of `memory`, if that is known.
+    stored: Option<Stored>,
     paths: Paths,
-    requests: Requests,
+    discretion: Discretion,
+    /// For each of a guard's duties, the requests in flight and the link that they are on.
+    requests: [Requests; 2],
+    carriers: [Option<LinkId>; 2],
+    /// Whether something other than the outbox has asked for the send link.
+    is_send_waiting: bool,
+    streams_made: u64,
     budget: Budget,
     random: Random,
     out: Vec<Output>,
-    /// The link that the requests in flight are on.
-    carrier: Option<LinkId>,
     batch_bytes: usize,
     revision: u64,
     now: Moment,
@@ -53,81 +62,97 @@ pub(crate) struct Network {
 
 impl Network {
     pub(crate) fn load(tx: &Tx, settings: Settings, mut random: Random) -> Result<Self> {
-        let (map_cache, mut links) = (MapCache::load(tx, settings)?, Links::load(tx)?);
+        let (map_cache, mut memory) = (MapCache::load(tx, settings)?, Memory::load(tx)?);
+        let stored = Some(memory.stored());
         if let Some(map) = map_cache.map() {
-            links.guards.refresh(map, &mut random);
+            memory.guards.refresh(map, &mut random);
         }
         Ok(Self {
             invite_stale: false,
             map_cache,
-            links,
+            links: Links::new(),
+            memory,
+            stored,
             paths: Paths::default(),
-            requests: Requests::default(),
+            discretion: Discretion::new(tx.identity().mailbox()),
+            requests: Default::default(),
+            carriers: [None; 2],
+            is_send_waiting: false,
+            streams_made: 0,
             budget: Budget::default(),
             random,
             out: Vec::new(),
-            carrier: None,
             batch_bytes: BATCH_BYTES_MAX / 2,
             revision: 0,
             now: Moment::default(),
         })
     }
 
-    pub(crate) fn set_online(&mut self, now: Moment, online: bool) {
-        self.links.set_online(online, &mut self.out);
-        self.hurry(now);
-        self.follow_link();
+    /// Lets the links act, and then ends the requests on any that is no longer in use.
+    fn with_links(&mut self, now: Moment, act: impl FnOnce(&mut Links, &mut World)) {
+        let Self { links, map_cache, memory, random, out, .. } = self;
+        act(links, &mut World { now, map_cache, memory, random, out });
+        for duty in Duty::GUARDS {
+            let (link, requests) =
+                (self.links.link(duty).map(|link| link.id), &mut self.requests[place(duty)]);
+            if std::mem::replace(&mut self.carriers[place(duty)], link) != link {
+                if requests.unsent_requests().any(|request| 2 * request.bytes >= self.batch_bytes) {
+                    self.batch_bytes = (self.batch_bytes / 2).max(BATCH_BYTES_MIN);
+                }
+                requests.on_link_lost();
+                self.revision += 1;
+            }
+        }
     }
 
-    pub(crate) fn hurry(&mut self, now: Moment) {
-        self.now = now;
+    pub(crate) fn set_online(&mut self, now: Moment, online: bool) {
+        self.with_links(now, |links, world| links.set_online(world, online));
+        self.links.hurry();
+    }
+
+    /// Says whether the worker reads by itself for as long as it is online.
+    pub(crate) fn set_staying(&mut self, is_staying: bool) {
+        (self.links.is_staying, self.links.is_reading) = (is_staying, is_staying);
+    }
+
+    /// A person is waiting for a read.
+    pub(crate) fn hurry(&mut self) {
+        self.links.is_reading = true;
         self.links.hurry();
     }
 
     pub(crate) fn handle(&mut self, now: Moment, id: LinkId, input: Input) {
-        let world =
-            &mut World { now, map_cache: &self.map_cache, random: &mut self.random, out: &mut self.out };
-        match input {
-            Input::Up { rtt } => self.links.on_up(world, id, rtt),
-            Input::Closed => self.links.on_closed(world, id),
-            Input::Notice(notice) => {
+        let duty = Duty::GUARDS.into_iter().find(|&duty| self.carriers[place(duty)] == Some(id));
+        match (input, duty) {
+            (Input::Up { rtt }, _) => self.with_links(now, |links, world| links.on_up(world, id, rtt)),
+            (Input::Closed(obstacle), _) => {
+                self.with_links(now, |links, world| links.on_closed(world, id, obstacle))
+            }
+            (Input::Echo, _) => self.links.on_echo(now, id),
+            (Input::Notice(notice), _) => {
                 self.revision += 1;
-                self.links.on_notice(world, id, &notice);
+                self.with_links(now, |links, world| links.on_notice(world, id, &notice));
                 if let Notice::Map(update) = notice {
                     self.update_map(now, id, &update);
                 }
             }
-            Input::Status { rtt, silent_for, received_bytes, tcp } => {
-                if let Some(link) = self.links.open_link(id) {
-                    link.tcp = tcp;
-                    link.note_rtt(rtt);
-                    link.note_status(now, silent_for, received_bytes);
-                    if self.carrier == Some(id) {
-                        self.requests.note_traffic(link);
-                    }
+            (Input::Status { rtt, silent_for, received_bytes, tcp }, _) => {
+                let Some(link) = self.links.find(id) else { return };
+                (link.rtt, link.tcp) = (rtt.unwrap_or(link.rtt), tcp);
+                link.note_status(now, silent_for, received_bytes);
+                if let Some(duty) = duty {
+                    self.requests[place(duty)].note_traffic(link);
                 }
             }
-            Input::Delivered(stream) => self.on_delivered(now, id, stream),
-            Input::Down(stream, down) => {
-                let Some(link) = self.links.active.as_mut().filter(|link| link.id == id) else { return };
-                link.note_word(now);
-                if let Some(answered) = self.requests.on_down(now, link, stream, down, &mut self.out) {
-                    let [middle, member] = answered.hops;
-                    if let Some(guard) = node_of(&self.map_cache, &link.contact) {
-                        let (mailbox, started) = (answered.mailbox, answered.started);
-                        self.emit(Event::Path { mailbox, hops: [guard, middle, member], started });
-                    }
-                    self.paths.pardon(middle);
-                    self.links.note_answer();
-                }
-            }
+            (Input::Delivered(stream), Some(duty)) => self.on_delivered(now, duty, stream),
+            (Input::Down(stream, down), Some(duty)) => self.on_down(now, duty, stream, down),
+            (Input::Delivered(_) | Input::Down(..), None) => {}
         }
-        self.follow_link();
     }
 
-    fn on_delivered(&mut self, now: Moment, id: LinkId, stream: StreamId) {
-        let Some(link) = self.links.active.as_mut().filter(|link| link.id == id) else { return };
-        let Some(request) = self.requests.on_delivered(now, stream) else { return };
+    fn on_delivered(&mut self, now: Moment, duty: Duty, stream: StreamId) {
+        let Some(link) = self.links.link_mut(duty) else { return };
+        let Some(request) = self.requests[place(duty)].on_delivered(now, stream) else { return };
         link.note_delivery(now);
         if 2 * request.bytes >= self.batch_bytes {
             let fitting = request.bytes as f64 * BATCH_TIME.as_secs_f64()
@@ -136,96 +161,126 @@ impl Network {
         }
     }
 
+    fn on_down(&mut self, now: Moment, duty: Duty, stream: StreamId, down: Down) {
+        let Some(link) = self.links.link_mut(duty) else { return };
+        link.note_word(now);
+        let Some(answered) = self.requests[place(duty)].on_down(now, link, stream, down, &mut self.out)
+        else {
+            return;
+        };
+        let Answered { mailbox, hops: [middle, member], started } = answered;
+        if let Some((guard, _)) = relay_of(&self.map_cache, link) {
+            self.emit(Event::Path { mailbox, duty, hops: [guard, middle, member], started });
+        }
+        self.paths.pardon(middle);
+        self.links.note_answer(now, duty);
+    }
+
     fn update_map(&mut self, now: Moment, id: LinkId, update: &[u8]) {
-        let applied = self.map_cache.apply(update);
-        let world =
-            &mut World { now, map_cache: &self.map_cache, random: &mut self.random, out: &mut self.out };
-        match applied {
-            Ok(true) => self.links.on_new_map(world),
+        match self.map_cache.apply(update) {
+            Ok(true) => self.with_links(now, Links::on_new_map),
             Ok(false) => {}
             Err(error) => {
                 tracing::warn!(%error, "a relay sent a map that cannot be used");
                 if self.map_cache.map().is_none() {
-                    self.links.on_closed(world, id);
+                    self.with_links(now, |links, world| links.on_closed(world, id, Obstacle::HungUp));
                 }
             }
         }
     }
 
-    /// Ends the requests on a link that is no longer the active one.
-    fn follow_link(&mut self) {
-        let active = self.links.active.as_ref().map(|link| link.id);
-        if std::mem::replace(&mut self.carrier, active) != active {
-            if self.requests.owed().unsent.is_some_and(|(_, bytes)| 2 * bytes >= self.batch_bytes) {
-                self.batch_bytes = (self.batch_bytes / 2).max(BATCH_BYTES_MIN);
-            }
-            self.requests.on_link_lost();
-            self.revision += 1;
-        }
-    }
-
-    /// Runs timers, and stores what has been learned.
-    pub(crate) fn advance(&mut self, tx: &Tx, now: Moment) -> Result<()> {
+    /// Runs timers, and stores what has been learned. The send link is sought only if this engine `is_sending`.
+    pub(crate) fn advance(&mut self, tx: &Tx, now: Moment, is_sending: bool) -> Result<()> {
         self.now = now;
         if std::mem::take(&mut self.invite_stale) {
             let invite = tx.invite()?;
             if std::mem::replace(&mut self.map_cache.invite, invite) != self.map_cache.invite {
-                self.links.start_over(&mut self.out);
+                self.with_links(now, Links::start_over);
             }
         }
-        let world =
-            &mut World { now, map_cache: &self.map_cache, random: &mut self.random, out: &mut self.out };
-        self.links.advance(world, self.requests.owed());
-        self.follow_link();
-        if let Some(link) = &mut self.links.active {
-            self.requests.run_timers(now, link, &mut self.out);
+        self.is_send_waiting &= self.send_link().is_none();
+        let has_outbox = self.is_send_waiting
+            || is_sending && self.links.heeds_outbox() && !tx.outgoing().mailboxes()?.is_empty();
+        let owed = self.owed();
+        self.with_links(now, |links, world| links.advance(world, owed, has_outbox));
+        self.discretion.note_read_link(self.links.is_read_link_near());
+        for duty in Duty::GUARDS {
+            if let Some(link) = self.links.link_mut(duty) {
+                self.requests[place(duty)].run_timers(now, link, &mut self.out);
+            }
         }
         self.map_cache.save(tx)?;
-        self.links.save(tx)
+        let stored = self.memory.stored();
+        if self.stored.as_ref() != Some(&stored) {
+            stored.save(tx)?;
+            self.stored = Some(stored);
+        }
+        Ok(())
+    }
+
+    fn owed(&self) -> [Owed; 2] {
+        self.requests.each_ref().map(Requests::owed)
     }
 
     pub(crate) fn next_timer(&self) -> Option<Moment> {
-        let requests = self.links.active.as_ref().and_then(|link| self.requests.next_timer(link));
-        requests.into_iter().chain(self.links.next_timer(self.now, self.requests.owed())).min()
+        let requests = |duty| self.requests[place(duty)].next_timer(self.links.link(duty)?);
+        Duty::GUARDS
+            .into_iter()
+            .filter_map(requests)
+            .chain(
+                (self.is_send_waiting && self.links.is_closed(Duty::Send) && self.link().is_some())
+                    .then_some(self.now),
+            )
+            .chain(self.links.next_timer(self.now, self.owed()))
+            .min()
     }
 
-    /// The link on which requests can be made now.
+    /// The link on which reads and drops can be asked for now.
     pub(crate) fn link(&self) -> Option<LinkId> {
-        self.carrier.filter(|_| self.map_cache.map().is_some())
+        self.carriers[place(Duty::Read)].filter(|_| self.map_cache.map().is_some())
+    }
+
+    /// The same for whatever causes a push.
+    pub(crate) fn send_link(&self) -> Option<LinkId> {
+        self.carriers[place(Duty::Send)].filter(|_| self.map_cache.map().is_some())
     }
 
     /// Whether large onions may go. Sent straight after the handshake, they can crowd out its last packet.
     pub(crate) fn takes_uploads(&self) -> bool {
-        self.link().is_some() && self.links.active.as_ref().is_some_and(|link| link.spoke)
+        self.links.link(Duty::Send).is_some_and(|link| link.spoke)
     }
 
-    /// How much one onion should carry on this link.
+    /// How much one onion should carry on the send link.
     pub(crate) fn batch_bytes(&self) -> usize {
         if self.takes_uploads() { self.batch_bytes } else { BATCH_BYTES_MIN }
     }
 
     /// How many bulk uploads have yet to reach the guard.
     pub(crate) fn unsent_uploads(&self) -> usize {
-        self.requests
-            .unsent_requests()
-            .filter(|request| request.bulk && request.class == Class::Write)
-            .count()
+        self.requests[place(Duty::Send)].unsent_requests().filter(|request| request.bulk).count()
     }
 
-    /// Sends an onion. If it must wait its turn, or has no path, this sets when it is next due and gives `None`.
+    /// Sends an onion, by the link for its kind. If it must wait its turn, or has no path, this sets when it is next due and
+    /// gives `None`.
     pub(crate) fn ask(&mut self, now: Moment, ask: Ask, retry: &mut Retry) -> Option<StreamId> {
-        let (link, map) = self.links.active.as_ref().zip(self.map_cache.map())?;
-        let swarm = map.placement(map.shard_of(&ask.request.mailbox)).swarm;
-        if !self.budget.admits(now, swarm, retry, &mut self.random) {
+        let (duty, mailbox) = (duty_of(&ask.request.op), &ask.request.mailbox);
+        let Some((link, map)) = self.links.link_mut(duty).zip(self.map_cache.map()) else {
+            self.is_send_waiting |= duty == Duty::Send;
+            retry.await_link(now);
+            return None;
+        };
+        if let Some(until) = self.discretion.holds(now, map, duty, mailbox, &mut self.random) {
+            retry.put_off(until);
+            return None;
+        }
+        if !self.budget.admits(now, map.placement(map.shard_of(mailbox)).swarm, retry, &mut self.random) {
             return None;
         }
         let trip = Trip {
             map,
-            guard: node_of(&self.map_cache, &link.contact),
-            guards: self.links.guards.nodes(),
-            former_guards: self.links.guards.former(),
+            avoided_member: self.discretion.avoided_member(mailbox),
             lost_middles: &link.lost_middles,
-            mailbox: &ask.request.mailbox,
+            mailbox,
             aim: ask.aim,
             routes: if ask.spare || retry.failures() > 0 { 2 } else { 1 },
         };
@@ -236,36 +291,42 @@ impl Network {
             self.budget.fail(now, retry, &Failure::Busy(Duration::from_secs(1)), &mut self.random);
             return None;
         };
+        self.discretion.note_request(now, duty, mailbox, paths[0].member.node, &mut self.random);
+        let requests = &mut self.requests[place(duty)];
         let request = Request {
             owner: ask.owner,
-            mailbox: ask.request.mailbox,
+            mailbox: *mailbox,
             class: ask.class,
             bulk: ask.bulk,
             bytes: onion.payload.len(),
             routes: paths.iter().map(|path| [path.middle.node, path.member.node]).collect(),
             reader,
-            wait: self.requests.wait(ask.class, onion.payload.len(), retry.silences()),
+            wait: requests.wait(ask.class, onion.payload.len(), retry.silences()),
             started: now,
         };
-        let stream = self.requests.open(request, link, retry.failures() == 0);
+        self.streams_made += 1;
+        let stream = StreamId(self.streams_made);
+        requests.open(stream, request, link, retry.failures() == 0);
+        link.asked_at = now;
         self.out.push(Output::Open { link: link.id, stream, onion });
         Some(stream)
     }
 
     pub(crate) fn next_report(&mut self) -> Option<(Owner, Report)> {
-        self.requests.reports.pop_front()
+        self.requests.iter_mut().find_map(|requests| requests.reports.pop_front())
     }
 
     /// Gives a request up. Reports that were already queued for it still arrive.
     pub(crate) fn close(&mut self, stream: StreamId) {
-        if let Some(link) = self.carrier.filter(|_| self.requests.close(stream)) {
-            self.out.push(Output::Cancel { link, stream });
+        for (requests, link) in self.requests.iter_mut().zip(self.carriers) {
+            self.out
+                .extend(link.filter(|_| requests.close(stream)).map(|link| Output::Cancel { link, stream }));
         }
     }
 
     /// Says whether a subscription is expected to be silent.
     pub(crate) fn rest(&mut self, stream: StreamId, resting: bool) {
-        self.requests.rest(stream, resting);
+        self.requests[place(Duty::Read)].rest(stream, resting);
     }
 
     pub(crate) fn succeed(&mut self, retry: &mut Retry) {
@@ -303,22 +364,30 @@ impl Network {
         self.out.push(Output::Event(event));
     }
 
-    /// Gives up every request, and takes back the onions that have not yet been handed to the driver.
+    /// After a failed commit: gives up every request, takes back the onions that have not yet been handed to the driver,
+    /// and no longer counts on what it stored.
     pub(crate) fn forget_requests(&mut self) {
         self.out.retain(|output| !matches!(output, Output::Open { .. }));
-        let streams = self.requests.close_all();
-        self.out.extend(streams.filter_map(|stream| Some(Output::Cancel { link: self.carrier?, stream })));
+        for (requests, link) in self.requests.iter_mut().zip(self.carriers) {
+            self.out.extend(
+                requests.close_all().filter_map(|stream| Some(Output::Cancel { link: link?, stream })),
+            );
+        }
+        self.stored = None;
+        self.map_cache.save_again();
     }
 
     pub(crate) fn take_outputs(&mut self, out: &mut Vec<Output>) {
         out.append(&mut self.out);
     }
 
-    pub(crate) fn report(&self) -> Option<LinkReport> {
-        let link = self.links.active.as_ref().filter(|link| link.spoke)?;
+    pub(crate) fn report(&self, duty: Duty) -> Option<LinkReport> {
+        let link = self.links.link(duty).filter(|link| link.is_welcome)?;
+        let (guard, relay) = relay_of(&self.map_cache, link)?;
         Some(LinkReport {
-            guard: node_of(&self.map_cache, &link.contact)?,
-            contact: link.contact,
+            guard,
+            duty,
+            contact: relay.contact,
             guards: self.guards().to_vec(),
             rtt: link.rtt,
             tcp: link.tcp,
@@ -327,19 +396,23 @@ impl Network {
     }
 
     pub(crate) fn used_tcp(&self) -> bool {
-        self.links.used_tcp
+        self.memory.used_tcp
     }
 
     pub(crate) fn guards(&self) -> &[NodeId] {
-        self.links.guards.nodes()
+        &self.memory.guards.0
+    }
+
+    pub(crate) fn obstacle(&self) -> Option<&Obstacle> {
+        self.links.obstacle.as_ref()
     }
 
     pub(crate) fn map(&self) -> &WorkerMap {
         &self.map_cache.verified
     }
 
-    pub(crate) fn is_turned_away(&self) -> bool {
-        self.links.is_turned_away()
+    pub(crate) fn refusal(&self) -> Option<Error> {
+        self.links.refusal()
     }
 
     pub(crate) fn revision(&self) -> u64 {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use swarmpost_base::{MailboxId, Moment, NodeId, Random};
-use swarmpost_map::Map;
+use swarmpost_map::{Duty, Map};
 use swarmpost_onion::{Hop, Path};
 
 use crate::retry::Retry;
@@ -30,9 +30,8 @@ pub(crate) struct Paths {
 /// What a choice of paths depends on.
 pub(crate) struct Trip<'a> {
     pub map: &'a Map,
-    pub guard: Option<NodeId>,
-    pub guards: &'a [NodeId],
-    pub former_guards: &'a [NodeId],
+    /// A member that is to get this request only if no other can.
+    pub avoided_member: Option<NodeId>,
     pub lost_middles: &'a BTreeSet<NodeId>,
     pub mailbox: &'a MailboxId,
     pub aim: Aim,
@@ -72,23 +71,10 @@ impl Paths {
             .collect()
     }
 
-    /// Chosen without regard to the destination: never a guard, and never on the host of the guard in use.
-    /// A former guard serves only if every other middle has failed, which only a very small network comes to.
+    /// Chosen without regard to the destination.
     fn middles(&self, now: Moment, trip: &Trip, random: &mut Random) -> Vec<Hop> {
-        let guard_host = trip.guard.and_then(|guard| trip.map.relays.get(&guard)).map(|relay| relay.host);
-        let allowed = trip
-            .map
-            .relays
-            .iter()
-            .filter(|(node, relay)| !trip.guards.contains(node) && Some(relay.host) != guard_host);
-        let (mut sound, mut shunned): (Vec<_>, Vec<_>) = allowed
-            .filter_map(|(&node, _)| Hop::from_map(trip.map, node))
-            .partition(|hop| !self.is_failing(now, trip, hop.node));
-        let is_stranger = |hop: &Hop| !trip.former_guards.contains(&hop.node);
-        if sound.iter().any(is_stranger) {
-            sound.retain(is_stranger);
-            shunned.retain(is_stranger);
-        }
+        let all = trip.map.relays_with(Duty::Middle).filter_map(|(node, _)| Hop::from_map(trip.map, node));
+        let (sound, shunned): (Vec<_>, Vec<_>) = all.partition(|hop| !self.is_failing(now, trip, hop.node));
         let mut middles: Vec<Hop> = sound.sample(random, trip.routes).copied().collect();
         middles.extend(shunned.sample(random, trip.routes - middles.len()));
         middles
@@ -110,7 +96,8 @@ impl Paths {
         members.sort_by_key(|hop| {
             let unhinted = !retry.hints().contains(&hop.node);
             let follower = trip.aim == Aim::Leader && hop.node != leader;
-            (retry.has_tried(hop.node), self.is_shunned(now, hop.node), unhinted, follower)
+            let is_avoided = Some(hop.node) == trip.avoided_member;
+            (retry.has_tried(hop.node), self.is_shunned(now, hop.node), unhinted, follower, is_avoided)
         });
         members
     }

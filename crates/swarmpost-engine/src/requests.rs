@@ -135,7 +135,6 @@ pub(crate) struct Answered {
 pub(crate) struct Requests {
     flights: BTreeMap<StreamId, Flight>,
     pub reports: VecDeque<(Owner, Report)>,
-    streams_made: u64,
     /// For reads, and for writes, which also wait for replication.
     timers: [AnswerTimer; 2],
 }
@@ -151,9 +150,8 @@ impl Requests {
         }
     }
 
-    pub(crate) fn open(&mut self, request: Request, link: &Link, is_first_try: bool) -> StreamId {
-        self.streams_made += 1;
-        let (stream, now) = (StreamId(self.streams_made), request.started);
+    pub(crate) fn open(&mut self, stream: StreamId, request: Request, link: &Link, is_first_try: bool) {
+        let now = request.started;
         // A lone packet cannot be slow, only lost, and a transport that has sent little takes long to decide that.
         let is_idle = link.spoke
             && !link.tcp
@@ -175,10 +173,9 @@ impl Requests {
                 clock,
                 overtaken: 0,
                 has_rested: false,
-                excuse: Excuse { link_bytes: link.received_bytes, ..Excuse::default() },
+                excuse: Excuse { link_bytes: link.received_bytes.unwrap_or(0), ..Excuse::default() },
             },
         );
-        stream
     }
 
     /// Returns whether the stream was still open.
@@ -203,8 +200,8 @@ impl Requests {
         let unsent = self.unsent_requests().map(|request| (request.started, request.bytes));
         Owed {
             unsent: unsent
-                .reduce(|(at, bytes), (other_at, other_bytes)| (at.min(other_at), bytes.max(other_bytes))),
-            several: self.unsent_requests().nth(1).is_some(),
+                .reduce(|(at, bytes), (other_at, other_bytes)| (at.min(other_at), bytes + other_bytes)),
+            anything: !self.flights.is_empty() || !self.reports.is_empty(),
             mid_stream: self.flights.values().any(|flight| flight.stage == Stage::Flowing),
             following: self.flights.values().any(|flight| flight.stage == Stage::Resting),
         }
@@ -344,10 +341,11 @@ impl Requests {
 
     /// Gives reads more time for what the link has brought, unless most of that was a trickle.
     pub(crate) fn note_traffic(&mut self, link: &Link) {
+        let link_bytes = link.received_bytes.unwrap_or(0);
         for Flight { excuse, .. } in self.flights.values_mut() {
             let needed = excuse.trickle_bytes + excuse.trickle_bytes.min(TRICKLE_MARGIN_BYTES);
-            if link.received_bytes.saturating_sub(excuse.link_bytes) >= needed {
-                *excuse = Excuse { until: link.busy_at, link_bytes: link.received_bytes, trickle_bytes: 0 };
+            if link_bytes.saturating_sub(excuse.link_bytes) >= needed {
+                *excuse = Excuse { until: link.busy_at, link_bytes, trickle_bytes: 0 };
             }
         }
     }

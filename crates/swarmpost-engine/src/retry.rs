@@ -102,6 +102,15 @@ impl Retry {
         self.due_at = self.due_at.min(now);
     }
 
+    pub(crate) fn put_off(&mut self, until: Moment) {
+        self.due_at = until;
+    }
+
+    /// Puts the work off until [`Retry::on_new_link`].
+    pub(crate) fn await_link(&mut self, now: Moment) {
+        (self.due_at, self.fell_short) = (now + BACKOFF_MAX, true);
+    }
+
     /// There is a new guard, which may reach the middles that the last one did not.
     pub(crate) fn on_new_link(&mut self, now: Moment) {
         if self.fell_short {

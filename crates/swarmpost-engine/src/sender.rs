@@ -100,7 +100,7 @@ impl Sender {
         if !std::mem::replace(&mut self.started, true) {
             tx.outgoing().abandon_attempts()?;
         }
-        if network.link().is_none() {
+        if network.send_link().is_none() {
             return Ok(());
         }
         if std::mem::take(&mut self.stale) {

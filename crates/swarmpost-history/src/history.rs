@@ -44,7 +44,7 @@ pub struct History {
     pub(crate) mailboxes: BTreeMap<Name, Mailbox>,
     pub(crate) paths: Vec<record::Path>,
     pub(crate) hosts: HashMap<String, String>,
-    pub(crate) relays: BTreeSet<String>,
+    pub(crate) relays: BTreeMap<String, Option<record::Duty>>,
     pub(crate) faults: Vec<record::Fault>,
     pub(crate) cost: Cost,
     pub(crate) lateness: Lateness,
@@ -176,8 +176,8 @@ impl History {
             Record::Placement { mailbox, swarm } => {
                 self.mailbox(&mailbox).swarm = Some(self.names.number(&swarm))
             }
-            Record::Node { node, host, relay } => {
-                self.relays.extend(relay.then(|| node.clone()));
+            Record::Node { node, host, relay, duty } => {
+                self.relays.extend(relay.then(|| (node.clone(), duty)));
                 self.hosts.insert(node, host);
             }
             Record::Cost(cost) => {

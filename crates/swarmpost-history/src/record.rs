@@ -30,6 +30,8 @@ pub enum Record {
         host: String,
         #[serde(default, skip_serializing_if = "is_false")]
         relay: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        duty: Option<Duty>,
     },
     Cost(Cost),
     Lateness(Lateness),
@@ -178,8 +180,19 @@ pub struct Online {
     pub settled: Option<(f64, u64)>,
 }
 
+/// What a relay does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Duty {
+    Read,
+    Send,
+    Middle,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Path {
+    /// The duty of its guard.
+    pub kind: Option<Duty>,
     pub client: String,
     pub mailbox: String,
     pub hops: Vec<String>,

@@ -138,6 +138,17 @@ fn honest_fails_on_an_acknowledgment_without_quorum_or_a_stored_refusal() {
 }
 
 #[test]
+fn unlinked_fails_on_a_host_that_serves_in_two_duties() {
+    let path = |kind, guard, middle| json!({"op": "path", "kind": kind, "client": "a", "mailbox": "m", "hops": [guard, middle, "n3"], "holders": ["n3"], "start": 2.0});
+    let apart = [path("read", "r1", "m1"), path("send", "s1", "m1"), path("send", "s2", "m2")];
+    assert!(report(sound_with(apart.clone())).passed);
+    let one_host = ["r1", "s2"].map(|node| json!({"op": "node", "node": node, "host": "h"}));
+    for planted in [vec![path("send", "r1", "m1")], vec![path("read", "r1", "s1")], one_host.into()] {
+        assert_breaks(Promise::Unlinked, sound_with(apart.iter().cloned().chain(planted)));
+    }
+}
+
+#[test]
 fn unlinked_fails_on_a_relay_that_holds_mail_or_a_short_path() {
     for hops in [json!(["n4", "n2", "n3"]), json!(["n1", "n1", "n3"]), json!(["n1", "n3"])] {
         let path = json!({"op": "path", "client": "a", "mailbox": "m", "hops": hops, "holders": ["n3"], "start": 2.0});
@@ -199,14 +210,14 @@ fn only_time_in_which_the_reader_could_not_fetch_extends_that_excuse() {
     assert!(report(lines).passed);
 }
 
-/// Whether `b`, whose middles are `n3` and `n4`, may lose that attachment when `down` are paused from 30 s to 90 s.
+/// Whether `b` may lose that attachment when `down` are paused from 30 s to 90 s. The relays read, send and are middles in turn.
 fn excused_by_relays(relays: usize, down: &[&str], expiry: f64) -> bool {
-    let node = |n| json!({"op": "node", "node": format!("n{n}"), "host": format!("h{n}"), "relay": true});
-    let path = |middle| json!({"op": "path", "client": "b", "mailbox": "m", "hops": ["n1", middle, "s"], "holders": ["s"], "start": 19.0});
+    let duty = |n: usize| ["middle", "read", "send"][n % 3];
+    let node = |n| json!({"op": "node", "node": format!("n{n}"), "host": format!("h{n}"), "relay": true, "duty": duty(n)});
     let fault = |node| json!({"op": "fault", "action": "pause", "nodes": [node], "start": 30.0, "end": 90.0});
     let mut lines = lost_attachment(expiry);
     lines.retain(|line| line["op"] != "path");
-    lines.extend((1..=relays).map(node).chain(["n3", "n4"].map(path)).chain(down.iter().map(fault)));
+    lines.extend((1..=relays).map(node).chain(down.iter().map(fault)));
     let report = report(lines);
     assert_eq!(report.passed, report.promises[&Promise::Saved].violations == 0, "{report}");
     report.passed
@@ -216,13 +227,13 @@ fn excused_by_relays(relays: usize, down: &[&str], expiry: f64) -> bool {
 fn a_fault_on_relays_excuses_five_seconds_unless_it_leaves_the_reader_no_path() {
     // Without a fault, the attachment is due at 48 s.
     for (relays, down) in
-        [(4, &["n1"][..]), (4, &["n3"]), (4, &["n1", "n2"]), (4, &["n1", "n3"]), (5, &["n3", "n4"])]
+        [(6, &["n1"][..]), (6, &["n3"]), (6, &["n2", "n5"]), (6, &["n1", "n3"]), (9, &["n3", "n6"])]
     {
         assert!(excused_by_relays(relays, down, 52.0), "{down:?}");
         assert!(!excused_by_relays(relays, down, 54.0), "{down:?}");
     }
-    assert!(excused_by_relays(4, &["n3", "n4"], 90.0));
-    assert!(excused_by_relays(4, &["n1", "n2", "n3"], 90.0));
+    assert!(excused_by_relays(6, &["n3", "n6"], 90.0));
+    assert!(excused_by_relays(6, &["n1", "n4"], 90.0));
 }
 
 #[test]

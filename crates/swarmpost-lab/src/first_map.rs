@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use swarmpost_link::{Dialer, GuardEvent};
-use swarmpost_map::{Invite, WorkerMap};
+use swarmpost_map::{Duty, Invite, WorkerMap};
 use swarmpost_wire::link::{Hello, LinkId, Notice};
 use tokio::{
     sync::mpsc,
@@ -18,8 +18,12 @@ pub async fn first_map(invite: &Invite) -> Result<WorkerMap> {
     let mut map = WorkerMap::invited(invite);
     for relay in invite.relays.iter().map(|relay| relay.contact).cycle().take(TRIES_MAX) {
         let (events, mut heard) = mpsc::channel(8);
-        let _link =
-            Dialer::default().dial(LinkId(0), relay, Hello { pass: invite.pass, map_version: 0 }, events);
+        let _link = Dialer::default().dial(
+            LinkId(0),
+            relay,
+            Hello { pass: invite.pass, duty: Duty::Read, map_version: Some(0) },
+            events,
+        );
         while let Ok(Some((_, event))) = timeout(RELAY_TIMEOUT, heard.recv()).await {
             if let GuardEvent::Notice(Notice::Map(update)) = event
                 && map.apply(&update)?

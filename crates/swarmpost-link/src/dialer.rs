@@ -2,21 +2,20 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use swarmpost_base::limits::{PEER_FRAME_BYTES_MAX, REPLY_FRAME_BYTES_MAX};
-use swarmpost_map::Contact;
-use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Onion, StreamId, probe_after};
+use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Obstacle, Onion, StreamId, Target};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep_until};
 
 use crate::frame::Deframer;
 use crate::meter::Meter;
-use crate::race::{Effort, Experience, Race};
+use crate::proxy::ProxySockets;
 use crate::transport::{CONTROL_STREAM, Class, MuxEvent, Wire};
+use crate::ways::{Connected, Dial, obstacle};
 use crate::{Sockets, SystemSockets, lock};
 
 const NOTICE_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX;
@@ -27,7 +26,7 @@ const DOWN_BYTES_MAX: usize = REPLY_FRAME_BYTES_MAX + 64;
 pub struct Dialer {
     sockets: Arc<dyn Sockets>,
     totals: Arc<Mutex<(u64, u64)>>,
-    experience: Arc<Experience>,
+    expects_tcp: Arc<AtomicBool>,
 }
 
 /// A link to a guard, from the start of its dial. Dropping it hangs up, without a [`GuardEvent::Closed`].
@@ -51,8 +50,10 @@ pub enum GuardEvent {
     Delivered(StreamId),
     /// A frame on an onion's stream.
     Down(StreamId, Down),
+    /// The guard has answered a probe.
+    Echo,
     /// The link has ended, or the dial failed. Always the last.
-    Closed(io::Error),
+    Closed(Obstacle),
 }
 
 /// How a link stands.
@@ -60,7 +61,7 @@ pub enum GuardEvent {
 pub struct LinkStatus {
     /// The smoothed round trip, once the link is up.
     pub rtt: Option<Duration>,
-    /// The time since any packet arrived, or since the dial began. A live guard ends any silence soon after [`probe_after`].
+    /// The time since any packet arrived, or since the dial began.
     pub silent_for: Duration,
     /// Bytes sent, with IP and UDP headers. TCP's headers and retransmissions cannot be seen, and are left out.
     pub bytes_sent: u64,
@@ -73,70 +74,60 @@ pub struct LinkStatus {
 pub(crate) enum Command {
     Open(StreamId, Onion),
     Cancel(StreamId),
+    Probe,
 }
 
+/// The system's sockets, or those of the proxy that the environment names.
 impl Default for Dialer {
     fn default() -> Self {
-        Self::new(Arc::new(SystemSockets::default()))
+        match ProxySockets::from_environment() {
+            Some(proxy) => Self::new(Arc::new(proxy)),
+            None => Self::new(Arc::new(SystemSockets::default())),
+        }
     }
 }
 
 impl Dialer {
     /// A dialler that takes its sockets from `sockets`.
     pub fn new(sockets: Arc<dyn Sockets>) -> Self {
-        Self { sockets, totals: Arc::default(), experience: Arc::default() }
+        Self { sockets, totals: Arc::default(), expects_tcp: Arc::default() }
     }
 
-    /// Starts to dial `guard`, by QUIC and then by TCP too if UDP is silent, for up to 30 s. Events are tagged with `id`.
+    /// Starts to dial, by QUIC and then by TCP too if UDP is silent. Events are tagged with `id`.
     /// While `events` is full the link is not read. It must be called inside a tokio runtime.
     pub fn dial(
         &self,
         id: LinkId,
-        guard: Contact,
-        hello: Hello,
-        events: mpsc::Sender<(LinkId, GuardEvent)>,
-    ) -> GuardLink {
-        self.start(Effort::Race, id, guard, hello, events)
-    }
-
-    /// Like [`Dialer::dial`], but with one handshake, for a long outage. It uses the transport that worked last, and
-    /// the other on every fourth call.
-    pub fn dial_once(
-        &self,
-        id: LinkId,
-        guard: Contact,
-        hello: Hello,
-        events: mpsc::Sender<(LinkId, GuardEvent)>,
-    ) -> GuardLink {
-        self.start(Effort::Single, id, guard, hello, events)
-    }
-
-    fn start(
-        &self,
-        effort: Effort,
-        id: LinkId,
-        guard: Contact,
-        hello: Hello,
+        target: impl Into<Target>,
+        mut hello: Hello,
         events: mpsc::Sender<(LinkId, GuardEvent)>,
     ) -> GuardLink {
         let (commands, inbox) = mpsc::unbounded_channel();
         let meter = Arc::new(Meter::new(self.totals.clone()));
-        let (dialer, task_meter) = (self.clone(), meter.clone());
+        let dial = Dial { sockets: self.sockets.clone(), meter: meter.clone(), duty: hello.duty };
+        let (target, expects_tcp) = (target.into(), self.expects_tcp.clone());
         let task = tokio::spawn(async move {
-            let meter = &task_meter;
-            let race = Race { sockets: &*dialer.sockets, guard, meter, experience: &dialer.experience };
-            let error = match Box::pin(race.run(effort)).await {
-                Ok(wire) => Session::new(wire).run(hello, inbox, meter, id, &events).await,
-                Err(error) => error,
+            let (meter, is_stranger) = (dial.meter.clone(), matches!(target, Target::Name(_)));
+            let obstacle = match Box::pin(dial.run(target, expects_tcp.load(Ordering::Relaxed))).await {
+                Ok(Connected { wire, key, is_tcp }) => {
+                    if is_stranger {
+                        hello.pass = hello.pass.for_relay(key);
+                    } else {
+                        expects_tcp.store(is_tcp, Ordering::Relaxed);
+                    }
+                    lock(&meter.link).is_tcp = is_tcp;
+                    obstacle(Session::new(wire).run(hello, inbox, &meter, id, &events).await)
+                }
+                Err(obstacle) => obstacle,
             };
-            events.send((id, GuardEvent::Closed(error))).await.ok();
+            events.send((id, GuardEvent::Closed(obstacle))).await.ok();
         });
         GuardLink { commands, meter, task: task.abort_handle() }
     }
 
     /// Says that UDP was blocked last time, so that the next dial does not wait for it before it tries TCP too.
     pub fn expect_tcp(&self) {
-        self.experience.tcp_won.store(true, Ordering::Relaxed);
+        self.expects_tcp.store(true, Ordering::Relaxed);
     }
 
     /// Bytes sent and received on all of this dialler's links, counted as in [`LinkStatus`].
@@ -154,6 +145,11 @@ impl GuardLink {
     /// Gives a stream up. Events that were already queued for it still arrive.
     pub fn cancel(&self, stream: StreamId) {
         self.commands.send(Command::Cancel(stream)).ok();
+    }
+
+    /// Asks for a [`GuardEvent::Echo`]. Over QUIC it overtakes all data, and a lost one is not sent again.
+    pub fn probe(&self) {
+        self.commands.send(Command::Probe).ok();
     }
 
     /// How the link stands now.
@@ -178,23 +174,13 @@ impl Drop for GuardLink {
 pub(crate) struct Session {
     pub wire: Wire,
     notices: Deframer,
-    /// Until then it may still be reading the hello, and takes no probe.
-    has_guard_spoken: bool,
-    /// The start of the silence that was last probed. The transport repeats a probe until it is answered.
-    probed: Option<Instant>,
     /// Streams that have yet to end, by their number on the wire.
     streams: HashMap<u64, Deframer>,
 }
 
 impl Session {
     pub fn new(wire: Wire) -> Self {
-        Self {
-            wire,
-            streams: HashMap::new(),
-            notices: Deframer::default(),
-            has_guard_spoken: false,
-            probed: None,
-        }
+        Self { wire, streams: HashMap::new(), notices: Deframer::default() }
     }
 
     async fn run(
@@ -216,8 +202,6 @@ impl Session {
             if let Err(error) = outcome {
                 return error;
             }
-            let heard = lock(&meter.link).heard;
-            let look_at = self.probe_if_silent(heard);
             outcome = tokio::select! {
                 biased;
                 Some(command) = inbox.recv() => {
@@ -227,21 +211,8 @@ impl Session {
                 happened = self.wire.next_events() => {
                     happened.and_then(|all| all.into_iter().try_for_each(|event| self.handle(event, &mut news)))
                 }
-                () = sleep_until(look_at) => Ok(()),
             };
         }
-    }
-
-    /// Returns when to call again, since neither a pulse nor a probe's answer wakes the session.
-    fn probe_if_silent(&mut self, heard: Instant) -> Instant {
-        let quiet_max = probe_after(self.wire.mux.rtt(), !self.streams.is_empty());
-        if heard.elapsed() < quiet_max {
-            return heard + quiet_max;
-        }
-        if self.has_guard_spoken && self.probed.replace(heard) != Some(heard) {
-            self.wire.mux.probe(&mut self.wire.outbox);
-        }
-        Instant::now() + quiet_max
     }
 
     pub fn obey(&mut self, command: Command) {
@@ -252,6 +223,7 @@ impl Session {
                 self.wire.outbox.push(number + 1, class, &onion, 0);
                 self.wire.outbox.finish(number + 1);
             }
+            Command::Probe => self.wire.mux.probe(),
             Command::Cancel(StreamId(number)) => {
                 if self.streams.remove(&(number + 1)).is_some() {
                     self.wire.cancel(number + 1);
@@ -263,7 +235,6 @@ impl Session {
     pub fn handle(&mut self, event: MuxEvent, news: &mut Vec<GuardEvent>) -> io::Result<()> {
         match event {
             MuxEvent::Data(CONTROL_STREAM, bytes) => {
-                self.has_guard_spoken = true;
                 self.notices
                     .feed(&bytes, NOTICE_BYTES_MAX, |notice| news.push(GuardEvent::Notice(notice)))?;
             }
@@ -292,6 +263,7 @@ impl Session {
             MuxEvent::Delivered(stream) if self.streams.contains_key(&stream) => {
                 news.push(GuardEvent::Delivered(StreamId(stream - 1)));
             }
+            MuxEvent::Probe => news.push(GuardEvent::Echo),
             MuxEvent::Delivered(_) | MuxEvent::Taken(..) => {}
         }
         Ok(())

@@ -6,11 +6,12 @@
 mod dialer;
 pub mod frame;
 mod meter;
-mod race;
+mod proxy;
 mod sockets;
 pub mod testing;
 pub mod tls;
 pub mod transport;
+mod ways;
 
 pub use dialer::{Dialer, GuardEvent, GuardLink, LinkStatus};
 pub use quinn;

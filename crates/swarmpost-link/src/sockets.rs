@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use quinn::{AsyncUdpSocket, Runtime, TokioRuntime};
+use rand::seq::SliceRandom;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -23,6 +24,10 @@ pub trait Sockets: Send + Sync {
     fn packet_socket(&self, guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>>;
     /// A TCP connection to `guard`.
     fn connect(&self, guard: SocketAddr) -> Connecting;
+    /// A TCP connection to one of the addresses of `name`, which ends in a port.
+    fn connect_by_name(&self, _name: &str) -> Connecting {
+        Box::pin(std::future::ready(Err(io::ErrorKind::NetworkUnreachable.into())))
+    }
 }
 
 /// The operating system's sockets.
@@ -35,7 +40,10 @@ pub struct SystemSockets {
 impl Sockets for SystemSockets {
     fn packet_socket(&self, guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
         let any = if guard.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-        TokioRuntime.wrap_udp_socket(UdpSocket::bind((self.source.unwrap_or(any), 0))?)
+        let bind = || UdpSocket::bind((self.source.unwrap_or(any), 0));
+        // quinn hides a missing route. The socket that it gets stays unconnected, so that it follows a change of network.
+        bind()?.connect(guard)?;
+        TokioRuntime.wrap_udp_socket(bind()?)
     }
 
     fn connect(&self, guard: SocketAddr) -> Connecting {
@@ -48,6 +56,22 @@ impl Sockets for SystemSockets {
             let stream = socket.connect(guard).await?;
             tune_for_bad_links(&stream)?;
             Ok(Box::new(stream) as Box<dyn ByteStream>)
+        })
+    }
+
+    fn connect_by_name(&self, name: &str) -> Connecting {
+        let (sockets, name) = (*self, name.to_owned());
+        Box::pin(async move {
+            let found = tokio::net::lookup_host(name).await.map_err(|_| io::ErrorKind::HostUnreachable)?;
+            let mut addresses: Vec<_> = found.collect();
+            // One that hangs must not be first every time.
+            addresses.shuffle(&mut rand::rng());
+            for address in addresses {
+                if let Ok(stream) = sockets.connect(address).await {
+                    return Ok(stream);
+                }
+            }
+            Err(io::ErrorKind::HostUnreachable.into())
         })
     }
 }

@@ -28,6 +28,8 @@ const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\
 /// Keys are pinned, so the name is never looked at. An address keeps it off the wire.
 pub const UNUSED_NAME: Ipv4Addr = Ipv4Addr::UNSPECIFIED;
 
+pub(crate) const ANOTHER_KEY: &str = "another key answers at this address";
+
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider {
         cipher_suites: vec![
@@ -113,13 +115,17 @@ impl Identity {
     }
 }
 
-/// Settings that accept only `server`, and prove `me` if it is given.
-pub fn client_config(purpose: Purpose, me: Option<&Identity>, server: PublicKey) -> Arc<ClientConfig> {
+/// Settings that prove `me` and accept only `server`, where those are given.
+pub fn client_config(
+    purpose: Purpose,
+    me: Option<&Identity>,
+    server: impl Into<Option<PublicKey>>,
+) -> Arc<ClientConfig> {
     let builder = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has TLS 1.3 suites")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(Pinned(server)));
+        .with_custom_certificate_verifier(Arc::new(Pinned(server.into())));
     let mut config = match me {
         Some(Identity(key)) => {
             builder.with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())))
@@ -185,7 +191,7 @@ macro_rules! verify_raw_signatures {
 }
 
 #[derive(Debug)]
-struct Pinned(PublicKey);
+struct Pinned(Option<PublicKey>);
 
 impl ServerCertVerifier for Pinned {
     fn verify_server_cert(
@@ -196,10 +202,11 @@ impl ServerCertVerifier for Pinned {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        if parse_key(raw)? == self.0 {
+        let key = parse_key(raw)?;
+        if self.0.is_none_or(|pinned| pinned == key) {
             Ok(ServerCertVerified::assertion())
         } else {
-            Err(Error::General("another key answers at this address".into()))
+            Err(Error::General(ANOTHER_KEY.into()))
         }
     }
 

@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use swarmpost_base::limits::{RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
+use swarmpost_base::limits::SWARM_MEMBERS_MIN;
 use swarmpost_base::{NodeId, SigningKey, system_random};
 use swarmpost_directory::admin::{AdminError, Status};
-use swarmpost_map::{DIRECTORY_NODES_MIN, Genesis, Invite, NodeCard, NodeRole, Policy};
+use swarmpost_map::{DIRECTORY_NODES_MIN, Duty, Genesis, Invite, NodeCard, NodeRole, Policy};
 use swarmpost_node::Config;
 use swarmpost_node::files::{self, NETWORK_FILE};
 
@@ -17,13 +17,16 @@ use crate::{LocalNode, Operator};
 const INVITE_FILE: &str = "invite";
 const NEXT_INVITE_FILE: &str = "invite.new";
 const READY_WAIT: Duration = Duration::from_secs(90);
+const COUNTED_RELAYS_MIN: usize = 4;
 const LOOK_GAP: Duration = Duration::from_millis(100);
 
 /// What to create. Every node counts as a host of its own.
 #[derive(Clone, Debug)]
 pub struct Plan {
-    /// Relays and storage nodes together, within [`Plan::NODES`]. Three directory nodes come on top.
+    /// Within [`Plan::NODES`]. A tenth of them, and at least four, relay, and the rest store. Three directory nodes come on top.
     pub nodes: usize,
+    /// More relays are added on top until there are this many.
+    pub relays_min: usize,
     /// How many shards, if not the usual number for that size.
     pub shards: Option<u32>,
     /// The network's settings.
@@ -34,11 +37,22 @@ pub struct Plan {
 
 impl Plan {
     /// The sizes that may be asked for.
-    pub const NODES: std::ops::RangeInclusive<usize> = RELAY_HOSTS_MIN + SWARM_MEMBERS_MIN..=1000;
+    pub const NODES: std::ops::RangeInclusive<usize> = COUNTED_RELAYS_MIN + SWARM_MEMBERS_MIN..=1000;
 
     /// A network of `nodes`, with the default settings.
     pub fn new(nodes: usize) -> Self {
-        Self { nodes, shards: None, policy: Policy::default(), log: "info".to_owned() }
+        Self {
+            nodes,
+            relays_min: 2 * Duty::ALL.len(),
+            shards: None,
+            policy: Policy::default(),
+            log: "info".to_owned(),
+        }
+    }
+
+    /// How many of its nodes store mail.
+    pub fn storage_nodes(&self) -> usize {
+        self.nodes.saturating_sub((self.nodes / 10).max(COUNTED_RELAYS_MIN))
     }
 }
 
@@ -62,8 +76,8 @@ impl LocalNetwork {
             "{} already holds a network, or part of one",
             folder.display()
         );
-        let relays = (plan.nodes / 10).max(RELAY_HOSTS_MIN);
-        let storage = plan.nodes - relays;
+        let storage = plan.storage_nodes();
+        let relays = (plan.nodes - storage).max(plan.relays_min);
         let roles = [
             (NodeRole::Directory, DIRECTORY_NODES_MIN),
             (NodeRole::Relay, relays),

@@ -2,6 +2,7 @@
 
 use swarmpost_base::{MailboxId, MessageId, Moment, NodeId};
 use swarmpost_envelope::Address;
+use swarmpost_map::Duty;
 
 use crate::{Row, State};
 
@@ -61,6 +62,8 @@ pub enum Event {
     Path {
         /// The mailbox that it named.
         mailbox: MailboxId,
+        /// The link that it took.
+        duty: Duty,
         /// Guard, middle and member.
         hops: [NodeId; 3],
         /// When the request was made.

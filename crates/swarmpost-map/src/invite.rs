@@ -143,6 +143,15 @@ impl Pass {
         Self(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 
+    /// What a worker shows to a relay that it does not know. No other relay accepts it, and it buys only the map.
+    pub fn for_relay(&self, relay: PublicKey) -> Self {
+        Self::of_digest(&self.digest(), relay)
+    }
+
+    pub(crate) fn of_digest(digest: &[u8; 32], relay: PublicKey) -> Self {
+        Self(*blake3::keyed_hash(digest, &relay.0).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
     pub(crate) fn digest(&self) -> [u8; 32] {
         blake3::derive_key("swarmpost pass digest 1", &self.0)
     }

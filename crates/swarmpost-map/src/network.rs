@@ -65,6 +65,12 @@ impl Network {
         self.roster.passes.iter().any(|record| record.digest == digest)
     }
 
+    /// Whether `shown` is [`Pass::for_relay`] of a good pass, for this relay.
+    pub fn accepts_for_relay(&self, shown: &Pass, relay: NodeId) -> bool {
+        let Some(key) = self.roster.nodes.get(&relay).map(|record| record.contact.key) else { return false };
+        self.roster.passes.iter().any(|record| Pass::of_digest(&record.digest, key) == *shown)
+    }
+
     /// The keys that sign this version.
     pub fn signers(&self) -> &Signers {
         self.chain.last().map_or(&self.first_signers, |(_, handover)| &handover.next)

@@ -331,12 +331,11 @@ impl Session {
 
     fn handle(&mut self, event: MuxEvent, news: &mut Vec<LinkEvent>) -> io::Result<()> {
         match event {
-            // Probes are empty frames, and the transport's acknowledgment is their answer.
-            MuxEvent::Data(CONTROL_STREAM, bytes) if bytes.iter().all(|&byte| byte == 0) => {}
+            MuxEvent::Probe => self.wire.mux.probe(),
             MuxEvent::Data(CONTROL_STREAM, _)
             | MuxEvent::End(CONTROL_STREAM)
             | MuxEvent::Cancelled(CONTROL_STREAM) => {
-                return Err(violation("only probes may follow the hello"));
+                return Err(violation("nothing may follow the hello"));
             }
             MuxEvent::Data(id, bytes) if !bytes.is_empty() => {
                 let stream = self.streams.entry(id).or_insert_with(|| Stream::Arriving(Deframer::default()));

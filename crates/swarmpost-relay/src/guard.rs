@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, PAYLOAD_BYTES_MAX, REPLY_FRAME_BYTES_MAX, ROUTES_MAX};
 use swarmpost_base::{Moment, NodeId};
-use swarmpost_map::NodeRole;
+use swarmpost_map::Duty;
 use swarmpost_service::{Action, Context, LinkAction};
 use swarmpost_wire::link::{Breakage, Down, LinkId, Onion, Route, StreamId};
 use swarmpost_wire::peer::{Back, CircuitId, Forward};
@@ -359,11 +359,9 @@ impl Flow {
     }
 }
 
-/// Only a relay in the roster, on another host: a worker cannot use a guard to reach anything else.
+/// A worker cannot use a guard to reach anything else.
 fn may_be_middle(cx: &Context<'_>, node: NodeId) -> bool {
-    let nodes = &cx.network.roster.nodes;
-    let my_host = nodes.get(&cx.me).map(|me| me.host);
-    nodes.get(&node).is_some_and(|middle| middle.role == NodeRole::Relay && Some(middle.host) != my_host)
+    cx.network.roster.duty(node) == Some(Duty::Middle)
 }
 
 fn down(cx: &mut Context<'_>, (link, stream): StreamKey, frame: Down) {

@@ -1,4 +1,4 @@
-//! The relay's logic: guard and middle.
+//! The relay's logic: each relay is a guard for reads, a guard for sends or a middle, and refuses the other duties.
 //!
 //! A guard sees a worker's link but cannot open its onions. A middle opens one layer and sees the member, but not the
 //! worker. Neither holds mail, and this crate is never told a worker's address.
@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use swarmpost_base::{Moment, NodeId, Now, Random};
-use swarmpost_map::NodeRole;
+use swarmpost_map::{Duty, NodeRole};
 use swarmpost_service::{Action, Context, Event, Exit, LinkEvent, Role};
 use swarmpost_wire::link::LinkId;
 use swarmpost_wire::peer::PeerFrame;
@@ -50,8 +50,10 @@ impl Relay {
 
     fn on_frame(&mut self, cx: &mut Context<'_>, from: NodeId, frame: PeerFrame) {
         self.peers.heard(from, cx.now.moment, frame == PeerFrame::Pong);
+        let duty = |node| cx.network.roster.duty(node);
+        let is_for_middle = duty(cx.me) == Some(Duty::Middle) && duty(from) != Some(Duty::Middle);
         match (role_of(cx, from), frame) {
-            (Some(NodeRole::Relay), PeerFrame::Forward(circuit, frame)) => {
+            (Some(NodeRole::Relay), PeerFrame::Forward(circuit, frame)) if is_for_middle => {
                 self.middle.on_forward(cx, &mut self.peers, (from, circuit), frame);
             }
             (Some(NodeRole::Storage), PeerFrame::Back(circuit, frame)) => {
@@ -66,9 +68,11 @@ impl Relay {
 
     fn on_link(&mut self, cx: &mut Context<'_>, link: LinkId, event: LinkEvent) {
         match event {
-            LinkEvent::Opened(hello) => self.links.open(cx, link, hello),
+            LinkEvent::Opened(hello) => {
+                self.links.open(cx, link, hello).into_iter().for_each(|closed| self.drop_link(cx, closed))
+            }
             LinkEvent::Onion(stream, onion) => {
-                if let Some(allowance) = self.links.allowance(link) {
+                if let Some(allowance) = self.links.allowance(cx.now.moment, link) {
                     self.guard.open(cx, &mut self.peers, allowance, (link, stream), onion);
                 }
             }

@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId};
-use swarmpost_map::{Network, Pass};
+use swarmpost_map::{Duty, Network, Pass};
 use swarmpost_service::{Action, Context, LinkAction};
 use swarmpost_wire::link::{Hello, LinkId, Notice};
 
 use crate::{NEVER, token_bucket::TokenBucket};
 
 const LINKS_MAX: usize = 50_000;
+/// A send link that has carried nothing for this long gives way to a newcomer, once the guard is full.
+const SILENT_AFTER: Duration = Duration::from_secs(60);
 const GO_AWAY: Notice = Notice::GoAway { retry_after_ms: 5000 };
 /// Each update costs a worker its signatures, so changes that come close together share one.
 const MAP_INTERVAL: Duration = Duration::from_secs(10);
@@ -27,6 +29,8 @@ pub type Allowance = TokenBucket<1000>;
 #[derive(Default)]
 pub struct Links {
     open: BTreeMap<LinkId, Link>,
+    /// The send links, by their last onion.
+    by_last_use: BTreeSet<(Moment, LinkId)>,
     /// Updates to the current map, by the version that they start from.
     updates: BTreeMap<u64, Bytes>,
     /// Links whose update waits for their first reply, by when it goes anyway.
@@ -42,25 +46,58 @@ pub struct Links {
 
 struct Link {
     pass: Pass,
-    map_version: u64,
+    /// `None` if it is to be sent no more updates.
+    map_version: Option<u64>,
     is_held: bool,
+    /// Kept for send links alone.
+    used_at: Option<Moment>,
     allowance: Allowance,
 }
 
 impl Links {
-    pub fn open(&mut self, cx: &mut Context<'_>, link: LinkId, Hello { pass, map_version }: Hello) {
-        if !cx.network.accepts(&pass) {
+    /// Returns the link that was closed to make room, if one was.
+    pub fn open(&mut self, cx: &mut Context<'_>, link: LinkId, hello: Hello) -> Option<LinkId> {
+        let Hello { pass, duty, map_version } = hello;
+        let my_duty = cx.network.roster.duty(cx.me).filter(|&duty| duty != Duty::Middle);
+        let is_invited = cx.network.accepts(&pass);
+        if !is_invited && !cx.network.accepts_for_relay(&pass, cx.me) {
             self.turn_away(cx, link, Notice::BadPass);
-        } else if self.stopping || self.open.len() >= LINKS_MAX {
+        } else if !is_invited || my_duty != Some(duty) {
+            self.turned_away_total += 1;
+            notify(cx, link, Notice::WrongDuty);
+            // The worker may know no other relay that is left.
+            if let Some(from) = map_version.filter(|&from| my_duty.is_some() && from < cx.network.map.version)
+            {
+                self.send_update(cx, link, from);
+            }
+            cx.out.push(Action::Link(link, LinkAction::Close));
+        } else if self.stopping
+            || self.open.len() >= LINKS_MAX && self.longest_silent(cx.now.moment).is_none()
+        {
             self.send_away(cx, link);
         } else {
-            notify(cx, link, Notice::Welcome { map_version: cx.network.map.version });
-            let is_old = (1..cx.network.map.version).contains(&map_version);
-            let is_held = is_old && self.update_from(cx, map_version).len() > PROMPT_UPDATE_BYTES_MAX;
-            self.held.extend(is_held.then_some((cx.now.moment + UPDATE_HOLD_MAX, link)));
-            self.open.insert(link, Link { pass, map_version, is_held, allowance: Allowance::default() });
-            self.send_map(cx, link);
+            let closed = self.longest_silent(cx.now.moment).filter(|_| self.open.len() >= LINKS_MAX);
+            closed.into_iter().for_each(|silent| self.turn_away(cx, silent, Notice::Idle));
+            self.admit(cx, link, hello);
+            return closed;
         }
+        None
+    }
+
+    fn admit(&mut self, cx: &mut Context<'_>, id: LinkId, Hello { pass, duty, map_version }: Hello) {
+        notify(cx, id, Notice::Welcome { map_version: cx.network.map.version });
+        let old_version = map_version.filter(|version| (1..cx.network.map.version).contains(version));
+        let is_held =
+            old_version.is_some_and(|from| self.update_from(cx, from).len() > PROMPT_UPDATE_BYTES_MAX);
+        self.held.extend(is_held.then_some((cx.now.moment + UPDATE_HOLD_MAX, id)));
+        let used_at = (duty == Duty::Send).then_some(cx.now.moment);
+        self.by_last_use.extend(used_at.map(|at| (at, id)));
+        self.open.insert(id, Link { pass, map_version, is_held, used_at, allowance: Allowance::default() });
+        self.send_map(cx, id);
+    }
+
+    fn longest_silent(&self, now: Moment) -> Option<LinkId> {
+        self.by_last_use.first().filter(|(at, _)| now >= *at + SILENT_AFTER).map(|&(_, link)| link)
     }
 
     /// Sends the link's update, if it was being held.
@@ -70,13 +107,20 @@ impl Links {
         }
     }
 
-    /// `None` unless the link was admitted.
-    pub fn allowance(&mut self, link: LinkId) -> Option<&mut Allowance> {
-        self.open.get_mut(&link).map(|link| &mut link.allowance)
+    /// Notes an onion. `None` unless the link was admitted.
+    pub fn allowance(&mut self, now: Moment, id: LinkId) -> Option<&mut Allowance> {
+        let link = self.open.get_mut(&id)?;
+        if let Some(at) = &mut link.used_at {
+            self.by_last_use.remove(&(std::mem::replace(at, now), id));
+            self.by_last_use.insert((now, id));
+        }
+        Some(&mut link.allowance)
     }
 
-    pub fn forget(&mut self, link: LinkId) {
-        self.open.remove(&link);
+    pub fn forget(&mut self, id: LinkId) {
+        if let Some(at) = self.open.remove(&id).and_then(|link| link.used_at) {
+            self.by_last_use.remove(&(at, id));
+        }
     }
 
     pub fn send_away(&mut self, cx: &mut Context<'_>, link: LinkId) {
@@ -122,8 +166,12 @@ impl Links {
         self.maps_due = false;
         self.announced = cx.network.map.onion_keys.keys().copied().collect();
         let version = cx.network.map.version;
-        let behind: Vec<_> =
-            self.open.iter().filter(|(_, link)| link.map_version < version).map(|(&id, _)| id).collect();
+        let behind: Vec<_> = self
+            .open
+            .iter()
+            .filter(|(_, link)| link.map_version.is_some_and(|from| from < version))
+            .map(|(&id, _)| id)
+            .collect();
         for link in behind {
             self.send_map(cx, link);
             self.maps_sent_at = Some(cx.now.moment);
@@ -147,9 +195,16 @@ impl Links {
 
     fn send_map(&mut self, cx: &mut Context<'_>, id: LinkId) {
         let version = cx.network.map.version;
-        let is_due = |link: &&mut Link| link.map_version < version && !link.is_held;
-        let Some(link) = self.open.get_mut(&id).filter(is_due) else { return };
-        let from = std::mem::replace(&mut link.map_version, version);
+        let Some(link) = self.open.get_mut(&id).filter(|link| !link.is_held) else { return };
+        // A send link gets at most one update, and is silent from then on.
+        let follows = link.map_version.is_some() && link.used_at.is_none();
+        let from = std::mem::replace(&mut link.map_version, follows.then_some(version));
+        if let Some(from) = from.filter(|&from| from < version) {
+            self.send_update(cx, id, from);
+        }
+    }
+
+    fn send_update(&mut self, cx: &mut Context<'_>, id: LinkId, from: u64) {
         let update = self.update_from(cx, from);
         self.map_bytes_total += update.len() as u64;
         notify(cx, id, Notice::Map(update));

@@ -1,4 +1,4 @@
-//! One relay, driven event by event. Nodes 1 to 5 store mail, and 6 to 9 relay.
+//! One relay, driven event by event. Nodes 1 to 5 store mail, and 6 to 9 relay. The others have the duty that this one needs of them.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, REPLY_FRAME_BYTES_MAX};
 use swarmpost_base::{MailboxId, Moment, NodeId, Now, PublicKey, Random, WallTime};
 use swarmpost_disk::MemoryDisk;
-use swarmpost_map::{Pass, testing::TestNetwork};
+use swarmpost_map::{Duty, Pass, testing::TestNetwork};
 use swarmpost_onion::{Hop, Keyring, MiddleFailure, Path, ReadError, ReplyReader};
 use swarmpost_relay::Relay;
 use swarmpost_service::{Action, Context, Event, JobId, LinkAction, LinkEvent, Role};
@@ -58,10 +58,30 @@ impl Bench {
             now: Moment(0),
             circuits: 0,
         };
-        let hello = Hello { pass: bench.network.invite.pass, map_version: 0 };
+        bench.serve_as(Duty::Read);
+        let hello = Hello { pass: bench.network.invite.pass, duty: Duty::Read, map_version: Some(0) };
         let greeted = bench.event(Event::Link(LINK, LinkEvent::Opened(hello)));
         assert!(matches!(greeted.notices[..], [Notice::Welcome { .. }, Notice::Map(_)]));
         bench
+    }
+
+    fn serve_as(&mut self, duty: Duty) {
+        let others = if duty == Duty::Middle { Duty::Send } else { Duty::Middle };
+        self.set_duties([duty, others, others, others]);
+    }
+
+    fn set_duties(&mut self, duties: [Duty; 4]) {
+        for (node, duty) in (ME.0..).map(NodeId).zip(duties) {
+            if self.network.network.roster.duty(node) != Some(duty) {
+                self.network.change(|_, roster| {
+                    roster.hosts.get_mut(&roster.nodes[&node].host).unwrap().duty = Some(duty)
+                });
+            }
+        }
+    }
+
+    fn greet(&mut self, link: u64, pass: Pass, duty: Duty, map_version: Option<u64>) -> Output {
+        self.event(Event::Link(LinkId(link), LinkEvent::Opened(Hello { pass, duty, map_version })))
     }
 
     fn step(&mut self, act: impl FnOnce(&mut Relay, &mut Context<'_>)) -> Output {
@@ -132,6 +152,11 @@ impl Bench {
     }
 
     fn pass_on_as(&mut self, guard: u32, member: u32, is_hedge: bool) -> (Output, ReplyReader) {
+        self.serve_as(Duty::Middle);
+        self.offer_onion(guard, member, is_hedge)
+    }
+
+    fn offer_onion(&mut self, guard: u32, member: u32, is_hedge: bool) -> (Output, ReplyReader) {
         self.circuits += 1;
         let key = self.keyring.newest();
         let path = Path { middle: Hop { node: ME, key }, member: Hop { node: NodeId(member), key } };
@@ -144,7 +169,11 @@ impl Bench {
 
     /// The worker comes back after `new_keys` onion keys have been published.
     fn come_back(&mut self, new_keys: u32) -> Output {
-        let hello = Hello { pass: self.network.invite.pass, map_version: self.network.network.map.version };
+        let hello = Hello {
+            pass: self.network.invite.pass,
+            duty: Duty::Read,
+            map_version: Some(self.network.network.map.version),
+        };
         self.event(Event::Link(LINK, LinkEvent::Closed));
         let key = self.keyring.newest();
         self.network.change(|map, _| {
@@ -173,8 +202,10 @@ fn failure_in(output: &Output, reader: &mut ReplyReader) -> ReadError {
 #[test]
 fn a_link_needs_a_pass_and_closes_when_it_is_revoked() {
     let mut bench = Bench::new();
-    let refused =
-        bench.event(Event::Link(LinkId(2), LinkEvent::Opened(Hello { pass: Pass([0; 16]), map_version: 0 })));
+    let refused = bench.event(Event::Link(
+        LinkId(2),
+        LinkEvent::Opened(Hello { pass: Pass([0; 16]), duty: Duty::Read, map_version: Some(0) }),
+    ));
     assert!(refused.closed && refused.notices == [Notice::BadPass]);
     bench.network.change(|_, roster| roster.passes.clear());
     let revoked = bench.step(|relay, cx| relay.network_changed(cx));
@@ -183,11 +214,89 @@ fn a_link_needs_a_pass_and_closes_when_it_is_revoked() {
 }
 
 #[test]
-fn a_guard_reaches_only_other_relays_in_the_roster() {
+fn a_guard_reaches_only_middles() {
     let mut bench = Bench::new();
-    let output = bench.ask(1, &[1, ME.0, 99]);
-    assert!(output.sent.is_empty());
-    assert_eq!(output.downs, [Down::Broken(Breakage::NoRoute)]);
+    bench.set_duties([Duty::Read, Duty::Read, Duty::Send, Duty::Middle]);
+    for others in [[1, ME.0, 99], [7, 8, 7]] {
+        let output = bench.ask(1, &others);
+        assert!(output.sent.is_empty());
+        assert_eq!(output.downs, [Down::Broken(Breakage::NoRoute)]);
+    }
+}
+
+#[test]
+fn a_relay_takes_workers_only_for_its_own_duty_and_a_middle_takes_none() {
+    for (mine, wanted) in Duty::ALL.into_iter().flat_map(|mine| Duty::ALL.map(|wanted| (mine, wanted))) {
+        let mut bench = Bench::new();
+        bench.event(Event::Link(LINK, LinkEvent::Closed));
+        bench.serve_as(mine);
+        let greeted = bench.greet(LINK.0, bench.network.invite.pass, wanted, Some(0));
+        let is_taken = !bench.ask(1, &[7]).sent.is_empty();
+        match greeted.notices[..] {
+            [Notice::WrongDuty] => assert!(mine == Duty::Middle && greeted.closed && !is_taken),
+            [Notice::WrongDuty, Notice::Map(_)] => {
+                assert!(mine != Duty::Middle && mine != wanted && greeted.closed && !is_taken)
+            }
+            [Notice::Welcome { .. }, Notice::Map(_)] => {
+                assert!(mine != Duty::Middle && mine == wanted && is_taken)
+            }
+            _ => panic!("{greeted:?}"),
+        }
+    }
+}
+
+#[test]
+fn only_a_middle_peels_an_onion_and_only_from_a_guard() {
+    for (mine, from) in Duty::ALL.into_iter().flat_map(|mine| Duty::ALL.map(|from| (mine, from))) {
+        let mut bench = Bench::new();
+        bench.set_duties([mine, from, from, from]);
+        let is_passed_on = !bench.offer_onion(7, 1, false).0.sent.is_empty();
+        assert_eq!(is_passed_on, mine == Duty::Middle && from != Duty::Middle, "{mine} from {from}");
+    }
+}
+
+#[test]
+fn a_pass_made_for_one_relay_buys_only_its_map_and_nothing_elsewhere() {
+    let mut bench = Bench::new();
+    let [mine, other] = [ME, NodeId(7)].map(|node| {
+        bench.network.invite.pass.for_relay(bench.network.network.roster.nodes[&node].contact.key)
+    });
+    let greeted = bench.greet(2, mine, Duty::Read, Some(0));
+    assert!(greeted.closed && matches!(greeted.notices[..], [Notice::WrongDuty, Notice::Map(_)]));
+    assert_eq!(bench.greet(3, other, Duty::Read, Some(0)).notices, [Notice::BadPass]);
+}
+
+#[test]
+fn a_send_link_gets_a_map_only_if_it_asks_and_then_no_other() {
+    let mut bench = Bench::new();
+    bench.event(Event::Link(LINK, LinkEvent::Closed));
+    bench.serve_as(Duty::Send);
+    let pass = bench.network.invite.pass;
+    assert!(matches!(bench.greet(1, pass, Duty::Send, None).notices[..], [Notice::Welcome { .. }]));
+    assert!(matches!(
+        bench.greet(2, pass, Duty::Send, Some(0)).notices[..],
+        [Notice::Welcome { .. }, Notice::Map(_)]
+    ));
+    bench.network.change(|map, _| _ = map.onion_keys.pop_first());
+    assert!(bench.step(|relay, cx| relay.network_changed(cx)).notices.is_empty());
+    assert!(bench.wait(20_000).notices.is_empty());
+}
+
+#[test]
+fn a_full_send_guard_closes_its_longest_silent_link_and_no_busy_one() {
+    let mut bench = Bench::new();
+    bench.event(Event::Link(LINK, LinkEvent::Closed));
+    bench.serve_as(Duty::Send);
+    let pass = bench.network.invite.pass;
+    (1..=50_000).for_each(|link| _ = bench.greet(link, pass, Duty::Send, None));
+    assert!(matches!(bench.greet(50_001, pass, Duty::Send, None).notices[..], [Notice::GoAway { .. }]));
+    bench.now = bench.now + Duration::from_secs(60);
+    assert_eq!(bench.ask(1, &[7]).opened().len(), 1);
+    assert!(matches!(
+        bench.greet(50_002, pass, Duty::Send, None).notices[..],
+        [Notice::Idle, Notice::Welcome { .. }]
+    ));
+    assert_eq!((bench.metric("worker_links"), bench.ask(2, &[7]).opened().len()), (50_000, 1));
 }
 
 #[test]
@@ -323,7 +432,7 @@ fn a_middle_pushes_back_for_a_member_that_is_behind_and_for_no_other() {
 fn a_guard_with_too_much_unanswered_pushes_back_until_an_answer_comes() {
     let mut bench = Bench::new();
     let first = bench.ask(0, &[7]).opened()[0];
-    let hello = Hello { pass: bench.network.invite.pass, map_version: 0 };
+    let hello = Hello { pass: bench.network.invite.pass, duty: Duty::Read, map_version: Some(0) };
     let routes = vec![Route { middle: NodeId(7), header: Bytes::new() }];
     let onion = Onion { bulk: false, routes, payload: vec![0; 512].into() };
     for link in (2..=32_768).map(LinkId) {
@@ -342,7 +451,8 @@ fn a_reply_meant_for_a_relays_last_life_reaches_no_worker_of_this_one() {
     let mut bench = Bench::new();
     let mut open_circuits = || {
         bench.relay = Relay::new(&mut bench.random);
-        let hello = Hello { pass: bench.network.invite.pass, map_version: 0 };
+        bench.serve_as(Duty::Read);
+        let hello = Hello { pass: bench.network.invite.pass, duty: Duty::Read, map_version: Some(0) };
         bench.event(Event::Link(LINK, LinkEvent::Opened(hello)));
         [bench.ask(1, &[7]).opened()[0], bench.pass_on(8, 1).0.opened()[0]]
     };

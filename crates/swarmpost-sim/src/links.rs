@@ -33,6 +33,8 @@ pub(crate) enum Arrival {
     /// The guard has the whole onion.
     Delivered(StreamId),
     Down(StreamId, Down),
+    /// The answer to a probe.
+    Echo,
     Closed,
 }
 
@@ -56,7 +58,7 @@ impl World {
             Link { owner, guard, dead_since: None, received_bytes: 0, busy_until: BTreeMap::new() },
         );
         if let Some(worker) = self.radio_user(link) {
-            self.keep_alive(worker, link);
+            self.keep_alive(worker, link, hello.duty);
         }
         self.send_up(link, LinkEvent::Opened(hello));
         link
@@ -106,6 +108,21 @@ impl World {
                 world.deliver(guard, Event::Link(link, event), None);
             }
         });
+    }
+
+    /// A probe and its echo overtake all data, and are not sent again.
+    pub(crate) fn send_probe(&mut self, link: LinkId) {
+        let echo = move |world: &mut Self| {
+            if let Some(&Link { owner, guard, dead_since: None, .. }) = world.links.open.get(&link)
+                && world.is_awake(guard)
+            {
+                world.reach_owner(owner, link, Arrival::Echo, None);
+            }
+        };
+        match self.radio_user(link) {
+            Some(worker) => self.radio_probe(worker, link, echo),
+            None => self.after(2 * self.layout.link_delay.end, echo),
+        }
     }
 
     pub(crate) fn guard_acts(&mut self, link: LinkId, action: LinkAction, witness: Option<Witness>) {

@@ -4,9 +4,10 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use swarmpost_base::{NodeId, SigningKey};
+use swarmpost_map::Duty;
 use swarmpost_onion::{Hop, Path, ReadError, ReplyReader};
 use swarmpost_service::LinkEvent;
-use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, StreamId};
+use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, StreamId, duty_of};
 use swarmpost_wire::mail::{Fetch, Item, ItemKind, Lane, NotSaved, Op, Refusal, Reply, Request};
 
 use crate::ledger::{Reading, Verdict};
@@ -33,15 +34,12 @@ impl World {
     /// Sends one request to `member`, signed by `owner` if given. No time passes.
     pub fn ask(&mut self, member: NodeId, request: Request, owner: Option<&SigningKey>) -> Exchange {
         let (exchange, mailbox, now) = (Exchange(self.probes.len()), request.mailbox, self.time());
-        let open = self.choose_path(member).map(|(guard, path)| {
+        let duty = duty_of(&request.op);
+        let open = self.choose_path(duty, member).map(|(guard, path)| {
             let sealed = swarmpost_onion::seal(&request, owner, &[path], false, &mut self.random);
             let (onion, reader) = sealed.expect("the request fits in an onion");
             let pass = self.pass();
-            let link = self.open_link(
-                Owner::Probe(exchange),
-                guard,
-                Hello { pass, map_version: self.network.map.version },
-            );
+            let link = self.open_link(Owner::Probe(exchange), guard, Hello { pass, duty, map_version: None });
             self.send_up(link, LinkEvent::Onion(StreamId(0), onion));
             (link, reader)
         });
@@ -87,20 +85,21 @@ impl World {
         }
     }
 
-    fn choose_path(&mut self, member: NodeId) -> Option<(NodeId, Path)> {
+    fn choose_path(&mut self, duty: Duty, member: NodeId) -> Option<(NodeId, Path)> {
         let network = self.network.clone();
-        let mut relays: Vec<_> =
-            network.map.relays.keys().copied().filter(|relay| self.is_awake(*relay)).collect();
-        let guard = self.pick(&relays)?;
-        relays.retain(|relay| *relay != guard);
-        let middle = Hop::from_map(&network.map, self.pick(&relays)?)?;
+        let [guards, middles] = [duty, Duty::Middle].map(|duty| {
+            let relays = network.map.relays_with(duty).map(|(relay, _)| relay);
+            relays.filter(|relay| self.is_awake(*relay)).collect::<Vec<_>>()
+        });
+        let guard = self.pick(&guards)?;
+        let middle = Hop::from_map(&network.map, self.pick(&middles)?)?;
         Some((guard, Path { middle, member: Hop::from_map(&network.map, member)? }))
     }
 
     pub(crate) fn reach_probe(&mut self, exchange: Exchange, arrival: Arrival, witness: Option<Witness>) {
         let Some((_, reader)) = &mut self.probes[exchange.0].open else { return };
         match arrival {
-            Arrival::Notice(_) | Arrival::Delivered(_) => return,
+            Arrival::Notice(_) | Arrival::Delivered(_) | Arrival::Echo => return,
             Arrival::Down(_, Down::Spare | Down::Taken { .. }) => {
                 self.fail("a guard used a spare route that it was not given".into())
             }

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use rand::RngExt;
 use swarmpost_base::NodeId;
-use swarmpost_wire::link::{KEEP_ALIVE_GAP, LinkId, Onion, PULSE_GAP, StreamId};
+use swarmpost_map::Duty;
+use swarmpost_wire::link::{LinkId, Onion, PULSE_GAP, StreamId};
 
 use crate::{Worker, World};
 
@@ -16,12 +17,13 @@ const PACKET_BYTES: usize = 1360;
 const HEADER_BYTES: usize = 60;
 /// Frames up to this size go before all others.
 const SMALL_BYTES: usize = 2048;
+const KEEP_ALIVE_GAP: Duration = Duration::from_secs(90);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const SEND_IDLE_TIMEOUT: Duration = Duration::from_hours(2);
 /// When a handshake's first packet is sent, in seconds. It is given up at the last.
-const HANDSHAKE_TRIES: [u64; 6] = [0, 1, 3, 7, 15, 30];
+const HANDSHAKE_TRIES: [u64; 5] = [0, 1, 3, 7, 12];
 const HANDSHAKE_PACKETS: i32 = 4;
-/// The real dialler's: three by QUIC and one by TCP.
-const PERSISTENT_DIAL_ATTEMPTS: u32 = 4;
+const PROBE_BYTES: u64 = 54;
 
 /// The nature of a link.
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +73,8 @@ pub(crate) struct Radio {
     /// Streams that have not ended, for which the guard sends pulses.
     pub open: BTreeSet<(LinkId, StreamId)>,
     pub keeps_onion: Option<OnionFilter>,
+    /// Whether the transport says what it has received, as a browser's does not.
+    pub has_statistics: bool,
     is_dark: bool,
     /// Down, then up.
     directions: [Direction; 2],
@@ -104,6 +108,7 @@ impl World {
             bulk: BTreeSet::new(),
             open: BTreeSet::new(),
             keeps_onion: None,
+            has_statistics: true,
             is_dark: false,
             directions: Default::default(),
             heard: BTreeMap::new(),
@@ -115,6 +120,11 @@ impl World {
     pub fn set_dark(&mut self, worker: Worker, is_dark: bool) {
         self.note(format_args!("{worker:?} dark: {is_dark}"));
         self.radio(worker).is_dark = is_dark;
+    }
+
+    /// Keeps from the worker's engine all that its transport knows of packets.
+    pub fn hide_link_statistics(&mut self, worker: Worker) {
+        self.radio(worker).has_statistics = false;
     }
 
     /// Breaks a worker's connections, and tells both ends.
@@ -142,10 +152,9 @@ impl World {
         &mut self,
         worker: Worker,
         guard: NodeId,
-        persist: bool,
         done: impl FnOnce(&mut Self, bool) + 'static,
     ) {
-        self.radio(worker).traffic.attempts += if persist { PERSISTENT_DIAL_ATTEMPTS } else { 1 };
+        self.radio(worker).traffic.attempts += 1;
         self.try_handshake(worker, guard, 0, Box::new(done));
     }
 
@@ -169,25 +178,41 @@ impl World {
         self.after(wait, move |world| world.try_handshake(worker, guard, number + 1, done));
     }
 
-    /// Sends a link's pulses and probes, and times it out.
-    pub(crate) fn keep_alive(&mut self, worker: Worker, link: LinkId) {
+    /// Runs `echo` when a probe has been there and back, unless it is lost.
+    pub(crate) fn radio_probe(
+        &mut self,
+        worker: Worker,
+        link: LinkId,
+        echo: impl FnOnce(&mut Self) + 'static,
+    ) {
+        let radio = self.radio(worker);
+        radio.traffic.up_bytes += PROBE_BYTES;
+        let Profile { rtt, loss, .. } = radio.profile;
+        if self.is_clear(worker, link) && self.random.random_bool((1.0 - loss).powi(2)) {
+            self.after(rtt, move |world| {
+                if !world.radio(worker).is_dark {
+                    world.radio(worker).traffic.down_bytes += PROBE_BYTES;
+                    world.hear(worker, link, 0);
+                    echo(world);
+                }
+            });
+        }
+    }
+
+    /// Sends a link's pulses and keep-alives, and times it out.
+    pub(crate) fn keep_alive(&mut self, worker: Worker, link: LinkId, duty: Duty) {
         let (now, is_clear) = (self.elapsed, self.is_clear(worker, link));
         let radio = self.radio(worker);
         let (heard_at, _) = *radio.heard.entry(link).or_insert((now, 0));
-        let (Profile { rtt, loss, .. }, is_open) =
-            (radio.profile, radio.open.iter().any(|open| open.0 == link));
-        if is_clear && is_open && !self.random.random_bool(loss) {
+        let (loss, is_open) = (radio.profile.loss, radio.open.iter().any(|open| open.0 == link));
+        let is_due = is_open || duty == Duty::Read && now - heard_at >= KEEP_ALIVE_GAP;
+        if is_clear && is_due && !self.random.random_bool(loss) {
             self.hear(worker, link, 0);
-        } else if is_clear
-            && (is_open || now - heard_at >= KEEP_ALIVE_GAP)
-            && self.random.random_bool((1.0 - loss).powi(2))
-        {
-            self.after(rtt, move |world| world.hear(worker, link, 0));
         }
-        if now - heard_at >= IDLE_TIMEOUT {
+        if now - heard_at >= if duty == Duty::Read { IDLE_TIMEOUT } else { SEND_IDLE_TIMEOUT } {
             self.break_link(link);
         } else if self.guard_of(link).is_some() {
-            self.after(PULSE_GAP, move |world| world.keep_alive(worker, link));
+            self.after(PULSE_GAP, move |world| world.keep_alive(worker, link, duty));
         }
     }
 

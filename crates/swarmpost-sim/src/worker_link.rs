@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use swarmpost_base::NodeId;
 use swarmpost_client::engine::{Input, Output};
+use swarmpost_map::Contact;
 use swarmpost_service::LinkEvent;
-use swarmpost_wire::link::{Hello, LinkId};
+use swarmpost_wire::link::{Hello, LinkId, Obstacle, Target};
 
 use crate::links::{Arrival, Owner};
 use crate::{Worker, World, copies::Witness, network::CONNECT_WAIT};
@@ -14,9 +15,23 @@ impl World {
     pub(crate) fn worker_acts(&mut self, worker: Worker, output: Output) {
         let links = &mut self.devices[worker.0].links;
         let (open, event) = match output {
-            Output::Dial { link, guard, hello, persist } => {
+            Output::Dial { link, target, hello } => {
                 links.insert(link, None);
-                return self.dial_guard(worker, link, self.node_at(guard), hello, persist);
+                let Target::Relay { key, addresses } = target else { return };
+                return self.dial_guard(
+                    worker,
+                    link,
+                    self.node_at(Contact { key, address: addresses[0] }),
+                    hello,
+                );
+            }
+            Output::Probe { link } => {
+                return links
+                    .get(&link)
+                    .copied()
+                    .flatten()
+                    .into_iter()
+                    .for_each(|link| self.send_probe(link));
             }
             Output::Open { link, stream, onion } => {
                 (links.get(&link).copied(), LinkEvent::Onion(stream, onion))
@@ -37,10 +52,16 @@ impl World {
                 self.radio_health(worker, (*link)?).or(self.link_health((*link)?))?;
             Some((
                 *own,
-                Input::Status { rtt: self.link_round_trip(worker), silent_for, received_bytes, tcp: false },
+                Input::Status {
+                    rtt: Some(self.link_round_trip(worker)),
+                    silent_for,
+                    received_bytes,
+                    tcp: false,
+                },
             ))
         };
-        self.devices[worker.0].links.iter().filter_map(status).collect()
+        let has_statistics = self.devices[worker.0].radio.as_ref().is_none_or(|radio| radio.has_statistics);
+        self.devices[worker.0].links.iter().filter(|_| has_statistics).filter_map(status).collect()
     }
 
     pub(crate) fn reach_worker(
@@ -58,7 +79,8 @@ impl World {
             Arrival::Notice(notice) => Input::Notice(notice),
             Arrival::Delivered(stream) => Input::Delivered(stream),
             Arrival::Down(stream, frame) => Input::Down(stream, frame),
-            Arrival::Closed => Input::Closed,
+            Arrival::Echo => Input::Echo,
+            Arrival::Closed => Input::Closed(Obstacle::HungUp),
         };
         self.tell_worker(worker, own, input, witness);
     }
@@ -68,7 +90,7 @@ impl World {
         self.devices[worker.0].radio.as_ref().map_or(plain, |radio| radio.profile.rtt)
     }
 
-    fn dial_guard(&mut self, worker: Worker, own: LinkId, guard: NodeId, hello: Hello, persist: bool) {
+    fn dial_guard(&mut self, worker: Worker, own: LinkId, guard: NodeId, hello: Hello) {
         let (rtt, crashes) = (self.link_round_trip(worker), self.devices[worker.0].crashes);
         let done = move |world: &mut Self, connected: bool| {
             let device = &world.devices[worker.0];
@@ -78,10 +100,15 @@ impl World {
             let link = (connected && world.is_awake(guard))
                 .then(|| world.open_link(Owner::Worker(worker), guard, hello));
             world.devices[worker.0].links.insert(own, link);
-            world.tell_worker(worker, own, link.map_or(Input::Closed, |_| Input::Up { rtt }), None);
+            world.tell_worker(
+                worker,
+                own,
+                link.map_or(Input::Closed(Obstacle::Silence), |_| Input::Up { rtt }),
+                None,
+            );
         };
         match self.devices[worker.0].radio {
-            Some(_) => self.radio_dial(worker, guard, persist, done),
+            Some(_) => self.radio_dial(worker, guard, done),
             None => self
                 .after(if self.is_awake(guard) { rtt } else { CONNECT_WAIT }, move |world| done(world, true)),
         }

@@ -2,12 +2,15 @@
 //!
 //! A link starts with a [`Hello`] and carries [`Notice`]s back. Each [`Onion`] opens a stream of [`Down`] frames.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::NodeId;
-use swarmpost_map::Pass;
+use swarmpost_base::{NodeId, PublicKey};
+use swarmpost_map::{Contact, Duty, Pass};
+
+use crate::mail::Op;
 
 /// How often a guard shows that it is there, while one of the link's onions is open. Mail must be visible within 5 s, and
 /// the rest of that is for asking again and moving to another guard.
@@ -17,11 +20,65 @@ pub const KEEP_ALIVE_GAP: Duration = Duration::from_secs(25);
 /// The most that is committed to a TCP link at once, and so the most that a small message waits behind. The other end
 /// can read none of it before it has it all.
 pub const TCP_BATCH_BYTES: usize = 4096;
-const PULSE_LATENESS: Duration = Duration::from_millis(80);
 
-/// How long a worker lets its guard be silent before it asks whether it is there.
-pub fn probe_after(rtt: Duration, has_open_onion: bool) -> Duration {
-    if has_open_onion { PULSE_GAP + PULSE_LATENESS + rtt / 4 } else { KEEP_ALIVE_GAP }
+/// How long a follower lets its guard be silent before it takes a pulse for missed.
+pub fn pulse_missed_after(rtt: Duration) -> Duration {
+    PULSE_GAP + Duration::from_millis(80) + rtt / 4
+}
+
+/// The link that a request takes. Whatever can cause a push goes by a send link, with the probes that belong to it.
+pub fn duty_of(op: &Op) -> Duty {
+    match op {
+        Op::Send(_) | Op::Probe(_) | Op::Post { .. } | Op::PutRecord(_) => Duty::Send,
+        Op::Fetch(_) | Op::Parts(_) | Op::Drop { .. } | Op::GetRecord(_) | Op::CatchUp(_) => Duty::Read,
+    }
+}
+
+/// Whom a worker dials.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// A relay from the map or the invite.
+    Relay {
+        /// The key that must answer.
+        key: PublicKey,
+        /// In the order in which to try them.
+        addresses: Vec<SocketAddr>,
+    },
+    /// Whoever answers at a name and port. It is asked only for the map, which is signed, and is not shown the pass.
+    Name(String),
+}
+
+impl From<Contact> for Target {
+    fn from(Contact { key, address }: Contact) -> Self {
+        Self::Relay { key, addresses: vec![address] }
+    }
+}
+
+/// Why a dial failed or a link ended. A later one says more than an earlier.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum Obstacle {
+    /// No packet could leave.
+    #[error(
+        "this device has no route to the relays' addresses: it is offline, or has only IPv6 where they have only IPv4"
+    )]
+    NoRoute,
+    /// Packets left, and none came back.
+    #[error("no relay answers, by UDP or TCP")]
+    Silence,
+    /// The connection was refused or closed.
+    #[error("the relays refuse or close the connection")]
+    HungUp,
+    /// The key was not the pinned one.
+    #[error("another key answers at a relay's address: the link is intercepted, or the relay has moved")]
+    AnotherKey,
+    /// With the variable that names the proxy, and what went wrong.
+    #[error("the proxy cannot be used, and nothing is sent round it ({0})")]
+    Proxy(String),
+    /// The relay speaks only wire version 1.
+    #[error(
+        "the network runs an older release than this program; your mail waits until the operator upgrades it"
+    )]
+    OlderNetwork,
 }
 
 /// One of a process's worker links. The number means nothing outside that process.
@@ -37,8 +94,10 @@ pub struct StreamId(pub u64);
 pub struct Hello {
     /// From the invite.
     pub pass: Pass,
-    /// The version of the worker's map, or 0 if it has none.
-    pub map_version: u64,
+    /// What the link is for.
+    pub duty: Duty,
+    /// The version of the worker's map, or 0 if it has none. `None` if its other link brings the map.
+    pub map_version: Option<u64>,
 }
 
 /// What a guard says unasked.
@@ -58,6 +117,10 @@ pub enum Notice {
         /// The least wait before dialling this guard again.
         retry_after_ms: u32,
     },
+    /// The relay takes no onions on this link. A guard still sends a newer [`Notice::Map`], and then the link closes.
+    WrongDuty,
+    /// A full guard closes its longest silent send link. Dial again only with something to send.
+    Idle,
 }
 
 /// A request as its guard sees it.

@@ -10,7 +10,7 @@ use swarmpost_base::SigningKey;
 use swarmpost_directory::admin::{AdminError, Request};
 use swarmpost_link::{Dialer, GuardEvent};
 use swarmpost_local::{LocalNode, Operator};
-use swarmpost_map::Invite;
+use swarmpost_map::{Duty, Invite};
 use swarmpost_wire::link::{Hello, LinkId, Notice};
 use tempfile::TempDir;
 
@@ -178,8 +178,12 @@ fn is_let_in(invite: &str) -> bool {
     let Invite { relays, pass, .. } = invite.parse().unwrap();
     block_on(async {
         let (sender, mut events) = tokio::sync::mpsc::channel(8);
-        let _link =
-            Dialer::default().dial(LinkId(0), relays[0].contact, Hello { pass, map_version: 0 }, sender);
+        let _link = Dialer::default().dial(
+            LinkId(0),
+            relays[0].contact,
+            Hello { pass, duty: Duty::Read, map_version: Some(0) },
+            sender,
+        );
         loop {
             match events.recv().await.unwrap().1 {
                 GuardEvent::Notice(Notice::Welcome { .. }) => return true,

@@ -21,7 +21,7 @@ pub struct Downloads<'a> {
     history: &'a History,
     /// For each reader, each message that it fetched: its size, and when it was wanted from the link.
     wanted: HashMap<Name, Vec<(u64, Stretch)>>,
-    relay_faults: RelayFaults<'a>,
+    relay_faults: RelayFaults,
 }
 
 impl<'a> Downloads<'a> {
@@ -49,8 +49,7 @@ impl<'a> Downloads<'a> {
         let kbit = worker.map(|worker| worker.down_kbit).filter(|&kbit| kbit > 0.0).unwrap_or(LAN_KBIT);
         let start_seconds = START_SECONDS + START_ROUND_TRIPS * worker.map_or(0.0, |worker| worker.rtt);
 
-        let (away, no_path) =
-            (self.away(page.client), self.relay_faults.without_path(self.history.names.text(page.client)));
+        let (away, no_path) = (self.away(page.client), self.relay_faults.without_path.clone());
         let open = without((page.end, expiry), mailbox.unreachable.iter().chain(&no_path).chain(&away));
         let useful = |stretch| {
             let clear = without(stretch, &self.relay_faults.detours);

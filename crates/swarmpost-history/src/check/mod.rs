@@ -8,12 +8,13 @@ mod readers;
 mod relays;
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fmt;
 
 use serde::Serialize;
 
 use crate::history::{History, Mailbox, Message, Name, Names};
+use crate::record::Duty;
 use crate::record::{Run, SendResult};
 use download::Downloads;
 use layout::Layout;
@@ -32,7 +33,7 @@ pub enum Promise {
     Once,
     /// No acknowledgment without a quorum, and no refused message stored.
     Honest,
-    /// No relay is a holder of mail, and no path repeats a host.
+    /// No relay is a holder of mail, and no host serves in two duties.
     Unlinked,
 }
 
@@ -178,5 +179,17 @@ fn unlinked(history: &History, verdicts: &mut Verdicts) {
             apart,
             format_args!("{client}'s path {hops} at {:.3} is not two relays on separate hosts that hold no mail, then a member", path.start),
         );
+    }
+    let mut duties = BTreeMap::<_, BTreeSet<_>>::new();
+    for path in &history.paths {
+        for (relay, duty) in path.hops.iter().zip([path.kind, Some(Duty::Middle)]) {
+            duties.entry(host(relay)).or_default().insert(duty);
+        }
+    }
+    for (host, duties) in duties {
+        let names: Vec<_> =
+            duties.iter().map(|duty| duty.map_or("Guard".into(), |duty| format!("{duty:?}"))).collect();
+        let names = names.join(" and ").to_lowercase();
+        verdicts.require(Promise::Unlinked, duties.len() == 1, format_args!("host {host} serves as {names}"));
     }
 }

@@ -15,7 +15,7 @@ use rand::{RngExt, distr::weighted::WeightedIndex, seq::IndexedRandom};
 use swarmpost_base::{MailboxId, MessageId, NodeId, Random, SigningKey, system_random};
 use swarmpost_envelope::{Destination, Identity, Message, Stamp};
 use swarmpost_link::{Dialer, GuardEvent, GuardLink};
-use swarmpost_map::{Map, Pass};
+use swarmpost_map::{Duty, Map, Pass};
 use swarmpost_onion::{Hop, MiddleFailure, Path, ReadError, ReplyReader};
 use swarmpost_wire::{
     link::{Breakage, Down, Hello, LinkId, StreamId},
@@ -123,6 +123,10 @@ impl Work {
         )?))
     }
 
+    fn duty(&self) -> Duty {
+        if matches!(self, Self::Sends(_)) { Duty::Send } else { Duty::Read }
+    }
+
     pub fn items(&self) -> &[Item] {
         match self {
             Self::Sends(items) | Self::Reads(items) => items,
@@ -208,7 +212,7 @@ impl Target {
 
     /// Keeps link `number` busy until the window closes, and checks every answer.
     pub async fn load(self: Arc<Self>, number: usize, pace: Pace, window: Window) -> Result<Counts> {
-        let (mut link, mut counts) = (Link::dial(self.clone(), number)?, Counts::default());
+        let (mut link, mut counts) = (Link::dial(self.clone(), self.work.duty(), number)?, Counts::default());
         let mut due = Instant::now() + Duration::from_secs_f64(link.random.random());
         let is_over = || window.is_over() || self.stopped.load(Relaxed);
         let stores = u64::from(matches!(self.work, Work::Sends(_)));
@@ -270,7 +274,7 @@ impl Target {
     }
 
     async fn audit_share(self: &Arc<Self>, number: usize) -> Result<()> {
-        let mut link = Link::dial(self.clone(), number)?;
+        let mut link = Link::dial(self.clone(), Duty::Read, number)?;
         for (index, mailbox) in self.mailboxes.iter().enumerate().skip(number).step_by(AUDIT_LINKS) {
             let held = loop {
                 link.ask(index, mailbox.fetch(0, Some(1)), Instant::now())?;
@@ -299,20 +303,17 @@ impl Mailbox {
 }
 
 impl Link {
-    fn dial(target: Arc<Target>, number: usize) -> Result<Self> {
+    fn dial(target: Arc<Target>, duty: Duty, number: usize) -> Result<Self> {
         let map = &target.map;
-        let (&guard, relay) = map.relays.iter().cycle().nth(number).context("the map has no relay")?;
-        let middles = map
-            .relays
-            .keys()
-            .filter(|&&middle| middle != guard)
-            .filter_map(|&middle| Hop::from_map(map, middle))
-            .collect();
+        let (_, relay) =
+            map.relays_with(duty).cycle().nth(number).with_context(|| format!("the map has no {duty}"))?;
+        let middles =
+            map.relays_with(Duty::Middle).filter_map(|(middle, _)| Hop::from_map(map, middle)).collect();
         let (heard, events) = mpsc::channel(4 * STREAMS_MAX);
         let link = Dialer::default().dial(
             LinkId(0),
             relay.contact,
-            Hello { pass: target.pass, map_version: map.version },
+            Hello { pass: target.pass, duty, map_version: None },
             heard,
         );
         Ok(Self {

@@ -34,7 +34,7 @@ pub struct Collector {
     /// Facts received from each boot of each process.
     received: HashMap<u64, u64>,
     pub outages: Vec<Outage>,
-    pub paths: Vec<(String, MailboxId, [NodeId; 3], f64)>,
+    pub paths: Vec<(String, MailboxId, swarmpost_map::Duty, [NodeId; 3], f64)>,
     pub tally: watch::Sender<Tally>,
 }
 
@@ -140,7 +140,9 @@ impl Collector {
             }
             Fact::Died(process) => self.progress(Party { process, ..party }).heard = None,
             Fact::Outage(outage) => self.outages.push(outage),
-            Fact::Path { client, mailbox, hops, start } => self.paths.push((client, mailbox, hops, start)),
+            Fact::Path { client, mailbox, duty, hops, start } => {
+                self.paths.push((client, mailbox, duty, hops, start))
+            }
             Fact::Guards(guards) => self.progress(party).guards = guards,
         }
     }

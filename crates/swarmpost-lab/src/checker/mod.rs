@@ -11,7 +11,7 @@ use anyhow::{Context as _, Result};
 use data_encoding::HEXLOWER;
 use swarmpost_base::{NodeId, ShardId};
 use swarmpost_history::{Record, Report, record};
-use swarmpost_map::NodeRole;
+use swarmpost_map::{Duty, NodeRole};
 use tokio::{
     net::TcpListener,
     task::{spawn_blocking, spawn_local},
@@ -91,7 +91,14 @@ impl Checker {
             clock_error: context.clock_error(),
         })];
         let nodes = 0..context.plan.fleet.nodes.len();
+        let roster = &timeline.at(measure_from).roster;
+        let duty_of = |node: usize| {
+            let key = context.plan.fleet.nodes[node].key.public();
+            let (&id, _) = roster.nodes.iter().find(|(_, record)| record.contact.key == key)?;
+            roster.duty(id).map(written)
+        };
         records.extend(nodes.map(|node| Record::Node {
+            duty: duty_of(node),
             node: context.node_name(node).into(),
             host: context.card(node).host,
             relay: context.plan.fleet.nodes[node].role == NodeRole::Relay,
@@ -120,8 +127,9 @@ impl Checker {
         let name = |id: NodeId| {
             timeline.planned(id).map_or(format!("unplanned-{id}"), |node| context.node_name(node).into())
         };
-        records.extend(collector.paths.iter().map(|(client, mailbox, hops, start)| {
+        records.extend(collector.paths.iter().map(|(client, mailbox, duty, hops, start)| {
             Record::Path(record::Path {
+                kind: Some(written(*duty)),
                 client: client.clone(),
                 mailbox: HEXLOWER.encode(mailbox.as_bytes()),
                 hops: hops.map(name).into(),
@@ -130,5 +138,13 @@ impl Checker {
             })
         }));
         records
+    }
+}
+
+fn written(duty: Duty) -> record::Duty {
+    match duty {
+        Duty::Read => record::Duty::Read,
+        Duty::Send => record::Duty::Send,
+        Duty::Middle => record::Duty::Middle,
     }
 }

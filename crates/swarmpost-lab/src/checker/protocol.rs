@@ -69,6 +69,7 @@ pub enum Fact {
     Path {
         client: String,
         mailbox: MailboxId,
+        duty: swarmpost_map::Duty,
         hops: [NodeId; 3],
         start: f64,
     },

@@ -14,7 +14,7 @@ use swarmpost_base::{
     NodeId, PublicKey, Random, ShardId,
     limits::{CRASHES_TOLERATED, RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN},
 };
-use swarmpost_map::{DIRECTORY_NODES_MIN, Network, NodeRole};
+use swarmpost_map::{DIRECTORY_NODES_MIN, Duty, Network, NodeRole};
 
 use crate::{
     checker::timeline::{is_moving, shards, swarms},
@@ -143,9 +143,12 @@ impl Ledger {
                 hosts.into_values().collect()
             }
             Target::Directory => fleet.with_role(NodeRole::Directory).map(alone).collect(),
-            Target::Guards => {
+            Target::Guards | Target::SendGuards => {
                 first = self.planned(network, view.guards);
-                fleet.with_role(NodeRole::Relay).map(alone).collect()
+                self.relays_with(network, if target == Target::Guards { Duty::Read } else { Duty::Send })
+                    .into_iter()
+                    .map(alone)
+                    .collect()
             }
             Target::SameSwarm => {
                 let members =
@@ -205,10 +208,13 @@ impl Ledger {
     ) -> Option<&'static str> {
         let (nodes, role) = (&plan.fleet.nodes, plan.fleet.nodes[node].role);
         if strike.removes_node() || (strike.damages_disk() && !plan.scenario.fleet.damage_smallest) {
-            let others =
-                plan.fleet.with_role(role).filter(|&other| other != node && self.entries[other].present);
+            let mut duties = Duty::ALL.map(|duty| self.relays_with(view.network, duty)).into_iter();
+            let alike = duties
+                .find(|relays| relays.contains(&node))
+                .unwrap_or_else(|| plan.fleet.with_role(role).collect());
+            let others = alike.into_iter().filter(|&other| other != node && self.entries[other].present);
             let least = match role {
-                NodeRole::Relay => RELAY_HOSTS_MIN,
+                NodeRole::Relay => RELAY_HOSTS_MIN.div_ceil(Duty::ALL.len()),
                 NodeRole::Storage => SWARM_MEMBERS_MIN,
                 NodeRole::Directory => DIRECTORY_NODES_MIN,
             };
@@ -253,6 +259,12 @@ impl Ledger {
         }
     }
 
+    fn relays_with(&self, network: &Network, duty: Duty) -> Vec<usize> {
+        let relays =
+            network.roster.nodes.keys().copied().filter(|&node| network.roster.duty(node) == Some(duty));
+        self.planned(network, &relays.collect::<Vec<_>>())
+    }
+
     fn planned(&self, network: &Network, nodes: &[NodeId]) -> Vec<usize> {
         nodes
             .iter()
@@ -289,7 +301,7 @@ mod tests {
     use super::*;
     use crate::scenario::Scenario;
 
-    /// The picks for `faults`, a second apart, on four relays and two swarms of six.
+    /// The picks for `faults`, a second apart, on six relays and two swarms of six.
     fn picks(faults: &[&str], repaired: bool) -> Vec<Pick> {
         picks_on("", faults, repaired)
     }
@@ -306,7 +318,7 @@ mod tests {
                 .map(|(at, fault)| format!("[[faults]]\nat = '{at}s'\n{}\n", fault.replace(", ", "\n"))),
         );
         let plan = Plan::new(Scenario::parse(&text).unwrap());
-        let mut network = Network::clone(&TestNetwork::new(4, 2, 6, 8).network);
+        let mut network = Network::clone(&TestNetwork::new(6, 2, 6, 8).network);
         for role in [NodeRole::Relay, NodeRole::Storage] {
             let records = network.roster.nodes.values_mut().filter(|record| record.role == role);
             records
@@ -358,7 +370,7 @@ mod tests {
     fn the_smallest_network_is_never_made_smaller() {
         let faults =
             ["action = 'leave', target = 'any-node', count = 'all'", "action = 'kill', target = 'directory'"];
-        assert_eq!(sizes(&picks(&faults, false)), [(7, 9), (0, 1)]);
+        assert_eq!(sizes(&picks(&faults, false)), [(7, 11), (0, 1)]);
     }
 
     #[test]
@@ -374,7 +386,7 @@ mod tests {
             "action = 'leave', target = 'any-node', count = 'all'",
             "action = 'wipe', target = 'any-node', count = 'all'",
         ];
-        assert_eq!(sizes(&picks(&faults, false)), [(7, 9), (0, 9)]);
+        assert_eq!(sizes(&picks(&faults, false)), [(7, 11), (0, 11)]);
     }
 
     #[test]

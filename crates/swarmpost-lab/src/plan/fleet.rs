@@ -35,7 +35,7 @@ impl Fleet {
         let mut draw = |span: Option<Span>| span.map(|span| Duration::from_secs_f64(span.draw(&mut random)));
         let mut fleet = Self {
             nodes: Vec::new(),
-            founders: spec.directory_nodes + spec.nodes,
+            founders: 0,
             shards: 0,
             retention: draw(spec.retention),
             replace_after: draw(spec.replace_after),
@@ -50,6 +50,10 @@ impl Fleet {
             let host = place % spec.hosts();
             fleet.add(if host < spec.relay_hosts() { NodeRole::Relay } else { NodeRole::Storage }, host);
         }
+        for place in 0..spec.added_relay_hosts() * fleet.nodes_per_host {
+            fleet.add(NodeRole::Relay, fleet.hosts + place % spec.added_relay_hosts());
+        }
+        (fleet.hosts, fleet.founders) = (fleet.hosts + spec.added_relay_hosts(), fleet.nodes.len());
         fleet.shards = spec.shards.unwrap_or(Genesis::shards_for(fleet.with_role(NodeRole::Storage).count()));
         fleet
     }

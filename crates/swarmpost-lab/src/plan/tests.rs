@@ -61,7 +61,7 @@ fn relays_keep_their_own_hosts_and_joiners_get_new_ones() {
         nodes.map(|node| plan.fleet.nodes[node].host).collect::<BTreeSet<_>>()
     };
     let relay_hosts = hosts(&mut plan.fleet.with_role(NodeRole::Relay));
-    assert_eq!(relay_hosts.len(), 4);
+    assert_eq!(relay_hosts.len(), 6);
     assert!(relay_hosts.is_disjoint(&hosts(&mut plan.fleet.with_role(NodeRole::Storage))));
     let new_hosts = hosts(&mut plan.strikes[1].joiners.clone());
     assert_eq!(new_hosts.len(), 3);

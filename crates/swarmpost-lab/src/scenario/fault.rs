@@ -67,5 +67,6 @@ pub enum Target {
     MovingSwarm,
     SameSwarm,
     Guards,
+    SendGuards,
     Directory,
 }

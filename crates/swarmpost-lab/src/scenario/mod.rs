@@ -90,7 +90,12 @@ impl FleetSpec {
     }
 
     pub fn relay_hosts(&self) -> usize {
-        (self.hosts() / 10).max(swarmpost_base::limits::RELAY_HOSTS_MIN)
+        (self.hosts() / 10).max(4)
+    }
+
+    /// The relay hosts that the smallest network needs beyond those. They come on top of `hosts` and `nodes`.
+    pub fn added_relay_hosts(&self) -> usize {
+        (2 * swarmpost_map::Duty::ALL.len()).saturating_sub(self.relay_hosts())
     }
 }
 

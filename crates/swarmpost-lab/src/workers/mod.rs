@@ -160,7 +160,7 @@ async fn tell_guards(feed: Feed, witnesses: Vec<Arc<Witness>>) {
         let mut users = BTreeMap::<NodeId, u32>::new();
         witnesses
             .iter()
-            .filter_map(|witness| witness.guard())
+            .flat_map(|witness| witness.guards())
             .for_each(|guard| *users.entry(guard).or_default() += 1);
         feed.tell(Fact::Guards(users.into_iter().collect()));
         sleep(Duration::from_secs(1)).await;

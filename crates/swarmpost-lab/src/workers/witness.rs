@@ -1,7 +1,7 @@
 //! Watches one client, and writes what it asked and was told into the history.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Mutex,
     time::Duration,
 };
@@ -14,6 +14,7 @@ use swarmpost_history::{
     Record,
     record::{self, FetchResult, SendResult},
 };
+use swarmpost_map::Duty;
 use tokio::{sync::Notify, time::timeout};
 
 use crate::{
@@ -23,7 +24,7 @@ use crate::{
 };
 
 const PATH_SHARE: f64 = 0.01;
-/// The first path through each of this many relays is always written, so that the checker knows a worker's middles.
+/// The first path through each of this many relays is always written, so that the checker sees each one's duty.
 const FIRST_RELAYS: usize = 3;
 /// A client that has made no progress for this long is stuck, and is no longer waited for.
 pub const STALL_SECONDS: f64 = 120.0;
@@ -43,9 +44,9 @@ struct Seen {
     saved: Vec<(Row, Pending)>,
     /// The mailboxes that have been read to the end in this spell online.
     ended: HashSet<MailboxId>,
-    guard: Option<NodeId>,
-    /// The first guards and the first middles that it has used.
-    relays: [HashSet<NodeId>; 2],
+    guards: BTreeMap<Duty, NodeId>,
+    /// The first relays of each duty that it has used.
+    relays: BTreeMap<Duty, HashSet<NodeId>>,
     drain_from: f64,
     last_progress: f64,
     random: Random,
@@ -65,7 +66,7 @@ impl Witness {
             pending: HashMap::new(),
             saved: Vec::new(),
             ended: HashSet::new(),
-            guard: None,
+            guards: BTreeMap::new(),
             relays: Default::default(),
             drain_from: f64::INFINITY,
             last_progress: 0.0,
@@ -92,7 +93,7 @@ impl Witness {
     }
 
     pub fn went_offline(&self) {
-        lock(&self.seen).guard = None;
+        lock(&self.seen).guards.clear();
     }
 
     /// Pages that are asked for from now on belong to the final drain.
@@ -100,8 +101,8 @@ impl Witness {
         lock(&self.seen).drain_from = self.clock.now();
     }
 
-    pub fn guard(&self) -> Option<NodeId> {
-        lock(&self.seen).guard
+    pub fn guards(&self) -> Vec<NodeId> {
+        lock(&self.seen).guards.values().copied().collect()
     }
 
     pub fn unacknowledged(&self) -> usize {
@@ -194,14 +195,15 @@ impl Witness {
                     ..line
                 }));
             }
-            Event::Path { mailbox, hops, started } => {
-                seen.guard = Some(hops[0]);
+            Event::Path { mailbox, duty, hops, started } => {
+                seen.guards.insert(duty, hops[0]);
                 let mut is_written = seen.random.random_bool(PATH_SHARE);
-                for (used, relay) in seen.relays.iter_mut().zip(hops) {
+                for (duty, relay) in [duty, Duty::Middle].into_iter().zip(hops) {
+                    let used = seen.relays.entry(duty).or_default();
                     is_written |= used.len() < FIRST_RELAYS && used.insert(relay);
                 }
                 if is_written {
-                    self.feed.tell(Fact::Path { client, mailbox, hops, start: self.time_of(started) });
+                    self.feed.tell(Fact::Path { client, mailbox, duty, hops, start: self.time_of(started) });
                 }
                 return;
             }

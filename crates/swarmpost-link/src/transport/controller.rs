@@ -20,6 +20,9 @@ const PACKETS_MIN: u64 = 4;
 const SPARE_PACKETS: u64 = 2;
 /// How much wider quinn's window is than the real one: room for small messages, and for what must be sent again.
 const SLACK_PACKETS: u64 = SMALL_EXTRA_PACKETS + 4;
+/// An outage fills the window with lost packets. A probe must pass them, since its acknowledgment is what restarts the
+/// flow without waiting for a timer that has doubled all the while.
+const PROBING_SLACK_PACKETS: u64 = 64;
 const WINDOW_BYTES_MAX: u64 = 1 << 20;
 /// Below this a round trip measures the two ends' scheduling more than the link.
 const BASE_RTT_MIN: Duration = Duration::from_millis(10);
@@ -296,7 +299,8 @@ impl Controller for RateController {
     }
 
     fn window(&self) -> u64 {
-        self.window_bytes() + SLACK_PACKETS * self.packet_bytes
+        let slack = if self.window.is_probing() { PROBING_SLACK_PACKETS } else { SLACK_PACKETS };
+        self.window_bytes() + slack * self.packet_bytes
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

@@ -48,8 +48,8 @@ pub trait Mux: Send {
     ) -> io::Result<()>;
     /// Abandons both directions of a stream.
     fn cancel(&mut self, stream: u64);
-    /// Sends something that a live guard's transport answers.
-    fn probe(&mut self, outbox: &mut Outbox);
+    /// Sends a [`MuxEvent::Probe`] ahead of all data. A guard answers each with one of its own.
+    fn probe(&mut self);
     /// The smoothed round trip.
     fn rtt(&self) -> Duration;
     /// The worker has shown a good pass, and may now have more on its way.
@@ -68,6 +68,8 @@ pub enum MuxEvent {
     Delivered(u64),
     /// The other end abandoned the stream.
     Cancelled(u64),
+    /// A probe has come, which belongs to no stream.
+    Probe,
 }
 
 /// A connection, and what waits to go out on it.

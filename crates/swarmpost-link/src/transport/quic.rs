@@ -8,24 +8,33 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use aws_lc_rs::hmac;
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use quinn::{
-    AsyncUdpSocket, Connection, ConnectionError, Endpoint, EndpointConfig, Incoming, ReadError, RecvStream,
-    SendStream, ServerConfig, StoppedError, TokioRuntime, TransportConfig, VarInt,
+    AsyncUdpSocket, Connection, ConnectionError, Endpoint, EndpointConfig, Incoming, MtuDiscoveryConfig,
+    ReadError, RecvStream, SendStream, ServerConfig, StoppedError, TokioRuntime, TransportConfig, VarInt,
 };
 use quinn_proto::RandomConnectionIdGenerator;
 use swarmpost_base::SigningKey;
-use swarmpost_map::Contact;
+use swarmpost_map::{Contact, Duty};
 use swarmpost_wire::link::{KEEP_ALIVE_GAP, PULSE_GAP};
 
 use super::outbox::{Class, Outbox};
 use super::pulse::Pulse;
 use super::window::{SMALL_EXTRA_PACKETS, Window};
-use super::{CONTROL_STREAM, End, Mux, MuxEvent, SILENCE_MAX, STREAMS_MAX, Wire};
+use super::{End, Mux, MuxEvent, SILENCE_MAX, STREAMS_MAX, Wire};
 use crate::tls::{self, Identity, Purpose};
 
-const PACKET_BYTES: u16 = 1400;
+/// What every path carries.
+const FIRST_PACKET_BYTES: u16 = 1200;
+/// What one probe then tries: the most that fits IPv6 inside WireGuard. A search would cost more than it saves.
+const PACKET_BYTES: u16 = 1372;
+const PACKET_PROBE_GAP: Duration = Duration::from_hours(24);
+/// A send link has no keep-alive, and lasts this long in silence.
+const SEND_SILENCE_MAX: Duration = Duration::from_hours(2);
+const PROBE: Bytes = Bytes::from_static(&[0]);
+/// Room for a few probes, and no more.
+const PROBE_BUFFER_BYTES: usize = 256;
 /// A guard tells its workers apart by this. A worker has a socket for each link, and needs none.
 const GUARD_CONNECTION_ID_BYTES: usize = 4;
 const RECEIVE_WINDOW_BYTES: u32 = 2 << 20;
@@ -45,24 +54,31 @@ const HANDSHAKE_QUEUE_BYTES_MAX: u64 = 32 << 20;
 const QUIC_KEEP_ALIVE_GAP: Duration = Duration::from_secs(90);
 const CANCELLED: VarInt = VarInt::from_u32(0);
 
-fn transport(end: End, window: &Arc<Window>) -> Arc<TransportConfig> {
-    let (streams, receive_window) = match end {
+/// The lesser of the two ends' timeouts holds, so a guard sets none of its own below a send link's.
+fn transport(window: &Arc<Window>, keeps_alive: bool) -> Arc<TransportConfig> {
+    let mut discovery = MtuDiscoveryConfig::default();
+    discovery
+        .upper_bound(PACKET_BYTES)
+        .minimum_change(PACKET_BYTES - FIRST_PACKET_BYTES)
+        .interval(PACKET_PROBE_GAP);
+    let (streams, receive_window) = match window.end {
         End::Guard => (STRANGER_STREAMS, STRANGER_WINDOW_BYTES),
         End::Worker => (0, RECEIVE_WINDOW_BYTES),
     };
     let mut config = TransportConfig::default();
     config
         .congestion_controller_factory(window.clone())
-        .initial_mtu(PACKET_BYTES)
-        .mtu_discovery_config(None)
-        .max_idle_timeout(SILENCE_MAX.try_into().ok())
-        .keep_alive_interval((end == End::Worker).then_some(QUIC_KEEP_ALIVE_GAP))
+        .initial_mtu(FIRST_PACKET_BYTES)
+        .mtu_discovery_config(Some(discovery))
+        .max_idle_timeout(if keeps_alive { SILENCE_MAX } else { SEND_SILENCE_MAX }.try_into().ok())
+        .keep_alive_interval(keeps_alive.then_some(QUIC_KEEP_ALIVE_GAP))
         .max_concurrent_bidi_streams(VarInt::from_u32(streams))
         .max_concurrent_uni_streams(VarInt::from_u32(0))
         .stream_receive_window(RECEIVE_WINDOW_BYTES.into())
         .receive_window(receive_window.into())
         .send_window(SEND_BUFFER_BYTES)
-        .datagram_receive_buffer_size(None)
+        .datagram_receive_buffer_size(Some(PROBE_BUFFER_BYTES))
+        .datagram_send_buffer_size(PROBE_BUFFER_BYTES)
         .allow_spin(false);
     Arc::new(config)
 }
@@ -99,7 +115,7 @@ pub fn accept(
     socket: Arc<dyn AsyncUdpSocket>,
 ) -> io::Result<impl Future<Output = io::Result<(Wire, Purpose)>> + use<>> {
     let window = Arc::new(Window::new(End::Guard));
-    server.transport_config(transport(End::Guard, &window));
+    server.transport_config(transport(&window, false));
     let connecting = incoming.accept_with(Arc::new(server))?;
     Ok(async move { Ok(QuicMux::start(connecting.await?, End::Guard, window, socket)) })
 }
@@ -108,15 +124,15 @@ pub fn accept(
 pub async fn connect(
     socket: Arc<dyn AsyncUdpSocket>,
     guard: Contact,
-    purpose: Purpose,
+    duty: Duty,
 ) -> io::Result<(Wire, Purpose)> {
     let mut config = EndpointConfig::default();
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0)));
     let endpoint = Endpoint::new_with_abstract_socket(config, None, socket.clone(), Arc::new(TokioRuntime))?;
-    let crypto = QuicClientConfig::try_from(tls::client_config(purpose, None, guard.key));
+    let crypto = QuicClientConfig::try_from(tls::client_config(Purpose::Worker, None, guard.key));
     let mut client = quinn::ClientConfig::new(Arc::new(crypto.map_err(io::Error::other)?));
     let window = Arc::new(Window::new(End::Worker));
-    client.transport_config(transport(End::Worker, &window));
+    client.transport_config(transport(&window, duty == Duty::Read));
     let connecting = endpoint.connect_with(client, guard.address, &tls::UNUSED_NAME.to_string());
     Ok(QuicMux::start(connecting.map_err(io::Error::other)?.await?, End::Worker, window, socket))
 }
@@ -132,6 +148,7 @@ struct QuicMux {
     streams: BTreeMap<u64, Stream>,
     /// The next stream: being accepted at the guard, being opened at the worker.
     next: Option<Later<Opened>>,
+    next_probe: Later<Result<Bytes, ConnectionError>>,
 }
 
 struct Stream {
@@ -140,6 +157,11 @@ struct Stream {
     stopped: Option<Later<Result<Option<VarInt>, StoppedError>>>,
     /// `None` once it has been read to its end.
     receive: Option<RecvStream>,
+}
+
+fn next_datagram(connection: &Connection) -> Later<Result<Bytes, ConnectionError>> {
+    let connection = connection.clone();
+    Box::pin(async move { connection.read_datagram().await })
 }
 
 impl QuicMux {
@@ -152,7 +174,8 @@ impl QuicMux {
         let agreed =
             connection.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok()?.protocol);
         let pulse = Pulse::new(socket, if end == End::Guard { PULSE_GAP } else { KEEP_ALIVE_GAP });
-        let mux = Self { connection, end, window, pulse, streams: BTreeMap::new(), next: None };
+        let next_probe = next_datagram(&connection);
+        let mux = Self { next_probe, connection, end, window, pulse, streams: BTreeMap::new(), next: None };
         (Wire::new(mux), Purpose::of_worker(agreed.as_deref()))
     }
 
@@ -218,6 +241,12 @@ impl Mux for QuicMux {
         {
             self.streams.insert(stream.send.id().index(), stream);
         }
+        while let Poll::Ready(datagram) = self.next_probe.as_mut().poll(cx) {
+            self.next_probe = next_datagram(&self.connection);
+            // The streams report the connection's end, after what they still hold.
+            let Ok(_) = datagram else { break };
+            events.push(MuxEvent::Probe);
+        }
         self.write(cx, outbox, events)?;
         let mut allowance = READ_BYTES_MAX;
         let mut failure = None;
@@ -242,8 +271,9 @@ impl Mux for QuicMux {
         }
     }
 
-    fn probe(&mut self, outbox: &mut Outbox) {
-        outbox.push(CONTROL_STREAM, Class::Small, &(), 0);
+    fn probe(&mut self) {
+        self.window.note_probe();
+        self.connection.send_datagram(PROBE).ok();
     }
 
     fn rtt(&self) -> Duration {

@@ -37,6 +37,7 @@ enum Slice {
     Pong,
     /// How many `Data` slices the guard has read in all.
     Read(u64),
+    Probe,
 }
 
 /// Streams over one byte stream.
@@ -54,6 +55,7 @@ pub struct TcpMux<S> {
     signals: Vec<u8>,
     pong_owed: bool,
     count_owed: bool,
+    probe_owed: bool,
     writing: Bytes,
     heard: Instant,
     /// When the oldest unanswered ping was sent, and whether it went behind data.
@@ -77,6 +79,7 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
             signals: Vec::new(),
             pong_owed: false,
             count_owed: false,
+            probe_owed: false,
             writing: Bytes::new(),
             heard: Instant::now(),
             pinged: None,
@@ -124,6 +127,7 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
             Slice::Cancel(stream) => {
                 events.extend(self.open.remove(&stream).map(|_| MuxEvent::Cancelled(stream)));
             }
+            Slice::Probe => events.push(MuxEvent::Probe),
             Slice::Ping => self.pong_owed = true,
             Slice::Pong => {
                 let Some((pinged, was_queued)) = self.pinged.take() else { return Ok(()) };
@@ -172,6 +176,9 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
         if std::mem::take(&mut self.pong_owed) {
             frame::append(&Slice::Pong, &mut batch);
         }
+        if std::mem::take(&mut self.probe_owed) {
+            frame::append(&Slice::Probe, &mut batch);
+        }
         if std::mem::take(&mut self.count_owed) {
             frame::append(&Slice::Read(self.slices_up), &mut batch);
         }
@@ -193,8 +200,8 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
                     self.slices_up += 1;
                     self.open.insert(stream, last.then_some(self.slices_up));
                     // An upload's own queue can make the round trip many times what it was.
-                    if !last && stream != CONTROL_STREAM {
-                        self.probe(outbox);
+                    if !last && stream != CONTROL_STREAM && self.pinged.is_none() {
+                        self.ping();
                     }
                 }
                 End::Guard if last => {
@@ -232,10 +239,8 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> Mux for TcpMux<S> {
         }
     }
 
-    fn probe(&mut self, _: &mut Outbox) {
-        if self.pinged.is_none() {
-            self.ping();
-        }
+    fn probe(&mut self) {
+        self.probe_owed = true;
     }
 
     fn rtt(&self) -> Duration {
@@ -255,9 +260,10 @@ mod tests {
     async fn one_outage_does_not_count_as_the_round_trip_and_a_lasting_change_does() {
         const USUAL: Duration = Duration::from_millis(100);
         let (near, far) = duplex(1024);
-        let [mut worker, mut guard] = [(near, End::Worker), (far, End::Guard)]
-            .map(|(stream, end)| Wire::new(TcpMux::new(BufReader::new(stream), end, USUAL)));
-        worker.mux.probe(&mut worker.outbox);
+        let mut muxes = [(near, End::Worker), (far, End::Guard)]
+            .map(|(stream, end)| TcpMux::new(BufReader::new(stream), end, USUAL));
+        muxes[0].ping();
+        let [mut worker, mut guard] = muxes.map(Wire::new);
         // Each later ping is one that the worker sends by itself.
         for (delay, expected) in [(40, 1), (1, 1), (8, 1), (8, 8)] {
             timeout(Duration::ZERO, worker.next_events()).await.ok();

@@ -33,6 +33,7 @@ struct State {
     /// Set while the outbox holds data for which there is no room.
     waiter: Option<Waker>,
     received_bytes: u64,
+    is_probing: bool,
 }
 
 impl Window {
@@ -67,6 +68,15 @@ impl Window {
         lock(&self.state).in_flight == 0
     }
 
+    pub fn note_probe(&self) {
+        lock(&self.state).is_probing = true;
+    }
+
+    /// Whether a probe has been handed over since the last acknowledgment.
+    pub fn is_probing(&self) -> bool {
+        lock(&self.state).is_probing
+    }
+
     pub fn note_received(&self, bytes: usize) {
         lock(&self.state).received_bytes += bytes as u64;
     }
@@ -85,7 +95,7 @@ impl Window {
     /// Replaces the running estimates with what quinn knows.
     pub fn correct(&self, in_flight: u64, all_sent: bool) {
         let mut state = lock(&self.state);
-        (state.in_flight, state.lost) = (in_flight, 0);
+        (state.in_flight, state.lost, state.is_probing) = (in_flight, 0, false);
         if all_sent {
             state.unsent = 0;
         }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use swarmpost_base::NodeId;
 use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, REPLY_FRAME_BYTES_MAX};
 use swarmpost_link::{Dialer, GuardEvent, GuardLink};
-use swarmpost_map::{Contact, Pass};
+use swarmpost_map::{Contact, Duty, Pass};
 use swarmpost_net::WorkerLinks;
 use swarmpost_service::{Event, LinkAction, LinkEvent};
 use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, Route, StreamId};
@@ -67,7 +67,12 @@ impl Worker {
     pub fn dial(dialer: &Dialer, guard: Contact, pass: Pass) -> Self {
         let (sender, events) = mpsc::channel(16);
         Self {
-            link: dialer.dial(LinkId(1), guard, Hello { pass, map_version: 0 }, sender),
+            link: dialer.dial(
+                LinkId(1),
+                guard,
+                Hello { pass, duty: Duty::Read, map_version: Some(0) },
+                sender,
+            ),
             events,
             replies: vec![],
         }

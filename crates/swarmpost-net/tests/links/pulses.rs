@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use swarmpost_wire::link::{PULSE_GAP, probe_after};
+use swarmpost_wire::link::{PULSE_GAP, pulse_missed_after};
 use tokio::time::{Instant, sleep};
 
 use crate::bad_link::{AWFUL, BadLink, EDGE, GEO, MOBILE, Profile};
@@ -18,11 +18,18 @@ async fn follow_for_an_hour(profile: Profile) -> (u64, usize) {
     worker.ask(256, 0, false);
     sleep(Duration::from_secs(30)).await;
     let (before, mut doubts, mut was_in_doubt) = (worker.link.status(), 0, false);
+    let mut probed_at = Instant::now();
     for _ in 0..Duration::from_hours(1).div_duration_f64(LOOK_EVERY) as u32 {
         sleep(LOOK_EVERY).await;
         let status = worker.link.status();
         let rtt = status.rtt.unwrap();
-        let is_in_doubt = status.silent_for > probe_after(rtt, true) + 3 * rtt;
+        // As the engine does: one probe for a missed pulse, and more if that meets silence too.
+        if status.silent_for > pulse_missed_after(rtt) && probed_at.elapsed() > rtt + LOOK_EVERY {
+            worker.link.probe();
+            probed_at = Instant::now();
+        }
+        while worker.events.try_recv().is_ok() {}
+        let is_in_doubt = status.silent_for > pulse_missed_after(rtt) + 3 * rtt;
         doubts += usize::from(is_in_doubt && !was_in_doubt);
         was_in_doubt = is_in_doubt;
     }

@@ -1,6 +1,5 @@
 //! Where one end still speaks wire version 1.
 
-use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -9,6 +8,7 @@ use swarmpost_link::quinn::{ClientConfig, Endpoint, ServerConfig};
 use swarmpost_link::tls::{self, Identity, Purpose};
 use swarmpost_link::{Dialer, GuardEvent};
 use swarmpost_map::Contact;
+use swarmpost_wire::link::Obstacle;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -59,6 +59,6 @@ async fn a_worker_says_so_when_its_guard_knows_only_the_first_version() {
         let dialer = Dialer::new(Arc::new(Detour { udp_allowed, tcp }));
         let mut worker = Worker::dial(&dialer, Contact { key: key(1).public(), address }, PASS);
         let GuardEvent::Closed(error) = next(&mut worker.events).await.1 else { panic!("it came up") };
-        assert_eq!(error.kind(), io::ErrorKind::Unsupported, "{error}");
+        assert_eq!(error, Obstacle::OlderNetwork);
     }
 }

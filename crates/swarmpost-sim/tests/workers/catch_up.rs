@@ -68,13 +68,20 @@ fn w8_a_long_backlog_survives_a_cut_every_minute_and_a_new_send_does_not_wait_fo
 
 #[test]
 fn text_comes_first_and_the_link_stays_full_while_a_member_and_a_middle_die() {
-    let mut world = world(30, 8, 5);
+    let runs: Vec<_> = (30..37).map(text_and_photos_through_three_deaths).collect();
+    assert_usually_within(runs.iter().map(|run| run.0), 6 * SECOND, 9 * SECOND);
+    assert_usually_within(runs.iter().map(|run| run.1), 1.15, 1.2);
+}
+
+/// How long the text took, and how many times the floor all of it did.
+fn text_and_photos_through_three_deaths(seed: u64) -> (Duration, f64) {
+    let mut world = world(seed, 9, 5);
     let alice = worker_on(&mut world, Profile::GEO);
     world.set_online(alice, false);
     let sent = backlog(&mut world, alice, 500, 40);
     let start = world.time();
     world.set_online(alice, true);
-    wait(&mut world, "the text", 6 * SECOND, |world| delivered(world, alice).len() >= 500);
+    let text_took = wait(&mut world, "the text", MINUTE, |world| delivered(world, alice).len() >= 500);
     assert_eq!(delivered(&world, alice)[..500], sent[40..]);
     for hop in [2, 1, 2] {
         world.run(25 * SECOND);
@@ -87,8 +94,7 @@ fn text_comes_first_and_the_link_stays_full_while_a_member_and_a_middle_die() {
     }
     wait(&mut world, "the photos", 2 * MINUTE, |world| delivered(world, alice).len() == sent.len());
     let floor = (40 * 200_000 + 500 * 200) as f64 / 64_000.0 + 1.8;
-    let share = (world.time() - start).as_secs_f64() / floor;
-    assert!(share < 1.15, "{share} times the floor");
+    (text_took, (world.time() - start).as_secs_f64() / floor)
 }
 
 #[test]

@@ -4,11 +4,13 @@ mod catch_up;
 mod outbox;
 mod reaching;
 
+use std::fmt::Debug;
 use std::time::Duration;
 
 use rand::RngExt;
 use swarmpost_base::MessageId;
 use swarmpost_client::{Event, Message, Receive, State};
+use swarmpost_map::Duty;
 use swarmpost_sim::{Layout, Profile, Worker, World};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -17,17 +19,25 @@ const MINUTE: Duration = Duration::from_secs(60);
 /// A network whose nodes are 20 to 160 ms apart, with segments large enough for attachments.
 fn world(seed: u64, relays: usize, storage: usize) -> World {
     let node_delay = Duration::from_millis(10)..Duration::from_millis(80);
-    World::new(
+    world_of(
         seed,
         Layout { relays, storage, shards: 4, node_delay, segment_bytes: 1 << 20, ..Layout::default() },
     )
 }
 
-/// A worker on a link of that nature, which has its map and its guards, and is online with push.
+/// Every test must hold on any seed. `SWARMPOST_SEED_SHIFT=N` tries others.
+fn world_of(seed: u64, layout: Layout) -> World {
+    let shift = std::env::var("SWARMPOST_SEED_SHIFT").map_or(0, |shift| shift.parse::<u64>().unwrap());
+    World::new(seed + 1000 * shift, layout)
+}
+
+/// A worker on a link of that nature, which has its map and both its links, and is online with push.
 fn worker_on(world: &mut World, profile: Profile) -> Worker {
     let worker = world.add_worker();
     world.set_profile(worker, profile);
-    world.wait_for("a first link", 3 * MINUTE, |world| has_caught_up(world, worker));
+    world.wait_for("a first link", 3 * MINUTE, |world| {
+        has_caught_up(world, worker) && world.engine(worker).link_for(Duty::Send).is_some()
+    });
     worker
 }
 
@@ -79,6 +89,15 @@ fn await_outbox(world: &mut World, worker: Worker, limit: Duration) {
         world.engine(worker).store().read(world.wall(), |tx| tx.outbox(1)).unwrap().is_empty()
     };
     wait(world, "the outbox to empty", limit, is_empty);
+}
+
+/// For a figure that depends on where random losses fall: the median of several runs must meet `limit`, and each `worst`.
+#[track_caller]
+fn assert_usually_within<T: PartialOrd + Debug>(runs: impl Iterator<Item = T>, limit: T, worst: T) {
+    let mut runs: Vec<_> = runs.collect();
+    runs.sort_by(|one, other| one.partial_cmp(other).unwrap());
+    println!("{runs:?}");
+    assert!(runs[runs.len() / 2] <= limit && runs[runs.len() - 1] <= worst, "{runs:?}");
 }
 
 /// Waits for something that is costly to check, and returns how long it took, to 50 ms.

@@ -80,9 +80,8 @@ fn w6_mail_queued_offline_arrives_through_five_lossy_seconds_a_minute() {
 fn w9_the_largest_attachment_gets_past_relays_that_hang_without_repeating_finished_parts() {
     let mut world = world(9, 20, 5);
     let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), world.add_worker());
-    let guards = world.engine(alice).guards().to_vec();
-    let middle = world.nodes(NodeRole::Relay).into_iter().find(|relay| !guards.contains(relay)).unwrap();
-    let hung = [guards[0], middle];
+    let (middle, _) = world.network().map.relays_with(Duty::Middle).next().unwrap();
+    let hung = [world.engine(alice).link_for(Duty::Send).unwrap().guard, middle];
     world.filter_onions(alice, move |guard, _| !hung.contains(&guard));
     world.filter_frames(move |_, to, frame| {
         !(hung.contains(&to) && matches!(frame, PeerFrame::Forward(_, Forward::Open { .. })))
@@ -134,7 +133,7 @@ fn a_slow_upload_is_never_taken_for_a_lost_one() {
 
 #[test]
 fn without_a_quorum_a_send_is_refused_and_goes_by_itself_once_there_is_one() {
-    let mut world = World::new(22, Layout::default());
+    let mut world = world_of(22, Layout::default());
     let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
     let down = world.nodes(NodeRole::Storage)[..3].to_vec();
     down.iter().for_each(|&node| world.kill(node));
@@ -150,7 +149,7 @@ fn without_a_quorum_a_send_is_refused_and_goes_by_itself_once_there_is_one() {
 
 #[test]
 fn a_send_in_flight_at_a_crash_is_unknown_however_often_it_is_refused_later() {
-    let mut world = World::new(23, Layout::default());
+    let mut world = world_of(23, Layout::default());
     let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
     world.nodes(NodeRole::Storage)[..3].iter().for_each(|&node| world.kill(node));
     world.run(10 * SECOND);

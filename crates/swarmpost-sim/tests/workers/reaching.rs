@@ -1,8 +1,8 @@
 //! Finding a guard, and keeping it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use swarmpost_base::{NodeId, limits::ONION_KEY_PERIOD};
+use swarmpost_base::{Moment, NodeId, limits::ONION_KEY_PERIOD};
 use swarmpost_map::NodeRole;
 
 use super::*;
@@ -13,8 +13,16 @@ fn guards(world: &World, worker: Worker) -> BTreeSet<NodeId> {
     world.engine(worker).guards().iter().copied().collect()
 }
 
-fn guard(world: &World, worker: Worker) -> NodeId {
-    world.engine(worker).link().expect("it has a link").guard
+fn guards_for(world: &World, worker: Worker, duty: Duty) -> BTreeSet<NodeId> {
+    relays(world, duty).into_iter().filter(|relay| guards(world, worker).contains(relay)).collect()
+}
+
+fn guard(world: &World, worker: Worker, duty: Duty) -> NodeId {
+    world.engine(worker).link_for(duty).expect("it has that link").guard
+}
+
+fn relays(world: &World, duty: Duty) -> Vec<NodeId> {
+    world.network().map.relays_with(duty).map(|(relay, _)| relay).collect()
 }
 
 fn last_path(world: &World, worker: Worker) -> [NodeId; 3] {
@@ -24,7 +32,7 @@ fn last_path(world: &World, worker: Worker) -> [NodeId; 3] {
 
 #[test]
 fn w4_a_worker_returns_unaided_after_its_guards_half_the_fleet_and_every_onion_key_are_gone() {
-    let mut world = world(4, 8, 10);
+    let mut world = world(4, 12, 10);
     let (alice, bob) = (worker_on(&mut world, Profile::GEO), writer(&mut world));
     let kept = text(&mut world, bob, alice);
     wait(&mut world, "a first message", 10 * SECOND, |world| delivered(world, alice) == [kept]);
@@ -35,7 +43,7 @@ fn w4_a_worker_returns_unaided_after_its_guards_half_the_fleet_and_every_onion_k
     let storage = world.nodes(NodeRole::Storage);
     let leaving: Vec<_> =
         old_guards.iter().copied().chain(other_relay).chain(storage.into_iter().step_by(2)).collect();
-    for role in [[NodeRole::Relay; 4].as_slice(), &[NodeRole::Storage; 5]].concat() {
+    for role in [[NodeRole::Relay; 7].as_slice(), &[NodeRole::Storage; 5]].concat() {
         world.join(role);
     }
     world.run(MINUTE);
@@ -63,13 +71,13 @@ fn w4_a_worker_returns_unaided_after_its_guards_half_the_fleet_and_every_onion_k
 }
 
 #[test]
-fn w5_without_the_directory_old_workers_carry_on_and_a_new_one_starts_from_any_relay() {
+fn w5_without_the_directory_old_workers_carry_on_and_a_new_one_starts_from_any_guard() {
     let mut world = world(5, 6, 5);
     let alice = worker_on(&mut world, Profile::MOBILE);
     world.nodes(NodeRole::Directory).into_iter().for_each(|node| world.power_cut(node));
     world.run(MINUTE);
     let relays = world.nodes(NodeRole::Relay);
-    for &only in &relays {
+    for only in Duty::GUARDS.map(|duty| self::relays(&world, duty)).concat() {
         let others: Vec<_> = relays.iter().copied().filter(|&relay| relay != only).collect();
         others.iter().for_each(|&relay| world.set_paused(relay, true));
         let newcomer = world.add_worker();
@@ -86,7 +94,7 @@ fn w5_without_the_directory_old_workers_carry_on_and_a_new_one_starts_from_any_r
 #[test]
 fn w7_an_hour_without_a_link_costs_few_attempts_and_no_guard() {
     for extra in [0, 20, 40] {
-        let mut world = world(7 + u64::from(extra), 10, 5);
+        let mut world = world(7 + u64::from(extra), 15, 5);
         let (alice, bob) = (worker_on(&mut world, Profile::GEO), writer(&mut world));
         let (before, attempts) = (guards(&world, alice), world.traffic(alice).attempts);
         world.set_dark(alice, true);
@@ -105,7 +113,7 @@ fn w7_an_hour_without_a_link_costs_few_attempts_and_no_guard() {
 fn w10_a_paused_guard_is_left_within_a_few_round_trips_when_a_request_is_waiting() {
     let mut world = world(10, 6, 5);
     let (alice, bob) = (worker_on(&mut world, Profile::GEO), world.add_worker());
-    let (paused, before) = (guard(&world, alice), guards(&world, alice));
+    let (paused, before) = (guard(&world, alice, Duty::Send), guards(&world, alice));
     world.set_paused(paused, true);
     let id = text(&mut world, alice, bob);
     wait(&mut world, "the send", 8 * Profile::GEO.rtt, |world| is_saved(world, alice, id));
@@ -120,55 +128,111 @@ fn w10_a_paused_guard_is_left_within_a_minute_when_idle() {
     let mut world = world(11, 6, 5);
     let (alice, bob) = (worker_on(&mut world, Profile::GEO), writer(&mut world));
     world.run(25 * SECOND);
-    let paused = guard(&world, alice);
+    let paused = guard(&world, alice, Duty::Read);
     world.set_paused(paused, true);
     let id = text(&mut world, bob, alice);
     wait(&mut world, "the message", MINUTE, |world| delivered(world, alice) == [id]);
-    assert_ne!(guard(&world, alice), paused);
+    assert_ne!(guard(&world, alice, Duty::Read), paused);
 }
 
 #[test]
-fn a_worker_whose_guards_are_all_down_takes_one_new_guard() {
-    let mut world = world(40, 10, 5);
+fn a_worker_whose_guards_are_all_down_takes_one_new_guard_for_each_duty() {
+    let mut world = world(40, 15, 5);
     let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
     let before = guards(&world, alice);
     before.iter().for_each(|&guard| world.power_cut(guard));
-    let id = text(&mut world, alice, bob);
-    wait(&mut world, "the send", 20 * SECOND, |world| is_saved(world, alice, id));
-    assert_eq!(guards(&world, alice).intersection(&before).count(), 2);
-
-    // The one that was replaced still knows the worker's address, after a restart too.
-    before.iter().for_each(|&guard| world.start(guard));
-    world.run(MINUTE);
+    let (there, back) = (text(&mut world, alice, bob), text(&mut world, bob, alice));
+    wait(&mut world, "both ways", 20 * SECOND, |world| {
+        is_saved(world, alice, there) && delivered(world, alice) == [back]
+    });
+    let after = guards(&world, alice);
+    assert_eq!(
+        Duty::GUARDS.map(|duty| guards_for(&world, alice, duty).intersection(&before).count()),
+        [2, 2]
+    );
     world.crash_worker(alice);
-    for _ in 0..60 {
-        text(&mut world, alice, bob);
-        await_outbox(&mut world, alice, 10 * SECOND);
-    }
-    let is_through_one =
-        |event: &Event| matches!(event, Event::Path { hops, .. } if before.contains(&hops[1]));
-    assert!(!world.events(alice).iter().any(is_through_one));
+    assert_eq!(guards(&world, alice), after);
 }
 
 #[test]
-fn a_guard_is_never_a_middle_and_middles_are_used_evenly() {
-    let mut world = world(41, 8, 5);
+fn each_request_takes_a_guard_of_its_kind_and_middles_are_used_evenly() {
+    let mut world = world(41, 15, 5);
     let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
     for _ in 0..200 {
         text(&mut world, alice, bob);
         await_outbox(&mut world, alice, 10 * SECOND);
     }
-    for relay in world.nodes(NodeRole::Relay) {
-        let through = |event: &&Event| matches!(event, Event::Path { hops, .. } if hops[1] == relay);
-        let count = world.events(alice).iter().filter(through).count();
-        let expected = if guards(&world, alice).contains(&relay) { 0..1 } else { 20..60 };
-        assert!(expected.contains(&count), "{relay} was the middle {count} times");
+    let mut uses = BTreeMap::new();
+    for event in world.events(alice) {
+        let &Event::Path { mailbox, duty, hops: [guard, middle, _], .. } = event else { continue };
+        assert_eq!(duty == Duty::Read, mailbox == world.address(alice).mailbox());
+        assert!(guards_for(&world, alice, duty).contains(&guard));
+        *uses.entry(middle).or_insert(0) += 1;
     }
+    assert!(uses.keys().eq(&relays(&world, Duty::Middle)));
+    assert!(uses.values().all(|count| (20..60).contains(count)), "{uses:?}");
+}
+
+#[test]
+fn a_worker_that_only_sends_or_only_fetches_dials_once_and_one_that_stays_keeps_a_send_link() {
+    let mut world = world(42, 9, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile { loss: 0.0, ..Profile::GEO }), writer(&mut world));
+    let mut dials_on_waking = |receive, is_sending: bool, is_fetching: bool| {
+        world.set_online(alice, false);
+        world.set_receive(alice, receive);
+        let id = is_sending.then(|| text(&mut world, alice, bob));
+        let before = world.traffic(alice).attempts;
+        world.set_online(alice, true);
+        if is_fetching {
+            world.with_engine(alice, |engine, now| engine.fetch(now.moment));
+            world.run(MINUTE);
+        }
+        wait(&mut world, "the send", 4 * SECOND, |world| id.is_none_or(|id| is_saved(world, alice, id)));
+        world.traffic(alice).attempts - before
+    };
+    assert_eq!(dials_on_waking(Receive::Manual, true, false), 1);
+    assert_eq!(dials_on_waking(Receive::Manual, false, true), 1);
+    assert_eq!(dials_on_waking(Receive::Push, false, true), 2);
+}
+
+/// When a worker that wakes with one text has its own mailbox's first page, and when the text leaves.
+fn read_and_send_on_waking(world: &mut World, from: Worker, to: Worker) -> [Moment; 2] {
+    world.set_online(from, false);
+    world.run(MINUTE);
+    let (id, seen) = (text(world, from, to), world.events(from).len());
+    world.set_online(from, true);
+    wait(world, "the send", 6 * SECOND, |world| is_saved(world, from, id));
+    world.run(SECOND);
+    Duty::GUARDS.map(|wanted| {
+        let started = |event: &Event| match event {
+            Event::Path { duty, started, .. } if *duty == wanted => Some(*started),
+            _ => None,
+        };
+        world.events(from)[seen..].iter().find_map(started).unwrap()
+    })
+}
+
+#[test]
+fn a_send_is_put_off_only_if_it_would_reach_the_senders_own_swarm_together_with_its_fetch() {
+    let mut world = world(43, 6, 10);
+    let alice = worker_on(&mut world, Profile { loss: 0.0, ..Profile::MOBILE });
+    let others: Vec<_> = (0..30).map(|_| writer(&mut world)).collect();
+    let map = world.network().map.clone();
+    let swarm = |worker| map.placement(map.shard_of(&world.address(worker).mailbox())).swarm;
+    let (near, far): (Vec<_>, Vec<_>) = others.iter().partition(|&&other| swarm(other) == swarm(alice));
+    let [read, send] = read_and_send_on_waking(&mut world, alice, far[0]);
+    assert!(send <= read + Duration::from_millis(5));
+    let gaps: Vec<_> = (0..20)
+        .map(|_| read_and_send_on_waking(&mut world, alice, near[0]))
+        .map(|[read, send]| send.max(read) - read)
+        .collect();
+    let (least, most) = (*gaps.iter().min().unwrap(), *gaps.iter().max().unwrap());
+    assert!(least >= Duration::from_millis(250) && most > least + SECOND, "{gaps:?}");
 }
 
 #[test]
 fn a_reader_whose_shard_moves_to_nodes_that_have_just_joined_is_redirected_only_once() {
-    let mut world = World::new(3, Layout { storage: 5, shards: 24, ..Layout::default() });
+    let mut world = world_of(3, Layout { storage: 5, shards: 24, ..Layout::default() });
     let readers: Vec<_> = (0..12).map(|_| world.add_worker()).collect();
     world.run(Duration::from_secs(15));
     for _ in 0..10 {
@@ -190,7 +254,7 @@ fn a_reader_whose_shard_moves_to_nodes_that_have_just_joined_is_redirected_only_
 #[test]
 fn an_idle_follower_has_new_mail_within_five_seconds_of_any_hop_falling_silent() {
     for (hop, phase) in (0..3).flat_map(|hop| (0..8).map(move |phase| (hop, phase))) {
-        let mut world = World::new(50 + phase, Layout { relays: 6, ..Layout::default() });
+        let mut world = world_of(50 + phase, Layout { relays: 6, ..Layout::default() });
         let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
         world.run(MINUTE + phase as u32 * SECOND / 2);
         world.set_paused(last_path(&world, alice)[hop], true);
@@ -209,11 +273,11 @@ fn cut_off(world: &mut World, relay: NodeId) {
 
 #[test]
 fn a_follower_leaves_a_guard_that_reaches_no_other_node() {
-    for (seed, relays) in (60..68).zip([4, 12].into_iter().cycle()) {
-        let mut world = World::new(seed, Layout { relays, ..Layout::default() });
+    for (seed, relays) in (60..68).zip([6, 12].into_iter().cycle()) {
+        let mut world = world_of(seed, Layout { relays, ..Layout::default() });
         let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
         world.run(MINUTE + (seed % 4) as u32 * SECOND / 2);
-        let (stranded, before) = (guard(&world, alice), guards(&world, alice));
+        let (stranded, before) = (guard(&world, alice, Duty::Read), guards(&world, alice));
         cut_off(&mut world, stranded);
         let id = text(&mut world, bob, alice);
         wait(&mut world, "the send", 15 * SECOND, |world| is_saved(world, bob, id));
@@ -224,11 +288,11 @@ fn a_follower_leaves_a_guard_that_reaches_no_other_node() {
 
 #[test]
 fn a_sender_whose_only_live_guard_reaches_no_other_node_takes_a_new_one() {
-    let mut world = world(70, 10, 5);
+    let mut world = world(70, 15, 5);
     let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
     world.set_receive(alice, Receive::Manual);
-    let stranded = guard(&world, alice);
-    guards(&world, alice)
+    let stranded = guard(&world, alice, Duty::Send);
+    guards_for(&world, alice, Duty::Send)
         .into_iter()
         .filter(|&guard| guard != stranded)
         .for_each(|guard| world.power_cut(guard));
@@ -239,11 +303,10 @@ fn a_sender_whose_only_live_guard_reaches_no_other_node_takes_a_new_one() {
 
 #[test]
 fn a_worker_whose_middles_are_both_down_keeps_its_guards_and_dials_seldom() {
-    let mut world = world(71, 4, 5);
+    let mut world = world(71, 6, 5);
     let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
     let (before, attempts) = (guards(&world, alice), world.traffic(alice).attempts);
-    let mut middles = world.nodes(NodeRole::Relay);
-    middles.retain(|relay| !before.contains(relay));
+    let middles = relays(&world, Duty::Middle);
     middles.iter().for_each(|&middle| world.kill(middle));
     let id = text(&mut world, alice, bob);
     world.run(20 * MINUTE);
@@ -257,9 +320,9 @@ fn a_worker_whose_middles_are_both_down_keeps_its_guards_and_dials_seldom() {
 #[test]
 fn a_worker_tries_every_relay_before_any_twice() {
     for seed in 80..100 {
-        let mut world = world(seed, 8, 5);
+        let mut world = world(seed, 21, 5);
         let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
-        let mut relays = world.nodes(NodeRole::Relay);
+        let mut relays = relays(&world, Duty::Send);
         relays.sort_by_key(|relay| !guards(&world, alice).contains(relay));
         relays[..6].iter().for_each(|&relay| world.power_cut(relay));
         let id = text(&mut world, alice, bob);
@@ -270,7 +333,7 @@ fn a_worker_tries_every_relay_before_any_twice() {
 #[test]
 fn a_follower_gets_round_a_middle_that_reaches_no_member() {
     for seed in 100..124 {
-        let mut world = World::new(seed, Layout { relays: 4, ..Layout::default() });
+        let mut world = world_of(seed, Layout { relays: 6, ..Layout::default() });
         let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
         // Other followers keep that middle watching every member, so that it soon fails each request at once.
         (0..8).for_each(|_| _ = world.add_worker());
@@ -286,13 +349,10 @@ fn a_follower_gets_round_a_middle_that_reaches_no_member() {
 #[test]
 fn a_sound_guard_is_kept_while_it_searches_for_the_last_live_middle() {
     for seed in 400..420 {
-        let mut world = world(seed, 16, 5);
+        let mut world = world(seed, 39, 5);
         let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
-        let (kept, before) = (guard(&world, alice), guards(&world, alice));
-        let relays = world.nodes(NodeRole::Relay);
-        let last = relays.iter().copied().find(|relay| !before.contains(relay));
-        let dead = relays.into_iter().filter(|&relay| relay != kept && Some(relay) != last);
-        dead.for_each(|relay| world.kill(relay));
+        let before = guards(&world, alice);
+        relays(&world, Duty::Middle)[1..].iter().for_each(|&middle| world.kill(middle));
         let id = text(&mut world, alice, bob);
         wait(&mut world, "the send", MINUTE, |world| is_saved(world, alice, id));
         assert_eq!(guards(&world, alice), before);
@@ -300,16 +360,19 @@ fn a_sound_guard_is_kept_while_it_searches_for_the_last_live_middle() {
 }
 
 #[test]
-fn a_worker_that_mistakes_a_restarted_middle_for_a_better_guard_still_has_a_path() {
+fn a_worker_with_one_live_guard_sends_as_soon_as_a_middle_is_back() {
     for (seed, outage) in (500..520).flat_map(|seed| [(seed, MINUTE), (seed, 3 * MINUTE)]) {
-        let mut world = world(seed, 4, 5);
+        let mut world = world(seed, 6, 5);
         let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
-        let (kept, before) = (guard(&world, alice), guards(&world, alice));
-        let relays = world.nodes(NodeRole::Relay);
-        relays.iter().filter(|&&relay| relay != kept).for_each(|&relay| world.kill(relay));
+        let (kept, middle) = (guard(&world, alice, Duty::Send), relays(&world, Duty::Middle)[0]);
+        world
+            .nodes(NodeRole::Relay)
+            .into_iter()
+            .filter(|&relay| relay != kept)
+            .for_each(|relay| world.kill(relay));
         let id = text(&mut world, alice, bob);
         world.run(outage);
-        world.start(relays.into_iter().find(|relay| !before.contains(relay)).unwrap());
+        world.start(middle);
         wait(&mut world, "the send", 3 * MINUTE, |world| is_saved(world, alice, id));
     }
 }
@@ -317,7 +380,7 @@ fn a_worker_that_mistakes_a_restarted_middle_for_a_better_guard_still_has_a_path
 #[test]
 fn guards_that_fall_silent_just_after_a_middle_was_lost_are_replaced_as_quickly_as_ever() {
     for (seed, gap_ms) in (600..610).flat_map(|seed| [100, 200, 300].map(|gap_ms| (seed, gap_ms))) {
-        let mut world = world(seed, 10, 5);
+        let mut world = world(seed, 15, 5);
         let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
         world.run(10 * SECOND);
         world.kill(last_path(&world, alice)[1]);

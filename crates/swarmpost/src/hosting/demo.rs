@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::local::interruption;
 use crate::output::Output;
 
-/// Four relays and three swarms.
+/// Three swarms.
 const NODES: usize = 19;
 const TEXT: &str = "The bridge is out. Take the north road.";
 const STEP_WAIT: Duration = Duration::from_secs(60);

@@ -11,8 +11,10 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{exit::Exit, output::Output};
 
-/// Four relays and two swarms.
+/// Two swarms.
 const DEFAULT_NODES: usize = 14;
+/// Three of each duty survive any two failures.
+const RELAYS_MIN: usize = 9;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -21,7 +23,7 @@ pub enum Command {
         /// The network's folder
         #[arg(long, value_name = "FOLDER")]
         dir: PathBuf,
-        /// Relays and storage nodes in a new network, from 9. Three directory nodes come on top [default: 14]
+        /// Relays and storage nodes in a new network, from 9. Three directory nodes come on top, and relays until there are nine [default: 14]
         #[arg(long, value_name = "COUNT")]
         nodes: Option<usize>,
     },
@@ -47,14 +49,15 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
 
 async fn up(folder: &Path, program: &Path, nodes: Option<usize>, output: Output) -> anyhow::Result<()> {
     let interrupted = interruption()?;
+    let plan = Plan { relays_min: RELAYS_MIN, ..Plan::new(nodes.unwrap_or(DEFAULT_NODES)) };
     let network = match Operator::exists(folder) {
         true => LocalNetwork::open(folder, program),
-        false => LocalNetwork::create(folder, program, &Plan::new(nodes.unwrap_or(DEFAULT_NODES))),
+        false => LocalNetwork::create(folder, program, &plan),
     };
     let mut network = network.map_err(|error| Exit::BadInput.because(error))?;
     let (relays, storage) =
         (network.nodes_with(NodeRole::Relay).len(), network.nodes_with(NodeRole::Storage).len());
-    if nodes.is_some_and(|nodes| nodes != relays + storage) {
+    if nodes.is_some() && plan.storage_nodes() != storage {
         output.note(format!("This network already has {} nodes, so --nodes is ignored.", relays + storage));
     }
     let starting = async {

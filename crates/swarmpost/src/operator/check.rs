@@ -12,9 +12,9 @@ use serde_json::json;
 use swarmpost_base::padding::padded_len;
 use swarmpost_base::{MailboxId, MessageId, NodeId, ShardId, SigningKey, SwarmId, system_random};
 use swarmpost_link::{Dialer, GuardEvent, GuardLink};
-use swarmpost_map::{Contact, Map, Pass};
+use swarmpost_map::{Duty, Map, Pass, Relay};
 use swarmpost_onion::{Hop, Path};
-use swarmpost_wire::link::{Down, Hello, LinkId, Notice, StreamId};
+use swarmpost_wire::link::{Down, Hello, LinkId, Notice, StreamId, duty_of};
 use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemKind, Lane, NotSaved, Op, Reply, Request};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
@@ -107,20 +107,23 @@ struct Prober {
 }
 
 impl Prober {
-    fn dial(&self, guard: Contact) -> (GuardLink, mpsc::Receiver<(LinkId, GuardEvent)>) {
+    fn dial(&self, guard: &Relay) -> (GuardLink, mpsc::Receiver<(LinkId, GuardEvent)>) {
         let (sender, events) = mpsc::channel(16);
-        let hello = Hello { pass: self.pass, map_version: self.map.version };
-        (Dialer::default().dial(LinkId(0), guard, hello, sender), events)
+        let hello = Hello { pass: self.pass, duty: guard.duty, map_version: None };
+        (Dialer::default().dial(LinkId(0), guard.contact, hello, sender), events)
     }
 
-    /// Dials every relay, and takes those that give no welcome off the map, so that no swarm is blamed for them.
+    /// Dials every relay, and takes those that do not answer off the map, so that no swarm is blamed for them.
     async fn drop_silent_relays(&mut self) -> Vec<NodeId> {
         let mut dials = JoinSet::new();
         for (&node, relay) in &self.map.relays {
-            let (link, mut events) = self.dial(relay.contact);
+            let (link, mut events) = self.dial(relay);
             dials.spawn(tokio::time::timeout(self.patience, async move {
                 let _link = link;
-                while !matches!(events.recv().await?.1, GuardEvent::Notice(Notice::Welcome { .. })) {}
+                while !matches!(
+                    events.recv().await?.1,
+                    GuardEvent::Notice(Notice::Welcome { .. } | Notice::WrongDuty)
+                ) {}
                 Some(node)
             }));
         }
@@ -197,15 +200,15 @@ impl Prober {
         request: &Request,
     ) -> anyhow::Result<Vec<Reply>> {
         let (map, mut random) = (&self.map, system_random());
-        let guard = map.relays.values().choose(&mut random).context("there is no relay")?;
-        let middles = map.relays.iter().filter(|(_, relay)| relay.host != guard.host);
-        let (&middle, _) = middles.choose(&mut random).context("relays are on one host only")?;
+        let mut draw =
+            |duty| map.relays_with(duty).choose(&mut random).with_context(|| format!("no {duty} answers"));
+        let ((_, guard), (middle, _)) = (draw(duty_of(&request.op))?, draw(Duty::Middle)?);
         let hop = |node| Hop::from_map(map, node).with_context(|| format!("{node} has no onion key"));
         let owner = request.op.is_owner_only().then_some(key);
         let path = Path { middle: hop(middle)?, member: hop(member)? };
         let (onion, mut reader) = swarmpost_onion::seal(request, owner, &[path], false, &mut random)?;
 
-        let (link, mut events) = self.dial(guard.contact);
+        let (link, mut events) = self.dial(guard);
         link.open(StreamId(0), onion);
         let (mut replies, at) = (Vec::new(), guard.contact.address);
         while !reader.ended() {

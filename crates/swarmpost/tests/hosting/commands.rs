@@ -49,7 +49,7 @@ async fn a_local_network_resumes_with_its_mail() {
 
     succeeds("local up", &folder);
     fails("node run", &fleet.network.node(NodeId(8)).config().folder, 1, "already running");
-    assert_eq!(succeeds("local down", &folder), "Stopped 12 nodes.\n");
+    assert_eq!(succeeds("local down", &folder), "Stopped 17 nodes.\n");
     assert_eq!(succeeds("local down", &folder), "Stopped 0 nodes.\n");
     succeeds("local up", &folder);
     assert_eq!(fleet.reader(&bob).fetch().await, [id(1)]);

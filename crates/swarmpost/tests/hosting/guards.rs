@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use swarmpost_base::{NodeId, system_random};
 use swarmpost_client::{Draft, Identity, Message};
 use swarmpost_link::{Dialer, GuardEvent, GuardLink};
-use swarmpost_map::{Contact, Network, NodeRole, Pass};
+use swarmpost_map::{Contact, Duty, Network, NodeRole, Pass};
 use swarmpost_onion::{Hop, MiddleFailure, Path, ReadError, ReplyReader};
 use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Onion, StreamId};
 use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemKind, Lane, Op, Refusal, Reply, Request};
@@ -32,7 +32,7 @@ impl Rig {
         let network = fleet.network.operator.network().await.unwrap();
         let [relays, members] =
             [NodeRole::Relay, NodeRole::Storage].map(|role| fleet.network.nodes_with(role));
-        let [middle, member] = [relays[1], members[0]].map(|node| Hop::from_map(&network.map, node).unwrap());
+        let [middle, member] = [relays[2], members[0]].map(|node| Hop::from_map(&network.map, node).unwrap());
         Self { fleet, network, guard: relays[0], path: Path { middle, member } }
     }
 
@@ -42,7 +42,7 @@ impl Rig {
 
     fn dial_with(&self, node: NodeId, pass: Pass) -> Link {
         let ((sender, events), hello) =
-            (mpsc::channel(1), Hello { pass, map_version: self.network.map.version });
+            (mpsc::channel(1), Hello { pass, duty: Duty::Read, map_version: Some(self.network.map.version) });
         Link {
             link: Dialer::default().dial(LinkId(0), self.contact(node), hello, sender),
             events,

@@ -12,6 +12,7 @@ use swarmpost_base::system_random;
 use swarmpost_client::{Client, Draft, Message, Options, State};
 use swarmpost_link::quinn::AsyncUdpSocket;
 use swarmpost_link::{ByteStream, Connecting, Dialer, Sockets, SystemSockets};
+use swarmpost_map::Duty;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, duplex, split};
 
 use crate::fleet::{Fleet, id, letter, person, save};
@@ -84,7 +85,7 @@ fn file(bytes: usize) -> Draft {
 async fn a_file_gets_round_a_silent_guard_within_seconds() {
     let fleet = Fleet::start().await;
     let (client, uplink) = sender(&fleet, Duration::ZERO).await;
-    uplink.unplugged.set(client.link().unwrap().contact.address).unwrap();
+    uplink.unplugged.set(client.link_for(Duty::Send).unwrap().contact.address).unwrap();
     let row = client.send(&file(150_000)).unwrap();
     assert_eq!(client.wait_saved(row, Duration::from_secs(10)).await.unwrap(), State::Saved);
 }

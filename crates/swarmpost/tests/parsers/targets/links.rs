@@ -6,7 +6,7 @@ use serde::Serialize;
 use swarmpost_base::{NodeId, codec};
 use swarmpost_link::GuardEvent;
 use swarmpost_link::testing::read_as_worker;
-use swarmpost_map::Pass;
+use swarmpost_map::{Duty, Pass};
 use swarmpost_net::read_as_guard;
 use swarmpost_service::LinkEvent;
 use swarmpost_wire::link::{Down, Hello, Notice, Onion, Route, StreamId};
@@ -37,8 +37,11 @@ pub struct LinkFrames;
 
 impl Target for LinkFrames {
     fn samples() -> Vec<Vec<u8>> {
-        let (hello, cancel, ping) =
-            (Hello { pass: Pass([1; 16]), map_version: 1 }, frame(&(1u8, 1u64)), frame(&2u8));
+        let (hello, cancel, ping) = (
+            Hello { pass: Pass([1; 16]), duty: Duty::Read, map_version: Some(1) },
+            frame(&(1u8, 1u64)),
+            frame(&2u8),
+        );
         let reply = Down::Reply { route: 0, sealed: "reply".into(), last: true };
         let read = frame(&(4u8, 1u64));
         vec![

@@ -1,4 +1,4 @@
-//! One relay, fed by workers and by its peers. Nodes 1 to 5 store mail, and 6 to 9 relay.
+//! One relay, fed by workers and by its peers. Nodes 1 to 5 store mail, and 6 to 14 relay.
 
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{Moment, NodeId, Now, Random, WallTime};
 use swarmpost_disk::MemoryDisk;
-use swarmpost_map::testing::TestNetwork;
+use swarmpost_map::{Duty, testing::TestNetwork};
 use swarmpost_onion::Keyring;
 use swarmpost_relay::Relay;
 use swarmpost_service::{Action, Context, Event, JobId, LinkEvent, Role};
@@ -19,7 +19,7 @@ use super::{Target, script, steps};
 const ME: NodeId = NodeId(6);
 const ADMITTED: LinkId = LinkId(0);
 
-static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(4, 1, 5, 1));
+static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(9, 1, 5, 1));
 
 #[derive(Serialize, Deserialize)]
 enum Step {
@@ -60,7 +60,7 @@ pub struct RelayEvents;
 
 impl Target for RelayEvents {
     fn samples() -> Vec<Vec<u8>> {
-        let routes = [7, 8, 9].map(|node| Route { middle: NodeId(node), header: "header".into() });
+        let routes = [11, 8, 14].map(|node| Route { middle: NodeId(node), header: "header".into() });
         let onion = Onion { bulk: false, routes: routes.into(), payload: "payload".into() };
         let reply = |last| PeerFrame::Back(CircuitId(2), Back::Reply { sealed: "reply".into(), last });
         let open = Forward::Open { header: "header".into(), payload: "payload".into(), is_hedge: false };
@@ -70,11 +70,14 @@ impl Target for RelayEvents {
             Step::Peer(NodeId(8), reply(false)),
             Step::Drained(StreamId(1), 5),
             Step::Onion(StreamId(2), onion.clone()),
-            Step::PeerDown(NodeId(7)),
+            Step::PeerDown(NodeId(11)),
             Step::Peer(NodeId(8), reply(true)),
             Step::Cancelled(StreamId(2)),
             Step::Peer(NodeId(9), PeerFrame::Forward(CircuitId(1), open)),
-            Step::Stranger(Hello { pass: NETWORK.invite.pass, map_version: 0 }, onion),
+            Step::Stranger(
+                Hello { pass: NETWORK.invite.pass, duty: Duty::Read, map_version: Some(0) },
+                onion,
+            ),
         ])]
     }
 
@@ -91,7 +94,7 @@ impl Target for RelayEvents {
             last_job: &mut JobId(0),
             out: &mut out,
         };
-        let hello = Hello { pass: NETWORK.invite.pass, map_version: 1 };
+        let hello = Hello { pass: NETWORK.invite.pass, duty: Duty::Read, map_version: Some(1) };
         relay.handle(cx, Event::Link(ADMITTED, LinkEvent::Opened(hello)));
         for step in steps {
             step.events(&mut cx.now.moment).into_iter().for_each(|event| relay.handle(cx, event));
@@ -103,7 +106,7 @@ impl Target for RelayEvents {
         assert!(held.iter().all(|name| metrics.contains(&(name.to_string(), 0))), "{metrics:?}");
         for action in out {
             if let Action::Send(to, _, PeerFrame::Forward(..)) = action {
-                assert!(to != ME && NETWORK.network.map.relays.contains_key(&to), "an onion went to {to}");
+                assert!(NETWORK.network.roster.duty(to) == Some(Duty::Middle), "an onion went to {to}");
             }
         }
         is_whole

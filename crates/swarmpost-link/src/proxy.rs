@@ -1,0 +1,106 @@
+//! Sockets that go through the SOCKS5 or HTTP proxy which the environment names, and never round it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use http::Uri;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::proxy::{SocksV5, Tunnel};
+use hyper_util::client::proxy::matcher::{Intercept, Matcher};
+use quinn::AsyncUdpSocket;
+use swarmpost_wire::link::Obstacle;
+use tokio::net::TcpStream;
+use tower_service::Service;
+
+use crate::{ByteStream, Connecting, Sockets, SystemSockets, tune_for_bad_links};
+
+/// The first that is set wins. A link is TLS, so the variables for HTTPS apply.
+const VARIABLES: [&str; 6] =
+    ["https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY", "http_proxy", "HTTP_PROXY"];
+const SOCKS_PORT: u16 = 1080;
+
+pub struct ProxySockets {
+    variable: &'static str,
+    /// `None` if the variable cannot be read.
+    matcher: Option<Matcher>,
+}
+
+impl ProxySockets {
+    /// `None` if no proxy is asked for.
+    pub fn from_environment() -> Option<Self> {
+        let value = |name| {
+            Some(std::env::var_os(name)?.to_string_lossy().trim().to_owned())
+                .filter(|value| !value.is_empty())
+        };
+        let (variable, proxy) = VARIABLES.into_iter().find_map(|name| Some((name, value(name)?)))?;
+        let exempt = value("no_proxy").or_else(|| value("NO_PROXY")).unwrap_or_default();
+        Some(Self { variable, matcher: Matcher::builder().all(proxy).no(exempt).build_strict().ok() })
+    }
+
+    /// The proxy for `guard`, and `guard` as the proxy is to be told it. `None` if `NO_PROXY` exempts it.
+    fn route(&self, guard: &str) -> io::Result<Option<(Intercept, Uri)>> {
+        let matcher =
+            self.matcher.as_ref().ok_or_else(|| failure(self.variable, "it is not a proxy's address"))?;
+        let guard: Uri = format!("https://{guard}").parse().map_err(io::Error::other)?;
+        Ok(matcher.intercept(&guard).map(|proxy| (proxy, guard)))
+    }
+
+    fn connect_or(&self, guard: &str, directly: impl FnOnce() -> Connecting) -> Connecting {
+        let variable = self.variable;
+        match self.route(guard).transpose() {
+            None => directly(),
+            Some(route) => Box::pin(async move {
+                let (proxy, guard) = route?;
+                let stream = tunnel(proxy, guard).await.map_err(|why| failure(variable, why))?;
+                tune_for_bad_links(&stream)?;
+                Ok(Box::new(stream) as Box<dyn ByteStream>)
+            }),
+        }
+    }
+}
+
+impl Sockets for ProxySockets {
+    fn packet_socket(&self, guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+        match self.route(&guard.to_string())? {
+            None => SystemSockets::default().packet_socket(guard),
+            Some(_) => Err(io::ErrorKind::Unsupported.into()),
+        }
+    }
+
+    fn connect(&self, guard: SocketAddr) -> Connecting {
+        self.connect_or(&guard.to_string(), || SystemSockets::default().connect(guard))
+    }
+
+    fn connect_by_name(&self, name: &str) -> Connecting {
+        self.connect_or(name, || SystemSockets::default().connect_by_name(name))
+    }
+}
+
+/// The proxy looks up any name, so that this device's resolver never hears of it.
+async fn tunnel(proxy: Intercept, guard: Uri) -> Result<TcpStream, Box<dyn std::error::Error + Send + Sync>> {
+    let mut tcp = HttpConnector::new();
+    tcp.enforce_http(false);
+    let address = proxy.uri();
+    let stream = match address.scheme_str() {
+        Some("http") => {
+            let tunnel = Tunnel::new(address.clone(), tcp);
+            proxy.basic_auth().cloned().into_iter().fold(tunnel, Tunnel::with_auth).call(guard).await?
+        }
+        Some("socks5" | "socks5h") => {
+            let (host, port) = (address.host().unwrap_or_default(), address.port_u16().unwrap_or(SOCKS_PORT));
+            let mut socks = SocksV5::new(format!("socks5://{host}:{port}").parse()?, tcp);
+            if let Some((user, password)) = proxy.raw_auth() {
+                socks = socks.with_auth(user.into(), password.into());
+            }
+            socks.call(guard).await?
+        }
+        _ => return Err("only http:// and socks5:// proxies are supported".into()),
+    };
+    Ok(stream.into_inner())
+}
+
+/// Names the variable and not its value, which may hold a password.
+fn failure(variable: &str, why: impl std::fmt::Display) -> io::Error {
+    io::Error::other(Obstacle::Proxy(format!("{variable}: {why}")))
+}

@@ -1,0 +1,146 @@
+//! One dial: one handshake by each way that leads to a relay, of which the first to finish is kept.
+//!
+//! A way is an address and a transport. The next starts only while nothing has been heard. When to dial again, and whom,
+//! is the engine's business.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use swarmpost_base::PublicKey;
+use swarmpost_map::{Contact, Duty};
+use swarmpost_wire::link::{Obstacle, Target};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use crate::meter::{Meter, Metered};
+use crate::tls::{self, Purpose};
+use crate::transport::{End, TcpMux, Wire, quic};
+use crate::{Connecting, Sockets, lock};
+
+/// The head start of one address over the next.
+const ADDRESS_GAP: Duration = Duration::from_secs(1);
+/// How long UDP may be wholly silent before TCP is tried. The slowest link has answered by then, and a command
+/// that tries for four seconds still has time to send.
+const TCP_AFTER: Duration = Duration::from_millis(2500);
+/// Some paths pass the first packets and drop the rest, so the next way gets its turn in the end.
+const STALLED_AFTER: Duration = Duration::from_secs(8);
+/// Each repeat of a handshake's first flight costs 2.5 kB, so one that meets silence is soon given up.
+const SILENCE_MAX: Duration = Duration::from_secs(12);
+const DIAL_WAIT: Duration = Duration::from_secs(40);
+
+/// A finished handshake.
+pub struct Connected {
+    pub wire: Wire,
+    /// The key that answered.
+    pub key: PublicKey,
+    pub is_tcp: bool,
+}
+
+enum Way {
+    Quic(Contact),
+    Tcp(Contact),
+    Name(String),
+}
+
+#[derive(Clone)]
+pub struct Dial {
+    pub sockets: Arc<dyn Sockets>,
+    pub meter: Arc<Meter>,
+    pub duty: Duty,
+}
+
+impl Dial {
+    /// If TCP is expected it starts level with QUIC, which is a round trip quicker wherever it works.
+    pub async fn run(self, target: Target, expects_tcp: bool) -> Result<Connected, Obstacle> {
+        let mut ways = ways(target, expects_tcp).into_iter().peekable();
+        let (mut running, mut obstacle) = (JoinSet::new(), None);
+        let (began, mut started) = (Instant::now(), Instant::now());
+        loop {
+            let readings = *lock(&self.meter.link);
+            let wait = match ways.peek() {
+                None if running.is_empty() => return Err(obstacle.unwrap_or(Obstacle::NoRoute)),
+                Some(_) if running.is_empty() => Duration::ZERO,
+                Some(_) if readings.received > 0 => STALLED_AFTER,
+                Some((gap, _)) => *gap,
+                None if readings.received > 0 => DIAL_WAIT,
+                None => SILENCE_MAX.saturating_sub(started - began).max(STALLED_AFTER),
+            };
+            if started.elapsed() >= wait {
+                let Some((_, way)) = ways.next() else { return Err(Obstacle::Silence) };
+                running.spawn(self.clone().connect(way));
+                started = Instant::now();
+                continue;
+            }
+            tokio::select! {
+                Some(Ok(outcome)) = running.join_next() => match outcome {
+                    Ok(connected) => return Ok(connected),
+                    // Any other way would only repeat what the relay itself has shown.
+                    Err(Obstacle::OlderNetwork) => return Err(Obstacle::OlderNetwork),
+                    Err(other) => obstacle = obstacle.max(Some(other)),
+                },
+                () = sleep_until(started + wait) => {}
+            }
+        }
+    }
+
+    async fn connect(self, way: Way) -> Result<Connected, Obstacle> {
+        let (connected, purpose) = match way {
+            Way::Quic(guard) => {
+                let socket = self.sockets.packet_socket(guard.address).map_err(|_| Obstacle::NoRoute)?;
+                let socket = Arc::new(Metered(socket, self.meter.clone()));
+                let (wire, purpose) = quic::connect(socket, guard, self.duty).await.map_err(obstacle)?;
+                (Connected { wire, key: guard.key, is_tcp: false }, purpose)
+            }
+            Way::Tcp(guard) => self.tls(self.sockets.connect(guard.address), Some(guard.key)).await?,
+            Way::Name(name) => self.tls(self.sockets.connect_by_name(&name), None).await?,
+        };
+        (purpose == Purpose::Worker).then_some(connected).ok_or(Obstacle::OlderNetwork)
+    }
+
+    async fn tls(
+        &self,
+        stream: Connecting,
+        key: Option<PublicKey>,
+    ) -> Result<(Connected, Purpose), Obstacle> {
+        let stream = Metered(stream.await.map_err(obstacle)?, self.meter.clone());
+        let (start, config) = (Instant::now(), tls::client_config(Purpose::Worker, None, key));
+        let stream = tls::connect(config, stream).await.map_err(obstacle)?;
+        let session = stream.get_ref().1;
+        let (key, purpose) =
+            (tls::proven_key(session).map_err(obstacle)?, Purpose::of_worker(session.alpn_protocol()));
+        let wire = Wire::new(TcpMux::new(stream, End::Worker, start.elapsed()));
+        Ok((Connected { wire, key, is_tcp: true }, purpose))
+    }
+}
+
+/// Each with its wait after the one before.
+fn ways(target: Target, expects_tcp: bool) -> Vec<(Duration, Way)> {
+    let (key, addresses) = match target {
+        Target::Relay { key, addresses } => (key, addresses),
+        Target::Name(name) => return vec![(Duration::ZERO, Way::Name(name))],
+    };
+    let contact = |address: &SocketAddr| Contact { key, address: *address };
+    let mut ways: Vec<_> =
+        addresses.iter().map(|address| (ADDRESS_GAP, Way::Quic(contact(address)))).collect();
+    ways.extend(addresses.iter().map(|address| (ADDRESS_GAP, Way::Tcp(contact(address)))));
+    if let Some((gap, _)) = ways.get_mut(addresses.len()) {
+        *gap = if expects_tcp { Duration::ZERO } else { TCP_AFTER };
+    }
+    ways
+}
+
+/// What an error says of the way to a relay.
+pub fn obstacle(error: std::io::Error) -> Obstacle {
+    use std::io::ErrorKind::*;
+    match error.downcast() {
+        Ok(obstacle) => obstacle,
+        // quinn keeps only the text of TLS's errors.
+        Err(error) if error.to_string().contains(tls::ANOTHER_KEY) => Obstacle::AnotherKey,
+        Err(error) => match error.kind() {
+            NetworkUnreachable | NetworkDown | AddrNotAvailable => Obstacle::NoRoute,
+            TimedOut | HostUnreachable => Obstacle::Silence,
+            _ => Obstacle::HungUp,
+        },
+    }
+}
