@@ -48,7 +48,8 @@ impl Identity {
         &self.signing
     }
 
-    pub(crate) fn opening_key(&self) -> &OpeningKey {
+    /// The key that opens what is sealed to its address.
+    pub fn opening_key(&self) -> &OpeningKey {
         &self.opening
     }
 

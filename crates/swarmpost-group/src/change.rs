@@ -1,0 +1,341 @@
+//! How an admin's wishes become the next record.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::codec;
+use swarmpost_envelope::{Address, Identity};
+use swarmpost_wire::held::Held;
+use swarmpost_wire::record::{SUCCESSIONS, SUCCESSIONS_MAX, Succession};
+
+use crate::charter::{admin_key, first_admin_secret};
+use crate::draft::Draft;
+use crate::group::{post_key, read_key, seal_body};
+use crate::tree::{Holder, Shape, Tree};
+use crate::{
+    ADMINS_MAX, Admin, Charter, Event, EventKind, Group, LISTED_MAX, MEMBERS_MAX, NAME_BYTES_MAX, Seat,
+    Secret, State, Step,
+};
+
+/// The most intents that one record carries out, so that its step fits a slot.
+const INTENTS_MAX: usize = 64;
+
+/// Names an intent in the group's history, so that no retry, copy or backup carries it out twice.
+pub type IntentId = [u8; 8];
+
+/// What an admin wants.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wish {
+    /// Adds people. One who is a member already gets a new seat, which no earlier leave of theirs ends.
+    Add(Vec<Address>),
+    /// Removes others.
+    Remove(Vec<Address>),
+    /// Lets a member go who asked to, if they still have the seat that this record gave them.
+    Release(Address, u32),
+    /// Makes members admins.
+    Promote(Vec<Address>),
+    /// Makes admins ordinary members.
+    Demote(Vec<Address>),
+    /// Gives the group another name.
+    Rename(String),
+}
+
+/// A wish that waits its turn.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Intent {
+    /// Its name.
+    pub id: IntentId,
+    /// The number of the record that was held when it was made.
+    pub made_at: u32,
+    /// What is wanted.
+    pub wish: Wish,
+}
+
+/// Why an intent will not be carried out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    /// Another admin got there first, or the group is closed.
+    #[error("only the group's admins can do that")]
+    NotAdmin,
+    /// Only a member can be made an admin.
+    #[error("that person is not in the group")]
+    NotAMember,
+    /// Somebody must be able to change it.
+    #[error("a group needs an admin; make another one first")]
+    LastAdmin,
+    /// Past [`MEMBERS_MAX`].
+    #[error("a group can have {MEMBERS_MAX} members")]
+    TooManyMembers,
+    /// Past [`ADMINS_MAX`].
+    #[error("a group can have {ADMINS_MAX} admins")]
+    TooManyAdmins,
+    /// Each admin who goes takes one of [`SUCCESSIONS_MAX`].
+    #[error("this group has lost {SUCCESSIONS_MAX} admins, and can take no more; make a new group")]
+    TooManySuccessions,
+    /// The name is too long, or nobody could own an address.
+    #[error("a name is too long, or an address holds no usable key")]
+    BadInput,
+    /// The history no longer shows whether it was carried out, by a copy of this device say.
+    #[error("the group has changed too often since then; make the change again if it is still wanted")]
+    Outdated,
+}
+
+/// What comes of some intents.
+#[derive(Debug, Default)]
+pub struct Changed {
+    /// Intents that are over, whatever becomes of `next`: in force already, or rejected.
+    pub settled: Vec<(IntentId, Result<(), Rejection>)>,
+    /// The next record, if one is needed.
+    pub next: Option<Held>,
+    /// The intents that are carried out once `next` is in force. Any others wait for the record after it.
+    pub carried: Vec<IntentId>,
+}
+
+impl Group {
+    /// A group before its first record, in which its founder has yet to be seated.
+    pub fn founding(founder: &Identity, nonce: [u8; 16], name: &str, announce: bool) -> Self {
+        let admins = vec![Admin { address: founder.address(), since: 1 }];
+        let name = name[..name.floor_char_boundary(NAME_BYTES_MAX)].to_owned();
+        Self {
+            mailbox: Charter::new(founder, nonce).mailbox,
+            held: Held::default(),
+            seat: Seat::FIRST,
+            state: State { name, announce, admins, ..State::default() },
+            shape: Shape::default(),
+            key: (0, Secret([0; 32])),
+            admin_secret: Some(first_admin_secret(founder, &nonce)),
+        }
+    }
+
+    /// Carries out `intents` in order, as `me`. `oldest` is the swarm's word on the oldest record whose posts it holds.
+    ///
+    /// `None` if this admin lacks part of the tree.
+    pub fn change(
+        &self,
+        me: Address,
+        intents: &[Intent],
+        oldest: u32,
+        random: &mut impl CryptoRng,
+    ) -> Option<Changed> {
+        let (mut changed, steps) = (Changed::default(), self.steps());
+        let mut work = if self.is_admin() { Some(Work::on(self, me)?) } else { None };
+        let listed_after = steps.first().map_or(0, |step| step.number.saturating_sub(1));
+        for Intent { id, made_at, wish } in intents {
+            let outcome = match &mut work {
+                _ if steps.iter().any(|step| step.intents.contains(id)) => Ok(()),
+                None => Err(Rejection::NotAdmin),
+                _ if *made_at < listed_after && !matches!(wish, Wish::Release(..)) => {
+                    Err(Rejection::Outdated)
+                }
+                Some(work) if changed.carried.len() == INTENTS_MAX || !work.is_admin(&me) => break,
+                Some(work) => match work.grant(wish) {
+                    Ok(()) if work.events.is_empty() => Ok(()),
+                    Ok(()) => {
+                        changed.carried.push(*id);
+                        continue;
+                    }
+                    // It was judged by a state that may never be in force.
+                    Err(_) if !changed.carried.is_empty() => break,
+                    rejected => rejected,
+                },
+            };
+            changed.settled.push((*id, outcome));
+        }
+        if let Some(work) = work.filter(|work| !work.events.is_empty() || self.state.needs_renewal) {
+            changed.next = Some(work.finish(self, changed.carried.clone(), oldest, random)?);
+        }
+        Some(changed)
+    }
+}
+
+/// The group as the wishes so far leave it.
+struct Work {
+    me: Address,
+    number: u32,
+    state: State,
+    holders: Vec<Option<Holder>>,
+    leaves: BTreeMap<Address, u16>,
+    empty: BTreeSet<u16>,
+    to_write: BTreeSet<u16>,
+    events: Vec<Event>,
+    successions: usize,
+    new_key: bool,
+    new_admin_secret: bool,
+}
+
+impl Work {
+    fn on(group: &Group, me: Address) -> Option<Self> {
+        let holders = group.holders()?;
+        let numbered = || holders.iter().zip(0..=u16::MAX);
+        let mut work = Self {
+            me,
+            number: group.held.id().number.checked_add(1)?,
+            state: State { needs_renewal: false, ..group.state.clone() },
+            leaves: numbered().filter_map(|(holder, leaf)| Some(((*holder)?.address, leaf))).collect(),
+            empty: numbered().filter(|(holder, _)| holder.is_none()).map(|(_, leaf)| leaf).collect(),
+            holders,
+            to_write: BTreeSet::new(),
+            events: Vec::new(),
+            successions: group.held.slots().on(SUCCESSIONS).count(),
+            new_key: false,
+            new_admin_secret: group.state.needs_renewal,
+        };
+        if work.number == 1 {
+            work.new_key = true;
+            work.seat(me);
+            work.tell(EventKind::Created, &[]);
+        }
+        Some(work)
+    }
+
+    fn is_admin(&self, person: &Address) -> bool {
+        self.state.admins.iter().any(|admin| admin.address == *person)
+    }
+
+    /// Changes nothing if it fails.
+    fn grant(&mut self, wish: &Wish) -> Result<(), Rejection> {
+        let those = |people: &[Address], keep: &dyn Fn(&Address) -> bool| {
+            let mut seen = BTreeSet::new();
+            people.iter().copied().filter(|person| keep(person) && seen.insert(*person)).collect::<Vec<_>>()
+        };
+        let is_member = |person: &Address| self.leaves.contains_key(person);
+        let (kind, people) = match wish {
+            Wish::Add(people) => (EventKind::Joined, those(people, &|person| *person != self.me)),
+            Wish::Remove(people) => (EventKind::Removed, those(people, &is_member)),
+            Wish::Release(person, joined) => {
+                let holder = self.leaves.get(person).and_then(|&leaf| self.holders[usize::from(leaf)]);
+                (
+                    EventKind::Left,
+                    those(&[*person], &|_| holder.is_some_and(|holder| holder.joined == *joined)),
+                )
+            }
+            Wish::Promote(people) if !people.iter().all(is_member) => return Err(Rejection::NotAMember),
+            Wish::Promote(people) => (EventKind::Promoted, those(people, &|person| !self.is_admin(person))),
+            Wish::Demote(people) => (EventKind::Demoted, those(people, &|person| self.is_admin(person))),
+            Wish::Rename(name) => return self.rename(name),
+        };
+        let admins = self.state.admins.len();
+        let admins_named = people.iter().filter(|person| self.is_admin(person)).count();
+        let newcomers = people.iter().filter(|person| !is_member(person)).count();
+        match kind {
+            _ if people.is_empty() => return Ok(()),
+            EventKind::Joined if self.leaves.len() + newcomers > MEMBERS_MAX => {
+                return Err(Rejection::TooManyMembers);
+            }
+            EventKind::Joined if people.iter().any(|person| person.sealing_key().is_none()) => {
+                return Err(Rejection::BadInput);
+            }
+            EventKind::Joined => people.iter().for_each(|person| self.seat(*person)),
+            EventKind::Promoted if admins + people.len() > ADMINS_MAX => {
+                return Err(Rejection::TooManyAdmins);
+            }
+            // Every admin but the last must still be removable.
+            EventKind::Promoted if self.successions + admins + people.len() > SUCCESSIONS_MAX => {
+                return Err(Rejection::TooManySuccessions);
+            }
+            EventKind::Promoted => people.iter().for_each(|person| self.promote(*person)),
+            EventKind::Left if admins_named == admins => {
+                self.state.admins.clear();
+                self.state.closed = true;
+                self.tell(EventKind::Closed, &[]);
+                return Ok(());
+            }
+            _ if admins_named == admins => return Err(Rejection::LastAdmin),
+            EventKind::Demoted => people.iter().for_each(|person| self.demote(person)),
+            _ => people.iter().for_each(|person| self.unseat(person)),
+        }
+        self.tell(kind, &people);
+        Ok(())
+    }
+
+    fn rename(&mut self, name: &str) -> Result<(), Rejection> {
+        if name.len() > NAME_BYTES_MAX {
+            return Err(Rejection::BadInput);
+        }
+        if name != self.state.name {
+            (self.state.name, self.state.named_in) = (name.to_owned(), self.number);
+            self.tell(EventKind::Renamed, &[]);
+        }
+        Ok(())
+    }
+
+    fn seat(&mut self, address: Address) {
+        let leaf =
+            self.leaves.get(&address).copied().or_else(|| self.empty.pop_first()).unwrap_or_else(|| {
+                self.holders.push(None);
+                (self.holders.len() - 1) as u16
+            });
+        self.holders[usize::from(leaf)] = Some(Holder { address, joined: self.number });
+        self.leaves.insert(address, leaf);
+        self.to_write.insert(leaf);
+    }
+
+    fn unseat(&mut self, person: &Address) {
+        self.demote(person);
+        if let Some(leaf) = self.leaves.remove(person) {
+            self.holders[usize::from(leaf)] = None;
+            self.empty.insert(leaf);
+            self.to_write.insert(leaf);
+            self.new_key = true;
+        }
+    }
+
+    fn promote(&mut self, address: Address) {
+        self.state.admins.push(Admin { address, since: self.number });
+        self.to_write.extend(self.leaves.get(&address));
+    }
+
+    fn demote(&mut self, person: &Address) {
+        if self.is_admin(person) {
+            self.state.admins.retain(|admin| admin.address != *person);
+            self.to_write.extend(self.leaves.get(person));
+            // Nobody can be locked out by a secret of their own choosing.
+            if *person == self.me { self.state.needs_renewal = true } else { self.new_admin_secret = true }
+        }
+    }
+
+    fn tell(&mut self, kind: EventKind, people: &[Address]) {
+        let room = LISTED_MAX - self.events.iter().map(|event| event.people.len()).sum::<usize>();
+        let (named, others) = people.split_at(people.len().min(room));
+        self.events.push(Event { kind, people: named.to_vec(), others: others.len() as u32 });
+    }
+
+    fn finish(
+        mut self,
+        group: &Group,
+        intents: Vec<IntentId>,
+        oldest: u32,
+        random: &mut impl CryptoRng,
+    ) -> Option<Held> {
+        let (mailbox, mut draft) = (&group.mailbox, Draft::after(&group.held));
+        let mut admin_secret = group.admin_secret.clone()?;
+        if self.new_admin_secret {
+            let old = admin_key(&std::mem::replace(&mut admin_secret, Secret::generate(random)));
+            let succession = Succession::new(mailbox, &old, admin_key(&admin_secret).public());
+            draft.put(SUCCESSIONS, self.successions as u32, codec::encode(&succession));
+            self.to_write.extend((0..=u16::MAX).take(self.holders.len()));
+        }
+        let tree = Tree { mailbox, admin_secret: &admin_secret, shape: Shape::of(&self.holders) };
+        let with_role = |holder: Holder| (holder, self.is_admin(&holder.address));
+        let leaves = self.to_write.iter().map(|&leaf| (leaf, self.holders[usize::from(leaf)].map(with_role)));
+        tree.write(&mut draft, leaves, random)?;
+
+        let mut key = group.key.clone();
+        let old_key = (self.new_key || self.new_admin_secret)
+            .then(|| std::mem::replace(&mut key, (self.number, Secret::generate(random))))
+            .filter(|_| self.number > 1);
+        let step = Step { number: self.number, by: self.me, events: self.events, intents, old_key };
+        draft.put_history(&step.seal(&key.1), oldest);
+
+        self.state.count = self.leaves.len() as u32;
+        self.state.listed =
+            if self.leaves.len() > LISTED_MAX { Vec::new() } else { self.leaves.into_keys().collect() };
+        let body = seal_body(tree.shape, &tree.root_key(&draft.slots)?, self.number, &key, &self.state);
+        let poster = match self.state.closed {
+            true => post_key(&Secret::generate(random), None),
+            false => post_key(&key.1, Some(&admin_secret).filter(|_| self.state.announce)),
+        };
+        Some(draft.sign(mailbox, &admin_key(&admin_secret), read_key(&key.1).public(), poster.public(), body))
+    }
+}

@@ -1,0 +1,55 @@
+//! The next record of a mailbox, while its slots are being written.
+
+use bytes::Bytes;
+use swarmpost_base::{MailboxId, PublicKey, SigningKey, codec};
+use swarmpost_wire::held::{Held, Slots};
+use swarmpost_wire::record::{HISTORY, Record, SHELVES, SUMS, ShelfSum, Shelves, SignedRecord, Slot};
+
+/// A record lists at least this many ancestors, so it can be put back over any of them.
+const ANCESTORS_MIN: u32 = 64;
+
+pub(crate) struct Draft<'a> {
+    parent: &'a Held,
+    pub number: u32,
+    pub slots: Slots,
+    written: Shelves,
+}
+
+impl<'a> Draft<'a> {
+    pub fn after(parent: &'a Held) -> Self {
+        let number = parent.id().number.saturating_add(1);
+        Self { parent, number, slots: parent.slots().clone(), written: Shelves::default() }
+    }
+
+    pub fn put(&mut self, shelf: u8, index: u32, data: impl Into<Bytes>) {
+        self.written = self.written.with(shelf);
+        self.slots.put(Slot { shelf, index, written: self.number, data: data.into() });
+    }
+
+    /// Lists the parent with a `note`, and forgets the ancestors before `oldest` that need not be kept.
+    pub fn put_history(&mut self, note: &[u8], oldest: u32) {
+        let parent = self.parent.id();
+        self.put(HISTORY, parent.number, [&parent.tag, note].concat());
+        self.slots.trim(HISTORY, oldest.min(self.number.saturating_sub(ANCESTORS_MIN)));
+    }
+
+    pub fn sign(
+        mut self,
+        mailbox: &MailboxId,
+        admin: &SigningKey,
+        reader: PublicKey,
+        poster: PublicKey,
+        body: Vec<u8>,
+    ) -> Held {
+        let written = self.written;
+        for shelf in (0..SHELVES).filter(|&shelf| written.contains(shelf)) {
+            let first = self.slots.on(shelf).next().filter(|_| shelf == HISTORY).map_or(0, |slot| slot.index);
+            self.put(SUMS, shelf.into(), codec::encode(&ShelfSum { first, hash: self.slots.hash(shelf) }));
+        }
+        let (number, sums) = (self.number, self.slots.hash(SUMS));
+        let record =
+            Record { number, reader, poster: Some(poster), sums, body: body.into(), extras: Vec::new() };
+        let changed = self.slots.since(number - 1, Shelves::ALL);
+        self.parent.clone().followed_by(SignedRecord::new(mailbox, record, admin), changed)
+    }
+}

@@ -1,0 +1,177 @@
+//! A record, as one member reads it.
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MailboxId, SigningKey, codec};
+use swarmpost_envelope::{Address, Identity};
+use swarmpost_wire::held::Held;
+use swarmpost_wire::record::{Shelves, SignedRecord};
+
+use crate::charter::admin_key;
+use crate::tree::{self, Holder, Shape, Tree};
+use crate::{Seat, Secret, Step, history};
+
+const VERSION: u8 = 1;
+
+/// What all members know. Two who hold the same record find the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    /// The name that an admin gave it. Like any text from others, it is not safe to print as it is.
+    pub name: String,
+    /// Whether only admins may post.
+    pub announce: bool,
+    /// Whether it has ended. Its posts can still be read.
+    pub closed: bool,
+    /// Whether an admin has stepped down, and still knows the admin secret. The next change replaces it.
+    pub needs_renewal: bool,
+    /// Never empty, unless it is closed.
+    pub admins: Vec<Admin>,
+    /// How many members it has, admins included.
+    pub count: u32,
+    /// All of them, unless there are more than [`crate::LISTED_MAX`].
+    pub listed: Vec<Address>,
+    pub(crate) named_in: u32,
+}
+
+/// One admin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admin {
+    /// Who.
+    pub address: Address,
+    pub(crate) since: u32,
+}
+
+/// Why a record gives a device no keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Shut {
+    /// Shelves that it needs are not there.
+    #[error("part of the group's record is missing")]
+    Incomplete,
+    /// The leaf is empty, or another's.
+    #[error("not a member")]
+    NotMember,
+    /// No admin made it, or a later release did.
+    #[error("the group's record cannot be read by this release")]
+    Unreadable,
+}
+
+/// A group at one record, with the keys of one member.
+#[derive(Clone, Debug)]
+pub struct Group {
+    /// Where it lives.
+    pub mailbox: MailboxId,
+    /// The record, with the shelves that this member has.
+    pub held: Held,
+    /// This member's place.
+    pub seat: Seat,
+    /// What all members know.
+    pub state: State,
+    pub(crate) shape: Shape,
+    /// The key of posts, with the number of the record that made it.
+    pub(crate) key: (u32, Secret),
+    pub(crate) admin_secret: Option<Secret>,
+}
+
+impl Group {
+    /// Reads `held` as `me`, who was given `leaf`.
+    pub fn open(mailbox: MailboxId, held: Held, me: &Identity, leaf: u16) -> Result<Self, Shut> {
+        let record = held.record().filter(|_| !held.lacking().meets(Shelves::OWN)).ok_or(Shut::Incomplete)?;
+        let (shape, sealed) =
+            split_body(record).filter(|_| held.is_authentic(&mailbox)).ok_or(Shut::Unreadable)?;
+        if held.lacking().meets(tree::shelves_above(leaf)) {
+            return Err(Shut::Incomplete);
+        }
+        let (seat, secret) = tree::open_leaf(held.slots(), &mailbox, me, leaf).ok_or(Shut::NotMember)?;
+        let admin_secret =
+            Some(secret.clone()).filter(|secret| admin_key(secret).public() == held.admin(&mailbox));
+        let leaf_key = match &admin_secret {
+            Some(admin_secret) => {
+                Tree { mailbox: &mailbox, admin_secret, shape }.key_of_leaf(held.slots(), leaf)
+            }
+            None => Some(secret),
+        };
+        let root = leaf_key.and_then(|key| tree::climb(held.slots(), shape, leaf, key));
+        let body = root.and_then(|root| root.open(&("body", record.record.number), sealed));
+        let (key, state) = body.ok_or(Shut::Unreadable)?;
+        Ok(Self { mailbox, held, seat, state, shape, key, admin_secret })
+    }
+
+    /// Whether this member may change it.
+    pub fn is_admin(&self) -> bool {
+        self.admin_secret.is_some() && !self.state.closed
+    }
+
+    /// The shelves that this member asks for.
+    pub fn shelves(&self) -> Shelves {
+        if self.is_admin() { self.shape.shelves() } else { self.shape.shelves_for(self.seat.leaf) }
+    }
+
+    /// The key that fetches from the mailbox.
+    pub fn read_key(&self) -> SigningKey {
+        read_key(&self.key.1)
+    }
+
+    /// The key that signs sends, if this member may post.
+    pub fn post_key(&self) -> Option<SigningKey> {
+        let admin_secret = self.admin_secret.as_ref().filter(|_| self.state.announce);
+        let may = !self.state.closed && (admin_secret.is_some() || !self.state.announce);
+        may.then(|| post_key(&self.key.1, admin_secret))
+    }
+
+    /// The keys of every post that has not expired, oldest first, each with the number of the record that made it.
+    pub fn seal_keys(&self) -> Vec<(u32, [u8; 32])> {
+        let old = self.steps().into_iter().filter_map(|step| step.old_key);
+        let keys = old.chain([self.key.clone()]);
+        keys.map(|(number, key)| (number, key.derive("swarmpost 2 group posts", &()).0)).collect()
+    }
+
+    /// The changes that the record still lists, oldest first.
+    pub fn steps(&self) -> Vec<Step> {
+        history::steps(&self.held, &self.key.1)
+    }
+
+    /// Every member with their seat, if this is an admin who has the whole tree.
+    pub fn roster(&self) -> Option<Vec<(Address, Seat)>> {
+        let holders = self.holders()?.into_iter().zip(0..=u16::MAX);
+        let seated = |(holder, leaf): (Option<Holder>, u16)| {
+            holder.map(|Holder { address, joined }| (address, Seat { joined, leaf }))
+        };
+        Some(holders.filter_map(seated).collect())
+    }
+
+    pub(crate) fn holders(&self) -> Option<Vec<Option<Holder>>> {
+        let admin_secret =
+            self.admin_secret.as_ref().filter(|_| self.held.lacking() == Shelves::default())?;
+        Tree { mailbox: &self.mailbox, admin_secret, shape: self.shape }.holders(self.held.slots())
+    }
+}
+
+/// The shelves that the holder of `leaf` asks for, by a record that they have yet to open.
+pub fn shelves_for(record: &SignedRecord, leaf: u16) -> Option<Shelves> {
+    Some(split_body(record)?.0.shelves_for(leaf))
+}
+
+pub(crate) fn read_key(key: &Secret) -> SigningKey {
+    key.signing_key("swarmpost 2 group read key", &())
+}
+
+/// In an announcement group it takes the admin secret too.
+pub(crate) fn post_key(key: &Secret, admin_secret: Option<&Secret>) -> SigningKey {
+    key.signing_key("swarmpost 2 group post key", &admin_secret)
+}
+
+pub(crate) fn seal_body(
+    shape: Shape,
+    root: &Secret,
+    number: u32,
+    key: &(u32, Secret),
+    state: &State,
+) -> Vec<u8> {
+    [codec::encode(&(VERSION, shape)), root.seal(&("body", number), &(key, state))].concat()
+}
+
+fn split_body(record: &SignedRecord) -> Option<(Shape, &[u8])> {
+    match codec::decode_prefix::<(u8, Shape)>(&record.record.body).ok()? {
+        ((VERSION, shape), sealed) if shape.is_valid() => Some((shape, sealed)),
+        _ => None,
+    }
+}

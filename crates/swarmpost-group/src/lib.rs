@@ -1,0 +1,32 @@
+//! A group's members and keys, as a function of the record that its swarm keeps.
+//!
+//! [`Group::open`] reads a record as one member, and [`Group::change`] makes the next one as an admin. The swarm takes
+//! only one next record, so every device finds the same group. Nothing here touches a socket, a disk or a clock.
+//! `docs/protocol/groups.md` has the formats.
+
+mod change;
+mod charter;
+mod draft;
+mod fork;
+mod group;
+mod history;
+mod list;
+mod secret;
+mod tree;
+
+pub use change::{Changed, Intent, IntentId, Rejection, Wish};
+pub use charter::{Charter, Seat};
+pub use fork::Undone;
+pub use group::{Admin, Group, Shut, State, shelves_for};
+pub use history::{Event, EventKind, Step};
+pub use list::{Entry, List};
+pub use secret::Secret;
+
+/// The most members of one group.
+pub const MEMBERS_MAX: usize = 65_536;
+/// The most admins of one group. Every reader fetches their list with each change.
+pub const ADMINS_MAX: usize = 16;
+/// The largest group whose members can all list one another, and the most people that one change names.
+pub const LISTED_MAX: usize = 200;
+/// The longest name, in bytes.
+pub const NAME_BYTES_MAX: usize = 192;

@@ -1,0 +1,87 @@
+//! A worker's list of their groups, which their recovery phrase finds and opens.
+//!
+//! It is the record of a mailbox that nobody else can link to the worker. Entries only grow, so devices merge them.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MailboxId, SigningKey};
+use swarmpost_envelope::Identity;
+use swarmpost_wire::held::Held;
+
+use crate::draft::Draft;
+use crate::{Charter, Seat, Secret};
+
+const ENTRIES: u8 = 3;
+/// An entry keeps the newest of a worker's seats in one group.
+const SEATS_MAX: usize = 8;
+
+/// All that it takes to find one group again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The group.
+    pub charter: Charter,
+    /// Seats that the worker has held.
+    pub seats: BTreeSet<Seat>,
+    /// Those that they have given up.
+    pub left: BTreeSet<Seat>,
+}
+
+impl Entry {
+    /// Adds what another device knows of the same group.
+    pub fn merge(&mut self, other: &Self) {
+        for (own, others) in [(&mut self.seats, &other.seats), (&mut self.left, &other.left)] {
+            *own = own.union(others).copied().collect::<Vec<_>>().into_iter().rev().take(SEATS_MAX).collect();
+        }
+    }
+}
+
+/// The keys to one worker's list.
+pub struct List {
+    secret: Secret,
+    key: SigningKey,
+}
+
+impl List {
+    /// The list of `me`.
+    pub fn of(me: &Identity) -> Self {
+        let secret = Secret(me.derive_secret("swarmpost 2 list of groups", &[]));
+        Self { key: secret.signing_key("swarmpost 2 list of groups key", &()), secret }
+    }
+
+    /// The mailbox whose record it is.
+    pub fn mailbox(&self) -> MailboxId {
+        MailboxId(self.key.public())
+    }
+
+    /// The key that signs its uploads.
+    pub fn key(&self) -> &SigningKey {
+        &self.key
+    }
+
+    /// The entries in `held`, each with its slot.
+    pub fn entries(&self, held: &Held) -> Vec<(u32, Entry)> {
+        let slots = held.slots().on(ENTRIES);
+        slots.filter_map(|slot| Some((slot.index, self.secret.open(&slot.index, &slot.data)?))).collect()
+    }
+
+    /// The record after `held` that has `entries` merged in, unless that changes nothing.
+    pub fn with(&self, held: &Held, entries: &[Entry]) -> Option<Held> {
+        let (stored, mut draft, mut is_changed) = (self.entries(held), Draft::after(held), false);
+        for entry in entries {
+            let old =
+                stored.iter().find(|(_, old)| old.charter.conversation() == entry.charter.conversation());
+            let mut new = old.map_or(entry, |(_, old)| old).clone();
+            new.merge(entry);
+            if old.is_none_or(|(_, old)| *old != new) {
+                let index = old.map_or_else(|| draft.slots.on(ENTRIES).count() as u32, |(index, _)| *index);
+                draft.put(ENTRIES, index, self.secret.seal(&index, &new));
+                is_changed = true;
+            }
+        }
+        is_changed.then(|| {
+            draft.put_history(&[], u32::MAX);
+            draft.sign(&self.mailbox(), &self.key, self.key.public(), self.key.public(), Vec::new())
+        })
+    }
+}
