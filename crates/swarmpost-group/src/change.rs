@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::codec;
+use swarmpost_base::{SigningKey, codec};
 use swarmpost_envelope::{Address, Identity};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{SUCCESSIONS, SUCCESSIONS_MAX, Succession};
@@ -39,6 +39,16 @@ pub enum Wish {
     Demote(Vec<Address>),
     /// Gives the group another name.
     Rename(String),
+}
+
+impl Wish {
+    fn unseats(&self, admin: &Address) -> bool {
+        match self {
+            Self::Remove(people) | Self::Demote(people) => people.contains(admin),
+            Self::Release(person, _) => person == admin,
+            _ => false,
+        }
+    }
 }
 
 /// A wish that waits its turn.
@@ -86,8 +96,8 @@ pub enum Rejection {
 pub struct Changed {
     /// Intents that are over, whatever becomes of `next`: in force already, or rejected.
     pub settled: Vec<(IntentId, Result<(), Rejection>)>,
-    /// The next record, if one is needed.
-    pub next: Option<Held>,
+    /// The next record, if one is needed, and the key that reads under it.
+    pub next: Option<(Held, SigningKey)>,
     /// The intents that are carried out once `next` is in force. Any others wait for the record after it.
     pub carried: Vec<IntentId>,
 }
@@ -129,6 +139,8 @@ impl Group {
                     Err(Rejection::Outdated)
                 }
                 Some(work) if changed.carried.len() == INTENTS_MAX || !work.is_admin(&me) => break,
+                // Whoever steps down can no longer read the seats of those whom they added.
+                Some(_) if !changed.carried.is_empty() && wish.unseats(&me) => break,
                 Some(work) => match work.grant(wish) {
                     Ok(()) if work.events.is_empty() => Ok(()),
                     Ok(()) => {
@@ -307,7 +319,7 @@ impl Work {
         intents: Vec<IntentId>,
         oldest: u32,
         random: &mut impl CryptoRng,
-    ) -> Option<Held> {
+    ) -> Option<(Held, SigningKey)> {
         let (mailbox, mut draft) = (&group.mailbox, Draft::after(&group.held));
         let mut admin_secret = group.admin_secret.clone()?;
         if self.new_admin_secret {
@@ -336,6 +348,7 @@ impl Work {
             true => post_key(&Secret::generate(random), None),
             false => post_key(&key.1, Some(&admin_secret).filter(|_| self.state.announce)),
         };
-        Some(draft.sign(mailbox, &admin_key(&admin_secret), read_key(&key.1).public(), poster.public(), body))
+        let reader = read_key(&key.1);
+        Some((draft.sign(mailbox, &admin_key(&admin_secret), reader.public(), poster.public(), body), reader))
     }
 }

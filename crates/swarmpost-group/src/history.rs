@@ -16,7 +16,8 @@ pub struct Step {
     pub by: Address,
     /// What it did, in order.
     pub events: Vec<Event>,
-    pub(crate) intents: Vec<IntentId>,
+    /// The intents that it carried out.
+    pub intents: Vec<IntentId>,
     /// The key that it replaced, and the record that had made that one.
     pub(crate) old_key: Option<(u32, Secret)>,
 }

@@ -12,6 +12,7 @@ mod group;
 mod history;
 mod list;
 mod secret;
+pub mod tracker;
 mod tree;
 
 pub use change::{Changed, Intent, IntentId, Rejection, Wish};

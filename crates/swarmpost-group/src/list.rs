@@ -21,6 +21,8 @@ const SEATS_MAX: usize = 8;
 pub struct Entry {
     /// The group.
     pub charter: Charter,
+    /// What it was called when the entry was first written.
+    pub name: String,
     /// Seats that the worker has held.
     pub seats: BTreeSet<Seat>,
     /// Those that they have given up.

@@ -73,7 +73,8 @@ impl World {
         let intent = Intent { id: random.random(), made_at: group.held.id().number, wish };
         let changed = group.change(person(who).address(), &[intent], 0, &mut random).unwrap();
         let base = group.held.id().number;
-        let bytes = changed.next.map_or(0, |next| put(&mut self.swarm, &self.mailbox, &next, base).unwrap());
+        let bytes =
+            changed.next.map_or(0, |(next, _)| put(&mut self.swarm, &self.mailbox, &next, base).unwrap());
         let after = Group::open(self.mailbox, self.swarm.clone(), &person(who), group.seat.leaf);
         let roster = after.ok().and_then(|group| group.roster()).unwrap_or_default();
         self.leaves.extend(roster.into_iter().map(|(address, seat)| (address, seat.leaf)));
@@ -180,7 +181,7 @@ fn of_two_changes_made_at_once_the_swarm_takes_one() {
     world.change(0, Wish::Remove(addresses([1]))).unwrap();
     let intent = Intent { id: [1; 8], made_at: 1, wish: Wish::Remove(addresses([2])) };
     let next = before.change(person(0).address(), &[intent], 0, &mut Random::seed_from_u64(9)).unwrap().next;
-    assert_eq!(put(&mut world.swarm, &world.mailbox, &next.unwrap(), 1), Err(RecordError::Stale));
+    assert_eq!(put(&mut world.swarm, &world.mailbox, &next.unwrap().0, 1), Err(RecordError::Stale));
     let poster = before.post_key().map(|key| key.public());
     assert_eq!(world.swarm.check_post(Some(before.held.id()), poster), Err(RecordError::Stale));
     assert_eq!(world.swarm.check_post(Some(world.swarm.id()), poster), Err(RecordError::Forged));
@@ -220,7 +221,7 @@ fn an_intent_that_a_backup_brings_back_is_not_carried_out_again() {
     let mut attempt = |world: &World, oldest| {
         world.open(0).unwrap().change(person(0).address(), &intents, oldest, &mut random).unwrap()
     };
-    let next = attempt(&world, 0).next.unwrap();
+    let next = attempt(&world, 0).next.unwrap().0;
     put(&mut world.swarm, &world.mailbox, &next, 1).unwrap();
     world.change(0, Wish::Remove(addresses([5]))).unwrap();
     let again = attempt(&world, 0);
@@ -231,7 +232,7 @@ fn an_intent_that_a_backup_brings_back_is_not_carried_out_again() {
         let (base, wish) = (group.held.id().number, Wish::Rename(number.to_string()));
         let intent = Intent { id: [number + 2; 8], made_at: base, wish };
         let changed = group.change(person(0).address(), &[intent], base, &mut Random::seed_from_u64(2));
-        put(&mut world.swarm, &world.mailbox, &changed.unwrap().next.unwrap(), base).unwrap();
+        put(&mut world.swarm, &world.mailbox, &changed.unwrap().next.unwrap().0, base).unwrap();
     }
     assert_eq!(world.open(1).unwrap().steps().len(), 64);
     assert_eq!(attempt(&world, 0).settled, [([1; 8], Err(Rejection::Outdated))]);
@@ -285,6 +286,7 @@ fn two_devices_merge_their_lists_of_groups() {
     let (list, mut swarm) = (List::of(&person(1)), Held::default());
     let entry = |nonce, seats: &[Seat], left: &[Seat]| Entry {
         charter: swarmpost_group::Charter::new(&person(0), [nonce; 16]),
+        name: "wells".into(),
         seats: seats.iter().copied().collect(),
         left: left.iter().copied().collect(),
     };

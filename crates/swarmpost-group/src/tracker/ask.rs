@@ -1,0 +1,160 @@
+//! What a tracker asks next, and what it makes of the answer to an upload.
+
+use std::collections::BTreeSet;
+
+use rand::CryptoRng;
+use swarmpost_base::{SigningKey, WallTime};
+use swarmpost_envelope::Address;
+use swarmpost_wire::record::{Known, Put, Shelves};
+
+use super::{Ask, Context, Standing, Tracker, Upload, is_time_to_repeat};
+use crate::{Group, Intent, Secret, Wish};
+
+impl Tracker {
+    /// Whether [`Tracker::ask`] has anything to do.
+    pub fn is_due(&self, now: WallTime) -> bool {
+        let is_busy = self.is_in_doubt() || self.is_changing() || self.trouble.is_some();
+        self.standing != Standing::Invited && (is_busy || self.upload.is_some() || self.is_time_to_renew(now))
+    }
+
+    /// Whether this device has a record to make.
+    pub fn is_changing(&self) -> bool {
+        let must_renew = self.view.as_ref().is_some_and(|view| view.is_admin && view.state.needs_renewal);
+        self.intents > 0 || self.founding.is_some() || must_renew
+    }
+
+    fn is_time_to_renew(&self, now: WallTime) -> bool {
+        let is_open = self.view.as_ref().is_none_or(|view| !view.state.closed);
+        let cares = matches!(self.standing, Standing::Member | Standing::Leaving | Standing::Left);
+        cares && is_open && is_time_to_repeat(self.renewed_at, now)
+    }
+
+    /// The next request. Until it is answered, this returns the same one.
+    pub fn ask(&mut self, cx: &mut Context<impl CryptoRng>) -> Option<Ask> {
+        if !self.is_due(cx.now) {
+            return None;
+        }
+        let is_sure = !self.is_in_doubt() && self.trouble.is_none();
+        if self.upload.is_none() && is_sure && self.is_changing() {
+            self.plan_change(cx);
+        }
+        if self.upload.is_none() && is_sure && self.is_time_to_renew(cx.now) {
+            self.renewed_at = cx.now;
+            match self.standing {
+                Standing::Left => self.doubt(),
+                _ => self.send_again(cx.archive.held.id().number, Shelves::default()),
+            }
+        }
+        if let Some(upload) = &self.upload {
+            let held =
+                cx.archive.attempt.as_ref().filter(|_| upload.carried.is_some()).unwrap_or(&cx.archive.held);
+            let put = held.upload(upload.base, upload.lacking).into_iter().nth(upload.piece.into());
+            match put.filter(|put| put.record.id() == upload.record) {
+                Some(put) => return Some(Ask::Put(put.into(), SigningKey::from_seed(upload.reader.0))),
+                // A repair has lost the archive.
+                None => self.give_up_upload(cx),
+            }
+        }
+        let held = self.view.as_ref().map(|view| view.known).filter(|known| known.id == cx.archive.held.id());
+        let known = match self.wanted_whole {
+            Some(shelves) => Known { shelves, ..Known::default() },
+            // With no shelves the answer is the record alone, which says which to ask for.
+            None => held.unwrap_or_default(),
+        };
+        (self.is_in_doubt() || self.trouble.is_some()).then_some(Ask::Get(known, self.doubts))
+    }
+
+    /// Hears whether the swarm took a piece. Any refusal has the record fetched, and the upload planned afresh.
+    pub fn put_answered(&mut self, cx: &mut Context<impl CryptoRng>, put: &Put, is_taken: bool) {
+        let is_awaited = |upload: &&mut Upload| upload.record == put.record.id() && upload.piece == put.piece;
+        let Some(upload) = self.upload.as_mut().filter(is_awaited) else { return };
+        if !is_taken {
+            return self.give_up_upload(cx);
+        }
+        if !put.last {
+            upload.piece += 1;
+            return;
+        }
+        self.renewed_at = cx.now;
+        let carried = self.upload.take().and_then(|upload| upload.carried);
+        if let Some((carried, next)) = carried.zip(cx.archive.attempt.take()) {
+            let group = self.open(cx.me, &next).ok();
+            self.settle(cx, group.as_ref(), &carried.into_iter().map(|id| (id, Ok(()))).collect::<Vec<_>>());
+            match group {
+                Some(group) => self.adopt(cx, group, Shelves::default()),
+                None => self.shut_out(cx),
+            }
+        }
+    }
+
+    /// Sends the record that is held to a swarm that has record `base`, without the shelves `lacking`.
+    pub(super) fn send_again(&mut self, base: u32, lacking: Shelves) {
+        self.upload = self.view.as_ref().map(|view| Upload {
+            record: view.known.id,
+            base,
+            lacking,
+            piece: 0,
+            reader: view.read.clone(),
+            carried: None,
+        });
+    }
+
+    fn give_up_upload(&mut self, cx: &mut Context<impl CryptoRng>) {
+        (self.upload, cx.archive.attempt) = (None, None);
+        self.doubt();
+    }
+
+    fn plan_change(&mut self, cx: &mut Context<impl CryptoRng>) {
+        let charter = &self.entry.charter;
+        let founding =
+            self.founding.map(|announce| Group::founding(cx.me, charter.nonce, &self.entry.name, announce));
+        let Some(group) = founding.or_else(|| self.group(cx.archive, cx.me)) else {
+            return if self.is_in() && self.view.is_some() { self.doubt() } else { self.shut_out(cx) };
+        };
+        if self.founding.is_none() {
+            self.reconcile_move(cx, &group);
+        }
+        let Some(changed) = group.change(cx.me.address(), &cx.archive.intents, self.oldest, cx.random) else {
+            self.wanted_whole = Some(group.shelves());
+            return;
+        };
+        self.settle(cx, Some(&group), &changed.settled);
+        if let Some((next, reader)) = changed.next {
+            let (record, base, reader) = (next.id(), group.held.id().number, Secret(*reader.seed()));
+            let carried = Some(changed.carried);
+            self.upload =
+                Some(Upload { record, base, lacking: Shelves::default(), piece: 0, reader, carried });
+            cx.archive.attempt = Some(next);
+        }
+    }
+
+    /// Another of the admin's devices moved a released group first. If it knew less, the difference is made up.
+    fn reconcile_move(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
+        let Some((version, roster)) = cx.archive.moving.zip(group.roster()) else { return };
+        cx.archive.moving = None;
+        let steps = group.steps();
+        let moved_as = steps.first().filter(|step| step.number == 1).and_then(|step| step.intents.first());
+        let place = cx.archive.intents.iter().position(|intent| intent.id == version);
+        let Some(place) = place.filter(|_| moved_as != Some(&version)) else { return };
+        let intent = cx.archive.intents.remove(place);
+        if let Wish::Add(people) = intent.wish
+            && moved_as.is_some_and(|theirs| *theirs < version)
+        {
+            let mut missing = BTreeSet::from_iter(people);
+            let first_seated =
+                roster.iter().filter(|(person, seat)| seat.joined == 1 && *person != cx.me.address());
+            let extra: Vec<Address> =
+                first_seated.map(|(person, _)| *person).filter(|person| !missing.contains(person)).collect();
+            let named_since = steps.iter().flat_map(|step| &step.events).flat_map(|event| &event.people);
+            named_since
+                .chain(roster.iter().map(|(person, _)| person))
+                .for_each(|person| _ = missing.remove(person));
+            let wishes = [
+                (version, Wish::Remove(extra)),
+                (version.map(|byte| !byte), Wish::Add(Vec::from_iter(missing))),
+            ];
+            cx.archive.intents.splice(place..place, wishes.map(|(id, wish)| Intent { id, wish, ..intent }));
+        }
+        self.count_intents(cx.archive);
+    }
+}

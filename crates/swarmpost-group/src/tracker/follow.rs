@@ -1,0 +1,176 @@
+//! What a tracker makes of the record that the swarm holds.
+
+use std::collections::BTreeSet;
+
+use rand::{CryptoRng, RngExt};
+use swarmpost_envelope::Identity;
+use swarmpost_wire::held::Held;
+use swarmpost_wire::record::{Known, RecordPage, Shelves, SignedRecord};
+
+use super::{Context, Effect, Standing, Tracker, Trouble, View};
+use crate::{Group, Intent, Rejection, Secret, Shut, Wish, shelves_for};
+
+impl Tracker {
+    /// Takes the whole answer to `known`. `doubts` is that of an [`super::Ask::Get`], and absent for a fetch.
+    pub fn take_pages(
+        &mut self,
+        cx: &mut Context<impl CryptoRng>,
+        known: Known,
+        doubts: Option<u32>,
+        pages: Vec<RecordPage>,
+    ) {
+        let held = cx.archive.held.clone();
+        let Some(RecordPage { record, lacking, oldest, .. }) = pages.first().cloned() else { return };
+        if known.id.number > 0 && known.id != held.id() {
+            // A later answer has overtaken it, unless a repair has lost the archive.
+            return if self.view.as_ref().is_some_and(|view| view.known.id == known.id) {
+                self.doubt()
+            };
+        }
+        if let Some(doubts) = doubts {
+            self.doubts_answered = doubts;
+            self.wanted_whole.take_if(|wanted| *wanted == known.shelves && known.id.number == 0);
+        }
+        (self.trouble, self.oldest) = (None, oldest);
+
+        let id = record.as_ref().map(SignedRecord::id).unwrap_or_default();
+        let can_fill = Shelves(lacking.0 & !held.lacking().0) != Shelves::default();
+        if held.descends_from(id) && (id != held.id() || can_fill) && self.view.is_some() {
+            // Only a record that has been in force is ever held, so the swarm has lost it.
+            self.send_again(id.number, lacking);
+            return self.doubt();
+        }
+        let Some(record) = record else {
+            self.trouble = (self.founding.is_none() && self.is_in()).then_some(Trouble::Lost);
+            return if !self.is_in() {
+                self.shut_out(cx)
+            };
+        };
+        let needed =
+            self.leaves().filter_map(|leaf| shelves_for(&record, leaf)).fold(0, |all, more| all | more.0);
+        let base = if known.id.number == 0 { Held::default() } else { held };
+        let next = base.followed_by(record, pages.into_iter().flat_map(|page| page.slots));
+        let was_whole = known.id.number == 0 && needed & !known.shelves.0 == 0;
+        match self.open(cx.me, &next) {
+            Ok(group) => self.adopt(cx, group, lacking),
+            Err(Shut::Incomplete) if !was_whole && !lacking.meets(known.shelves) => {
+                self.wanted_whole = Some(Shelves(needed));
+            }
+            Err(Shut::Incomplete) if needed != 0 => self.trouble = Some(Trouble::Lost),
+            Err(Shut::Incomplete | Shut::Unreadable) => self.trouble = Some(Trouble::Unreadable),
+            Err(Shut::NotMember) => {
+                // The swarm may have lost the record that an invitation speaks of.
+                self.offers.retain(|seat| seat.joined > id.number);
+                if self.view.is_some() || self.offers.is_empty() {
+                    self.shut_out(cx);
+                }
+                self.trouble = (!self.offers.is_empty()).then_some(Trouble::Lost);
+            }
+        }
+    }
+
+    /// Every leaf that may be this worker's, the likeliest first.
+    fn leaves(&self) -> impl Iterator<Item = u16> {
+        let own = self.view.as_ref().map(|view| &view.seat).or(self.entry.seats.last());
+        let mut tried = BTreeSet::new();
+        own.into_iter()
+            .chain(self.offers.iter().rev())
+            .map(|seat| seat.leaf)
+            .filter(move |&leaf| tried.insert(leaf))
+    }
+
+    pub(super) fn open(&self, me: &Identity, held: &Held) -> Result<Group, Shut> {
+        let mut worst = Shut::NotMember;
+        for leaf in self.leaves() {
+            match Group::open(self.entry.charter.mailbox, held.clone(), me, leaf) {
+                Ok(group) => return Ok(group),
+                Err(Shut::NotMember) => {}
+                Err(shut) => worst = shut,
+            }
+        }
+        Err(worst)
+    }
+
+    /// Moves to a record that is in force at a swarm which lacks the shelves `lost`.
+    pub(super) fn adopt(&mut self, cx: &mut Context<impl CryptoRng>, group: Group, lost: Shelves) {
+        let (id, missing) = (group.held.id(), Shelves(group.shelves().0 & group.held.lacking().0));
+        if group.is_admin() && missing.0 & !lost.0 != 0 {
+            self.wanted_whole = Some(group.shelves());
+            return;
+        }
+        if let Some(undone) = self.group(cx.archive, cx.me).and_then(|old| old.undone_by(&group)) {
+            self.forked_after =
+                if self.readmitted.is_empty() { undone.after } else { self.forked_after.min(undone.after) };
+            self.shown_through = self.shown_through.min(Some(undone.after));
+            self.readmitted.extend(undone.readmitted);
+            cx.archive.intents.splice(..0, undone.intents);
+            cx.effects.push(Effect::Forked);
+        }
+        group.settle(self.forked_after, &mut self.readmitted);
+        let shown = self.shown_through.replace(id.number).unwrap_or(group.seat.joined.saturating_sub(1));
+        cx.effects.extend(group.steps().into_iter().filter(|step| step.number > shown).map(Effect::Show));
+
+        // Keys of lost records stay, for posts that were fetched and not yet opened.
+        let keys: Vec<_> = group.seal_keys().into_iter().map(|(number, key)| (number, Secret(key))).collect();
+        self.keys.retain(|old| old.0 >= keys[0].0 && !keys.contains(old));
+        self.keys.extend(keys);
+        self.view = Some(View {
+            known: Known { id, shelves: Shelves(group.shelves().0 & !(missing.0 & lost.0)) },
+            state: group.state.clone(),
+            is_admin: group.is_admin(),
+            seat: group.seat,
+            read: Secret(*group.read_key().seed()),
+            post: group.post_key().map(|key| Secret(*key.seed())),
+        });
+        if self.upload.as_ref().is_some_and(|upload| upload.base != id.number) || cx.archive.held.id() != id {
+            (self.upload, cx.archive.attempt) = (None, None);
+        }
+        cx.archive.held = group.held.clone();
+        self.founding = None;
+        self.offers.retain(|seat| seat.joined > id.number);
+        self.entry.name.clone_from(&group.state.name);
+        self.entry.merge(&crate::Entry { seats: [group.seat].into(), ..self.entry.clone() });
+        self.take_seat(cx, &group);
+        self.count_intents(cx.archive);
+        // An admin cannot change a tree that the swarm has lost part of.
+        if group.is_admin() && missing != Shelves::default() && self.is_changing() {
+            (self.trouble, self.wanted_whole) = (Some(Trouble::Lost), Some(group.shelves()));
+        }
+    }
+
+    fn take_seat(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
+        let release = Wish::Release(cx.me.address(), group.seat.joined);
+        match self.standing {
+            Standing::Member | Standing::Invited if self.entry.left.contains(&group.seat) => {
+                self.standing = Standing::Leaving;
+            }
+            Standing::Member | Standing::Invited | Standing::Leaving => {}
+            _ if !self.entry.left.contains(&group.seat) => self.standing = Standing::Member,
+            _ if group.state.closed => self.standing = Standing::Gone,
+            _ if !group.is_admin() => {
+                let admins = group.state.admins.iter().map(|admin| admin.address).collect();
+                cx.effects.push(Effect::Leave(admins, group.seat));
+                (self.standing, self.renewed_at) = (Standing::Left, cx.now);
+            }
+            _ if cx.archive.wishes().any(|wish| *wish == release) => {}
+            _ => {
+                let (id, made_at) = (cx.random.random(), group.held.id().number);
+                cx.archive.intents.push(Intent { id, made_at, wish: release });
+            }
+        }
+    }
+
+    /// The worker has no seat. The record that they last held is of no more use, and must not be put back.
+    pub(super) fn shut_out(&mut self, cx: &mut Context<impl CryptoRng>) {
+        let has_left = self.entry.seats.last().is_some_and(|seat| self.entry.left.contains(seat));
+        self.standing = if has_left { Standing::Gone } else { Standing::Removed };
+        let outcomes: Vec<_> =
+            cx.archive.intents.iter().map(|intent| (intent.id, Err(Rejection::NotAdmin))).collect();
+        self.settle(cx, None, &outcomes);
+        *cx.archive = super::Archive::default();
+        (self.upload, self.founding, self.wanted_whole) = (None, None, None);
+        if let Some(view) = &mut self.view {
+            (view.is_admin, view.post) = (false, None);
+        }
+    }
+}

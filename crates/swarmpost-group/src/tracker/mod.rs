@@ -1,0 +1,346 @@
+//! One device's dealings with one group's swarm: following the record, changing it, and putting it back.
+//!
+//! A [`Tracker`] says what to ask next, and is told each answer. What it cannot do itself it returns as [`Effect`]s.
+
+mod ask;
+mod follow;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{SigningKey, WallTime};
+use swarmpost_envelope::{Address, Identity};
+use swarmpost_wire::held::Held;
+use swarmpost_wire::record::{Known, Put, RecordId, Shelves};
+
+use crate::{Charter, Entry, Group, Intent, IntentId, Rejection, Seat, Secret, State, Step, Wish};
+
+/// How often a device renews a record's lease, and repeats an invitation or a leave that has had no effect.
+pub const REPEAT_AFTER: Duration = Duration::from_hours(7 * 24);
+/// Whoever was once a member can send invitations that lead nowhere.
+const OFFERS_MAX: usize = 4;
+
+/// Whether `REPEAT_AFTER` has passed since `then`. A clock that was set back counts too.
+pub fn is_time_to_repeat(then: WallTime, now: WallTime) -> bool {
+    then.0.abs_diff(now.0) >= REPEAT_AFTER.as_millis() as u64
+}
+
+/// Where a worker stands with a group. New variants go at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// Invited, and not read until they accept.
+    Invited,
+    /// A member, as far as the device knows.
+    Member,
+    /// They have asked to leave, and what they had queued is still to go.
+    Leaving,
+    /// They have left, and an admin has yet to free their seat.
+    Left,
+    /// They have left, and their seat is free.
+    Gone,
+    /// An admin removed them.
+    Removed,
+}
+
+/// Why a group cannot go on until somebody else has connected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Trouble {
+    /// The swarm has no record, or too old a one, or lacks shelves.
+    #[error("its swarm has lost the group's keys; they come back when a member who has them connects")]
+    Lost,
+    /// See [`crate::Shut::Unreadable`].
+    #[error("the group's record cannot be read; it may need a newer Swarmpost")]
+    Unreadable,
+}
+
+/// What a member found in the last record that they opened.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct View {
+    /// That record, and the shelves to ask for.
+    pub known: Known,
+    /// What all members know.
+    pub state: State,
+    /// Whether they may change it.
+    pub is_admin: bool,
+    seat: Seat,
+    read: Secret,
+    post: Option<Secret>,
+}
+
+impl View {
+    /// The key that fetches.
+    pub fn read_key(&self) -> SigningKey {
+        SigningKey::from_seed(self.read.0)
+    }
+
+    /// The key that signs sends, if they may post.
+    pub fn post_key(&self) -> Option<SigningKey> {
+        self.post.as_ref().map(|seed| SigningKey::from_seed(seed.0))
+    }
+}
+
+/// The small part of what a device keeps for a group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tracker {
+    /// What the worker's list must hold.
+    pub entry: Entry,
+    /// Where they stand.
+    pub standing: Standing,
+    /// Absent until a record has been opened.
+    pub view: Option<View>,
+    /// The keys of posts, each with the number of the record that made it. The one in force is last.
+    pub keys: Vec<(u32, Secret)>,
+    /// Why it cannot go on.
+    pub trouble: Option<Trouble>,
+    /// People whose removal a swarm lost, and no admin has made again. Nothing is posted meanwhile.
+    pub readmitted: Vec<Address>,
+    /// How many intents wait.
+    pub intents: u32,
+    /// Whether one of them shuts somebody out, so that later posts must wait for it.
+    is_removing: bool,
+    forked_after: u32,
+    /// Seats from invitations and other devices, not yet tried.
+    offers: BTreeSet<Seat>,
+    /// Present until a group that this worker made has a record: whether it is for announcements.
+    founding: Option<bool>,
+    /// The record is asked for until an answer comes to a request that was made after the last doubt.
+    doubts: u32,
+    doubts_answered: u32,
+    /// Shelves to fetch from the start.
+    wanted_whole: Option<Shelves>,
+    upload: Option<Upload>,
+    oldest: u32,
+    renewed_at: WallTime,
+    shown_through: Option<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Upload {
+    record: RecordId,
+    base: u32,
+    lacking: Shelves,
+    piece: u16,
+    reader: Secret,
+    /// Present for a change, and absent for a record that is only sent again.
+    carried: Option<Vec<IntentId>>,
+}
+
+/// The large part of what a device keeps for a group, which reading and posting do not need.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Archive {
+    held: Held,
+    attempt: Option<Held>,
+    intents: Vec<Intent>,
+    /// The intent that carries a released group's members over.
+    moving: Option<IntentId>,
+}
+
+impl Archive {
+    /// The wishes that wait, in order.
+    pub fn wishes(&self) -> impl Iterator<Item = &Wish> {
+        self.intents.iter().map(|intent| &intent.wish)
+    }
+}
+
+/// What a tracker needs for one step.
+pub struct Context<'a, R> {
+    /// The worker.
+    pub me: &'a Identity,
+    /// The rest of its state.
+    pub archive: &'a mut Archive,
+    /// The device's clock, which only says when to repeat something.
+    pub now: WallTime,
+    /// For new keys.
+    pub random: &'a mut R,
+    /// Where it leaves what it cannot do itself.
+    pub effects: Vec<Effect>,
+}
+
+/// Something for the device to do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// Tell someone of their seat, until they answer.
+    Invite(Address, Seat),
+    /// Ask these admins to free a seat.
+    Leave(Vec<Address>, Seat),
+    /// Show a change that is in force.
+    Show(Step),
+    /// Say that a change of this worker's will not be made.
+    Rejected(Rejection),
+    /// Say that the swarm lost changes, and that others have taken their place.
+    Forked,
+}
+
+/// A request to a group's mailbox.
+#[derive(Clone, Debug)]
+pub enum Ask {
+    /// A `GetRecord`, with the number of the last doubt that its answer settles.
+    Get(Known, u32),
+    /// A `PutRecord`, with the key that signs its onion.
+    Put(Box<Put>, SigningKey),
+}
+
+impl Tracker {
+    /// A group that the worker has heard of, and has no seat in yet.
+    pub fn new(charter: Charter, name: &str, standing: Standing, renewed_at: WallTime) -> Self {
+        let name = name[..name.floor_char_boundary(crate::NAME_BYTES_MAX)].to_owned();
+        Self {
+            entry: Entry { charter, name, seats: BTreeSet::new(), left: BTreeSet::new() },
+            standing,
+            view: None,
+            keys: Vec::new(),
+            trouble: None,
+            readmitted: Vec::new(),
+            intents: 0,
+            is_removing: false,
+            forked_after: 0,
+            offers: BTreeSet::new(),
+            founding: None,
+            doubts: 0,
+            doubts_answered: 0,
+            wanted_whole: None,
+            upload: None,
+            oldest: 0,
+            renewed_at,
+            shown_through: None,
+        }
+    }
+
+    /// Has the founder's device make the first record, unless the swarm has one.
+    pub fn found(&mut self, announce: bool) {
+        self.founding = self.view.is_none().then_some(announce);
+        self.offer(Seat::FIRST);
+    }
+
+    /// The same for a released group. `version` orders what different devices know of its `members`.
+    pub fn carry_over(&mut self, archive: &mut Archive, version: IntentId, members: Vec<Address>) {
+        self.found(false);
+        archive.moving = Some(version);
+        self.want(archive, version, Wish::Add(members));
+    }
+
+    /// Whether the worker made the group, and it has no record yet.
+    pub fn is_founding(&self) -> bool {
+        self.founding.is_some()
+    }
+
+    /// Hears that the worker may have this seat. Returns whether that is news.
+    pub fn offer(&mut self, seat: Seat) -> bool {
+        let is_tried = self.view.is_some() && self.entry.seats.contains(&seat);
+        let is_news = !is_tried && !self.entry.left.contains(&seat) && self.offers.insert(seat);
+        if self.offers.len() > OFFERS_MAX {
+            // The highest are the ones that no record disproves.
+            let dropped = self.offers.iter().rev().find(|&&other| other != seat).copied();
+            self.offers.retain(|&other| Some(other) != dropped);
+        }
+        if is_news {
+            self.doubt();
+        }
+        is_news
+    }
+
+    /// Hears what another of the worker's devices knows.
+    pub fn merge(&mut self, other: &Entry) {
+        let left = self.entry.left.clone();
+        other.seats.iter().filter(|seat| !other.left.contains(seat)).for_each(|&seat| _ = self.offer(seat));
+        self.entry.merge(other);
+        self.offers.retain(|seat| !other.left.contains(seat));
+        let has_seat = self.view.as_ref().is_some_and(|view| !self.entry.left.contains(&view.seat));
+        if left != self.entry.left && !has_seat && self.offers.is_empty() && self.is_in() {
+            self.standing = Standing::Leaving;
+        }
+    }
+
+    /// Accepts an invitation that was not taken up at once.
+    pub fn join(&mut self) {
+        if self.standing == Standing::Invited {
+            self.standing = Standing::Member;
+        }
+    }
+
+    /// Gives up every seat that is known. The caller has seen to it that nothing is left to post.
+    pub fn leave(&mut self) {
+        let seats =
+            if self.view.is_some() { self.entry.seats.clone() } else { &self.entry.seats | &self.offers };
+        self.entry.merge(&Entry { seats: seats.clone(), left: seats, ..self.entry.clone() });
+        self.standing = Standing::Left;
+        self.doubt();
+    }
+
+    /// Queues a change. It is judged by the record that is in force after this moment.
+    pub fn want(&mut self, archive: &mut Archive, id: IntentId, wish: Wish) {
+        archive.intents.push(Intent { id, made_at: archive.held.id().number, wish });
+        self.count_intents(archive);
+        self.doubt();
+    }
+
+    /// Has the record fetched again.
+    pub fn doubt(&mut self) {
+        self.doubts = self.doubts.wrapping_add(1);
+    }
+
+    /// Whether the worker has, or may have, a seat that they have not given up.
+    pub fn is_in(&self) -> bool {
+        matches!(self.standing, Standing::Invited | Standing::Member | Standing::Leaving)
+    }
+
+    /// Whether the record is to be fetched.
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubts != self.doubts_answered || self.wanted_whole.is_some()
+    }
+
+    /// The view by which to fetch posts, unless a fetch would be answered with the record again.
+    pub fn reading(&self) -> Option<&View> {
+        let is_putting_back = self.upload.as_ref().is_some_and(|upload| {
+            upload.carried.is_none()
+                && (upload.base < upload.record.number || upload.lacking != Shelves::default())
+        });
+        let is_stuck = self.trouble.is_some() || self.wanted_whole.is_some() || is_putting_back;
+        self.view
+            .as_ref()
+            .filter(|_| matches!(self.standing, Standing::Member | Standing::Leaving) && !is_stuck)
+    }
+
+    /// The view by which to post, unless the swarm would refuse, or somebody who should not could read.
+    pub fn posting(&self) -> Option<&View> {
+        self.reading().filter(|_| !self.is_in_doubt() && !self.is_removing && self.readmitted.is_empty())
+    }
+
+    /// The group at the last record that was opened.
+    pub fn group(&self, archive: &Archive, me: &Identity) -> Option<Group> {
+        Group::open(self.entry.charter.mailbox, archive.held.clone(), me, self.view.as_ref()?.seat.leaf).ok()
+    }
+
+    fn count_intents(&mut self, archive: &Archive) {
+        self.intents = archive.intents.len() as u32;
+        self.is_removing = archive.wishes().any(|wish| matches!(wish, Wish::Remove(_)));
+    }
+
+    /// Ends the intents that are in `outcomes`, and invites whom they added.
+    fn settle(
+        &mut self,
+        cx: &mut Context<impl CryptoRng>,
+        group: Option<&Group>,
+        outcomes: &[(IntentId, Result<(), Rejection>)],
+    ) {
+        for (id, outcome) in outcomes {
+            let Some(place) = cx.archive.intents.iter().position(|intent| intent.id == *id) else { continue };
+            match (outcome, cx.archive.intents.remove(place).wish) {
+                (Ok(()), Wish::Add(people)) => match group.and_then(Group::roster) {
+                    Some(roster) => {
+                        let people = BTreeSet::from_iter(people);
+                        let seated = roster.into_iter().filter(|(person, _)| people.contains(person));
+                        cx.effects.extend(seated.map(|(person, seat)| Effect::Invite(person, seat)));
+                    }
+                    None => cx.effects.push(Effect::Rejected(Rejection::NotAdmin)),
+                },
+                // Nobody here asked for a release, and another admin will see to it.
+                (Ok(()), _) | (_, Wish::Release(..)) => {}
+                (Err(rejection), _) => cx.effects.push(Effect::Rejected(*rejection)),
+            }
+        }
+        self.count_intents(cx.archive);
+    }
+}
