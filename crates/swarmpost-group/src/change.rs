@@ -89,6 +89,9 @@ pub enum Rejection {
     /// The history no longer shows whether it was carried out, by a copy of this device say.
     #[error("the group has changed too often since then; make the change again if it is still wanted")]
     Outdated,
+    /// The record, or its shard, is full.
+    #[error("the group's swarm has no room for it")]
+    NoRoom,
 }
 
 /// What comes of some intents.

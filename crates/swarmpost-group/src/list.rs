@@ -15,6 +15,8 @@ use crate::{Charter, Seat, Secret};
 const ENTRIES: u8 = 3;
 /// An entry keeps the newest of a worker's seats in one group.
 const SEATS_MAX: usize = 8;
+/// So many fit one piece of an upload.
+const WRITTEN_AT_ONCE: usize = 64;
 
 /// All that it takes to find one group again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,21 +69,21 @@ impl List {
         slots.filter_map(|slot| Some((slot.index, self.secret.open(&slot.index, &slot.data)?))).collect()
     }
 
-    /// The record after `held` that has `entries` merged in, unless that changes nothing.
+    /// The record after `held` that has `entries` merged in, or as many as fit one piece, unless that changes nothing.
     pub fn with(&self, held: &Held, entries: &[Entry]) -> Option<Held> {
-        let (stored, mut draft, mut is_changed) = (self.entries(held), Draft::after(held), false);
+        let (stored, mut draft, mut written) = (self.entries(held), Draft::after(held), 0);
         for entry in entries {
             let old =
                 stored.iter().find(|(_, old)| old.charter.conversation() == entry.charter.conversation());
             let mut new = old.map_or(entry, |(_, old)| old).clone();
             new.merge(entry);
-            if old.is_none_or(|(_, old)| *old != new) {
+            if written < WRITTEN_AT_ONCE && old.is_none_or(|(_, old)| *old != new) {
                 let index = old.map_or_else(|| draft.slots.on(ENTRIES).count() as u32, |(index, _)| *index);
                 draft.put(ENTRIES, index, self.secret.seal(&index, &new));
-                is_changed = true;
+                written += 1;
             }
         }
-        is_changed.then(|| {
+        (written > 0).then(|| {
             draft.put_history(&[], u32::MAX);
             draft.sign(&self.mailbox(), &self.key, self.key.public(), self.key.public(), Vec::new())
         })

@@ -7,8 +7,8 @@ use swarmpost_base::{SigningKey, WallTime};
 use swarmpost_envelope::Address;
 use swarmpost_wire::record::{Known, Put, Shelves};
 
-use super::{Ask, Context, Standing, Tracker, Upload, is_time_to_repeat};
-use crate::{Group, Intent, Secret, Wish};
+use super::{Ask, Context, Standing, Tracker, Trouble, Upload, is_time_to_repeat};
+use crate::{Group, Intent, Rejection, Secret, Wish};
 
 impl Tracker {
     /// Whether [`Tracker::ask`] has anything to do.
@@ -84,6 +84,18 @@ impl Tracker {
                 Some(group) => self.adopt(cx, group, Shelves::default()),
                 None => self.shut_out(cx),
             }
+        }
+    }
+
+    /// Hears that the swarm has no room for a piece. Changes are rejected, so that a removal need not wait behind them.
+    pub fn put_too_large(&mut self, cx: &mut Context<impl CryptoRng>, put: &Put) {
+        let Some(upload) = self.upload.take_if(|upload| upload.record == put.record.id()) else { return };
+        cx.archive.attempt = None;
+        match upload.carried.filter(|_| self.founding.is_none()) {
+            Some(carried) => {
+                self.settle(cx, None, &Vec::from_iter(carried.into_iter().map(|id| (id, Err(Rejection::NoRoom)))));
+            }
+            None => self.trouble = Some(Trouble::NoRoom),
         }
     }
 

@@ -53,6 +53,9 @@ pub enum Trouble {
     /// See [`crate::Shut::Unreadable`].
     #[error("the group's record cannot be read; it may need a newer Swarmpost")]
     Unreadable,
+    /// The swarm takes no more records.
+    #[error("its swarm has no room for another group")]
+    NoRoom,
 }
 
 /// What a member found in the last record that they opened.
@@ -97,7 +100,7 @@ pub struct Tracker {
     /// People whose removal a swarm lost, and no admin has made again. Nothing is posted meanwhile.
     pub readmitted: Vec<Address>,
     /// How many intents wait.
-    pub intents: u32,
+    intents: u32,
     /// Whether one of them shuts somebody out, so that later posts must wait for it.
     is_removing: bool,
     forked_after: u32,
@@ -219,6 +222,7 @@ impl Tracker {
         self.found(false);
         archive.moving = Some(version);
         self.want(archive, version, Wish::Add(members));
+        archive.intents.rotate_right(1);
     }
 
     /// Whether the worker made the group, and it has no record yet.
@@ -289,6 +293,17 @@ impl Tracker {
     /// Whether the record is to be fetched.
     pub fn is_in_doubt(&self) -> bool {
         self.doubts != self.doubts_answered || self.wanted_whole.is_some()
+    }
+
+    /// Whether it has asked all that it can, and waits for somebody else.
+    pub fn is_stuck(&self) -> bool {
+        self.trouble.is_some() && self.doubts == self.doubts_answered
+    }
+
+    /// How many of the worker's changes are not yet in force. Leaving counts until the admins are to be told.
+    pub fn changes_waiting(&self) -> u32 {
+        let is_leaving = self.standing == Standing::Leaving || self.standing == Standing::Left && self.is_in_doubt();
+        self.intents + u32::from(is_leaving)
     }
 
     /// The view by which to fetch posts, unless a fetch would be answered with the record again.
