@@ -144,8 +144,9 @@ impl Tracker {
             Standing::Member | Standing::Invited if self.entry.left.contains(&group.seat) => {
                 self.standing = Standing::Leaving;
             }
-            Standing::Member | Standing::Invited | Standing::Leaving => {}
+            Standing::Member | Standing::Invited => {}
             _ if !self.entry.left.contains(&group.seat) => self.standing = Standing::Member,
+            Standing::Leaving => {}
             _ if group.state.closed => self.standing = Standing::Gone,
             _ if !group.is_admin() => {
                 let admins = group.state.admins.iter().map(|admin| admin.address).collect();

@@ -215,6 +215,7 @@ impl Tracker {
     pub fn found(&mut self, announce: bool) {
         self.founding = self.view.is_none().then_some(announce);
         self.offer(Seat::FIRST);
+        self.doubt();
     }
 
     /// The same for a released group. `version` orders what different devices know of its `members`.
@@ -264,11 +265,18 @@ impl Tracker {
         }
     }
 
-    /// Gives up every seat that is known. The caller has seen to it that nothing is left to post.
-    pub fn leave(&mut self) {
-        let seats =
-            if self.view.is_some() { self.entry.seats.clone() } else { &self.entry.seats | &self.offers };
+    /// Gives up every seat that is known now, so that a backup which brings this back ends no later one.
+    pub fn begin_leaving(&mut self) {
+        let mut seats = self.entry.seats.clone();
+        if self.view.is_none() {
+            seats.extend(self.offers.iter().copied().chain(self.offers.is_empty().then_some(Seat::FIRST)));
+        }
         self.entry.merge(&Entry { seats: seats.clone(), left: seats, ..self.entry.clone() });
+        self.standing = Standing::Leaving;
+    }
+
+    /// Hears that a leaver has nothing left to post.
+    pub fn leave(&mut self) {
         self.standing = Standing::Left;
         self.doubt();
     }
