@@ -56,7 +56,7 @@ impl World {
     /// What a member holds after asking for their own shelves, and the bytes that it took.
     fn update(&self, who: usize, old: &Held) -> (Group, usize) {
         let known = Known { id: old.id(), shelves: self.open(who).unwrap().shelves() };
-        let pages = self.swarm.pages(&known, 0);
+        let pages = self.swarm.pages(&known, 0).collect::<Vec<_>>();
         let bytes = pages.iter().map(codec::encoded_len).sum();
         let record = pages[0].record.clone().unwrap();
         let held = old.clone().followed_by(record, pages.into_iter().flat_map(|page| page.slots));

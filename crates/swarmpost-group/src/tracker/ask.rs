@@ -93,7 +93,11 @@ impl Tracker {
         cx.archive.attempt = None;
         match upload.carried.filter(|_| self.founding.is_none()) {
             Some(carried) => {
-                self.settle(cx, None, &Vec::from_iter(carried.into_iter().map(|id| (id, Err(Rejection::NoRoom)))));
+                self.settle(
+                    cx,
+                    None,
+                    &Vec::from_iter(carried.into_iter().map(|id| (id, Err(Rejection::NoRoom)))),
+                );
             }
             None => self.trouble = Some(Trouble::NoRoom),
         }

@@ -310,7 +310,8 @@ impl Tracker {
 
     /// How many of the worker's changes are not yet in force. Leaving counts until the admins are to be told.
     pub fn changes_waiting(&self) -> u32 {
-        let is_leaving = self.standing == Standing::Leaving || self.standing == Standing::Left && self.is_in_doubt();
+        let is_leaving =
+            self.standing == Standing::Leaving || self.standing == Standing::Left && self.is_in_doubt();
         self.intents + u32::from(is_leaving)
     }
 
