@@ -296,6 +296,29 @@ test("a refusal shows its reason, and the message can be cancelled", async () =>
   await message("The whole survey").getByText("Cancelled").waitFor();
 });
 
+test("a message is deleted for good", async () => {
+  await open("Jonas");
+  await message("readings").getByRole("button", { name: "Delete" }).click();
+  await screenshot("delete");
+  await answer("Delete");
+  await message("readings").waitFor({ state: "detached" });
+  assert.ok(!me.run("history", "Jonas").some((line) => line.text.includes("readings")));
+});
+
+test("a message that may have been delivered is not called cancelled", async () => {
+  const doubted = {
+    ...me.run("history", "Jonas").at(-1),
+    text: "In doubt",
+    state: "cancelled",
+    reason: "it may have been delivered",
+  };
+  await open("Amina");
+  await page.route(/conversations\/\w+\?/, (route) => route.fulfill({ json: [doubted] }));
+  await open("Jonas");
+  await message("In doubt").getByText("Stopped, but it may have been delivered").waitFor();
+  await page.unrouteAll();
+});
+
 test("mail that expired unread is counted", async () => {
   const absent = Array.from({ length: 12 }, (_, number) => world.worker(`absent${number}`));
   run("network", "--dir", world.network, "set", "--retention", "2s", "--yes");

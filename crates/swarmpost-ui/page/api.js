@@ -5,7 +5,7 @@
  * @property {string} name
  * @property {number} bytes
  * @property {number} done_bytes
- * @property {"here" | "fetching" | "waiting" | "lost"} state
+ * @property {"here" | "fetching" | "waiting" | "lost" | "deleted"} state
  * @property {number | null} expires_at In milliseconds since 1970, like every time here.
  *
  * @typedef {object} Entry One message.
@@ -43,6 +43,9 @@
  * @property {number} files_waiting
  * @property {number | null} files_expire_at
  * @property {number} expired
+ * @property {number} dropped
+ * @property {number} losses
+ * @property {number} unopened
  * @property {number} messages_left
  * @property {number} file_bytes_left
  * @property {number} bytes_sent

@@ -1,7 +1,7 @@
 // One message, with its file and its state.
 
 import { act } from "./api.js";
-import { attempt, make } from "./dom.js";
+import { ask, attempt, make } from "./dom.js";
 import { nameOr, size, time } from "./format.js";
 
 /** @import { Attachment, Entry } from "./api.js" */
@@ -23,7 +23,12 @@ const STATES = {
  */
 export function drawMessage({ row, from, from_name, text, written_at, state, reason, file }, inGroup) {
   const mine = state !== "received";
-  const label = state === "refused" ? `Refused: ${reason}. Trying again` : STATES[state];
+  let label = STATES[state];
+  if (state === "refused") label = `Refused: ${reason}. Trying again`;
+  if (state === "cancelled" && reason) label = `Stopped, but ${reason}`;
+  const erase = attempt(async () => {
+    if (await ask("Delete this message from this device?", "Delete")) await act("delete", { row });
+  });
   const unsent = state === "queued" || state === "unknown" || state === "refused";
   return make(
     "li",
@@ -37,7 +42,9 @@ export function drawMessage({ row, from, from_name, text, written_at, state, rea
       { className: "meta" },
       time(written_at),
       mine && make("span", { className: state === "refused" ? "danger" : "" }, ` · ${label}`),
-      unsent && make("button", { onclick: attempt(() => act("cancel", { row })) }, "Cancel"),
+      unsent
+        ? make("button", { onclick: attempt(() => act("cancel", { row })) }, "Cancel")
+        : make("button", { className: "quiet", onclick: erase }, "Delete"),
     ),
   );
 }
@@ -59,6 +66,8 @@ function drawFile(row, { name, bytes, done_bytes, state, expires_at }) {
   } else if (state === "waiting") {
     box.append(...title, make("button", { onclick: attempt(() => act("download", { row })) }, "Fetch"));
     if (expires_at) box.append(make("p", { className: "warning" }, `Expires ${time(expires_at)}`));
+  } else if (state === "deleted") {
+    box.append(...title, make("p", {}, "Deleted from this device"));
   } else {
     box.append(...title, make("p", { className: "warning" }, "No longer available. Ask for it to be sent again."));
   }

@@ -26,7 +26,13 @@ export function showStatus({ online, progress }) {
 
   const outbox = [queued && `${queued} queued`, unknown && `${unknown} unconfirmed`, refused && `${refused} refused`];
   find("span", "outbox").textContent = outbox.filter(Boolean).join(", ");
-  find("span", "expired").textContent = expired ? `${count(expired, "message")} expired before you fetched them` : "";
+  const missed = [
+    expired && `${count(expired, "message")} expired before you fetched them`,
+    progress.dropped && `${count(progress.dropped, "message")} dropped by another of your devices`,
+    progress.unopened && `${count(progress.unopened, "message")} will open when you upgrade Swarmpost`,
+    progress.losses && "The network gave up some mail after a failure",
+  ];
+  find("span", "missed").textContent = missed.filter(Boolean).join(" · ");
   find("span", "waiting").textContent = files_expire_at
     ? `${count(files_waiting, "file")} not fetched; the first expires ${time(files_expire_at)}`
     : "";

@@ -147,6 +147,7 @@ enum Action {
     LeaveGroup { key: String },
     MarkRead { key: String, row: Row },
     Cancel { row: Row },
+    Delete { row: Row },
     Download { row: Row },
     LowData { on: bool },
 }
@@ -174,6 +175,7 @@ fn perform(tx: &Tx, action: Action) -> Result<Option<swarmpost_base::PublicKey>,
         Action::LeaveGroup { key } => tx.leave_group(&parse_key(&key)?)?,
         Action::MarkRead { key, row } => tx.mark_read(&parse_key(&key)?, row)?,
         Action::Cancel { row } => drop(tx.withdraw(row)?),
+        Action::Delete { row } => tx.delete(row)?,
         Action::Download { row } => tx.request_attachment(row)?,
         Action::LowData { on } => tx.set_low_data(on)?,
     }
