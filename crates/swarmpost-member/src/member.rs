@@ -77,7 +77,7 @@ impl Member {
             Replicas::open(settings, disks.data.clone(), disks.runtime.clone(), Random::from_rng(random))?;
         Ok(Self {
             me,
-            shards: Shards::new(replicas, index, network, now),
+            shards: Shards::new(replicas, index, network, now, Random::from_rng(random)),
             errands: Errands::new(random.random::<u64>() / 2),
             reads: Reads::default(),
             totals: Totals::default(),

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use swarmpost_base::{MailboxId, Moment, NetworkId, Now, ShardId};
+use rand::SeedableRng;
+use swarmpost_base::{MailboxId, Moment, NetworkId, Now, Random, ShardId};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{Lead, Replicas};
 use swarmpost_service::Context;
@@ -44,10 +45,17 @@ pub struct Shards {
     /// Shards whose chores were put off, and when to look at them again.
     unfinished: BTreeSet<ShardId>,
     next_retry: Option<Moment>,
+    random: Random,
 }
 
 impl Shards {
-    pub fn new(replicas: Replicas, index: Arc<dyn Index>, network: NetworkId, now: Now) -> Self {
+    pub fn new(
+        replicas: Replicas,
+        index: Arc<dyn Index>,
+        network: NetworkId,
+        now: Now,
+        random: Random,
+    ) -> Self {
         let (keeper, ledgers) = Keeper::open(index, network);
         Self {
             replicas,
@@ -61,6 +69,7 @@ impl Shards {
             next_round: now.moment,
             unfinished: BTreeSet::new(),
             next_retry: None,
+            random,
         }
     }
 
@@ -163,7 +172,9 @@ impl Shards {
             return None;
         }
         self.proposing.insert(id);
-        let leader = shard.leader.get_or_insert_with(|| Leader::new(term, shard.clock));
+        let leader = shard
+            .leader
+            .get_or_insert_with(|| Leader::new(term, shard.clock, Random::from_rng(&mut self.random)));
         let published = Rules::of(cx.network);
         Some(Desk { now: cx.now, shard: id, leader, ledger, replicas: &mut self.replicas, published })
     }

@@ -7,6 +7,7 @@ use swarmpost_base::padding::padded_len;
 use swarmpost_base::{MailboxId, MessageId, NodeId, codec};
 
 use crate::held::RecordError;
+use crate::holdings::{RANGES_MAX, Range};
 use crate::record::{Known, Put, RecordId, RecordPage};
 
 /// One onion's request. It names one mailbox.
@@ -28,7 +29,8 @@ impl Request {
             }
             Op::Probe(items) => is_batch(items.len()),
             Op::Parts(ranges) => is_batch(ranges.len()) && ranges.iter().all(PartRange::is_valid),
-            Op::Fetch(_) | Op::CatchUp(_) | Op::GetRecord(_) => true,
+            Op::Fetch(_) | Op::GetRecord(_) => true,
+            Op::CatchUp(catch_up) => catch_up.have.len() <= RANGES_MAX,
             Op::PutRecord(put) => put.is_valid(),
             Op::Drop { through, cursor } => *through <= cursor.number,
         };
@@ -227,6 +229,10 @@ pub struct Fetch {
 pub struct CatchUp {
     /// The read itself.
     pub fetch: Fetch,
+    /// Unless this is 0, so many of the lane's last items, and all that come later, go before the older ones.
+    pub newest: u32,
+    /// Items beyond the cursor that are not to be sent again. At most [`RANGES_MAX`].
+    pub have: Vec<Range>,
     /// The mailbox's record. Once it is not the one in force, [`Reply::Record`]s end the stream.
     pub record: Option<Known>,
 }
@@ -295,7 +301,7 @@ pub enum NotSaved {
 /// A run of consecutive items.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
-    /// The cursor number that this page continues.
+    /// The number just before what this page covers. Only in a [`CatchUp`] may that be past the cursor.
     pub after: u64,
     /// How many items, next after `after`, the owner has dropped.
     pub dropped: u64,
@@ -305,9 +311,9 @@ pub struct Page {
     pub items: Vec<Item>,
     /// The tag of the cursor after this page.
     pub tag: Tag,
-    /// How many more the member holds, for progress bars.
+    /// How many more the member holds that the reader lacks, for progress bars.
     pub remaining: u64,
-    /// Whether the page claims, on a fresh read index, to reach the end.
+    /// Whether the page claims, on a fresh read index, that the reader now has everything.
     pub end: bool,
     /// If this differs from the mark that the reader saw last, mail may have been given up in between.
     pub loss: Option<LossMark>,
@@ -328,7 +334,12 @@ impl Page {
         self.after.saturating_add(self.gone()).saturating_add(self.items.len() as u64)
     }
 
-    /// The cursor after this page.
+    /// All that it covers.
+    pub fn range(&self) -> Range {
+        Range { after: self.after, through: self.cursor() }
+    }
+
+    /// The cursor after this page, for a reader that has all before it.
     pub fn cursor(&self) -> Cursor {
         Cursor { number: self.next(), tag: self.tag }
     }

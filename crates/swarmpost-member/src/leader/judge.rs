@@ -1,5 +1,6 @@
 //! The leader's decisions on sends, probes and drops.
 
+use rand::RngExt;
 use swarmpost_base::{
     MailboxId, MessageId,
     limits::{MESSAGE_BYTES_MAX, PART_GRACE},
@@ -114,7 +115,7 @@ impl Desk<'_> {
         }
         self.pay_if_new(mailbox)?;
         let number = self.last_number(mailbox, item.kind.lane()) + 1;
-        let tag = Tag::default();
+        let tag = Tag(self.leader.random.random());
         let record = self.held(mailbox).id().number;
         let mail = Mail {
             mailbox: *mailbox,

@@ -9,7 +9,7 @@ mod records;
 
 use std::collections::VecDeque;
 
-use swarmpost_base::{Moment, NodeId, Now, ShardId};
+use swarmpost_base::{Moment, NodeId, Now, Random, ShardId};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{ProposeError, Replicas};
 use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply};
@@ -40,6 +40,8 @@ pub struct Leader {
     /// As it stood when the lead began. Counting on from there, the leader loses none of the time that its stamps take.
     clock: Clock,
     next_lease_review: ShardTime,
+    /// For tags.
+    random: Random,
 }
 
 struct Held {
@@ -69,7 +71,7 @@ enum Verdict {
 }
 
 impl Leader {
-    pub fn new(term: u64, clock: Clock) -> Self {
+    pub fn new(term: u64, clock: Clock, random: Random) -> Self {
         Self {
             term,
             draft: Draft::default(),
@@ -78,6 +80,7 @@ impl Leader {
             allowance: Allowance::default(),
             clock,
             next_lease_review: ShardTime::default(),
+            random,
         }
     }
 

@@ -1,6 +1,7 @@
 //! Readers' streams: who is served next, who waits for what, and who is sent away.
 
 mod cache;
+mod pages;
 mod reader;
 mod stream;
 mod task;
