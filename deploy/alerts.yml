@@ -158,6 +158,15 @@ groups:
           summary: "{{ $labels.instance }} is near its limit, or is pushing requests back"
           runbook: docs/runbooks.md#swarmpostnodeoverloaded
 
+      - alert: SwarmpostCopySetAside
+        expr: >-
+          swarmpost_replica_copies_set_aside > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has set a log aside"
+          runbook: docs/runbooks.md#swarmpostcopysetaside
+
       - alert: SwarmpostLogUnread
         expr: >-
           increase(swarmpost_log_lines_dropped_total[10m]) > 0

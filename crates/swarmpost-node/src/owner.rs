@@ -15,6 +15,7 @@ use crate::{Config, checked};
 
 const OWNER_FILE: &str = "owner";
 const MAP_FILE: &str = "map";
+const LOGS_FOLDER: &str = "groups";
 const ANOTHER_NETWORK: &str = "another network";
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -29,7 +30,11 @@ pub fn check(config: &Config, genesis: &Genesis, key: PublicKey) -> anyhow::Resu
     let folder = config.data_folder();
     let named = read(&folder.join(OWNER_FILE))?.and_then(|bytes| checked::decode::<Owner>(&bytes));
     let named = named.transpose().with_context(|| format!("a later release wrote {}", folder.display()))?;
+    // A node that was started with the wrong network file never enrolled, and so stored nothing.
+    let is_unused =
+        [MAP_FILE, LOGS_FOLDER].iter().all(|name| matches!(folder.join(name).try_exists(), Ok(false)));
     let stranger = match named {
+        Some(owner) if owner.network != genesis.salt && owner.node == key && is_unused => return Ok(false),
         Some(owner) if owner.network != genesis.salt => ANOTHER_NETWORK.to_owned(),
         Some(owner) if owner.node != key => describe(&folder, genesis, owner.node)?,
         Some(_) => return Ok(true),
@@ -40,7 +45,8 @@ pub fn check(config: &Config, genesis: &Genesis, key: PublicKey) -> anyhow::Resu
     };
     bail!(
         "{} belongs to {stranger}, and has been left as it is. Keep it: it may be a good copy of waiting mail. \
-         Put this node's own data folder there, or move this one aside and the node starts empty",
+         If node.key and the network file are the right ones, put this node's own data folder there, \
+         or move this one aside and the node starts empty",
         folder.display()
     )
 }
@@ -76,7 +82,7 @@ fn stranger_by_contents(
         return Ok(Some(ANOTHER_NETWORK.to_owned()));
     }
     let Ok(Some(network)) = blank.updated(&map) else { return Ok(None) };
-    let has_log = |shard: &usize| folder.join(format!("groups/{shard}/base")).exists();
+    let has_log = |shard: &usize| folder.join(format!("{LOGS_FOLDER}/{shard}/base")).exists();
     let logs: Vec<_> = (0..network.roster.shards.len()).filter(has_log).collect();
     let is_own = |&shard: &usize| match role {
         NodeRole::Storage => {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 use swarmpost_directory::admin::{NodeStatus, Outlook, Status};
 use swarmpost_map::{NodeRole, NodeState};
+use swarmpost_wire::report::CopyHealth;
 
 use super::{swarms, words};
 
@@ -208,6 +209,16 @@ impl Findings {
         self.add_explained(status, "clone", "two processes with one key; stop the second", |node| {
             node.twin.map(|twin| format!("it is set up for {} and connects from {}", twin.address, twin.from))
         });
+        // Those of a shard that refuses mail are explained with their swarm.
+        let serving = status.shards.iter().filter(|shard| shard.outlook == Outlook::Serving);
+        let stuck = serving.flat_map(|shard| &shard.copies).filter_map(|copy| match &copy.health {
+            Some(CopyHealth::Waiting(reason)) => Some((copy.node, reason)),
+            _ => None,
+        });
+        let stuck: BTreeMap<_, _> = stuck.collect();
+        self.add_explained(status, "stuck", "copies that cannot go on", |node| {
+            stuck.get(&node.node).cloned().cloned()
+        });
         let lead = "cannot be dialled; open the port, or admit the node's new card";
         self.add_explained(status, "undiallable", lead, |node| {
             node.undiallable.then(|| node.address.to_string())
@@ -272,7 +283,6 @@ mod tests {
     use swarmpost_base::{NodeId, ShardId, SwarmId};
     use swarmpost_directory::admin::{CopyStatus, Move, ShardStatus, SwarmStatus};
     use swarmpost_map::Policy;
-    use swarmpost_wire::report::CopyHealth;
 
     use super::*;
 

@@ -101,7 +101,9 @@ async fn full_disks_that_refuse_mail_are_failing_in_the_status_and_in_check() {
     fleet.expect("check --timeout 5s", 6, "swarm1");
     assert_eq!(fleet.await_finding("waiting", &["swarm1", "full"]), "failing");
     fleet.await_no_finding("disk_failing");
-    full.iter().for_each(|&node| fleet.mend_disk(node));
+    full[1..].iter().for_each(|&node| fleet.mend_disk(node));
+    fleet.await_finding("stuck", &full[..1]);
+    fleet.mend_disk(full[0]);
     fleet.await_no_finding("waiting");
     fleet.expect("check", 0, "1 of 1");
 }

@@ -9,7 +9,7 @@ use swarmpost_local::{LocalNetwork, Plan};
 use swarmpost_map::NodeRole;
 
 use crate::PROGRAM;
-use crate::fleet::{Fleet, id, letter, person, save};
+use crate::fleet::{Fleet, eventually, id, letter, person, save};
 use crate::operating::{copy, edit_settings, expect};
 
 fn contents(path: &Path) -> BTreeMap<PathBuf, (SystemTime, Vec<u8>)> {
@@ -94,4 +94,18 @@ fn init_can_be_repeated_and_makes_the_key_beside_prepared_settings() {
 
     fs::remove_file(node.join("node.key")).unwrap();
     expect(&init, node, 2, "restore it");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_first_start_with_the_wrong_network_file_leaves_nothing_in_the_way() {
+    let (mut fleet, trial) = (Fleet::create("info"), Fleet::create("info"));
+    let member = fleet.storage()[0];
+    let files = [&fleet, &trial].map(|each| each.folder.path().join("network.toml"));
+    swap(&files[0], &files[1]);
+    fleet.network.node(member).start().unwrap();
+    let owner = fleet.folder_of(member).join("data/owner");
+    eventually("it claims its folder", || owner.exists()).await;
+    fleet.network.node(member).stop().unwrap();
+    swap(&files[0], &files[1]);
+    expect("config check", &fleet.folder_of(member), 0, "good");
 }
