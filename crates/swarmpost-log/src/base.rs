@@ -48,6 +48,13 @@ impl Base {
         Err(Error::Unreadable("both copies of the base are damaged".into()))
     }
 
+    /// Whether the file begins as this base does. That tells it from another log's, and from one that needs other segments.
+    pub fn is_in_place(&self, folder: &Folder) -> bool {
+        let start = codec::encode_versioned(FORMAT_VERSION, &(self.salt, self.epoch, self.first_segment));
+        let mut found = vec![0; start.len()];
+        folder.open(BASE_NAME).and_then(|file| file.read_at(&mut found, 0)).is_ok() && found == start
+    }
+
     pub fn is_whole(bytes: &[u8]) -> bool {
         let (first, second) = bytes.split_at(bytes.len() / 2);
         first == second && record::without_checksum(first).is_some()

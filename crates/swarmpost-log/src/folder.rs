@@ -98,10 +98,11 @@ impl Folder {
         Ok(names)
     }
 
-    /// Fails with `NotFound` unless the segment is there, with all its bytes. An open file outlives its name.
-    pub fn check_reaches(&self, segment: &Segment) -> io::Result<()> {
+    /// Fails with `NotFound` unless the segment is there, with all its bytes and no more than `bytes_max`. An open file
+    /// outlives its name.
+    pub fn check_reaches(&self, segment: &Segment, bytes_max: u32) -> io::Result<()> {
         match self.open(&segment.name()).and_then(|file| file.size()) {
-            Ok(size) if size >= segment.size_bytes.into() => Ok(()),
+            Ok(size) if (segment.size_bytes.into()..=bytes_max.into()).contains(&size) => Ok(()),
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
             _ => {
                 let message = format!("{} was deleted or replaced while in use", self.path(&segment.name()));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use swarmpost_base::{Moment, NodeId, Now, WallTime, codec};
+use swarmpost_base::{Moment, NodeId, Now, codec};
 use swarmpost_service::Action;
 use swarmpost_wire::peer::{Channel, PeerFrame};
 
@@ -15,8 +15,8 @@ pub const TICK: Duration = Duration::from_millis(250);
 pub const SILENCE: Duration = Duration::from_millis(1200);
 /// How often a peer that is not live is tried.
 const RETRY: Duration = Duration::from_secs(1);
-/// A peer's clock is read only from frames that are certainly younger than this.
-const CLOCK_AGE_MAX: Duration = Duration::from_secs(1);
+/// A longer echo shows that a process was suspended, not that the link is long.
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 /// A frame is closed once it is this large.
 const FRAME_BYTES: usize = 1024 * 1024;
 
@@ -39,8 +39,6 @@ struct Peer {
     /// When that arrived, or when the peer was first wanted.
     heard_at: Moment,
     round_trip: Option<Duration>,
-    /// Its wall clock, and when that reading arrived.
-    clock: Option<(WallTime, Moment)>,
     /// Whether it shares a group with this node.
     wanted: bool,
     sent_at: Option<Moment>,
@@ -94,11 +92,8 @@ impl Peers {
         }
         (peer.header, peer.heard_at) = (Some(header), now);
         peer.pulse_due |= arrival != Arrival::Known;
-        // The echo bounds the frame's age. One that has waited, as for a suspended process, carries an old time of day.
         let sample = now - Moment(header.echo);
-        peer.clock.take_if(|_| arrival != Arrival::Known);
-        if (1..=now.0).contains(&header.echo) && sample < CLOCK_AGE_MAX {
-            peer.clock = Some((header.wall, now));
+        if (1..=now.0).contains(&header.echo) && sample < ROUND_TRIP_MAX {
             peer.round_trip = Some(peer.round_trip.map_or(sample, |mean| (mean * 7 + sample) / 8));
         }
         self.due = self.due.min(now + SILENCE);
@@ -172,11 +167,6 @@ impl Peers {
         self.peers.get(&node).map(|peer| peer.heard_at)
     }
 
-    pub fn clock(&self, now: Moment, node: NodeId) -> Option<WallTime> {
-        let (wall, read_at) = self.live(now, node).and(self.peers.get(&node)?.clock)?;
-        Some(wall + (now - read_at))
-    }
-
     /// The longest round trip to any of `nodes` that is live.
     pub fn round_trip(&self, nodes: impl Iterator<Item = NodeId>) -> Duration {
         let live = nodes.filter_map(|node| self.peers.get(&node)).filter(|peer| peer.header.is_some());
@@ -201,7 +191,6 @@ impl Peers {
         for (to, peer) in &mut self.peers {
             let header = Header {
                 boot: self.boot,
-                wall: now.wall,
                 sent: now.moment.0,
                 echo: peer.header.map_or(0, |theirs| (Moment(theirs.sent) + (now.moment - peer.heard_at)).0),
                 is_copy: false,

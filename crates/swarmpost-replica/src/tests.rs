@@ -1,12 +1,16 @@
 //! Groups on a simulated network. They are inside the crate so that a test can hold back one kind of note.
 
 mod basics;
+mod clones;
 mod cluster;
 mod disks;
 mod frames;
 mod handovers;
+mod health;
+mod histories;
 mod late;
 mod moves;
 mod random;
 mod reads;
+mod stops;
 mod suspects;

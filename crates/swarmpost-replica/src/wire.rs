@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::WallTime;
 use swarmpost_base::codec::{self, DecodeError};
 
 use crate::membership::Membership;
@@ -22,7 +21,6 @@ const NUMBER_LIMIT: u64 = 1 << 62;
 pub struct Header {
     /// Drawn when the sender's process starts.
     pub boot: u64,
-    pub wall: WallTime,
     /// The sender's timer clock, in microseconds.
     pub sent: u64,
     /// The receiver's last `sent`, plus the time since it arrived; or zero.
@@ -144,6 +142,8 @@ pub struct Heartbeat {
     pub term: u64,
     /// With its term, so that a copy that has gone back in time cannot commit the wrong entry.
     pub commit: Position,
+    /// The sender's own commit position, which shows a copy with other entries that it has diverged.
+    pub leader_commit: Position,
     pub config_index: u64,
     pub read_round: Option<u64>,
     /// The receiver's seat, once it holds its barrier and that is committed.

@@ -3,26 +3,28 @@
 use std::io;
 
 use super::Log;
-use crate::base::BASE_NAME;
 use crate::{Error, Result};
 
 /// One check in this many lists the whole folder.
 const CHECKS_PER_LISTING: u32 = 8;
 
 impl Log {
-    /// Fails for good if the last segment is not as this log left it. A lost base is written again, and the entries of a
+    /// Fails for good if the last segment is not as this log left it. A lost or replaced base is written again, and the entries of a
     /// lost older segment become damaged. It reads no entry, so it may be called every second.
     pub fn check_files(&mut self) -> Result<()> {
-        let checked = self.segments.last().map_or(Ok(()), |tail| self.folder.check_reaches(tail));
-        let checked = checked.and_then(|()| self.look_for_lost_files());
-        match checked {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                self.syncs.fail();
-                return Err(Error::Io(error));
-            }
-            checked => *self.read_failure.get_mut() = checked.err().map(|error| error.to_string()),
+        let checked = self.check_tail().and_then(|()| Ok(self.look_for_lost_files()?));
+        self.read_failure.replace(checked.as_ref().err().map(ToString::to_string));
+        checked.or_else(|error| self.syncs.check().map_err(|_| error))
+    }
+
+    /// Also called before the last segment is opened again or closed, after which nothing would show that it was replaced.
+    pub(super) fn check_tail(&mut self) -> Result<()> {
+        let checked =
+            self.segments.last().map_or(Ok(()), |tail| self.folder.check_reaches(tail, tail.size_bytes));
+        if checked.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+            self.syncs.fail();
         }
-        Ok(())
+        checked.map_err(Error::Io)
     }
 
     /// Why the disk as a whole failed a read, until [`Log::check_files`] finds that it works again. That is not damage.
@@ -37,11 +39,10 @@ impl Log {
         }
         if self.file_checks % CHECKS_PER_LISTING == 1 && self.is_synced() {
             let names = self.folder.list()?;
-            let is_lost = |name: String| names.binary_search(&name).is_err();
             let mut closed = self.segments.iter().zip(self.starts.windows(2));
             let lost = closed.find(|(segment, starts)| {
                 let first = starts[0].max(self.first_index());
-                is_lost(segment.name())
+                names.binary_search(&segment.name()).is_err()
                     && (first..starts[1])
                         .any(|index| !self.patched.contains(&index) && !self.is_damaged(index))
             });
@@ -49,8 +50,8 @@ impl Log {
                 self.damage_ahead.set(Some(starts[0]));
                 self.readers.get_mut().clear();
             }
-            if is_lost(BASE_NAME.into()) {
-                self.scrub_base();
+            if !self.base.is_in_place(&self.folder) {
+                self.rewrite_base();
             }
         }
         Ok(())

@@ -110,10 +110,16 @@ impl Log {
         (next, bytes)
     }
 
-    pub(super) fn scrub_base(&mut self) {
+    fn scrub_base(&mut self) {
         let is_whole = self.folder.read(BASE_NAME).ok().flatten().is_some_and(|bytes| Base::is_whole(&bytes));
-        // If the disk is too full for a new one, the next pass tries again.
-        if !is_whole && self.replace_base(self.base.clone()).is_ok() {
+        if !is_whole {
+            self.rewrite_base();
+        }
+    }
+
+    /// If the disk is too full for a new one, whoever finds it wrong again tries again.
+    pub(super) fn rewrite_base(&mut self) {
+        if self.replace_base(self.base.clone()).is_ok() {
             self.ticket();
         }
     }

@@ -169,7 +169,7 @@ impl Work {
     /// The order matters: a base vouches for the segments before it, and only a durable base frees old ones.
     fn run(self, folder: &Folder) -> io::Result<()> {
         self.files.iter().try_for_each(|file| file.sync())?;
-        self.tail.iter().try_for_each(|tail| folder.check_reaches(tail))?;
+        self.tail.iter().try_for_each(|tail| folder.check_reaches(tail, u32::MAX))?;
         if self.has_new_names {
             folder.sync()?;
         }

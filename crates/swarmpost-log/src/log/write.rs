@@ -31,6 +31,9 @@ impl Log {
         if entries.iter().map(|entry| HEADER_BYTES + entry.data.len()).sum::<usize>() > APPEND_BYTES_MAX {
             return Err(Error::Invalid("the batch is too large"));
         }
+        if self.tail.as_ref().is_some_and(|tail| tail.file.borrow().is_none()) {
+            self.check_tail()?;
+        }
         if first_index <= self.last_index || self.tail_is_full() {
             self.start_segment(first_index)?;
         }
@@ -147,6 +150,7 @@ impl Log {
 
     /// Closes the tail and starts a segment that overrides the log from `first_index` on.
     fn start_segment(&mut self, first_index: u64) -> Result<()> {
+        self.check_tail()?;
         self.sync_tail_later()?;
         let number = self.last_segment_number + 1;
         let mut segment = Segment { epoch: self.base.epoch, number, first_index, size_bytes: 0 };

@@ -48,8 +48,8 @@ impl Group {
     }
 
     pub(super) fn on_heartbeat(&mut self, node: &mut Node, from: NodeId, heartbeat: Heartbeat) {
-        let Heartbeat { term, commit, read_round, cleared, unseated, .. } = heartbeat;
-        if term >= self.raft.term && self.contradicts(commit) {
+        let Heartbeat { term, commit, leader_commit, read_round, cleared, unseated, .. } = heartbeat;
+        if term >= self.raft.term && (self.contradicts(commit) || self.contradicts(leader_commit)) {
             return self.set_aside_as_diverged();
         }
         // The library is given no commit index: it would take one on trust, and panic if the log were shorter.

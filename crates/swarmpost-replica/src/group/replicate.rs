@@ -63,6 +63,7 @@ impl Group {
         let heartbeat = Heartbeat {
             term: self.raft.term,
             commit: self.position(held),
+            leader_commit: self.commit_position(),
             config_index: self.membership.index,
             read_round: self
                 .raft

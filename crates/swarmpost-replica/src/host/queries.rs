@@ -1,6 +1,6 @@
 //! What the owner can ask about its groups.
 
-use swarmpost_base::{Moment, NodeId, Now, WallTime};
+use swarmpost_base::{Moment, NodeId, Now};
 use swarmpost_log::{Entry, Log, Snapshot};
 use swarmpost_wire::machine::DISK_STALL;
 use swarmpost_wire::report::{CopyHealth, ShardReport};
@@ -84,11 +84,6 @@ impl Replicas {
     /// The voters, of both halves while the configuration is joint.
     pub fn voters(&self, group: GroupId) -> Vec<NodeId> {
         self.working(group).map(|group| group.membership.all_voters().collect()).unwrap_or_default()
-    }
-
-    /// What a live peer's wall clock, or this node's, reads now. A peer's may be up to a second further on.
-    pub fn clock(&self, now: Now, node: NodeId) -> Option<WallTime> {
-        if node == self.node.settings.me { Some(now.wall) } else { self.node.peers.clock(now.moment, node) }
     }
 
     /// Whether enough live voters have disk space to commit new entries.

@@ -243,34 +243,6 @@ fn proposals_are_bounded_in_size_and_in_bytes_waiting() {
 }
 
 #[test]
-fn each_node_knows_its_live_peers_clocks() {
-    let mut cluster = Cluster::new(5, 5);
-    cluster.machine(2).clock_error = secs(600);
-    cluster.kill([3]);
-    cluster.run(ms(600));
-    let clock = |id| cluster.node(1).clock(cluster.time(1), NodeId(id));
-    assert!(clock(2).unwrap().0.abs_diff(cluster.time(2).wall.0) <= 2);
-    assert_eq!((clock(1), clock(3)), (Some(cluster.time(1).wall), None));
-}
-
-#[test]
-fn frames_that_waited_for_a_suspended_node_do_not_set_its_peers_clocks_back() {
-    let mut cluster = Cluster::new(5, 5);
-    cluster.pause(1);
-    cluster.run(secs(1));
-    cluster.isolate(&[1]);
-    cluster.run(secs(60));
-    cluster.resume(1);
-    cluster.run(ms(1));
-    let now = cluster.time(1);
-    let clocks = (2..=5).filter_map(|id| cluster.node(1).clock(now, NodeId(id)));
-    assert_eq!(clocks.filter(|clock| now.wall - *clock > secs(1)).count(), 0);
-    cluster.heal();
-    cluster
-        .until("a reading", secs(2), |cluster| cluster.node(1).clock(cluster.time(1), NodeId(2)).is_some());
-}
-
-#[test]
 fn all_groups_together_keep_32_mib_of_saved_entries_in_memory() {
     const ENTRY_BYTES: usize = 256 * 1024;
     let (mut cluster, groups) = (Cluster::empty(1, 3, 3), [0, 1, 2, 3].map(ShardId));

@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
-use swarmpost_base::{Moment, NodeId, Now, Random, ShardId, WallTime, codec};
+use swarmpost_base::{Moment, NetworkId, NodeId, Now, Random, ShardId, WallTime, codec};
 use swarmpost_disk::MemoryDisk;
 use swarmpost_service::{Action, Event, Job, JobId};
 use swarmpost_wire::peer::{Channel, PeerFrame};
@@ -17,6 +17,9 @@ use crate::{Entry, Freshness, GroupId, Io, KIND_DATA, Lead, Plan, ProposeError, 
 
 /// The group of tests that have only one.
 pub const GROUP: GroupId = ShardId(0);
+
+/// A machine whose number is this much more than another's has the same key.
+pub const TWIN: u32 = 100;
 
 pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -42,6 +45,7 @@ type Filter = Box<dyn FnMut(u32, u32, &Note) -> bool>;
 pub struct Cluster {
     pub now: Moment,
     pub random: Random,
+    pub network: NetworkId,
     pub machines: BTreeMap<u32, Machine>,
     pub one_way: Duration,
     /// Pairs, from and to, whose frames take longer by this much.
@@ -50,6 +54,8 @@ pub struct Cluster {
     pub mishap_chance: f64,
     /// Pairs, from and to, between which nothing passes.
     pub cut: BTreeSet<(u32, u32)>,
+    /// Pairs, of a node and a peer, where the peer keeps the twin if it can reach both. A peer keeps one process a node.
+    pub keeps_twin: BTreeSet<(u32, u32)>,
     pub plans: BTreeMap<GroupId, Plan>,
     pub lost: BTreeSet<NodeId>,
     /// Every entry that any node has been told is committed.
@@ -62,6 +68,8 @@ pub struct Cluster {
     pub applies: bool,
     pub sent_bytes: BTreeMap<Channel, u64>,
     pub sent_notes: u64,
+    /// Copies of [`GROUP`] in earlier histories than this are not checked against the ledger.
+    history: u64,
     voters_min: usize,
     filter: Option<Filter>,
     leaders: BTreeMap<(GroupId, u64), u32>,
@@ -75,8 +83,9 @@ pub struct Machine {
     pub runtime: MemoryDisk,
     pub replicas: Option<Replicas>,
     pub sync_time: Duration,
-    pub clock_error: Duration,
     pub applied: BTreeMap<GroupId, u64>,
+    /// Whether the process notes its stop, once it has handed over.
+    pub stops_cleanly: bool,
     /// What has come while the process is suspended.
     paused: Option<Vec<Pending>>,
     /// The term of each proposal that awaits its commit.
@@ -99,6 +108,7 @@ impl Cluster {
         let mut cluster = Self {
             now: Moment(1_000_000_000),
             random: Random::seed_from_u64(seed),
+            network: NetworkId::default(),
             machines: (1..=nodes)
                 .map(|id| (id, Machine { sync_time: ms(1), ..Machine::default() }))
                 .collect(),
@@ -106,6 +116,7 @@ impl Cluster {
             detours: BTreeMap::new(),
             mishap_chance: 0.0,
             cut: BTreeSet::new(),
+            keeps_twin: BTreeSet::new(),
             plans: BTreeMap::new(),
             lost: BTreeSet::new(),
             ledger: BTreeMap::new(),
@@ -116,6 +127,7 @@ impl Cluster {
             sent_notes: 0,
             voters_min,
             filter: None,
+            history: 0,
             leaders: BTreeMap::new(),
             queue: BTreeMap::new(),
             serial: 0,
@@ -179,13 +191,13 @@ impl Cluster {
             .collect()
     }
 
-    pub fn time(&self, id: u32) -> Now {
-        Now::new(self.now, WallTime(self.now.0 / 1000) + self.machines[&id].clock_error)
+    pub fn time(&self) -> Now {
+        Now::new(self.now, WallTime(self.now.0 / 1000))
     }
 
     /// Calls a running node, which then flushes before time moves on.
     pub fn act<T>(&mut self, id: u32, call: impl FnOnce(&mut Replicas, Now) -> T) -> T {
-        let now = self.time(id);
+        let now = self.time();
         self.machine(id).wake = now.moment;
         call(self.machine(id).replicas.as_mut().unwrap(), now)
     }
@@ -196,7 +208,7 @@ impl Cluster {
                 voters_min: self.voters_min,
                 reserve_bytes: 4096,
                 segment_bytes: 64 * 1024,
-                ..Settings::new(NodeId(id), Default::default())
+                ..Settings::new(NodeId(id % TWIN), self.network)
             };
             let random = Random::seed_from_u64(self.random.random());
             let machine = self.machine(id);
@@ -214,7 +226,7 @@ impl Cluster {
     pub fn kill(&mut self, nodes: impl IntoIterator<Item = u32>) {
         for id in nodes {
             let machine = self.machine(id);
-            (machine.replicas, machine.paused) = (None, None);
+            (machine.replicas, machine.paused, machine.stops_cleanly) = (None, None, false);
             machine.applied.clear();
             machine.proposed.clear();
             self.tell_others(id, Event::PeerDown);
@@ -227,6 +239,82 @@ impl Cluster {
             self.machines[&id].data.torn_power_cut(&mut self.random);
             self.machines[&id].runtime.wipe();
         }
+    }
+
+    /// Asks a process to stop, as a service manager does.
+    pub fn ask_to_stop(&mut self, id: u32) {
+        self.machine(id).stops_cleanly = true;
+        self.act(id, |replicas, now| replicas.handle(now, Event::Stop));
+    }
+
+    /// Stops processes cleanly, one after another.
+    pub fn stop(&mut self, nodes: impl IntoIterator<Item = u32>) {
+        for id in nodes {
+            self.ask_to_stop(id);
+            self.until("a clean stop", secs(7), |cluster| cluster.node(id).is_closed());
+            self.kill([id]);
+        }
+    }
+
+    pub fn reboot_cleanly(&mut self, nodes: impl IntoIterator<Item = u32> + Clone) {
+        self.stop(nodes.clone());
+        self.power_off(nodes.clone());
+        self.start(nodes);
+    }
+
+    /// Adds a stopped machine with `id`'s key and this disk.
+    pub fn clone_node(&mut self, id: u32, disk: &MemoryDisk) {
+        self.counts_copies = false;
+        let life = self.machines.get(&(id + TWIN)).map_or(0, |machine| machine.life);
+        self.machines.insert(id + TWIN, Machine { sync_time: ms(1), life, ..Machine::default() });
+        self.machine(id + TWIN).data.restore(disk);
+    }
+
+    pub fn destroy(&mut self, id: u32) {
+        self.power_off([id]);
+        self.machine(id).data.wipe();
+    }
+
+    /// Has the map give up earlier histories than this one, and with them the entries after `kept`.
+    pub fn give_up_after(&mut self, history: u64, kept: u64) {
+        let plan = self.plans.entry(GROUP).or_default();
+        (plan.history, plan.config_index) = (history, 0);
+        self.publish();
+        self.ledger.retain(|(group, index), _| *group != GROUP || *index <= kept);
+        self.acknowledged.retain(|(_, group, index)| *group != GROUP || *index <= kept);
+        self.history = history;
+    }
+
+    /// Does what `accept-loss` does. The entries up to `kept` must survive it.
+    pub fn accept_loss(&mut self, history: u64, kept: u64) {
+        self.give_up_after(history, kept);
+        for id in self.running() {
+            self.act(id, |replicas, _| replicas.accept_loss(GROUP, history));
+        }
+    }
+
+    #[track_caller]
+    pub fn assert_waits(&mut self) {
+        self.assert_elects_nobody(&self.running());
+    }
+
+    #[track_caller]
+    pub fn assert_elects_nobody(&mut self, nodes: &[u32]) {
+        let won =
+            |cluster: &Self| nodes.iter().map(|id| cluster.metric(*id, "elections_won_total")).sum::<u64>();
+        let before = won(self);
+        self.run(secs(20));
+        assert_eq!(won(self), before);
+        assert!(!nodes.iter().any(|id| matches!(self.lead(*id), Lead::Here { .. })));
+    }
+
+    #[track_caller]
+    pub fn assert_heals(&mut self) {
+        self.save();
+        self.until("every copy", secs(5), |cluster| {
+            let is_whole = |id| cluster.has_everything(id, GROUP) && cluster.node(id).is_current(GROUP);
+            cluster.running().into_iter().all(is_whole)
+        });
     }
 
     pub fn backup(&self, id: u32) -> MemoryDisk {
@@ -277,7 +365,7 @@ impl Cluster {
             Duration::ZERO,
             to,
             self.machines[&to].life,
-            Pending::Event(Event::Peer(NodeId(from), PeerFrame::Replica(frame))),
+            Pending::Event(Event::Peer(NodeId(from % TWIN), PeerFrame::Replica(frame))),
         );
     }
 
@@ -304,7 +392,7 @@ impl Cluster {
     pub fn report_to_map(&mut self, group: GroupId) {
         let Some(report) = self.leader(group).and_then(|leader| self.report(leader, group)) else { return };
         let plan = self.plans.entry(group).or_default();
-        if report.config_index > plan.config_index {
+        if report.history == plan.history && report.config_index > plan.config_index {
             (plan.config_index, plan.holders) =
                 (report.config_index, [report.voters, report.learners].concat());
             self.publish();
@@ -330,12 +418,12 @@ impl Cluster {
     }
 
     pub fn lead(&self, id: u32) -> Lead {
-        self.node(id).lead(self.time(id), GROUP)
+        self.node(id).lead(self.time(), GROUP)
     }
 
     /// The running node that would take a proposal, of the latest term if there are two.
     pub fn leader(&self, group: GroupId) -> Option<u32> {
-        let term_of = |id: u32| match self.node(id).lead(self.time(id), group) {
+        let term_of = |id: u32| match self.node(id).lead(self.time(), group) {
             Lead::Here { term, .. } => Some((term, id)),
             _ => None,
         };
@@ -343,7 +431,7 @@ impl Cluster {
     }
 
     pub fn report(&self, id: u32, group: GroupId) -> Option<ShardReport> {
-        self.node(id).reports(self.time(id)).into_iter().find(|report| report.shard == group)
+        self.node(id).reports(self.time()).into_iter().find(|report| report.shard == group)
     }
 
     pub fn metric(&self, id: u32, name: &str) -> u64 {
@@ -422,15 +510,14 @@ impl Cluster {
         let mut lines = Vec::new();
         for (id, node) in self.running().into_iter().map(|id| (id, self.node(id))) {
             for ShardReport { shard, config_index, voters, learners, joint, health, .. } in
-                node.reports(self.time(id))
+                node.reports(self.time())
             {
                 let indexes = [
                     self.machines[&id].applied.get(&shard).copied(),
                     node.committed(shard),
                     node.last_index(shard),
                 ];
-                let (indexes, lead) =
-                    (indexes.map(Option::unwrap_or_default), node.lead(self.time(id), shard));
+                let (indexes, lead) = (indexes.map(Option::unwrap_or_default), node.lead(self.time(), shard));
                 let damaged = node.log(shard).map(|log| log.damaged()).unwrap_or_default();
                 lines.push(format!("{shard} {id}: {lead:?} {indexes:?} damaged {damaged:?} {config_index} {voters:?} {learners:?} joint {joint} {health:?}"));
             }
@@ -480,18 +567,25 @@ impl Cluster {
                 self.apply(id, group);
             }
         }
-        let (now, mut out) = (self.time(id), Vec::new());
+        let (now, mut out) = (self.time(), Vec::new());
         let machine = self.machine(id);
         let mut last_job = JobId(machine.last_job);
-        machine.wake =
-            machine.replicas.as_mut().unwrap().flush(&mut Io { now, last_job: &mut last_job, out: &mut out });
+        let (replicas, mut io) =
+            (machine.replicas.as_mut().unwrap(), Io { now, last_job: &mut last_job, out: &mut out });
+        machine.wake = replicas.flush(&mut io);
+        if machine.stops_cleanly && replicas.is_stopped() {
+            replicas.close(&mut io);
+        }
         machine.last_job = last_job.0;
         let (life, sync_time) = (machine.life, machine.sync_time);
         for action in out {
             match action {
                 Action::Job(job, work) => self.enqueue(sync_time, id, life, Pending::Job(job, work)),
                 Action::Send(to, channel, PeerFrame::Replica(frame)) => {
-                    self.transmit(id, to.0, channel, &frame)
+                    self.transmit(id, to.0, channel, &frame);
+                    if self.machines.contains_key(&(to.0 + TWIN)) {
+                        self.transmit(id, to.0 + TWIN, channel, &frame);
+                    }
                 }
                 _ => unreachable!("replicas only send frames and start jobs"),
             }
@@ -500,10 +594,12 @@ impl Cluster {
 
     /// Does what an owner does with a group that has changed, checking all that it is told.
     fn apply(&mut self, id: u32, group: GroupId) {
-        if let Lead::Here { term, .. } = self.node(id).lead(self.time(id), group) {
+        if let Lead::Here { term, .. } = self.node(id).lead(self.time(), group) {
             assert_eq!(*self.leaders.entry((group, term)).or_insert(id), id, "two leaders in term {term}");
         }
-        let Some(committed) = self.node(id).committed(group) else {
+        let is_given_up =
+            group == GROUP && self.node(id).history(group).is_some_and(|own| own.number < self.history);
+        let Some(committed) = self.node(id).committed(group).filter(|_| !is_given_up) else {
             self.machine(id).applied.remove(&group);
             return;
         };
@@ -547,7 +643,11 @@ impl Cluster {
         self.machine(from).header = Header { is_copy: false, echo: 0, ..header };
         *self.sent_bytes.entry(channel).or_default() += frame.len() as u64;
         self.sent_notes += notes.len() as u64;
-        if self.cut.contains(&(from, to)) || self.random.random_bool(self.mishap_chance) {
+        if self.cut.contains(&(from, to))
+            || self.is_turned_away(from, to)
+            || self.is_turned_away(to, from)
+            || self.random.random_bool(self.mishap_chance)
+        {
             return;
         }
         let mut passed = Vec::new();
@@ -564,17 +664,24 @@ impl Cluster {
             } else {
                 ms(0)
             };
-            let event = Event::Peer(NodeId(from), PeerFrame::Replica(passed.clone()));
+            let event = Event::Peer(NodeId(from % TWIN), PeerFrame::Replica(passed.clone()));
             let detour = self.detours.get(&(from, to)).copied().unwrap_or_default();
             self.enqueue(self.one_way + detour + held, to, self.machines[&to].life, Pending::Event(event));
         }
+    }
+
+    fn is_turned_away(&self, id: u32, peer: u32) -> bool {
+        let other = if id > TWIN { id - TWIN } else { id + TWIN };
+        self.machines.get(&other).is_some_and(|machine| machine.replicas.is_some())
+            && !self.cut.contains(&(other, peer))
+            && self.keeps_twin.contains(&(id % TWIN, peer)) == (other > TWIN)
     }
 
     fn tell_others(&mut self, id: u32, event: fn(NodeId) -> Event) {
         let others =
             self.machines.iter().filter(|(other, _)| **other != id && !self.cut.contains(&(id, **other)));
         for (other, life) in others.map(|(other, machine)| (*other, machine.life)).collect::<Vec<_>>() {
-            self.enqueue(self.one_way, other, life, Pending::Event(event(NodeId(id))));
+            self.enqueue(self.one_way, other, life, Pending::Event(event(NodeId(id % TWIN))));
         }
     }
 

@@ -6,7 +6,7 @@ use swarmpost_disk::{Disk, PAGE_BYTES};
 
 use super::cluster::{Cluster, GROUP, ids, ms, secs};
 use crate::wire::Body;
-use crate::{Freshness, Lead, ReadError};
+use crate::{Freshness, GroupId, Lead, ReadError};
 
 fn fill(cluster: &mut Cluster, id: u32) {
     let disk = &cluster.machines[&id].data;
@@ -14,9 +14,9 @@ fn fill(cluster: &mut Cluster, id: u32) {
 }
 
 /// The file and offset of the data of the entry at `index`.
-fn place(cluster: &Cluster, id: u32, index: u64) -> (String, u64) {
+pub fn place(cluster: &Cluster, id: u32, group: GroupId, index: u64) -> (String, u64) {
     let mut copies =
-        cluster.running().into_iter().filter_map(|holder| cluster.node(holder).log(GROUP)?.entry(index).ok());
+        cluster.running().into_iter().filter_map(|holder| cluster.node(holder).log(group)?.entry(index).ok());
     let (disk, data) = (&cluster.machines[&id].data, copies.next_back().unwrap().data);
     let place = |(path, _): (String, u64)| {
         let offset =
@@ -28,13 +28,13 @@ fn place(cluster: &Cluster, id: u32, index: u64) -> (String, u64) {
 
 /// Flips a bit in the data of the entry at `index`.
 fn damage(cluster: &Cluster, id: u32, index: u64) {
-    let (path, offset) = place(cluster, id, index);
+    let (path, offset) = place(cluster, id, GROUP, index);
     cluster.machines[&id].data.flip_bit(&path, offset);
 }
 
 /// Makes the sector unreadable in which the data of the entry at `index` starts.
 fn break_sector(cluster: &Cluster, id: u32, index: u64) {
-    let (path, offset) = place(cluster, id, index);
+    let (path, offset) = place(cluster, id, GROUP, index);
     cluster.machines[&id].data.break_sector(&path, offset);
 }
 
@@ -63,11 +63,11 @@ fn three_full_disks_stop_proposals_but_not_reads_and_room_brings_them_back() {
     let unwritten = cluster.propose_at(leader, GROUP, 0).unwrap();
     cluster.run(secs(10));
     assert!(!cluster.ledger.contains_key(&(GROUP, unwritten)));
-    assert!((1..=5).all(|id| !cluster.node(id).has_room(cluster.time(id), GROUP)));
+    assert!((1..=5).all(|id| !cluster.node(id).has_room(cluster.time(), GROUP)));
     cluster.until("reads", secs(1), |cluster| (3..=5).all(|id| cluster.read(id, GROUP) == Freshness::Fresh));
     cluster.machines.values().for_each(|machine| machine.data.set_capacity(None));
     cluster.until("node 1", secs(5), |cluster| {
-        cluster.leader(GROUP) == Some(1) && cluster.node(1).has_room(cluster.time(1), GROUP)
+        cluster.leader(GROUP) == Some(1) && cluster.node(1).has_room(cluster.time(), GROUP)
     });
     cluster.save();
 }
@@ -390,7 +390,7 @@ fn an_unreadable_end_makes_the_copy_a_suspect_though_it_cost_no_entry() {
     let index = cluster.save();
     cluster.run(secs(2));
     cluster.kill([2]);
-    let (disk, (path, _)) = (cluster.machines[&2].data.clone(), place(&cluster, 2, index));
+    let (disk, (path, _)) = (cluster.machines[&2].data.clone(), place(&cluster, 2, GROUP, index));
     disk.open(&path).unwrap().write_at(b"anything", PAGE_BYTES as u64).unwrap();
     disk.break_sector(&path, PAGE_BYTES as u64);
     cluster.isolate(&[2]);

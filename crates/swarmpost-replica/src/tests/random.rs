@@ -10,7 +10,7 @@ use swarmpost_base::ShardId;
 use swarmpost_disk::MemoryDisk;
 use swarmpost_service::Event;
 
-use super::cluster::{Cluster, ms, secs};
+use super::cluster::{Cluster, TWIN, ms, secs};
 use crate::GroupId;
 
 const NODES: u32 = 10;
@@ -108,6 +108,66 @@ impl Run {
         }
     }
 
+    /// What an operator does: clean stops, and copies of folders, in the right place or not.
+    fn blunder(&mut self) {
+        let Self { cluster, backups, fragile } = self;
+        let (id, victim) =
+            (cluster.random.random_range(1..=NODES), *fragile.choose(&mut cluster.random).unwrap());
+        let twin = victim + TWIN;
+        match cluster.random.random_range(0..12) {
+            0 | 1 if cluster.running().contains(&id) => cluster.ask_to_stop(id),
+            2 | 3 => {
+                let mut nodes = cluster.running();
+                nodes.retain(|id| fragile.contains(id) || cluster.random.random_bool(0.3));
+                cluster.stop(nodes.clone());
+                backups.extend(fragile.iter().map(|id| (*id, cluster.backup(*id))));
+                if cluster.random.random_bool(0.5) {
+                    cluster.power_off(nodes.clone());
+                }
+                cluster.start(nodes);
+            }
+            // The original goes on running, or is left with its watermark.
+            4 | 5 => {
+                let disk =
+                    if cluster.random.random_bool(0.5) { &cluster.backup(victim) } else { &backups[&victim] };
+                cluster.clone_node(victim, disk);
+                if cluster.random.random_bool(0.3) {
+                    cluster.kill([victim]);
+                }
+                cluster.start([twin]);
+            }
+            // Each of the others reaches one of the two.
+            6 | 7 if cluster.machines.contains_key(&twin) => {
+                let mut side = (1..=NODES).filter(|id| *id != victim).sample(&mut cluster.random, 4);
+                cluster.keeps_twin.retain(|(node, _)| *node != victim);
+                cluster.keeps_twin.extend(side.iter().map(|peer| (victim, *peer)));
+                if cluster.random.random_bool(0.5) {
+                    side.push(twin);
+                    cluster.heal();
+                    cluster.isolate(&side);
+                }
+            }
+            8 => {
+                cluster.roll_back(victim, &cluster.backup(id));
+                cluster.start([victim]);
+            }
+            9 => {
+                cluster.counts_copies = false;
+                let data = &cluster.machines[&victim].data;
+                let share = *[0.3, 1.0].choose(&mut cluster.random).unwrap();
+                for (path, _) in data.files().iter().filter(|_| cluster.random.random_bool(share)) {
+                    data.shared().remove(path).ok();
+                }
+            }
+            10 if cluster.running().contains(&id) => {
+                cluster.machines[&id].data.fail_everything(true);
+                cluster.run(ms(1500));
+                cluster.machines[&id].data.fail_everything(false);
+            }
+            _ => cluster.power_off([victim]),
+        }
+    }
+
     fn work(&mut self) {
         let cluster = &mut self.cluster;
         for id in cluster.running() {
@@ -118,7 +178,8 @@ impl Run {
                     cluster.read(id, group);
                 }
             }
-            if cluster.node(id).is_stopped() {
+            let node = cluster.node(id);
+            if if cluster.machines[&id].stops_cleanly { node.is_closed() } else { node.is_stopped() } {
                 cluster.kill([id]);
             }
         }
@@ -129,6 +190,8 @@ impl Run {
     /// Ends all faults, and checks that every group ends up whole, where it should be, and nowhere else.
     fn heal(&mut self) {
         self.cluster.heal();
+        let twins: Vec<_> = self.cluster.machines.keys().copied().filter(|id| *id > TWIN).collect();
+        twins.into_iter().for_each(|twin| self.cluster.destroy(twin));
         for id in 1..=NODES {
             self.cluster.resume(id);
             let machine = self.cluster.machine(id);
@@ -156,12 +219,15 @@ impl Run {
     }
 }
 
-fn play(seed: u64) -> Cluster {
+fn play(seed: u64, is_clumsy: bool) -> Cluster {
     let mut run = Run::new(seed);
     for _ in 0..3 {
         for _ in 0..200 {
             if run.cluster.random.random_bool(0.3) {
                 run.fault();
+            }
+            if is_clumsy && run.cluster.random.random_bool(0.12) {
+                run.blunder();
             }
             run.work();
         }
@@ -178,11 +244,20 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn nothing_committed_is_lost_or_changed_and_everything_heals() {
+    play_seeds(false);
+}
+
+#[test]
+fn the_same_holds_with_clones_clean_stops_swapped_disks_deleted_files_and_passing_errors() {
+    play_seeds(true);
+}
+
+fn play_seeds(is_clumsy: bool) {
     let runs: Vec<_> = seeds()
         .map(|seed| {
             (
                 seed,
-                catch_unwind(|| play(seed).acknowledged.len())
+                catch_unwind(|| play(seed, is_clumsy).acknowledged.len())
                     .inspect_err(|_| println!("seed {seed} failed")),
             )
         })
@@ -196,6 +271,6 @@ fn nothing_committed_is_lost_or_changed_and_everything_heals() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    let [first, second] = [play(1), play(1)];
+    let [first, second] = [play(1, true), play(1, true)];
     assert_eq!((first.acknowledged, first.sent_bytes), (second.acknowledged, second.sent_bytes));
 }

@@ -9,23 +9,6 @@ use super::cluster::{Cluster, GROUP, ids, ms, secs};
 use crate::wire::{Body, Note};
 use crate::{Freshness, Lead};
 
-fn assert_waits(cluster: &mut Cluster) {
-    let won = |cluster: &Cluster| cluster.total("elections_won_total");
-    let before = won(cluster);
-    cluster.run(secs(20));
-    assert_eq!((won(cluster), cluster.leader(GROUP)), (before, None));
-}
-
-fn assert_heals(cluster: &mut Cluster) {
-    cluster.save();
-    cluster.until("every copy", secs(5), |cluster| {
-        cluster
-            .running()
-            .into_iter()
-            .all(|id| cluster.has_everything(id, GROUP) && cluster.node(id).is_current(GROUP))
-    });
-}
-
 /// Node 1 still believes that it leads, beside node 2. The other three have saved an entry under a new leader, and
 /// `rolled_back` of them have then forgotten all that, and are cut off with the old leader.
 fn stale_leader(rolled_back: &[u32]) -> Cluster {
@@ -52,13 +35,13 @@ fn a_rolled_back_member_cannot_elect_a_leader_that_lacks_saved_entries() {
     cluster.kill([1, 2]);
     cluster.roll_back(3, &backup);
     cluster.start([3, 4, 5]);
-    assert_waits(&mut cluster);
+    cluster.assert_waits();
     let CopyHealth::Waiting(reason) = cluster.report(4, GROUP).unwrap().health else {
         panic!("it does not say why")
     };
     assert!(reason.contains("n1, n2"), "{reason}");
     cluster.start([2]);
-    assert_heals(&mut cluster);
+    cluster.assert_heals();
 }
 
 #[test]
@@ -72,10 +55,10 @@ fn a_power_cut_in_the_whole_group_heals_by_itself_even_with_two_bad_disks() {
         cluster.roll_back(1, &backup);
         cluster.wipe([2]);
         cluster.start((1..=voters).filter(|id| *id != 3).take(returning - 1));
-        assert_waits(&mut cluster);
+        cluster.assert_waits();
         cluster.start([3]);
         cluster.until("a leader", secs(2), |cluster| cluster.leader(GROUP).is_some());
-        assert_heals(&mut cluster);
+        cluster.assert_heals();
     }
 }
 
@@ -88,9 +71,9 @@ fn three_voters_survive_a_power_cut_with_one_bad_disk() {
     cluster.power_off(1..=3);
     cluster.roll_back(1, &backup);
     cluster.start([1, 3]);
-    assert_waits(&mut cluster);
+    cluster.assert_waits();
     cluster.start([2]);
-    assert_heals(&mut cluster);
+    cluster.assert_heals();
 }
 
 #[test]
@@ -99,9 +82,9 @@ fn a_node_that_fails_to_boot_stalls_its_group_only_until_it_is_declared_lost() {
     cluster.save();
     cluster.power_off(1..=5);
     cluster.start(1..=4);
-    assert_waits(&mut cluster);
+    cluster.assert_waits();
     cluster.declare_lost([5]);
-    assert_heals(&mut cluster);
+    cluster.assert_heals();
 }
 
 #[test]
@@ -115,7 +98,7 @@ fn an_empty_member_votes_and_is_not_silent_while_it_refills() {
     cluster.save();
     assert_eq!(cluster.node(4).committed(GROUP), None);
     cluster.heal();
-    assert_heals(&mut cluster);
+    cluster.assert_heals();
 }
 
 #[test]
@@ -136,9 +119,9 @@ fn a_founding_order_repeated_after_a_wipe_loses_nothing() {
     cluster.start([1, 2, 4, 5]);
     cluster.isolate(&[3]);
     cluster.found(GROUP, 1..=5);
-    assert_waits(&mut cluster);
+    cluster.assert_waits();
     cluster.heal();
-    assert_heals(&mut cluster);
+    cluster.assert_heals();
 }
 
 #[test]
@@ -149,9 +132,9 @@ fn current_members_earn_no_discount_so_a_stale_leader_with_two_suspects_commits_
         cluster.node(1).committed(GROUP) < cluster.node(1).last_index(GROUP),
         "its barriers are not committed"
     );
-    assert_waits(&mut cluster);
+    cluster.assert_waits();
     cluster.heal();
-    assert_heals(&mut cluster);
+    cluster.assert_heals();
 }
 
 #[test]
@@ -160,9 +143,9 @@ fn catching_up_with_a_leader_is_not_enough_without_a_committed_barrier() {
     assert_eq!(cluster.node(3).last_index(GROUP), cluster.node(1).last_index(GROUP));
     assert!(!cluster.node(3).is_current(GROUP));
     assert_eq!(cluster.read(3, GROUP), Freshness::Unavailable);
-    assert_waits(&mut cluster);
+    cluster.assert_waits();
     cluster.heal();
-    assert_heals(&mut cluster);
+    cluster.assert_heals();
 }
 
 #[test]
@@ -186,7 +169,7 @@ fn a_member_that_answers_but_lacks_the_entry_is_silent_among_seven() {
     cluster.run(secs(10));
     assert!(!cluster.ledger.contains_key(&(GROUP, index)));
     cluster.heal();
-    assert_heals(&mut cluster);
+    cluster.assert_heals();
 }
 
 #[test]
@@ -325,10 +308,10 @@ fn a_follower_with_a_shorter_or_different_log_takes_no_commit_index_on_trust() {
     cluster.run(secs(2));
     cluster.save_many(GROUP, 20, 0);
     cluster.heal();
-    assert_heals(&mut cluster);
+    cluster.assert_heals();
     cluster.roll_back(2, &divergent);
     cluster.start([2]);
-    assert_heals(&mut cluster);
+    cluster.assert_heals();
 }
 
 #[test]
@@ -340,42 +323,42 @@ fn past_two_bad_disks_a_group_waits_for_the_operator_and_then_keeps_the_best_log
         cluster.wipe(3..=5);
         cluster.kill((!leader_survives).then_some(1));
         cluster.start(if leader_survives { 2..=5 } else { 1..=5 });
-        assert_waits(&mut cluster);
+        cluster.assert_waits();
         let CopyHealth::Waiting(reason) = cluster.report(2, GROUP).unwrap().health else {
             panic!("it does not say why")
         };
         assert!(reason.contains("accept the loss"), "{reason}");
         (1..=5).for_each(|id| cluster.act(id, |replicas, _| replicas.accept_loss(GROUP, 1)));
-        assert_heals(&mut cluster);
+        cluster.assert_heals();
 
         cluster.run(secs(10));
         cluster.power_off([1, 2, 3, 4, 5]);
         cluster.start([1, 2, 3]);
-        assert_waits(&mut cluster);
+        cluster.assert_waits();
     }
 }
 
 #[test]
-fn the_override_rebuilds_a_group_whose_majority_is_gone_for_good() {
+fn accepting_a_loss_rebuilds_a_group_whose_majority_is_gone_for_good() {
     let mut cluster = Cluster::new(5, 8);
     cluster.save();
     cluster.kill([1, 4, 5]);
     cluster.declare_lost([1, 4, 5]);
     cluster.plan(GROUP, [2, 3, 6, 7, 8], None);
-    assert_waits(&mut cluster);
+    cluster.assert_waits();
     [2, 3].into_iter().for_each(|id| cluster.act(id, |replicas, _| replicas.accept_loss(GROUP, 1)));
-    assert_heals(&mut cluster);
+    cluster.assert_heals();
 }
 
 #[test]
-fn an_override_given_to_a_sound_group_lapses() {
+fn accepting_a_loss_in_a_sound_group_does_nothing() {
     let mut cluster = Cluster::new(5, 5);
     (1..=5).for_each(|id| cluster.act(id, |replicas, _| replicas.accept_loss(GROUP, 1)));
     cluster.run(secs(1));
     cluster.kill([1, 2]);
     cluster.power_off([3]);
     cluster.start([3]);
-    assert_waits(&mut cluster);
+    cluster.assert_waits();
 }
 
 /// Moves their copies to 6 and 7, and saves an entry that 4 and 5 never see.

@@ -1,0 +1,102 @@
+//! Two processes with one key, and watermarks that are left behind.
+
+use super::cluster::{Cluster, GROUP, TWIN, ms, note, secs};
+use crate::wire::{Body, Canvass, Position};
+use crate::{Freshness, Lead};
+
+/// Node 1 is copied, and the copy is seated while the original is cut off with nodes 2 and 3.
+fn with_a_seated_clone() -> Cluster {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.plan(GROUP, 1..=5, Some(4));
+    cluster.until("a handover", secs(2), |cluster| cluster.leader(GROUP) == Some(4));
+    cluster.save();
+    cluster.clone_node(1, &cluster.backup(1));
+    cluster.isolate(&[1]);
+    cluster.start([1 + TWIN]);
+    cluster.until("the clone's seat", secs(2), |cluster| cluster.node(1 + TWIN).is_current(GROUP));
+    cluster.heal();
+    cluster
+}
+
+#[test]
+fn an_original_and_its_clone_do_not_each_make_a_majority() {
+    let mut cluster = with_a_seated_clone();
+    cluster.isolate(&[1, 2, 3]);
+    cluster.save();
+    cluster.assert_elects_nobody(&[1, 2, 3]);
+    assert!([1, 2, 3].iter().all(|id| cluster.read(*id, GROUP) != Freshness::Fresh));
+    cluster.destroy(1 + TWIN);
+    cluster.heal();
+    cluster.assert_heals();
+}
+
+#[test]
+fn a_seat_that_is_not_known_to_be_committed_already_unseats() {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.clone_node(5, &cluster.backup(5));
+    cluster.isolate(&[5]);
+    // Nodes 3 and 4 get the seat, but never hear that it is committed.
+    let seat = cluster.node(1).last_index(GROUP).unwrap() + 1;
+    cluster.lose(move |_, to, note| {
+        let commit = match &note.body {
+            Body::Commit(commit) => commit.index,
+            Body::Heartbeat(heartbeat) => heartbeat.commit.index,
+            Body::Append(append) => append.commit,
+            _ => 0,
+        };
+        [3, 4].contains(&to) && commit >= seat
+    });
+    cluster.start([5 + TWIN]);
+    cluster.until("the clone's seat", secs(2), |cluster| cluster.node(5 + TWIN).is_current(GROUP));
+    assert!(cluster.node(3).last_index(GROUP) >= Some(seat) && cluster.node(3).committed(GROUP) < Some(seat));
+    cluster.heal();
+    cluster.isolate(&[3, 4, 5]);
+    cluster.save();
+    cluster.assert_elects_nobody(&[3, 4, 5]);
+}
+
+#[test]
+fn a_vote_is_not_repeated_to_another_campaign_of_the_same_node() {
+    let mut cluster = Cluster::new(5, 5);
+    let ballots = cluster.hold(|note| matches!(note.body, Body::Ballot(_)));
+    let last = Position { index: cluster.node(3).last_index(GROUP).unwrap(), term: 2 };
+    for round in [1, 2] {
+        let canvass = Canvass { trial: false, term: 3, round, last, commit: last, config_index: 1 };
+        cluster.deliver_note(2, 3, &note(Body::Canvass(canvass)));
+        cluster.run(ms(10));
+    }
+    let answers = ballots.take().into_iter().filter_map(|(from, _, note)| match note.body {
+        Body::Ballot(ballot) if from == 3 && !ballot.trial => Some((ballot.round, ballot.granted)),
+        _ => None,
+    });
+    assert_eq!(answers.collect::<Vec<_>>(), [(1, true), (2, false)]);
+}
+
+#[test]
+fn a_leftover_watermark_does_not_vouch_for_the_folder_that_a_node_has_moved_from() {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.kill([3]);
+    cluster.clone_node(3, &cluster.backup(3));
+    cluster.start([3 + TWIN]);
+    cluster.until("the move", secs(2), |cluster| cluster.node(3 + TWIN).is_current(GROUP));
+    cluster.run(ms(10));
+    cluster.kill([4, 5]);
+    cluster.save();
+    cluster.destroy(3 + TWIN);
+    cluster.kill([1, 2]);
+    cluster.start([3, 4, 5]);
+    cluster.assert_elects_nobody(&[3, 4, 5]);
+    cluster.start([2]);
+    cluster.assert_heals();
+}
+
+#[test]
+fn a_leader_whose_clone_was_seated_is_seated_again_before_it_counts() {
+    let mut cluster = with_a_seated_clone();
+    cluster.destroy(1 + TWIN);
+    cluster.plan(GROUP, 1..=5, Some(1));
+    cluster.until("its lead", secs(5), |cluster| matches!(cluster.lead(1), Lead::Here { .. }));
+    cluster.assert_heals();
+    cluster.kill([4, 5]);
+    cluster.save();
+}

@@ -1,0 +1,206 @@
+//! Accepted losses, and disks that hold another history, another node's copy or another network's.
+
+use swarmpost_base::{NetworkId, ShardId};
+use swarmpost_disk::MemoryDisk;
+
+use super::cluster::{Cluster, GROUP, ids, ms, secs};
+use crate::Lead;
+
+/// The contents of a disk's files under `folder`, by name.
+fn files_in(disk: &MemoryDisk, folder: &str) -> Vec<(String, Vec<u8>)> {
+    let disk = disk.shared();
+    let read = |name: String| (name.clone(), disk.read(&format!("{folder}/{name}")).unwrap().unwrap());
+    disk.list(folder).unwrap().into_iter().map(read).collect()
+}
+
+/// Node 5 is off, with more entries and later terms than the others. Node 1 has the best log left, and 3 and 4 are wiped.
+fn stranded() -> (Cluster, u64) {
+    let mut cluster = Cluster::new(5, 6);
+    cluster.kill([2]);
+    let kept = cluster.save();
+    cluster.kill([1]);
+    for _ in 0..3 {
+        cluster.save_many(GROUP, 20, 0);
+        let leader = cluster.leader(GROUP).unwrap();
+        cluster.kill([leader]);
+        cluster.start([leader]);
+    }
+    cluster.save();
+    cluster.run(secs(2));
+    cluster.kill([5]);
+    cluster.wipe([3, 4]);
+    cluster.declare_lost([5]);
+    cluster.plan(GROUP, [1, 2, 3, 4, 6], None);
+    cluster.start(1..=4);
+    cluster.assert_waits();
+    (cluster, kept)
+}
+
+#[test]
+fn a_member_that_was_off_during_an_accepted_loss_cannot_come_back_and_win() {
+    let (mut cluster, kept) = stranded();
+    let saved = cluster.ledger[&(GROUP, kept)].clone();
+    cluster.accept_loss(7, kept);
+    cluster.assert_heals();
+    assert_eq!(cluster.node(2).log(GROUP).unwrap().entry(kept).unwrap(), saved);
+
+    // It has not heard of the loss, and finds the others without a leader.
+    let old_log = files_in(&cluster.machines[&5].data, "groups/0");
+    cluster.power_off([1, 2, 3, 4, 6]);
+    cluster.plans.clear();
+    cluster.lost.clear();
+    cluster.start(1..=6);
+    cluster.until("its refill", secs(5), |cluster| cluster.lead(5) == Lead::Absent);
+    cluster.plan(GROUP, 1..=6, Some(5));
+    cluster.until("its lead", secs(10), |cluster| cluster.leader(GROUP) == Some(5));
+    cluster.assert_heals();
+    assert_eq!(cluster.node(5).history(GROUP), cluster.node(1).history(GROUP));
+    assert_eq!(files_in(&cluster.machines[&5].data, "set-aside/0-1"), old_log);
+}
+
+#[test]
+fn the_same_order_twice_or_late_changes_nothing() {
+    let (mut cluster, kept) = stranded();
+    cluster.accept_loss(7, kept);
+    let order = |cluster: &mut Cluster| {
+        cluster
+            .running()
+            .into_iter()
+            .for_each(|id| cluster.act(id, |replicas, _| replicas.accept_loss(GROUP, 7)));
+    };
+    for _ in 0..20 {
+        cluster.run(ms(100));
+        order(&mut cluster);
+    }
+    cluster.assert_heals();
+    let history = cluster.node(1).history(GROUP).unwrap();
+    assert!(history.number == 7 && history.mark != 0);
+    cluster.wipe([2, 3, 4]);
+    cluster.start([2, 3, 4]);
+    cluster.run(secs(10));
+    order(&mut cluster);
+    cluster.assert_waits();
+    assert_eq!(cluster.node(1).history(GROUP), Some(history));
+}
+
+#[test]
+fn a_history_that_the_map_has_given_up_stays_down_when_its_disks_come_back() {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.plans.entry(GROUP).or_default().history = 7;
+    cluster.publish();
+    cluster.run(secs(1));
+    cluster.assert_waits();
+    cluster.accept_loss(7, cluster.node(1).last_index(GROUP).unwrap());
+    cluster.assert_heals();
+}
+
+#[test]
+fn tombstones_and_copies_that_will_not_open_do_not_block_an_accepted_loss() {
+    let mut cluster = Cluster::new(5, 7);
+    let kept = cluster.save();
+    cluster.run(ms(10));
+    let backup = cluster.backup(1);
+    cluster.plan(GROUP, [1, 2, 3, 6, 7], None);
+    cluster.until("the move", secs(5), |cluster| cluster.is_settled(GROUP, &ids([1, 2, 3, 6, 7])));
+    cluster.report_to_map(GROUP);
+    // The only copy left counts 4 and 5 as voters, but they have tombstones, and node 2's disk fails.
+    cluster.roll_back(1, &backup);
+    cluster.wipe([3, 6, 7]);
+    cluster.kill([2]);
+    cluster.machines[&2].data.fail_everything(true);
+    cluster.start([1, 2, 3, 6, 7]);
+    cluster.plan(GROUP, [1, 3, 4, 5, 6], None);
+    cluster.assert_waits();
+    cluster.accept_loss(7, kept);
+    cluster.save();
+    assert_eq!(cluster.report(4, GROUP).unwrap().history, 7);
+}
+
+#[test]
+fn a_group_with_no_copy_left_begins_again_empty_and_a_repeated_order_does_not_split_it() {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.wipe(1..=5);
+    cluster.start(1..=5);
+    cluster.give_up_after(7, 0);
+    cluster.act(1, |replicas, _| replicas.found_anew(GROUP, 7, "empty".into()));
+    cluster.assert_heals();
+    let history = cluster.node(1).history(GROUP);
+    cluster.plan(GROUP, 1..=5, Some(2));
+    cluster.wipe([1]);
+    cluster.applies = false;
+    cluster.start([1]);
+    cluster.act(1, |replicas, _| replicas.found_anew(GROUP, 7, "empty".into()));
+    cluster.run(secs(10));
+    cluster.applies = true;
+    assert!((1..=5).all(|id| cluster.node(id).history(GROUP) == history));
+    cluster.assert_heals();
+}
+
+/// A disk of node 1 from another run of five nodes, with more entries and later terms.
+fn disk_from_elsewhere(network: NetworkId) -> MemoryDisk {
+    let mut other = Cluster::empty(2, 5, 5);
+    other.kill(1..=5);
+    other.network = network;
+    other.start(1..=5);
+    other.found(GROUP, 1..=5);
+    for _ in 0..5 {
+        other.save();
+        other.power_off(1..=5);
+        other.start(1..=5);
+    }
+    other.save_many(GROUP, 100, 0);
+    other.run(secs(2));
+    other.power_off([1]);
+    other.backup(1)
+}
+
+#[test]
+fn a_foreign_or_diverged_disk_stops_nobody_and_is_set_aside_untouched() {
+    for (network, is_power_cut) in [([9; 8], false), ([9; 8], true), ([0; 8], false), ([0; 8], true)] {
+        let mut cluster = Cluster::new(5, 5);
+        cluster.save_many(GROUP, 20, 0);
+        cluster.run(secs(2));
+        let foreign = disk_from_elsewhere(NetworkId(network));
+        cluster.roll_back(1, &foreign);
+        if is_power_cut {
+            cluster.power_off(1..=5);
+            cluster.start(2..=5);
+        }
+        cluster.applies = false;
+        cluster.start([1]);
+        cluster.until("its refill", secs(5), |cluster| cluster.metric(1, "snapshots_installed_total") == 1);
+        cluster.applies = true;
+        cluster.assert_heals();
+        assert_eq!((cluster.total("copies_set_aside"), cluster.metric(1, "copies_set_aside")), (1, 1));
+        let (kept, given) =
+            (files_in(&cluster.machines[&1].data, "set-aside/0-1"), files_in(&foreign, "groups/0"));
+        // A log of this network is opened, and may record a term, before anything shows that it has diverged.
+        let is_kept = |(name, bytes): &(String, Vec<u8>)| {
+            kept.iter().any(|file| file.0 == *name && file.1.starts_with(bytes))
+        };
+        assert!(if network == [0; 8] { given.iter().all(is_kept) } else { kept == given });
+    }
+}
+
+#[test]
+fn disks_that_are_swapped_between_swarms_are_both_refilled() {
+    let mut cluster = Cluster::new(5, 10);
+    let other = ShardId(1);
+    // Node 6 has a tombstone for the very shard that node 1 holds.
+    cluster.found(other, 1..=5);
+    for (group, first, then) in [(GROUP, 6..=10, 1..=5), (other, 1..=5, 6..=10)] {
+        for voters in [first, then] {
+            cluster.plan(group, voters.clone(), None);
+            cluster.until("a move", secs(10), |cluster| cluster.is_settled(group, &ids(voters.clone())));
+        }
+        cluster.save_many(group, 5, 0);
+    }
+    let disks = [1, 6].map(|id| cluster.backup(id));
+    cluster.roll_back(1, &disks[1]);
+    cluster.roll_back(6, &disks[0]);
+    cluster.start([1, 6]);
+    cluster.until("both refills", secs(10), |cluster| {
+        cluster.is_settled(GROUP, &ids(1..=5)) && cluster.is_settled(other, &ids(6..=10))
+    });
+    assert_eq!(files_in(&cluster.machines[&6].data, "set-aside/0-1"), files_in(&disks[0], "groups/0"));
+}
