@@ -7,9 +7,8 @@ use swarmpost_base::codec;
 use swarmpost_map::{Invite, Map, UpdateError, WorkerMap};
 
 use crate::Settings;
-use swarmpost_mail::{Error, Result, Tx};
+use swarmpost_mail::{Result, Tx};
 
-const MAP: &str = "map";
 const MEMO_MAPS: usize = 16;
 
 /// Remembers what recent updates led to, so that many clients in one process verify and hold each map once.
@@ -50,13 +49,9 @@ impl MapCache {
         Settings { map: given, map_memo: memo, store_map }: Settings,
     ) -> Result<Self> {
         let invite = tx.invite()?;
-        let stored = match tx.setting::<Vec<u8>>(MAP) {
-            // Any relay can replace a damaged map.
-            Err(Error::Damaged(_)) => None,
-            stored => stored?.and_then(|bytes| {
-                memo.remembered(blake3::hash(&bytes), || WorkerMap::from_bytes(&bytes)).ok()
-            }),
-        };
+        let stored = tx
+            .stored_map()?
+            .and_then(|bytes| memo.remembered(blake3::hash(&bytes), || WorkerMap::from_bytes(&bytes)).ok());
         let stored = stored.filter(|stored| !stored.is_superseded_by(&invite));
         let stored = stored.unwrap_or_else(|| WorkerMap::invited(&invite));
         let verified = given.filter(|given| given.version() >= stored.version()).unwrap_or(stored);
@@ -95,10 +90,6 @@ impl MapCache {
     }
 
     pub(crate) fn save(&mut self, tx: &Tx) -> Result<()> {
-        if std::mem::take(&mut self.unsaved) {
-            tx.set_setting(MAP, &self.verified.to_bytes())
-        } else {
-            Ok(())
-        }
+        if std::mem::take(&mut self.unsaved) { tx.store_map(&self.verified) } else { Ok(()) }
     }
 }

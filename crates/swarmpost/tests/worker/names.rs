@@ -95,7 +95,8 @@ fn a_home_from_a_released_invite_keeps_its_short_address_and_still_tells_network
     old.send(&new.address, "from a short address");
     assert_eq!(new.json(&["fetch"])[0]["from"], short);
     new.send(&short, "from a long one");
-    old.ok(&["rejoin", "--invite", &world.invite_file()]);
     assert_eq!(old.json(&["fetch"])[0]["from"], new.address);
+    old.fails(&["send", &elsewhere.worker("foreigner").address, "hello"], 2, "another Swarmpost network");
+    old.ok(&["rejoin", "--invite", &world.invite_file()]);
     assert_eq!(old.ok(&["address"]).trim(), short);
 }
