@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::Serialize;
+use swarmpost_base::limits::CRASHES_TOLERATED;
 use swarmpost_directory::admin::{NodeStatus, Outlook, Status};
-use swarmpost_map::{NodeRole, NodeState};
+use swarmpost_map::{Duty, NodeRole, NodeState};
 use swarmpost_wire::report::CopyHealth;
 
 use super::{swarms, words};
@@ -105,6 +106,14 @@ impl Findings {
             let verdict = if shortage.stops_mail { Verdict::Failing } else { Verdict::Degraded };
             self.add(verdict, "relays", shortage.words);
         }
+        let hosts_with = |duty| {
+            let relays =
+                status.nodes.iter().filter(|node| node.duty == Some(duty) && node.state == NodeState::Active);
+            relays.map(|relay| &relay.host).collect::<BTreeSet<_>>().len()
+        };
+        let thin = Duty::ALL.into_iter().filter(|&duty| hosts_with(duty) <= CRASHES_TOLERATED);
+        let lead = "fewer than the three relay hosts that survive any two failures";
+        self.add_list(Verdict::Healthy, "few_relays", lead, thin.map(|duty| duty.to_string()));
         let signers_up =
             status.signers.iter().filter(|node| status.node(**node).is_some_and(|node| node.up)).count();
         if !status.leaderless && signers_up <= status.signers.len() / 2 + 1 {
@@ -289,7 +298,7 @@ mod tests {
     /// 1,800 storage nodes, then 200 relays, then 5 directory nodes.
     fn full_fleet() -> Status {
         let node = |number: u32| NodeStatus {
-            duty: None,
+            duty: (1800..2000).contains(&number).then(|| Duty::ALL[number as usize / 10 % 3]),
             key: swarmpost_base::PublicKey([0; 32]),
             node: NodeId(number),
             role: match number {
@@ -381,6 +390,15 @@ mod tests {
         assert_eq!(Findings::of(&status).kinds(Verdict::Healthy), ["few_shards", "udp_buffers"].into());
         status.shards.truncate(299);
         assert_eq!(Findings::of(&status).kinds(Verdict::Degraded), ["few_shards"].into());
+    }
+
+    #[test]
+    fn a_duty_on_two_hosts_is_said() {
+        let mut status = full_fleet();
+        let middles = status.nodes.iter_mut().filter(|node| node.duty == Some(Duty::Middle));
+        middles.for_each(|node| node.host = format!("middle-{}", node.node.0 % 2));
+        let [(Verdict::Healthy, message)] = &found(&status)[..] else { panic!("{:?}", found(&status)) };
+        assert!(message.ends_with(": middle"), "{message}");
     }
 
     #[test]

@@ -4,11 +4,13 @@ use std::{collections::BTreeSet, time::Duration};
 
 use swarmpost_base::{NodeId, system_random};
 use swarmpost_client::{Draft, Identity, Message};
+use swarmpost_directory::admin;
 use swarmpost_link::{Dialer, GuardEvent, GuardLink};
 use swarmpost_map::{Contact, Duty, Network, NodeRole, Pass};
 use swarmpost_onion::{Hop, MiddleFailure, Path, ReadError, ReplyReader};
 use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Onion, StreamId};
 use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemKind, Lane, Op, Refusal, Reply, Request};
+use swarmpost_wire::report::{Call, encode_call};
 use tokio::{sync::mpsc, time::timeout};
 
 use crate::fleet::{Fleet, PATIENCE, eventually, id, letter, person, save};
@@ -152,14 +154,18 @@ async fn a_worker_gets_nowhere_without_the_pass_the_mailboxs_key_a_fresh_onion_a
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_storage_node_speaks_to_no_worker_and_takes_no_call() {
+async fn a_storage_node_speaks_to_no_worker_and_tells_a_stranger_nothing() {
     let (rig, bob) = (Rig::start().await, person(2));
     let member = rig.path.member.node;
     let mut link = rig.dial_with(member, rig.fleet.network.invite().pass);
     link.open(seal(rig.path, &bob, send(1), None).0);
     assert!(matches!(link.next().await, GuardEvent::Closed(_)));
-    let operator = &rig.fleet.network.operator.key;
-    assert!(swarmpost_net::call(operator, rig.contact(member), "anything".into()).await.is_err());
+    let stranger = swarmpost_base::SigningKey::from_seed([7; 32]);
+    let ask = async |request| swarmpost_net::call(&stranger, rig.contact(member), request).await.unwrap();
+    for request in ["anything".into(), encode_call(&Call::Enrol(0)), admin::Request::Status.to_call()] {
+        assert!(ask(request).await.is_empty());
+    }
+    assert_eq!(ask(encode_call(&Call::Describe)).await, encode_call(&None::<()>));
 }
 
 #[cfg(target_os = "linux")]

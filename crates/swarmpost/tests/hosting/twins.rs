@@ -3,6 +3,7 @@
 use std::fs;
 
 use swarmpost_base::NodeId;
+use swarmpost_directory::admin::Status;
 use swarmpost_local::LocalNode;
 use swarmpost_map::NodeRole;
 use tempfile::TempDir;
@@ -12,13 +13,13 @@ use crate::fleet::{Fleet, eventually, get, id, letter, person, save};
 use crate::operating::{copy, edit_settings, expect};
 
 /// A copy of a node's folder, as if on another machine.
-struct Twin {
-    node: LocalNode,
+pub struct Twin {
+    pub node: LocalNode,
     _memory: TempDir,
 }
 
 impl Twin {
-    fn start(fleet: &mut Fleet, of: NodeId) -> Self {
+    pub fn start(fleet: &mut Fleet, of: NodeId) -> Self {
         let config = fleet.network.node(of).config().clone();
         let (folder, memory) =
             (config.folder.with_extension("copy"), tempfile::tempdir_in("/dev/shm").unwrap());
@@ -93,4 +94,27 @@ async fn a_moved_node_is_named_until_its_card_is_admitted_and_then_wins_over_its
     members[1..3].iter().for_each(|&node| fleet.network.node(node).stop().unwrap());
     save(&fleet.client(&person(1)), &letter(&bob, 2)).await;
     assert_eq!(fleet.reader(&bob).fetch().await, [id(1), id(2)]);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_runtime_folder_left_behind_by_a_move_vouches_for_nothing() {
+    let (mut fleet, bob) = (Fleet::start().await, person(2));
+    let members = fleet.storage();
+    fleet.network.node(members[0]).kill().unwrap();
+    let moved = Twin::start(&mut fleet, members[0]);
+    let is_back = |status: &Status| status.ready && status.shards.iter().all(|shard| shard.spare_voters == 2);
+    fleet.await_finding("undiallable", &members[..1]);
+    fleet.network.wait_until(is_back).await.unwrap();
+    members[3..].iter().for_each(|&node| fleet.network.node(node).kill().unwrap());
+    save(&fleet.client(&person(1)), &letter(&bob, 1)).await;
+
+    // All three copies of the letter go down, and the three disks that lack it come up.
+    drop(moved);
+    members[1..3].iter().for_each(|&node| fleet.network.node(node).kill().unwrap());
+    [0, 3, 4].into_iter().for_each(|place| fleet.network.node(members[place]).start().unwrap());
+    fleet.network.wait_until(|status| status.node(members[0]).unwrap().up).await.unwrap();
+    fleet.expect("check --timeout 10s", 6, "swarm1");
+    fleet.network.up().await.unwrap();
+    assert_eq!(fleet.reader(&bob).fetch().await, [id(1)]);
 }
