@@ -1,8 +1,9 @@
 //! The one module that names a library of ciphers, so that a platform needs one backend and no other change.
 
-mod aws_lc;
+#[cfg_attr(not(feature = "portable-crypto"), path = "aws_lc.rs")]
+#[cfg_attr(feature = "portable-crypto", path = "portable.rs")]
+mod backend;
 
-use aws_lc as backend;
 pub use backend::sha512;
 pub(crate) use backend::{Ed25519, HpkeSecret, ed25519_verify, hpke_seal};
 
