@@ -1,6 +1,6 @@
 # The worker's store
 
-None of these choices was measured against the alternative.
+None of these choices was measured against the alternative. [store-encryption.md](store-encryption.md) returns to encryption, with search in mind.
 
 ## Several processes on one home
 Commands must work while the chat page runs. A daemon that the others talk to needs a socket, a protocol and a story for its absence.

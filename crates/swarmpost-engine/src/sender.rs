@@ -35,8 +35,8 @@ pub(crate) struct Sender {
     /// Mailboxes that may have heads, or parts, that no job has taken.
     heads: Line,
     parts: Line,
-    /// Mailboxes that have taken a part since they last refused one.
-    taking_parts: BTreeSet<MailboxId>,
+    /// How many parts each mailbox has taken since it last refused one.
+    parts_taken: BTreeMap<MailboxId, usize>,
     started: bool,
     /// Whether the whole outbox needs another look.
     pub stale: bool,
@@ -71,7 +71,7 @@ impl Sender {
             jobs_made: 0,
             heads: Line::default(),
             parts: Line::default(),
-            taking_parts: BTreeSet::new(),
+            parts_taken: BTreeMap::new(),
             started: false,
             stale: true,
         }
@@ -126,7 +126,7 @@ impl Sender {
         while !self.heads.is_empty() && self.jobs.len() < JOBS_MAX && self.has_room(network, false) {
             let mailbox = self.heads.leave().expect("it is not empty");
             if !self.jobs.values().any(|job| job.mailbox == mailbox && job.parts.is_none()) {
-                let id = self.add_job(mailbox, None, false);
+                let id = self.add_job(mailbox, None);
                 self.try_job(tx, network, reader, now, id)?;
             }
         }
@@ -134,8 +134,8 @@ impl Sender {
             self.parts.first().filter(|_| self.jobs.len() < JOBS_MAX && self.has_room(network, true))
         {
             match self.untaken_parts(tx, network, reader, now, &mailbox)? {
-                Some((parts, refused)) => {
-                    let id = self.add_job(mailbox, Some(parts), refused);
+                Some(parts) => {
+                    let id = self.add_job(mailbox, Some(parts));
                     self.try_job(tx, network, reader, now, id)?;
                 }
                 None => drop(self.parts.leave()),
@@ -157,7 +157,7 @@ impl Sender {
         }
     }
 
-    fn add_job(&mut self, mailbox: MailboxId, parts: Option<Parts>, refused: bool) -> u64 {
+    fn add_job(&mut self, mailbox: MailboxId, parts: Option<Parts>) -> u64 {
         self.jobs_made += 1;
         let job = Job {
             mailbox,
@@ -166,7 +166,7 @@ impl Sender {
             retry: Retry::default(),
             routes: 0,
             just_probed: false,
-            refused,
+            refused: false,
         };
         self.jobs.insert(self.jobs_made, job);
         self.jobs_made
@@ -174,7 +174,7 @@ impl Sender {
 
     /// The next few parts of one message, unless the mailbox's swarm is turning parts down already.
     ///
-    /// If they were refused last time, perhaps in another process, this gives only one, and `true`.
+    /// If they were refused last time, perhaps in another process, one goes alone, and one more for each that is taken.
     fn untaken_parts(
         &self,
         tx: &Tx,
@@ -182,7 +182,7 @@ impl Sender {
         reader: &mut Reader,
         now: Moment,
         mailbox: &MailboxId,
-    ) -> Result<Option<(Parts, bool)>> {
+    ) -> Result<Option<Parts>> {
         let mut taken = BTreeSet::new();
         for job in self.jobs.values().filter(|job| job.mailbox == *mailbox) {
             let Some((place, indexes)) = &job.parts else { continue };
@@ -191,20 +191,18 @@ impl Sender {
             }
             taken.extend(indexes.iter().map(|&index| (*place, index)));
         }
-        let count = (network.batch_bytes() / PART_BYTES_MAX).max(1);
+        let mut count = (network.batch_bytes() / PART_BYTES_MAX).max(1);
         let mut uploads = tx.outgoing().unsaved_parts(mailbox, taken.len() + count)?;
         uploads.retain(|upload| !taken.contains(&(upload.place, upload.index)));
-        let first = uploads.first().filter(|first| !first.gated || reader.freshen(network, now, mailbox));
+        if uploads.first().is_some_and(|first| first.refused) {
+            count = count.min((1 + self.parts_taken.get(mailbox).unwrap_or(&0)).saturating_sub(taken.len()));
+        }
+        let first = uploads
+            .first()
+            .filter(|first| count > 0 && (!first.gated || reader.freshen(network, now, mailbox)));
         Ok(first.map(|first| {
             let same = uploads.iter().take_while(|upload| upload.place == first.place);
-            let refused = first.refused && !self.taking_parts.contains(mailbox);
-            (
-                (
-                    first.place,
-                    same.take(if refused { 1 } else { count }).map(|upload| upload.index).collect(),
-                ),
-                refused,
-            )
+            (first.place, same.take(count).map(|upload| upload.index).collect())
         }))
     }
 
@@ -263,7 +261,7 @@ impl Sender {
     /// While a mailbox's parts are refused, one part alone keeps trying, since every try is paid for by the byte.
     fn narrow(&mut self, tx: &Tx, network: &mut Network, id: u64) -> Result<()> {
         let mailbox = self.jobs[&id].mailbox;
-        self.taking_parts.remove(&mailbox);
+        self.parts_taken.remove(&mailbox);
         let is_taken =
             self.jobs.iter().any(|(&other, job)| other != id && job.mailbox == mailbox && job.refused);
         match self.jobs.get_mut(&id) {
@@ -320,7 +318,9 @@ impl Sender {
             network.succeed(&mut job.retry);
             // The swarm takes this mailbox's mail, so its other jobs need not sit out their back-off.
             let mailbox = job.mailbox;
-            self.taking_parts.extend(job.parts.is_some().then_some(mailbox));
+            if let Some((_, indexes)) = job.parts.as_ref().filter(|_| !attempt.probe) {
+                *self.parts_taken.entry(mailbox).or_default() += indexes.len();
+            }
             self.jobs.values_mut().filter(|job| job.mailbox == mailbox).for_each(|job| job.retry.hurry(now));
             return self.end_job(tx, network, id);
         }

@@ -25,7 +25,7 @@ pub struct Store {
     database: Database,
     identity: Identity,
     /// Dropped after the connection has closed.
-    disk: Option<Box<dyn Disk>>,
+    pub(crate) disk: Option<Box<dyn Disk>>,
 }
 
 impl Store {

@@ -1,5 +1,6 @@
 //! Coming back to a backlog.
 
+use swarmpost_client::{MailboxKeys, Tx};
 use swarmpost_map::NodeRole;
 
 use super::*;
@@ -186,4 +187,31 @@ fn an_idle_hour_takes_few_onions_with_push_and_one_for_each_poll() {
     assert!(after[0].onions - before[0].onions <= 6, "{before:?} {after:?}");
     assert!((119..=123).contains(&(after[1].onions - before[1].onions)), "{before:?} {after:?}");
     assert_eq!(after.map(|traffic| traffic.attempts), before.map(|traffic| traffic.attempts));
+}
+
+#[test]
+fn a_dead_swarms_files_hold_up_none_from_a_swarm_that_is_up() {
+    let mut world = world(40, 6, 10);
+    let (alice, bob) = (writer(&mut world), worker_on(&mut world, Profile::MOBILE));
+    let map = world.network().map.clone();
+    let members =
+        |world: &World, worker| map.members(map.shard_of(&world.address(worker).mailbox())).to_vec();
+    let others: Vec<_> = (0..20).map(|_| writer(&mut world)).collect();
+    let is_apart = |other: &Worker| !members(&world, bob).contains(&members(&world, *other)[0]);
+    let office = others.into_iter().find(is_apart).unwrap();
+    let keys = MailboxKeys::Person(world.engine(office).store().identity().clone());
+    let write = |world: &mut World, work: &dyn Fn(&Tx) -> swarmpost_client::Result<()>| {
+        world.with_engine(bob, |engine, now| engine.write(now.wall, work)).unwrap()
+    };
+
+    write(&mut world, &|tx| tx.set_low_data(true).and_then(|()| tx.start_reading(&keys)));
+    file(&mut world, alice, office, 6_000_000);
+    let held = |world: &World| world.engine(bob).store().read(world.wall(), |tx| tx.summary()).unwrap().held;
+    wait(&mut world, "the large file's head", 2 * MINUTE, |world| held(world) == 1);
+    members(&world, office).into_iter().for_each(|node| world.kill(node));
+    write(&mut world, &|tx| tx.set_low_data(false));
+    world.run(2 * MINUTE);
+
+    let (photo, _) = file(&mut world, alice, bob, 50_000);
+    wait(&mut world, "the photo", 10 * SECOND, |world| delivered(world, bob) == [photo]);
 }

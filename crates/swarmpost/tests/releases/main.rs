@@ -1,5 +1,6 @@
 //! What each release left on disk must open whole in this one. `make` adds a release.
 
+mod homes;
 mod nodes;
 
 use std::path::Path;

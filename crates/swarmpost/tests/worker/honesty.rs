@@ -1,6 +1,11 @@
 //! What the commands say must be what happened.
 
-use swarmpost_map::Policy;
+use std::{fs, process::Command};
+
+use swarmpost_base::WallTime;
+use swarmpost_client::{Draft, Error, Home, Message, StoreMode, Tx, UNOPENED_HEADS_MAX};
+use swarmpost_map::{NodeRole, Policy};
+use swarmpost_store::{Body, Record};
 
 use crate::harness::*;
 
@@ -46,4 +51,74 @@ fn a_refused_file_costs_one_part_at_each_later_sync() {
     alice.fails(&["sync"], 3, "not saved");
     let spent = alice.status()["bytes_sent"].as_u64().unwrap() - before;
     assert!(spent < 100_000, "{spent} bytes");
+}
+
+#[test]
+fn a_reader_whose_swarm_is_restored_is_told_drops_nothing_unseen_and_gets_all_new_mail_once() {
+    let mut world = World::running();
+    let (alice, bob, carol) = (world.worker("alice"), world.worker("bob"), world.worker("carol"));
+    let send = |texts: &[&str]| {
+        for (reader, text) in texts.iter().flat_map(|text| [(&bob, text), (&carol, text)]) {
+            alice.send(&reader.address, text);
+        }
+    };
+    let copy_disks = |world: &mut World, from: &str, to: &str| {
+        for node in world.network.nodes_with(NodeRole::Storage) {
+            world.network.node(node).switch_off().unwrap();
+            let [from, to] = [from, to].map(|name| world.path(&format!("network/nodes/{node}/{name}")));
+            fs::remove_dir_all(&to).ok();
+            assert!(Command::new("cp").args(["-R", &from, &to]).status().unwrap().success());
+        }
+        world.up();
+    };
+    send(&["kept"]);
+    copy_disks(&mut world, "data", "backup");
+    send(&["lost 1", "lost 2"]);
+    assert_eq!([bob.fetch().len(), carol.fetch().len()], [3, 3]);
+    copy_disks(&mut world, "backup", "data");
+    // These take the numbers that the readers have passed, and one more.
+    let new = ["new 1", "new 2", "new 3"];
+    send(&new);
+
+    let ran = bob.run(&["--json", "fetch"]);
+    assert!(texts(&ran.lines()) == new && ran.stderr.contains(r#""type":"loss""#), "{ran:?}");
+    carol.fails(&["drop"], 3, "history has changed");
+    assert_eq!(carol.fetch(), new);
+    assert!(carol.ok(&["status"]).contains("given up some mail"));
+    carol.ok(&["drop"]);
+}
+
+#[test]
+fn mail_from_a_later_release_is_kept_and_what_cannot_be_is_never_dropped() {
+    let world = World::running();
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    let (store, to) = (
+        Home::unlock(&alice.home, None).unwrap().store(StoreMode::Shared).unwrap(),
+        bob.address.parse().unwrap(),
+    );
+    let queue_later_heads = |tx: &Tx| {
+        for _ in 0..=UNOPENED_HEADS_MAX {
+            let (row, outbox) = (tx.queue(&Draft::to(to, Message::text("")))?, tx.tables().outbox());
+            let body = Body::Sealed { parts: 0, head: Some(vec![0x22; 128].into()) };
+            let record = Record { body, ..outbox.record(row)?.unwrap() };
+            outbox.remove(row).and_then(|_| outbox.add(row, &to.0, &record, false))?;
+        }
+        Ok::<_, Error>(())
+    };
+    store.write(WallTime(0), queue_later_heads).unwrap();
+    alice.send(&bob.address, "behind them");
+
+    let ran = bob.run(&["fetch"]);
+    assert!(
+        ran.stdout.contains("behind them") && ran.stderr.contains("4097 messages from a newer"),
+        "{ran:?}"
+    );
+    bob.fails(&["drop"], 3, "newer Swarmpost");
+    let tablet = world.newcomer("tablet");
+    assert_eq!(
+        tablet.run_with_input(&["restore", "--invite", &world.invite_file()], bob.ok(&["phrase"])).code,
+        0
+    );
+    assert_eq!(tablet.fetch(), ["behind them"]);
+    assert_eq!([&tablet.status()["dropped"], &tablet.status()["unopened"]], [UNOPENED_HEADS_MAX, 1]);
 }

@@ -1,3 +1,6 @@
+mod histories;
+mod keeping;
+
 use std::cell::RefCell;
 
 use bytes::Bytes;

@@ -1,0 +1,102 @@
+//! A swarm whose history changes, and mail from a later release.
+
+use swarmpost_wire::mail::{Cursor, LossMark, Tag};
+
+use super::*;
+use crate::incoming::FORMATS_TRIED;
+
+impl Device {
+    fn take(&self, page: Page) {
+        assert!(self.with(|tx| tx.incoming().take_page(&self.mailbox(), &page)).is_some());
+    }
+
+    fn place(&self) -> Cursor {
+        self.with(|tx| tx.incoming().mailbox(&self.mailbox())).cursor
+    }
+
+    /// Stands in for an upgrade, by undoing what [`later`] did to the kept heads.
+    fn upgrade(&self) {
+        self.with(|tx| {
+            tx.execute("UPDATE unopened SET head = unhex('21' || substr(hex(head), 3))", [])?;
+            tx.set_setting(FORMATS_TRIED, &[0x11u8, 2])?;
+            tx.incoming().open_kept()
+        });
+    }
+}
+
+/// A head as it would be if its suite were the next.
+fn later(head: Item) -> Item {
+    Item { body: [&[0x22], &head.body[1..]].concat().into(), ..head }
+}
+
+#[test]
+fn after_a_divergence_all_is_read_again_and_only_what_is_new_is_shown() {
+    let device = Device::new();
+    let [one, two, three, four] = [1, 2, 3, 4].map(|sequence| device.text(sequence));
+    device.take(Page { items: vec![one, two.clone(), three], tag: Tag([1; 8]), ..Page::default() });
+    let old = device.place();
+    assert_eq!(old, Cursor { number: 3, tag: Tag([1; 8]) });
+    // The second is another process's, and comes late.
+    (0..2).for_each(|_| device.with(|tx| tx.incoming().diverged(&device.mailbox(), old)));
+    assert_eq!((device.place(), device.droppable(0)), (Cursor::default(), 0));
+    device.take(Page { expired: 1, items: vec![two, four], tag: Tag([2; 8]), ..Page::default() });
+    assert_eq!(device.shown(), ["1", "2", "3", "4"]);
+    let summary = device.with(|tx| tx.summary());
+    assert_eq!((summary.losses, summary.expired), (1, 0));
+}
+
+#[test]
+fn a_page_of_a_new_history_is_not_skipped_where_it_overlaps_the_old_one() {
+    let device = Device::new();
+    device.receive(0, &[device.text(1), device.text(2)]);
+    device.receive(1, &[device.text(3), device.text(4)]);
+    assert_eq!(device.shown(), ["1", "2", "3", "4"]);
+}
+
+#[test]
+fn each_new_mark_of_loss_is_told_once() {
+    let device = Device::new();
+    for (mark, told) in [(None, 0), (Some(1), 1), (Some(1), 1), (None, 1), (Some(2), 2)] {
+        device.take(Page { loss: mark.map(|mark| LossMark([mark; 8])), ..Page::default() });
+        assert_eq!(device.with(|tx| tx.summary()).losses, told);
+    }
+    assert!(device.events.borrow().contains(&Event::Loss { mailbox: device.mailbox() }));
+}
+
+#[test]
+fn mail_from_a_later_release_is_kept_and_opened_after_an_upgrade() {
+    let device = Device::new();
+    let heads = [later(device.text(1)), later(device.letter(2, &photo()).pop().unwrap()), device.text(3)];
+    (0..2).for_each(|_| _ = device.receive(0, &heads));
+    let summary = device.with(|tx| tx.summary());
+    assert_eq!((device.shown(), summary.unopened, summary.unreadable), (vec!["3".into()], 2, 0));
+    // The text is safe on the device. The photo's parts are not.
+    assert_eq!(device.droppable(0), 1);
+    device.upgrade();
+    assert_eq!((device.shown(), device.wanted()), (vec!["3".into(), "1".into()], Some(Row(3))));
+    assert_eq!(device.with(|tx| tx.summary()).unopened, 0);
+}
+
+#[test]
+fn past_the_bound_it_stays_in_the_swarm_until_it_expires_or_an_upgrade_fetches_it() {
+    for upgrades in [false, true] {
+        let (device, most) = (Device::new(), u64::from(UNOPENED_HEADS_MAX));
+        let filler = later(device.text(1));
+        let filler: Vec<_> = (0..most)
+            .map(|id| Item { id: MessageId(u128::from(id).to_le_bytes()), ..filler.clone() })
+            .collect();
+        device.receive(0, &filler);
+        device.receive(most, &[later(device.text(2)), device.text(3)]);
+        assert_eq!((device.with(|tx| tx.summary()).left_in_swarm, device.droppable(most)), (1, most));
+        if upgrades {
+            device.upgrade();
+            assert_eq!(device.cursor(), 0);
+            device.with(|tx| device.page(tx, 0, most, &[device.text(2), device.text(3)]));
+            assert_eq!(
+                (device.shown(), device.with(|tx| tx.summary()).expired),
+                (vec!["3".into(), "2".into()], 0)
+            );
+        }
+        assert_eq!(device.droppable(if upgrades { 0 } else { most + 1 }), most + 2);
+    }
+}
