@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use swarmpost_client::{Client, Error, Event, Home, Options, StoreMode, engine::Engine};
 use swarmpost_map::Policy;
 
 use crate::harness::*;
@@ -88,4 +89,32 @@ fn unsent_mail_is_not_deleted_until_it_has_been_cancelled() {
     ann.fails(&["delete", "--conversation", &ann.address], 2, "cancel it first");
     ann.ok(&["cancel", "1"]);
     ann.ok(&["delete", "1"]);
+}
+
+#[test]
+fn guards_and_a_map_that_were_learned_while_commits_failed_are_stored_afterwards() {
+    // A deferred constraint fails the commit itself, after the engine has written all that it had.
+    const FAIL_COMMITS: &str = "
+        CREATE TEMP TABLE nothing_here (id PRIMARY KEY);
+        CREATE TEMP TABLE broken (id REFERENCES nothing_here DEFERRABLE INITIALLY DEFERRED);
+        CREATE TEMP TRIGGER fail AFTER INSERT ON settings WHEN new.name != 'formats tried'
+        BEGIN INSERT INTO broken VALUES (1); END";
+    let (world, runtime) = (World::running(), tokio::runtime::Runtime::new().unwrap());
+    let (home, _entered) = (Home::unlock(world.worker("alice").home, None).unwrap(), runtime.enter());
+    let client = Client::open(&home, Options { online: false, ..Options::default() }).unwrap();
+    let run_sql = |sql| client.write(|tx| Ok::<_, Error>(tx.tables().sql().execute_batch(sql)?)).unwrap();
+    run_sql(FAIL_COMMITS);
+    client.set_online(true);
+    eventually(|| client.link().is_some());
+    // The first failure may have come before the map did. This one comes after.
+    let mut events = client.events();
+    eventually(|| matches!(events.try_recv(), Ok(Event::Trouble(_))));
+    run_sql("DROP TRIGGER fail");
+    eventually(|| runtime.block_on(client.fetch()).is_ok());
+
+    let link = client.link().unwrap();
+    drop(client);
+    let engine =
+        Engine::new(home.store(StoreMode::Shared).unwrap(), swarmpost_base::system_random()).unwrap();
+    assert_eq!((engine.guards().to_vec(), engine.map().version()), (link.guards, link.map_version));
 }
