@@ -1,19 +1,45 @@
-# Expiry: stamps after the fact
+# Expiry: each shard's own clock
 
 ## Problem
-Two wrong clocks must never shorten a message's life, parts must outlive their head, an idle shard must cost next to nothing, and
-cursors must survive the deletion of every entry that mentioned their mailbox. These choices were reasoned, not measured against each other.
+No clock may shorten a message's life, parts must outlive their head, an idle shard must cost next to nothing, and cursors must
+survive the deletion of every entry that mentioned their mailbox.
 
-## Stamps
-| option | why not, or why |
+The first release stamped mail by the third-lowest wall clock among the voters, and expired it by the third-highest. That bears two
+wrong clocks, on the guess that clocks fail one at a time. They do not: a swarm's members share a time server. With three of five 30 days slow for 10 s, one
+stamp was dated a month back, the rule that "a later stamp corrects an earlier one" dragged all the others with it, and all 1,950 waiting messages
+were gone while the status said Healthy.
+
+## Options
+| option | result |
 |---|---|
-| A time in each message's entry | Every send would need three clocks. With only three voters heard, the third-lowest is the highest, so one fast clock could keep mail, and every segment after it, for years. |
-| A stamp entry that covers the log before it | Chosen. A send never waits for a clock. When the voters disagree the stamp waits, which only lengthens life. A later, earlier-dated stamp corrects one that was too late. |
+| A wider quorum of wall clocks, or a cap on each step | Five wrong clocks agree as well as five right ones. A cap needs a measure of elapsed time, and then the wall clock adds nothing. |
+| A time in each message's entry | It is taken before the commit, which may come much later, and it costs bytes in every entry. |
+| The shard's own clock: the last stamp, plus what this process has measured since it applied that stamp | Chosen. In a model with reboots, power cuts, changes of leader and late commits, nothing expired early in 600 runs. |
+| The same, but mail takes the stamp before it | Expired early in the model. |
+| The same, on a timer that the time service slews | Expired early in the model. The nodes' timers use `CLOCK_BOOTTIME`, which is slewed, and takes suspended time from the hardware's wall clock. Age uses `CLOCK_MONOTONIC_RAW`. |
+| The same, counting only within a leader's term | Almost nothing expired while leaders kept changing. So followers keep the clock too. |
+| The same, counting from when a stamp is proposed | In the model a late commit cut a life to 0.84 of the retention. |
 
-A stamp each minute would be 20,000 for each shard over 14 days, all in memory. The first version wrote one only every 1,024th of
-the retention, 20 minutes. Two tests that jump the clocks showed the flaw: mail that is still unstamped when a swarm stops gets a fresh
-14 days when it comes back. Stamps are now written within a minute and merged in memory. The price is that mail goes up to about 22
-minutes late.
+Counting from each stamp's commit has a cost: the clock loses the time that every stamp takes, which at a short retention is a commit in each 250 ms.
+The model's late commit did harm only because a stamp covered all mail before it in the log, committed or not. Here a stamp covers only what the leader had
+applied when it read the clock. That mail was saved before the reading, so a leader may count on from the start of its term and lose nothing, and only its
+successor counts from a commit. This step was reasoned, and is checked by the simulator's true clock, not by the model.
+
+**The price.** A swarm that was off for a month sees just what one sees whose clocks jumped a month during a reboot. So time spent off cannot count, and
+mail has no deadline by the calendar. A shard that holds mail now stamps every 20 minutes even if none comes, since a restart of every member loses the time since the last.
+
+**Released stamps** may be wrong either way, and nothing says which. They are passed over, and the first new stamp covers all waiting mail. For one retention
+a disk may hold up to twice its usual mail. That one stamp can cover millions of entries, so an expiry now stops after 50,000 even within a stamp.
+
+## A resend after expiry
+An ID stays in the index until its parts expire, a day after its head. In that day a resend was "saved" and not stored. The leader now looks at whether the
+head has expired, not at whether it remembers the ID. A message that was dropped and is resent in that day is stored again too, as it would be a day later;
+the device hides it.
+
+## An idle shard's disk
+A segment goes when the snapshot passes its last entry. The last segment with mail also holds the stamps and the expiry that came after, which no later expiry
+covers if no more mail comes. Having the last expiry cover itself was not enough: any entry just behind it, or a log that the release had left so, would keep the segment for good.
+So each copy looks for itself. When it has no mail, and its log has stood still for a round, its snapshot replaces the whole log.
 
 ## Parts
 Parts live a day longer, and a head is refused if its parts are a day old. With late stamps that is not enough: a head's stamp can
