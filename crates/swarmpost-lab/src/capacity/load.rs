@@ -19,7 +19,7 @@ use swarmpost_map::{Duty, Map, Pass};
 use swarmpost_onion::{Hop, MiddleFailure, Path, ReadError, ReplyReader};
 use swarmpost_wire::{
     link::{Breakage, Down, Hello, LinkId, StreamId},
-    mail::{Cursor, Fetch, Item, Lane, NotSaved, Op, Refusal, Reply, Request},
+    mail::{CatchUp, Fetch, Item, NotSaved, Op, Refusal, Reply, Request},
 };
 use tokio::{
     sync::mpsc,
@@ -103,7 +103,6 @@ struct Link {
 struct Asked {
     mailbox: usize,
     /// The cursor of a fetch.
-    after: u64,
     due: Instant,
     trip: Trip,
 }
@@ -134,12 +133,12 @@ impl Work {
         }
     }
 
-    fn is_done_by(&self, reply: &Reply, after: u64) -> bool {
+    fn is_done_by(&self, reply: &Reply) -> bool {
         match (self, reply) {
             (Self::Sends(items), Reply::Sent { saved, rest: None }) => usize::from(*saved) == items.len(),
             (Self::EmptyPolls, Reply::Page(page)) => page.end && page.next() == 0,
             (Self::Reads(items), Reply::Page(page)) => {
-                (page.after, page.expired) == (after, 0)
+                page.gone() == 0
                     && page.items.iter().map(|item| &item.body).eq(items.last().map(|head| &head.body))
             }
             _ => false,
@@ -243,7 +242,7 @@ impl Target {
             };
             let mailbox = &self.mailboxes[asked.mailbox];
             match answer {
-                Answer::Reply(reply) if self.work.is_done_by(&reply, asked.after) => {
+                Answer::Reply(reply) if self.work.is_done_by(&reply) => {
                     mailbox.acknowledged.fetch_add(stores, Relaxed);
                     counts.waits.extend(window.is_open().then(|| asked.due.elapsed().as_secs_f64()));
                 }
@@ -277,7 +276,7 @@ impl Target {
         let mut link = Link::dial(self.clone(), Duty::Read, number)?;
         for (index, mailbox) in self.mailboxes.iter().enumerate().skip(number).step_by(AUDIT_LINKS) {
             let held = loop {
-                link.ask(index, mailbox.fetch(0, Some(1)), Instant::now())?;
+                link.ask(index, Op::Fetch(Fetch { limit: Some(1), ..Fetch::default() }), Instant::now())?;
                 match link.answer().await?.1 {
                     Answer::Reply(Reply::Page(page)) => break page.next() + page.remaining,
                     Answer::Busy(wait_ms) => tokio::time::sleep(Duration::from_millis(wait_ms.into())).await,
@@ -293,12 +292,6 @@ impl Target {
             );
         }
         Ok(())
-    }
-}
-
-impl Mailbox {
-    fn fetch(&self, after: u64, limit: Option<u32>) -> Op {
-        Op::Fetch(Fetch { lane: Lane::Main, cursor: Cursor::untagged(after), limit, follow: false })
     }
 }
 
@@ -340,9 +333,12 @@ impl Link {
                 mailbox.maybe_stored.fetch_add(1, Relaxed);
                 Op::Send(items.iter().map(|item| Item { id, ..item.clone() }).collect())
             }
-            Work::EmptyPolls => mailbox.fetch(0, None),
+            Work::EmptyPolls => Op::Fetch(Fetch::default()),
             Work::Reads(_) => {
-                mailbox.fetch(self.random.random_range(0..mailbox.acknowledged.load(Relaxed).max(1)), Some(1))
+                // Counting back from the end reaches any message, with no need for a cursor's tag.
+                let held = mailbox.acknowledged.load(Relaxed).clamp(1, u32::MAX.into()) as u32;
+                let fetch = Fetch { limit: Some(1), ..Fetch::default() };
+                Op::CatchUp(CatchUp { newest: self.random.random_range(1..=held), ..fetch.into() })
             }
         };
         self.ask(index, op, due)
@@ -361,7 +357,7 @@ impl Link {
             .context("the map has no key for a member")?;
         let path =
             Path { middle: *self.middles.choose(&mut self.random).context("the map has no middle")?, member };
-        let after = if let Op::Fetch(fetch) = &op { fetch.cursor.number } else { 0 };
+
         let owner = op.is_owner_only().then_some(&mailbox.key);
         let (onion, reader) = swarmpost_onion::seal(
             &Request { mailbox: mailbox.id, op },
@@ -374,7 +370,7 @@ impl Link {
         self.target.tally.count_onion();
         let trip = Trip { middle: path.middle.node, member: member.node, sent: Instant::now() };
         self.link.open(StreamId(self.streams_total), onion);
-        self.open.insert(StreamId(self.streams_total), (reader, Asked { mailbox: index, after, due, trip }));
+        self.open.insert(StreamId(self.streams_total), (reader, Asked { mailbox: index, due, trip }));
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use swarmpost_base::NodeId;
 use swarmpost_wire::mail::{Cursor, Fetch, Lane, Op, Refusal, Reply};
 
-use crate::fleet::{Fleet, nodes};
+use crate::fleet::{Fleet, SECOND, nodes};
 use crate::worker::{Mail, Owner, head, part, texts};
 
 const LEADER: NodeId = NodeId(1);
@@ -49,4 +49,26 @@ fn a_cursor_from_before_every_disk_was_restored_skips_and_drops_nothing() {
     fleet.store(LEADER, &ada, &new);
     assert_diverged(&mut fleet, &ada, late);
     assert_eq!(fleet.pages(LEADER, &ada, Fetch { cursor: early, ..ada.fetch() }).unwrap()[0].items, new);
+}
+
+#[test]
+fn a_reader_whose_cursor_survives_an_accepted_loss_sees_a_new_mark_at_every_member() {
+    let (mut fleet, ada, swarm) = (Fleet::new(5), Owner::new(1), nodes([1, 2, 3, 4, 5]));
+    fleet.store(LEADER, &ada, &texts(1..=2));
+    let fetch = Fetch { cursor: fleet.cursor(&ada, 2), ..ada.fetch() };
+    let mut marks = vec![fleet.pages(LEADER, &ada, fetch).unwrap()[0].loss];
+    for _ in 0..2 {
+        for &member in &swarm[1..] {
+            fleet.power_off(member);
+            fleet.node(member).data.wipe();
+        }
+        swarm[1..].iter().for_each(|&member| fleet.start(member));
+        fleet.run_for(10 * SECOND);
+        fleet.accept_loss(&swarm);
+        fleet.run_until("all vote", |fleet| swarm.iter().all(|&member| fleet.is_voter_among(member, &swarm)));
+        let seen = swarm.map(|member| fleet.pages(member, &ada, fetch).unwrap()[0].loss);
+        assert!(seen == [seen[0]; 5] && !marks.contains(&seen[0]));
+        marks.push(seen[0]);
+    }
+    assert_eq!(marks[0], None);
 }

@@ -207,7 +207,16 @@ impl Fleet {
         self.finish_move(target);
     }
 
-    fn is_voter_among(&self, id: NodeId, voters: &[NodeId]) -> bool {
+    /// Does the directory's part in giving up what `members` lack of shard 0.
+    pub fn accept_loss(&mut self, members: &[NodeId]) {
+        let history = self.signed.network.version + 1;
+        self.change(|_, roster| (roster.shards[0].history, roster.shards[0].config_index) = (history, 0));
+        for &id in members {
+            self.call(id, |member, cx| member.obey(cx, Order::AcceptLoss { shard: ShardId(0) }));
+        }
+    }
+
+    pub fn is_voter_among(&self, id: NodeId, voters: &[NodeId]) -> bool {
         self.copy(id).is_some_and(|copy| {
             copy.health == CopyHealth::Current
                 && !copy.joint

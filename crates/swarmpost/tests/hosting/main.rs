@@ -5,6 +5,7 @@ mod disks;
 mod fleet;
 mod folders;
 mod guards;
+mod mailboxes;
 mod monitoring;
 mod nodes;
 mod operating;
