@@ -25,6 +25,8 @@ The model's late commit did harm only because a stamp covered all mail before it
 applied when it read the clock. That mail was saved before the reading, so a leader may count on from the start of its term and lose nothing, and only its
 successor counts from a commit. This step was reasoned, and is checked by the simulator's true clock, not by the model.
 
+On real processes, `scenarios/wrong-clocks.toml` gave 894 violations of "saved" and 30 of "ordered" with the first release, and none with this clock (one run each).
+
 **The price.** A swarm that was off for a month sees just what one sees whose clocks jumped a month during a reboot. So time spent off cannot count, and
 mail has no deadline by the calendar. A shard that holds mail now stamps every 20 minutes even if none comes, since a restart of every member loses the time since the last.
 
