@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use memchr::memmem::Finder;
-use swarmpost_base::{MailboxId, MessageId, ShardId};
+use swarmpost_base::{MailboxId, MessageId, NodeId, ShardId};
 use swarmpost_disk::MemoryDisk;
 use swarmpost_log::{Config, Log};
 use swarmpost_map::{Network, NodeRole};
@@ -23,6 +23,8 @@ pub(crate) struct Witness {
     pub disks: Rc<[Vec<Rc<Image>>]>,
     /// How many more were bad in a way that hides what they have fsynced. Each is taken at its word.
     pub undermined: usize,
+    /// The shards of which the member that replied still had a history that the operator has given up.
+    pub given_up: Vec<ShardId>,
 }
 
 /// A disk as a power cut would have left it.
@@ -35,7 +37,7 @@ pub(crate) struct Image {
 type Opened = (Log, Vec<Bytes>);
 
 impl World {
-    pub(crate) fn witness(&mut self) -> Witness {
+    pub(crate) fn witness(&mut self, member: NodeId) -> Witness {
         // A clone's disk counts with its original's, as one copy.
         let mut disks = BTreeMap::<_, Vec<_>>::new();
         let machines = self.nodes.iter_mut().chain(&mut self.clones.machines);
@@ -50,7 +52,10 @@ impl World {
             let images = [image.clone()].into_iter().chain(mended).chain(node.spoiled_images.iter().cloned());
             disks.entry(node.id).or_default().extend(images);
         }
+        let is_old = |shard: &ShardId| self.copy(member, *shard).is_some_and(|copy| copy.history == 0);
+        let given_up = self.accepted_losses.iter().copied().filter(is_old).collect();
         Witness {
+            given_up,
             undermined,
             disks: disks.into_values().collect(),
             network: self.network.clone(),
@@ -60,6 +65,11 @@ impl World {
 }
 
 impl Witness {
+    /// Whether a page is from before an accepted loss. A member may serve what it holds until it hears, but not the end.
+    pub fn is_from_before_loss(&self, mailbox: &MailboxId, claims_end: bool) -> bool {
+        !claims_end && self.given_up.contains(&self.network.map.shard_of(mailbox))
+    }
+
     /// How many nodes, up to `enough`, would have had all `pieces` of a message after a power cut.
     pub fn copies(&self, mailbox: &MailboxId, id: MessageId, pieces: usize, enough: usize) -> usize {
         let shard = self.network.map.shard_of(mailbox);

@@ -89,10 +89,12 @@ impl World {
         self.workers().for_each(|worker| self.set_online(worker, true));
         let is_done = self.run_until(HEALING_TIME_MAX, |world| {
             world.run(LOOK_GAP);
-            world.overdue_letter().is_none()
+            world.overdue_letter().is_none() && world.devices.iter().all(|device| !device.awaits_word_of_loss)
         });
         if let Some(id) = self.overdue_letter().filter(|_| !is_done) {
             self.fail(format!("healing: {id:?} is still not saved, or not delivered\n{}", self.describe()));
+        } else if !is_done {
+            self.fail("honest: a reader was never told of an accepted loss".into());
         }
     }
 

@@ -38,7 +38,7 @@ pub(crate) struct Account {
     /// The highest number that any page has called expired.
     pub expired_through: u64,
     /// The mark of loss on the latest page, and those from before losses, which no page may have again.
-    mark: Option<Option<LossMark>>,
+    mark: Option<LossMark>,
     old_marks: Vec<Option<LossMark>>,
     /// Cursors from before a loss, each with the message that it followed.
     pub old_cursors: Vec<(Cursor, MessageId)>,
@@ -214,22 +214,25 @@ impl Account {
 
     /// After an accepted loss, a reader can always tell that there was one.
     pub fn note_mark(&mut self, mark: Option<LossMark>) -> Verdict {
-        self.mark = Some(mark);
+        self.mark = mark;
         ensure(!self.old_marks.contains(&mark), || "honest: a page does not tell of an accepted loss".into())
+    }
+
+    pub fn expect_new_mark(&mut self) {
+        self.old_marks.push(self.mark);
     }
 
     /// Forgets the order, and owes only those saved messages for which `survives` is true, given their pieces.
     pub fn give_up(&mut self, survives: impl Fn(MessageId, usize) -> bool) {
-        let Self { key, mut messages, order, tags, mark, mut old_marks, .. } = std::mem::take(self);
+        let Self { key, mut messages, order, tags, mark, old_marks, .. } = std::mem::take(self);
         for (id, message) in &mut messages {
             // Of a worker's file, only the least number of pieces is known.
             message.saved.take_if(|_| message.digest.is_none() || !survives(*id, message.pieces));
             (message.number, message.due_by, message.renewed) = (None, u64::MAX, None);
         }
-        old_marks.extend(mark);
         let old_cursors =
             tags.into_iter().map(|(number, tag)| (Cursor { number, tag }, order[&number])).collect();
-        *self = Self { key, messages, old_marks, old_cursors, ..Self::default() };
+        *self = Self { key, messages, mark, old_marks, old_cursors, ..Self::default() };
     }
 
     fn check_expiry(&mut self, through: u64, now: Duration, retention: Duration) -> Verdict {

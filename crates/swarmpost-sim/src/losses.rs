@@ -24,6 +24,18 @@ impl World {
         }
     }
 
+    /// Every later page from `shards` must show that a loss was accepted, and every worker there must be told.
+    pub fn expect_word_of_loss(&mut self, shards: &[ShardId]) {
+        self.accepted_losses.extend(shards);
+        let network = self.network.clone();
+        let is_struck = |mailbox: &MailboxId| shards.contains(&network.map.shard_of(mailbox));
+        let accounts = self.ledger.mailboxes.iter_mut().filter(|(mailbox, _)| is_struck(mailbox));
+        accounts.for_each(|(_, account)| account.expect_new_mark());
+        for worker in self.workers() {
+            self.devices[worker.0].awaits_word_of_loss |= is_struck(&self.address(worker).mailbox());
+        }
+    }
+
     /// A cursor from before a loss must be refused, by fetches and drops, unless its message is where it was.
     pub fn check_old_cursors(&mut self, mailbox: &Mailbox) {
         for (cursor, id) in std::mem::take(&mut self.ledger.account(mailbox.id).old_cursors) {

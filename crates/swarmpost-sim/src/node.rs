@@ -360,7 +360,7 @@ impl World {
             Action::Send(to, channel, frame) => {
                 let is_reply = matches!(frame, PeerFrame::Back(_, Back::Reply { .. }));
                 if is_reply && self.node(id).card.role == NodeRole::Storage {
-                    witness = Some(self.witness());
+                    witness = Some(self.witness(id));
                 }
                 self.send_frame(id, self.machine_for(id, to), channel, frame, witness);
             }

@@ -153,6 +153,7 @@ impl World {
                     items.iter().zip(found).filter(|(item, found)| **found && item.part.is_none());
                 saved.try_for_each(|(item, _)| self.ledger.saved(mailbox, item.id, witness))
             }
+            (_, Reply::Page(page)) if witness.is_from_before_loss(&mailbox, page.end) => Ok(()),
             (Op::Fetch(fetch @ Fetch { lane: Lane::Main, .. }), Reply::Page(page)) => {
                 let cursor = probe.replies.last().and_then(next_of).unwrap_or(fetch.cursor.number);
                 if page.after != cursor {

@@ -30,6 +30,7 @@ pub(crate) struct Device {
     /// For each of the engine's links, the world's name for it once the handshake is done.
     pub links: BTreeMap<LinkId, Option<LinkId>>,
     pub crashes: u64,
+    pub awaits_word_of_loss: bool,
     /// Without one, the link is quick and loses nothing.
     pub radio: Option<Radio>,
     /// What its wall clock is ahead of 1970 by when the world begins.
@@ -71,6 +72,7 @@ impl World {
             next_step: None,
             links: BTreeMap::new(),
             crashes: 0,
+            awaits_word_of_loss: false,
             radio: None,
             clock: Duration::ZERO,
             events: Vec::new(),
@@ -275,6 +277,11 @@ impl World {
                     _ => Ok(()),
                 }
             }
+            Event::Page(page)
+                if witness.is_some_and(|it| it.is_from_before_loss(&page.mailbox, page.end)) =>
+            {
+                Ok(())
+            }
             &Event::Page(PageSeen { mailbox, cursor, expired, end, ref messages, .. }) => {
                 let messages: Vec<_> = messages.iter().map(|(id, _)| (*id, None)).collect();
                 let time = witness.ok_or_else(unprompted)?.time;
@@ -295,6 +302,10 @@ impl World {
                 overtaken.map_or(Ok(()), |earlier| {
                     Err(format!("ordered: {id:?} overtook {earlier:?} from the same outbox"))
                 })
+            }
+            Event::Loss { .. } => {
+                self.devices[worker.0].awaits_word_of_loss = false;
+                Ok(())
             }
             Event::Trouble(what) => Err(format!("{worker:?} has trouble with a sound store: {what}")),
             _ => Ok(()),

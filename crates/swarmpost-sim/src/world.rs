@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use rand::{RngExt, SeedableRng};
-use swarmpost_base::{NodeId, Random, SigningKey, WallTime};
+use swarmpost_base::{NodeId, Random, ShardId, SigningKey, WallTime};
 use swarmpost_map::{Genesis, Network, NodeRole, Policy};
 use tracing_subscriber::EnvFilter;
 
@@ -81,6 +81,8 @@ pub struct World {
     pub(crate) devices: Vec<Device>,
     pub(crate) ledger: Ledger,
     pub(crate) maps: Maps,
+    /// The shards whose first history the operator has given up.
+    pub(crate) accepted_losses: Vec<ShardId>,
     /// Time that has been simulated.
     pub(crate) elapsed: Duration,
     /// Time that has been leapt over.
@@ -135,6 +137,7 @@ impl World {
             ledger: Ledger::new(layout.policy.retention),
             clones: Clones::default(),
             maps: Maps::default(),
+            accepted_losses: Vec::new(),
             wires: Wires::default(),
             calls: Calls::default(),
             links: Links::default(),

@@ -36,7 +36,13 @@ fn acknowledge(ledger: &mut Ledger, id: MessageId, second: u64, third_disk: Memo
     ledger.saved(
         MAILBOX,
         id,
-        &Witness { time: Duration::from_secs(second), network, disks: disks.into(), undermined: 0 },
+        &Witness {
+            time: Duration::from_secs(second),
+            network,
+            disks: disks.into(),
+            undermined: 0,
+            given_up: Vec::new(),
+        },
     )
 }
 

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use rand::{RngExt, seq::SliceRandom};
-use swarmpost_base::{NodeId, ShardId};
+use swarmpost_base::{NodeId, ShardId, limits::SWARM_MEMBERS_MIN};
 use swarmpost_directory::admin::{Outlook, Request, Response};
-use swarmpost_map::{NodeRole, PassRecord};
+use swarmpost_map::{History, NodeRole, PassRecord};
 
 use super::traffic::Traffic;
-use crate::World;
+use crate::{World, maps::Maps};
 
 const MINUTE: Duration = Duration::from_secs(60);
 /// Long enough for every reply to reach its worker, and for every node to get a new map.
@@ -18,8 +18,9 @@ type Disaster = fn(&mut World, &mut Traffic) -> Option<()>;
 
 /// Each with the share of seeds that it strikes.
 const DISASTERS: &[(&str, Disaster, f64)] = &[
-    ("most of a swarm is lost", lose_a_swarm, 0.0),
+    ("most of a swarm is lost", lose_a_swarm, 0.1),
     ("the directory is restored", restore_the_directory, 0.05),
+    ("the whole network is restored", restore_everything, 0.05),
 ];
 
 /// Now and then strikes a new network with one disaster, and sees it healed.
@@ -41,7 +42,7 @@ pub fn perhaps_strike(world: &mut World, traffic: &mut Traffic) -> bool {
     true
 }
 
-/// All but one or two of a swarm are lost, and those may be behind. Some of the lost come back afterwards.
+/// At most two of a swarm are left, and those may be behind. Some of the lost come back afterwards.
 fn lose_a_swarm(world: &mut World, traffic: &mut Traffic) -> Option<()> {
     traffic.work_for(world, 12);
     let mailbox = world.pick(&traffic.mailboxes)?;
@@ -76,6 +77,7 @@ fn lose_a_swarm(world: &mut World, traffic: &mut Traffic) -> Option<()> {
     traffic.hang_up(world);
     world.run(QUIET);
     world.give_up(&stranded, &survivors);
+    world.expect_word_of_loss(&stranded);
     world.admin(Request::AcceptLoss(stranded.clone())).ok()?;
 
     if world.random.random_bool(0.3) {
@@ -91,6 +93,18 @@ fn lose_a_swarm(world: &mut World, traffic: &mut Traffic) -> Option<()> {
         world.pick(&lost).into_iter().for_each(|node| world.start(node));
         traffic.work_for(world, 8);
     }
+    // A directory that lost power at once may not have passed the order on. Then its status asks for it again.
+    if directory_fails {
+        world.end_faults();
+        world.wait_for("every shard to serve", MINUTE, |world| {
+            let [stranded, serving] = roll_call(world);
+            if !stranded.is_empty() {
+                world.order(Request::AcceptLoss(stranded));
+                world.run(QUIET);
+            }
+            serving.len() == world.layout.shards as usize
+        });
+    }
     Some(())
 }
 
@@ -98,13 +112,20 @@ fn lose_a_swarm(world: &mut World, traffic: &mut Traffic) -> Option<()> {
 fn await_stranded(world: &mut World, shard: ShardId) -> Vec<ShardId> {
     let mut stranded = Vec::new();
     world.wait_for("the status to say that a loss must be accepted", MINUTE, |world| {
-        world.run(Duration::from_millis(500));
-        let Ok(Response::Status(status)) = world.admin(Request::RollCall) else { return false };
-        let with = |outlook| status.shards.iter().filter(move |each| each.outlook == outlook);
-        stranded = with(Outlook::Stranded).map(|each| each.shard).collect();
-        stranded.contains(&shard) && stranded.len() + with(Outlook::Serving).count() == status.shards.len()
+        let serving;
+        [stranded, serving] = roll_call(world);
+        stranded.contains(&shard) && stranded.len() + serving.len() == world.layout.shards as usize
     });
     stranded
+}
+
+/// After a pause, the shards that are stranded and those that serve.
+fn roll_call(world: &mut World) -> [Vec<ShardId>; 2] {
+    world.run(Duration::from_millis(500));
+    let Ok(Response::Status(status)) = world.admin(Request::RollCall) else { return Default::default() };
+    [Outlook::Stranded, Outlook::Serving].map(|outlook| {
+        status.shards.iter().filter(|each| each.outlook == outlook).map(|each| each.shard).collect()
+    })
 }
 
 /// Every directory node goes back to before a revocation and a retirement, and may be up long before it hears the fleet.
@@ -137,6 +158,45 @@ fn restore_the_directory(world: &mut World, traffic: &mut Traffic) -> Option<()>
     traffic.work_for(world, 10);
     let alone = world.draw(Duration::ZERO..MINUTE / 2);
     world.run(alone);
+    Some(())
+}
+
+/// Every node goes back to a backup, while workers keep the later map and the later mail that they have seen.
+fn restore_everything(world: &mut World, traffic: &mut Traffic) -> Option<()> {
+    traffic.work_for(world, 10);
+    let (nodes, network) = (world.all_nodes(), world.network.clone());
+    let mut backups = Vec::new();
+    for &node in &nodes {
+        backups.push(world.backup(node));
+        let gap = world.draw(Duration::ZERO..Duration::from_millis(20));
+        world.run(gap);
+    }
+    let newcomer = world.join(NodeRole::Relay);
+    let leaver =
+        world.pick(&world.nodes(NodeRole::Storage)).filter(|_| world.layout.storage > SWARM_MEMBERS_MIN);
+    leaver.into_iter().for_each(|node| world.retire(node));
+    traffic.work_for(world, 20);
+    world.run(QUIET);
+    traffic.send_a_worker_away(world);
+
+    traffic.hang_up(world);
+    world.power_cut(newcomer);
+    if world.random.random_bool(0.5) {
+        world.wipe(newcomer);
+    }
+    for (&node, backup) in nodes.iter().zip(&backups) {
+        world.node_mut(node).gone = false;
+        world.restore_folder(node, backup);
+    }
+    for shard in (0..world.layout.shards).map(ShardId) {
+        world.give_up(&[shard], network.map.members(shard));
+    }
+    (world.network, world.maps) = (network, Maps::default());
+    traffic.work_for(world, 8);
+    world.insist(Request::NewHistory(History::new(&world.network, world.wall(), [&world.operator.key])));
+    world.insist(Request::Admit(vec![world.node(newcomer).card.clone()]));
+    world.start(newcomer);
+    traffic.work_for(world, 15);
     Some(())
 }
 
