@@ -259,13 +259,11 @@ class Checker:
                 yield Violation("lockout", str(run))
 
     def detours(self) -> Iterator[Violation]:
-        """Of four relays, two are a worker's guards. It is stranded if the other two are down."""
+        """A task needs a guard of its own duty and a middle, and nothing else."""
         for detour in self.record.detours:
-            has_path = not set(detour.guards).isdisjoint(detour.down)
-            if len(detour.guards) != 2:
-                yield Violation("guards", str(detour))
-            elif detour.succeeded != has_path:
-                yield Violation("detour" if has_path else "guard-as-middle", str(detour))
+            has_path = detour.duty_down not in (detour.guard_duty, "middle")
+            if detour.succeeded != has_path:
+                yield Violation("detour" if has_path else "two-duties", str(detour))
 
     def unwanted(self) -> Iterator[Violation]:
         for mail in self.record.unwanted:

@@ -169,7 +169,7 @@ class Devices:
         old = self.fleet.of("relay")[1:]
         for node in old:
             self.fleet.search_running(node)
-        self.fleet.enrol([self.fleet.create("relay") for _ in old], "admit")
+        self.fleet.enrol([self.fleet.create("relay") for _ in range(6)], "admit")
         self.fleet.settle()
         self.faults.retire(old, crash=[])
         with self.fleet.killed(self.fleet.of("directory")), ThreadPoolExecutor(len(away)) as pool:

@@ -8,7 +8,7 @@ import time
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from episodes import episode
-from fleet import Fleet, Node, wait_until
+from fleet import DUTIES, Fleet, Node, wait_until
 from privacy import public_key
 from record import Spell, now
 from workers import Crew, Device, Letter
@@ -219,10 +219,14 @@ class Faults:
 
     @episode
     def replace_relay_and_directory_node(self) -> None:
-        old = [self.draw.choice(self.fleet.of(role)) for role in ("relay", "directory")]
-        self.fleet.search_running(old[0])
-        self.fleet.enrol([self.fleet.create(node.role) for node in old], "admit")
+        new = [self.fleet.create(role) for role in ("relay", "directory")]
+        self.fleet.enrol(new, "admit")
         self.fleet.settle()
+        # The directory chooses the new relay's duty, and can spare only another with the same.
+        alike = next(nodes for nodes in map(self.fleet.relays, DUTIES) if new[0] in nodes)
+        kinds = (alike, self.fleet.of("directory"))
+        old = [self.draw.choice([node for node in nodes if node not in new]) for nodes in kinds]
+        self.fleet.search_running(old[0])
         self.retire(old, crash=[])
 
     @episode

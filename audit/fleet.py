@@ -18,6 +18,7 @@ from record import Record, now
 from wires import Machine, new_machine
 
 Json = dict[str, Any]
+DUTIES = ("read", "send", "middle")
 FIRST_PORT = 7000
 STOP_SECONDS = 20  # The docs say "within about 15 s".
 HEAL_SECONDS = 90
@@ -103,6 +104,11 @@ class Fleet:
     def of(self, role: str) -> list[Node]:
         return [node for node in self.nodes if node.role == role]
 
+    def relays(self, duty: str) -> list[Node]:
+        """Those that are `read` guards, `send` guards or `middle`s."""
+        duties = {row["address"]: row["duty"] for row in self.ask("node", "list")}
+        return [node for node in self.nodes if duties.get(node.address) == duty]
+
     def name(self, node: Node) -> str:
         rows = self.ask("node", "list")
         return next(f"n{row['node']}" for row in rows if row["address"] == node.address)
@@ -136,7 +142,7 @@ class Fleet:
         self.start(nodes)
 
     def found(self) -> None:
-        roles = ["directory"] * 3 + ["relay"] * 4 + ["storage"] * 5
+        roles = ["directory"] * 3 + ["relay"] * 6 + ["storage"] * 5
         self.enrol([self.create(role) for role in roles], "init", "--expect-nodes", 8)
         self.must("network", "status", "--wait", "2m")
         self.must("check")

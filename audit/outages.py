@@ -2,7 +2,6 @@
 
 import threading
 import time
-from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager
@@ -13,12 +12,12 @@ from signal import SIGCONT, SIGSTOP
 from check import IDLE_SECONDS, VISIBLE_SECONDS, Checker
 from episodes import episode
 from faults import Faults
-from fleet import Fleet, Node
+from fleet import DUTIES, Fleet, Node
 from record import Detour, Send, now
 from wires import WORKERS, Drop, Machine, both_ways, counting_strays, dropping, one_way, roaming
 from workers import Device, Letter
 
-# Enough that every relay is somebody's guard and somebody's middle, and every member has a reader.
+# Enough that every relay is in use, and every member has a reader.
 FOLLOWERS = 24
 # How long a fault is left in place for late mail, so that a failure says how late it was.
 PATIENCE_SECONDS = 60
@@ -30,6 +29,7 @@ SHORT_CUT_SECONDS = 7.5
 WHOLE_BYTES = 8000
 GUARD, MIDDLE = "swarmpost_worker_links", "swarmpost_middle_circuits"
 MEMBER = "swarmpost_member_subscriptions"
+READING_DUTIES = ("read", "middle")
 
 Fault = AbstractContextManager[None]
 
@@ -68,23 +68,15 @@ class Crowd:
             follower.mailboxes += (self.group,)
         self.before = {node: node.gauges() for node in self.crew.fleet.nodes}
 
-    def busiest(self, role: str, *gauges: str) -> Node:
-        """The node that has gained most since the crowd came, by the lowest of these gauges."""
-        gains = {}
-        for node in self.crew.fleet.of(role):
-            after = node.gauges()
-            gains[node] = min(after[name] - self.before[node][name] for name in gauges)
+    def busiest(self, nodes: list[Node], gauge: str) -> Node:
+        """The one whose gauge has gained most since the crowd came."""
+        gains = {node: node.gauges()[gauge] - self.before[node][gauge] for node in nodes}
         node = max(gains, key=gains.__getitem__)
-        self.record.expect(gains[node] > 0, "audit", f"no {role} node serves the followers")
+        self.record.expect(gains[node] > 0, "audit", f"no {node.role} node serves the followers")
         return node
 
-    def guards(self) -> dict[Device, tuple[str, ...]]:
-        """Cuts workers off from each relay in turn, so that each falls back on its other guard."""
-        devices, rounds = [self.poster, *self.senders, *self.followers], []
-        for relay in self.crew.fleet.of("relay"):
-            with dropping(both_ways([relay.machine], [WORKERS])):
-                rounds.append(list(self.pool.map(Device.guard, devices)))
-        return {d: tuple(sorted(set(names))) for d, *names in zip(devices, *rounds, strict=True)}
+    def busiest_relay(self, duty: str) -> Node:
+        return self.busiest(self.crew.fleet.relays(duty), MIDDLE if duty == "middle" else GUARD)
 
     def letters(self) -> list[Letter]:
         """A post, and then a letter for each follower."""
@@ -176,40 +168,45 @@ class Outages:
 
     @episode
     def idle_relay_paused(self) -> None:
-        with self.idle_crowd() as crowd:
-            self.serve(crowd, "a relay paused", paused([crowd.busiest("relay", GUARD, MIDDLE)]))
+        for duty in READING_DUTIES:
+            with self.idle_crowd() as crowd:
+                self.serve(crowd, f"a {duty} relay paused", paused([crowd.busiest_relay(duty)]))
 
     @episode
     def idle_relay_unplugged_on_tcp(self) -> None:
-        """Senders keep a link open, since time spent dialling would be the followers' gain."""
-        with without_udp(self.fleet), self.idle_crowd(senders_online=True) as crowd:
-            relay = crowd.busiest("relay", GUARD, MIDDLE)
-            self.serve(crowd, "a relay unplugged, and no UDP", self.unplugged(relay))
+        """Senders stay online, since time spent dialling would be the followers' gain."""
+        for duty in READING_DUTIES:
+            with without_udp(self.fleet), self.idle_crowd(senders_online=True) as crowd:
+                relay = crowd.busiest_relay(duty)
+                self.serve(crowd, f"a {duty} relay unplugged, and no UDP", self.unplugged(relay))
+            self.fleet.settle()
 
     @episode
     def idle_guard_unreachable(self) -> None:
-        """The relay still works as a middle, and no node sees anything wrong."""
+        """No node sees anything wrong."""
         with self.idle_crowd() as crowd:
-            cut = both_ways([crowd.busiest("relay", GUARD).machine], [WORKERS])
+            cut = both_ways([crowd.busiest_relay("read").machine], [WORKERS])
             self.serve(crowd, "a guard cut off from workers", dropping(cut))
 
     @episode
     def idle_relay_cut_off(self) -> None:
-        """The relay is dead as a middle, but still answers its workers' keep-alives."""
+        """The guard reaches no middle, but still answers its workers' probes."""
         with self.idle_crowd() as crowd:
-            relay = crowd.busiest("relay", GUARD, MIDDLE)
+            relay = crowd.busiest_relay("read")
             cut = both_ways([relay.machine], self.others([relay]))
-            self.serve(crowd, "a relay cut off from nodes", dropping(cut))
+            self.serve(crowd, "a guard cut off from nodes", dropping(cut))
 
     @episode
     def idle_member_paused(self) -> None:
         with self.idle_crowd() as crowd:
-            self.serve(crowd, "a member paused", paused([crowd.busiest("storage", MEMBER)]))
+            self.serve(
+                crowd, "a member paused", paused([crowd.busiest(self.fleet.of("storage"), MEMBER)])
+            )
 
     @episode
     def idle_member_unplugged(self) -> None:
         with self.idle_crowd() as crowd:
-            member = crowd.busiest("storage", MEMBER)
+            member = crowd.busiest(self.fleet.of("storage"), MEMBER)
             self.serve(crowd, "a member unplugged", self.unplugged(member))
 
     @episode
@@ -255,7 +252,7 @@ class Outages:
         rest = self.others(two, "storage")
         self.partition("two members unheard", one_way(machines(two), rest))
         self.partition("two members deaf", one_way(rest, machines(two)))
-        relay = self.faults.draw.choice(self.fleet.of("relay"))
+        relay = self.faults.draw.choice(self.fleet.relays("read"))
         self.partition("a guard unheard by workers", one_way([relay.machine], [WORKERS]))
 
     @episode
@@ -265,13 +262,14 @@ class Outages:
         relays, storage = machines(self.fleet.of("relay")), machines(self.fleet.of("storage"))
         self.partition("a member cut off from two others", both_ways([a], [b, c]))
         self.partition("two members cut off from relays", both_ways([a, b], relays))
-        self.partition("a relay cut off from storage", both_ways(relays[:1], storage))
+        middle = machines(self.fleet.relays("middle")[:1])
+        self.partition("a middle cut off from storage", both_ways(middle, storage))
 
     @episode
     def one_relay_after_another(self) -> None:
-        """Only one is ever cut off. For some followers, the two are their only middles."""
-        relays = self.faults.draw.sample(self.fleet.of("relay"), 4)
-        for first, second in (relays[:2], relays[2:]):
+        """Only one is ever cut off. The two are the only ones with their duty."""
+        for duty in READING_DUTIES:
+            first, second = self.faults.draw.sample(self.fleet.relays(duty), 2)
             with self.crowd() as crowd:
                 with self.unplugged(first):
                     time.sleep(SHORT_CUT_SECONDS)
@@ -324,43 +322,42 @@ class Outages:
             self.fleet.expect_retirement(node)
         self.faults.expect_service("after a move through partitions")
 
-    def two_of_five_relays(self, how: Callable[[list[Node]], Fault]) -> None:
-        """For some workers those are both guards, so followers may take more than 5 s."""
-        fifth = self.fleet.create("relay")
-        self.fleet.enrol([fifth], "admit")
+    def two_of_nine_relays(self, how: Callable[[list[Node]], Fault]) -> None:
+        """Some workers lose two guards in a row, so followers may take more than 5 s."""
+        added = [self.fleet.create("relay") for _ in DUTIES]
+        self.fleet.enrol(added, "admit")
         self.fleet.settle()
+        for duty in DUTIES:
+            two = self.faults.draw.sample(self.fleet.relays(duty), 2)
+            with self.crowd() as crowd, how(two):
+                crowd.expect_shown(crowd.write(f"two {duty} relays of three down"))
+                self.faults.expect_newcomer(f"with two {duty} relays down")
+            self.fleet.settle()
+        for node in added:
+            self.fleet.search_running(node)
+        self.faults.retire(added, crash=[])
+
+    @episode
+    def two_of_nine_relays_killed(self) -> None:
+        self.two_of_nine_relays(self.fleet.killed)
+
+    @episode
+    def two_of_nine_relays_paused(self) -> None:
+        self.two_of_nine_relays(paused)
+
+    @episode
+    def one_duty_down(self) -> None:
+        """No relay stands in for another duty. Mail must move once one of the two is back."""
+        down = self.faults.draw.choice(DUTIES)
+        killed, stalled = self.faults.draw.sample(self.fleet.relays(down), 2)
         with self.crowd() as crowd:
-            two = self.faults.draw.sample(self.fleet.of("relay"), 2)
-            with how(two):
-                crowd.expect_shown(crowd.write("two relays of five down"))
-                self.faults.expect_newcomer("with two relays down")
-        self.fleet.settle()
-        self.fleet.search_running(fifth)
-        self.faults.retire([fifth], crash=[])
-
-    @episode
-    def two_of_five_relays_killed(self) -> None:
-        self.two_of_five_relays(self.fleet.killed)
-
-    @episode
-    def two_of_five_relays_paused(self) -> None:
-        self.two_of_five_relays(paused)
-
-    @episode
-    def two_of_four_relays(self) -> None:
-        """Only workers with no middle left wait. Their mail must move once one relay is back."""
-        killed, stalled = self.faults.draw.sample(self.fleet.of("relay"), 2)
-        down = (self.fleet.name(killed), self.fleet.name(stalled))
-        with self.crowd() as crowd:
-            guards, earlier = crowd.guards(), crowd.letters()
+            earlier = crowd.letters()
             # The senders dial afresh, while the followers lose the links that they have open.
             writers = [crowd.poster, *crowd.senders, *crowd.followers]
             replies = [self.faults.letter() for _ in crowd.followers]
 
-            def note(device: Device, task: str, succeeded: bool) -> None:
-                self.record.detours.append(
-                    Detour(device.name, task, guards[device], down, succeeded)
-                )
+            def note(device: Device, task: str, duty: str, succeeded: bool) -> None:
+                self.record.detours.append(Detour(device.name, task, duty, down, succeeded))
 
             with paused([stalled]):
                 with self.fleet.killed([killed]):
@@ -369,13 +366,11 @@ class Outages:
                     time.sleep(VISIBLE_SECONDS)
                     checker = Checker(self.record)
                 for writer, sent in zip(writers, sends, strict=True):
-                    note(writer, f"send {sent.label}", sent.code == 0)
+                    note(writer, f"send {sent.label}", "send", sent.code == 0)
                 for follower in crowd.followers:
                     for sent in checker.owed(follower.name, follower.mailboxes):
                         shown = (follower.name, sent.label) in checker.first_shown
-                        note(follower, f"show {sent.label}", shown)
-                by_guards = Counter(len(set(down) & set(guards[writer])) for writer in writers)
-                print(f"          workers by guards down: {sorted(by_guards.items())}", flush=True)
+                        note(follower, f"show {sent.label}", "read", shown)
                 later = crowd.write("once one of two relays is back")
                 # `send` ends once its own message is saved, and that overtakes one in parts.
                 whole = [x for x in earlier if len(x.text.encode() + x.file) <= WHOLE_BYTES]

@@ -99,13 +99,12 @@ def forgeries(record: Record) -> Iterator[tuple[str, Record]]:
     for rule in ("blocked", "removed", "dropped"):
         yield rule, Record(shown=[first], unwanted=[Unwanted(rule, device, first.label)])
 
-    for rule, guards, succeeded in (
-        ("detour", ("n4", "n5"), False),
-        ("detour", ("n4", "n6"), False),
-        ("guard-as-middle", ("n6", "n7"), True),
-        ("guards", ("n6",), False),
+    for rule, down, succeeded in (
+        ("detour", "read", False),
+        ("two-duties", "send", True),
+        ("two-duties", "middle", True),
     ):
-        yield rule, Record(detours=[Detour(device, "send", guards, ("n4", "n5"), succeeded)])
+        yield rule, Record(detours=[Detour(device, "send", "send", down, succeeded)])
 
 
 def caught(record: Record) -> list[tuple[str, bool]]:

@@ -167,12 +167,12 @@ class Tally:
 
 @dataclass(frozen=True)
 class Detour:
-    """With two relays of four down, a device ran `send --wait` or waited for saved mail."""
+    """With both relays of one duty down, a device ran `send --wait` or waited for saved mail."""
 
     device: str
     task: str
-    guards: tuple[str, ...]
-    down: tuple[str, ...]
+    guard_duty: str
+    duty_down: str
     succeeded: bool
 
 

@@ -7,7 +7,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
-from itertools import product
+from itertools import cycle, product
 from math import inf
 
 from check import VISIBLE_SECONDS
@@ -196,7 +196,7 @@ class Transfers:
 
     @episode
     def hops_lost_in_transfers(self) -> None:
-        """Every relay fails in turn, so each worker loses a guard and both middles."""
+        """Every relay fails in turn, so each worker loses both its guards and both middles."""
         draw = self.faults.draw
         faults: dict[str, Callable[[list[Node]], Fault]] = {
             "paused": paused,
@@ -204,7 +204,8 @@ class Transfers:
             "unplugged": self.unplugged,
             "unheard by nodes": self.unheard,
         }
-        rounds = list(zip(self.fleet.of("relay"), draw.sample(list(faults), 4), strict=False))
+        hows = cycle(draw.sample(list(faults), 4))
+        rounds = list(zip(self.fleet.of("relay"), hows, strict=False))
         rounds += zip(self.faults.swarm(), draw.sample(list(faults), 2), strict=False)
         cases = [Case(*way, size) for way, size in product(WAYS, (PHOTO_BYTES, VIDEO_BYTES))]
         with self.online(cases) as (transfers, pool):

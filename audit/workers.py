@@ -3,7 +3,6 @@
 import hashlib
 import json
 import random
-import re
 import subprocess
 import threading
 from collections.abc import Callable, Sequence
@@ -63,13 +62,6 @@ class Device:
         return Device(
             self.crew, f"{self.owner}.{suffix}", json.loads(self.must("phrase"))["phrase"]
         )
-
-    def guard(self) -> str:
-        """The name of the relay through which `doctor` connects."""
-        report = self.run("doctor").stdout.decode()
-        if not (named := re.search(r"guard (n\d+) answers", report)):
-            raise StuckError(f"{self.name} reaches no guard: {report}")
-        return named[1]
 
     def send(self, letter: Letter, seconds: int = 4) -> Send:
         self.written.setdefault(letter.label, letter)
