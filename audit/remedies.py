@@ -17,7 +17,7 @@ SELF_CHECK_SECONDS = 2
 # How long a harmed node is left to recover unaided, while the status names it.
 PATIENCE_SECONDS = 8
 # Findings that ask for nothing.
-HARMLESS = ("spare", "hot", "udp_buffers", "few_shards")
+HARMLESS = ("spare", "hot", "few_relays", "udp_buffers", "few_shards")
 COPY_FINDING = "clone"
 
 

@@ -8,18 +8,18 @@ tests:
       - { series: 'swarmpost_network_status_known{job="swarmpost-monitor"}', values: 0x8 }
       - { series: 'up{job="swarmpost", instance="n1", swarm="swarm1"}', values: 0x8 }
       - { series: 'up{job="swarmpost", instance="n2", swarm="swarm2"}', values: 1x8 }
-      - { series: 'up{job="swarmpost", instance="n5", duty="send"}', values: 0x8 }
-      - { series: 'up{job="swarmpost", instance="n6", duty="read"}', values: 1x8 }
+      - { series: 'up{job="swarmpost", instance="n5", duty="send guard"}', values: 0x8 }
+      - { series: 'up{job="swarmpost", instance="n6", duty="read guard"}', values: 1x8 }
       - { series: 'swarmpost_ready{instance="n2", swarm="swarm2"}', values: 1x8 }
       - { series: 'swarmpost_ready{instance="n3", swarm="swarm2"}', values: 1x8 }
       - { series: 'swarmpost_ready{instance="n4", swarm="swarm2"}', values: 1x8 }
-      - { series: 'swarmpost_ready{instance="n6", duty="read"}', values: 1x8 }
+      - { series: 'swarmpost_ready{instance="n6", duty="read guard"}', values: 1x8 }
     promql_expr_test:
       - expr: count by (alertname, swarm, duty) (ALERTS{alertstate="firing"})
         eval_time: 1m
         exp_samples:
           - { labels: '{alertname="SwarmpostSwarmOut", swarm="swarm1"}', value: 1 }
-          - { labels: '{alertname="SwarmpostRelaysOut", duty="send"}', value: 1 }
+          - { labels: '{alertname="SwarmpostRelaysOut", duty="send guard"}', value: 1 }
 
   - name: an election, or pages that cannot be scraped while the status is good, wake nobody
     interval: 15s

@@ -27,7 +27,7 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: "No {{ $labels.duty }} relay is running, so every swarm is cut off"
+          summary: "No {{ $labels.duty }} is running, so every swarm is cut off"
           runbook: docs/runbooks.md#swarmpostrelaysout
 
       - alert: SwarmpostNetworkDegraded
