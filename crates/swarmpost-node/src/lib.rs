@@ -121,7 +121,7 @@ fn open_service(
             answering::join(agent, Agent::network, calls)
         }
         NodeRole::Storage => {
-            let index = Arc::new(FjallIndex::open(&config.data_folder().join("index"))?);
+            let index = Arc::new(FjallIndex::open(&config.data_folder().join(owner::INDEX_FOLDER))?);
             let agent = Agent::open(key.public(), genesis, disks.clone(), random, move |cx| {
                 expect_role(cx, NodeRole::Storage)?;
                 Member::open(cx.me, cx.network.map.network_id(), cx.now, cx.random, &disks, index)

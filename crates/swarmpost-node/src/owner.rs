@@ -9,13 +9,14 @@ use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
 use swarmpost_disk::{Disk, is_unreadable};
-use swarmpost_map::{Genesis, Network, NodeRole};
+use swarmpost_map::{Genesis, Network, NodeRole, released};
 
 use crate::{Config, checked};
 
 const OWNER_FILE: &str = "owner";
 const MAP_FILE: &str = "map";
 const LOGS_FOLDER: &str = "groups";
+pub const INDEX_FOLDER: &str = "index";
 const ANOTHER_NETWORK: &str = "another network";
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -78,21 +79,32 @@ fn stranger_by_contents(
     let (blank, map) = (Network::blank(genesis.signers()), read(&folder.join(MAP_FILE))?.unwrap_or_default());
     // Another network's map cannot be verified. But damage changes a few bytes of a salt, not most of them.
     let differs = |salt: [u8; 32]| salt.iter().zip(genesis.salt).filter(|(a, b)| **a != *b).count() > 24;
-    if blank.patched(&map).ok().flatten().is_some_and(|network| differs(network.map.salt)) {
+    if unverified(&blank, &map).is_some_and(|network| differs(network.map.salt)) {
         return Ok(Some(ANOTHER_NETWORK.to_owned()));
     }
     let Ok(Some(network)) = blank.updated(&map) else { return Ok(None) };
     let has_log = |shard: &usize| folder.join(format!("{LOGS_FOLDER}/{shard}/base")).exists();
     let logs: Vec<_> = (0..network.roster.shards.len()).filter(has_log).collect();
+    // A directory node has one log, numbered 0, and no index.
+    let is_a_directorys = logs == [0] && !folder.join(INDEX_FOLDER).exists();
     let is_own = |&shard: &usize| match role {
         NodeRole::Storage => {
-            network.roster.shards[shard].members().any(|member| Some(member) == network.node_with(key))
+            let mut members = network.roster.shards[shard].members();
+            !is_a_directorys && members.any(|member| Some(member) == network.node_with(key))
         }
-        NodeRole::Directory => logs == [0],
+        NodeRole::Directory => is_a_directorys,
         NodeRole::Relay => false,
     };
     let is_foreign = !logs.is_empty() && !logs.iter().any(is_own);
     Ok(is_foreign.then(|| "another node, since none of the logs in it is this node's".to_owned()))
+}
+
+fn unverified(blank: &Network, map: &[u8]) -> Option<Network> {
+    let mut old = released::Network::default();
+    match old.patch(map) {
+        Ok(_) => Some(blank.with_released(&old, map)),
+        Err(_) => blank.patched(map).ok()?,
+    }
 }
 
 fn describe(folder: &Path, genesis: &Genesis, owner: PublicKey) -> anyhow::Result<String> {

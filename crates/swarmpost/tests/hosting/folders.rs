@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::SystemTime;
 
 use swarmpost_local::{LocalNetwork, Plan};
@@ -52,7 +53,6 @@ async fn another_nodes_or_networks_data_is_refused_untouched_whether_or_not_it_n
             assert!(contents(&data) == before);
         };
         refuse(&named);
-        // As release 0.1.0 left it.
         fs::remove_file(data.join("owner")).unwrap();
         refuse(named.split(',').next().unwrap());
         swap(&data, &stranger.join("data"));
@@ -108,4 +108,30 @@ async fn a_first_start_with_the_wrong_network_file_leaves_nothing_in_the_way() {
     fleet.network.node(member).stop().unwrap();
     swap(&files[0], &files[1]);
     expect("config check", &fleet.folder_of(member), 0, "good");
+}
+
+#[test]
+fn a_released_folder_is_adopted_by_its_own_node_alone() {
+    let unpack = |release: &str| {
+        let folder = tempfile::tempdir().unwrap();
+        let archive = format!("{}/tests/releases/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+        assert!(
+            Command::new("tar").args(["-xzf", &archive, "-C"]).arg(folder.path()).status().unwrap().success()
+        );
+        folder
+    };
+    let (ours, theirs) = (unpack("0.1.0"), unpack("0.1.0-pre"));
+    let node = |folder: &tempfile::TempDir, number| folder.path().join(format!("network/nodes/n{number}"));
+    let [directory, relay, storage] = [1, 4, 8].map(|number| node(&ours, number));
+    for (own, stranger, named) in [
+        (&storage, &node(&theirs, 8), "another network"),
+        (&storage, &directory, "another node"),
+        (&directory, &storage, "another node"),
+        (&relay, &storage, "another node"),
+    ] {
+        expect("config check", own, 0, "good");
+        swap(&own.join("data"), &stranger.join("data"));
+        expect("config check", own, 2, named);
+        swap(&own.join("data"), &stranger.join("data"));
+    }
 }
