@@ -38,6 +38,7 @@ mod worker_link;
 mod world;
 
 pub use faults::Backup;
+pub use losses::NetworkBackup;
 pub use mail::{Fetched, Mailbox, Sent};
 pub use probe::Exchange;
 pub use radio::{Profile, Traffic};

@@ -1,11 +1,45 @@
 //! Mail that the operator gives up, and what readers are owed all the same.
 
+use std::{sync::Arc, time::Duration};
+
 use swarmpost_base::{MailboxId, MessageId, NodeId, ShardId};
+use swarmpost_map::Network;
 use swarmpost_wire::mail::{Op, Refusal, Reply, Request};
 
-use crate::{Mailbox, World, copies::Image};
+use crate::{Backup, Mailbox, World, copies::Image, maps::Maps};
+
+const BACKUP_GAP_MAX: Duration = Duration::from_millis(20);
+
+/// Every node's folder, from about one time.
+pub struct NetworkBackup {
+    folders: Vec<(NodeId, Backup)>,
+    network: Arc<Network>,
+}
 
 impl World {
+    /// Copies the folders one after another, while the nodes run.
+    pub fn backup_everything(&mut self) -> NetworkBackup {
+        let (network, mut folders) = (self.network.clone(), Vec::new());
+        for node in self.all_nodes() {
+            folders.push((node, self.backup(node)));
+            let gap = self.draw(Duration::ZERO..BACKUP_GAP_MAX);
+            self.run(gap);
+        }
+        NetworkBackup { folders, network }
+    }
+
+    /// Starts every node in the backup from it, retired ones too. All later mail and maps are given up.
+    pub fn restore_everything(&mut self, NetworkBackup { folders, network }: &NetworkBackup) {
+        for (node, folder) in folders {
+            self.node_mut(*node).gone = false;
+            self.restore_folder(*node, folder);
+        }
+        for shard in (0..self.layout.shards).map(ShardId) {
+            self.give_up(&[shard], network.map.members(shard));
+        }
+        (self.network, self.maps) = (network.clone(), Maps::default());
+    }
+
     /// Excuses the loss of what `shards` have saved so far, except for messages that all of `survivors` hold now.
     /// No reply from before may still be on its way.
     pub fn give_up(&mut self, shards: &[ShardId], survivors: &[NodeId]) {

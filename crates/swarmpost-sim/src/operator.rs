@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use swarmpost_base::{NodeId, SigningKey};
 use swarmpost_directory::admin::{AdminError, Request, Response, Status};
-use swarmpost_map::{NodeRole, NodeState};
+use swarmpost_map::{History, NodeRole, NodeState, PassRecord};
 
 use crate::{World, node::Node};
 
@@ -50,6 +50,19 @@ impl World {
     /// Repeats `request` until it is carried out. Being refused for a minute is a failure.
     pub fn insist(&mut self, request: Request) {
         self.keep_trying(&format!("{request:?}"), |world| world.admin(request.clone()).map(drop));
+    }
+
+    /// Adds a pass for new invites, waits until a node has it, and returns its epoch.
+    pub fn add_pass(&mut self) -> u32 {
+        let epoch = self.network.roster.newest_pass_epoch() + 1;
+        self.insist(Request::AddPass(PassRecord::derive(&self.operator.key, epoch)));
+        self.wait_for("a new pass", PATIENCE, |world| world.network.roster.newest_pass_epoch() == epoch);
+        epoch
+    }
+
+    /// Starts a new history of maps, as after restoring everything.
+    pub fn start_new_history(&mut self) {
+        self.insist(Request::NewHistory(History::new(&self.network, self.wall(), [&self.operator.key])));
     }
 
     /// The directory's view.

@@ -5,10 +5,10 @@ use std::time::Duration;
 use rand::{RngExt, seq::SliceRandom};
 use swarmpost_base::{NodeId, ShardId, limits::SWARM_MEMBERS_MIN};
 use swarmpost_directory::admin::{Outlook, Request, Response};
-use swarmpost_map::{History, NodeRole, PassRecord};
+use swarmpost_map::NodeRole;
 
 use super::traffic::Traffic;
-use crate::{World, maps::Maps};
+use crate::World;
 
 const MINUTE: Duration = Duration::from_secs(60);
 /// Long enough for every reply to reach its worker, and for every node to get a new map.
@@ -132,8 +132,8 @@ fn roll_call(world: &mut World) -> [Vec<ShardId>; 2] {
 fn restore_the_directory(world: &mut World, traffic: &mut Traffic) -> Option<()> {
     let directory = world.nodes(NodeRole::Directory);
     let fleet: Vec<_> = world.all_nodes().into_iter().filter(|node| !directory.contains(node)).collect();
-    let (revoked, newcomer) = (add_pass(world), world.join(NodeRole::Storage));
-    add_pass(world);
+    let (revoked, newcomer) = (world.add_pass(), world.join(NodeRole::Storage));
+    world.add_pass();
     let backups: Vec<_> = directory.iter().map(|node| world.backup(*node)).collect();
     traffic.work_for(world, 10);
     world.insist(Request::RevokePass(revoked));
@@ -164,13 +164,7 @@ fn restore_the_directory(world: &mut World, traffic: &mut Traffic) -> Option<()>
 /// Every node goes back to a backup, while workers keep the later map and the later mail that they have seen.
 fn restore_everything(world: &mut World, traffic: &mut Traffic) -> Option<()> {
     traffic.work_for(world, 10);
-    let (nodes, network) = (world.all_nodes(), world.network.clone());
-    let mut backups = Vec::new();
-    for &node in &nodes {
-        backups.push(world.backup(node));
-        let gap = world.draw(Duration::ZERO..Duration::from_millis(20));
-        world.run(gap);
-    }
+    let backup = world.backup_everything();
     let newcomer = world.join(NodeRole::Relay);
     let leaver =
         world.pick(&world.nodes(NodeRole::Storage)).filter(|_| world.layout.storage > SWARM_MEMBERS_MIN);
@@ -184,25 +178,11 @@ fn restore_everything(world: &mut World, traffic: &mut Traffic) -> Option<()> {
     if world.random.random_bool(0.5) {
         world.wipe(newcomer);
     }
-    for (&node, backup) in nodes.iter().zip(&backups) {
-        world.node_mut(node).gone = false;
-        world.restore_folder(node, backup);
-    }
-    for shard in (0..world.layout.shards).map(ShardId) {
-        world.give_up(&[shard], network.map.members(shard));
-    }
-    (world.network, world.maps) = (network, Maps::default());
+    world.restore_everything(&backup);
     traffic.work_for(world, 8);
-    world.insist(Request::NewHistory(History::new(&world.network, world.wall(), [&world.operator.key])));
+    world.start_new_history();
     world.insist(Request::Admit(vec![world.node(newcomer).card.clone()]));
     world.start(newcomer);
     traffic.work_for(world, 15);
     Some(())
-}
-
-fn add_pass(world: &mut World) -> u32 {
-    let epoch = world.network.roster.newest_pass_epoch() + 1;
-    world.insist(Request::AddPass(PassRecord::derive(&world.operator.key, epoch)));
-    world.wait_for("a new pass", MINUTE, |world| world.network.roster.newest_pass_epoch() == epoch);
-    epoch
 }

@@ -1,7 +1,9 @@
 //! Schedules that break the obvious versions of the protocol. Random seeds meet some of them only rarely.
 
+mod clocks;
 mod moves;
 mod reads;
+mod restores;
 mod suspects;
 mod watermarks;
 

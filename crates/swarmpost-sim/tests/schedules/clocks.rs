@@ -1,0 +1,36 @@
+//! Clocks that disagree, and must not shorten a message's life.
+
+use crate::*;
+
+const DAY: Duration = Duration::from_hours(24);
+
+#[test]
+fn no_hardware_clock_ages_mail_by_a_suspension_that_never_was() {
+    let (mut world, mailbox, members @ [a, ..]) = swarm::<5>();
+    world.leap(DAY);
+    world.run(seconds(10));
+    each(&mut world, &members, |world, node| world.oversleep(node, 30 * DAY));
+    world.run(seconds(30));
+    assert_eq!(world.read(a, &mailbox).ids.len(), 1);
+}
+
+#[test]
+fn a_new_leader_does_not_count_the_time_for_which_it_ran_before_the_mail_came() {
+    let mut world = World::new(1, Layout::default());
+    let mailbox = world.mailbox_in(SHARD);
+    // An empty shard logs no time, so a member that restarts knows of none.
+    world.leap(20 * DAY);
+    world.run(seconds(10));
+    let first = world.leader(SHARD).expect("it is settled");
+    world.kill(first);
+    world.start(first);
+    world.run(seconds(3));
+    world.wait_for("its return to the lead", seconds(60), |world| world.leader(SHARD) == Some(first));
+    let ids = world.save_many(&mailbox, 1);
+    world.leap(DAY);
+    world.run(seconds(10));
+    world.kill(first);
+    world.run(seconds(30));
+    let second = world.leader(SHARD).expect("four are left");
+    assert_eq!(world.read(second, &mailbox).ids, ids);
+}

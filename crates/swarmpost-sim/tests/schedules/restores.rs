@@ -1,0 +1,61 @@
+//! Directories and whole networks that go back to a backup, while nodes or workers hold later maps.
+
+use swarmpost_client::Message;
+use swarmpost_directory::admin::Request;
+use swarmpost_map::NodeRole;
+
+use crate::*;
+
+fn set_quota(bytes: u64) -> Request {
+    let mailbox_bytes_max = Some(bytes);
+    Request::SetPolicy {
+        retention: None,
+        replace_after: None,
+        mailbox_bytes_max,
+        copy_bytes_per_second: None,
+    }
+}
+
+#[test]
+fn a_restored_directory_signs_nothing_until_it_has_the_fleets_newest_map() {
+    let mut world = World::new(1, Layout::default());
+    let directory = world.nodes(NodeRole::Directory);
+    let fleet = [world.nodes(NodeRole::Relay), world.nodes(NodeRole::Storage)].concat();
+    let revoked = world.add_pass();
+    world.add_pass();
+    let backups: Vec<_> = directory.iter().map(|node| world.backup(*node)).collect();
+    world.insist(Request::RevokePass(revoked));
+    world.run(seconds(3));
+
+    world.partition(&directory, &fleet);
+    directory.iter().zip(&backups).for_each(|(node, backup)| world.restore_folder(*node, backup));
+    world.order(set_quota(1 << 30));
+    world.run(seconds(30));
+    world.heal();
+    for node in fleet {
+        let roster = &world.network_at(node).expect("it runs").roster;
+        assert_eq!(roster.policy.mailbox_bytes_max, 1 << 30, "{node} ignores the directory");
+        assert!(roster.passes.iter().all(|pass| pass.epoch != revoked));
+    }
+}
+
+#[test]
+fn a_worker_who_saw_a_lost_map_with_other_signers_follows_the_new_history() {
+    let mut world = World::new(1, Layout::default());
+    let (worker, backup) = (world.add_worker(), world.backup_everything());
+    let newcomer = world.join(NodeRole::Directory);
+    world.wait_for("the new signer", seconds(60), |world| {
+        world.network().signing_nodes().any(|n| n == newcomer)
+    });
+    world.retire(world.nodes(NodeRole::Directory)[0]);
+    world.run(seconds(30));
+    let lost_version = world.engine(worker).map().version();
+    assert_eq!(lost_version, world.network().map.version);
+
+    world.destroy(newcomer);
+    world.restore_everything(&backup);
+    world.start_new_history();
+    world.queue(worker, world.address(worker), Message::text("Still here."));
+    world.heal();
+    assert!(world.engine(worker).map().version() > lost_version);
+}
