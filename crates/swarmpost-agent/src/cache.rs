@@ -10,7 +10,8 @@ use swarmpost_service::{Action, Disks, JobId};
 
 use crate::NEVER;
 
-const FILE: &str = "map";
+/// The name of a stored map.
+pub const FILE: &str = "map";
 /// A large map is half a megabyte, and changes every second while shards move.
 const WRITE_GAP: Duration = Duration::from_secs(2);
 
@@ -100,8 +101,8 @@ impl Cache {
 /// The copy on `disk`, if it has one that verifies.
 pub fn read(disk: &(dyn Disk + 'static), genesis: &Genesis) -> Option<Network> {
     let bytes = disk.read(FILE).ok()??;
-    Network::blank(genesis.signers())
-        .updated(&bytes)
+    genesis
+        .updated(&Network::blank(genesis.signers()), &bytes)
         .inspect_err(|error| tracing::warn!(%error, "ignoring a cached map"))
         .ok()?
 }

@@ -28,7 +28,7 @@ use swarmpost_wire::report::{
     Control, Enrolment, FEATURE_LEVEL, NodeReport, Order, RoleReport, decode_call, disk_failure, encode_call,
 };
 
-pub use crate::cache::read as cached_network;
+pub use crate::cache::{FILE as MAP_FILE, read as cached_network};
 use crate::{
     addresses::Addresses, cache::Cache, gossip::Gossip, introductions::Introductions, liaison::Liaison,
 };
@@ -243,7 +243,7 @@ impl<R: Role> Agent<R> {
     }
 
     fn update(&mut self, now: Now, update: &[u8], out: &mut Vec<Action>) -> Result<(), UpdateError> {
-        if let Some(network) = self.network.updated(update)? {
+        if let Some(network) = self.genesis.updated(&self.network, update)? {
             self.cache.note_change(&self.network, &network);
             self.network = Arc::new(network);
             self.network_is_new = true;

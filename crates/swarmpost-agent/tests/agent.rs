@@ -86,7 +86,7 @@ fn open(test: &TestNetwork, key: PublicKey, keys: &MemoryDisk, data: &MemoryDisk
         NodeCard::new(NodeRole::Directory, "h", contact)
     };
     let cards = test.invite.signers.keys.iter().zip(DIRECTORY.0..).map(card).collect();
-    let genesis = Genesis::new(&SigningKey::from_seed([1; 32]), [0; 32], 1, cards).unwrap();
+    let genesis = Genesis::new(&SigningKey::from_seed([1; 32]), test.network.map.salt, 1, cards).unwrap();
     let disks = Disks { keys: keys.shared(), data: data.shared(), runtime: MemoryDisk::new().shared() };
     Agent::open(key, &genesis, disks, Random::seed_from_u64(1), |_| Ok(Recorder::default())).unwrap()
 }

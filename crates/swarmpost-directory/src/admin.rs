@@ -77,6 +77,10 @@ pub enum Request {
     NewHistory(History),
     /// Answered by [`Response::Log`].
     Log,
+    /// Answered by [`Response::HasLog`], by any directory node, for itself.
+    HasLog,
+    /// Has one directory node with no log, and no leader, begin one from the fleet's newest map.
+    FoundDirectory,
 }
 
 /// A good answer.
@@ -92,6 +96,8 @@ pub enum Response {
     Network(Option<Bytes>),
     /// The nodes will be declared lost once these others have reported or are declared lost too. See [`Status::awaited`].
     Awaiting(Vec<NodeId>),
+    /// Whether the node has a copy of the directory's log.
+    HasLog(bool),
     /// What the operator has changed.
     Log(ChangeLog),
 }

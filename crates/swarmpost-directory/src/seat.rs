@@ -28,7 +28,10 @@ pub(crate) struct Seat {
     key: SigningKey,
     first_operator: PublicKey,
     replicas: Replicas,
+    genesis: State,
     state: State,
+    /// The history of the log that `state` comes from.
+    history: u64,
     applied: u64,
     compacted: u64,
     plan: Plan,
@@ -66,7 +69,9 @@ impl Seat {
             key,
             first_operator,
             replicas,
-            state: genesis,
+            state: genesis.clone(),
+            genesis,
+            history: 0,
             applied: 0,
             compacted: 0,
             plan: Plan::default(),
@@ -178,6 +183,7 @@ impl Seat {
                 Answer::Good(Response::Network(self.updates.since(cx.network, from_version)))
             }
             (Request::Network { .. }, _) => Answer::Elsewhere(None),
+            (Request::HasLog, _) => Answer::Good(Response::HasLog(self.replicas.history(GROUP).is_some())),
             (request, Some(office)) => {
                 return office.request(cx, Asked { call, caller, request }, &self.state);
             }
@@ -196,6 +202,11 @@ impl Seat {
                     self.replicas.accept_loss(GROUP, log_history_after(history.number, cx.now.wall));
                 }
                 Answer::Elsewhere(None)
+            }
+            (Request::FoundDirectory, None) if leader.is_none() && self.replicas.history(GROUP).is_none() => {
+                let first = self.genesis.snapshot().expect("the first state is in today's format");
+                self.replicas.found_anew(GROUP, log_history_after(0, cx.now.wall), first);
+                Answer::Good(Response::Done)
             }
             (request @ Request::Survey, None) => {
                 return self.lookout.start(cx, Asked { call, caller, request });
@@ -219,6 +230,11 @@ impl Seat {
     }
 
     fn apply_committed(&mut self) -> Result<(), UpdateError> {
+        // Indexes mean nothing across an accepted loss.
+        if let Some(history) = self.replicas.history(GROUP).filter(|history| history.number != self.history) {
+            (self.state, self.history, self.applied, self.compacted) =
+                (self.genesis.clone(), history.number, 0, 0);
+        }
         if let Some(snapshot) = self.replicas.snapshot(GROUP).filter(|snapshot| snapshot.index > self.applied)
         {
             self.state.apply(&snapshot.data)?;

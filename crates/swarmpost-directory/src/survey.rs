@@ -140,7 +140,14 @@ fn outlook(
             || network.roster.nodes.get(voter).is_none_or(|record| record.state == NodeState::Lost)
     };
     let has_given_up = |voter: &NodeId| fleet.stranded_for(*voter, shard) >= Some(STRANDED_FOR_GOOD);
-    if voters.iter().all(|&voter| fleet.fresh_report(voter).is_none()) {
+    let plan = &network.roster.shards[shard.0 as usize];
+    let has_no_copy_left = network.roster.founded
+        && voters.iter().all(|voter| is_accounted_for(voter) && waits(*voter).is_none())
+        && plan.target.iter().any(|&member| fleet.is_up(member))
+        && fleet.up().all(|node| fleet.copy(node, shard).is_none());
+    if has_no_copy_left {
+        Outlook::Stranded
+    } else if voters.iter().all(|&voter| fleet.fresh_report(voter).is_none()) {
         Outlook::Silent
     } else if leader.is_none()
         && hopeful == 0

@@ -1,15 +1,21 @@
 //! The operator's folder: the key that administers a network, and the network file.
 
-use std::path::Path;
+use std::{net::SocketAddr, path::Path};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use swarmpost_agent::{MAP_FILE, cached_network};
 use swarmpost_base::{SigningKey, system_random};
 use swarmpost_directory::admin::{self, AdminError, Request, Response, Status};
-use swarmpost_map::{Contact, Genesis, Network, Pass, PassRecord};
+use swarmpost_disk::{Disk, RealDisk};
+use swarmpost_map::{Contact, Genesis, Network, NodeRole, Pass, PassRecord, Renumbering};
+use swarmpost_node::Config;
 use swarmpost_node::files::{self, NETWORK_FILE};
+use swarmpost_wire::report::{Call, Description, decode_call, encode_call};
 
 const KEY_FILE: &str = "operator.key";
 const NEXT_KEY_FILE: &str = "operator.key.new";
+/// A network that is restored from before a key was replaced answers only that key.
+const REPLACED_KEYS_FOLDER: &str = "replaced-keys";
 
 /// Asks a network's directory, as its operator.
 #[derive(Clone)]
@@ -58,15 +64,108 @@ impl Operator {
 
     /// Makes the prepared key the folder's own, once the network has been handed over to it.
     pub fn adopt_next_key(folder: &Path) -> anyhow::Result<()> {
+        let (old, kept) = (Self::read_key(folder)?, Self::replaced_keys(folder)?);
+        if kept.iter().all(|key| key.public() != old.public()) {
+            files::write_key(
+                &folder.join(REPLACED_KEYS_FOLDER).join(format!("{}.key", kept.len() + 1)),
+                &old,
+            )?;
+        }
         files::replace(&folder.join(NEXT_KEY_FILE), &folder.join(KEY_FILE))
+    }
+
+    /// The key in `folder`.
+    pub fn read_key(folder: &Path) -> anyhow::Result<SigningKey> {
+        files::read_key(&folder.join(KEY_FILE))
+    }
+
+    /// The keys that `folder` has had before, oldest first.
+    pub fn replaced_keys(folder: &Path) -> anyhow::Result<Vec<SigningKey>> {
+        let paths = (1..).map(|number| folder.join(REPLACED_KEYS_FOLDER).join(format!("{number}.key")));
+        paths.take_while(|path| path.exists()).map(|path| files::read_key(&path)).collect()
+    }
+
+    /// Asks whichever node is at `address` how its network began, and for its map.
+    pub async fn describe(
+        key: &SigningKey,
+        address: SocketAddr,
+    ) -> anyhow::Result<(Genesis, Option<Network>)> {
+        let answer = swarmpost_net::call_at(key, address, None, encode_call(&Call::Describe)).await;
+        let described: Option<Description> =
+            decode_call(&answer.with_context(|| format!("no node answers at {address}"))?)?;
+        let described = described
+            .with_context(|| format!("the node at {address} does not know this key as its operator's"))?;
+        let genesis = Genesis::from_toml(&described.network_file)?;
+        let network = genesis.updated(&Network::blank(genesis.signers()), &described.update)?;
+        Ok((genesis, network))
+    }
+
+    /// As [`Operator::describe`], from the folder of a node that need not be running.
+    pub fn describe_folder(folder: &Path) -> anyhow::Result<(Genesis, Option<Network>)> {
+        let config = Config::load(folder)?;
+        let genesis = config.genesis()?;
+        let maps = [config.data_folder(), config.keys_folder()].map(|folder| map_in(&folder, &genesis));
+        Ok((genesis, maps.into_iter().flatten().max_by_key(|network| network.version)))
+    }
+
+    /// Keeps `network` in `folder`, unless a later one is there.
+    pub fn remember(&self, folder: &Path, network: &Network) -> anyhow::Result<()> {
+        if self.remembered(folder).is_none_or(|kept| kept.version < network.version) {
+            let disk: &dyn Disk = &RealDisk::new(folder)?;
+            disk.replace(MAP_FILE, &network.update_for_node(0))?;
+        }
+        Ok(())
+    }
+
+    /// What [`Operator::remember`] kept.
+    pub fn remembered(&self, folder: &Path) -> Option<Network> {
+        map_in(folder, &self.genesis)
+    }
+
+    /// Gives one node new addresses, without the directory.
+    pub async fn renumber(&self, node: Contact, list: Renumbering) -> anyhow::Result<()> {
+        let answer = swarmpost_net::call(&self.key, node, encode_call(&Call::Renumber(list))).await?;
+        decode_call::<Result<(), String>>(&answer)?.map_err(anyhow::Error::msg)
+    }
+
+    /// Asks at these directory nodes first from now on, and lists them in [`Operator::genesis`].
+    pub fn learn_directory(&mut self, contacts: impl IntoIterator<Item = Contact>) {
+        let contacts: Vec<_> = contacts.into_iter().collect();
+        let is_first = |contact: &Contact| self.genesis.nodes.iter().any(|card| card.contact == *contact);
+        self.genesis.later_directory =
+            contacts.iter().copied().filter(|contact| !is_first(contact)).collect();
+        self.directory = contacts.into_iter().chain(self.genesis.directory()).collect();
+    }
+
+    /// As [`Operator::learn_directory`], with the directory of `network`.
+    pub fn learn_directory_of(&mut self, network: &Network) {
+        self.learn_directory(network.roster.with_role(NodeRole::Directory).map(|(_, record)| record.contact));
+    }
+
+    /// Asks one directory node, and no other.
+    pub async fn ask_at(&self, node: Contact, request: &Request) -> Result<Response, AdminError> {
+        let answer = swarmpost_net::call(&self.key, node, request.to_call()).await;
+        Response::from_answer(&answer.map_err(|error| AdminError::Unavailable(error.to_string()))?)
     }
 
     /// Makes `key` the network's operator, and this one's key. It is safe to repeat, even if it has already worked.
     pub async fn hand_over(&mut self, key: &SigningKey) -> Result<(), AdminError> {
+        self.hand_over_with(key, None).await
+    }
+
+    /// As [`Operator::hand_over`], with a pass that `key` has started before, in place of a new one.
+    pub async fn hand_over_with(
+        &mut self,
+        key: &SigningKey,
+        pass: Option<PassRecord>,
+    ) -> Result<(), AdminError> {
         let asked = async {
             let epoch = self.network().await?.roster.newest_pass_epoch().saturating_add(1);
-            self.ask(&Request::ReplaceOperator { key: key.public(), pass: PassRecord::derive(key, epoch) })
-                .await
+            self.ask(&Request::ReplaceOperator {
+                key: key.public(),
+                pass: pass.unwrap_or(PassRecord::derive(key, epoch)),
+            })
+            .await
         }
         .await;
         // The old key is refused once the change is made, so only the new one can learn whether it was.
@@ -119,7 +218,13 @@ impl Operator {
             return Err(AdminError::Unavailable("no map has been signed yet".to_owned()));
         };
         let blank = Network::blank(self.genesis.signers());
-        let updated = blank.updated(&update).map_err(|error| AdminError::Refused(error.to_string()))?;
+        let updated =
+            self.genesis.updated(&blank, &update).map_err(|error| AdminError::Refused(error.to_string()))?;
         Ok(updated.unwrap_or(blank))
     }
+}
+
+fn map_in(folder: &Path, genesis: &Genesis) -> Option<Network> {
+    // Opening a disk would create the folder.
+    folder.is_dir().then(|| cached_network(&RealDisk::new(folder).ok()?, genesis))?
 }

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -29,12 +30,22 @@ const ANSWER_WAIT: Duration = Duration::from_secs(20);
 
 /// Asks the node at `contact`, as the holder of `key`.
 pub async fn call(key: &SigningKey, contact: Contact, request: Bytes) -> io::Result<Bytes> {
+    call_at(key, contact.address, Some(contact.key), request).await
+}
+
+/// As [`call`]. With no `expected` key, it asks whoever is at `address`.
+pub async fn call_at(
+    key: &SigningKey,
+    address: SocketAddr,
+    expected: Option<PublicKey>,
+    request: Bytes,
+) -> io::Result<Bytes> {
     if request.len() > REQUEST_BYTES_MAX {
         return Err(violation("the request is over 1 MiB"));
     }
-    let config = tls::client_config(Purpose::Call, Some(&Identity::new(key)), contact.key);
+    let config = tls::client_config(Purpose::Call, Some(&Identity::new(key)), expected);
     let mut stream = within(CONNECT_WAIT, async {
-        let socket = TcpStream::connect(contact.address).await?;
+        let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         tls::connect(config, socket).await
     })

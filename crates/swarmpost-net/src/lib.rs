@@ -12,7 +12,7 @@ mod lobby;
 mod peer;
 mod workers;
 
-pub use call::{ANSWER_BYTES_MAX, Calls, REQUEST_BYTES_MAX, call};
+pub use call::{ANSWER_BYTES_MAX, Calls, REQUEST_BYTES_MAX, call, call_at};
 pub use listener::{Listener, Services};
 pub use peer::PeerLinks;
 pub use workers::{WorkerLinks, read_as_guard};

@@ -1,15 +1,19 @@
 //! `network accept-loss`: the override for a group that waits because too many of its disks are bad.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use serde_json::json;
-use swarmpost_base::{NodeId, SwarmId};
-use swarmpost_directory::admin::{Outlook, Request, Status};
+use swarmpost_base::{NodeId, ShardId, SwarmId};
+use swarmpost_directory::admin::{AdminError, Outlook, Request, Response, Status};
+use swarmpost_local::Operator;
 use swarmpost_map::NodeState;
 
 use super::swarms::{self, Swarm};
 use super::{session::Session, words};
 use crate::{exit::Exit, output::Output};
+
+const LOOK_GAP: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
 pub enum Group {
@@ -46,16 +50,67 @@ async fn in_directory(mut session: Session, confirmed: bool, output: Output) -> 
         }
         return Err(Exit::Refused.because(
             "the directory would go on from the best log that it still has, and from the fleet's newest map.\n\
-             No mail is at stake, but it may forget recent hosts' names and roles, and which keys were retired.\n\
+             No mail is at stake, but `network log` may forget recent changes.\n\
              First start every directory node, or declare it lost. To accept that, add --yes.",
         ));
     }
-    session.ask(Request::AcceptDirectoryLoss).await?;
+    revive_directory(&mut session).await?;
     output.result(
         "loss_accepted",
         &json!({ "directory": true }),
         "Accepted. The directory has a leader again.",
     )
+}
+
+/// Returns once the directory has a leader again.
+pub async fn revive_directory(session: &mut Session) -> anyhow::Result<()> {
+    let revive = async |operator: &mut Operator| {
+        found_directory_if_no_log_is_left(operator).await?;
+        operator.ask(&Request::AcceptDirectoryLoss).await
+    };
+    session.persist(Exit::Unknown, revive).await.map(drop)
+}
+
+async fn found_directory_if_no_log_is_left(operator: &mut Operator) -> Result<(), AdminError> {
+    let network = operator.network().await?;
+    let mut empty = Vec::new();
+    for contact in network.signing_nodes().map(|node| network.roster.nodes[&node].contact) {
+        match operator.ask_at(contact, &Request::HasLog).await {
+            Ok(Response::HasLog(false)) => empty.push(contact),
+            Ok(_) => return Ok(()),
+            Err(_) => {}
+        }
+    }
+    if empty.len() >= network.signers().majority() {
+        operator.ask_at(empty[0], &Request::FoundDirectory).await?;
+    }
+    Ok(())
+}
+
+/// Returns once each of `shards` takes mail again. The order alone proves nothing.
+pub async fn revive_shards(session: &mut Session, shards: &[ShardId]) -> anyhow::Result<()> {
+    session.ask(Request::AcceptLoss(shards.to_vec())).await?;
+    let waiting = |status: &Status| {
+        let serves = |shard: &ShardId| {
+            status.shards.get(shard.0 as usize).is_some_and(|shard| shard.outlook == Outlook::Serving)
+        };
+        shards.iter().copied().filter(|shard| !serves(shard)).collect::<Vec<_>>()
+    };
+    let start = Instant::now();
+    loop {
+        let waiting = waiting(&session.glance().await?);
+        if waiting.is_empty() {
+            return Ok(());
+        }
+        if start.elapsed() > session.timeout {
+            return Err(Exit::Unknown.because(format!(
+                "the loss is recorded, but these take no mail yet: {}. They need five running members, and time to fill them. \
+                 See `swarmpost network status`; it is safe to run this again",
+                words::some(waiting)
+            )));
+        }
+        tokio::time::sleep(LOOK_GAP).await;
+    }
 }
 
 async fn in_swarm(mut session: Session, id: SwarmId, confirmed: bool, output: Output) -> anyhow::Result<()> {
@@ -80,8 +135,10 @@ async fn in_swarm(mut session: Session, id: SwarmId, confirmed: bool, output: Ou
             swarm.why_waiting()
         )));
     }
-    session.ask(Request::AcceptLoss(shards.clone())).await?;
-    let text = format!("Accepted. {risk}. Follow it with `swarmpost swarm show {id}`.");
+    revive_shards(&mut session, &shards).await?;
+    let text = format!(
+        "Accepted. {risk}. They take mail again; follow their refilling with `swarmpost swarm show {id}`."
+    );
     output.result("loss_accepted", &json!({ "swarm": id, "shards": shards }), text)
 }
 
@@ -96,7 +153,7 @@ fn why_not(swarm: &Swarm<'_>, status: &Status) -> String {
     } else if !away.is_empty() {
         format!("it waits for {}. Bring them back, or run `swarmpost node declare-lost`", words::some(away))
     } else if swarm.waiting().flat_map(|shard| &shard.copies).all(|copy| copy.health.is_none()) {
-        "no running member has a copy to go on from. Restore one member's data folder, of any age".to_owned()
+        "it has no running member to go on with. Admit storage nodes, and start them".to_owned()
     } else {
         format!("{}. If that has only just begun, ask again in a few seconds", swarm.why_waiting())
     }

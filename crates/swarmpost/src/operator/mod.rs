@@ -1,14 +1,19 @@
 //! Looking after a network.
 
+mod admission;
+mod cards;
 mod check;
+mod eviction;
 mod findings;
 mod health;
 mod key;
+mod log;
 mod loss;
 mod monitor;
 mod nodes;
 mod overview;
 mod passes;
+mod recovery;
 mod restart;
 mod session;
 mod setup;
@@ -51,7 +56,28 @@ pub enum NetworkCommand {
     /// Make the operator's key and the network file, from the cards of the first nodes
     Init(setup::Init),
     /// Admit nodes, or record their new addresses
-    Admit(setup::Cards),
+    Admit(cards::Cards),
+    /// Give the nodes each other's new addresses, after so many have changed that they cannot reach the directory
+    Renumber(cards::Cards),
+    /// Find the directory from any one node, and write network.toml again. It needs only operator.key
+    Find {
+        /// A running node's IP:PORT, or any node's folder
+        node: String,
+    },
+    /// List every change that the operator has made, with its time
+    Log,
+    /// After restoring every node from a backup, have workers follow the restored map
+    NewHistory {
+        /// Go ahead
+        #[arg(long)]
+        yes: bool,
+    },
+    /// After every node has lost its data, begin again with the same nodes and invites, and no mail
+    StartOver {
+        /// Go ahead
+        #[arg(long)]
+        yes: bool,
+    },
     /// Print an invite for workers
     Invite,
     /// List, rotate and revoke the pass in invites
@@ -63,6 +89,9 @@ pub enum NetworkCommand {
     Set {
         #[command(flatten)]
         settings: setup::Settings,
+        /// A name and port that leads to guards, for workers who know no address that still works; or none
+        #[arg(long, value_name = "NAME:PORT", value_parser = setup::dns_name)]
+        dns_name: Option<String>,
         /// Go ahead with a shorter retention, which deletes older mail that is still waiting
         #[arg(long)]
         yes: bool,
@@ -130,6 +159,14 @@ pub enum NodeCommand {
         #[arg(long, conflicts_with = "no_wait")]
         cancel: bool,
     },
+    /// Shut seized nodes out at once, running or not, whatever they hold
+    Evict {
+        #[command(flatten)]
+        selection: Selection,
+        /// Go ahead. Without this, it only says what that costs
+        #[arg(long)]
+        yes: bool,
+    },
     /// Say whether these nodes can all be stopped now without interrupting service
     OkToStop(restart::Question),
     /// Say whether these nodes are running, and have caught up
@@ -156,11 +193,18 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
 async fn run_network(folder: &Folder, command: NetworkCommand, output: Output) -> anyhow::Result<()> {
     match command {
         NetworkCommand::Init(init) => setup::init(&folder.dir, init, output),
-        NetworkCommand::Admit(cards) => setup::admit(folder.open()?, &cards, output).await,
+        NetworkCommand::Admit(cards) => admission::admit(folder.open()?, &cards, output).await,
+        NetworkCommand::Renumber(cards) => admission::renumber(folder.open()?, &cards, output).await,
+        NetworkCommand::Find { node } => recovery::find(folder, &node, output).await,
+        NetworkCommand::Log => log::list(folder.open()?, output).await,
+        NetworkCommand::NewHistory { yes } => recovery::new_history(folder.open()?, yes, output).await,
+        NetworkCommand::StartOver { yes } => recovery::start_over(folder.open()?, yes, output).await,
         NetworkCommand::Invite => passes::invite(folder.open()?, output).await,
         NetworkCommand::Pass(command) => passes::run(folder.open()?, command, output).await,
         NetworkCommand::ReplaceKey => key::replace(folder.open()?, output).await,
-        NetworkCommand::Set { settings, yes } => setup::set(folder.open()?, settings, yes, output).await,
+        NetworkCommand::Set { settings, dns_name, yes } => {
+            setup::set(folder.open()?, settings, dns_name, yes, output).await
+        }
         NetworkCommand::Status { wait } => health::status(folder.open_to_look()?, wait, output).await,
         NetworkCommand::MonitorKey { target } => monitor::make_key(folder.open()?, &target, output).await,
         NetworkCommand::Monitor { listen } => monitor::run(folder.open_to_look()?, listen, output).await,
@@ -179,6 +223,7 @@ pub fn run_node(command: NodeCommand, output: Output) -> anyhow::Result<()> {
             NodeCommand::Retire { selection, no_wait, .. } => {
                 nodes::retire(&selection, !no_wait, output).await
             }
+            NodeCommand::Evict { selection, yes } => eviction::evict(&selection, yes, output).await,
             NodeCommand::OkToStop(question) => restart::ok_to_stop(&question, output).await,
             NodeCommand::Ready(question) => restart::ready(&question, output).await,
             NodeCommand::DeclareLost(selection) => nodes::declare_lost(&selection, output).await,

@@ -3,10 +3,11 @@
 use std::time::{Duration, Instant};
 
 use clap::Args;
+use data_encoding::HEXLOWER;
 use serde_json::{Value, json};
 use swarmpost_base::NodeId;
 use swarmpost_directory::admin::{NodeStatus, Request, Response, Status};
-use swarmpost_map::{NodeRole, NodeState};
+use swarmpost_map::{Host, NodeRole, NodeState};
 
 use super::session::{Folder, Session};
 use super::{overview, words};
@@ -33,15 +34,21 @@ impl Selection {
         let (mut session, mut nodes) = (self.folder.open()?, self.nodes.clone());
         if !self.host.is_empty() {
             let status = overview::glance(&mut session).await?;
-            if let Some(host) =
-                self.host.iter().find(|host| status.nodes.iter().all(|node| node.host != **host))
+            if let Some(host) = self
+                .host
+                .iter()
+                .find(|host| status.nodes.iter().all(|node| !Host::same_name(&node.host, host)))
             {
                 return Err(
                     Exit::BadInput.because(format!("there is no host {host}; see `swarmpost node list`"))
                 );
             }
             nodes.extend(
-                status.nodes.iter().filter(|node| self.host.contains(&node.host)).map(|node| node.node),
+                status
+                    .nodes
+                    .iter()
+                    .filter(|node| self.host.iter().any(|host| Host::same_name(&node.host, host)))
+                    .map(|node| node.node),
             );
         }
         nodes.sort_unstable();
@@ -81,6 +88,8 @@ pub fn fields(node: &NodeStatus) -> Value {
     json!({
         "node": node.node,
         "role": node.role,
+        "duty": node.duty,
+        "key": HEXLOWER.encode(&node.key.0),
         "state": node.state,
         "host": node.host,
         "address": node.address,

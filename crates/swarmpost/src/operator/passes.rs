@@ -31,6 +31,7 @@ pub async fn run(mut session: Session, command: Command, output: Output) -> anyh
         Command::Rotate => {
             let old = session.network().await?.roster.newest_pass_epoch();
             session.ask(Request::AddPass(PassRecord::derive(&session.operator.key, old + 1))).await?;
+            session.remember().await?;
             output.note(format!(
                 "This invite has pass {}. Once workers have it, run `swarmpost network pass revoke {old}`.",
                 old + 1
@@ -39,6 +40,7 @@ pub async fn run(mut session: Session, command: Command, output: Output) -> anyh
         }
         Command::Revoke { number } => {
             session.ask(Request::RevokePass(number)).await?;
+            session.remember().await?;
             output.result("revoked", &json!({ "pass": number }), format!("Pass {number} is revoked."))
         }
     }

@@ -1,6 +1,5 @@
 //! One command's talk with the directory, which it retries through an election.
 
-use std::io::Write;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -8,7 +7,7 @@ use anyhow::Context;
 use clap::Args;
 use swarmpost_directory::admin::{AdminError, Outlook, Request, Response, Status};
 use swarmpost_local::Operator;
-use swarmpost_map::{Network, NodeRole};
+use swarmpost_map::Network;
 use swarmpost_node::files::{self, NETWORK_FILE};
 
 use crate::exit::Exit;
@@ -25,7 +24,7 @@ pub struct Folder {
     pub dir: PathBuf,
     /// How long to wait for each answer
     #[arg(long, global = true, default_value = "20s", value_name = "TIME", value_parser = humantime::parse_duration)]
-    timeout: Duration,
+    pub timeout: Duration,
 }
 
 pub struct Session {
@@ -102,22 +101,15 @@ impl Session {
         self.persist(Exit::Unreachable, async |operator| operator.network().await).await
     }
 
-    /// Lists today's directory in the network file, so that the file works after the first directory has gone.
-    pub async fn record_directory(&mut self) -> anyhow::Result<()> {
+    pub fn write_network_file(&self) -> anyhow::Result<()> {
+        files::rewrite_text(&self.folder.join(NETWORK_FILE), &self.operator.genesis.to_toml())
+    }
+
+    /// Keeps the map in the folder, so that what it revokes can be revoked again after a restore of the whole network.
+    pub async fn remember(&mut self) -> anyhow::Result<()> {
         let network = self.network().await?;
-        let genesis = &mut self.operator.genesis;
-        let contacts = network.roster.with_role(NodeRole::Directory).map(|(_, record)| record.contact);
-        genesis.later_directory =
-            contacts.filter(|contact| genesis.nodes.iter().all(|card| card.contact != *contact)).collect();
-        let path = self.folder.join(NETWORK_FILE);
-        let write = || {
-            let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
-            draft.write_all(genesis.to_toml().as_bytes())?;
-            draft.as_file().set_permissions(path.metadata()?.permissions())?;
-            draft.as_file().sync_all()?;
-            files::replace(draft.path(), &path)
-        };
-        write().with_context(|| format!("cannot update {}", path.display()))
+        let kept = self.operator.remember(&self.folder, &network);
+        kept.with_context(|| format!("the change is made, but cannot be noted in {}", self.folder.display()))
     }
 
     /// Repeats `attempt` until it is answered or refused, or the time is up.
@@ -138,7 +130,11 @@ impl Session {
             }
         };
         let outcome = tokio::time::timeout(self.timeout, attempts).await;
-        outcome.unwrap_or_else(|_| Err(on_silence.because(format!("{trouble}. Mail does not depend on it."))))
+        outcome.unwrap_or_else(|_| {
+            Err(on_silence.because(format!(
+                "{trouble}. Mail does not depend on it. If it has moved, run `swarmpost network find`."
+            )))
+        })
     }
 }
 

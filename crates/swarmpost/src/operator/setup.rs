@@ -1,30 +1,22 @@
-//! `network init`, `network admit` and `network set`.
+//! `network init` and `network set`.
 
-use std::{collections::BTreeSet, io, path::Path, time::Duration};
+use std::{collections::BTreeSet, path::Path, time::Duration};
 
-use anyhow::Context;
 use clap::Args;
 use serde_json::json;
 use swarmpost_base::{SigningKey, system_random};
-use swarmpost_directory::admin::{CARDS_MAX, Request, Response};
+use swarmpost_directory::admin::Request;
 use swarmpost_directory::shortages;
 use swarmpost_local::Operator;
-use swarmpost_map::{Genesis, NodeCard, NodeRole};
-use swarmpost_node::files::{self, NETWORK_FILE};
+use swarmpost_map::{Genesis, NodeRole, Roster};
+use swarmpost_node::files::NETWORK_FILE;
 
-use super::{session::Session, words};
+use super::{cards::Cards, session::Session, words};
 use crate::{exit::Exit, output::Output};
 
-const CARD_PREFIX: &str = "swarmpost-card-";
+const NO_NAME: &str = "none";
 /// Without a better guess, leave room to grow: a network works at up to four times the size that it expected.
 const EXPECTED_STORAGE_NODES_MIN: usize = 24;
-
-#[derive(Args)]
-pub struct Cards {
-    /// What `node init` printed, a file of such lines, a node's folder, or - for standard input
-    #[arg(required = true, value_name = "CARDS")]
-    cards: Vec<String>,
-}
 
 #[derive(Args)]
 pub struct Init {
@@ -53,43 +45,9 @@ pub struct Settings {
     copy_bytes_per_second: Option<u64>,
 }
 
-impl Cards {
-    fn read(&self) -> anyhow::Result<Vec<NodeCard>> {
-        let mut cards = Vec::new();
-        for source in &self.cards {
-            let path = Path::new(source);
-            let text = match source.as_str() {
-                "-" => files::read_text_from(io::stdin()).context("cannot read standard input"),
-                _ if path.is_dir() => files::read_text(&path.join("card")),
-                _ if !path.exists() && source.to_ascii_lowercase().contains(CARD_PREFIX) => {
-                    Ok(source.clone())
-                }
-                _ => files::read_text(path),
-            };
-            let found = parse_cards(&text.map_err(|error| Exit::BadInput.because(error))?);
-            cards.extend(found.map_err(|reason| Exit::BadInput.because(format!("{source:.40}: {reason}")))?);
-        }
-        Ok(cards)
-    }
-}
-
-/// A card runs from its prefix to the next one, so it may be wrapped. `#` starts a comment.
-fn parse_cards(text: &str) -> Result<Vec<NodeCard>, String> {
-    let text: String = text.split(['\n', '\r']).flat_map(|line| line.split('#').next()).collect();
-    let text = text.to_ascii_lowercase();
-    let parse = |(body, number)| {
-        format!("{CARD_PREFIX}{body}").parse().map_err(|error| format!("card {number}: {error}"))
-    };
-    let cards: Vec<_> = text.split(CARD_PREFIX).skip(1).zip(1..).map(parse).collect::<Result<_, _>>()?;
-    if cards.is_empty() {
-        Err("there is no card here; `swarmpost node init` prints one".to_owned())
-    } else {
-        Ok(cards)
-    }
-}
-
 pub fn init(folder: &Path, init: Init, output: Output) -> anyhow::Result<()> {
     let cards = init.cards.read()?;
+    init.cards.check_addresses(&cards, &Roster::default())?;
     let storage = cards.iter().filter(|card| card.role == NodeRole::Storage).count();
     let shards = Genesis::shards_for(init.expect_nodes.unwrap_or(storage.max(EXPECTED_STORAGE_NODES_MIN)));
     let key = SigningKey::generate(&mut system_random());
@@ -104,7 +62,7 @@ pub fn init(folder: &Path, init: Init, output: Output) -> anyhow::Result<()> {
     let nodes = genesis.nodes.len();
     let hosts_with = |role| {
         let cards = genesis.nodes.iter().filter(|card| card.role == role);
-        cards.map(|card| &card.host).collect::<BTreeSet<_>>().len()
+        cards.map(|card| card.host.to_ascii_lowercase()).collect::<BTreeSet<_>>().len()
     };
     let missing: Vec<_> = shortages(hosts_with).collect();
     Operator::new(key, genesis).save(folder)?;
@@ -127,33 +85,25 @@ pub fn init(folder: &Path, init: Init, output: Output) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub async fn admit(mut session: Session, cards: &Cards, output: Output) -> anyhow::Result<()> {
-    let cards = cards.read()?;
-    for batch in cards.chunks(CARDS_MAX) {
-        let Response::Admitted(nodes) = session.ask(Request::Admit(batch.to_vec())).await? else {
-            anyhow::bail!("the directory's answer makes no sense");
-        };
-        for (node, NodeCard { role, host, contact, .. }) in nodes.iter().zip(batch) {
-            let fields = json!({ "node": node, "role": role, "host": host, "address": contact.address });
-            output.result(
-                "admitted",
-                &fields,
-                format!("Admitted {node}: {role} on {host}, {}", contact.address),
-            )?;
-        }
-    }
-    if cards.iter().any(|card| card.role == NodeRole::Directory) {
-        session.record_directory().await?;
-        output.note(format!(
-            "{NETWORK_FILE} now lists the new directory. Give this copy to nodes that you set up later."
-        ));
-    }
-    Ok(())
+/// A name and a port, or the word that removes it.
+pub fn dns_name(text: &str) -> Result<String, String> {
+    let text = text.trim().to_ascii_lowercase();
+    let is_name = |name: &str| {
+        (1..=253).contains(&name.len())
+            && name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-.".contains(letter))
+    };
+    let is_good = text
+        .split_once(':')
+        .is_some_and(|(name, port)| is_name(name) && port.parse::<u16>().is_ok_and(|port| port > 0));
+    (is_good || text == NO_NAME)
+        .then_some(text)
+        .ok_or("expected a name and a port, such as relays.example.org:443, or none".into())
 }
 
 pub async fn set(
     mut session: Session,
     settings: Settings,
+    dns_name: Option<String>,
     confirmed: bool,
     output: Output,
 ) -> anyhow::Result<()> {
@@ -172,7 +122,11 @@ pub async fn set(
     session
         .ask(Request::SetPolicy { retention, replace_after, mailbox_bytes_max, copy_bytes_per_second })
         .await?;
-    let policy = session.network().await?.roster.policy;
+    if let Some(name) = dns_name {
+        session.ask(Request::SetDnsName(Some(name).filter(|name| name != NO_NAME))).await?;
+    }
+    let network = session.network().await?;
+    let (policy, dns_name) = (network.roster.policy, network.map.about.dns_name);
     output.result(
         "settings",
         &json!({
@@ -181,14 +135,16 @@ pub async fn set(
             "mailbox_bytes": policy.mailbox_bytes_max,
             "copy_bytes_per_second": policy.copy_bytes_per_second,
             "feature_level": policy.feature_level,
+            "dns_name": dns_name,
         }),
         format!(
-            "retention      {}\nreplace after  {}\nmailbox size   {}\ncopy pace      {}/s\nfeature level  {}",
+            "retention      {}\nreplace after  {}\nmailbox size   {}\ncopy pace      {}/s\nfeature level  {}\nDNS name       {}",
             words::time(policy.retention),
             words::time(policy.replace_after),
             words::bytes(policy.mailbox_bytes_max),
             words::bytes(policy.copy_bytes_per_second),
-            policy.feature_level
+            policy.feature_level,
+            dns_name.as_deref().unwrap_or(NO_NAME)
         ),
     )
 }

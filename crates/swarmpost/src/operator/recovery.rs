@@ -1,0 +1,186 @@
+//! `network find`, `network new-history` and `network start-over`.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::Context;
+use serde_json::json;
+use swarmpost_base::{SigningKey, WallTime};
+use swarmpost_directory::admin::{AdminError, Outlook, Request};
+use swarmpost_local::Operator;
+use swarmpost_map::{Departure, History, Network, NodeRole};
+use swarmpost_node::files::{self, NETWORK_FILE};
+
+use super::session::{Folder, Session};
+use super::{loss, words};
+use crate::{exit::Exit, output::Output};
+
+/// Writes the network file again, from what one node knows.
+pub async fn find(folder: &Folder, node: &str, output: Output) -> anyhow::Result<()> {
+    let key = Operator::read_key(&folder.dir).map_err(|error| Exit::BadInput.because(error))?;
+    let (genesis, network) = match node.parse::<SocketAddr>() {
+        Ok(address) => {
+            Operator::describe(&key, address).await.map_err(|error| Exit::Unreachable.because(error))?
+        }
+        Err(_) => Operator::describe_folder(Path::new(node)).map_err(|error| {
+            Exit::BadInput.because(format!("{node} is neither an IP:PORT nor a node's folder: {error:#}"))
+        })?,
+    };
+    let network = network.ok_or_else(|| Exit::Unreachable.because("that node has no map; try another"))?;
+    let file = folder.dir.join(NETWORK_FILE);
+    if files::read_network(&file).is_ok_and(|held| held.salt != genesis.salt) {
+        return Err(Exit::BadInput.because(format!("{node} is in another network than {}", file.display())));
+    }
+    if network.operator().unwrap_or(genesis.operator) != key.public() {
+        return Err(Exit::Refused.because(format!("{node} knows another key as its operator's")));
+    }
+    let mut session = Session {
+        operator: Operator::new(key, genesis),
+        timeout: folder.timeout,
+        folder: folder.dir.clone(),
+    };
+    session.operator.learn_directory_of(&network);
+    session.write_network_file()?;
+    let directory: Vec<_> =
+        network.roster.with_role(NodeRole::Directory).map(|(_, record)| record.contact.address).collect();
+    let text = format!("{NETWORK_FILE} now lists the directory at {}.", words::some(&directory));
+    output.result("found", &json!({ "directory": directory, "version": network.version }), text)
+}
+
+pub async fn new_history(mut session: Session, confirmed: bool, output: Output) -> anyhow::Result<()> {
+    if !confirmed {
+        return Err(Exit::Refused.because(
+            "this is for a network of which every node was restored. Workers would give up whatever later map they hold, \
+             and download this one whole. No mail is at stake. To go ahead, start the nodes and add --yes.",
+        ));
+    }
+    begin_history(&mut session, output).await
+}
+
+pub async fn start_over(mut session: Session, confirmed: bool, output: Output) -> anyhow::Result<()> {
+    if !confirmed {
+        return Err(Exit::Refused.because(
+            "this is for a network whose nodes have all lost their data. The directory and each shard that cannot go on would \
+             begin again, from whatever is left, and all other saved mail would be given up. If a disk is only not mounted, \
+             mount it. To go ahead, start the nodes and add --yes.",
+        ));
+    }
+    if !session.finds_leader().await? {
+        loss::revive_directory(&mut session).await?;
+    }
+    begin_history(&mut session, output).await?;
+    let status = session.status().await?;
+    let shards: Vec<_> = status
+        .shards
+        .iter()
+        .filter(|shard| shard.outlook == Outlook::Stranded)
+        .map(|shard| shard.shard)
+        .collect();
+    if !shards.is_empty() {
+        loss::revive_shards(&mut session, &shards).await?;
+    }
+    let waiting = status
+        .shards
+        .iter()
+        .filter(|shard| ![Outlook::Stranded, Outlook::Serving].contains(&shard.outlook))
+        .count();
+    let text = format!("{} began again.", words::count(shards.len(), "shard"));
+    output.result("started_over", &json!({ "shards": shards }), text)?;
+    match waiting {
+        0 => Ok(()),
+        _ => Err(Exit::Unhealthy.because(format!(
+            "{} may still have a copy on a node that is away; see `swarmpost network status`, and then run this again",
+            words::count(waiting, "shard")
+        ))),
+    }
+}
+
+async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<()> {
+    let present = session.operator.key.clone();
+    let replaced = Operator::replaced_keys(&session.folder)?;
+    let mut keys: Vec<_> = [present.clone()].into_iter().chain(replaced.into_iter().rev()).collect();
+    let answered = find_answered_key(session, &keys).await?;
+    keys.rotate_left(answered);
+    session.operator.key = keys[0].clone();
+
+    // Before the history, so that no worker is given a map from which these are missing.
+    let lost = session.operator.remembered(&session.folder);
+    if let Some(lost) = &lost {
+        shut_out_again(session, lost, output).await?;
+    }
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).context("this machine's clock is before 1970")?;
+    let history =
+        History::new(&session.network().await?, WallTime(0) + now, keys.iter().take(History::KEYS_MAX));
+    let start = history.start;
+    session.ask(Request::NewHistory(history)).await?;
+    if answered > 0 {
+        take_back(session, present, lost.as_ref()).await?;
+        output.note("The restored network answered an earlier key. It now answers only operator.key again.");
+    }
+    session.remember().await?;
+    output.result(
+        "new_history",
+        &json!({ "start": start }),
+        "A new history of maps has begun. Workers follow it when they next connect.\n\
+         Check `network pass list`, `node list` and `network set` for changes that you made after the backup.",
+    )
+}
+
+/// The place of the key that the directory answers. A backup may be older than the present one.
+async fn find_answered_key(session: &mut Session, keys: &[SigningKey]) -> anyhow::Result<usize> {
+    let find = async |operator: &mut Operator| {
+        let mut refusal = AdminError::Unavailable("there is no key".to_owned());
+        for (place, key) in keys.iter().enumerate() {
+            operator.key = key.clone();
+            match operator.status().await {
+                Err(error @ AdminError::Refused(_)) => refusal = error,
+                answer => return answer.map(|_| place),
+            }
+        }
+        Err(refusal)
+    };
+    session.persist(Exit::Unreachable, find).await
+}
+
+/// Makes again the evictions and the changes of passes that `lost` has, and the restored network lacks.
+async fn shut_out_again(session: &mut Session, lost: &Network, output: Output) -> anyhow::Result<()> {
+    let restored = session.network().await?.roster;
+    let is_evicted = |key| lost.roster.departure(key) == Some(Departure::Evicted);
+    let evicted: Vec<_> = restored
+        .nodes
+        .iter()
+        .filter(|(_, record)| is_evicted(record.contact.key))
+        .map(|(&node, _)| node)
+        .collect();
+    if !evicted.is_empty() {
+        output.note(format!("Evicting {} again.", words::some(&evicted)));
+        session.ask(Request::Evict(evicted)).await?;
+    }
+    let newest = restored.newest_pass_epoch();
+    let is_revoked = |pass: &&swarmpost_map::PassRecord| {
+        pass.epoch < lost.roster.newest_pass_epoch() && !lost.roster.passes.contains(pass)
+    };
+    // Room is made first, but the newest pass can go only once another follows it.
+    let (early, late): (Vec<_>, Vec<_>) =
+        restored.passes.iter().filter(is_revoked).map(|pass| pass.epoch).partition(|epoch| *epoch < newest);
+    let mut started =
+        lost.roster.passes.iter().filter(|pass| pass.epoch > newest).map(|&pass| Request::AddPass(pass));
+    let mut requests: Vec<_> = early.into_iter().map(Request::RevokePass).chain(started.next()).collect();
+    requests.extend(late.into_iter().map(Request::RevokePass).chain(started));
+    if !requests.is_empty() {
+        output.note("Putting the passes back as they were before the restore.");
+    }
+    for request in requests {
+        session.ask(request).await?;
+    }
+    Ok(())
+}
+
+/// Hands the network to `key` again. Its pass is back already if the folder remembered it.
+async fn take_back(session: &mut Session, key: SigningKey, lost: Option<&Network>) -> anyhow::Result<()> {
+    let remembered = lost
+        .filter(|lost| lost.operator() == Some(key.public()))
+        .and_then(|lost| lost.roster.passes.last().copied());
+    session.persist(Exit::Unknown, async |operator| operator.hand_over_with(&key, remembered).await).await
+}
