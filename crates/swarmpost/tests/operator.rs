@@ -1,5 +1,12 @@
 //! The operator's commands, against real node processes.
 
+mod operator {
+    mod chores;
+    mod mistakes;
+    mod moving;
+    mod restores;
+}
+
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Command;

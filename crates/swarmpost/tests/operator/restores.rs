@@ -1,0 +1,180 @@
+//! Backups that come back, and networks that lose everything but their keys.
+
+use super::chores::{DIRECTORY, RELAYS, STORAGE};
+use crate::{Site, is_let_in};
+
+const ALL: std::ops::RangeInclusive<usize> = 1..=14;
+
+#[test]
+fn a_directory_restored_before_the_fleet_is_up_forks_nothing_and_undoes_nothing() {
+    let mut site = Site::with_workers();
+    let first_invite = site.ok("network invite");
+    site.back_up(DIRECTORY);
+
+    let second_invite = site.ok("network pass rotate");
+    site.write("invite", &second_invite);
+    ["ann", "bob"].iter().for_each(|worker| _ = site.ok(&format!("--home {worker} rejoin --invite invite")));
+    site.ok("network pass revoke 1");
+    let moved = site.readdress(9);
+    site.ok(&format!("network admit {moved}"));
+    site.start([9]);
+    site.grow("relay", 1);
+    site.ok("node evict n15 --yes");
+    site.passes_mail("second");
+
+    site.switch_off(ALL);
+    site.restore(DIRECTORY);
+    site.start(DIRECTORY);
+    site.until("network set --mailbox-bytes 5000000 --timeout 3s", "until it has heard from n4, n5");
+    site.until("network status", "changes nothing until it hears from");
+    site.start(RELAYS.chain(STORAGE));
+    site.settle();
+
+    assert_eq!(site.ok("network pass list"), "pass 2 (in new invites)\n");
+    assert!(is_let_in(&second_invite) && !is_let_in(&first_invite));
+    let again = site.run("network admit cards h15");
+    assert!(again.code == 0 && again.errors.contains("has been evicted"), "{}", again.errors);
+    assert_eq!(site.listed_address(9), site.address(9, 1));
+    site.passes_mail("third");
+    site.ok("network pass rotate");
+    site.ok("network pass revoke 2");
+    site.settle();
+    assert!(!is_let_in(&second_invite));
+    assert!(site.ok("network log").contains("the directory was restored"));
+}
+
+#[test]
+fn a_directory_restored_from_before_all_its_peers_learns_of_them_from_the_fleet() {
+    let mut site = Site::with_workers();
+    site.back_up(DIRECTORY);
+    site.grow("relay", 6);
+    site.grow("storage", 5);
+    site.ok(&format!("node retire {}", super::chores::names(RELAYS.chain(STORAGE))));
+    site.restore(DIRECTORY);
+    site.start(DIRECTORY);
+    site.until("node show n25", "holds 12");
+    site.settle();
+    site.passes_mail("second");
+}
+
+#[test]
+fn workers_follow_a_new_history_after_everything_is_restored() {
+    let mut site = Site::with_workers();
+    let first_invite = site.ok("network invite");
+    site.ok("--home ann send Bob waiting --wait");
+    site.back_up(ALL);
+
+    // The workers come to trust other directory keys, another operator and another pass.
+    site.copy_operator_to("old");
+    site.grow("directory", 2);
+    site.until("node show n16", ", signs maps");
+    site.ok("node retire n1 n2");
+    site.write("invite", &site.ok("network replace-key"));
+    site.ok("--home ann rejoin --invite invite");
+    site.ok("network pass revoke 1");
+    site.grow("storage", 5);
+    site.ok("node retire n10 n11 n12 n13 n14");
+    site.ok("--home ann send Bob lost --wait");
+    site.ok("--home bob rejoin --invite invite");
+
+    site.switch_off(15..=21);
+    site.restore(ALL);
+    site.start(ALL);
+    site.fails("network new-history", 3, "add --yes");
+    site.ok("network new-history --yes --timeout 60s");
+    site.settle();
+    site.bob_gets("waiting");
+    site.passes_mail("second");
+    site.fails("network pass rotate --dir old", 3, "only the operator's key");
+    assert!(!is_let_in(&first_invite));
+
+    // The same backup again, which knows nothing of that history.
+    site.restore(ALL);
+    site.start(ALL);
+    site.ok("network new-history --yes --timeout 60s");
+    site.passes_mail("third");
+}
+
+#[test]
+fn a_directory_that_has_restarted_goes_on_once_the_dead_are_declared_lost() {
+    let mut site = Site::with_workers();
+    site.grow("relay", 3);
+    site.settle();
+    site.switch_off(DIRECTORY.chain([15, 16]));
+    site.start(DIRECTORY);
+    site.until("network status", "until it hears from n15, n16");
+    site.fails("node declare-lost n15", 4, "also heard from n16");
+    site.ok("node declare-lost n16");
+    assert_eq!(site.json("node show n15")[0]["state"], "lost");
+    site.passes_mail("second");
+
+    // One process that has run throughout is enough.
+    site.switch_off([17]);
+    for node in DIRECTORY {
+        site.node(node).stop().unwrap();
+        site.start([node]);
+        site.until(&format!("node show n{node}"), "ready");
+        site.until(&format!("node ok-to-stop n{}", node % 3 + 1), "may be stopped");
+    }
+    site.ok("network set --mailbox-bytes 5000000");
+}
+
+#[test]
+fn every_node_changes_its_address_at_once() {
+    let mut site = Site::with_workers();
+    site.ok("--home ann send Bob waiting --wait");
+    let cards: String = ALL.map(|node| site.readdress(node)).collect();
+    site.write("new-cards", &cards);
+    site.start(1..=13);
+    let renumbered = site.run("network renumber new-cards --timeout 3s");
+    assert!(renumbered.errors.contains(&site.address(14, 1).to_string()), "{}", renumbered.errors);
+    // The list outlives a restart, and reaches the node that was off.
+    site.switch_off(1..=13);
+    site.start(ALL);
+    site.until("network status", "Healthy");
+    site.ok("network renumber new-cards");
+    site.settle();
+    assert!(ALL.into_iter().all(|node| site.listed_address(node) == site.address(node, 1)));
+    site.write("invite", &site.ok("network invite"));
+    ["ann", "bob"].iter().for_each(|worker| _ = site.ok(&format!("--home {worker} rejoin --invite invite")));
+    site.bob_gets("waiting");
+    site.passes_mail("second");
+}
+
+#[test]
+fn a_network_with_empty_data_starts_over_only_when_it_is_told_to() {
+    let mut site = Site::with_workers();
+    site.wipe(ALL, &["data"]);
+    site.start(ALL);
+    site.fails("network start-over", 3, "add --yes");
+    site.fails("--home ann send Bob held --wait --timeout 3s", 5, "");
+    assert!(STORAGE.into_iter().all(|node| !site.path(&format!("h{node}/data/groups/0")).exists()));
+    site.ok("network start-over --yes --timeout 60s");
+    site.settle();
+    site.ok("--home ann send Bob second --wait --timeout 60s");
+    assert!(site.ok("network start-over --yes").contains("0 shards began again"));
+    let fetched = site.ok("--home bob fetch --timeout 60s");
+    assert!(fetched.contains("held") && fetched.contains("second"), "{fetched}");
+}
+
+#[test]
+fn a_network_that_keeps_only_its_identities_starts_over() {
+    let mut site = Site::with_workers();
+    site.wipe(ALL, &["data", "keys"]);
+    site.start(ALL);
+    site.settle();
+    site.ok("network start-over --yes");
+    site.passes_mail("second");
+}
+
+#[test]
+fn a_swarm_with_no_copy_left_begins_again_once_and_a_repeat_loses_nothing() {
+    let mut site = Site::with_workers();
+    site.wipe(STORAGE, &["data"]);
+    site.start(STORAGE);
+    site.until("network accept-loss swarm1", "add --yes");
+    site.ok("network accept-loss swarm1 --yes --timeout 60s");
+    site.ok("--home ann send Bob second --wait");
+    site.fails("network accept-loss swarm1 --yes", 3, "no loss to accept");
+    site.bob_gets("second");
+}
