@@ -5,7 +5,7 @@ use std::{io, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{NodeId, PublicKey, ShardId, codec};
-use swarmpost_map::{Contact, History, NodeCard, PassRecord};
+use swarmpost_map::{Contact, Duty, History, NodeCard, PassRecord};
 use swarmpost_wire::report::{Call, decode_call, encode_call};
 
 pub use crate::changes::{Change, ChangeLog};
@@ -81,6 +81,8 @@ pub enum Request {
     HasLog,
     /// Has one directory node with no log, and no leader, begin one from the fleet's newest map.
     FoundDirectory,
+    /// As [`Request::Admit`], but new relay hosts get this duty, in place of the one most needed.
+    AdmitAs(Duty, Vec<NodeCard>),
 }
 
 /// A good answer.

@@ -8,17 +8,24 @@ use swarmpost_map::{
     DIRECTORY_NODES_MAX, Duty, Host, NODES_MAX, NodeCard, NodeRecord, NodeRole, NodeState, Roster,
 };
 
-use crate::state::Draft;
+use crate::{fleet::Fleet, state::Draft};
 
 /// The whole network must fit in one frame, with the map and the stamps beside the roster.
 const ROSTER_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX * 3 / 8;
 
 impl Draft {
     /// A known node's card changes something only if it is newer than the one admitted.
-    pub fn admit(&mut self, cards: &[NodeCard]) -> Result<Vec<NodeId>, String> {
+    pub fn admit(
+        &mut self,
+        cards: &[NodeCard],
+        duty: Option<Duty>,
+        fleet: &Fleet,
+    ) -> Result<Vec<NodeId>, String> {
         let roster = &mut self.roster;
         let mut known: BTreeMap<_, _> =
             roster.nodes.iter().map(|(&node, record)| (record.contact.key, node)).collect();
+        let mut named: BTreeMap<_, _> =
+            roster.hosts.iter().rev().map(|(&id, host)| (host.name.to_ascii_lowercase(), id)).collect();
         let mut admitted = Vec::new();
         for card in cards {
             let refusal = |reason: &str| format!("the node at {}: {reason}", card.contact.address);
@@ -30,7 +37,10 @@ impl Draft {
                 roster.nodes_admitted += 1;
                 NodeId(roster.nodes_admitted)
             });
-            record(roster, node, card).map_err(|reason| refusal(&reason))?;
+            record(roster, &mut named, node, card, |roster| {
+                duty.unwrap_or_else(|| most_needed_duty(roster, fleet))
+            })
+            .map_err(|reason| refusal(&reason))?;
             admitted.push(node);
         }
         if roster.nodes.len() > NODES_MAX {
@@ -50,7 +60,13 @@ impl Draft {
     }
 }
 
-fn record(roster: &mut Roster, node: NodeId, card: &NodeCard) -> Result<(), String> {
+fn record(
+    roster: &mut Roster,
+    named: &mut BTreeMap<String, HostId>,
+    node: NodeId,
+    card: &NodeCard,
+    free_duty: impl FnOnce(&Roster) -> Duty,
+) -> Result<(), String> {
     let old = roster.nodes.get(&node).cloned();
     match &old {
         Some(old) if old.role != card.role => return Err(format!("it is {node}, whose role cannot change")),
@@ -58,11 +74,15 @@ fn record(roster: &mut Roster, node: NodeId, card: &NodeCard) -> Result<(), Stri
         _ => {}
     }
     let is_named = |id: &HostId| Host::same_name(&roster.hosts[id].name, &card.host);
-    let id = old.iter().map(|old| old.host).chain(roster.hosts.keys().copied()).find(is_named);
+    let id = old
+        .iter()
+        .map(|old| old.host)
+        .find(is_named)
+        .or_else(|| named.get(&card.host.to_ascii_lowercase()).copied());
     let id = id.unwrap_or(HostId(roster.hosts.last_key_value().map_or(0, |(id, _)| id.0) + 1));
     let mut host = roster.hosts.get(&id).cloned().unwrap_or_else(|| Host::named(&card.host));
     let bound = roster.duty(node).or_else(|| former_duty(roster, card));
-    host.take(card, || bound.unwrap_or_else(|| most_needed_duty(roster)));
+    host.take(card, || bound.unwrap_or_else(|| free_duty(roster)));
     // A host that ever saw a worker's address must never hold mail, nor the other way round.
     if let Some(fixed) = host.role.filter(|fixed| ![*fixed, NodeRole::Directory].contains(&card.role)) {
         return Err(format!(
@@ -77,6 +97,7 @@ fn record(roster: &mut Roster, node: NodeId, card: &NodeCard) -> Result<(), Stri
         ));
     }
     roster.hosts.insert(id, host);
+    named.entry(card.host.to_ascii_lowercase()).or_insert(id);
     let state = old.map_or(NodeState::Active, |old| old.state);
     roster.nodes.insert(node, NodeRecord { state, ..NodeRecord::new(card, id) });
     Ok(())
@@ -92,13 +113,14 @@ fn former_duty(roster: &Roster, card: &NodeCard) -> Option<Duty> {
     relayed?.duty
 }
 
-/// The duty with the fewest hosts in service. Middles come first, since both kinds of guard need them.
-fn most_needed_duty(roster: &Roster) -> Duty {
-    let hosts = |duty: &Duty| {
-        let relays = roster.with_role(NodeRole::Relay);
-        let serving = relays
-            .filter(|(node, record)| record.state == NodeState::Active && roster.duty(*node) == Some(*duty));
+/// The duty with the fewest hosts, and then with the most that have fallen silent. Both kinds of guard need middles, so they win a tie.
+fn most_needed_duty(roster: &Roster, fleet: &Fleet) -> Duty {
+    let hosts = |duty: Duty, counts: &dyn Fn(NodeId) -> bool| {
+        let relays = roster.with_role(NodeRole::Relay).filter(|(node, _)| roster.duty(*node) == Some(duty));
+        let serving = relays.filter(|(node, record)| record.state == NodeState::Active && counts(*node));
         serving.map(|(_, record)| record.host).collect::<BTreeSet<_>>().len()
     };
-    [Duty::Middle, Duty::Read, Duty::Send].into_iter().min_by_key(hosts).expect("there are duties")
+    let may_be_up = |node| fleet.is_up(node) || fleet.last_sighting(node).is_none();
+    let strength = |&duty: &Duty| (hosts(duty, &|_| true), hosts(duty, &may_be_up));
+    [Duty::Middle, Duty::Read, Duty::Send].into_iter().min_by_key(strength).expect("there are duties")
 }

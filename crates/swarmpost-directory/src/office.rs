@@ -26,6 +26,8 @@ const GAP_MAX: Duration = Duration::from_secs(2);
 /// The gap when nothing has been heard. Silence is news too.
 const GAP_IDLE: Duration = Duration::from_millis(500);
 const REQUESTS_MAX: usize = 256;
+/// How long a shard may still look stranded after its loss is accepted.
+const REVIVAL_WAIT: Duration = Duration::from_secs(10);
 /// After this the operator is told to ask again.
 const REQUEST_WAIT: Duration = Duration::from_secs(10);
 
@@ -46,6 +48,7 @@ pub(crate) struct Office {
     /// Shards whose loss is accepted, until a member is seen in the new history. It is not stored, so it can never apply
     /// to some later outage. If no copy is left, it names the node that is to begin the shard again.
     losses: BTreeMap<ShardId, Option<NodeId>>,
+    accepted_at: BTreeMap<ShardId, Moment>,
     /// Nodes that the operator has declared lost while the directory still waits for others.
     given_up: BTreeSet<NodeId>,
 }
@@ -87,6 +90,7 @@ impl Office {
             recall: Recall::default(),
             sure_from: None,
             losses: BTreeMap::new(),
+            accepted_at: BTreeMap::new(),
             given_up: BTreeSet::new(),
         }
     }
@@ -229,8 +233,15 @@ impl Office {
                         answer(cx, asked.call, &Answer::Refused(reason));
                     }
                     None => {
-                        self.fleet.forget_silent_copies(shards);
-                        self.queue(cx.now.moment, asked);
+                        // A second history would supersede the one that is just beginning.
+                        self.accepted_at.retain(|_, at| cx.now.moment - *at < REVIVAL_WAIT);
+                        let shards: Vec<_> = shards
+                            .iter()
+                            .copied()
+                            .filter(|shard| !self.accepted_at.contains_key(shard))
+                            .collect();
+                        self.fleet.forget_silent_copies(&shards);
+                        self.queue(cx.now.moment, Asked { request: Request::AcceptLoss(shards), ..asked });
                     }
                 },
                 _ => self.queue(cx.now.moment, asked),
@@ -264,6 +275,7 @@ impl Office {
                 let plan = &cx.network.roster.shards[shard.0 as usize];
                 let is_gone = plan.members().all(|member| self.fleet.copy(member, shard).is_none());
                 let mut running = plan.target.iter().copied().filter(|&member| self.fleet.is_up(member));
+                self.accepted_at.insert(shard, cx.now.moment);
                 self.losses.insert(shard, running.next().filter(|_| is_gone));
             }
             for member in members {

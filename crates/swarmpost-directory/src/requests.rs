@@ -17,10 +17,13 @@ impl Draft {
         let mut draft = self.clone();
         let mut response = Response::Done;
         match request {
-            Request::Admit(cards) if cards.len() > CARDS_MAX => {
+            Request::Admit(cards) | Request::AdmitAs(_, cards) if cards.len() > CARDS_MAX => {
                 return Err(format!("at most {CARDS_MAX} nodes can be admitted at once"));
             }
-            Request::Admit(cards) => response = Response::Admitted(draft.admit(cards)?),
+            Request::Admit(cards) => response = Response::Admitted(draft.admit(cards, None, fleet)?),
+            Request::AdmitAs(duty, cards) => {
+                response = Response::Admitted(draft.admit(cards, Some(*duty), fleet)?)
+            }
             Request::Retire(nodes) => draft.retire(nodes, fleet)?,
             Request::CancelRetire(nodes) => nodes.iter().try_for_each(|&node| draft.cancel_retire(node))?,
             Request::Evict(nodes) => draft.evict(nodes, base.signers())?,
@@ -139,7 +142,7 @@ fn in_words(request: &Request, before: &Roster, after: &Roster) -> Vec<String> {
         items.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
     }
     vec![match request {
-        Request::Admit(_) => {
+        Request::Admit(_) | Request::AdmitAs(..) => {
             let changed = after.nodes.iter().filter(|(node, record)| before.nodes.get(node) != Some(record));
             let line = |(node, record): (&NodeId, &NodeRecord)| {
                 let verb = if before.nodes.contains_key(node) { "updated" } else { "admitted" };

@@ -13,6 +13,8 @@ use swarmpost_wire::report::{CopyHealth, NodeReport, ShardReport};
 use crate::admin::{Request, Response};
 use crate::{fleet::Fleet, state::State, steward::Steward, survey};
 
+mod departures;
+
 const SECOND: Duration = Duration::from_secs(1);
 const FIRST_STORAGE: u32 = 8;
 

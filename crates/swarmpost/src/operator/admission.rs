@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde_json::json;
 use swarmpost_directory::admin::{CARDS_MAX, Request, Response};
-use swarmpost_map::{Departure, Network, NodeCard, NodeRole, Renumbering, Roster};
+use swarmpost_map::{Departure, Duty, Network, NodeCard, NodeRole, Renumbering, Roster};
 use swarmpost_node::files::NETWORK_FILE;
 use tokio::task::JoinSet;
 
@@ -13,14 +13,20 @@ use crate::{exit::Exit, output::Output};
 
 const CALLS_AT_ONCE: usize = 64;
 
-pub async fn admit(mut session: Session, source: &Cards, output: Output) -> anyhow::Result<()> {
-    admit_cards(&mut session, source, source.read()?, output).await
+pub async fn admit(
+    mut session: Session,
+    source: &Cards,
+    duty: Option<Duty>,
+    output: Output,
+) -> anyhow::Result<()> {
+    admit_cards(&mut session, source, source.read()?, duty, output).await
 }
 
 async fn admit_cards(
     session: &mut Session,
     source: &Cards,
     mut cards: Vec<NodeCard>,
+    duty: Option<Duty>,
     output: Output,
 ) -> anyhow::Result<()> {
     let before = session.network().await?;
@@ -44,7 +50,9 @@ async fn admit_cards(
     source.check_addresses(&cards.iter().filter(is_news).cloned().collect::<Vec<_>>(), &before.roster)?;
     let mut nodes = Vec::new();
     for batch in cards.chunks(CARDS_MAX) {
-        let Response::Admitted(admitted) = session.ask(Request::Admit(batch.to_vec())).await? else {
+        let request = duty
+            .map_or_else(|| Request::Admit(batch.to_vec()), |duty| Request::AdmitAs(duty, batch.to_vec()));
+        let Response::Admitted(admitted) = session.ask(request).await? else {
             anyhow::bail!("the directory's answer makes no sense");
         };
         nodes.extend(admitted);
@@ -135,8 +143,8 @@ pub async fn renumber(mut session: Session, source: &Cards, output: Output) -> a
     let moved = cards.iter().filter(|card| card.role == NodeRole::Directory).map(|card| card.contact);
     let known = session.operator.genesis.later_directory.clone();
     session.operator.learn_directory(moved.chain(known));
-    admit_cards(&mut session, source, cards, output).await?;
     session.write_network_file()?;
+    admit_cards(&mut session, source, cards, None, output).await?;
     output.note(
         "Workers who know none of the guards' new addresses need the network's DNS name, or a new invite.",
     );

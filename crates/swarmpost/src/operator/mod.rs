@@ -56,7 +56,13 @@ pub enum NetworkCommand {
     /// Make the operator's key and the network file, from the cards of the first nodes
     Init(setup::Init),
     /// Admit nodes, or record their new addresses
-    Admit(cards::Cards),
+    Admit {
+        #[command(flatten)]
+        cards: cards::Cards,
+        /// read, send or middle: the duty of new relay hosts, as when one is to replace another [default: the one most needed]
+        #[arg(long, value_parser = words::duty)]
+        duty: Option<swarmpost_map::Duty>,
+    },
     /// Give the nodes each other's new addresses, after so many have changed that they cannot reach the directory
     Renumber(cards::Cards),
     /// Find the directory from any one node, and write network.toml again. It needs only operator.key
@@ -193,7 +199,7 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
 async fn run_network(folder: &Folder, command: NetworkCommand, output: Output) -> anyhow::Result<()> {
     match command {
         NetworkCommand::Init(init) => setup::init(&folder.dir, init, output),
-        NetworkCommand::Admit(cards) => admission::admit(folder.open()?, &cards, output).await,
+        NetworkCommand::Admit { cards, duty } => admission::admit(folder.open()?, &cards, duty, output).await,
         NetworkCommand::Renumber(cards) => admission::renumber(folder.open()?, &cards, output).await,
         NetworkCommand::Find { node } => recovery::find(folder, &node, output).await,
         NetworkCommand::Log => log::list(folder.open()?, output).await,

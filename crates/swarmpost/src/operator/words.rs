@@ -5,9 +5,16 @@ use std::time::Duration;
 use indicatif::DecimalBytes;
 use swarmpost_base::{NodeId, SwarmId};
 pub use swarmpost_directory::admin::some;
+use swarmpost_map::Duty;
 
 pub fn node(text: &str) -> Result<NodeId, String> {
     numbered("n", text).map(NodeId)
+}
+
+pub fn duty(text: &str) -> Result<Duty, String> {
+    let text = text.trim().to_ascii_lowercase();
+    let is_named = |duty: &Duty| duty.to_string().split(' ').next() == Some(&text);
+    Duty::ALL.into_iter().find(is_named).ok_or("expected read, send or middle".to_owned())
 }
 
 pub fn swarm(text: &str) -> Result<SwarmId, String> {

@@ -89,8 +89,9 @@ fn the_guide_leads_through_a_move_to_new_machines_and_each_runbook_from_an_older
     site.switch_off(storage.skip(1).take(3));
     site.until("node declare-lost n25 n26 n27", "Declared lost");
     site.grow("storage", 3);
-    site.until("network accept-loss swarm1", "add --yes");
-    site.ok("network accept-loss swarm1 --yes --timeout 60s");
+    let swarm = &site.json("swarm list")[0]["swarm"];
+    site.until(&format!("network accept-loss {swarm}"), "add --yes");
+    site.ok(&format!("network accept-loss {swarm} --yes --timeout 60s"));
     site.bob_gets("survivor");
     site.passes_mail("last");
     assert!(relays.skip(1).all(|node| site.node(node).process().unwrap().is_some()));

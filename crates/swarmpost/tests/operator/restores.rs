@@ -49,6 +49,8 @@ fn a_directory_restored_from_before_all_its_peers_learns_of_them_from_the_fleet(
     site.back_up(DIRECTORY);
     site.grow("relay", 6);
     site.grow("storage", 5);
+    site.settle();
+    ["ann", "bob"].iter().for_each(|worker| _ = site.ok(&format!("--home {worker} sync")));
     site.ok(&format!("node retire {}", super::chores::names(RELAYS.chain(STORAGE))));
     site.restore(DIRECTORY);
     site.start(DIRECTORY);
@@ -147,7 +149,7 @@ fn a_network_with_empty_data_starts_over_only_when_it_is_told_to() {
     site.wipe(ALL, &["data"]);
     site.start(ALL);
     site.fails("network start-over", 3, "add --yes");
-    site.fails("--home ann send Bob held --wait --timeout 3s", 5, "");
+    site.fails("--home ann send Bob held --wait --timeout 3s", 3, "It stays in the outbox");
     assert!(STORAGE.into_iter().all(|node| !site.path(&format!("h{node}/data/groups/0")).exists()));
     site.ok("network start-over --yes --timeout 60s");
     site.settle();

@@ -1,0 +1,99 @@
+//! Who may leave, who takes their place, and what is remembered of them.
+
+use swarmpost_base::{NodeId, SigningKey, WallTime};
+use swarmpost_map::{Contact, Duty, NodeCard, NodeRole};
+
+use super::{Bench, FIRST_STORAGE, card};
+use crate::admin::{Request, Response};
+
+const GB: u64 = 1_000_000_000;
+
+fn admit(bench: &mut Bench, card: NodeCard) -> NodeId {
+    let Ok(Response::Admitted(nodes)) = bench.decide(Some(Request::Admit(vec![card]))) else {
+        panic!("refused")
+    };
+    bench.run(1);
+    nodes[0]
+}
+
+#[test]
+fn mail_moves_only_to_disks_with_room_for_it_at_each_step() {
+    let mut bench = Bench::new(5, 4);
+    bench.configs.iter_mut().for_each(|config| config.bytes = GB);
+    bench.free_bytes = 3 * GB;
+    admit(&mut bench, card(100, NodeRole::Storage));
+    let retire = || Some(Request::Retire(vec![NodeId(FIRST_STORAGE)]));
+    assert!(bench.decide(retire()).unwrap_err().contains("no room"));
+
+    bench.free_bytes = 6 * GB;
+    bench.report(bench.state.network.roster.nodes.keys().copied().max().unwrap());
+    bench.decide(retire()).unwrap();
+    bench.free_bytes = 3 * GB;
+    bench.run(30);
+    assert_eq!(bench.moving().len(), 2);
+    bench.free_bytes = 6 * GB;
+    bench.run(30);
+    assert_eq!(bench.moving().len(), 4);
+}
+
+#[test]
+fn a_running_member_does_not_leave_while_fewer_than_five_others_run() {
+    let mut bench = Bench::new(6, 2);
+    bench.decide(Some(Request::Retire(vec![NodeId(FIRST_STORAGE)]))).unwrap();
+    bench.fleet.disconnect(NodeId(FIRST_STORAGE + 1));
+    bench.silent.insert(NodeId(FIRST_STORAGE + 1));
+    bench.run(20);
+    assert_eq!(bench.moving(), []);
+    bench.silent.clear();
+    bench.run(20);
+    assert_eq!(bench.moving().len(), 2);
+}
+
+#[test]
+fn a_new_relay_gets_the_duty_most_needed_unless_its_address_has_had_one() {
+    let mut bench = Bench::new(5, 1);
+    let duty = |bench: &Bench, node| bench.state.network.roster.duty(node).unwrap();
+    let hosts = |bench: &Bench| Duty::ALL.map(|duty| bench.state.network.map.relays_with(duty).count());
+    let mut numbers = 100..;
+    while hosts(&bench) != [3; 3] {
+        admit(&mut bench, card(numbers.next().unwrap(), NodeRole::Relay));
+        assert!(hosts(&bench).iter().all(|count| *count <= 3));
+    }
+    let public_address = Some("192.0.2.1:443".parse().unwrap());
+    let guard = NodeCard { public_address, ..card(200, NodeRole::Relay) };
+    let Ok(Response::Admitted(guard)) = bench.decide(Some(Request::AdmitAs(Duty::Send, vec![guard]))) else {
+        panic!("refused")
+    };
+    bench.decide(Some(Request::Evict(guard))).unwrap();
+    let renamed = admit(&mut bench, NodeCard { public_address, ..card(201, NodeRole::Relay) });
+    assert_eq!(duty(&bench, renamed), Duty::Send);
+    bench.silent.insert(NodeId(4));
+    bench.run(30);
+    let spare = admit(&mut bench, card(202, NodeRole::Relay));
+    assert_eq!(duty(&bench, spare), duty(&bench, NodeId(4)));
+}
+
+#[test]
+fn entries_stay_small_however_many_hosts_have_come_and_gone_and_a_full_roster_is_refused_in_words() {
+    let mut bench = Bench::new(5, 1);
+    let passer_by = |number: u32| {
+        let key =
+            SigningKey::from_seed(*[number.to_le_bytes(); 8].as_flattened().first_chunk().unwrap()).public();
+        let contact = Contact { key, ..card(100, NodeRole::Storage).contact };
+        NodeCard::new(NodeRole::Storage, format!("{number:0250}"), contact)
+    };
+    let mut numbers = 1..;
+    let refusal = loop {
+        match bench.decide(Some(Request::Admit(numbers.by_ref().take(2_000).map(passer_by).collect()))) {
+            Ok(Response::Admitted(nodes)) => bench.decide(Some(Request::Evict(nodes))).unwrap(),
+            other => break other.unwrap_err(),
+        };
+    };
+    assert!(refusal.contains("the roster would pass"), "{refusal}");
+    let mut draft = bench.state.draft(WallTime(0));
+    draft
+        .grant(&Request::Admit(vec![card(100, NodeRole::Storage)]), &bench.fleet, &bench.state.network)
+        .unwrap();
+    draft.ledger.layout.swarms_formed += 1;
+    assert!(bench.state.entry_for(draft).unwrap().len() < 1_000);
+}
