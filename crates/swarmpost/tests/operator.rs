@@ -276,7 +276,11 @@ fn a_network_starts_from_its_directory_and_takes_only_admitted_nodes() {
     }
 
     let admit = "network admit h4 h5 h6 h7 h8 h9 h10 h11 h12";
-    assert_eq!(site.json(admit), site.json(admit), "admitting again changes nothing");
+    let mut admitted = site.json(admit);
+    for line in &mut admitted {
+        assert_eq!(std::mem::replace(&mut line["change"], "unchanged".into()), "new");
+    }
+    assert_eq!(site.json(admit), admitted, "admitting again changes nothing");
     site.settle();
     assert_eq!(site.json("check")[0]["passed"], 1);
 
@@ -333,7 +337,9 @@ fn a_fleet_grows_and_shrinks_and_retired_nodes_switch_themselves_off() {
     assert_eq!(said.matches("may be switched off").count(), 6);
     [4, 8, 9, 10, 11, 12].into_iter().for_each(|node| site.wait_for_exit(node));
     site.fails("node show n8", 2, "no node n8");
-    site.fails("network admit h8", 3, "has been retired");
+    let listed = site.json("node list").len();
+    assert!(site.run("network admit h8").errors.contains("has been retired"));
+    assert_eq!((site.ok("network admit h8"), site.json("node list").len()), (String::new(), listed));
     assert_eq!(site.json("check")[0]["passed"], 1);
 }
 
