@@ -3,7 +3,8 @@
 ## Problem
 Raft assumes that a disk never forgets. An earlier study lost 50 committed entries to one restored disk, and model-checked the rule that
 we use: suspects, barriers, and "silent voters + 2 < majority". Its model left out snapshots, damage, reads and the real library. These
-are the choices made in those gaps. They were reasoned; the tests named hold each one.
+are the choices made in those gaps. They were reasoned; the tests named hold each one. Barriers have since become
+[seats](fencing.md), and a diverged copy is set aside where it used to halt.
 
 ## Choices
 - **Founders are suspects.** A founding order may be repeated, and to a wiped node it looks new. Starting as current would make that an

@@ -12,5 +12,6 @@ mod late;
 mod moves;
 mod random;
 mod reads;
+mod released;
 mod stops;
 mod suspects;

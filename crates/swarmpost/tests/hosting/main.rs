@@ -8,6 +8,7 @@ mod guards;
 mod mailboxes;
 mod monitoring;
 mod nodes;
+mod old_disks;
 mod operating;
 mod outages;
 mod promises;
