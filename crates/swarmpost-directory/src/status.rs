@@ -3,13 +3,10 @@
 use std::{collections::BTreeSet, fmt::Display, net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::limits::RELAY_HOSTS_MIN;
 use swarmpost_base::{NodeId, PublicKey, ShardId, SwarmId};
 use swarmpost_map::{Duty, NodeRole, NodeState, Policy};
 use swarmpost_wire::{machine::Twin, report::CopyHealth};
 
-/// A guard and a middle.
-const RELAY_HOSTS_TO_SERVE: usize = 2;
 const NAMED_MAX: usize = 8;
 
 /// Everything that the directory knows. It names no mailbox and no worker.
@@ -175,7 +172,7 @@ pub struct Move {
 pub struct RelayShortage {
     /// Whether some mail has no path at all. Otherwise one more failure would stop it.
     pub stops_mail: bool,
-    /// For the operator, such as "only 2 hosts relaying".
+    /// For the operator, such as "no host relaying as a middle".
     pub words: String,
 }
 
@@ -234,16 +231,22 @@ impl Status {
 
     /// What is wrong with the relays that work, leaving out the nodes in `without`.
     pub fn relay_shortage(&self, without: &[NodeId]) -> Option<RelayShortage> {
-        let relays = self.nodes.iter().filter(|status| {
-            status.role == NodeRole::Relay
-                && status.ready
-                && !status.undiallable
-                && !without.contains(&status.node)
-        });
-        let hosts = relays.map(|relay| &relay.host).collect::<BTreeSet<_>>().len();
-        (hosts < RELAY_HOSTS_MIN - 1).then(|| RelayShortage {
-            stops_mail: hosts < RELAY_HOSTS_TO_SERVE,
-            words: format!("only {hosts} host{} relaying", if hosts == 1 { "" } else { "s" }),
+        let hosts = |duty, only_working: bool| {
+            let works =
+                |status: &NodeStatus| status.ready && !status.undiallable && !without.contains(&status.node);
+            let relays = self
+                .nodes
+                .iter()
+                .filter(|status| status.duty == Some(duty) && (!only_working || works(status)));
+            relays.map(|relay| &relay.host).collect::<BTreeSet<_>>().len()
+        };
+        // The smallest network has two hosts for each duty, and must be able to restart one.
+        let is_short =
+            |&(duty, working): &(Duty, usize)| working == 0 || working == 1 && hosts(duty, false) > 2;
+        let short = Duty::ALL.map(|duty| (duty, hosts(duty, true))).into_iter().filter(is_short);
+        short.min_by_key(|&(_, working)| working).map(|(duty, working)| RelayShortage {
+            stops_mail: working == 0,
+            words: format!("{} host relaying as a {duty}", if working == 0 { "no" } else { "only 1" }),
         })
     }
 

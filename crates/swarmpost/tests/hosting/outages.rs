@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
 
-use swarmpost_map::NodeRole;
+use swarmpost_map::{Duty, NodeRole};
 
 use crate::PROGRAM;
 use crate::fleet::{Fleet, eventually, letter, person, save};
@@ -56,6 +56,23 @@ async fn a_restart_waits_for_its_own_nodes_alone_and_fails_on_a_mistake() {
     fleet.network.node(members[1]).start().unwrap();
     fleet.expect(&format!("node ready --wait 60s --host host-{}", members[1].0), 0, "Ready");
     fleet.expect(&format!("node ok-to-stop {}", members[2]), 0, "may be stopped");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_last_relay_of_a_duty_may_not_stop_and_without_it_the_status_and_check_fail() {
+    let mut fleet = Fleet::create("info");
+    let status = fleet.network.up().await.unwrap();
+    for duty in Duty::ALL {
+        let relays = status.nodes.iter().filter(|node| node.duty == Some(duty)).map(|node| node.node);
+        let [first, last] = relays.collect::<Vec<_>>()[..] else { panic!("each duty has two relays") };
+        fleet.expect(&format!("node ok-to-stop {first}"), 0, "may be stopped");
+        fleet.network.node(first).kill().unwrap();
+        fleet.expect(&format!("node ok-to-stop {last}"), 6, &format!("no host relaying as a {duty}"));
+        fleet.network.node(last).kill().unwrap();
+        assert_eq!(fleet.await_finding("relays", &["no"]), "failing");
+        fleet.expect("check --timeout 5s", 6, "swarm1");
+        fleet.network.up().await.unwrap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
