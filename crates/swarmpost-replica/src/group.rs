@@ -48,6 +48,7 @@ pub struct Group {
     owner_declines_lead: bool,
     /// Under way once the operator has accepted a loss.
     survey: Option<history::Survey>,
+    outgrown_until: Moment,
     /// Whether it has passed the lead on since the node was asked to stop.
     has_handed_over: bool,
     postponed: Option<handover::Postponed>,
@@ -105,6 +106,7 @@ impl Group {
             plan,
             owner_declines_lead: false,
             survey: None,
+            outgrown_until: Moment::default(),
             has_handed_over: false,
             postponed: None,
             disk: persist::Writes::new(&log, recorded),
@@ -316,6 +318,7 @@ impl Group {
             history: self.history(),
             standing: self.standing,
             declines_lead: self.declines_lead(node),
+            lacks_voters: !self.has_enough_voters(node),
             body,
         };
         node.peers.queue(to, channel, note);

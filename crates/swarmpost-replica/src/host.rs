@@ -274,7 +274,7 @@ impl Replicas {
         for note in notes {
             let (id, history) = (note.group, note.history);
             if let Some(group) = self.groups.get_mut(&id) {
-                let is_admitted = group.end.is_none() && group.admits(&self.node, from, &note);
+                let is_admitted = group.end.is_none() && group.admits(&mut self.node, from, &note);
                 self.touch(id);
                 if !is_admitted {
                     continue;

@@ -40,6 +40,8 @@ pub struct Note {
     pub standing: Standing,
     /// Whether the sender would rather not lead this group.
     pub declines_lead: bool,
+    /// Whether the sender's configuration is too small to take proposals, as at the start of a new history.
+    pub lacks_voters: bool,
     pub body: Body,
 }
 
@@ -150,8 +152,6 @@ pub struct Heartbeat {
     pub cleared: Option<Seat>,
     /// The seat that the receiver claims, if it is not its last.
     pub unseated: Option<Seat>,
-    /// Whether the sender's configuration is large enough to take proposals.
-    pub has_enough_voters: bool,
 }
 
 /// Asks for a vote, or with `trial` whether one would be given.

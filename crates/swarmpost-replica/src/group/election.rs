@@ -167,6 +167,7 @@ impl Group {
             && self.is_all_synced()
             && !node.peers.stopping
             && !self.is_superseded()
+            && node.now >= self.outgrown_until
             && !self.is_older_than_map()
     }
 
@@ -313,8 +314,7 @@ impl Group {
         self.learn_commit(ballot.commit);
         let has_diverged = self.contradicts(ballot.commit) || (ballot.damaged && !ballot.granted);
         // Later terms would outvote committed entries, if this log came from elsewhere.
-        let lacks_commit = ballot.commit.index > self.raft.raft_log.committed
-            && self.term_at(ballot.commit.index) != Some(ballot.commit.term);
+        let lacks_commit = self.lacks(ballot.commit);
         if !ballot.granted && !has_diverged && ballot.term > self.raft.term {
             return self.call(node, |raft| raft.become_follower(ballot.term, raft::INVALID_ID));
         }

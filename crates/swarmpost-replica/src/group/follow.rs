@@ -108,6 +108,11 @@ impl Group {
             && self.term_at(position.index).is_some_and(|term| term != position.term)
     }
 
+    /// Whether this log does not hold an entry that a peer has committed, as far as can be told.
+    pub(super) fn lacks(&self, commit: Position) -> bool {
+        commit.index >= self.log().snapshot().index && self.term_at(commit.index) != Some(commit.term)
+    }
+
     /// Two different entries are committed at one index, and the leader's voters agree with the leader.
     fn set_aside_as_diverged(&mut self) {
         self.end = Some(End::SetAside("it holds committed entries that the other members do not".into()));

@@ -14,10 +14,12 @@ use crate::membership::Membership;
 use crate::node::Node;
 use crate::recorded::Recorded;
 use crate::seats::Seats;
-use crate::wire::{Body, Heartbeat, Note, Position};
+use crate::wire::{Body, Note, Position, Whereabouts};
 
 /// How long the other copies have to say how far their logs reach, besides two round trips.
 const SURVEY_TIME: Duration = Duration::from_millis(750);
+/// A copy that hears that the group has grown without it does not campaign for this long. It asks again meanwhile.
+const OUTGROWN_REST: Duration = Duration::from_secs(3);
 
 /// The search for the best log that is left.
 pub struct Survey {
@@ -46,20 +48,40 @@ impl Group {
         self.membership.halves().all(|voters| voters.len() >= node.settings.voters_min)
     }
 
-    /// Says whether `note` is of this history. If it is not, the copy of the earlier history gives way.
-    pub fn admits(&mut self, node: &Node, from: NodeId, note: &Note) -> bool {
-        let (mine, theirs) = (self.history(), note.history);
+    /// Says whether `note` may be acted on. If it is of another history, the copy of the earlier one gives way.
+    pub fn admits(&mut self, node: &mut Node, from: NodeId, note: &Note) -> bool {
+        let (mine, theirs, lacks_voters) = (self.history(), note.history, !self.has_enough_voters(node));
+        let is_bid = matches!(
+            note.body,
+            Body::Heartbeat(_) | Body::Append(_) | Body::SnapshotPart(_) | Body::Canvass(_)
+        );
+        if theirs == mine {
+            // A backup from when the history had few voters can elect itself, and has missed all the mail since.
+            if note.lacks_voters && !lacks_voters && is_bid {
+                self.tell_whereabouts(from);
+                return false;
+            }
+            if let Body::Where(Whereabouts { commit, holds: true, .. }) = note.body
+                && lacks_voters
+                && !note.lacks_voters
+                && self.lacks(commit)
+            {
+                self.outgrown_until = node.now + OUTGROWN_REST;
+                if self.is_leader() {
+                    self.stand_down(node);
+                }
+            }
+            return true;
+        }
         // Two copies that were cut off from each other may both have obeyed one order.
-        let is_outgrown = theirs.number == mine.number
-            && !self.has_enough_voters(node)
-            && matches!(note.body, Body::Heartbeat(Heartbeat { has_enough_voters, .. })
-                if has_enough_voters || theirs > mine);
-        if theirs != mine && (theirs.number > mine.number || is_outgrown) && self.knows(from) {
+        let is_outdone =
+            theirs.number == mine.number && lacks_voters && is_bid && (!note.lacks_voters || theirs > mine);
+        if (theirs.number > mine.number || is_outdone) && self.knows(from) {
             self.end = Some(End::SetAside("the operator accepted a loss, and it is from before".into()));
         } else if theirs.number < mine.number && !matches!(note.body, Body::Where(_)) {
             self.tell_whereabouts(from);
         }
-        theirs == mine
+        false
     }
 
     pub fn accept_loss(&mut self, node: &mut Node, history_number: u64) {

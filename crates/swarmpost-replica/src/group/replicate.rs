@@ -72,7 +72,6 @@ impl Group {
                 .and_then(|context| read_round(&context)),
             cleared,
             unseated,
-            has_enough_voters: self.has_enough_voters(node),
         };
         self.send(node, to, Body::Heartbeat(heartbeat));
     }

@@ -98,6 +98,7 @@ impl Replicas {
             history,
             standing: Standing::Refilling(self.empty_nonce),
             declines_lead: true,
+            lacks_voters: false,
             body,
         };
         self.node.peers.queue(to, Channel::Live, note);

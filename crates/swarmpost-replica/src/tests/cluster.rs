@@ -36,7 +36,14 @@ pub fn ids(numbers: impl IntoIterator<Item = u32>) -> Vec<NodeId> {
 /// A note from a current member.
 pub fn note(body: Body) -> Note {
     let standing = Standing::Current(Default::default());
-    Note { group: GROUP, history: Default::default(), standing, declines_lead: false, body }
+    Note {
+        group: GROUP,
+        history: Default::default(),
+        standing,
+        declines_lead: false,
+        lacks_voters: false,
+        body,
+    }
 }
 
 /// Says whether a note from one node to another is lost.

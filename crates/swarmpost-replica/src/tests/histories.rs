@@ -204,3 +204,26 @@ fn disks_that_are_swapped_between_swarms_are_both_refilled() {
     });
     assert_eq!(files_in(&cluster.machines[&6].data, "set-aside/0-1"), files_in(&disks[0], "groups/0"));
 }
+
+#[test]
+fn a_backup_from_when_a_new_history_had_one_voter_does_not_displace_the_others() {
+    for is_compacted in [false, true] {
+        let (mut cluster, kept) = stranded();
+        cluster.accept_loss(7, kept);
+        cluster.until("the new history", secs(2), |cluster| cluster.metric(1, "elections_won_total") == 1);
+        let backup = cluster.backup(1);
+        cluster.assert_heals();
+        let index = cluster.save_many(GROUP, 20, 0);
+        cluster.run(secs(2));
+        for id in cluster.running().into_iter().filter(|_| is_compacted) {
+            cluster.act(id, |replicas, _| replicas.compact(GROUP, index, "state".into()));
+        }
+        cluster.roll_back(1, &backup);
+        cluster.applies = false;
+        cluster.start([1]);
+        cluster.run(secs(10));
+        cluster.applies = true;
+        assert!([2, 3, 4, 6].iter().all(|id| cluster.node(*id).committed(GROUP) >= Some(index)));
+        cluster.assert_heals();
+    }
+}
