@@ -32,7 +32,11 @@ None of these was built both ways.
   Now either copy remakes the other.
 - **The signature comes first in a letter, and covers the padding.** A reader can then check a letter of a kind that it does not know, with no length field.
 
+A store of 100,000 messages, made by 0.1.0's `large_store` example, upgraded in 5.1 s and 73 MB of memory, and grew from 55 to 62 MB (one run, dev profile, load above 100 on 32 cores).
+Six copies were killed 0.2 to 3 s into it, and each then opened whole.
+
 ## Wrong guesses
+- The last of those kills came between the migration and the rewrite that lets a store shrink, which was then never tried again. It now is, whenever 4 MiB lie unused.
 - A page that overlapped the stored cursor was skipped by number. Once a swarm can go back, two processes can be in two histories, and that skips new mail while
   leaving a valid cursor. Every item is now judged by its ID.
 - A refused file was first tried one part at a time, until any part was saved. The test still saw 633 kB in one sync: parts that had been in flight at the first refusal

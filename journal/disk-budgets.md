@@ -21,7 +21,8 @@ admitting a file costs no scan.
 - `fetch` writes a second copy in `downloads`, and stopped if it could not. On a 62 MB disk the file fitted the store and not the folder. It now prints the message without a path.
 - `secure_delete` zeroes pages, but the file never shrank and the log kept the old ones. Stores now use `auto_vacuum`, and a deletion empties the log. Deleting that file gave back
   23 MB. An older store must be rewritten for this, which is done once, at its upgrade, if there is room.
+- Deleting needs room too: zeroed pages go through the log. Parts are ciphertext whose key is overwritten with their record, so they are no longer zeroed, and `delete` takes a conversation's files one at a time.
 - A held file stopped `drop` even after it had expired, so one stranger's file would have blocked it for good. A drop that is blocked now asks first where the mailbox starts.
 
 ## Limits
-A home that 0.1.0 has already wedged needs a little room freed before it can be upgraded. Copies in `downloads`, and sent files, do not count in the budget. Text has no budget.
+A home that 0.1.0 has already wedged needs about 6 MB freed, since its log must first go into the store. `delete` then gives the file's room back. Copies in `downloads`, and sent files, do not count in the budget. Text has no budget.

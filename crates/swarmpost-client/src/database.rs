@@ -20,6 +20,8 @@ const PAGE_CACHE_KIB: i32 = 8192;
 const SCRATCH_PAGE_CACHE_KIB: i32 = 256;
 /// The log is cut back to this after a large file has passed through it.
 const LOG_BYTES_KEPT: u32 = 8 << 20;
+/// What a store that cannot shrink may waste: 4 MiB.
+const UNUSED_PAGES_MAX: i64 = 1024;
 
 /// How a store on disk is used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,9 +55,9 @@ pub(crate) fn create(path: &Path, identity: Identity) -> Result<Store> {
 /// Opens a store, and keeps `folder` open for as long.
 pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: File) -> Result<Store> {
     // SQLite would take an empty file for a new store, and delete its log.
-    let Some(bytes) = path.metadata().ok().map(|facts| facts.len()).filter(|bytes| *bytes > 0) else {
+    if !path.metadata().is_ok_and(|facts| facts.len() > 0) {
         return Err(Error::Damaged("its file is missing or empty".into()));
-    };
+    }
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let connection = Connection::open_with_flags(path, flags)?;
     connection.busy_timeout(BUSY_TIMEOUT)?;
@@ -69,24 +71,28 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
     connection.execute_batch(&format!(
         "{pragmas}; PRAGMA cache_size = -{cache_kib}; PRAGMA journal_size_limit = {LOG_BYTES_KEPT}"
     ))?;
-    let (is_older, folder) = (
-        connection.pragma_query_value(None, "user_version", |found| found.get::<_, i64>(0))? < 3,
-        Folder(folder),
-    );
-    let has_room_for_copies = folder.free_bytes() > 3 * bytes;
+    let (is_older, folder) = (pragma(&connection, "user_version")? < 3, Folder(folder));
+    let free_bytes = folder.free_bytes();
     let store = Store::open(connection, identity, Box::new(folder), &mut system_random())?;
-    if is_older
-        && has_room_for_copies
-        && let Err(error) = start_vacuuming(&store)
-    {
+    if let Err(error) = start_vacuuming(&store, is_older, free_bytes) {
         tracing::warn!(%error, "the store will reuse the room of deleted files, but not give it back");
     }
     Ok(store)
 }
 
-/// A store from before version 3 can only learn to shrink by being rewritten.
-fn start_vacuuming(store: &Store) -> Result<()> {
+fn pragma(connection: &Connection, name: &str) -> Result<i64> {
+    Ok(connection.pragma_query_value(None, name, |found| found.get(0))?)
+}
+
+/// A store from before version 3 can only learn to shrink by being rewritten, which takes room for two copies.
+fn start_vacuuming(store: &Store, just_upgraded: bool, free_bytes: u64) -> Result<()> {
     let connection = store.database().connection();
+    let unused = pragma(connection, "freelist_count")?;
+    let used_bytes = (pragma(connection, "page_count")? - unused).unsigned_abs() * PAGE_BYTES as u64;
+    let is_due = pragma(connection, "auto_vacuum")? == 0 && (just_upgraded || unused > UNUSED_PAGES_MAX);
+    if !is_due || free_bytes < 3 * used_bytes {
+        return Ok(());
+    }
     let vacuumed = connection.execute_batch("PRAGMA temp_store = FILE; PRAGMA auto_vacuum = FULL; VACUUM");
     connection.execute_batch("PRAGMA temp_store = MEMORY").and(vacuumed)?;
     Ok(store.database().empty_log()?)

@@ -60,7 +60,15 @@ impl Files<'_> {
         let sql = "UPDATE downloads SET bytes_left = bytes_left + (SELECT total(length(body)) FROM parts WHERE row = ?1)
                    WHERE row = ?1";
         self.0.run(sql, [row])?;
-        ["parts", "scraps", "budget"]
+        if self.parts_held(row)? > 0 {
+            // Zeroing them would take as much room in the log as they free, on a disk that may be full. They are
+            // ciphertext, whose key is in the message's record.
+            self.0.sql().pragma_update(None, "secure_delete", "FAST")?;
+            let deleted = self.0.run("DELETE FROM parts WHERE row = ?", [row]);
+            self.0.sql().pragma_update(None, "secure_delete", true)?;
+            deleted?;
+        }
+        ["scraps", "budget"]
             .iter()
             .try_for_each(|table| self.0.run(&format!("DELETE FROM {table} WHERE row = ?"), [row]))
     }

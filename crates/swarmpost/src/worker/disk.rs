@@ -46,6 +46,12 @@ pub fn delete(session: &Session, delete: Delete) -> anyhow::Result<()> {
     }
     // The copies go first: once the store has forgotten a file, nothing could tell which they are.
     rows.iter().try_for_each(|row| delete_copies(session, &client, *row))?;
+    // Closing the gap that a file leaves takes up to its size in the store's log, so files go one at a time.
+    for &row in rows.iter().filter(|_| conversation.is_some()) {
+        if client.read(|tx| tx.entry(row)).is_ok_and(|entry| entry.parts > 0) {
+            client.write(|tx| tx.delete(row))?;
+        }
+    }
     client.write(|tx: &Tx| match conversation {
         Some(key) => tx.delete_conversation(&key).map(drop),
         None if delete.file => tx.delete_file(rows[0]),
