@@ -24,7 +24,7 @@ def public_key(address: str) -> bytes:
 
 def stored_keys(segment: bytes) -> set[bytes]:
     """The mailboxes that a log has mail for (docs/protocol/storage.md and mail.md)."""
-    return set(re.findall(rb"(?s)E\0.{3}\0{5}.{2}\0{6}.{2}\0{2}.{4}\x01\0(.{32})", segment))
+    return set(re.findall(rb"(?s)E\0.{3}\0{5}.{2}\0{6}.{2}\0{2}.{4}\x02\0(.{32})", segment))
 
 
 def spellings(key: bytes) -> list[bytes]:
