@@ -126,3 +126,17 @@ async fn data_deleted_under_each_member_in_turn_loses_nothing() {
     }
     assert_eq!(fleet.reader(&bob).fetch().await, [id(1)]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_that_fills_during_an_fsync_is_full_and_not_failing() {
+    let mut fleet = Fleet::start_on_breakable_disks().await;
+    let member = fleet.storage()[0];
+    fleet.break_disk(member, HANG);
+    fleet.expect("check", 0, "1 of 1");
+    let fault = fleet.folder_of(member).join("fault");
+    symlink(FULL, fault.with_extension("next")).unwrap();
+    fs::rename(fault.with_extension("next"), fault).unwrap();
+    fleet.expect("check", 0, "1 of 1");
+    fleet.await_finding("stuck", &[member]);
+    fleet.await_no_finding("disk_failing");
+}

@@ -3,6 +3,8 @@
 //! While the link named by `BAD_DISK` exists, it points to `hang`, for syncs that wait, or to the errno that writes give.
 
 use std::ffi::{c_char, c_int, c_void};
+use std::fs::read_link;
+use std::path::PathBuf;
 use std::time::Duration;
 
 unsafe extern "C" {
@@ -12,29 +14,32 @@ unsafe extern "C" {
 
 const RTLD_NEXT: *mut c_void = -1isize as _;
 
-fn fault() -> Option<String> {
-    std::fs::read_link(std::env::var_os("BAD_DISK")?).ok()?.into_os_string().into_string().ok()
+/// The disk is the folder that holds the link. The runtime folder, which is in memory, is not on it.
+fn fault(file: c_int) -> Option<String> {
+    let link = PathBuf::from(std::env::var_os("BAD_DISK")?);
+    let fault = read_link(&link).ok()?.into_os_string().into_string().ok()?;
+    read_link(format!("/proc/self/fd/{file}")).ok()?.starts_with(link.parent()?).then_some(fault)
 }
 
 macro_rules! intercept {
-    ($name:ident($($argument:ident: $type:ty),*) -> $result:ty, hangs: $hangs:expr) => {
+    ($name:ident($file:ident $(, $argument:ident: $type:ty)*) -> $result:ty, hangs: $hangs:expr) => {
         #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name($($argument: $type),*) -> $result {
-            while $hangs && fault().as_deref() == Some("hang") {
+        unsafe extern "C" fn $name($file: c_int $(, $argument: $type)*) -> $result {
+            while $hangs && fault($file).as_deref() == Some("hang") {
                 std::thread::sleep(Duration::from_millis(50));
             }
             unsafe {
-                if let Some(errno) = fault().and_then(|fault| fault.parse().ok()).filter(|_| !$hangs) {
+                if let Some(errno) = fault($file).and_then(|fault| fault.parse().ok()).filter(|_| !$hangs) {
                     *__errno_location() = errno;
                     return -1;
                 }
                 let real = dlsym(RTLD_NEXT, concat!(stringify!($name), "\0").as_ptr().cast());
-                std::mem::transmute::<*mut c_void, extern "C" fn($($type),*) -> $result>(real)($($argument),*)
+                std::mem::transmute::<*mut c_void, extern "C" fn(c_int $(, $type)*) -> $result>(real)($file $(, $argument)*)
             }
         }
     };
 }
 
-intercept!(fsync(file: c_int) -> c_int, hangs: true);
-intercept!(fdatasync(file: c_int) -> c_int, hangs: true);
-intercept!(pwrite64(file: c_int, bytes: *const c_void, count: usize, offset: i64) -> isize, hangs: false);
+intercept!(fsync(file) -> c_int, hangs: true);
+intercept!(fdatasync(file) -> c_int, hangs: true);
+intercept!(pwrite64(file, bytes: *const c_void, count: usize, offset: i64) -> isize, hangs: false);
