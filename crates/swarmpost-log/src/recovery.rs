@@ -57,6 +57,10 @@ pub fn recover(folder: &Folder) -> Result<Option<Recovered>> {
     }
     let cut_tail = replay.end < mark || segments.last().is_some_and(|last| last.end() > replay.end);
     segments.retain(|segment| segment.number <= replay.end.segment);
+    // A crash can leave two with one number, but only past the end.
+    if segments.windows(2).any(|pair| pair[0].number == pair[1].number) {
+        return Err(Error::Unreadable("the files of two logs are mixed".into()));
+    }
     scans.retain(|scan| scan.segment.number <= replay.end.segment);
     if let (Some(last), Some(scan)) = (segments.last_mut(), scans.back_mut()) {
         last.size_bytes = replay.end.offset;

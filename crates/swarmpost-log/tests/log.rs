@@ -302,3 +302,20 @@ fn a_cut_that_brings_back_overridden_entries_does_not_call_them_committed() {
         disk.power_cut();
     }
 }
+
+#[test]
+fn a_log_that_is_copied_over_another_is_refused_and_left_as_it_is() {
+    let [old, new] = [250, 100].map(|bytes| {
+        let disk = MemoryDisk::new();
+        let mut log = Log::create(disk.shared(), "log", CONFIG, bytes, snapshot(0, 0), state(1, 0)).unwrap();
+        for index in 1..40 {
+            log.append(&[entry(index, 1, bytes as usize)], state(1, index - 1)).unwrap();
+            sync(&mut log).unwrap();
+        }
+        disk
+    });
+    old.any_durable(|path, bytes| new.shared().replace(path, bytes).is_err());
+    let files = new.files();
+    assert!(matches!(Log::open(new.shared(), "log", CONFIG), Err(Error::Unreadable(_))));
+    assert_eq!(new.files(), files);
+}
