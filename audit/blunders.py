@@ -285,6 +285,20 @@ class Operator:
         victim.is_dead = True
 
     @blunder(1)
+    def evict(self) -> None:
+        self.command(
+            "node", "evict", self.victim().name, *self.draw.choice([[], ["--yes"], ["--yes"]])
+        )
+
+    @blunder(1)
+    def recover_needlessly(self) -> None:
+        """Nothing is wrong that these would mend, so they must cost nothing."""
+        site, cards = self.draw.choice(self.estate.nodes), self.draw.choice(self.estate.card_files)
+        lines = ["new-history --yes", "start-over --yes", f"renumber {cards}"]
+        lines += [f"find {site.address}", f"find {site.folder}"]
+        self.command("network", *self.draw.choice(lines).split())
+
+    @blunder(1)
     def replace_key(self) -> None:
         """Old copies of the operator's folder are useless from now on."""
         self.estate.order("network", "replace-key")
@@ -320,6 +334,7 @@ class Operator:
             "network pass rotate",
             "network pass revoke 2",
             "network invite",
+            "network log",
             "network status",
             f"node ok-to-stop {name}",
             "check",

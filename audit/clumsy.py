@@ -21,7 +21,7 @@ from workers import Crew, Device
 
 ROUNDS = 3
 BLUNDERS_IN_A_ROUND = 7
-DISASTER_ODDS = 0.12
+DISASTER_ODDS = 0.15
 
 
 def start_load(crew: Crew) -> None:

@@ -4,6 +4,8 @@ import time
 
 from blunders import Operator
 from estate import Identity, say
+from fleet import wait_until
+from record import now
 from remedies import Mender
 
 
@@ -52,6 +54,23 @@ def restore_the_directory(operator: Operator, mender: Mender) -> None:
     estate.record.expect(not (is_revoked and epoch in epochs), "revoked", f"pass {epoch} is back")
 
 
+def restore_everything(operator: Operator, mender: Mender) -> None:
+    """Workers keep later mail, and a later map with one more relay in it."""
+    estate = operator.estate
+    backed_up = list(estate.identities)
+    estate.add_one_like(estate.having("relay")[0])
+    newcomer = estate.identities[-1]
+    time.sleep(4)
+    estate.stop(estate.nodes)
+    estate.gave_up_at = now()
+    restore(operator, backed_up)
+    wait_until("a new history", lambda: estate.order("network", "new-history", "--yes")[0] == 0)
+    estate.delete(newcomer.home.folder / "data")
+    estate.must("network", "admit", newcomer.home.folder)
+    newcomer.name = ""
+    mender.mend()
+
+
 def restore(operator: Operator, identities: list[Identity]) -> None:
     say(f"restore {', '.join(identity.name for identity in identities)}")
     for identity in identities:
@@ -62,4 +81,4 @@ def restore(operator: Operator, identities: list[Identity]) -> None:
     operator.resume([identity.home for identity in identities])
 
 
-DISASTERS = (lose_most_of_a_swarm, restore_the_directory)
+DISASTERS = (lose_most_of_a_swarm, restore_the_directory, restore_everything)

@@ -24,13 +24,14 @@ def public_key(address: str) -> bytes:
 
 def stored_keys(segment: bytes) -> set[bytes]:
     """The mailboxes that a log has mail for (docs/protocol/storage.md and mail.md)."""
-    return set(re.findall(rb"(?s)E\0.{3}\0{5}.{2}\0{6}.{2}\0{2}.{4}\x02\0(.{32})", segment))
+    return set(re.findall(rb"(?s)E\0.{3}\0{5}.{8}.{2}\0{2}.{4}\x02\0(.{32})", segment))
 
 
 def spellings(key: bytes) -> list[bytes]:
     """The start of a key as a program might write it, so that abbreviations are found too."""
-    letters = "".join(BECH32[int.from_bytes(b"\1" + key[:8]) >> n & 31] for n in range(67, 6, -5))
-    texts = [f"sp1{letters}", key[:6].hex(), key[:6].hex().upper(), str(list(key[:6]))[1:-1]]
+    starts = [int.from_bytes(version + key[:8]) for version in (b"\1", b"\2")]
+    texts = ["sp1" + "".join(BECH32[start >> n & 31] for n in range(67, 6, -5)) for start in starts]
+    texts += [key[:6].hex(), key[:6].hex().upper(), str(list(key[:6]))[1:-1]]
     return [
         key[:8],
         base64.b64encode(key[:9]),

@@ -70,7 +70,7 @@ class Mender:
         findings = [each for each in status[0]["findings"] if each["kind"] not in HARMLESS]
         said = "; ".join(finding["message"] for finding in findings)
         self.hear(f"{status[0]['verdict']}: {said:.400}")
-        if self.on_accepting and "accept the loss" in said:
+        if self.on_accepting and re.search("accept.(the )?loss", said):
             swarms = sorted(set(re.findall(r"swarm\d+", said)))
             if 0 in [estate.order("network", "accept-loss", swarm, "--yes")[0] for swarm in swarms]:
                 self.on_accepting()
@@ -155,6 +155,8 @@ class Mender:
                 estate.stop(identity.sites)
                 estate.identities.remove(identity)
                 estate.former.append(identity)
+                if identity.harmed and not identity.is_replaced:
+                    estate.add_one_like(identity)
             elif identity.is_dead:
                 self.replace(identity, rows[identity.name])
             elif (address := rows[identity.name]["address"]) != identity.home.address:
@@ -162,8 +164,13 @@ class Mender:
                 there = [s for s in identity.sites if s.address == address and is_running(s)]
                 if there:
                     identity.home = there[0]
-                elif card := estate.card(identity.home):
-                    estate.order("network", "admit", card)
+                else:
+                    self.admit_again(identity.home)
+
+    def admit_again(self, site: Node) -> None:
+        card = self.estate.card(site)
+        if card and "delete the file `card`" in self.estate.order("network", "admit", card)[1]:
+            self.estate.delete(site.folder / "card")
 
     def replace(self, dead: Identity, row: Json) -> None:
         if row["state"] == "active":
