@@ -100,3 +100,32 @@ fn a_leader_whose_clone_was_seated_is_seated_again_before_it_counts() {
     cluster.kill([4, 5]);
     cluster.save();
 }
+
+#[test]
+fn what_one_process_acknowledged_does_not_count_for_the_next() {
+    let mut cluster = Cluster::new(3, 3);
+    let backup = cluster.backup(3);
+    cluster.machine(1).sync_time = secs(1);
+    cluster.kill([2]);
+    let index = cluster.propose_at(1, GROUP, 0).unwrap();
+    cluster.run(ms(20));
+    cluster.power_off([2]);
+    cluster.roll_back(3, &backup);
+    cluster.lose(|_, to, note| to == 3 && matches!(note.body, Body::Append(_)));
+    cluster.start([2, 3]);
+    cluster.run(secs(5));
+    assert!(!cluster.ledger.contains_key(&(GROUP, index)));
+}
+
+#[test]
+fn a_vote_does_not_count_for_a_candidate_that_lacks_what_the_voter_has_committed() {
+    let mut cluster = Cluster::new(5, 5);
+    let votes = cluster.kill_leader_and_hold_votes();
+    for (from, to, mut note) in votes {
+        let Body::Ballot(ballot) = &mut note.body else { unreachable!() };
+        ballot.commit.index += 10;
+        cluster.deliver_note(from, to, &note);
+    }
+    cluster.run(ms(10));
+    assert_eq!(cluster.total("elections_won_total"), 0);
+}

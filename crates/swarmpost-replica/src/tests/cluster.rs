@@ -387,6 +387,16 @@ impl Cluster {
         held
     }
 
+    /// Kills node 1 of five, and keeps the three votes for its successor.
+    pub fn kill_leader_and_hold_votes(&mut self) -> Vec<(u32, u32, Note)> {
+        let held = self.hold(|note| matches!(note.body, Body::Ballot(ballot) if !ballot.trial));
+        self.kill([1]);
+        self.run(ms(100));
+        let votes = held.take();
+        assert_eq!(votes.len(), 3);
+        votes
+    }
+
     /// Delivers a note as if the sender's latest process had sent it now.
     pub fn deliver_note(&mut self, from: u32, to: u32, note: &Note) {
         let mut frame = Vec::new();
@@ -589,9 +599,10 @@ impl Cluster {
             match action {
                 Action::Job(job, work) => self.enqueue(sync_time, id, life, Pending::Job(job, work)),
                 Action::Send(to, channel, PeerFrame::Replica(frame)) => {
-                    self.transmit(id, to.0, channel, &frame);
-                    if self.machines.contains_key(&(to.0 + TWIN)) {
-                        self.transmit(id, to.0 + TWIN, channel, &frame);
+                    for to in [to.0, to.0.saturating_add(TWIN)] {
+                        if self.machines.contains_key(&to) {
+                            self.transmit(id, to, channel, &frame);
+                        }
                     }
                 }
                 _ => unreachable!("replicas only send frames and start jobs"),

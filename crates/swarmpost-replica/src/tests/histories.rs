@@ -220,10 +220,19 @@ fn a_backup_from_when_a_new_history_had_one_voter_does_not_displace_the_others()
         }
         cluster.roll_back(1, &backup);
         cluster.applies = false;
+        // Each start raises its term, until that is the highest.
+        cluster.isolate(&[1]);
+        for _ in 0..5 {
+            cluster.start([1]);
+            cluster.run(secs(1));
+            cluster.kill([1]);
+        }
+        cluster.heal();
         cluster.start([1]);
         cluster.run(secs(10));
         cluster.applies = true;
-        assert!([2, 3, 4, 6].iter().all(|id| cluster.node(*id).committed(GROUP) >= Some(index)));
+        let term = Some(cluster.ledger[&(GROUP, index)].term);
+        assert!([2, 3, 4, 6].iter().all(|id| cluster.node(*id).term(GROUP, index) == term));
         cluster.assert_heals();
     }
 }

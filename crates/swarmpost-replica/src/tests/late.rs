@@ -35,11 +35,7 @@ fn a_late_note_from_a_members_earlier_life_does_not_vouch_for_what_it_acknowledg
 #[test]
 fn votes_that_waited_for_a_suspended_candidate_have_expired() {
     let mut cluster = Cluster::new(5, 5);
-    let held = cluster.hold(|note| matches!(note.body, Body::Ballot(ballot) if !ballot.trial));
-    cluster.kill([1]);
-    cluster.run(ms(100));
-    let votes = held.take();
-    assert_eq!(votes.len(), 3);
+    let votes = cluster.kill_leader_and_hold_votes();
     let candidate = votes[0].1;
     cluster.pause(candidate);
     cluster.lose(|_, _, _| true);

@@ -201,11 +201,7 @@ fn a_suspect_gets_a_vote_only_by_raising_the_voters_term() {
 #[test]
 fn votes_expire_with_the_campaign_that_asked_for_them() {
     let mut cluster = Cluster::new(5, 5);
-    let held = cluster.hold(|note| matches!(note.body, Body::Ballot(ballot) if !ballot.trial));
-    cluster.kill([1]);
-    cluster.run(ms(100));
-    let votes = held.take();
-    assert_eq!(votes.len(), 3);
+    let votes = cluster.kill_leader_and_hold_votes();
     // Nothing else gets through, so the candidate's term stays the one that those votes name.
     cluster.lose(|_, _, _| true);
     cluster.run(secs(5));
