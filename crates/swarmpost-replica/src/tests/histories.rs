@@ -5,6 +5,7 @@ use swarmpost_disk::MemoryDisk;
 
 use super::cluster::{Cluster, GROUP, ids, ms, secs};
 use crate::Lead;
+use crate::wire::Body;
 
 /// The contents of a disk's files under `folder`, by name.
 fn files_in(disk: &MemoryDisk, folder: &str) -> Vec<(String, Vec<u8>)> {
@@ -210,8 +211,11 @@ fn a_backup_from_when_a_new_history_had_one_voter_does_not_displace_the_others()
     for is_compacted in [false, true] {
         let (mut cluster, kept) = stranded();
         cluster.accept_loss(7, kept);
-        cluster.until("the new history", secs(2), |cluster| cluster.metric(1, "elections_won_total") == 1);
+        cluster.lose(|_, _, note| matches!(note.body, Body::SnapshotPart(_)));
+        cluster.run(secs(2));
+        assert_eq!(cluster.node(1).voters(GROUP), ids([1]));
         let backup = cluster.backup(1);
+        cluster.heal();
         cluster.assert_heals();
         let index = cluster.save_many(GROUP, 20, 0);
         cluster.run(secs(2));

@@ -140,3 +140,28 @@ async fn a_disk_that_fills_during_an_fsync_is_full_and_not_failing() {
     fleet.await_finding("stuck", &[member]);
     fleet.await_no_finding("disk_failing");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn errors_that_pass_on_every_disk_and_stray_folders_leave_no_damage_and_need_no_restart() {
+    let (mut fleet, bob) = (Fleet::start_on_breakable_disks().await, person(2));
+    let (members, alice) = (fleet.storage(), fleet.client(&person(1)));
+    save(&alice, &letter(&bob, 1)).await;
+    for &node in &members {
+        let shards = fs::read_dir(fleet.network.node(node).config().data_folder().join("groups")).unwrap();
+        shards.for_each(|shard| fs::create_dir(shard.unwrap().path().join("old")).unwrap());
+        fleet.break_disk(node, EIO);
+    }
+    alice.send(&letter(&bob, 2)).unwrap();
+    fleet.await_finding("disk_failing", &members);
+    members.iter().for_each(|&node| fleet.mend_disk(node));
+    fleet.await_no_finding("disk_failing");
+    save(&fleet.client(&person(1)), &letter(&bob, 2)).await;
+    assert_eq!(fleet.reader(&bob).fetch().await, [id(1), id(2)]);
+    assert!(members.iter().map(|&node| fleet.metric(node, "replica_disk_failures_total")).sum::<u64>() > 0);
+    for metric in ["damaged_entries", "entries_repaired_total", "snapshots_installed_total"] {
+        assert!(
+            members.iter().all(|&node| fleet.metric(node, &format!("replica_{metric}")) == 0),
+            "{metric}"
+        );
+    }
+}
