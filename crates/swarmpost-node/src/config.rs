@@ -1,5 +1,6 @@
 //! A node's folder and its `node.toml`.
 
+use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -143,6 +144,9 @@ impl Config {
 
     /// Checks all that [`crate::run`] reads before it starts, and returns the node's card.
     pub fn check(&self) -> anyhow::Result<NodeCard> {
+        // A start and a `config check` may both find new settings, and must make one card of them.
+        let turn = File::open(self.folder.join(CONFIG_FILE))?;
+        turn.lock()?;
         let card = self.card(self.key()?.public())?;
         let genesis = self.genesis()?;
         if let Some(first) = genesis.nodes.iter().find(|first| first.contact.key == card.contact.key) {

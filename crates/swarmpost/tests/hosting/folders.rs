@@ -135,3 +135,16 @@ fn a_released_folder_is_adopted_by_its_own_node_alone() {
         swap(&own.join("data"), &stranger.join("data"));
     }
 }
+
+#[test]
+fn checks_at_one_time_agree_on_the_card_for_a_new_address() {
+    let mut fleet = Fleet::create("info");
+    let node = fleet.folder_of(fleet.storage()[0]);
+    let address = fleet.network.node(fleet.storage()[0]).config().address;
+    edit_settings(&node, &address.to_string(), &fleet.spare_address(0).to_string());
+    let cards = std::thread::scope(|scope| {
+        let checks = [(); 8].map(|()| scope.spawn(|| expect("config check", &node, 0, "good")));
+        checks.map(|check| check.join().unwrap())
+    });
+    assert!(cards.iter().all(|card| *card == cards[0]));
+}
