@@ -44,7 +44,10 @@ pub fn open(config: &Config, key: PublicKey) -> anyhow::Result<(Arc<dyn Disk>, O
     // Named for this very folder in this boot, so that what was copied from elsewhere is never read.
     let boot = fs::read_to_string(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}"))?;
     let facts = lock.metadata()?;
-    let disk = RealDisk::new(folder.join(format!("{}-{}-{}", boot.trim(), facts.dev(), facts.ino())))?;
+    let own = folder.join(format!("{}-{}-{}", boot.trim(), facts.dev(), facts.ino()));
+    let disk = RealDisk::new(&own)?;
+    // Release 0.1.0 kept them one level up. Those count for no more than a backup, wherever they came from.
+    fs::rename(folder.join("watermarks"), own.join("watermarks")).ok();
     Ok((Arc::new(disk), Some(lock)))
 }
 
@@ -90,6 +93,16 @@ mod tests {
         let mut config = Config::new("".into(), NodeRole::Storage, "a".into(), "10.0.0.1:1".parse().unwrap());
         config.runtime = Some(folder);
         check(&config, PublicKey([0; 32]))
+    }
+
+    #[test]
+    fn a_released_nodes_watermarks_are_handed_on() {
+        let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+        fs::write(memory.path().join("watermarks"), "old").unwrap();
+        let mut config = Config::new("".into(), NodeRole::Storage, "a".into(), "10.0.0.1:1".parse().unwrap());
+        config.runtime = Some(memory.path().into());
+        let (disk, _lock) = open(&config, PublicKey([0; 32])).unwrap();
+        assert_eq!(disk.read("watermarks").unwrap().unwrap(), b"old");
     }
 
     #[test]
