@@ -342,7 +342,12 @@ impl Replicas {
                         (false, true) => Group::rewrite,
                         (false, false) => |_: &mut Group, _: &mut Node| (),
                     };
-                    return self.run(*log, recorded, prepare);
+                    self.run(*log, recorded, prepare);
+                    // A full disk could never show it, and is reported as what it is.
+                    if self.node.peers.disk_full {
+                        self.failures.remove(&id);
+                    }
+                    return;
                 }
                 // A deletion was cut short.
                 Some(left) if left == recorded.identity => {
@@ -355,6 +360,10 @@ impl Replicas {
             Ok(Found::Foreign(reason)) => self.set_aside(id, &reason),
             Err(error @ Error::Unreadable(_)) => self.fail(id, State::Unreadable, error.to_string()),
             Err(error @ Error::Version(_)) => self.fail(id, State::Halted, error.to_string()),
+            Err(error @ Error::Full) => {
+                self.fail(id, State::Unopened, error.to_string());
+                return drop(self.failures.remove(&id));
+            }
             // The watermark can still vouch for what opens once the error has passed.
             Err(error) => return self.fail(id, State::Unopened, error.to_string()),
         }

@@ -195,3 +195,14 @@ fn a_leader_that_is_as_slow_as_the_rest_keeps_the_lead() {
     assert_eq!(time_in_the_lead(&mut cluster, 10), 10_000);
     assert_eq!(cluster.total("handovers_total"), 0);
 }
+
+#[test]
+fn a_copy_that_is_opened_again_on_a_full_disk_is_reported_as_full_and_not_as_failing() {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.machines[&2].data.fail_syncs(1);
+    cluster.save();
+    cluster.until("the failure", secs(1), |cluster| is_failing(cluster, 2));
+    cluster.machines[&2].data.set_capacity(Some(cluster.machines[&2].data.used_bytes()));
+    cluster.run(secs(3));
+    assert_eq!(cluster.report(2, GROUP).unwrap().health, CopyHealth::Waiting("the disk is full".into()));
+}
