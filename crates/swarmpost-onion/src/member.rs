@@ -22,6 +22,10 @@ pub(crate) const REPLY_BYTES_MAX: usize = 256 * 1024;
 const OPENING_FRAME_BYTES: usize = 2048;
 const OPENING_BYTES: u64 = 16 * 1024;
 
+/// A guard can write a message of a rare size to a mailbox, and watch for it. So what leaves together is padded to whole
+/// opening frames, unless it is as small as the texts that everybody gets.
+const COMMON_BYTES_MAX: usize = 1024;
+
 const fn frame_overhead(first: bool) -> usize {
     size_of::<u16>() + reply_overhead(first) + middle_overhead(first)
 }
@@ -77,6 +81,7 @@ impl Keyring {
             pending: BytesMut::new(),
             sent_bytes: 0,
             allowed_bytes: CIRCUIT_WINDOW_BYTES.into(),
+            is_in_burst: false,
             state: WriterState::Open,
         };
         Ok(Opened { request: read_request(&payload, &layer.name), writer })
@@ -102,6 +107,8 @@ pub struct ReplyWriter {
     pending: BytesMut,
     sent_bytes: u64,
     allowed_bytes: u64,
+    /// Whether the last frame left bytes behind.
+    is_in_burst: bool,
     state: WriterState,
 }
 
@@ -163,12 +170,16 @@ impl ReplyWriter {
         let last = used == self.pending.len() && self.state == WriterState::Finishing;
         let prefix = used as u16 | if last { LAST_FLAG } else { 0 };
         // Padding and credit are reckoned on the frame as the guard sees it.
-        let len_at_guard = padded_len(used + frame_overhead(first));
+        let len_at_guard = match padded_len(used + frame_overhead(first)) {
+            len if len <= COMMON_BYTES_MAX && !self.is_in_burst => len,
+            len => len.next_multiple_of(OPENING_FRAME_BYTES),
+        };
         let sealed = self
             .sealer
             .seal([&prefix.to_le_bytes(), &self.pending[..used]], len_at_guard - middle_overhead(first));
         self.sent_bytes += len_at_guard as u64;
         self.pending.advance(used);
+        self.is_in_burst = !self.pending.is_empty();
         if self.pending.is_empty() || self.sent_bytes >= self.allowed_bytes {
             // A stream that waits must not keep the buffer of a whole window.
             self.pending = BytesMut::from(&self.pending[..]);

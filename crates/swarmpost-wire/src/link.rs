@@ -63,7 +63,7 @@ pub enum Obstacle {
     )]
     NoRoute,
     /// Packets left, and none came back.
-    #[error("no relay answers, by UDP or TCP")]
+    #[error("no relay answers by UDP or TCP")]
     Silence,
     /// The connection was refused or closed.
     #[error("the relays refuse or close the connection")]

@@ -5,6 +5,7 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path, time::Instant};
 use serde_json::json;
 use swarmpost_base::WallTime;
 use swarmpost_client::{Client, Error, Options};
+use swarmpost_wire::link::Obstacle;
 use tokio::time::timeout;
 
 use super::words::{count, time};
@@ -102,9 +103,12 @@ fn clock(client: &Client) -> anyhow::Result<Finding> {
 
 async fn link(client: &Client, patience: Patience) -> Finding {
     match timeout(patience.timeout, client.connected()).await {
-        Err(_) => Finding::Problem(
-            "no relay answers by UDP or TCP; check the connection, or ask for a newer invite".into(),
-        ),
+        Err(_) => Finding::Problem(match client.obstacle().unwrap_or(Obstacle::Silence) {
+            obstacle @ (Obstacle::Silence | Obstacle::HungUp) => {
+                format!("{obstacle}; check the connection, or ask for a newer invite")
+            }
+            obstacle => obstacle.to_string(),
+        }),
         Ok(Err(error)) => Finding::Problem(error.to_string()),
         Ok(Ok(link)) => {
             let text = format!(
@@ -114,9 +118,9 @@ async fn link(client: &Client, patience: Patience) -> Finding {
                 link.map_version
             );
             match link.tcp {
-                true => {
-                    Finding::Note(format!("{text}; UDP seems blocked, and TCP is slower on a lossy link"))
-                }
+                true => Finding::Note(format!(
+                    "{text}; UDP is blocked or a proxy is in use, and TCP is slower on a lossy link"
+                )),
                 false => Finding::Ok(text),
             }
         }

@@ -90,9 +90,10 @@ impl Patience {
         }
         let who = if client.link().is_some() { "the swarm" } else { "the relays" };
         let wait = humantime::format_duration(self.timeout);
-        Err(Exit::Unreachable.because(format!(
-            "no answer from {who} for {wait}; nothing is lost, and `swarmpost doctor` may say why"
-        )))
+        let why = client.obstacle().map_or(", and `swarmpost doctor` may say why".into(), |obstacle| {
+            format!(". The cause: {obstacle}")
+        });
+        Err(Exit::Unreachable.because(format!("no answer from {who} for {wait}; nothing is lost{why}")))
     }
 }
 

@@ -58,7 +58,12 @@ impl World {
 
     /// A home that holds nothing yet.
     pub fn newcomer(&self, name: &str) -> Worker {
-        Worker { home: self.path(name).into(), address: String::new(), passphrase_file: None }
+        Worker {
+            home: self.path(name).into(),
+            address: String::new(),
+            passphrase_file: None,
+            environment: Vec::new(),
+        }
     }
 
     pub fn worker(&self, name: &str) -> Worker {
@@ -80,6 +85,8 @@ pub struct Worker {
     pub home: PathBuf,
     pub address: String,
     pub passphrase_file: Option<String>,
+    /// More variables for its commands.
+    pub environment: Vec<(&'static str, String)>,
 }
 
 #[derive(Debug)]
@@ -100,6 +107,7 @@ impl Worker {
         let mut command = Command::new(PROGRAM);
         command.arg("--home").arg(&self.home).args(arguments).env_remove("SWARMPOST_PASSPHRASE_FILE");
         command.envs(self.passphrase_file.iter().map(|file| ("SWARMPOST_PASSPHRASE_FILE", file)));
+        command.envs(self.environment.iter().cloned());
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(stderr).spawn().unwrap()
     }
 
