@@ -10,8 +10,8 @@ pub const CRASHES_TOLERATED: usize = 2;
 pub const SWARM_MEMBERS_MIN: usize = 5;
 /// The largest swarm.
 pub const SWARM_MEMBERS_MAX: usize = 7;
-/// The fewest hosts that relay.
-pub const RELAY_HOSTS_MIN: usize = 4;
+/// The fewest hosts that relay: two for each duty.
+pub const RELAY_HOSTS_MIN: usize = 6;
 
 /// The largest message, text and attachment together.
 pub const MESSAGE_BYTES_MAX: usize = 25 * 1024 * 1024;

@@ -16,7 +16,7 @@ use crate::{fleet::Fleet, state::State, steward::Steward, survey};
 mod departures;
 
 const SECOND: Duration = Duration::from_secs(1);
-const FIRST_STORAGE: u32 = 8;
+const FIRST_STORAGE: u32 = 10;
 
 /// A leader, and a fleet whose shards change members only when told to.
 struct Bench {
@@ -154,7 +154,7 @@ impl Bench {
 #[test]
 fn a_swarm_gives_four_shards_at_a_time_and_workers_hear_only_of_finished_moves() {
     let mut bench = Bench::new(6, 24);
-    bench.admit(14..20);
+    bench.admit(16..22);
     for arrived in [0, 4, 8] {
         bench.run(20);
         let placements = &bench.state.network.map.shards;
@@ -171,7 +171,7 @@ fn a_swarm_gives_four_shards_at_a_time_and_workers_hear_only_of_finished_moves()
 #[test]
 fn the_member_that_inherits_the_lead_in_a_move_becomes_the_preferred_leader() {
     let mut bench = Bench::new(6, 24);
-    bench.admit(14..20);
+    bench.admit(16..22);
     bench.run(20);
     let shard = bench.moving()[0];
     let config = &mut bench.configs[shard];
@@ -253,9 +253,9 @@ fn a_report_from_before_a_node_was_declared_lost_does_not_bring_it_back() {
 fn time_spent_in_self_doubt_counts_against_nobody() {
     let mut bench = Bench::new(18, 3);
     bench.replace_after(10);
-    bench.silent.extend((8..20).map(NodeId));
+    bench.silent.extend((10..22).map(NodeId));
     bench.run(60);
-    bench.silent = [NodeId(8)].into();
+    bench.silent = [NodeId(10)].into();
     bench.run(8);
     assert_eq!(bench.lost(), 0);
     bench.run(3);
@@ -266,20 +266,20 @@ fn time_spent_in_self_doubt_counts_against_nobody() {
 fn nodes_that_are_admitted_and_never_start_do_not_stop_a_repair() {
     let mut bench = Bench::new(6, 1);
     bench.replace_after(60);
-    bench.silent.extend((13..60).map(NodeId));
+    bench.silent.extend((15..62).map(NodeId));
     bench.run(10);
-    bench.admit(14..60);
+    bench.admit(16..62);
     bench.run(55);
     assert_eq!(bench.lost(), 1);
 }
 
 #[test]
 fn a_new_node_is_away_only_since_its_admission() {
-    let (mut bench, node) = (Bench::new(6, 1), NodeId(14));
+    let (mut bench, node) = (Bench::new(6, 1), NodeId(16));
     bench.replace_after(60);
     bench.run(200);
     bench.silent.insert(node);
-    bench.admit(14..15);
+    bench.admit(16..17);
     for seconds in 0..60 {
         bench.decide(None).unwrap();
         let status =
@@ -322,15 +322,15 @@ fn a_feature_turns_on_only_when_every_node_has_it_and_then_stays_on() {
 #[test]
 fn a_relays_host_never_stores_even_after_the_relay_has_left() {
     let mut bench = Bench::new(5, 1);
-    bench.decide(Some(Request::Admit(vec![card(13, NodeRole::Relay)]))).unwrap();
+    bench.decide(Some(Request::Admit(vec![card(15, NodeRole::Relay)]))).unwrap();
     bench.run(1);
-    bench.decide(Some(Request::Retire(vec![NodeId(4)]))).unwrap();
+    bench.decide(Some(Request::Retire(vec![NodeId(6)]))).unwrap();
     bench.run(10);
-    assert!(!bench.state.network.roster.nodes.contains_key(&NodeId(4)));
+    assert!(!bench.state.network.roster.nodes.contains_key(&NodeId(6)));
     let cards =
-        vec![card(14, NodeRole::Storage), NodeCard { host: "h4".into(), ..card(15, NodeRole::Storage) }];
+        vec![card(16, NodeRole::Storage), NodeCard { host: "h6".into(), ..card(17, NodeRole::Storage) }];
     assert!(bench.decide(Some(Request::Admit(cards))).unwrap_err().contains("relay host for good"));
-    assert_eq!(bench.state.network.roster.nodes_admitted, 13, "a batch is admitted whole or not at all");
+    assert_eq!(bench.state.network.roster.nodes_admitted, 15, "a batch is admitted whole or not at all");
 }
 
 #[test]
@@ -352,12 +352,12 @@ fn only_a_newer_card_changes_a_nodes_addresses_and_never_its_role_or_duty() {
 #[test]
 fn a_cancelled_retirement_keeps_the_node() {
     let mut bench = Bench::new(6, 2);
-    bench.decide(Some(Request::Retire(vec![NodeId(8)]))).unwrap();
+    bench.decide(Some(Request::Retire(vec![NodeId(10)]))).unwrap();
     bench.run(5);
     assert_eq!(bench.moving().len(), 2);
-    bench.decide(Some(Request::CancelRetire(vec![NodeId(8)]))).unwrap();
+    bench.decide(Some(Request::CancelRetire(vec![NodeId(10)]))).unwrap();
     bench.run(10);
-    assert!(bench.moving().is_empty() && bench.state.network.roster.nodes.contains_key(&NodeId(8)));
+    assert!(bench.moving().is_empty() && bench.state.network.roster.nodes.contains_key(&NodeId(10)));
 }
 
 #[test]

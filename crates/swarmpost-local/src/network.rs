@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use swarmpost_base::limits::SWARM_MEMBERS_MIN;
+use swarmpost_base::limits::{RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
 use swarmpost_base::{NodeId, SigningKey, system_random};
 use swarmpost_directory::admin::{AdminError, Status};
-use swarmpost_map::{DIRECTORY_NODES_MIN, Duty, Genesis, Invite, NodeCard, NodeRole, Policy};
+use swarmpost_map::{DIRECTORY_NODES_MIN, Genesis, Invite, NodeCard, NodeRole, Policy};
 use swarmpost_node::Config;
 use swarmpost_node::files::{self, NETWORK_FILE};
 
@@ -43,7 +43,7 @@ impl Plan {
     pub fn new(nodes: usize) -> Self {
         Self {
             nodes,
-            relays_min: 2 * Duty::ALL.len(),
+            relays_min: RELAY_HOSTS_MIN,
             shards: None,
             policy: Policy::default(),
             log: "info".to_owned(),

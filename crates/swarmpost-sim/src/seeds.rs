@@ -166,17 +166,7 @@ fn choose_layout(random: &mut Random) -> Layout {
     };
     let (node_delay, link_delay, disk_delay) = (up_to([1, 3, 25]), up_to([2, 20, 150]), up_to([1, 5, 40]));
     let directory = if random.random_bool(0.1) { 5 } else { 3 };
-    Layout {
-        directory,
-        relays: 6,
-        storage,
-        shards,
-        policy,
-        node_delay,
-        link_delay,
-        disk_delay,
-        ..Layout::default()
-    }
+    Layout { directory, storage, shards, policy, node_delay, link_delay, disk_delay, ..Layout::default() }
 }
 
 /// Lets fourteen days pass in leaps. The ledger objects if anything expires early, and in the end it all must.

@@ -49,7 +49,7 @@ impl Default for Layout {
     fn default() -> Self {
         Self {
             directory: 3,
-            relays: 4,
+            relays: 6,
             storage: 5,
             shards: 1,
             policy: Policy::default(),

@@ -63,10 +63,10 @@ fn a_new_network_is_ready_within_two_seconds() {
 #[test]
 fn founding_goes_ahead_without_a_node_that_never_starts_and_takes_it_in_later() {
     let mut world = World::unstarted(2, layout(6, 4));
-    let late = NodeId(13);
+    let late = NodeId(15);
     (1..late.0).for_each(|node| world.start(NodeId(node)));
     world.run(Duration::from_secs(5));
-    assert_eq!(world.status().founding_waits_for.as_deref(), Some("n13 to start"));
+    assert_eq!(world.status().founding_waits_for.as_deref(), Some("n15 to start"));
     assert_eq!(settle(&mut world).swarms[0].members.len(), 5);
     world.start(late);
     world.wait_for_status("the late node", MINUTE, |status| status.node(late).unwrap().shards_held == 4);
@@ -86,7 +86,7 @@ fn no_order_to_found_follows_the_founding_even_to_an_empty_node() {
     });
     let mailbox = world.mailbox();
     world.save_many(&mailbox, 3);
-    for node in [1, 8, 9].map(NodeId) {
+    for node in [1, 10, 11].map(NodeId) {
         world.wipe(node);
         world.power_cut(node);
         world.start(node);
@@ -100,7 +100,7 @@ fn no_order_to_found_follows_the_founding_even_to_an_empty_node() {
 fn reports_and_restarts_leave_the_workers_map_alone() {
     let mut world = World::new(4, layout(12, 8));
     let version = world.network().map.version;
-    for node in [1, 4, 8, 2, 15].map(NodeId) {
+    for node in [1, 4, 10, 2, 17].map(NodeId) {
         world.kill(node);
         world.run(REPLACE_AFTER / 2);
         world.start(node);
@@ -181,7 +181,7 @@ fn joins_form_swarms_and_retirements_dissolve_them_with_few_copies() {
 #[test]
 fn the_smallest_network_spares_nobody_and_a_live_node_is_not_lost() {
     let mut world = World::new(8, layout(5, 2));
-    for node in [1, 4, 8].map(NodeId) {
+    for node in [1, 4, 10].map(NodeId) {
         assert!(world.admin(Request::Retire(vec![node])).unwrap_err().contains("admit a replacement"));
         assert!(world.admin(Request::DeclareLost(vec![node])).unwrap_err().contains("retire it instead"));
     }
@@ -194,7 +194,7 @@ fn the_whole_directory_is_replaced_and_an_old_worker_follows_the_keys() {
     let first = world.network().clone();
     let mut worker = WorkerMap::new(first.signers().clone());
     worker.apply(&first.update_for_worker(0)).unwrap();
-    let sleeper = NodeId(8);
+    let sleeper = NodeId(10);
     world.kill(sleeper);
     world.kill(NodeId(1));
     for old in (1..=3).map(NodeId) {
@@ -215,7 +215,7 @@ fn with_the_directory_down_a_wiped_node_gets_the_map_from_its_peers() {
     let mut world = World::new(10, layout(6, 4));
     let mailbox = world.mailbox();
     let saved = world.save_many(&mailbox, 3);
-    let victim = NodeId(8);
+    let victim = NodeId(10);
     world.run(Duration::from_secs(3));
     world.wipe(victim);
     world.power_cut(victim);
@@ -264,7 +264,7 @@ fn a_directory_node_that_never_boots_again_can_be_declared_lost_without_a_leader
 
 #[test]
 fn a_relay_that_was_retired_while_off_learns_of_it_and_exits() {
-    let mut world = World::new(13, Layout { relays: 5, ..layout(5, 2) });
+    let mut world = World::new(13, Layout { relays: 7, ..layout(5, 2) });
     let relay = NodeId(4);
     world.kill(relay);
     world.retire(relay);
@@ -279,7 +279,7 @@ fn wrong_clocks_are_measured_against_the_fleet_even_if_one_is_the_leaders() {
     let mut world = World::new(14, layout(5, 2));
     let leader = world.status().leader;
     world.set_clock_error(leader, 86_400_000);
-    world.set_clock_error(NodeId(9), -600_000);
+    world.set_clock_error(NodeId(11), -600_000);
     world.run(Duration::from_secs(5));
     let errors = world
         .status()
@@ -288,7 +288,7 @@ fn wrong_clocks_are_measured_against_the_fleet_even_if_one_is_the_leaders() {
         .map(|node| (node.node, (node.clock_error_ms as f64 / 1e3).round() as i64));
     assert_eq!(
         errors.filter(|(_, seconds)| *seconds != 0).collect::<Vec<_>>(),
-        [(leader, 86_400), (NodeId(9), -600)]
+        [(leader, 86_400), (NodeId(11), -600)]
     );
 }
 
@@ -347,7 +347,7 @@ fn a_directory_restored_from_old_backups_goes_on_from_the_signed_map() {
         let directory = world.nodes(NodeRole::Directory);
         let backups: Vec<_> = directory.iter().map(|&node| world.backup(node)).collect();
         let joined: Vec<_> = (0..7).map(|_| world.join(NodeRole::Storage)).collect();
-        world.retire(NodeId(8));
+        world.retire(NodeId(10));
         world.wait_for("a second swarm", MINUTE, |world| world.network().map.swarms.len() == 2);
         if moves_end {
             settle(&mut world);
@@ -362,7 +362,7 @@ fn a_directory_restored_from_old_backups_goes_on_from_the_signed_map() {
         assert_even(world.network());
         let status = world.status();
         assert!(joined.iter().all(|&node| status.node(node).unwrap().shards_held > 0));
-        assert!(status.node(NodeId(8)).is_none() && status.node(relay).unwrap().role == NodeRole::Relay);
+        assert!(status.node(NodeId(10)).is_none() && status.node(relay).unwrap().role == NodeRole::Relay);
     }
 }
 

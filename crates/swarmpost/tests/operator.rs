@@ -44,10 +44,10 @@ impl Site {
         Self { nodes: Vec::new(), folder: tempfile::tempdir().unwrap(), first_address }
     }
 
-    /// The directory is n1 to n3, the relays are n4 to n7, and storage follows.
+    /// The directory is n1 to n3, the relays are n4 to n9, and storage follows.
     fn up(storage: usize) -> Self {
         let mut site = Self::empty();
-        let cards = [site.add("directory", 3), site.add("relay", 4), site.add("storage", storage)].concat();
+        let cards = [site.add("directory", 3), site.add("relay", 6), site.add("storage", storage)].concat();
         std::fs::write(site.path("cards"), cards).unwrap();
         site.ok("network init cards --expect-nodes 12");
         site.start_from(1);
@@ -246,10 +246,10 @@ fn network_init_says_what_the_smallest_network_still_needs() {
     let mut cards = site.add("directory", 3);
     let said = init(&site, "bare", &cards);
     assert!(said.contains("storage nodes on 5 hosts; 0 so far"), "{said}");
-    assert!(said.contains("relay nodes on 4 hosts; 0 so far"), "{said}");
+    assert!(said.contains("relay nodes on 6 hosts; 0 so far"), "{said}");
 
-    cards += &(site.add("relay", 4) + &site.add("storage", 4));
-    cards += &site.ok("node init --dir twin --role storage --host h8 --address 127.0.0.1:9");
+    cards += &(site.add("relay", 6) + &site.add("storage", 4));
+    cards += &site.ok("node init --dir twin --role storage --host h10 --address 127.0.0.1:9");
     let said = init(&site, "short", &cards);
     assert!(said.contains("storage nodes on 5 hosts; 4 so far") && !said.contains("relay"), "{said}");
 
@@ -262,7 +262,7 @@ fn a_network_starts_from_its_directory_and_takes_only_admitted_nodes() {
     let mut site = Site::empty();
     site.add("directory", 3);
     site.ok("network init h1 h2 h3");
-    site.add("relay", 4);
+    site.add("relay", 6);
     site.add("storage", 5);
     site.start_from(1);
     site.until("network status", "waiting for storage nodes on 5 hosts; 0 so far");
@@ -275,7 +275,7 @@ fn a_network_starts_from_its_directory_and_takes_only_admitted_nodes() {
         assert!(matches!(answer, Err(AdminError::Refused(why)) if why.contains("operator's key")));
     }
 
-    let admit = "network admit h4 h5 h6 h7 h8 h9 h10 h11 h12";
+    let admit = "network admit h4 h5 h6 h7 h8 h9 h10 h11 h12 h13 h14";
     let mut admitted = site.json(admit);
     for line in &mut admitted {
         assert_eq!(std::mem::replace(&mut line["change"], "unchanged".into()), "new");
@@ -286,7 +286,7 @@ fn a_network_starts_from_its_directory_and_takes_only_admitted_nodes() {
 
     site.ok("node init --dir mixed --role storage --host h4 --address 127.0.0.1:9");
     site.fails("network admit mixed", 3, "relay host for good");
-    assert_eq!(site.json("node list").len(), 12);
+    assert_eq!(site.json("node list").len(), 14);
     assert_eq!(site.json("network set --replace-after 5m")[0]["replace_after_seconds"], 300);
     site.fails("network set --retention 14m", 3, "--yes");
     assert_eq!(site.json("network set")[0]["retention_seconds"], 14 * 86_400);
@@ -294,17 +294,17 @@ fn a_network_starts_from_its_directory_and_takes_only_admitted_nodes() {
     assert_eq!(site.json("network set --retention 14d --yes")[0]["retention_seconds"], 14 * 86_400);
     site.fails("network set --mailbox-bytes 0", 3, "above zero");
 
-    site.node(8).stop().unwrap();
-    let settings = std::fs::read_to_string(site.path("h8/node.toml")).unwrap();
-    std::fs::write(site.path("h8/node.toml"), settings.replace("\"storage\"", "\"relay\"")).unwrap();
-    site.fails("config check --dir h8", 2, "n8 is a storage node for good");
-    site.fails("node run --dir h8", 2, "n8 is a storage node for good");
-    std::fs::remove_dir_all(site.path("h8/data")).unwrap();
-    site.fails("config check --dir h8", 2, "n8 is a storage node for good");
-    assert!(!site.path("h8/data").exists());
+    site.node(10).stop().unwrap();
+    let settings = std::fs::read_to_string(site.path("h10/node.toml")).unwrap();
+    std::fs::write(site.path("h10/node.toml"), settings.replace("\"storage\"", "\"relay\"")).unwrap();
+    site.fails("config check --dir h10", 2, "n10 is a storage node for good");
+    site.fails("node run --dir h10", 2, "n10 is a storage node for good");
+    std::fs::remove_dir_all(site.path("h10/data")).unwrap();
+    site.fails("config check --dir h10", 2, "n10 is a storage node for good");
+    assert!(!site.path("h10/data").exists());
     // With no map left in the folder, only the network can tell.
-    std::fs::remove_file(site.path("h8/keys/map")).unwrap();
-    site.fails("node run --dir h8", 1, "n8 is a storage node for good");
+    std::fs::remove_file(site.path("h10/keys/map")).unwrap();
+    site.fails("node run --dir h10", 1, "n10 is a storage node for good");
 }
 
 #[test]
@@ -324,45 +324,48 @@ fn a_revoked_pass_shuts_out_its_invite_and_no_other() {
 #[test]
 fn a_fleet_grows_and_shrinks_and_retired_nodes_switch_themselves_off() {
     let mut site = Site::up(5);
-    site.fails("node retire n8", 3, "admit a replacement first");
+    site.fails("node retire n10", 3, "admit a replacement first");
     let cards = site.add("storage", 7) + &site.add("relay", 1);
     site.ok(&format!("network admit {cards}"));
-    site.start_from(13);
+    site.start_from(15);
     site.until("network status", "in 2 swarms");
     site.settle();
     assert!(site.json("swarm list").iter().all(|swarm| swarm["shards"] == 12));
     assert_eq!(site.json("check")[0]["passed"], 2);
 
-    let said = site.ok("node retire n4 n8 n9 n10 n11 --host h12");
+    let said = site.ok("node retire n6 n10 n11 n12 n13 --host h14");
     assert_eq!(said.matches("may be switched off").count(), 6);
-    [4, 8, 9, 10, 11, 12].into_iter().for_each(|node| site.wait_for_exit(node));
-    site.fails("node show n8", 2, "no node n8");
+    [6, 10, 11, 12, 13, 14].into_iter().for_each(|node| site.wait_for_exit(node));
+    site.fails("node show n10", 2, "no node n10");
     let listed = site.json("node list").len();
-    assert!(site.run("network admit h8").errors.contains("has been retired"));
-    assert_eq!((site.ok("network admit h8"), site.json("node list").len()), (String::new(), listed));
+    assert!(site.run("network admit h10").errors.contains("has been retired"));
+    assert_eq!((site.ok("network admit h10"), site.json("node list").len()), (String::new(), listed));
     assert_eq!(site.json("check")[0]["passed"], 1);
 }
 
 #[test]
 fn status_and_ok_to_stop_follow_a_swarm_down_and_back() {
     let mut site = Site::up(5);
-    site.ok("node ok-to-stop n8 n9");
-    site.fails("node ok-to-stop n8 n9 n10", 6, "without a majority");
+    site.ok("node ok-to-stop n10 n11");
+    site.fails("node ok-to-stop n10 n11 n12", 6, "without a majority");
     site.fails("node ok-to-stop n1 n2", 6, "directory");
     site.fails("node ok-to-stop n4 n5", 6, "relay");
     site.fails("network accept-loss swarm1 --yes", 3, "no loss to accept");
 
-    [4, 8, 9].into_iter().for_each(|node| site.node(node).kill().unwrap());
+    [4, 10, 11].into_iter().for_each(|node| site.node(node).kill().unwrap());
     site.until("network status", "no member to spare: swarm1");
-    site.until("node ok-to-stop n10", "do not stop n10");
+    site.until("node ok-to-stop n12", "do not stop n12");
     assert!(site.ok("check").contains("relays that let no worker in: n4"));
 
-    site.node(10).kill().unwrap();
-    site.until("network status", "swarm1 refuses mail for 24 of 24 shards: no copy reported by n8, n9, n10");
+    site.node(12).kill().unwrap();
+    site.until(
+        "network status",
+        "swarm1 refuses mail for 24 of 24 shards: no copy reported by n10, n11, n12",
+    );
     site.fails("check --timeout 5s", 6, "swarm1: send");
-    site.fails("network accept-loss swarm1 --yes", 3, "no loss to accept: it waits for n8, n9, n10");
+    site.fails("network accept-loss swarm1 --yes", 3, "no loss to accept: it waits for n10, n11, n12");
 
-    [4, 8, 9, 10].into_iter().for_each(|node| site.node(node).start().unwrap());
+    [4, 10, 11, 12].into_iter().for_each(|node| site.node(node).start().unwrap());
     site.settle();
     assert!(site.ok("swarm show 1").contains("2 to spare"));
 }
@@ -372,12 +375,12 @@ fn status_is_right_at_once_after_a_crash_and_after_a_stall() {
     let mut site = Site::up(5);
     // Nodes that have had no news for a while are the slowest to report.
     std::thread::sleep(Duration::from_secs(4));
-    site.node(8).kill().unwrap();
+    site.node(10).kill().unwrap();
     let said = site.run("network status").out;
-    assert!(said.contains("away: n8") && !said.contains("Failing") && !said.contains("swarm1"), "{said}");
+    assert!(said.contains("away: n10") && !said.contains("Failing") && !said.contains("swarm1"), "{said}");
     site.fails("network accept-loss swarm1 --yes", 3, "no loss to accept");
 
-    [9, 10].into_iter().for_each(|node| site.node(node).pause().unwrap());
+    [11, 12].into_iter().for_each(|node| site.node(node).pause().unwrap());
     site.fails("network status", 6, "swarm1 refuses mail for 24 of 24 shards");
 }
 
@@ -385,29 +388,29 @@ fn status_is_right_at_once_after_a_crash_and_after_a_stall() {
 fn a_swarm_that_lost_power_and_one_node_serves_once_that_node_is_declared_lost() {
     let mut site = Site::up(5);
     site.ok("check");
-    (8..=12).for_each(|node| site.node(node).switch_off().unwrap());
-    (9..=12).for_each(|node| site.node(node).start().unwrap());
+    (10..=14).for_each(|node| site.node(node).switch_off().unwrap());
+    (11..=14).for_each(|node| site.node(node).start().unwrap());
     site.until("network status", "refuses mail for 24 of 24 shards");
-    site.ok("node declare-lost n8");
+    site.ok("node declare-lost n10");
     site.until("check", "1 of 1 swarm");
-    site.until("network status", "lost and not yet replaced: n8");
+    site.until("network status", "lost and not yet replaced: n10");
 
     site.add("storage", 1);
-    site.ok("network admit h13");
-    site.start_from(13);
-    site.ok("node retire n8");
-    assert_eq!(site.json("node show n13")[0]["shards"], 24);
+    site.ok("network admit h15");
+    site.start_from(15);
+    site.ok("node retire n10");
+    assert_eq!(site.json("node show n15")[0]["shards"], 24);
 }
 
 #[test]
 fn a_swarm_past_two_bad_disks_serves_again_only_when_the_operator_accepts_the_loss() {
     let mut site = Site::up(5);
     site.ok("check");
-    (8..=10).for_each(|node| site.node(node).switch_off().unwrap());
+    (10..=12).for_each(|node| site.node(node).switch_off().unwrap());
     site.add("storage", 3);
-    site.ok("network admit h13 h14 h15");
-    site.until("node declare-lost n8 n9 n10", "Declared lost");
-    site.start_from(13);
+    site.ok("network admit h15 h16 h17");
+    site.until("node declare-lost n10 n11 n12", "Declared lost");
+    site.start_from(15);
     site.until("network accept-loss swarm1", "in 24 shards");
     site.fails("check --timeout 5s", 6, "swarm1: send");
     site.ok("network accept-loss swarm1 --yes");
@@ -428,8 +431,8 @@ fn every_directory_node_is_replaced_and_the_network_file_keeps_up() {
         site.wait_for_exit(old);
     }
     site.add("relay", 1);
-    site.ok("network admit h16");
-    site.start_from(16);
+    site.ok("network admit h18");
+    site.start_from(18);
     site.settle();
     site.ok("check");
 }
@@ -440,16 +443,16 @@ fn a_directory_that_lost_every_disk_comes_back_from_one_old_backup() {
     site.fails("network accept-loss directory --yes", 3, "no loss to accept");
     site.back_up_directory();
     site.add("storage", 1);
-    site.ok("network admit h13");
-    site.start_from(13);
-    site.until("node show n13", "holds 24");
+    site.ok("network admit h15");
+    site.start_from(15);
+    site.until("node show n15", "holds 24");
 
     site.restore_directory();
     site.ok("check");
     site.fails("network accept-loss directory", 3, "add --yes");
     site.ok("network accept-loss directory --yes");
-    site.ok("node retire n8");
-    assert_eq!(site.json("node show n13")[0]["shards"], 24);
+    site.ok("node retire n10");
+    assert_eq!(site.json("node show n15")[0]["shards"], 24);
 }
 
 #[test]
@@ -465,7 +468,7 @@ fn a_replaced_key_stays_shut_out_even_by_a_directory_restored_from_before() {
     assert!((0..100).any(|_| is_let_in(&second)) && is_let_in(&first));
     assert_eq!(site.ok("network invite"), second);
     // Only the operator may make a call this large.
-    site.ok(&format!("network admit{}", " h8".repeat(100)));
+    site.ok(&format!("network admit{}", " h10".repeat(100)));
 
     // As if the command had died before it moved the new key into place.
     std::fs::copy(site.path("operator.key"), site.path("operator.key.new")).unwrap();

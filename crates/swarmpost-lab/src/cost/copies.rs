@@ -18,7 +18,7 @@ use crate::capacity::{
     rig::Rig,
 };
 
-/// Four relays and two swarms of five.
+/// Two swarms of five.
 const NODES: usize = 14;
 /// Longer than a node takes to report its sizes, and a leader to move.
 const SETTLE: Duration = Duration::from_secs(6);

@@ -95,7 +95,7 @@ impl FleetSpec {
 
     /// The relay hosts that the smallest network needs beyond those. They come on top of `hosts` and `nodes`.
     pub fn added_relay_hosts(&self) -> usize {
-        (2 * swarmpost_map::Duty::ALL.len()).saturating_sub(self.relay_hosts())
+        swarmpost_base::limits::RELAY_HOSTS_MIN.saturating_sub(self.relay_hosts())
     }
 }
 

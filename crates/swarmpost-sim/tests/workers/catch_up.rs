@@ -178,7 +178,7 @@ fn push_carries_on_when_the_member_that_serves_it_hangs() {
 
 #[test]
 fn an_idle_hour_takes_few_onions_with_push_and_one_for_each_poll() {
-    let mut world = world(33, 4, 5);
+    let mut world = world(33, 6, 5);
     let [pushed, polling] = [(); 2].map(|()| worker_on(&mut world, Profile { loss: 0.0, ..Profile::GEO }));
     world.set_receive(polling, Receive::Poll(30 * SECOND));
     let before = [pushed, polling].map(|worker| world.traffic(worker));

@@ -28,7 +28,7 @@ fn w1_a_message_whose_first_attempt_is_lost_still_comes_before_the_next() {
 fn w3_a_wrong_device_clock_changes_nothing() {
     let (minutes, days) = (7 * 60_000, 40 * 86_400_000);
     let run = |error_ms: i64| {
-        let mut world = world(3, 4, 5);
+        let mut world = world(3, 6, 5);
         let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), worker_on(&mut world, Profile::MOBILE));
         world.set_online(bob, false);
         let mut sent = Vec::new();
@@ -162,7 +162,7 @@ fn a_send_in_flight_at_a_crash_is_unknown_however_often_it_is_refused_later() {
 
 #[test]
 fn a_swarm_that_is_down_holds_up_no_mail_for_the_others() {
-    let mut world = world(24, 4, 10);
+    let mut world = world(24, 6, 10);
     let alice = worker_on(&mut world, Profile::MOBILE);
     let others: Vec<_> = (0..80).map(|_| writer(&mut world)).collect();
     let map = world.network().map.clone();

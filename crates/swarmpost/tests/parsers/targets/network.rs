@@ -1,4 +1,4 @@
-//! What reaches a node from outside, in a whole simulated network. Nodes 1 to 3 are the directory, and 4 to 7 relay.
+//! What reaches a node from outside, in a whole simulated network. Nodes 1 to 3 are the directory, and 4 to 9 relay.
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
@@ -126,7 +126,7 @@ impl Target for DirectoryCalls {
             admin::Request::Status,
             admin::Request::Network { from_version: 1 },
             admin::Request::Retire(vec![NodeId(4)]),
-            admin::Request::DeclareLost(vec![NodeId(8)]),
+            admin::Request::DeclareLost(vec![NodeId(10)]),
             admin::Request::AcceptLoss(vec![ShardId(0)]),
             admin::Request::AddPass(PassRecord { epoch: 2, digest: [1; 32] }),
             admin::Request::SetPolicy {
