@@ -108,7 +108,7 @@ impl Client {
         .await
     }
 
-    /// Tries all in the outbox, and waits until each message is saved or has been refused anew.
+    /// Tries all in the outbox and every change to a group, and waits until each is saved or has been refused anew.
     ///
     /// Like [`Client::fetch`], it needs a timeout.
     pub async fn flush(&self) -> Result<()> {
@@ -124,15 +124,7 @@ impl Client {
     }
 
     async fn outbox_settled(&self) -> Result<()> {
-        self.until(|| {
-            let settled = self
-                .read(|tx| Ok::<_, Error>(tx.outgoing().is_settled()? && tx.awaited_echoes()?.is_empty()))?;
-            if !settled {
-                self.lock().engine.check_health()?;
-            }
-            Ok(settled.then_some(()))
-        })
-        .await
+        self.until(|| Ok(self.lock().engine.is_flushed()?.then_some(()))).await
     }
 
     /// Asks the swarm to drop what this device has fetched from its own mailbox, which frees its quota.

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, PART_BYTES_MAX};
-use swarmpost_base::{MailboxId, MessageId, Moment, SigningKey};
+use swarmpost_base::{MailboxId, MessageId, Moment};
 use swarmpost_mail::{Result, Row, Tx};
-use swarmpost_wire::mail::{Op, PartRange, Reply, Request};
+use swarmpost_wire::mail::{Op, PartRange, Refusal, Reply, Request};
 
 use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
@@ -38,7 +38,7 @@ pub(crate) struct Downloads {
 
 struct Job {
     mailbox: MailboxId,
-    key: SigningKey,
+
     /// In the order in which they are asked for, and so will come.
     parts: VecDeque<Wanted>,
     bytes: usize,
@@ -136,8 +136,8 @@ impl Downloads {
         if parts.is_empty() {
             return Ok(None);
         }
-        let key = tx.incoming().mailbox(&mailbox)?.key;
-        Ok(Some(Job { mailbox, key, parts, bytes, exchange: Exchange::default() }))
+
+        Ok(Some(Job { mailbox, parts, bytes, exchange: Exchange::default() }))
     }
 
     pub(crate) fn hear(
@@ -166,6 +166,11 @@ impl Downloads {
             }
             _ => Ok(Heard::Wrong),
         })?;
+        if matches!(failure, Some(Failure::Declined(Refusal::NotOwner)))
+            && !tx.incoming().key_refused(&job.mailbox)?
+        {
+            job.parts.drain(..).try_for_each(|part| tx.downloading().give_up(part.row))?;
+        }
         if job.parts.is_empty() {
             self.finish(now, id, asked_at);
         } else if matches!(failure, Some(Failure::Declined(_))) && job.exchange.retry.failures() > 1 {
@@ -209,10 +214,12 @@ impl Job {
                 _ => ranges.push(PartRange { id, first: index, count: 1, skip_bytes }),
             }
         }
+        // A group's key changes, and after a repair it may be missing for a while.
+        let key = tx.incoming().mailbox(&self.mailbox)?.map(|followed| followed.key);
         let ask = Ask {
             owner: Owner::Downloads(id),
             request: Request { mailbox: self.mailbox, op: Op::Parts(ranges) },
-            key: Some(&self.key),
+            key: key.as_ref(),
             class: Class::Bulk,
             bulk: true,
             aim: Aim::Any,

@@ -9,6 +9,7 @@ mod downloads;
 mod dropper;
 mod exchange;
 mod guards;
+mod keeper;
 mod line;
 mod link;
 mod links;
@@ -29,6 +30,7 @@ use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Obstacle, Onion, StreamI
 
 use downloads::Downloads;
 use dropper::Dropper;
+use keeper::Keeper;
 pub use map_cache::MapMemo;
 use network::Network;
 use reader::Reader;
@@ -169,6 +171,7 @@ struct Work {
     sender: Sender,
     downloads: Downloads,
     dropper: Dropper,
+    keeper: Keeper,
     transfers: bool,
     /// The read and send links at the last run.
     links: [Option<LinkId>; 2],
@@ -193,6 +196,7 @@ impl Engine {
             sender: Sender::new(),
             downloads: Downloads::new(),
             dropper: Dropper::default(),
+            keeper: Keeper::default(),
             transfers: true,
             links: [None; 2],
         };
@@ -234,13 +238,22 @@ impl Engine {
     /// Reads every mailbox to its end, with requests made from now on. See [`Engine::is_fetched`].
     pub fn fetch(&mut self, now: Moment) {
         self.work.network.hurry();
+        self.work.keeper.hurry();
         self.work.reader.fetch(now);
     }
 
     /// Whether the last [`Engine::fetch`] is done, attachments aside. An error says why waiting will not help.
     pub fn is_fetched(&self) -> Result<bool> {
         self.check_health()?;
-        self.work.reader.is_fetched()
+        Ok(self.work.keeper.is_settled(false) && self.work.reader.is_fetched()?)
+    }
+
+    /// Whether all that waits to be sent, changes to groups too, is saved or has been refused. An error says why waiting
+    /// will not help.
+    pub fn is_flushed(&self) -> Result<bool> {
+        let is_flushed = self.work.keeper.is_settled(true)
+            && self.store.read(WallTime(0), |tx| tx.outgoing().is_settled())?;
+        if is_flushed { Ok(true) } else { self.check_health().map(|()| false) }
     }
 
     /// Drops from the device's own mailbox what it has fetched. See [`Engine::is_dropped`].
@@ -308,13 +321,14 @@ impl Engine {
             mailboxes: true,
             downloads: true,
             invite: true,
+            groups: true,
             ..Changes::default()
         });
     }
 
     /// A number that changes whenever the store or the link has.
     pub fn revision(&self) -> u64 {
-        self.revision + self.store.own_version() + self.work.network.revision()
+        self.revision + self.work.keeper.revision + self.store.own_version() + self.work.network.revision()
     }
 
     /// Takes one input. The work that it calls for waits for [`Engine::flush`].
@@ -348,8 +362,11 @@ impl Engine {
         loop {
             let ((), changes) = self.store.write(now.wall, |tx| self.work.run(tx, now.moment))?;
             self.work.network.take_outputs(out);
-            let again =
-                changes.mailboxes || changes.downloads || changes.invite || !changes.outbox.is_empty();
+            let again = changes.mailboxes
+                || changes.downloads
+                || changes.invite
+                || changes.groups
+                || !changes.outbox.is_empty();
             self.take_changes(changes);
             if !again {
                 return Ok(());
@@ -360,6 +377,9 @@ impl Engine {
     fn take_changes(&mut self, changes: Changes) {
         self.events.extend(changes.events);
         changes.outbox.into_iter().for_each(|mailbox| self.work.sender.wake(mailbox));
+        if changes.groups {
+            self.work.keeper.wake();
+        }
         self.work.sender.stale |= changes.retry;
         self.work.reader.stale |= changes.mailboxes;
         self.work.downloads.stale |= changes.downloads;
@@ -369,22 +389,20 @@ impl Engine {
 
 impl Work {
     fn run(&mut self, tx: &Tx, now: Moment) -> Result<()> {
-        let Self { network, reader, sender, downloads, dropper, transfers, links } = self;
+        let Self { network, reader, sender, downloads, dropper, keeper, transfers, links } = self;
         network.advance(tx, now, *transfers)?;
         while let Some((owner, report)) = network.next_report() {
             match owner {
                 Owner::Sender(job) => sender.hear(tx, network, now, job, report)?,
-                Owner::Reader(mailbox) => {
-                    if reader.hear(tx, network, now, mailbox, report)? {
-                        sender.wake(mailbox);
-                    }
-                }
+                Owner::Reader(mailbox) => reader.hear(tx, network, now, mailbox, report)?,
                 Owner::Downloads(job) => downloads.hear(tx, network, now, job, report)?,
+                Owner::Keeper(name) => keeper.hear(tx, network, now, name, report)?,
                 Owner::Dropper => dropper.hear(tx, network, now, report)?,
             }
         }
         if std::mem::replace(links, [network.link(), network.send_link()]) != *links {
-            let retries = reader.retries().chain(sender.retries()).chain(downloads.retries());
+            let retries =
+                reader.retries().chain(sender.retries()).chain(downloads.retries()).chain(keeper.retries());
             retries.for_each(|retry| retry.on_new_link(now));
         }
         // In this order, so that the small requests that start a download are ahead of any upload.
@@ -394,13 +412,14 @@ impl Work {
             downloads.advance(tx, network, now)?;
             sender.advance(tx, network, reader, now)?;
         }
-        Ok(())
+        keeper.advance(tx, network, now, sender.is_sending_heads())
     }
 
     fn forget(&mut self, now: Moment) {
         self.network.forget_requests();
         self.reader.forget(now);
         self.dropper.forget();
+        self.keeper.forget();
         (self.sender, self.downloads) = (Sender::new(), Downloads::new());
     }
 
@@ -411,6 +430,7 @@ impl Work {
             .timers()
             .chain(self.downloads.timers())
             .chain(self.dropper.timer())
+            .chain(self.keeper.timers())
             .filter(|&at| at > now);
         let reads = self.reader.timers(&self.network).map(|at| at.max(now));
         jobs.chain(reads).chain(self.network.next_timer()).min()

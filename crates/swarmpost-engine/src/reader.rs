@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swarmpost_base::{MailboxId, Moment, SigningKey};
-use swarmpost_mail::{Error, Event, PageSeen, Result, Row, Tx};
+use swarmpost_base::{MailboxId, Moment};
+use swarmpost_mail::{Error, Event, Followed, PageSeen, Result, Tx};
 use swarmpost_wire::link::LinkId;
-use swarmpost_wire::mail::{Cursor, Fetch, Lane, Op, Page, Refusal, Reply, Request};
+use swarmpost_wire::mail::{CatchUp, Cursor, Fetch, Lane, Op, Page, Refusal, Reply, Request};
+use swarmpost_wire::record::{Known, RecordPage};
 
 use crate::Receive;
 use crate::exchange::{Exchange, Heard};
@@ -20,9 +21,6 @@ const RESUBSCRIBE_AFTER: Duration = Duration::from_mins(30);
 /// Mailboxes past this many are polled even with push, which leaves streams on the link for everything else.
 const SUBSCRIPTIONS_MAX: usize = 48;
 const OVERFLOW_POLL_INTERVAL: Duration = Duration::from_secs(60);
-/// A read that starts this long after an acknowledgment cannot reach the end without that message.
-const VISIBLE_AFTER: Duration = Duration::from_secs(5);
-const ECHO_INTERVAL: Duration = Duration::from_millis(500);
 const POLL_INTERVAL_MIN: Duration = Duration::from_millis(10);
 
 pub(crate) struct Reader {
@@ -36,7 +34,6 @@ pub(crate) struct Reader {
 
 struct Reading {
     mailbox: MailboxId,
-    key: SigningKey,
     /// Whether others read it too.
     shared: bool,
     exchange: Exchange,
@@ -48,14 +45,6 @@ struct Reading {
     finished: Option<(LinkId, Moment)>,
     /// A refusal that trying again will not cure.
     stuck: Option<Refusal>,
-    echo: Option<Echo>,
-}
-
-/// This device's posts that are stored, and that wait for something to be read from this mailbox.
-struct Echo {
-    rows: Vec<Row>,
-    since: Moment,
-    next_look: Moment,
 }
 
 struct Open {
@@ -65,6 +54,9 @@ struct Open {
     cursor: Cursor,
     /// When the last page came, once the stream has reached the end.
     resting_since: Option<Moment>,
+    /// The group's record that it named, and the pages so far of another that has come in place of mail.
+    record: Option<Known>,
+    pages: Vec<RecordPage>,
 }
 
 impl Reader {
@@ -100,16 +92,16 @@ impl Reader {
             .map_or(Ok(true), |refusal| Err(Error::Declined(refusal)))
     }
 
-    /// Whether a mailbox has been read to its end on the present link. If not, it soon will be.
-    pub(crate) fn freshen(&mut self, network: &Network, now: Moment, mailbox: &MailboxId) -> bool {
-        // The word to start reading a mailbox may be waiting in any of the others.
-        let is_read = self.readings.contains_key(mailbox);
-        for (_, reading) in self.readings.iter_mut().filter(|(name, _)| !is_read || *name == mailbox) {
-            if reading.finished_at(network).is_none() && reading.open.is_none() {
-                reading.wanted_since.get_or_insert(now);
+    /// Whether every mailbox has been read as far as it can be on the present link. If not, it soon will be.
+    pub(crate) fn freshen(&mut self, network: &Network, now: Moment) -> bool {
+        let mut is_fresh = !self.stale;
+        for reading in self.readings.values_mut().filter(|reading| reading.stuck.is_none()) {
+            if reading.finished_at(network).is_none() {
+                is_fresh = false;
+                reading.wanted_since = reading.wanted_since.or(reading.open.is_none().then_some(now));
             }
         }
-        self.readings.get(mailbox).is_some_and(|reading| reading.finished_at(network).is_some())
+        is_fresh
     }
 
     /// Starts afresh from the store, which may be behind what has been heard.
@@ -144,7 +136,8 @@ impl Reader {
         if std::mem::take(&mut self.stale) {
             self.reload(tx, network, now)?;
         }
-        if network.link().is_none() {
+        // What has just been heard may end a reading, and the next run then knows.
+        if network.link().is_none() || tx.incoming().has_changed() {
             return Ok(());
         }
         let modes: Vec<_> =
@@ -167,37 +160,27 @@ impl Reader {
             let name = stored.mailbox;
             let new = || Reading {
                 mailbox: name,
-                key: stored.key,
+
                 shared: stored.shared,
                 exchange: Exchange::default(),
                 open: None,
                 wanted_since,
                 finished: None,
                 stuck: None,
-                echo: None,
             };
             let mut reading = old.remove(&name).unwrap_or_else(new);
-            if reading.open.take_if(|open| open.cursor.number > stored.cursor.number).is_some() {
+            let is_outdated =
+                |open: &mut Open| open.cursor.number > stored.cursor.number || open.record != stored.record;
+            if reading.open.take_if(is_outdated).is_some() {
                 reading.exchange.close(network);
                 reading.wanted_since.get_or_insert(now);
             }
             self.readings.insert(name, reading);
         }
         old.values_mut().for_each(|reading| reading.exchange.close(network));
-        for (mailbox, row) in tx.awaited_echoes()? {
-            // If its epoch has closed, the keys to the next will come to the worker's own mailbox.
-            let name = if self.readings.contains_key(&mailbox) { mailbox } else { tx.identity().mailbox() };
-            let Some(reading) = self.readings.get_mut(&name) else { continue };
-            let echo = reading.echo.get_or_insert(Echo { rows: Vec::new(), since: now, next_look: now });
-            if !echo.rows.contains(&row) {
-                echo.rows.push(row);
-                (echo.since, echo.next_look) = (now, now);
-            }
-        }
         Ok(())
     }
 
-    /// Returns whether the mailbox has now been read to its end for the first time on this link.
     pub(crate) fn hear(
         &mut self,
         tx: &Tx,
@@ -205,12 +188,18 @@ impl Reader {
         now: Moment,
         mailbox: MailboxId,
         report: Report,
-    ) -> Result<bool> {
-        let Some(reading) = self.readings.get_mut(&mailbox) else { return Ok(false) };
-        let Some(open) = reading.open.take_if(|_| reading.exchange.awaits(&report)) else { return Ok(false) };
+    ) -> Result<()> {
+        let Some(reading) = self.readings.get_mut(&mailbox) else { return Ok(()) };
+        let Some(mut open) = reading.open.take_if(|_| reading.exchange.awaits(&report)) else {
+            return Ok(());
+        };
         let mut taken = None;
         let failure = reading.exchange.hear(network, now, report, |reply| {
-            let Reply::Page(page) = reply else { return Ok(Heard::Wrong) };
+            let page = match reply {
+                Reply::Page(page) => page,
+                Reply::Record(page) => return open.take_record(tx, &mailbox, *page),
+                _ => return Ok(Heard::Wrong),
+            };
             let joins = page.after == open.cursor.number;
             let Some(digests) =
                 joins.then(|| tx.incoming().take_page(&mailbox, &page)).transpose()?.flatten()
@@ -224,21 +213,27 @@ impl Reader {
         match (taken, failure) {
             (Some((page, digests)), _) => {
                 network.emit(Event::Page(open.seen(mailbox, &page, digests)));
-                if page.end {
-                    reading.check_echoes(tx, now, open.started)?;
-                }
-                let was_fresh = reading.finished_at(network).is_some();
                 reading.continue_after(network, now, Open { cursor: page.cursor(), ..open }, page.end);
-                return Ok(page.end && !was_fresh);
             }
             (None, Some(failure)) => reading.fail(tx, network, now, &open, failure)?,
-            (None, None) => reading.open = Some(open),
+            (None, None) if reading.exchange.is_open() => reading.open = Some(open),
+            // It is asked again with the new record.
+            (None, None) => drop(reading.wanted_since.get_or_insert(now)),
         }
-        Ok(false)
+        Ok(())
     }
 }
 
 impl Open {
+    fn take_record(&mut self, tx: &Tx, mailbox: &MailboxId, page: RecordPage) -> Result<Heard> {
+        let (Some(known), end) = (self.record, page.end) else { return Ok(Heard::Wrong) };
+        self.pages.push(page);
+        if !end {
+            return Ok(Heard::More);
+        }
+        tx.groups().take_record_for(mailbox, known, std::mem::take(&mut self.pages)).map(|()| Heard::Last)
+    }
+
     fn seen(&self, mailbox: MailboxId, page: &Page, digests: Vec<Option<[u8; 32]>>) -> PageSeen {
         PageSeen {
             mailbox,
@@ -262,8 +257,8 @@ impl Reading {
     fn due_at(&self, network: &Network, mode: Receive) -> Option<Moment> {
         if let Some(open) = &self.open {
             let resting_since = open.resting_since?;
-            let echo = self.echo.as_ref().map(|echo| echo.since + VISIBLE_AFTER);
-            return Some(self.wanted_since.or(echo).unwrap_or(resting_since + RESUBSCRIBE_AFTER));
+
+            return Some(self.wanted_since.unwrap_or(resting_since + RESUBSCRIBE_AFTER));
         }
         let at = match (mode, self.finished_at(network)) {
             (Receive::Poll(interval), Some(last)) if self.wanted_since.is_none() => {
@@ -272,43 +267,36 @@ impl Reading {
             (Receive::Manual, _) => self.wanted_since,
             _ => Some(Moment::default()),
         };
-        let at = at.into_iter().chain(self.echo.as_ref().map(|echo| echo.next_look)).min()?;
-        Some(at.max(self.exchange.retry.due_at()))
-    }
-
-    /// At the mailbox's end, decides whether to keep looking for this device's own posts.
-    fn check_echoes(&mut self, tx: &Tx, now: Moment, asked_at: Moment) -> Result<()> {
-        let Some(mut echo) = self.echo.take() else { return Ok(()) };
-        let mut awaited = tx.awaited_echoes()?;
-        awaited.retain(|(_, row)| echo.rows.contains(row));
-        if asked_at >= echo.since + VISIBLE_AFTER {
-            // The swarm had them before, under the same IDs, and they are behind the cursor.
-            awaited.retain(|(mailbox, _)| *mailbox == self.mailbox);
-            return awaited.into_iter().try_for_each(|(_, row)| tx.confirm_post(row));
-        }
-        (echo.rows, echo.next_look) =
-            (awaited.into_iter().map(|(_, row)| row).collect(), now + ECHO_INTERVAL);
-        self.echo = Some(echo).filter(|echo| !echo.rows.is_empty());
-        Ok(())
+        Some(at?.max(self.exchange.retry.due_at()))
     }
 
     fn ask(&mut self, tx: &Tx, network: &mut Network, now: Moment, follow: bool) -> Result<()> {
         let mailbox = self.mailbox;
-        let cursor = tx.incoming().mailbox(&mailbox)?.cursor;
+        let Some(Followed { key, record, cursor, .. }) = tx.incoming().mailbox(&mailbox)? else {
+            return Ok(());
+        };
         let fetch = Fetch { lane: Lane::Main, cursor, limit: None, follow };
+        let op =
+            if record.is_some() { Op::CatchUp(CatchUp { record, ..fetch.into() }) } else { Op::Fetch(fetch) };
         let routine = self.wanted_since.is_none() && self.finished_at(network).is_some();
         let ask = Ask {
             owner: Owner::Reader(mailbox),
-            request: Request { mailbox, op: Op::Fetch(fetch) },
-            key: Some(&self.key),
+            request: Request { mailbox, op },
+            key: Some(&key),
             class: Class::Mail,
             bulk: false,
             aim: if self.shared { Aim::Any } else { Aim::Leader },
             spare: !routine,
         };
         self.exchange.ask(network, now, ask);
-        self.open =
-            self.exchange.is_open().then_some(Open { started: now, follow, cursor, resting_since: None });
+        self.open = self.exchange.is_open().then_some(Open {
+            started: now,
+            follow,
+            cursor,
+            resting_since: None,
+            record,
+            pages: Vec::new(),
+        });
         Ok(())
     }
 

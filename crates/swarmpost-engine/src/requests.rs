@@ -40,6 +40,7 @@ pub(crate) enum Owner {
     Reader(MailboxId),
     Downloads(u64),
     Dropper,
+    Keeper(swarmpost_mail::social::TaskName),
 }
 
 /// What a request's answer is like, in the order in which the guard serves answers.

@@ -8,14 +8,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, PART_BYTES_MAX};
 use swarmpost_base::{MailboxId, Moment};
 use swarmpost_wire::link::StreamId;
-use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply, Request};
+use swarmpost_wire::mail::{NotSaved, Refusal, Reply};
 
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
 use crate::reader::Reader;
 use crate::requests::{Class, News, Owner, Report};
 use crate::retry::{Failure, Retry};
-use swarmpost_mail::{Parcel, Verdict};
+use swarmpost_mail::{Parcel, Verdict, Way};
 use swarmpost_mail::{Result, Tx};
 
 const HEAD_JOBS_IN_FLIGHT: usize = 48;
@@ -37,6 +37,8 @@ pub(crate) struct Sender {
     parts: Line,
     /// How many parts each mailbox has taken since it last refused one.
     parts_taken: BTreeMap<MailboxId, usize>,
+    /// Groups whose posts are held, unless the mail that is being read says otherwise.
+    held: BTreeSet<MailboxId>,
     started: bool,
     /// Whether the whole outbox needs another look.
     pub stale: bool,
@@ -72,6 +74,7 @@ impl Sender {
             heads: Line::default(),
             parts: Line::default(),
             parts_taken: BTreeMap::new(),
+            held: BTreeSet::new(),
             started: false,
             stale: true,
         }
@@ -84,6 +87,11 @@ impl Sender {
 
     pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
         self.jobs.values_mut().map(|job| &mut job.retry)
+    }
+
+    /// Whether a person's text, or a file's head, is on its way.
+    pub(crate) fn is_sending_heads(&self) -> bool {
+        self.jobs.values().any(|job| job.parts.is_none() && job.is_in_flight())
     }
 
     pub(crate) fn timers(&self) -> impl Iterator<Item = Moment> {
@@ -120,25 +128,32 @@ impl Sender {
             .collect();
         for (id, bulk) in due {
             if self.has_room(network, bulk) {
-                self.try_job(tx, network, reader, now, id)?;
+                self.try_job(tx, network, now, id)?;
             }
         }
         while !self.heads.is_empty() && self.jobs.len() < JOBS_MAX && self.has_room(network, false) {
             let mailbox = self.heads.leave().expect("it is not empty");
             if !self.jobs.values().any(|job| job.mailbox == mailbox && job.parts.is_none()) {
                 let id = self.add_job(mailbox, None);
-                self.try_job(tx, network, reader, now, id)?;
+                self.try_job(tx, network, now, id)?;
             }
         }
         while let Some(mailbox) =
             self.parts.first().filter(|_| self.jobs.len() < JOBS_MAX && self.has_room(network, true))
         {
-            match self.untaken_parts(tx, network, reader, now, &mailbox)? {
+            match self.untaken_parts(tx, network, now, &mailbox)? {
                 Some(parts) => {
                     let id = self.add_job(mailbox, Some(parts));
-                    self.try_job(tx, network, reader, now, id)?;
+                    self.try_job(tx, network, now, id)?;
                 }
                 None => drop(self.parts.leave()),
+            }
+        }
+        if !self.held.is_empty() && reader.freshen(network, now) {
+            for mailbox in std::mem::take(&mut self.held) {
+                if tx.outgoing().way(&mailbox)? == Way::Held {
+                    tx.outgoing().hold(&mailbox)?;
+                }
             }
         }
         Ok(())
@@ -179,7 +194,6 @@ impl Sender {
         &self,
         tx: &Tx,
         network: &Network,
-        reader: &mut Reader,
         now: Moment,
         mailbox: &MailboxId,
     ) -> Result<Option<Parts>> {
@@ -197,9 +211,8 @@ impl Sender {
         if uploads.first().is_some_and(|first| first.refused) {
             count = count.min((1 + self.parts_taken.get(mailbox).unwrap_or(&0)).saturating_sub(taken.len()));
         }
-        let first = uploads
-            .first()
-            .filter(|first| count > 0 && (!first.gated || reader.freshen(network, now, mailbox)));
+        let is_open = count > 0 && !uploads.is_empty() && tx.outgoing().way(mailbox)? == Way::Open;
+        let first = uploads.first().filter(|_| is_open);
         Ok(first.map(|first| {
             let same = uploads.iter().take_while(|upload| upload.place == first.place);
             (first.place, same.take(count).map(|upload| upload.index).collect())
@@ -207,16 +220,17 @@ impl Sender {
     }
 
     /// Makes a job's next attempt, or ends the job if nothing is left of it.
-    fn try_job(
-        &mut self,
-        tx: &Tx,
-        network: &mut Network,
-        reader: &mut Reader,
-        now: Moment,
-        id: u64,
-    ) -> Result<()> {
+    fn try_job(&mut self, tx: &Tx, network: &mut Network, now: Moment, id: u64) -> Result<()> {
         let job = self.jobs.get_mut(&id).expect("the caller has just seen it");
-        let parcels = job.load(tx, network, reader, now)?;
+        let way = tx.outgoing().way(&job.mailbox)?;
+        if way == Way::Held
+            && tx.outgoing().has_mail(&job.mailbox)?
+            && self.held.insert(job.mailbox)
+            && network.link().is_none()
+        {
+            network.hurry();
+        }
+        let parcels = if way == Way::Open { job.load(tx, network)? } else { Vec::new() };
         if parcels.is_empty() {
             return self.end_job(tx, network, id);
         }
@@ -227,14 +241,11 @@ impl Sender {
         let bytes: usize = in_doubt.map(|parcel| parcel.item.body.len()).sum();
         let worth_asking = if job.retry.is_persistent() { PROBE_ABOVE_BYTES / 4 } else { PROBE_ABOVE_BYTES };
         let probe = !job.just_probed && bytes > worth_asking;
-        let op = match probe {
-            true => Op::Probe(parcels.iter().map(|parcel| parcel.item.item_id()).collect()),
-            false => Op::Send(parcels.iter().map(|parcel| parcel.item.clone()).collect()),
-        };
+        let (request, key) = tx.outgoing().request(&job.mailbox, &parcels, probe)?;
         let ask = Ask {
             owner: Owner::Sender(id),
-            request: Request { mailbox: job.mailbox, op },
-            key: None,
+            request,
+            key: key.as_ref(),
             class: Class::Write,
             bulk: job.parts.is_some() && !probe,
             aim: Aim::Leader,
@@ -343,6 +354,11 @@ impl Sender {
                 self.parts.join(mailbox);
                 tx.outgoing().upload_again(&unsaved[0])
             }
+            Failure::Declined(Refusal::Stale | Refusal::Behind)
+                if tx.outgoing().record_changed(&mailbox)? =>
+            {
+                Ok(())
+            }
             Failure::Declined(Refusal::Elsewhere(_) | Refusal::Damaged) if !persistent => Ok(()),
             Failure::Declined(refusal) => {
                 tx.outgoing().mark_refused(&mailbox, &unsaved, &refusal)?;
@@ -362,7 +378,7 @@ impl Job {
     }
 
     /// What is left to send. Beside an open attempt it takes nothing new, so that either answer ends the job.
-    fn load(&self, tx: &Tx, network: &Network, reader: &mut Reader, now: Moment) -> Result<Vec<Parcel>> {
+    fn load(&self, tx: &Tx, network: &Network) -> Result<Vec<Parcel>> {
         if let Some((place, indexes)) = &self.parts {
             return indexes
                 .iter()
@@ -370,14 +386,11 @@ impl Job {
                 .collect();
         }
         let heads = match self.attempts.last() {
-            Some(open) => open.parcels.iter().map(|parcel| (parcel.place, false)).collect(),
+            Some(open) => open.parcels.iter().map(|parcel| parcel.place).collect(),
             None => tx.outgoing().ready_heads(&self.mailbox, BATCH_ITEMS_MAX)?,
         };
         let (mut parcels, mut bytes) = (Vec::new(), 0);
-        for (place, gated) in heads {
-            if gated && !reader.freshen(network, now, &self.mailbox) {
-                break;
-            }
+        for place in heads {
             let Some(parcel) = tx.outgoing().head_parcel(&self.mailbox, place)? else { continue };
             bytes += parcel.item.body.len();
             if bytes > network.batch_bytes() && !parcels.is_empty() {

@@ -8,7 +8,7 @@ use swarmpost_base::{MailboxId, PublicKey, SigningKey, crypto::Cipher};
 
 use crate::Address;
 
-/// Names a group through all of its epochs. It commits to the admin's key, so nobody else can claim the group.
+/// Names a group for good. It commits to the founder's key, so nobody else can claim the group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId(pub [u8; 32]);
 
@@ -24,10 +24,11 @@ impl GroupId {
     }
 }
 
-/// One epoch of a group: a mailbox, and the keys to use it. Removing a member starts the next epoch.
+/// A shared mailbox, with one set of keys to it. Only one whose read key names the mailbox can be serialised.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Seeds", into = "Seeds")]
 pub struct GroupKeys {
+    mailbox: MailboxId,
     epoch: u32,
     read: SigningKey,
     write: [u8; 32],
@@ -47,19 +48,24 @@ impl GroupKeys {
         Seeds(epoch, read, write).into()
     }
 
+    /// The keys that record number `epoch` gave a group's `mailbox`.
+    pub fn of_record(mailbox: MailboxId, read: SigningKey, epoch: u32, write: [u8; 32]) -> Self {
+        Self { mailbox, epoch, read, write }
+    }
+
     /// The key that seals posts.
     pub fn write_key(&self) -> &[u8; 32] {
         &self.write
     }
 
-    /// Counts from 0.
+    /// Tells them from the mailbox's other keys. A post names it in the clear.
     pub fn epoch(&self) -> u32 {
         self.epoch
     }
 
     /// The mailbox that holds this epoch's posts.
     pub fn mailbox(&self) -> MailboxId {
-        MailboxId(self.read.public())
+        self.mailbox
     }
 
     /// The key that proves the right to read the mailbox, and says nothing of which member reads.
@@ -75,7 +81,8 @@ impl GroupKeys {
 
 impl From<Seeds> for GroupKeys {
     fn from(Seeds(epoch, read, write): Seeds) -> Self {
-        Self { epoch, read: SigningKey::from_seed(read), write }
+        let read = SigningKey::from_seed(read);
+        Self { mailbox: MailboxId(read.public()), epoch, read, write }
     }
 }
 

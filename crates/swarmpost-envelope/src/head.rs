@@ -24,6 +24,8 @@ pub enum Destination {
     Person(Address),
     /// Everyone who holds these keys.
     Group(GroupKeys),
+    /// Whoever is in the group with this ID when it is sent. Its keys are found only then.
+    Members(PublicKey),
 }
 
 /// What it takes to fetch and open one mailbox's mail.
@@ -75,6 +77,7 @@ pub fn seal_head(
     let (clear, overhead) = match to {
         Destination::Person(_) => (vec![FIRST_BYTE], hpke::OVERHEAD_BYTES),
         Destination::Group(keys) => (codec::encode(&(FIRST_BYTE, keys.epoch())), TAG_BYTES),
+        Destination::Members(_) => return Err(SealError::BadRecipient),
     };
     let overhead = clear.len() + overhead + SIGNATURE_BYTES;
     let mut letter = letter::encode(&sender.address(), stamp, content);
@@ -89,6 +92,7 @@ pub fn seal_head(
             key.seal(&context, &plaintext).map_err(|_| SealError::BadRecipient)?
         }
         Destination::Group(keys) => keys.cipher().seal(group_nonce(id), &context, plaintext),
+        Destination::Members(_) => return Err(SealError::BadRecipient),
     };
     Ok(Item { id, kind: ItemKind::Head { parts: content.parts() }, body: [clear, sealed].concat().into() })
 }
@@ -98,7 +102,10 @@ pub fn open(reader: &MailboxKeys, head: &Item) -> Result<Opened, OpenError> {
     let ItemKind::Head { parts } = head.kind else { return Err(OpenError::Malformed) };
     let (&first_byte, rest) = head.body.split_first().ok_or(OpenError::Unreadable)?;
     let sealed = match (first_byte, reader) {
-        (FIRST_BYTE, MailboxKeys::Group(_)) => decode_prefix::<u32>(rest)?.1,
+        (FIRST_BYTE, MailboxKeys::Group(keys)) => match decode_prefix::<u32>(rest)? {
+            (epoch, sealed) if epoch == keys.epoch() => sealed,
+            _ => return Err(OpenError::Unreadable),
+        },
         (FIRST_BYTE | FIRST_BYTE_OF_VERSION_1, _) => rest,
         (..FIRST_BYTE, _) => return Err(OpenError::Unreadable),
         _ => return Err(OpenError::Unsupported),
@@ -134,10 +141,11 @@ pub fn open(reader: &MailboxKeys, head: &Item) -> Result<Opened, OpenError> {
 }
 
 impl Destination {
-    /// The mailbox to send the items to.
+    /// The mailbox to send the items to, or the ID that stands for it in an outbox.
     pub fn mailbox(&self) -> MailboxId {
         match self {
             Self::Person(address) => address.mailbox(),
+            Self::Members(group) => MailboxId(*group),
             Self::Group(keys) => keys.mailbox(),
         }
     }

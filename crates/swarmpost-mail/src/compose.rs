@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Content, Destination, Message, Packed};
-use swarmpost_store::{Body, Listed, Phase, Queued, Record, To};
+use swarmpost_store::{Body, Listed, Phase, Queued, Record};
 
 use crate::social::InputError;
 use crate::{Error, Result, Row, State, Tx, stored};
@@ -27,14 +27,12 @@ pub struct Draft {
     /// Random if `None`. Queueing an ID that the conversation already has changes nothing, and fails if the message
     /// differs. No two devices may use one ID for different content; [`Tx::labelled_id`] sees to that.
     pub id: Option<MessageId>,
-    /// Holds it back until its mailbox has been read to the end on the present link, in case the group has moved on.
-    pub gated: bool,
 }
 
 impl Draft {
     /// A message for one person or group, in the conversation named by its mailbox.
     pub fn new(to: Destination, message: Message) -> Self {
-        Self { conversation: to.mailbox().0, to, message, id: None, gated: false }
+        Self { conversation: to.mailbox().0, to, message, id: None }
     }
 
     /// A message for one person.
@@ -85,7 +83,7 @@ impl Tx<'_> {
         let id = draft.id.unwrap_or_else(|| self.random_id());
         let Some(row) = self.find(&draft.conversation, id, true)? else {
             let (content, parts) = packed.seal_parts(self.identity(), &draft.conversation, id);
-            let row = self.add_outgoing(&draft.conversation, &draft.to, draft.gated, id, content)?;
+            let row = self.add_outgoing(&draft.conversation, &draft.to, id, content)?;
             self.add_parts(row, &parts)?;
             return self.enter_outbox(&self.listed(row)?, false).map(|()| row);
         };
@@ -112,17 +110,6 @@ impl Tx<'_> {
             self.outgoing().doubt(row)?;
         }
         Ok(row)
-    }
-
-    /// Puts an event of a group in the outbox.
-    pub(crate) fn queue_event(
-        &self,
-        conversation: &PublicKey,
-        to: &Destination,
-        event: Bytes,
-    ) -> Result<Row> {
-        let row = self.add_outgoing(conversation, to, false, self.random_id(), Content::Group(event))?;
-        self.enter_outbox(&self.listed(row)?, false).map(|()| row)
     }
 
     /// Takes a message out of the outbox. Returns whether it was there.
@@ -164,7 +151,7 @@ impl Tx<'_> {
             (record.device, record.sequence) =
                 (self.device()?, self.db.seen().next_sequence(&record.mailbox)?);
         }
-        record.to = Some(stored::to(to, matches!(record.to, Some(To::Holders { gated: true, .. }))));
+        record.to = Some(stored::to(to));
         self.leave_outbox(row)?;
         self.db.messages().put(row, record)?;
         self.db.messages().set_phase(row, Phase::UnderWay)?;
@@ -179,7 +166,13 @@ impl Tx<'_> {
 
     pub(crate) fn leave_outbox(&self, row: Row) -> Result<Option<Queued>> {
         let queued = self.db.outbox().remove(row)?;
-        self.changes.borrow_mut().outbox.extend(queued.as_ref().map(|queued| queued.mailbox));
+        if let Some(Queued { mailbox, .. }) = queued {
+            // A leaver waits for their last post.
+            let is_post = self.db.groups().contains(&mailbox.0)?;
+            let mut changes = self.changes.borrow_mut();
+            changes.outbox.push(mailbox);
+            changes.groups |= is_post;
+        }
         Ok(queued)
     }
 
@@ -192,7 +185,7 @@ impl Tx<'_> {
         &self,
         conversation: &PublicKey,
         to: &Destination,
-        gated: bool,
+
         id: MessageId,
         content: Content,
     ) -> Result<Row> {
@@ -214,7 +207,7 @@ impl Tx<'_> {
             written_at: WallTime(self.wall().0 / 1000 * 1000),
             stored_at: self.wall(),
             body: stored::body(content),
-            to: Some(stored::to(to, gated)),
+            to: Some(stored::to(to)),
         };
         Ok(self.db.messages().add(conversation, &record)?)
     }
@@ -223,7 +216,7 @@ impl Tx<'_> {
         Ok((0..).zip(parts).try_for_each(|(index, part)| self.db.files().add_part(row, index, part))?)
     }
 
-    fn random_id(&self) -> MessageId {
+    pub(crate) fn random_id(&self) -> MessageId {
         MessageId(self.random(|random| random.random()))
     }
 }

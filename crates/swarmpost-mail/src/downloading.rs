@@ -48,6 +48,11 @@ impl Downloading<'_> {
         Ok(None)
     }
 
+    /// Gives up a message whose parts this device has no right to fetch any more.
+    pub fn give_up(&self, row: Row) -> Result<()> {
+        self.0.lose(row)
+    }
+
     /// What has arrived of a part that is not yet whole.
     pub fn partial(&self, row: Row, index: u16) -> Result<Vec<u8>> {
         Ok(self.0.db.files().partial(row, index)?)

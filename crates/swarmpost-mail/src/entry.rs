@@ -15,7 +15,7 @@ const LOST_TEXT: &str = "(This device lost the text. The recipient gets it as it
 pub enum State {
     /// In the outbox, and certainly not stored by the swarm.
     Queued,
-    /// An attempt is under way, or a group's post has yet to be read back.
+    /// An attempt is under way.
     Sending,
     /// An attempt went unanswered, so the swarm may have it. It is sent again under the same ID, and never turns refused.
     Unknown,
@@ -51,7 +51,7 @@ pub struct Entry {
     pub conversation: PublicKey,
     /// Whether this device wrote it.
     pub outgoing: bool,
-    /// The mailbox that it goes to, or came from.
+    /// The mailbox that it goes to, or came from. For this device's post, the group's key.
     pub mailbox: MailboxId,
     /// Its name in that mailbox.
     pub id: MessageId,
@@ -198,7 +198,7 @@ impl Tx<'_> {
             (record.to.is_some(), stored::parts(&record), stored::manifest(&record));
         let state = match (outgoing, phase) {
             (true, Phase::UnderWay) => self.outbox_state(row)?.unwrap_or(State::Failed),
-            (true, Phase::Done) if self.is_unechoed(row)? => State::Sending,
+            (true, Phase::Done) if self.groups().is_unechoed(row)? => State::Sending,
             (true, Phase::Done) => State::Saved,
             (true, Phase::Cancelled) => State::Cancelled,
             (true, Phase::Abandoned) => State::Abandoned,

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use swarmpost_base::{MailboxId, SigningKey, WallTime};
-use swarmpost_envelope::{KNOWN_FORMATS, MailboxKeys, OpenError};
+use swarmpost_envelope::{Identity, KNOWN_FORMATS, MailboxKeys, OpenError, Opened};
 use swarmpost_store::{Keys, Left, Mailbox, Place, Unopened};
 use swarmpost_wire::mail::{Cursor, Item, ItemKind, Page, Tag};
+use swarmpost_wire::record::Known;
 
 use crate::take::Arrival;
-use crate::{Event, Result, Tx, social, stored};
+use crate::{Event, Result, Tx, stored};
 
 /// The most heads that are kept for a later release to open. Anyone can send them, so they have a bound: 35 MB.
 pub const UNOPENED_HEADS_MAX: u32 = 4096;
@@ -24,6 +25,8 @@ pub struct Followed {
     pub key: SigningKey,
     /// Whether others read it too.
     pub shared: bool,
+    /// For a group, the record that `key` is of.
+    pub record: Option<Known>,
     /// How far it has been read.
     pub cursor: Cursor,
 }
@@ -44,12 +47,31 @@ pub struct Incoming<'a>(&'a Tx<'a>);
 impl Incoming<'_> {
     /// The mailboxes being read.
     pub fn mailboxes(&self) -> Result<Vec<Followed>> {
-        Ok(self.0.db.mailboxes().reading()?.iter().map(Followed::of).collect())
+        self.0
+            .db
+            .mailboxes()
+            .reading()?
+            .iter()
+            .filter_map(|mailbox| self.followed(mailbox).transpose())
+            .collect()
     }
 
-    /// One that is being read, or once was.
-    pub fn mailbox(&self, name: &MailboxId) -> Result<Followed> {
-        Ok(Followed::of(&self.0.db.mailboxes().get(name)?))
+    /// Whether this transaction has changed them.
+    pub fn has_changed(&self) -> bool {
+        self.0.changes.borrow().mailboxes
+    }
+
+    /// One that is being read, or once was, unless its keys are lost.
+    pub fn mailbox(&self, name: &MailboxId) -> Result<Option<Followed>> {
+        self.followed(&self.0.db.mailboxes().get(name)?)
+    }
+
+    /// Hears that a mailbox's key was refused. Returns whether another may be found.
+    pub fn key_refused(&self, name: &MailboxId) -> Result<bool> {
+        match self.0.db.mailboxes().get(name)?.keys {
+            Keys::Group(key) => self.0.groups().doubt(&key),
+            _ => Ok(true),
+        }
     }
 
     /// Takes a page in, and moves the cursor past it. Returns the digest of each head that could be opened.
@@ -67,7 +89,7 @@ impl Incoming<'_> {
         {
             self.note_loss(&mut mailbox);
         }
-        let keys = stored::mailbox_keys(&mailbox.keys);
+        let keys = self.opening_keys(&mailbox.keys)?;
         let expires_at = tx.wall() + Duration::from_secs(page.expires_in_seconds.into());
         let before_items = page.after.saturating_add(page.gone());
         // Another process may be ahead, and in another history. So even what lies behind the cursor is judged by its ID.
@@ -83,6 +105,9 @@ impl Incoming<'_> {
         if page.end && *name == tx.identity().mailbox() {
             tx.note_sync()?;
         }
+        if page.end {
+            tx.unless_rejected(|| tx.groups().reached_end(&mailbox))?;
+        }
         Ok(Some(digests))
     }
 
@@ -91,7 +116,7 @@ impl Incoming<'_> {
         let mailboxes = self.0.db.mailboxes();
         let mut mailbox = mailboxes.get(name)?;
         // Otherwise another process has moved it since, and the next request will show whether that one holds.
-        if Followed::of(&mailbox).cursor == cursor {
+        if cursor_of(&mailbox) == cursor {
             mailbox.rewind();
             mailbox.repeated_through = 0;
             self.note_loss(&mut mailbox);
@@ -113,7 +138,7 @@ impl Incoming<'_> {
         let through = needed.map(|number| number.saturating_sub(1)).fold(mailbox.cursor.number, u64::min);
         Ok(DropPoint {
             through,
-            cursor: Followed::of(&mailbox).cursor,
+            cursor: cursor_of(&mailbox),
             left: mailbox.left.map_or(0, |left| left.count),
         })
     }
@@ -125,7 +150,7 @@ impl Incoming<'_> {
             return Ok(());
         }
         for mut mailbox in mailboxes.all()? {
-            let keys = stored::mailbox_keys(&mailbox.keys);
+            let keys = self.opening_keys(&mailbox.keys)?;
             for Unopened { number, id, parts, expires_at, head, .. } in mailboxes.take_kept(&mailbox.name)? {
                 let item = Item { id, kind: ItemKind::Head { parts }, body: head };
                 self.take_item(&mut mailbox, &keys, &item, number, expires_at)?;
@@ -141,13 +166,13 @@ impl Incoming<'_> {
     fn take_item(
         &self,
         mailbox: &mut Mailbox,
-        keys: &MailboxKeys,
+        keys: &[MailboxKeys],
         item: &Item,
         number: u64,
         expires_at: WallTime,
     ) -> Result<Option<[u8; 32]>> {
         let passed = number <= mailbox.cursor.number;
-        match (swarmpost_envelope::open(keys, item), item.kind) {
+        match (open_with_any(keys, item), item.kind) {
             (Ok(opened), _) => {
                 let (digest, repeated) = (opened.content.digest(), number <= mailbox.repeated_through);
                 let arrival =
@@ -182,7 +207,7 @@ impl Incoming<'_> {
         mailbox.dropped = mailbox.dropped.saturating_add(dropped);
         mailbox.expired = mailbox.expired.saturating_add(gone - dropped);
         if gone > 0 {
-            self.0.unless_rejected(|| social::missed(self.0, &mailbox.name))?;
+            self.0.unless_rejected(|| self.0.groups().missed(&mailbox.name))?;
         }
         Ok(())
     }
@@ -191,17 +216,35 @@ impl Incoming<'_> {
         mailbox.losses += 1;
         self.0.emit(Event::Loss { mailbox: mailbox.name });
     }
+
+    fn followed(&self, mailbox: &Mailbox) -> Result<Option<Followed>> {
+        let found = match mailbox.keys {
+            Keys::Person(seed) => Some((SigningKey::from_seed(seed), None)),
+            Keys::Shared(keys) => Some((SigningKey::from_seed(keys.read), None)),
+            Keys::Group(key) => self.0.groups().reader(&key)?.map(|(key, known)| (key, Some(known))),
+        };
+        let (name, shared, cursor) =
+            (mailbox.name, !matches!(mailbox.keys, Keys::Person(_)), cursor_of(mailbox));
+        Ok(found.map(|(key, record)| Followed { mailbox: name, key, shared, record, cursor }))
+    }
+
+    fn opening_keys(&self, keys: &Keys) -> Result<Vec<MailboxKeys>> {
+        Ok(match keys {
+            Keys::Person(seed) => vec![MailboxKeys::Person(Identity::from_seed(*seed))],
+            Keys::Shared(keys) => vec![MailboxKeys::Group(stored::group_keys(keys))],
+            Keys::Group(key) => self.0.groups().opening_keys(key)?,
+        })
+    }
 }
 
-impl Followed {
-    fn of(mailbox: &Mailbox) -> Self {
-        let (seed, shared) = match mailbox.keys {
-            Keys::Person(seed) => (seed, false),
-            Keys::Shared(keys) => (keys.read, true),
-        };
-        let cursor = Cursor { number: mailbox.cursor.number, tag: Tag(mailbox.cursor.tag) };
-        Self { mailbox: mailbox.name, key: SigningKey::from_seed(seed), shared, cursor }
-    }
+/// Opens a head with the first of `keys` that it is sealed with.
+pub(crate) fn open_with_any(keys: &[MailboxKeys], head: &Item) -> Result<Opened, OpenError> {
+    let mut tries = keys.iter().map(|keys| swarmpost_envelope::open(keys, head));
+    tries.find(|opened| *opened != Err(OpenError::Unreadable)).unwrap_or(Err(OpenError::Unreadable))
+}
+
+fn cursor_of(mailbox: &Mailbox) -> Cursor {
+    Cursor { number: mailbox.cursor.number, tag: Tag(mailbox.cursor.tag) }
 }
 
 impl Tx<'_> {

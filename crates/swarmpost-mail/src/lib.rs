@@ -21,8 +21,6 @@ mod stored;
 mod take;
 #[cfg(test)]
 mod tests;
-#[doc(hidden)]
-pub mod toy_swarm;
 
 pub use budget::{DiskBudget, FREE_BYTES_MIN};
 pub use compose::{Draft, OUTBOX_MESSAGES_MAX};
@@ -31,7 +29,7 @@ pub use entry::{Entry, State};
 pub use error::{Error, Result};
 pub use event::{Event, PageSeen};
 pub use incoming::{DropPoint, Followed, Incoming, UNOPENED_HEADS_MAX};
-pub use outgoing::{Outgoing, Parcel, Verdict};
+pub use outgoing::{Outgoing, Parcel, Verdict, Way};
 pub use repair::Salvage;
 pub use settings::{Summary, Usage};
 pub use store::{Changes, Disk, Store, Tx};

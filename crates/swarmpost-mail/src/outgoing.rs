@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use swarmpost_base::{MailboxId, codec};
+use swarmpost_base::{MailboxId, SigningKey, codec};
+use swarmpost_envelope::Destination;
 use swarmpost_store::{Body, Phase, Record, Upload};
-use swarmpost_wire::mail::{Item, ItemKind, Refusal};
+use swarmpost_wire::mail::{Item, ItemKind, Op, Refusal, Request};
 
+use crate::social::Route;
 use crate::{Error, Event, Result, Row, State, Tx, stored};
 
 /// One item on its way out.
@@ -36,6 +38,17 @@ pub enum Verdict {
     Unknown,
 }
 
+/// Whether mail can go.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Way {
+    /// It can.
+    Open,
+    /// The device is busy with its group's record.
+    Wait,
+    /// It cannot, unless the worker's own mail brings other news.
+    Held,
+}
+
 /// What the engine needs in order to empty the outbox.
 pub struct Outgoing<'a>(&'a Tx<'a>);
 
@@ -62,14 +75,58 @@ impl Outgoing<'_> {
         Ok(self.0.db.outbox().is_settled()?)
     }
 
-    /// The places of the heads that may go next, in order, and whether each is gated.
+    /// Whether what waits for a mailbox can go now. Only a group's posts may not.
+    pub fn way(&self, mailbox: &MailboxId) -> Result<Way> {
+        Ok(match self.0.groups().route(mailbox)? {
+            None | Some(Route::Open(..)) => Way::Open,
+            Some(Route::Wait) => Way::Wait,
+            Some(Route::Held(_)) => Way::Held,
+        })
+    }
+
+    /// Whether anything waits for a mailbox.
+    pub fn has_mail(&self, mailbox: &MailboxId) -> Result<bool> {
+        Ok(!self.0.db.outbox().rows_for(mailbox)?.is_empty())
+    }
+
+    /// Shows as refused the posts whose way is held.
+    pub fn hold(&self, mailbox: &MailboxId) -> Result<()> {
+        self.refuse(mailbox, 0, true, [], &Refusal::NotOwner)
+    }
+
+    /// The request that sends parcels whose way is open, or only asks after them, and the key that signs its onion.
+    pub fn request(
+        &self,
+        mailbox: &MailboxId,
+        parcels: &[Parcel],
+        probe: bool,
+    ) -> Result<(Request, Option<SigningKey>)> {
+        let items = parcels.iter().map(|parcel| parcel.item.clone());
+        let (mailbox, post) = match self.0.groups().route(mailbox)? {
+            Some(Route::Open(keys, record, signer)) => (keys.mailbox(), Some((record, signer))),
+            _ => (*mailbox, None),
+        };
+        let (op, key) = match post {
+            _ if probe => (Op::Probe(items.map(|item| item.item_id()).collect()), None),
+            Some((record, signer)) => (Op::Post { record, items: items.collect() }, Some(signer)),
+            None => (Op::Send(items.collect()), None),
+        };
+        Ok((Request { mailbox, op }, key))
+    }
+
+    /// Hears that a post named another record than the swarm's. Returns whether it will be sealed for a new one.
+    pub fn record_changed(&self, mailbox: &MailboxId) -> Result<bool> {
+        self.0.groups().doubt(&mailbox.0)
+    }
+
+    /// The places of the heads that may go next, in order.
     ///
     /// Text overtakes a message whose parts are still on their way. Nothing else changes places.
-    pub fn ready_heads(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<(i64, bool)>> {
+    pub fn ready_heads(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<i64>> {
         let mut heads = Vec::new();
         for with_parts in [false, true] {
             let queued = self.0.db.outbox().heads(mailbox, with_parts, limit)?.into_iter();
-            heads.extend(queued.map_while(|(place, gated, early)| (!early).then_some((place, gated))));
+            heads.extend(queued.map_while(|(place, early)| (!early).then_some(place)));
         }
         heads.sort_unstable();
         heads.truncate(limit);
@@ -85,8 +142,13 @@ impl Outgoing<'_> {
     pub fn head_parcel(&self, mailbox: &MailboxId, place: i64) -> Result<Option<Parcel>> {
         let Some(queued) = self.0.db.outbox().at(place)? else { return Ok(None) };
         let has_checked_address = self.0.is_written_with_check(&self.0.identity().address())?;
+        let group = match self.0.groups().route(mailbox)? {
+            Some(Route::Open(keys, ..)) => Some(Destination::Group(keys)),
+            Some(_) => return Ok(None),
+            None => None,
+        };
         let item = self.unless_damaged(queued.row, |record| {
-            Ok(self.seal(record, has_checked_address).filter(|_| record.mailbox == *mailbox))
+            Ok(self.seal(record, group, has_checked_address).filter(|_| record.mailbox == *mailbox))
         })?;
         Ok(item.map(|item| Parcel { place, row: queued.row, item, tried: queued.doubted }))
     }
@@ -105,11 +167,11 @@ impl Outgoing<'_> {
         Ok(item.map(|item| Parcel { place, row, item, tried }))
     }
 
-    fn seal(&self, record: &Record, has_checked_address: bool) -> Option<Item> {
+    fn seal(&self, record: &Record, group: Option<Destination>, has_checked_address: bool) -> Option<Item> {
         if let Body::Sealed { parts, head } = &record.body {
             return Some(Item { id: record.id, kind: ItemKind::Head { parts: *parts }, body: head.clone()? });
         }
-        let (to, content) = stored::destination(record).zip(stored::content(record))?;
+        let (to, content) = group.or_else(|| stored::destination(record)).zip(stored::content(record))?;
         swarmpost_envelope::seal_head(
             self.0.identity(),
             &to,
@@ -182,10 +244,7 @@ impl Outgoing<'_> {
         let (tx, row) = (self.0, parcel.row);
         match (tx.db.outbox().at(parcel.place)?, parcel.item.kind) {
             (Some(_), ItemKind::Part { index }) => Ok(tx.db.outbox().part_saved(row, index)?),
-            (Some(_), ItemKind::Head { .. }) => {
-                tx.changes.borrow_mut().mailboxes |= tx.is_unechoed(row)?;
-                self.end(row, Phase::Done, State::Saved)
-            }
+            (Some(_), ItemKind::Head { .. }) => self.end(row, Phase::Done, State::Saved),
             // It was cancelled too late.
             (None, ItemKind::Head { .. })
                 if tx.listed(row).is_ok_and(|listed| listed.phase == Phase::Abandoned) =>
@@ -199,10 +258,19 @@ impl Outgoing<'_> {
     /// Shows a refusal on these parcels' messages, and on the mail that waits behind them.
     pub fn mark_refused(&self, mailbox: &MailboxId, parcels: &[Parcel], refusal: &Refusal) -> Result<()> {
         let Some(first) = parcels.first() else { return Ok(()) };
-        let changed =
-            self.0.db.outbox().refuse(mailbox, first.place, first.is_head(), &codec::encode(refusal))?;
-        let rows: BTreeSet<Row> =
-            changed.into_iter().chain(parcels.iter().map(|parcel| parcel.row)).collect();
+        self.refuse(mailbox, first.place, first.is_head(), parcels.iter().map(|parcel| parcel.row), refusal)
+    }
+
+    fn refuse(
+        &self,
+        mailbox: &MailboxId,
+        from: i64,
+        all: bool,
+        tried: impl IntoIterator<Item = Row>,
+        refusal: &Refusal,
+    ) -> Result<()> {
+        let changed = self.0.db.outbox().refuse(mailbox, from, all, &codec::encode(refusal))?;
+        let rows: BTreeSet<Row> = changed.into_iter().chain(tried).collect();
         for row in rows {
             if let Some(state @ State::Refused(_)) = self.0.outbox_state(row)? {
                 self.announce(row, state)?;

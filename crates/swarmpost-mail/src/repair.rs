@@ -19,7 +19,7 @@ pub struct Salvage {
     /// Where the damaged file is now, unless it was missing.
     #[serde(serialize_with = "lossily")]
     pub set_aside: Option<PathBuf>,
-    /// Messages that were kept, counting those in the outbox and notices to groups.
+    /// Messages that were kept, counting those in the outbox.
     pub messages: u64,
     /// Those of them that are in the outbox.
     pub unsent: u64,
@@ -37,9 +37,9 @@ pub struct Salvage {
     pub lost_files: Vec<Row>,
     /// Received messages whose attachment is fetched again, if the swarm still has it.
     pub refetched_files: Vec<Row>,
-    /// The names of groups whose keys are lost.
+    /// The names of groups whose keys are lost, until the next sync fetches them.
     pub lost_keys: Vec<String>,
-    /// The names of groups that this worker administers, and whose list of members may not be whole.
+    /// The names of groups that this worker administers, and whose list of members, or waiting changes, may be lost.
     pub lost_members: Vec<String>,
 }
 
@@ -67,8 +67,9 @@ impl Tx<'_> {
         mixed: bool,
     ) -> Result<Salvage> {
         let (db, counts) = (&self.db, self.db.salvage(cells)?);
-        let keys_whole = counts.missing(db, "epochs")? == Some(0);
-        let members_whole = counts.missing(db, "members")? == Some(0);
+        let is_whole = |table| counts.missing(db, table).map(|missing| missing == Some(0));
+        let keys_whole = is_whole("epochs")? && is_whole("groups")?;
+        let changes_whole = is_whole("members")? && is_whole("group_archives")?;
         let mut salvage = Salvage {
             messages: db.messages().rows()?.len() as u64,
             lost_messages: counts.missing(db, "messages")?,
@@ -77,12 +78,13 @@ impl Tx<'_> {
             ..Salvage::default()
         };
         self.start_afresh()?;
-        self.remake_keys(keys_whole, members_whole)?;
+
         self.mend_outbox(mixed, &mut salvage)?;
         db.tidy()?;
-        // Before the repair queues any notice of its own.
+
         salvage.unsent = db.outbox().count()?;
-        self.mend_groups(keys_whole, members_whole, &mut salvage)?;
+        self.list_nameless_people()?;
+        (salvage.lost_keys, salvage.lost_members) = self.groups().mend(keys_whole, changes_whole)?;
         db.messages()
             .rows()?
             .into_iter()

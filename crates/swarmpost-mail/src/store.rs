@@ -131,6 +131,8 @@ pub struct Changes {
     pub mailboxes: bool,
     /// Whether the wanted downloads have changed.
     pub downloads: bool,
+    /// Whether groups may have other requests to make.
+    pub groups: bool,
     /// Whether the invite has.
     pub invite: bool,
     /// Whether a person has deleted something.
@@ -177,6 +179,7 @@ impl Tx<'_> {
     fn derive(&self) -> Result<()> {
         self.index_names_again()?;
         self.note_network_of_stored_map()?;
+        self.groups().adopt_released()?;
         self.set_setting(DERIVED, &())
     }
 

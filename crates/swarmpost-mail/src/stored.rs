@@ -1,8 +1,6 @@
 //! Between the envelope's types and the store's. Either can change without the other.
 
-use swarmpost_envelope::{
-    Address, Content, Destination, GroupKeys, Identity, MailboxKeys, Manifest, Message, Stamp,
-};
+use swarmpost_envelope::{Address, Content, Destination, GroupKeys, MailboxKeys, Manifest, Message, Stamp};
 use swarmpost_store::{Body, Keys, Parts, Record, SharedKeys, To};
 
 pub(crate) fn body(content: Content) -> Body {
@@ -56,10 +54,11 @@ pub(crate) fn stamp(record: &Record, has_checked_address: bool) -> Stamp {
     }
 }
 
-pub(crate) fn to(destination: &Destination, gated: bool) -> To {
+pub(crate) fn to(destination: &Destination) -> To {
     match destination {
         Destination::Person(_) => To::Person,
-        Destination::Group(keys) => To::Holders { keys: shared_keys(keys), gated },
+        Destination::Group(keys) => To::Holders(shared_keys(keys)),
+        Destination::Members(_) => To::Members,
     }
 }
 
@@ -67,7 +66,8 @@ pub(crate) fn to(destination: &Destination, gated: bool) -> To {
 pub(crate) fn destination(record: &Record) -> Option<Destination> {
     Some(match record.to.as_ref()? {
         To::Person => Destination::Person(Address(record.mailbox.0)),
-        To::Holders { keys, .. } => Destination::Group(group_keys(keys)),
+        To::Holders(keys) => Destination::Group(group_keys(keys)),
+        To::Members => Destination::Members(record.mailbox.0),
     })
 }
 
@@ -78,17 +78,10 @@ pub(crate) fn keys(keys: &MailboxKeys) -> Keys {
     }
 }
 
-pub(crate) fn mailbox_keys(keys: &Keys) -> MailboxKeys {
-    match keys {
-        Keys::Person(seed) => MailboxKeys::Person(Identity::from_seed(*seed)),
-        Keys::Shared(keys) => MailboxKeys::Group(group_keys(keys)),
-    }
-}
-
 fn shared_keys(keys: &GroupKeys) -> SharedKeys {
     SharedKeys { epoch: keys.epoch(), read: *keys.read_key().seed(), write: *keys.write_key() }
 }
 
-fn group_keys(keys: &SharedKeys) -> GroupKeys {
+pub(crate) fn group_keys(keys: &SharedKeys) -> GroupKeys {
     GroupKeys::from_seeds(keys.epoch, keys.read, keys.write)
 }

@@ -34,7 +34,7 @@ impl Tx<'_> {
         match &opened.content {
             _ if arrival.passed && !is_new => return Ok(()),
             Content::Group(event) if arrival.repeated || !is_new => {
-                return self.unless_rejected(|| self.hear_again(&mailbox, opened.from, event)).map(drop);
+                return self.unless_rejected(|| self.groups().hear(&mailbox, opened.from, event)).map(drop);
             }
             Content::Chat { manifest, .. } if !is_new => {
                 return manifest.map_or(Ok(()), |_| self.await_lost_parts(arrival, digest));

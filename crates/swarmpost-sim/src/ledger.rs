@@ -20,6 +20,8 @@ pub(crate) struct Ledger {
     pub mailboxes: BTreeMap<MailboxId, Account>,
     pub acknowledgments: u64,
     pub pages: u64,
+    /// False where devices send what the world does not hear of, as they do for groups.
+    pub judges_pages: bool,
 }
 
 #[derive(Default)]
@@ -74,7 +76,7 @@ pub(crate) struct Reading<'a> {
 
 impl Ledger {
     pub fn new(retention: Duration) -> Self {
-        Self { retention, mailboxes: BTreeMap::new(), acknowledgments: 0, pages: 0 }
+        Self { retention, mailboxes: BTreeMap::new(), acknowledgments: 0, pages: 0, judges_pages: true }
     }
 
     pub fn account(&mut self, mailbox: MailboxId) -> &mut Account {
@@ -142,6 +144,9 @@ impl Ledger {
 
     pub fn page(&mut self, mailbox: MailboxId, page: &Reading<'_>) -> Verdict {
         self.pages += 1;
+        if !self.judges_pages {
+            return Ok(());
+        }
         let retention = self.retention;
         let account = self.account(mailbox);
         let first = page.after + page.expired;

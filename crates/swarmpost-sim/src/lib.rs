@@ -20,6 +20,7 @@ mod calls;
 mod clones;
 mod copies;
 mod faults;
+mod groups;
 mod healing;
 mod ledger;
 mod links;
@@ -38,6 +39,7 @@ mod worker_link;
 mod world;
 
 pub use faults::Backup;
+pub use groups::{HomeBackup, run_group_seed};
 pub use losses::NetworkBackup;
 pub use mail::{Fetched, Mailbox, Sent};
 pub use probe::Exchange;

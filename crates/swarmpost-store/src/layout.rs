@@ -21,7 +21,16 @@ pub(crate) struct Layout {
 pub(crate) const CURRENT: Layout = Layout {
     version: 3,
     schema: include_str!("schema.sql"),
-    tallied: &["messages", "outbox", "unopened", "conversations", "epochs", "members"],
+    tallied: &[
+        "messages",
+        "outbox",
+        "unopened",
+        "conversations",
+        "groups",
+        "group_archives",
+        "epochs",
+        "members",
+    ],
 };
 
 /// A table's name, and its columns other than `sum`.

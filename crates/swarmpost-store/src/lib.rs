@@ -4,6 +4,7 @@
 //! knows of no path or lock. The types that it seals are its own, and change only with a migration.
 
 mod files;
+mod groups;
 mod layout;
 mod mailboxes;
 mod messages;
@@ -23,6 +24,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use swarmpost_base::Random;
 
 pub use files::{Download, Files};
+pub use groups::Groups;
 pub use mailboxes::{Keys, Left, Mailbox, Mailboxes, Place, Unopened};
 pub use messages::{Listed, Messages, Phase, Row};
 pub use outbox::{Outbox, Queued, REFUSED, Upload};
@@ -159,6 +161,11 @@ impl Transaction<'_> {
     /// The mailboxes that are read.
     pub fn mailboxes(&self) -> Mailboxes<'_> {
         Mailboxes(self)
+    }
+
+    /// Groups, their events and their notices.
+    pub fn groups(&self) -> Groups<'_> {
+        Groups(self)
     }
 
     /// The parts of large messages, and their downloads.

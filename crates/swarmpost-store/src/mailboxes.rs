@@ -68,6 +68,8 @@ pub enum Keys {
     Person([u8; 32]),
     /// Keys that several people hold.
     Shared(SharedKeys),
+    /// The keys of the moment of the group with this ID.
+    Group(PublicKey),
 }
 
 /// A place in a mailbox's history.
@@ -131,11 +133,20 @@ impl Mailboxes<'_> {
         self.0.rows("SELECT sealed FROM mailboxes", [], |found| self.0.unseal(found.get(0)?))
     }
 
+    /// Whether one is being read.
+    pub fn is_reading(&self, name: &MailboxId) -> Result<bool> {
+        self.0
+            .value("SELECT EXISTS (SELECT 1 FROM mailboxes WHERE mailbox = ? AND reading)", [name.as_bytes()])
+    }
+
+    /// One, if it has ever been read.
+    pub fn find(&self, name: &MailboxId) -> Result<Option<Mailbox>> {
+        self.0.unseal_first("SELECT sealed FROM mailboxes WHERE mailbox = ?", [name.as_bytes()])
+    }
+
     /// One that has been read.
     pub fn get(&self, name: &MailboxId) -> Result<Mailbox> {
-        let found =
-            self.0.unseal_first("SELECT sealed FROM mailboxes WHERE mailbox = ?", [name.as_bytes()])?;
-        found.ok_or_else(|| Error::Damaged("a mailbox's keys are missing".into()))
+        self.find(name)?.ok_or_else(|| Error::Damaged("a mailbox's keys are missing".into()))
     }
 
     /// Replaces what is known of one.

@@ -4,7 +4,7 @@ use rusqlite::Params;
 use swarmpost_base::{MailboxId, PublicKey};
 
 use crate::mailboxes::mailbox_id;
-use crate::{Record, Result, Row, To, Transaction};
+use crate::{Record, Result, Row, Transaction};
 
 /// Which rows of `outbox` are refused, and certainly not stored.
 pub const REFUSED: &str = "refusal NOT NULL AND NOT doubted AND attempts_open = 0";
@@ -33,8 +33,7 @@ pub struct Upload {
     pub place: i64,
     /// Which part.
     pub index: u16,
-    /// Whether it waits until its mailbox has been read.
-    pub gated: bool,
+
     /// Whether its message was turned down at the last try.
     pub refused: bool,
 }
@@ -45,11 +44,10 @@ pub struct Outbox<'a>(pub(crate) &'a Transaction<'a>);
 impl Outbox<'_> {
     /// Puts a message at the back, with all of its parts.
     pub fn add(&self, row: Row, conversation: &PublicKey, record: &Record, doubted: bool) -> Result<()> {
-        let gated = matches!(record.to, Some(To::Holders { gated: true, .. }));
         self.0.run(
-            "INSERT INTO outbox (row, mailbox, parts, gated, doubted, conversation, sealed)
-             VALUES (?1, ?2, (SELECT count(*) FROM parts WHERE row = ?1), ?3, ?4, ?5, ?6)",
-            (row, record.mailbox.as_bytes(), gated, doubted, conversation.0, self.0.seal(record)),
+            "INSERT INTO outbox (row, mailbox, parts, doubted, conversation, sealed)
+             VALUES (?1, ?2, (SELECT count(*) FROM parts WHERE row = ?1), ?3, ?4, ?5)",
+            (row, record.mailbox.as_bytes(), doubted, conversation.0, self.0.seal(record)),
         )?;
         self.upload_all(row)
     }
@@ -86,6 +84,11 @@ impl Outbox<'_> {
         self.0.column("SELECT row FROM outbox ORDER BY place LIMIT ?", [limit])
     }
 
+    /// The messages for one mailbox, in order.
+    pub fn rows_for(&self, mailbox: &MailboxId) -> Result<Vec<Row>> {
+        self.0.column("SELECT row FROM outbox WHERE mailbox = ? ORDER BY place", [mailbox.as_bytes()])
+    }
+
     /// How many messages it holds.
     pub fn count(&self) -> Result<u64> {
         self.0.tally("outbox")
@@ -103,25 +106,20 @@ impl Outbox<'_> {
         Ok(keys.into_iter().map(mailbox_id).collect())
     }
 
-    /// A mailbox's first messages with parts, or without: each one's place, whether it is gated, and whether parts wait.
-    pub fn heads(
-        &self,
-        mailbox: &MailboxId,
-        with_parts: bool,
-        limit: usize,
-    ) -> Result<Vec<(i64, bool, bool)>> {
-        let sql = "SELECT place, gated, EXISTS (SELECT 1 FROM uploads WHERE row = outbox.row) FROM outbox
+    /// A mailbox's first messages with parts, or without: each one's place, and whether parts wait.
+    pub fn heads(&self, mailbox: &MailboxId, with_parts: bool, limit: usize) -> Result<Vec<(i64, bool)>> {
+        let sql = "SELECT place, EXISTS (SELECT 1 FROM uploads WHERE row = outbox.row) FROM outbox
                    WHERE mailbox = ? AND (parts > 0) = ? ORDER BY place LIMIT ?";
         self.0.rows(sql, (mailbox.as_bytes(), with_parts, limit as u32), |found| Ok(found.try_into()?))
     }
 
     /// A mailbox's first parts that are not yet saved, in order.
     pub fn uploads(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<Upload>> {
-        let sql = "SELECT place, part, gated, refusal NOT NULL FROM outbox JOIN uploads USING (row)
+        let sql = "SELECT place, part, refusal NOT NULL FROM outbox JOIN uploads USING (row)
                    WHERE mailbox = ? AND (parts > 0) = 1 ORDER BY place, part LIMIT ?";
         self.0.rows(sql, (mailbox.as_bytes(), limit as u32), |found| {
-            let (place, index, gated, refused) = found.try_into()?;
-            Ok(Upload { place, index, gated, refused })
+            let (place, index, refused) = found.try_into()?;
+            Ok(Upload { place, index, refused })
         })
     }
 

@@ -84,12 +84,9 @@ pub enum To {
     /// The mailbox's owner.
     Person,
     /// Everyone who holds these keys.
-    Holders {
-        /// The keys.
-        keys: SharedKeys,
-        /// Whether it waits until the mailbox has been read.
-        gated: bool,
-    },
+    Holders(SharedKeys),
+    /// Whoever is then in the group whose ID stands in place of the mailbox.
+    Members,
 }
 
 /// The keys to a mailbox that several people read.

@@ -116,7 +116,6 @@ CREATE TABLE outbox (
     row INTEGER NOT NULL UNIQUE,
     mailbox BLOB NOT NULL,
     parts INTEGER NOT NULL,
-    gated INTEGER NOT NULL,
     -- Onions with the head in them that have not been answered, counted before they leave.
     attempts_open INTEGER NOT NULL DEFAULT 0,
     -- Set for good once the head may have been stored.
@@ -126,12 +125,13 @@ CREATE TABLE outbox (
     settled INTEGER NOT NULL DEFAULT 0,
     head_routes INTEGER NOT NULL DEFAULT 0,
     part_routes INTEGER NOT NULL DEFAULT 0,
-    conversation BLOB NOT NULL,
-    -- A second copy of the message's record, so that no one page holds the only copy of unsent text.
+    -- A second copy of the message's record, so that no one page holds the only copy of unsent text. Version 2 had as
+    -- many columns, with this one last, and that is how a repair tells their rows apart.
     sealed BLOB NOT NULL,
+    conversation BLOB NOT NULL,
     sum AS (checksum(
-        'outbox', place, row, mailbox, parts, gated, attempts_open, doubted, refusal, settled, head_routes, part_routes,
-        conversation, sealed
+        'outbox', place, row, mailbox, parts, attempts_open, doubted, refusal, settled, head_routes, part_routes,
+        sealed, conversation
     )) STORED
 );
 CREATE INDEX outbox_by_mailbox ON outbox (mailbox, parts > 0, place);
@@ -196,7 +196,45 @@ CREATE TABLE conversations (
     sum AS (checksum('conversations', key, name, sealed)) STORED
 ) WITHOUT ROWID;
 
--- Every epoch of every group whose keys this device has had.
+-- Where this device stands with each group that has a record, and its keys.
+CREATE TABLE groups (
+    conversation BLOB PRIMARY KEY,
+    sealed BLOB NOT NULL,
+    sum AS (checksum('groups', conversation, sealed)) STORED
+);
+
+-- Each group's record with its slots, and the changes that wait. Reading and posting do not need it.
+CREATE TABLE group_archives (
+    conversation BLOB PRIMARY KEY,
+    sealed BLOB NOT NULL,
+    sum AS (checksum('group_archives', conversation, sealed)) STORED
+);
+
+-- Who joined, left or was removed.
+CREATE TABLE group_events (
+    place INTEGER PRIMARY KEY AUTOINCREMENT,
+    conversation BLOB NOT NULL,
+    -- Not yet handed to a program.
+    new INTEGER NOT NULL,
+    sealed BLOB NOT NULL,
+    sum AS (checksum('group_events', place, conversation, new, sealed)) STORED
+);
+CREATE INDEX group_events_by_conversation ON group_events (conversation, place);
+CREATE INDEX group_events_new ON group_events (place) WHERE new;
+
+-- Invitations, leaves and answers that are to be sent, and invitations that await an answer.
+CREATE TABLE notices (
+    place INTEGER PRIMARY KEY AUTOINCREMENT,
+    conversation BLOB NOT NULL,
+    sent_at INTEGER,
+    -- How often it has been refused.
+    refused INTEGER NOT NULL,
+    sealed BLOB NOT NULL,
+    sum AS (checksum('notices', place, conversation, sent_at, refused, sealed)) STORED
+);
+CREATE INDEX notices_by_time ON notices (sent_at, refused, place);
+
+-- Version 0.1's groups had a mailbox for each set of keys, called an epoch. These are the ones that this device has had.
 CREATE TABLE epochs (
     mailbox BLOB PRIMARY KEY,
     conversation BLOB NOT NULL,
@@ -208,7 +246,7 @@ CREATE TABLE epochs (
     UNIQUE (conversation, epoch)
 ) WITHOUT ROWID;
 
--- The admin's list decides who is sent keys. Anyone else's is only for display.
+-- The members of those groups. The admin's list decides who is carried over.
 CREATE TABLE members (
     conversation BLOB NOT NULL,
     address BLOB NOT NULL,
@@ -217,7 +255,7 @@ CREATE TABLE members (
     PRIMARY KEY (conversation, address)
 ) WITHOUT ROWID;
 
--- This device's posts that it has not yet met in the group's mailbox.
+-- This device's posts to those groups that it has not yet met in their mailboxes.
 CREATE TABLE unechoed (
     row INTEGER PRIMARY KEY,
     conversation BLOB NOT NULL,

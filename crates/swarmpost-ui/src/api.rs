@@ -10,7 +10,7 @@ use axum::{Json, Router};
 use qrcode::{QrCode, render::svg};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::MESSAGE_BYTES_MAX;
-use swarmpost_client::social::{Conversation, Line, Progress, parse_key};
+use swarmpost_client::social::{Conversation, GroupEvent, Line, Progress, parse_key};
 use swarmpost_client::{Client, Error, Message, Row, Tx};
 use tokio::sync::watch;
 
@@ -44,6 +44,7 @@ pub(crate) fn routes(client: Client) -> (Router, impl Future<Output = ()>) {
         .route("/address.svg", get(address_code))
         .route("/api/state", get(state))
         .route("/api/conversations/{key}", get(history).post(send))
+        .route("/api/conversations/{key}/events", get(group_events))
         .route("/api/contact-name", get(contact_name))
         .route("/api/actions", post(act))
         .route("/api/files/{row}", get(file))
@@ -107,6 +108,10 @@ async fn history(
     lines.collect::<Result<_, _>>().map(Json)
 }
 
+async fn group_events(State(app): Shared, Path(key): Path<String>) -> Result<Json<Vec<GroupEvent>>, Failure> {
+    Ok(Json(app.client.read(|tx| tx.group_events(&parse_key(&key)?, HISTORY_MESSAGES_MAX))?))
+}
+
 #[derive(Deserialize)]
 struct Person {
     address: String,
@@ -139,17 +144,62 @@ async fn send(
 #[derive(Deserialize)]
 #[serde(tag = "action", rename_all = "snake_case")]
 enum Action {
-    AddContact { name: String, address: String },
-    Block { address: String, blocked: bool },
-    CreateGroup { name: String },
-    AddMember { key: String, member: String },
-    RemoveMember { key: String, member: String },
-    LeaveGroup { key: String },
-    MarkRead { key: String, row: Row },
-    Cancel { row: Row },
-    Delete { row: Row },
-    Download { row: Row },
-    LowData { on: bool },
+    AddContact {
+        name: String,
+        address: String,
+    },
+    Block {
+        address: String,
+        blocked: bool,
+    },
+    CreateGroup {
+        name: String,
+        #[serde(default)]
+        announce: bool,
+    },
+    RenameGroup {
+        key: String,
+        name: String,
+    },
+    SetAdmin {
+        key: String,
+        member: String,
+        admin: bool,
+    },
+    JoinGroup {
+        key: String,
+    },
+    MovePosts {
+        key: String,
+        to: String,
+    },
+    AddMember {
+        key: String,
+        member: String,
+    },
+    RemoveMember {
+        key: String,
+        member: String,
+    },
+    LeaveGroup {
+        key: String,
+    },
+    MarkRead {
+        key: String,
+        row: Row,
+    },
+    Cancel {
+        row: Row,
+    },
+    Delete {
+        row: Row,
+    },
+    Download {
+        row: Row,
+    },
+    LowData {
+        on: bool,
+    },
 }
 
 /// Answers with the conversation that the action made, if any.
@@ -164,7 +214,17 @@ fn perform(tx: &Tx, action: Action) -> Result<Option<swarmpost_base::PublicKey>,
             let address = tx.resolve_person(&address)?;
             return tx.add_contact(&name, &address).map(|()| Some(address.0));
         }
-        Action::CreateGroup { name } => return tx.create_group(&name).map(Some),
+        Action::CreateGroup { name, announce: false } => return tx.create_group(&name).map(Some),
+        Action::CreateGroup { name, announce: true } => return tx.create_announcement_group(&name).map(Some),
+        Action::RenameGroup { key, name } => tx.rename_group(&parse_key(&key)?, &name)?,
+        Action::SetAdmin { key, member, admin: true } => {
+            tx.add_admins(&parse_key(&key)?, &[tx.resolve_person(&member)?])?
+        }
+        Action::SetAdmin { key, member, admin: false } => {
+            tx.remove_admins(&parse_key(&key)?, &[tx.resolve_person(&member)?])?
+        }
+        Action::JoinGroup { key } => tx.join_group(&parse_key(&key)?)?,
+        Action::MovePosts { key, to } => drop(tx.move_posts(&parse_key(&key)?, &parse_key(&to)?)?),
         Action::Block { address, blocked } => tx.set_blocked(&tx.resolve_person(&address)?, blocked)?,
         Action::AddMember { key, member } => {
             tx.add_members(&parse_key(&key)?, &[tx.resolve_person(&member)?])?

@@ -5,6 +5,8 @@
 
 mod log;
 #[cfg(test)]
+mod stand_in;
+#[cfg(test)]
 mod tests;
 
 use std::collections::BTreeSet;

@@ -11,10 +11,10 @@ use swarmpost_wire::mail::Refusal;
 use tempfile::TempDir;
 
 use super::PAGE_BYTES;
+use super::stand_in::{Device, Swarm, sync_all};
 use crate::social::InputError;
 use crate::{Entry, Error, Home, Identity, Message, Row, Salvage, State, StoreMode};
 use swarmpost_mail::Verdict;
-use swarmpost_mail::toy_swarm::{Device, Swarm, sync_all};
 
 const OWNER: u8 = 1;
 const ANN: u8 = 2;
@@ -102,7 +102,7 @@ impl Scene {
                 .outgoing()
                 .ready_heads(&mailbox, 9)?
                 .into_iter()
-                .map(|(place, _)| tx.outgoing().head_parcel(&mailbox, place));
+                .map(|place| tx.outgoing().head_parcel(&mailbox, place));
             let parcels: Vec<_> = heads.flat_map(Result::unwrap).collect();
             tx.outgoing().close_attempt(&parcels[..5], Verdict::Unknown)?;
             tx.outgoing().mark_refused(&mailbox, &parcels, &Refusal::NoQuorum)?;
@@ -212,20 +212,17 @@ impl Scene {
         let was_shown = |row: &&Row| after.messages.contains_key(row) && !self.before.new.contains(row);
         assert_eq!(synced.new.iter().find(was_shown), None);
         assert_eq!(owner.run(|tx| tx.summary()).expired, 0);
-        // A change to the admin's group is either turned down, or made to its true members.
-        let added = |tx: &crate::Tx| {
-            tx.add_members(&self.groups[1], &[crate::Address(key(9))])?;
-            tx.members(&self.groups[1], 10)
-        };
-        let members = owner.attempt(added).ok();
-        assert!(members.as_ref().is_none_or(|members| members.len() == 3), "{members:?} after {report:?}");
+        // A change to the admin's group is made to its true members.
+        owner.run(|tx| tx.add_members(&self.groups[1], &[crate::Address(key(9))]));
+        owner.sync();
+        assert_eq!(owner.run(|tx| tx.members(&self.groups[1], 10)).len(), 3, "after {report:?}");
         assert!(["Mine", "Theirs"].iter().all(|name| synced.names.contains(&name.to_string())));
     }
 
     /// The recipient gets each salvaged message once, as it was written, and text in order.
     fn check_sent(&self, after: &Contents, swarm: &Swarm) {
         let ann = swarm.device(ANN);
-        (0..3).for_each(|_| _ = ann.fetch());
+        ann.sync();
         for conversation in [key(OWNER), self.groups[0], self.groups[1]] {
             let heard = ann.run(|tx| tx.history(&conversation, None, 1000));
             let heard: Vec<(MessageId, _)> =
@@ -388,15 +385,18 @@ fn a_message_that_lost_its_file_goes_once_if_it_is_sent_again_under_its_id() {
 }
 
 #[test]
-fn an_admin_whose_group_tables_are_lost_can_still_change_the_group_without_the_swarm() {
+fn an_admin_whose_group_tables_are_lost_is_told_and_can_change_the_group_after_a_sync() {
     let scene = Scene::new(None);
     let (_copy, home, _) = scene.damaged(|_| {});
     let open = || scene.swarm.device_on(home.store(StoreMode::Scratch).unwrap());
-    let wipe =
-        "DROP TRIGGER members_DELETE; DROP TRIGGER epochs_DELETE; DELETE FROM members; DELETE FROM epochs";
+    let wipe = "DROP TRIGGER groups_DELETE; DROP TRIGGER group_archives_DELETE; DELETE FROM groups; DELETE FROM group_archives";
     open().run(|tx| Ok(tx.tables().sql().execute_batch(wipe)?));
-    assert!(home.rebuild(None).unwrap().is_whole());
-    open().run(|tx| tx.remove_members(&tx.resolve("Mine")?, &[crate::Address(key(ANN))]));
+    assert_eq!(home.rebuild(None).unwrap().lost_keys.len(), 2);
+    let owner = open();
+    owner.sync();
+    owner.run(|tx| tx.remove_members(&tx.resolve("Mine")?, &[crate::Address(key(ANN))]));
+    owner.sync();
+    assert_eq!(owner.run(|tx| tx.members(&scene.groups[1], 10)), [owner.address]);
 }
 
 #[test]

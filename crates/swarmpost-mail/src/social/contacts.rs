@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
 
+use swarmpost_store::{Listed, To};
+
 use super::InputError;
 use crate::{Result, Tx};
 
@@ -18,7 +20,8 @@ pub(super) struct About {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Group {
+pub(crate) struct Group {
+    /// The admin who brought the worker in.
     pub admin: Address,
     pub nonce: [u8; 16],
     pub membership: Membership,
@@ -33,10 +36,12 @@ pub enum Membership {
     Active,
     /// Its owner left.
     Left,
-    /// The admin removed its owner.
+    /// An admin removed its owner.
     Removed,
-    /// The admin ended the group.
+    /// Its last admin ended the group.
     Closed,
+    /// Its owner was added when the device was at a limit, and has yet to join.
+    Invited,
 }
 
 impl Tx<'_> {
@@ -58,6 +63,19 @@ impl Tx<'_> {
     /// From now on, passes over what a person sends, in groups too; or stops doing so. They are not told.
     pub fn set_blocked(&self, address: &Address, blocked: bool) -> Result<()> {
         self.put_about(&address.0, &About { blocked, ..self.person(&address.0)? })
+    }
+
+    /// After a repair: mail is listed only under a conversation, so people whose name was lost get one without.
+    pub(crate) fn list_nameless_people(&self) -> Result<()> {
+        let sql = "SELECT max(row), max(outgoing) FROM messages
+                   WHERE conversation NOT IN (SELECT key FROM conversations) GROUP BY conversation";
+        for (row, written_to) in self.rows(sql, [], |found| Ok((crate::Row(found.get(0)?), found.get(1)?)))? {
+            let Listed { conversation, record, .. } = self.listed(row)?;
+            if matches!(record.to, Some(To::Person)) || record.to.is_none() && record.from == conversation {
+                self.put_about(&conversation, &About { written_to, ..About::default() })?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn about(&self, key: &PublicKey) -> Result<Option<About>> {

@@ -45,20 +45,27 @@ pub enum InputError {
     /// The worker left the group or was removed, or it was closed.
     #[error("you are no longer in that group")]
     NotInGroup,
-    /// Only the admin changes a group.
+    /// Only admins change a group.
     #[error("only the group's admin can do that")]
     NotAdmin,
     /// The person to be removed is not there.
     #[error("that person is not in the group")]
     NotAMember,
-    /// The admin cannot be replaced.
-    #[error("the admin cannot be removed; leaving closes the group for everyone")]
+    /// That is what leaving is for.
+    #[error("the admin cannot be removed by themselves; leave the group instead")]
     AdminStays,
-    /// A restored admin would lock out the members that their device no longer knows of.
-    #[error(
-        "this device was restored or repaired, and lacks the group's member list; sync, or create a new group"
-    )]
-    MembersUnknown,
+    /// The person is an ordinary member, or none.
+    #[error("that person is not an admin of the group")]
+    NotAnAdmin,
+    /// The group is for announcements.
+    #[error("only the group's admins may post there")]
+    OnlyAdminsPost,
+    /// See [`crate::Tx::join_group`].
+    #[error("you have not joined that group yet")]
+    NotJoined,
+    /// The group's rules forbid it.
+    #[error(transparent)]
+    Rejected(swarmpost_group::Rejection),
     /// Notices must all go.
     #[error("a change to a group cannot be cancelled: its members would disagree")]
     NoticeStays,
@@ -77,8 +84,8 @@ pub enum InputError {
     /// Its file has yet to be sent.
     #[error("#{0} is still in the outbox; cancel it first")]
     StillInOutbox(Row),
-    /// A repair could not save them.
-    #[error("this device has lost the group's keys; sync, or ask its admin to add you again")]
+    /// The device has just heard of the group, or been restored or repaired.
+    #[error("this device does not have the group's keys yet; sync first")]
     KeysLost,
     /// Past [`GROUPS_MAX`].
     #[error("a device can be in {GROUPS_MAX} groups; leave one first")]

@@ -8,7 +8,7 @@ use swarmpost_base::{PublicKey, WallTime};
 use swarmpost_envelope::Address;
 
 use super::contacts::About;
-use super::notices::LISTED_MAX;
+
 use super::{InputError, Membership};
 use crate::{Entry, Result, Row, State, Tx};
 
@@ -42,14 +42,26 @@ pub struct Conversation {
 /// A group, as this device knows it.
 #[derive(Clone, Debug, Serialize)]
 pub struct GroupSummary {
-    /// The admin's address.
+    /// The first admin's address.
     pub admin: String,
+    /// Every admin's.
+    pub admins: Vec<String>,
+    /// Whether this worker may change it.
+    pub you_are_admin: bool,
+    /// Whether only admins may post.
+    pub announce: bool,
+    /// Whether this worker may post.
+    pub may_post: bool,
     /// Whether this worker is still in it.
     pub state: Membership,
     /// How many are in it.
     pub member_count: u32,
-    /// The addresses of up to 200 of them.
+    /// Their addresses, unless there are over 200.
     pub members: Vec<String>,
+    /// How many of this worker's changes are not yet in force.
+    pub changes_waiting: u32,
+    /// Why posts cannot go for now.
+    pub waiting: Option<String>,
 }
 
 /// One message.
@@ -183,19 +195,7 @@ impl Tx<'_> {
             entry.message.text = entry.message.text.chars().take(PREVIEW_CHARACTERS).collect();
             self.line_of_head(entry)
         });
-        let group = match about.group {
-            Some(group) => Some(GroupSummary {
-                admin: self.address_text(&group.admin)?,
-                state: group.membership,
-                member_count: group.member_count,
-                members: self
-                    .members(&key, LISTED_MAX)?
-                    .iter()
-                    .map(|member| self.address_text(member))
-                    .collect::<Result<_>>()?,
-            }),
-            None => None,
-        };
+        let group = about.group.map(|group| self.group_summary(&key, group)).transpose()?;
         Ok(Conversation {
             key: HEXLOWER.encode(&key.0),
             address: group.is_none().then(|| self.address_text(&Address(key))).transpose()?,
@@ -227,7 +227,9 @@ impl Tx<'_> {
     fn line_of_head(&self, entry: Entry) -> Result<Line> {
         let about = self.about(&entry.conversation)?.unwrap_or_default();
         let request = !entry.outgoing && self.is_request(&entry.conversation, &about)?;
-        let to_person = entry.outgoing && entry.conversation == entry.mailbox.0;
+        let to_person = entry.outgoing && about.group.is_none() && entry.conversation == entry.mailbox.0;
+        let is_waiting = about.group.is_some() && LineState::of(&entry.state).is_unsent();
+        let hold = if is_waiting { self.groups().hold(&entry.conversation)? } else { None };
         Ok(Line {
             file: File::of(&entry, entry.parts == 0 || self.db.files().parts_held(entry.row)? == entry.parts),
             row: entry.row,
@@ -242,6 +244,7 @@ impl Tx<'_> {
             written_at: entry.stamp.written_at,
             state: LineState::of(&entry.state),
             reason: match entry.state {
+                _ if hold.is_some() => hold,
                 State::Refused(refusal) => Some(refusal.to_string()),
                 State::Abandoned => Some("it may have been delivered".to_owned()),
                 _ => None,

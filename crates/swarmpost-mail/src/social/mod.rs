@@ -1,17 +1,13 @@
 //! Contacts, groups, requests and blocking: whom mail is from and to, as a person thinks of it.
 //!
 //! It all runs inside the store's transactions, as methods of [`Tx`], and knows nothing of the network.
-//! `docs/protocol/groups.md` explains how groups change their keys.
 
 mod addresses;
-mod admin;
 mod contacts;
-mod epochs;
 mod error;
+mod groups;
 mod listing;
-mod mend;
 mod names;
-mod notices;
 mod progress;
 pub mod testing;
 #[cfg(test)]
@@ -19,18 +15,17 @@ mod tests;
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey};
 use swarmpost_envelope::{Address, Content, Destination, Message, Opened, Packed};
+use swarmpost_store::Keys;
 
-pub use admin::{GROUP_MEMBERS_MAX, GROUPS_MAX};
 pub use contacts::Membership;
 pub use error::InputError;
+pub(crate) use groups::Route;
+pub use groups::{GROUP_MEMBERS_MAX, GROUPS_MAX, GroupEvent, GroupEventKind, Groups, Task, TaskName};
 pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, parse_key};
 pub use names::NAME_CHARACTERS_MAX;
 pub use progress::Progress;
 
 use crate::{Draft, Result, Row, State, Tx};
-
-/// The conversation that holds outgoing notices. It is of small order, so it is nobody's address.
-const NOTICES: PublicKey = PublicKey([0; 32]);
 
 impl Tx<'_> {
     /// Queues a message for the person or group that [`Tx::resolve`] found.
@@ -55,20 +50,13 @@ impl Tx<'_> {
         if about.group.is_none() {
             return self.queue_packed(&Draft { id, ..Draft::to(Address(*conversation), message) }, &packed);
         }
-        self.active_group(conversation)?;
-        let to = Destination::Group(self.newest_epoch(conversation)?);
-        let draft = Draft { to, conversation: *conversation, message, id, gated: true };
-        let row = self.queue_packed(&draft, &packed)?;
-        if LineState::of(&self.entry(row)?.state).is_unsent() {
-            self.execute("INSERT OR IGNORE INTO unechoed VALUES (?, ?)", (row.0, conversation.0))?;
-        }
-        Ok(row)
+        self.check_may_post(conversation)?;
+        self.queue_packed(&Draft { id, ..Draft::new(Destination::Members(*conversation), message) }, &packed)
     }
 
     /// Takes what [`Tx::post`] queued out of the outbox. Returns whether an attempt may have stored it already.
     pub fn withdraw(&self, row: Row) -> Result<bool> {
-        let entry = self.entry(row)?;
-        if entry.conversation == NOTICES {
+        if self.entry(row)?.notice {
             Err(InputError::NoticeStays.into())
         } else if self.cancel(row)? {
             Ok(self.entry(row)?.state == State::Abandoned)
@@ -104,29 +92,29 @@ pub(crate) fn admit(
     if *mailbox == tx.identity().mailbox() {
         return admit_personal(tx, opened);
     }
-    // A mailbox that an integrator reads by its keys alone is a conversation of its own.
-    let Some(epoch) = tx.epoch_of(mailbox)? else { return Ok(Some(mailbox.0)) };
-    if !epoch.is_open() {
-        return Ok(None);
+    let group = match (tx.db.mailboxes().get(mailbox)?.keys, tx.groups().released_at(mailbox)?) {
+        (Keys::Group(group), _) | (_, Some((group, true))) => group,
+        (_, Some(_)) => return Ok(None),
+        // A mailbox that an integrator reads by its keys alone is a conversation of its own.
+        (_, None) => return Ok(Some(mailbox.0)),
+    };
+    if let Content::Group(notice) = &opened.content {
+        tx.groups().hear(mailbox, opened.from, notice)?;
     }
-    if let Content::Group(event) = &opened.content {
-        tx.hear_in_group(&epoch, opened.from, event)?;
-    }
-    if opened.from == tx.identity().address()
-        && let Some(row) = tx.find(&epoch.group, id, true)?
-    {
-        tx.confirm_post(row)?;
+    if opened.from == tx.identity().address() && tx.groups().echoed(&group, id)? {
         return Ok(None);
     }
     let blocked = tx.about(&opened.from.0)?.is_some_and(|about| about.blocked);
     let shown = matches!(opened.content, Content::Chat { .. }) && !blocked;
-    Ok(shown.then_some(epoch.group))
+    Ok(shown.then_some(group))
 }
 
 fn admit_personal(tx: &Tx, opened: &Opened) -> Result<Option<PublicKey>> {
     let conversation = opened.from.0;
     match (&opened.content, tx.about(&conversation)?) {
-        (Content::Group(event), _) => tx.hear_in_person(opened.from, event).map(|()| None),
+        (Content::Group(event), _) => {
+            tx.groups().hear(&tx.identity().mailbox(), opened.from, event).map(|()| None)
+        }
         (Content::Chat { .. }, Some(about)) if !about.blocked => Ok(Some(conversation)),
         (Content::Chat { .. }, None) => {
             tx.put_about(&conversation, &contacts::About::default())?;
@@ -134,14 +122,4 @@ fn admit_personal(tx: &Tx, opened: &Opened) -> Result<Option<PublicKey>> {
         }
         _ => Ok(None),
     }
-}
-
-/// Hears that messages expired unread. Group notices may have been among them.
-pub(crate) fn missed(tx: &Tx, mailbox: &MailboxId) -> Result<()> {
-    if *mailbox == tx.identity().mailbox() {
-        return tx.active_groups()?.iter().try_for_each(|(key, _)| tx.ask_for_keys(key));
-    }
-    let Some(epoch) = tx.epoch_of(mailbox)? else { return Ok(()) };
-    tx.forget_saved_posts(&epoch)?;
-    tx.ask_for_keys(&epoch.group)
 }

@@ -11,7 +11,7 @@ impl Device {
     }
 
     fn place(&self) -> Cursor {
-        self.with(|tx| tx.incoming().mailbox(&self.mailbox())).cursor
+        self.with(|tx| tx.incoming().mailbox(&self.mailbox())).unwrap().cursor
     }
 
     /// Stands in for an upgrade, by undoing what [`later`] did to the kept heads.

@@ -1,5 +1,6 @@
 mod histories;
 mod keeping;
+mod social;
 
 use std::cell::RefCell;
 
@@ -66,7 +67,7 @@ impl Device {
     }
 
     fn cursor(&self) -> u64 {
-        self.with(|tx| tx.incoming().mailbox(&self.mailbox())).cursor.number
+        self.with(|tx| tx.incoming().mailbox(&self.mailbox())).unwrap().cursor.number
     }
 
     fn droppable(&self, gone: u64) -> u64 {
@@ -93,7 +94,7 @@ impl Device {
         self.with(|tx| {
             let heads = tx.outgoing().ready_heads(&peer().mailbox(), 100)?.into_iter();
             heads
-                .filter_map(|(place, _)| tx.outgoing().head_parcel(&peer().mailbox(), place).transpose())
+                .filter_map(|place| tx.outgoing().head_parcel(&peer().mailbox(), place).transpose())
                 .collect()
         })
     }

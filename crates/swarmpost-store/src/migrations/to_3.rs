@@ -129,9 +129,9 @@ fn outbox(tx: &Transaction) -> Result<()> {
         // Refusals were stored as the old protocol encoded them, and the next try brings them back.
         tx.run(
             "INSERT INTO outbox
-             SELECT place, row, mailbox, parts, gated, attempts_open, doubted, NULL, 0, head_routes, part_routes, ?, ?
+             SELECT place, row, mailbox, parts, attempts_open, doubted, NULL, 0, head_routes, part_routes, ?, ?
              FROM old_outbox WHERE row = ?",
-            (conversation.0, tx.seal(&record), row),
+            (tx.seal(&record), conversation.0, row),
         )?;
     }
     Ok(())
@@ -164,11 +164,9 @@ impl From<OldRecord> for Record {
         } else {
             Body::Chat { label, text, file_name, data, parts }
         };
-        let to = old.to.map(|(to, gated)| match to {
+        let to = old.to.map(|(to, _)| match to {
             OldKeys::Person(_) => To::Person,
-            OldKeys::Group(epoch, read, write) => {
-                To::Holders { keys: SharedKeys { epoch, read, write }, gated }
-            }
+            OldKeys::Group(epoch, read, write) => To::Holders(SharedKeys { epoch, read, write }),
         });
         Self { mailbox, id, from, device, sequence, written_at, stored_at, body, to }
     }

@@ -62,9 +62,11 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
         }
         None => (
             Home::create(&session.folder, identity, &invite, passphrase.as_deref())?,
-            "Restored. `swarmpost fetch` brings back the mail that has not expired.".to_owned(),
+            "Restored. `swarmpost fetch` brings back your groups, and the mail that has not expired."
+                .to_owned(),
         ),
     };
+    home.store(StoreMode::Shared)?.write(WallTime(0), |tx| tx.groups().read_list_again())?;
     print_address(session, &home, false)?;
     session.output.note(note);
     Ok(())

@@ -3,8 +3,8 @@
 use clap::{Args, Subcommand};
 use serde_json::json;
 use swarmpost_base::PublicKey;
-use swarmpost_client::social::{GROUP_MEMBERS_MAX, InputError};
-use swarmpost_client::{Client, Error};
+use swarmpost_client::social::{GROUP_MEMBERS_MAX, GroupEvent, GroupEventKind, InputError};
+use swarmpost_client::{Address, Client, Error, Tx};
 
 use super::people::{list, marks, title};
 use super::words::{self, count};
@@ -18,16 +18,34 @@ pub enum GroupCommand {
         name: String,
         /// Its first members: names or addresses
         people: Vec<String>,
+        /// Let only admins post
+        #[arg(long)]
+        announce: bool,
         #[command(flatten)]
         delivery: Delivery,
     },
-    /// Add people to a group that you made
+    /// Add people to a group of which you are an admin
     Add(Change),
-    /// Remove people from a group that you made, and change its keys
+    /// Remove people from a group of which you are an admin, and change its keys
     Remove(Change),
-    /// Leave a group. If you made it, this closes it for everyone
-    Leave {
+    /// Choose who may change a group
+    #[command(subcommand)]
+    Admin(AdminCommand),
+    /// Give a group another name, for all its members
+    Rename {
         group: String,
+        name: String,
+        #[command(flatten)]
+        delivery: Delivery,
+    },
+    /// Take up an invitation that came when this device was at a limit
+    Join(Own),
+    /// Leave a group, once your queued posts have gone. If you are its only admin, this closes it for everyone
+    Leave(Own),
+    /// Send the posts that wait for one group to another
+    MovePosts {
+        from: String,
+        to: String,
         #[command(flatten)]
         delivery: Delivery,
     },
@@ -35,6 +53,21 @@ pub enum GroupCommand {
     List,
     /// List a group's members
     Members { group: String },
+    /// Show who joined, left or was removed
+    Log {
+        group: String,
+        /// How many events to show
+        #[arg(long, default_value_t = 50, value_name = "COUNT")]
+        limit: u32,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum AdminCommand {
+    /// Make members admins
+    Add(Change),
+    /// Make admins ordinary members. Name yourself to hand the group over
+    Remove(Change),
 }
 
 #[derive(Args)]
@@ -47,56 +80,149 @@ pub struct Change {
     delivery: Delivery,
 }
 
+#[derive(Args)]
+pub struct Own {
+    group: String,
+    #[command(flatten)]
+    delivery: Delivery,
+}
+
+/// A change that this device has taken on.
+struct Queued {
+    key: PublicKey,
+    name: String,
+    /// What to say once it is in force.
+    done: &'static str,
+    /// The group's last event before it.
+    last_event: Option<i64>,
+    delivery: Delivery,
+}
+
 pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<()> {
     let (client, output) = (session.offline()?, session.output);
-    let (name, done, delivery) = match command {
+    let queue = |name: String, done, delivery, work: &dyn Fn(&Tx, &PublicKey) -> Result<(), Error>| {
+        client.write(|tx| {
+            let key = tx.resolve(&name)?;
+            let last_event = tx.group_events(&key, 1)?.pop().map(|event| event.number);
+            work(tx, &key).map(|()| Queued { key, name, done, last_event, delivery })
+        })
+    };
+    let change = |change: Change, done, work: fn(&Tx, &PublicKey, &[Address]) -> Result<(), Error>| {
+        queue(change.group, done, change.delivery, &|tx, key| {
+            work(tx, key, &tx.resolve_people(&change.people)?)
+        })
+    };
+    let queued = match command {
         GroupCommand::List => return list_groups(&client, output),
         GroupCommand::Members { group } => return list_members(&client, output, &group),
-        GroupCommand::Create { name, people, delivery } => {
-            client.write(|tx| match (tx.create_group(&name)?, tx.resolve_people(&people)?) {
-                (_, people) if people.is_empty() => Ok(()),
-                (group, people) => tx.add_members(&group, &people),
-            })?;
-            (name, "Created", delivery)
+        GroupCommand::Log { group, limit } => return log(&client, output, &group, limit),
+        GroupCommand::MovePosts { from, to, delivery } => {
+            return move_posts(&client, output, &from, &to, delivery).await;
         }
-        GroupCommand::Add(Change { group, people, delivery }) => {
-            client.write(|tx| tx.add_members(&tx.resolve(&group)?, &tx.resolve_people(&people)?))?;
-            (group, "Added to", delivery)
+        GroupCommand::Create { name, people, announce, delivery } => client.write(|tx| {
+            let key = if announce { tx.create_announcement_group(&name) } else { tx.create_group(&name) }?;
+            if !people.is_empty() {
+                tx.add_members(&key, &tx.resolve_people(&people)?)?;
+            }
+            Ok(Queued { key, name, done: "Created", last_event: None, delivery })
+        }),
+        GroupCommand::Add(it) => change(it, "Added to", |tx, key, people| tx.add_members(key, people)),
+        GroupCommand::Remove(it) => {
+            change(it, "Removed from", |tx, key, people| tx.remove_members(key, people))
         }
-        GroupCommand::Remove(Change { group, people, delivery }) => {
-            client.write(|tx| tx.remove_members(&tx.resolve(&group)?, &tx.resolve_people(&people)?))?;
-            (group, "Removed from", delivery)
+        GroupCommand::Admin(AdminCommand::Add(it)) => {
+            change(it, "Made admin of", |tx, key, people| tx.add_admins(key, people))
         }
-        GroupCommand::Leave { group, delivery } => {
-            client.write(|tx| tx.leave_group(&tx.resolve(&group)?))?;
-            (group, "Left", delivery)
+        GroupCommand::Admin(AdminCommand::Remove(it)) => {
+            change(it, "No longer admin of", |tx, key, people| tx.remove_admins(key, people))
         }
-    };
-    let mut is_turned_away = false;
-    let announce = async |limit| {
+        GroupCommand::Rename { group, name, delivery } => {
+            queue(group, "Renamed", delivery, &|tx, key| tx.rename_group(key, &name))
+        }
+        GroupCommand::Join(Own { group, delivery }) => {
+            queue(group, "Joined", delivery, &|tx, key| tx.join_group(key))
+        }
+        GroupCommand::Leave(Own { group, delivery }) => {
+            queue(group, "Left", delivery, &|tx, key| tx.leave_group(key))
+        }
+    }?;
+    carry_out(&client, output, queued).await
+}
+
+/// Tells a person, beside a command's own output, what has happened in their groups.
+pub fn tell_news(client: &Client, output: Output) -> Result<(), Error> {
+    for event in client.write(|tx| tx.take_group_events())? {
+        output.note(format!("{}: {}.", event.group.as_deref().unwrap_or("A group"), event.text));
+    }
+    for one in client.read(|tx| tx.groups_in_trouble())? {
+        output.note(format!("Warning: {}: {}.", one.0, one.1));
+    }
+    Ok(())
+}
+
+/// Tries to send all that waits. Being turned away is no refusal: it goes out after `rejoin`.
+async fn flush(client: &Client, output: Output, delivery: &Delivery) -> anyhow::Result<()> {
+    let attempt = async |limit| {
         match tokio::time::timeout(limit, client.flush()).await {
-            // Not a refusal: the change is made on this device, and goes out after `rejoin`.
-            Ok(Err(Error::BadPass)) => is_turned_away = true,
+            Ok(Err(Error::BadPass)) => output.note(format!("Warning: {}.", words::bad_pass())),
             Ok(flushed) => flushed?,
             Err(_) => {}
         }
         Ok(())
     };
-    delivery.attempt(&client, announce).await?;
-    let (unsent, refused) = client.read(|tx| tx.unsent_notices())?;
-    let later = if unsent > 0 { " The others are told when you next connect." } else { "" };
+    delivery.attempt(client, attempt).await
+}
+
+async fn carry_out(client: &Client, output: Output, queued: Queued) -> anyhow::Result<()> {
+    let Queued { key, name, done, last_event, delivery } = queued;
+    flush(client, output, &delivery).await?;
+    let ([changes, notices, refused], events) =
+        client.read(|tx| Ok::<_, Error>((tx.unfinished_changes(&key)?, tx.group_events(&key, u32::MAX)?)))?;
+    let is_rejection =
+        |event: &GroupEvent| event.event == GroupEventKind::Rejected && Some(event.number) > last_event;
+    if let Some(rejection) = events.into_iter().rfind(is_rejection) {
+        return Err(Exit::Refused.because(rejection.text));
+    }
+    let text = match (changes, notices) {
+        (0, 0) => format!("{done} {name}."),
+        (0, _) => format!("{done} {name}. The others are told when you next connect."),
+        _ => {
+            format!("The change to {name} is queued, and not yet in force. It is tried whenever you connect.")
+        }
+    };
+    let unsent = changes + notices;
     output.result(
         "group_changed",
-        &json!({ "name": name, "unsent": unsent }),
-        format!("{done} {name}.{later}"),
+        &json!({ "name": name, "unsent": unsent, "in_force": changes == 0 }),
+        text,
     )?;
-    if is_turned_away {
-        output.note(format!("Warning: {}.", words::bad_pass()));
+    match (changes, notices) {
+        _ if !delivery.wait || unsent == 0 => Ok(()),
+        (0, _) => {
+            let exit = if refused == notices { Exit::Refused } else { Exit::Unknown };
+            Err(exit.because(format!("{} not saved yet", count(notices, "notice"))))
+        }
+        _ => Err(Exit::Unknown.because("the change is not in force yet")),
     }
-    let exit = if refused == unsent { Exit::Refused } else { Exit::Unknown };
+}
+
+async fn move_posts(
+    client: &Client,
+    output: Output,
+    from: &str,
+    to: &str,
+    delivery: Delivery,
+) -> anyhow::Result<()> {
+    let rows = client.write(|tx| tx.move_posts(&tx.resolve(from)?, &tx.resolve(to)?))?;
+    flush(client, output, &delivery).await?;
+    let unsent =
+        client.read(|tx| tx.outbox_rows())?.into_iter().filter(|row| rows.contains(row)).count() as u64;
+    let text = format!("Moved {} to {to}.", count(rows.len() as u64, "post"));
+    output.result("posts_moved", &json!({ "rows": rows, "unsent": unsent }), text)?;
     match delivery.wait && unsent > 0 {
         true => {
-            Err(exit.because(format!("{} not saved yet; see `swarmpost outbox`", count(unsent, "notice"))))
+            Err(Exit::Unknown
+                .because(format!("{} not saved yet; see `swarmpost outbox`", count(unsent, "post"))))
         }
         false => Ok(()),
     }
@@ -105,32 +231,48 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
 fn list_groups(client: &Client, output: Output) -> anyhow::Result<()> {
     let mut groups = client.read(|tx| tx.conversations())?;
     groups.retain(|one| one.group.is_some());
-    let me = client.read(|tx| tx.own_address_text())?;
     list(output, "group", &groups, "No groups yet. Make one with `swarmpost group create NAME`.", |one| {
         let about = one.group.as_ref().map(|group| {
-            let admin = if group.admin == me { ", and you are the admin" } else { "" };
-            format!("{}{admin}", count(group.member_count.into(), "member"))
+            let admin = match (group.you_are_admin, group.admins.len()) {
+                (false, _) => "",
+                (true, 1) => ", and you are the admin",
+                (true, _) => ", and you are an admin",
+            };
+            let announce = if group.announce { "; only admins post" } else { "" };
+            let waiting = group.waiting.as_ref().map(|reason| format!("; {reason}")).unwrap_or_default();
+            format!("{}{admin}{announce}{waiting}", count(group.member_count.into(), "member"))
         });
         format!("{}: {}{}", title(one), about.unwrap_or_default(), marks(one))
     })
 }
 
 fn list_members(client: &Client, output: Output, group: &str) -> anyhow::Result<()> {
-    let members = client.read(|tx| {
-        let key: PublicKey = tx.resolve(group)?;
-        let admin = tx.admin_of(&key)?.ok_or(InputError::NotAGroup)?;
-        let members = tx.members(&key, GROUP_MEMBERS_MAX)?.into_iter();
-        members
-            .map(|member| Ok((member, tx.name_of(&member)?, member == admin)))
-            .collect::<Result<Vec<_>, Error>>()
+    let (members, admins) = client.read(|tx| {
+        let key = tx.resolve(group)?;
+        Ok::<_, Error>((tx.members(&key, GROUP_MEMBERS_MAX)?, tx.admins(&key)?))
     })?;
     if members.is_empty() {
-        output.note("The list has not arrived yet, or has over 200 members and only the admin has it.");
+        output.note("The list has not arrived yet, or has over 200 members and only the admins have it.");
     }
-    members.into_iter().try_for_each(|(address, name, admin)| {
-        let shown = name.as_deref().unwrap_or(if address == client.address() { "you" } else { "" });
-        let address = client.read(|tx| tx.address_text(&address))?;
-        let text = format!("{address}  {shown}{}", if admin { " (admin)" } else { "" });
+    let describe =
+        |tx: &Tx, member: &Address| Ok::<_, Error>((*member, tx.address_text(member)?, tx.name_of(member)?));
+    let members =
+        client.read(|tx| members.iter().map(|member| describe(tx, member)).collect::<Result<Vec<_>, _>>())?;
+    members.into_iter().try_for_each(|(member, address, name)| {
+        let (admin, you) = (admins.contains(&member), if member == client.address() { "you" } else { "" });
+        let text =
+            format!("{address}  {}{}", name.as_deref().unwrap_or(you), if admin { " (admin)" } else { "" });
         output.result("member", &json!({ "address": address, "name": name, "admin": admin }), text)
+    })
+}
+
+fn log(client: &Client, output: Output, group: &str, limit: u32) -> anyhow::Result<()> {
+    let events = client.read(|tx| {
+        let key = tx.resolve(group)?;
+        tx.admin_of(&key)?.ok_or(InputError::NotAGroup)?;
+        tx.group_events(&key, limit)
+    })?;
+    events.iter().try_for_each(|event| {
+        output.result("group_event", event, format!("{}  {}", words::time(event.at), event.text))
     })
 }

@@ -104,7 +104,7 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
             Err(Exit::Unknown.because(format!("it was {outcome}")))
         }
         LineState::Cancelled => {
-            anyhow::bail!("it was cancelled, by hand or because you are no longer in the group")
+            anyhow::bail!("it was cancelled")
         }
         LineState::Refused => Err(Exit::Refused.because(outcome)),
         _ => Err(Exit::Unknown.because("not confirmed in time; sending it again with the same --id is safe")),

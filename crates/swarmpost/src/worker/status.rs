@@ -88,6 +88,7 @@ pub fn warn(client: &Client, output: Output, before: &Progress) -> anyhow::Resul
             format!("warning: {} {what}", count(number, "message")),
         );
     }
+    super::groups::tell_news(client, output)?;
     if progress.losses > before.losses {
         let text = "warning: a swarm that holds your mail has given some up after a failure. You get all that it still has; ask for anything that you were expecting";
         output.notice("loss", &json!({}), text);

@@ -44,7 +44,7 @@ fn send(ann: &Store, heads: &mut Vec<Item>, parts: &mut Vec<Item>) -> usize {
         let (outgoing, mailbox) = (tx.outgoing(), tx.outgoing().mailboxes()?[0]);
         let uploads = outgoing.unsaved_parts(&mailbox, 99)?;
         let mut send_heads = || {
-            for (place, _) in outgoing.ready_heads(&mailbox, 99)? {
+            for place in outgoing.ready_heads(&mailbox, 99)? {
                 let parcel = outgoing.head_parcel(&mailbox, place)?.unwrap();
                 outgoing.mark_saved(&parcel)?;
                 heads.push(parcel.item);
@@ -66,7 +66,7 @@ fn send(ann: &Store, heads: &mut Vec<Item>, parts: &mut Vec<Item>) -> usize {
 fn receive(bob: &Store, heads: &[Item], parts: &[Item]) {
     write(bob, |tx| {
         let mailbox = tx.identity().mailbox();
-        let after = tx.incoming().mailbox(&mailbox)?.cursor.number;
+        let after = tx.incoming().mailbox(&mailbox)?.unwrap().cursor.number;
         let page = Page { after, items: heads[after as usize..].to_vec(), end: true, ..Page::default() };
         tx.incoming().take_page(&mailbox, &page)?.unwrap();
         tx.set_low_data(false)?;
@@ -121,7 +121,7 @@ fn states_cursors_and_ids_carry_over() {
         tx.check_integrity()
     });
     write(&bob, |tx| {
-        assert_eq!(tx.incoming().mailbox(&tx.identity().mailbox())?.cursor.number, 3);
+        assert_eq!(tx.incoming().mailbox(&tx.identity().mailbox())?.unwrap().cursor.number, 3);
         assert!(matches!(tx.entry(Row(2))?.state, State::Held { .. }));
         let rows = |entries: Vec<swarmpost_client::Entry>| {
             entries.iter().map(|entry| entry.row.0).collect::<Vec<_>>()

@@ -2,6 +2,7 @@
 
 mod disk;
 mod field;
+mod groups;
 mod harness;
 mod honesty;
 mod input;

@@ -43,7 +43,7 @@ fn a_removed_member_is_shut_out_and_an_absent_one_catches_up() {
     bob.ok(&["send", "team", "written offline", "--file", &photo, "--timeout", "0"]);
     admin.ok(&["group", "remove", "team", &carol.address, "--wait"]);
     admin.send("team", "two");
-    assert_eq!(carol.json(&["send", "team", "still here?"])[0]["state"], "cancelled");
+    assert_eq!(carol.json(&["send", "team", "still here?"])[0]["state"], "refused");
     assert_eq!(dan.fetch(), ["two"]);
     dan.ok(&["group", "leave", "team", "--wait"]);
     admin.ok(&["sync"]);
@@ -72,6 +72,10 @@ fn sync_does_not_count_a_removed_members_post_as_sent() {
     carol.ok(&["send", "team", "too late", "--timeout", "0"]);
     carol.ok(&["send", &admin.address, "in time", "--timeout", "0"]);
     admin.ok(&["group", "remove", "team", &carol.address, "--wait"]);
-    assert_eq!(carol.json(&["sync"])[0]["sent"], 1);
+    let synced = carol.run(&["--json", "sync"]);
+    assert!(
+        synced.code == 3 && synced.lines()[0]["sent"] == 1 && synced.lines()[0]["outbox"] == 1,
+        "{synced:?}"
+    );
     assert_eq!(admin.fetch(), ["in time"]);
 }

@@ -1,22 +1,28 @@
-//! Real stores and real envelopes, joined by mailboxes that are plain lists, so that each test chooses its own races.
-
-#![allow(missing_docs)]
+//! Fills a home and empties it again without a network, so that hundreds of damaged copies can each be tried.
+//!
+//! It keeps none of a swarm's rules. The protocol is tested in the simulator.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use rand::SeedableRng;
 use swarmpost_base::{MailboxId, PublicKey, Random, WallTime};
-use swarmpost_envelope::{Address, Content, GroupKeys, Identity, MailboxKeys, Message};
+use swarmpost_envelope::{Address, Identity, Message};
+use swarmpost_mail::Way;
 use swarmpost_map::testing::TestNetwork;
-use swarmpost_wire::mail::{Item, ItemKind, Page};
+use swarmpost_wire::held::Held;
+use swarmpost_wire::mail::{Item, ItemKind, Op, Page, Reply, Request};
 
 use crate::social::InputError;
 use crate::{Error, Result, Row, Store, Tx};
 
-/// Each mailbox's heads, and how many of them have expired; and every part.
+/// Each mailbox's heads, and how many of them have expired; every part; and each mailbox's record.
 #[derive(Clone, Default)]
-pub struct Swarm(RefCell<BTreeMap<MailboxId, (Vec<Item>, usize)>>, RefCell<Vec<Item>>);
+pub struct Swarm(
+    RefCell<BTreeMap<MailboxId, (Vec<Item>, usize)>>,
+    RefCell<Vec<Item>>,
+    RefCell<BTreeMap<MailboxId, Held>>,
+);
 
 impl Swarm {
     pub fn device(&self, seed: u8) -> Device<'_> {
@@ -33,16 +39,8 @@ impl Swarm {
         self.0.borrow_mut().values_mut().for_each(|(items, expired)| *expired = items.len());
     }
 
-    /// The texts that anyone holding `keys` could open.
-    pub fn readable_with(&self, keys: &GroupKeys) -> Vec<String> {
-        let (mailboxes, keys) = (self.0.borrow(), MailboxKeys::Group(keys.clone()));
-        let opened = mailboxes
-            .values()
-            .flat_map(|(items, _)| items)
-            .flat_map(|item| swarmpost_envelope::open(&keys, item));
-        let text =
-            |content| if let Content::Chat { message, .. } = content { Some(message.text) } else { None };
-        opened.filter_map(|opened| text(opened.content)).collect()
+    fn store(&self, mailbox: MailboxId, head: Item) {
+        self.0.borrow_mut().entry(mailbox).or_default().0.push(head);
     }
 }
 
@@ -70,14 +68,9 @@ impl Device<'_> {
         self.run(|tx| tx.post(to, Message::text(text), None));
     }
 
-    pub fn texts(&self, conversation: &PublicKey) -> Vec<String> {
-        let entries = self.run(|tx| tx.history(conversation, None, 1000));
-        entries.into_iter().map(|entry| entry.message.text).collect()
-    }
-
     /// Reads each mailbox once. Returns whether there was anything new.
     pub fn fetch(&self) -> bool {
-        let mut news = false;
+        let mut news = self.keep_groups();
         for mailbox in self.run(|tx| tx.incoming().mailboxes()) {
             let (name, after) = (mailbox.mailbox, mailbox.cursor.number);
             let (items, expired) = self.swarm.0.borrow().get(&name).cloned().unwrap_or_default();
@@ -111,16 +104,17 @@ impl Device<'_> {
     /// Sends what the engine would once the mailboxes had been read. Returns whether there was anything.
     pub fn send(&self) -> bool {
         self.run(|tx| {
-            let reading: Vec<_> = tx.incoming().mailboxes()?.iter().map(|mailbox| mailbox.mailbox).collect();
             let mut sent = false;
             for mailbox in tx.outgoing().mailboxes()? {
+                if tx.outgoing().way(&mailbox)? != Way::Open {
+                    continue;
+                }
                 for upload in tx.outgoing().unsaved_parts(&mailbox, 1000)? {
                     let parcel = tx.outgoing().part_parcel(upload.place, upload.index)?.unwrap();
                     self.swarm.1.borrow_mut().push(parcel.item.clone());
                     tx.outgoing().mark_saved(&parcel)?;
                 }
-                let queued = tx.outgoing().ready_heads(&mailbox, 1000)?.into_iter();
-                for (place, _) in queued.take_while(|(_, gated)| !gated || reading.contains(&mailbox)) {
+                for place in tx.outgoing().ready_heads(&mailbox, 1000)? {
                     let parcel = tx.outgoing().head_parcel(&mailbox, place)?.unwrap();
                     let held = |index| {
                         let name = (parcel.item.id, ItemKind::Part { index });
@@ -131,11 +125,47 @@ impl Device<'_> {
                         tx.outgoing().upload_again(&parcel)?;
                         break;
                     }
-                    self.swarm.0.borrow_mut().entry(mailbox).or_default().0.push(parcel.item.clone());
+                    self.swarm
+                        .store(tx.outgoing().request(&mailbox, &[], true)?.0.mailbox, parcel.item.clone());
                     tx.outgoing().mark_saved(&parcel)?;
                 }
             }
             Ok(sent)
+        })
+    }
+
+    /// Takes one step with each group's record, and sends notices. Returns whether there was anything to do.
+    fn keep_groups(&self) -> bool {
+        self.run(|tx| {
+            let (groups, mut records) = (tx.groups(), self.swarm.2.borrow_mut());
+            let names = groups.tasks(100)?;
+            for (name, _) in &names {
+                let Some(task) = groups.task(*name)? else { continue };
+                let Request { mailbox, op } = &task.request;
+                let held = records.entry(*mailbox).or_default();
+                let reply = match op {
+                    Op::GetRecord(known) => {
+                        groups.take_record(&task, held.pages(known, 0).collect())?;
+                        continue;
+                    }
+                    Op::PutRecord(put) => {
+                        match held.check(mailbox, put, task.key.as_ref().map(|key| key.public())) {
+                            Ok(next) => {
+                                *held = next;
+                                Reply::RecordPut
+                            }
+                            Err(error) => Reply::Declined(error.into()),
+                        }
+                    }
+                    Op::Send(items) => {
+                        self.swarm.store(*mailbox, items[0].clone());
+                        Reply::Sent { saved: 1, rest: None }
+                    }
+                    other => panic!("{other:?}"),
+                };
+                groups.take_reply(&task, &reply)?;
+            }
+            Ok(!names.is_empty())
         })
     }
 

@@ -1,0 +1,205 @@
+//! Makes the requests that keep groups in order: records, the worker's list of groups, and notices.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swarmpost_base::Moment;
+use swarmpost_mail::social::{Task, TaskName};
+use swarmpost_mail::{Result, Tx};
+use swarmpost_wire::mail::Reply;
+use swarmpost_wire::record::RecordPage;
+
+use crate::exchange::{Exchange, Heard};
+use crate::network::{Ask, Network};
+use crate::paths::Aim;
+use crate::requests::{Class, Owner, Report};
+use crate::retry::{Failure, Retry};
+
+/// Few enough that a person's mail never finds much ahead of it on the link.
+const NOTICES_OPEN_MAX: usize = 8;
+const OTHERS_OPEN_MAX: usize = 32;
+/// Notices that are looked at, so that some refused ones do not hold up the rest.
+const NOTICES_KNOWN_MAX: usize = 64;
+/// Some work falls due by the calendar.
+const LOOK_INTERVAL: Duration = Duration::from_hours(1);
+/// The wait after a refusal. It doubles with each one, up to the wait for what depends on other people.
+const REST_FIRST: Duration = Duration::from_millis(100);
+const REST_MAX: Duration = Duration::from_mins(5);
+/// After this many refusals nobody is kept waiting for the work. Losing a race to another admin is one.
+const REFUSALS_AWAITED: u32 = 5;
+
+#[derive(Default)]
+pub(crate) struct Keeper {
+    /// When the store was last asked what is to be done, unless it has changed since.
+    looked_at: Option<Moment>,
+    jobs: BTreeMap<TaskName, Job>,
+    /// Rises whenever [`Keeper::is_settled`] may have changed.
+    pub revision: u64,
+}
+
+#[derive(Default)]
+struct Job {
+    exchange: Exchange,
+    task: Option<Task>,
+    pages: Vec<RecordPage>,
+    refusals: u32,
+    /// Whether only somebody else can move it on.
+    is_stuck: bool,
+    answered_at: Option<Moment>,
+    /// A device that only sends opens its read link late, unless it is asked to.
+    has_asked_for_link: bool,
+}
+
+impl Keeper {
+    /// Hears that the store has changed.
+    pub(crate) fn wake(&mut self) {
+        self.looked_at = None;
+    }
+
+    /// Has everything tried again now.
+    pub(crate) fn hurry(&mut self) {
+        self.jobs.retain(|_, job| job.exchange.is_open());
+        self.wake();
+    }
+
+    /// Forgets requests that the network has given up already.
+    pub(crate) fn forget(&mut self) {
+        self.jobs.clear();
+        self.wake();
+    }
+
+    /// Whether all is done that can be, with the notices or apart from them.
+    pub(crate) fn is_settled(&self, with_notices: bool) -> bool {
+        let mut jobs = self.jobs.iter().filter(|(name, _)| with_notices || !is_notice(name));
+        self.looked_at.is_some() && jobs.all(|(_, job)| job.is_given_up())
+    }
+
+    pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
+        self.jobs.values_mut().map(|job| &mut job.exchange.retry)
+    }
+
+    pub(crate) fn timers(&self) -> impl Iterator<Item = Moment> {
+        self.jobs.values().filter_map(Job::due_at)
+    }
+
+    /// Notices wait while `is_mail_leaving`.
+    pub(crate) fn advance(
+        &mut self,
+        tx: &Tx,
+        network: &mut Network,
+        now: Moment,
+        is_mail_leaving: bool,
+    ) -> Result<()> {
+        if self.looked_at.is_none_or(|at| now >= at + LOOK_INTERVAL) {
+            let tasks = BTreeMap::from_iter(tx.groups().tasks(NOTICES_KNOWN_MAX)?);
+            self.jobs.retain(|name, job| job.exchange.is_open() || tasks.contains_key(name));
+            tasks
+                .into_iter()
+                .for_each(|(name, is_stuck)| self.jobs.entry(name).or_default().is_stuck = is_stuck);
+            (self.looked_at, self.revision) = (Some(now), self.revision + 1);
+        }
+        if network.link().or(network.send_link()).is_none() {
+            return Ok(());
+        }
+        let mut room = [OTHERS_OPEN_MAX, if is_mail_leaving { 0 } else { NOTICES_OPEN_MAX }];
+        for name in self.jobs.iter().filter(|(_, job)| job.exchange.is_open()).map(|(name, _)| name) {
+            room[usize::from(is_notice(name))] = room[usize::from(is_notice(name))].saturating_sub(1);
+        }
+        for (name, job) in &mut self.jobs {
+            let room = &mut room[usize::from(is_notice(name))];
+            if *room > 0 && job.due_at().is_some_and(|at| at <= now) {
+                job.ask(tx, network, now, *name)?;
+                self.revision += 1;
+                *room -= usize::from(job.exchange.is_open());
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn hear(
+        &mut self,
+        tx: &Tx,
+        network: &mut Network,
+        now: Moment,
+        name: TaskName,
+        report: Report,
+    ) -> Result<()> {
+        let Some(job) = self.jobs.get_mut(&name) else { return Ok(()) };
+        let Some(task) = &job.task else { return Ok(()) };
+        let mut is_refused = false;
+        self.revision += 1;
+        let failure = job.exchange.hear(network, now, report, |reply| match reply {
+            Reply::Record(page) => {
+                job.pages.push(*page);
+                if job.pages.last().is_some_and(|page| !page.end) {
+                    return Ok(Heard::More);
+                }
+                job.answered_at = Some(now);
+                tx.groups().take_record(task, std::mem::take(&mut job.pages)).map(|()| Heard::Last)
+            }
+            reply if tx.groups().take_reply(task, &reply)? => {
+                job.refusals = 0;
+                Ok(Heard::Last)
+            }
+            _ => {
+                is_refused = true;
+                Ok(Heard::Wrong)
+            }
+        })?;
+        if let Some(Failure::Declined(refusal)) = &failure {
+            tx.groups().take_reply(task, &Reply::Declined(refusal.clone()))?;
+        }
+        if is_refused || matches!(failure, Some(Failure::Declined(_) | Failure::Member)) {
+            job.rest(now);
+        }
+        if !job.exchange.is_open() {
+            self.wake();
+        }
+        Ok(())
+    }
+}
+
+impl Job {
+    fn due_at(&self) -> Option<Moment> {
+        let rested = self.answered_at.filter(|_| self.is_stuck).map(|at| at + REST_MAX);
+        self.exchange.due_at().map(|at| at.max(rested.unwrap_or_default()))
+    }
+
+    fn is_given_up(&self) -> bool {
+        self.refusals >= REFUSALS_AWAITED || self.is_stuck && self.answered_at.is_some()
+    }
+
+    fn ask(&mut self, tx: &Tx, network: &mut Network, now: Moment, name: TaskName) -> Result<()> {
+        (self.task, self.pages) = (tx.groups().task(name)?, Vec::new());
+        let Some(Task { request, key, .. }) = &self.task else {
+            self.rest(now);
+            return Ok(());
+        };
+        let is_read = request.op.is_read();
+        if is_read && network.link().is_none() && !std::mem::replace(&mut self.has_asked_for_link, true) {
+            network.hurry();
+        }
+        let ask = Ask {
+            owner: Owner::Keeper(name),
+            request: request.clone(),
+            key: key.as_ref(),
+            class: if is_read { Class::Mail } else { Class::Write },
+            bulk: false,
+            aim: if is_read { Aim::Any } else { Aim::Leader },
+            spare: !is_notice(&name),
+        };
+        self.exchange.ask(network, now, ask);
+        Ok(())
+    }
+
+    /// The retry's own back-off starts afresh with each answer, and a refused change is always followed by one.
+    fn rest(&mut self, now: Moment) {
+        let until = now + REST_FIRST.saturating_mul(1 << self.refusals.min(16)).min(REST_MAX);
+        self.exchange.retry.put_off(until.max(self.exchange.retry.due_at()));
+        self.refusals += 1;
+    }
+}
+
+fn is_notice(name: &TaskName) -> bool {
+    matches!(name, TaskName::Notice(_))
+}

@@ -1,0 +1,292 @@
+//! What a person can ask of a group. It all works offline: a change waits until the swarm has taken its record.
+
+use std::collections::BTreeSet;
+
+use rand::RngExt;
+use swarmpost_base::{MailboxId, PublicKey};
+use swarmpost_envelope::{Address, Destination};
+use swarmpost_group::tracker::{Standing, Tracker};
+use swarmpost_group::{ADMINS_MAX, Charter, LISTED_MAX, Rejection, Wish};
+
+use super::Kept;
+use crate::social::contacts::{About, Group};
+use crate::social::{GroupSummary, InputError, Membership};
+use crate::{Result, Row, Tx};
+
+/// The most groups that one device reads.
+pub const GROUPS_MAX: usize = 250;
+/// The most members of one group.
+pub const GROUP_MEMBERS_MAX: usize = swarmpost_group::MEMBERS_MAX;
+
+impl Tx<'_> {
+    /// Makes a group with this worker as its admin and only member, and returns its conversation.
+    pub fn create_group(&self, name: &str) -> Result<PublicKey> {
+        self.found_group(name, false)
+    }
+
+    /// The same, for a group in which only admins may post.
+    pub fn create_announcement_group(&self, name: &str) -> Result<PublicKey> {
+        self.found_group(name, true)
+    }
+
+    /// Adds people. Adding a member again sends them a new invitation, and cancels any earlier leave of theirs.
+    pub fn add_members(&self, key: &PublicKey, people: &[Address]) -> Result<()> {
+        let (kept, mut members) = self.administered(key)?;
+        people.iter().try_for_each(|person| Destination::Person(*person).check())?;
+        members.extend(people);
+        if members.len() > GROUP_MEMBERS_MAX {
+            return Err(InputError::TooManyMembers.into());
+        }
+        self.queue_change(kept, Wish::Add(people.to_vec()))
+    }
+
+    /// Removes members, and changes the keys. Until that is in force, this device's posts to the group wait.
+    pub fn remove_members(&self, key: &PublicKey, people: &[Address]) -> Result<()> {
+        let (kept, members) = self.administered(key)?;
+        if people.contains(&self.identity().address()) {
+            return Err(InputError::AdminStays.into());
+        }
+        all_in(&members, people).and_then(|()| self.queue_change(kept, Wish::Remove(people.to_vec())))
+    }
+
+    /// Makes members admins.
+    pub fn add_admins(&self, key: &PublicKey, people: &[Address]) -> Result<()> {
+        let (kept, members) = self.administered(key)?;
+        if BTreeSet::from_iter(self.admins(key)?.iter().chain(people)).len() > ADMINS_MAX {
+            return Err(InputError::Rejected(Rejection::TooManyAdmins).into());
+        }
+        all_in(&members, people).and_then(|()| self.queue_change(kept, Wish::Promote(people.to_vec())))
+    }
+
+    /// Makes admins ordinary members. This worker may be one of them.
+    pub fn remove_admins(&self, key: &PublicKey, people: &[Address]) -> Result<()> {
+        let (kept, mut admins) = (self.administered(key)?.0, self.admins(key)?);
+        for wish in self.groups().archive(key)?.wishes() {
+            if let Wish::Promote(more) = wish {
+                admins.extend(more);
+            }
+        }
+        if !people.iter().all(|person| admins.contains(person)) {
+            Err(InputError::NotAnAdmin.into())
+        } else if admins.iter().all(|admin| people.contains(admin)) {
+            Err(InputError::Rejected(Rejection::LastAdmin).into())
+        } else {
+            self.queue_change(kept, Wish::Demote(people.to_vec()))
+        }
+    }
+
+    /// Gives a group another name, for all its members.
+    pub fn rename_group(&self, key: &PublicKey, name: &str) -> Result<()> {
+        let (kept, name) = (self.administered(key)?.0, self.free_name(name, key)?);
+        self.put_about(key, &About { name: Some(name.clone()), ..self.about(key)?.unwrap_or_default() })?;
+        self.queue_change(kept, Wish::Rename(name))
+    }
+
+    /// Starts reading a group whose invitation came when the device was at a limit.
+    pub fn join_group(&self, key: &PublicKey) -> Result<()> {
+        match self.group(key)?.ok_or(InputError::NotAGroup)?.membership {
+            Membership::Active => Ok(()),
+            Membership::Invited => self
+                .check_room_for_group()
+                .and_then(|()| self.groups().update(key, |kept| kept.tracker.join())),
+            _ => Err(InputError::NotInGroup.into()),
+        }
+    }
+
+    /// Leaves a group, once what is queued for it has gone. If this worker is its only admin, that closes it.
+    pub fn leave_group(&self, key: &PublicKey) -> Result<()> {
+        let group = self.group(key)?.ok_or(InputError::NotAGroup)?;
+        match self.groups().get(key)? {
+            _ if !matches!(group.membership, Membership::Active | Membership::Invited) => {
+                Err(InputError::NotInGroup.into())
+            }
+            Some(_) => self.groups().update(key, |kept| kept.tracker.begin_leaving()),
+            None => self.groups().leave_released(key, group),
+        }
+    }
+
+    /// Sends the posts that wait for one group to another, in order. Returns their new rows.
+    pub fn move_posts(&self, from: &PublicKey, to: &PublicKey) -> Result<Vec<Row>> {
+        self.group(from)?.ok_or(InputError::NotAGroup)?;
+        self.check_may_post(to)?;
+        let move_one = |row| {
+            let message = self.content(row)?;
+            self.cancel(row)?;
+            self.post(to, message, None)
+        };
+        self.db.outbox().rows_for(&MailboxId(*from))?.into_iter().map(move_one).collect()
+    }
+
+    /// A group's admins, the longest serving first.
+    pub fn admins(&self, key: &PublicKey) -> Result<Vec<Address>> {
+        let group = self.group(key)?.ok_or(InputError::NotAGroup)?;
+        Ok(match self.groups().get(key)?.map(|kept| kept.tracker) {
+            Some(Tracker { view: Some(view), .. }) => {
+                view.state.admins.iter().map(|admin| admin.address).collect()
+            }
+            _ => vec![group.admin],
+        })
+    }
+
+    /// A group's first admin, or `None` if the conversation is with a person.
+    pub fn admin_of(&self, key: &PublicKey) -> Result<Option<Address>> {
+        let Some(group) = self.group(key)? else { return Ok(None) };
+        Ok(self.admins(key)?.first().copied().or(Some(group.admin)))
+    }
+
+    /// The first `limit` members of a group. Only its admins know them if there are over 200.
+    pub fn members(&self, key: &PublicKey, limit: usize) -> Result<Vec<Address>> {
+        let mut members = match self.groups().get(key)?.map(|kept| kept.tracker) {
+            Some(Tracker { view: Some(view), .. }) if view.state.count as usize <= LISTED_MAX => {
+                view.state.listed
+            }
+            // Opening a large tree takes too long for a list of conversations.
+            Some(Tracker { view: Some(_), .. }) if limit <= LISTED_MAX => Vec::new(),
+            Some(tracker @ Tracker { view: Some(_), .. }) => {
+                let roster = tracker
+                    .group(&self.groups().archive(key)?, self.identity())
+                    .and_then(|group| group.roster());
+                roster.into_iter().flatten().map(|(person, _)| person).collect()
+            }
+            Some(tracker) if tracker.is_founding() && !self.groups().has_epochs(key)? => {
+                vec![self.identity().address()]
+            }
+            _ => self.groups().released_members(key)?,
+        };
+        members.truncate(limit);
+        Ok(members)
+    }
+
+    /// How many changes to groups are not yet in force and notices not yet saved, and how many of those are refused.
+    pub fn unsent_notices(&self) -> Result<(u64, u64)> {
+        let changes = self.groups().all()?.into_iter().map(|kept| u64::from(kept.tracker.changes_waiting()));
+        let (unsent, refused) = self.db.groups().unsent_notices(None)?;
+        Ok((unsent + changes.sum::<u64>(), refused))
+    }
+
+    /// For one group: how many changes are not yet in force, how many notices are not yet saved, and how many of
+    /// those notices are refused.
+    pub fn unfinished_changes(&self, key: &PublicKey) -> Result<[u64; 3]> {
+        let changes = self.groups().get(key)?.map_or(0, |kept| kept.tracker.changes_waiting());
+        let (unsent, refused) = self.db.groups().unsent_notices(Some(key))?;
+        Ok([changes.into(), unsent, refused])
+    }
+
+    /// The names of groups that cannot go on for now, each with the reason.
+    pub fn groups_in_trouble(&self) -> Result<Vec<(String, String)>> {
+        let mut troubled = Vec::new();
+        for kept in self.groups().all()? {
+            if kept.tracker.is_in() && (kept.tracker.trouble.is_some() || !kept.tracker.readmitted.is_empty())
+            {
+                troubled.extend(
+                    self.about(&kept.key())?
+                        .and_then(|about| about.name)
+                        .zip(self.groups().hold(&kept.key())?),
+                );
+            }
+        }
+        Ok(troubled)
+    }
+
+    pub(in crate::social) fn group_summary(&self, key: &PublicKey, group: Group) -> Result<GroupSummary> {
+        let kept = self.groups().get(key)?;
+        let state = kept.as_ref().and_then(|kept| kept.tracker.view.as_ref()).map(|view| &view.state);
+        let texts = |people: &[Address]| {
+            people.iter().map(|person| self.address_text(person)).collect::<Result<Vec<_>>>()
+        };
+        let (admins, is_active) = (self.admins(key)?, group.membership == Membership::Active);
+        let may_post = self.check_may_post(key).is_ok();
+        Ok(GroupSummary {
+            admin: self.address_text(admins.first().unwrap_or(&group.admin))?,
+            admins: texts(&admins)?,
+            you_are_admin: is_active && admins.contains(&self.identity().address()),
+            announce: state.is_some_and(|state| state.announce),
+            may_post,
+            state: group.membership,
+            member_count: group.member_count,
+            members: texts(&self.members(key, LISTED_MAX)?)?,
+            changes_waiting: kept.as_ref().map_or(0, |kept| kept.tracker.changes_waiting()),
+            waiting: if may_post { self.groups().hold(key)? } else { None },
+        })
+    }
+
+    pub(crate) fn group(&self, key: &PublicKey) -> Result<Option<Group>> {
+        Ok(self.about(key)?.and_then(|about| about.group))
+    }
+
+    pub(in crate::social) fn check_may_post(&self, key: &PublicKey) -> Result<()> {
+        self.active_group(key)?;
+        let view = self.groups().get(key)?.and_then(|kept| kept.tracker.view);
+        if view.is_some_and(|view| view.state.announce && !view.is_admin) {
+            Err(InputError::OnlyAdminsPost.into())
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn group_conversations(&self) -> Result<Vec<(PublicKey, About)>> {
+        let sql = "SELECT key, sealed FROM conversations WHERE name NOT NULL";
+        let mut all: Vec<(_, About)> =
+            self.rows(sql, [], |found| Ok((PublicKey(found.get(0)?), self.unseal(found.get(1)?)?)))?;
+        all.retain(|(_, about)| about.group.is_some());
+        Ok(all)
+    }
+
+    pub(super) fn check_room_for_group(&self) -> Result<()> {
+        let groups = self.group_conversations()?.into_iter().filter_map(|(_, about)| about.group);
+        let count = groups.filter(|group| group.membership == Membership::Active).count();
+        if count < GROUPS_MAX { Ok(()) } else { Err(InputError::TooManyGroups.into()) }
+    }
+
+    fn active_group(&self, key: &PublicKey) -> Result<()> {
+        match self.group(key)?.ok_or(InputError::NotAGroup)?.membership {
+            Membership::Active => Ok(()),
+            Membership::Invited => Err(InputError::NotJoined.into()),
+            _ => Err(InputError::NotInGroup.into()),
+        }
+    }
+
+    fn found_group(&self, name: &str, announce: bool) -> Result<PublicKey> {
+        self.check_room_for_group()?;
+        let (me, charter) =
+            (self.identity().address(), Charter::new(self.identity(), self.random(|random| random.random())));
+        let (key, name) = (charter.conversation(), self.free_name(name, &charter.conversation())?);
+        let mut tracker = Tracker::new(charter, &name, Standing::Member, self.wall());
+        tracker.found(announce);
+        self.put_about(&key, &About { name: Some(name), ..About::default() })?;
+        // The worker's other devices hear of it by an invitation.
+        self.queue_change(Kept::new(tracker, me), Wish::Add(vec![me])).map(|()| key)
+    }
+
+    /// A group that this worker may change, and its members once the changes that wait are made.
+    fn administered(&self, key: &PublicKey) -> Result<(Kept, BTreeSet<Address>)> {
+        self.active_group(key)?;
+        let kept = self.groups().get(key)?.ok_or(InputError::NotAdmin)?;
+        match &kept.tracker.view {
+            Some(view) if !view.is_admin => return Err(InputError::NotAdmin.into()),
+            None if !kept.tracker.is_founding() && !kept.must_move => return Err(InputError::KeysLost.into()),
+            _ => {}
+        }
+        let mut members = BTreeSet::from_iter(self.members(key, GROUP_MEMBERS_MAX)?);
+        for wish in self.groups().archive(key)?.wishes() {
+            match wish {
+                Wish::Add(people) => members.extend(people),
+                Wish::Remove(people) => people.iter().for_each(|person| _ = members.remove(person)),
+                _ => {}
+            }
+        }
+        Ok((kept, members))
+    }
+
+    pub(super) fn queue_change(&self, mut kept: Kept, wish: Wish) -> Result<()> {
+        self.groups().step(&mut kept, |tracker, cx| tracker.want(cx.archive, cx.random.random(), wish))
+    }
+}
+
+fn all_in(members: &BTreeSet<Address>, people: &[Address]) -> Result<()> {
+    if people.iter().all(|person| members.contains(person)) {
+        Ok(())
+    } else {
+        Err(InputError::NotAMember.into())
+    }
+}

@@ -1,0 +1,176 @@
+//! What has happened in each group, as its members are shown it. The field names are its JSON.
+
+use data_encoding::HEXLOWER;
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{PublicKey, WallTime};
+use swarmpost_envelope::Address;
+use swarmpost_group::{EventKind, Step};
+
+use super::Groups;
+use crate::{Result, Row, Tx};
+
+/// What a sentence names before it only counts.
+const NAMED_MAX: usize = 5;
+
+/// What happened. New variants go at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupEventKind {
+    /// The group was made.
+    Created,
+    /// An admin added people.
+    Joined,
+    /// People left.
+    Left,
+    /// An admin removed people.
+    Removed,
+    /// Members became admins.
+    Promoted,
+    /// Admins became ordinary members.
+    Demoted,
+    /// The group has another name.
+    Renamed,
+    /// Its last admin left.
+    Closed,
+    /// This worker is no longer a member.
+    YouWereRemoved,
+    /// An invitation waits for [`Tx::join_group`].
+    Invited,
+    /// A change of this worker's was not made.
+    Rejected,
+    /// The swarm lost changes, and others have taken their place.
+    Undone,
+}
+
+/// The sealed column of `group_events`.
+#[derive(Serialize, Deserialize)]
+struct Logged {
+    kind: GroupEventKind,
+    by: Option<Address>,
+    people: Vec<Address>,
+    others: u32,
+    reason: Option<String>,
+    after: Option<Row>,
+    at: WallTime,
+}
+
+/// One thing that happened in a group.
+#[derive(Clone, Debug, Serialize)]
+pub struct GroupEvent {
+    /// Later events have higher numbers.
+    pub number: i64,
+    /// The group's key, as in [`crate::social::Conversation::key`].
+    pub key: String,
+    /// The group's name.
+    pub group: Option<String>,
+    /// What happened.
+    pub event: GroupEventKind,
+    /// The address of the admin who did it.
+    pub by: Option<String>,
+    /// The addresses of those to whom it happened.
+    pub people: Vec<String>,
+    /// How many more there were.
+    pub others: u32,
+    /// All that in a sentence. It holds names: escape it before showing it.
+    pub text: String,
+    /// The conversation's last message when this device heard of it.
+    pub after_row: Option<Row>,
+    /// When that was, by the device's clock.
+    pub at: WallTime,
+}
+
+impl Tx<'_> {
+    /// A group's last `limit` events, oldest first.
+    pub fn group_events(&self, key: &PublicKey, limit: u32) -> Result<Vec<GroupEvent>> {
+        self.db.groups().events(key, limit)?.into_iter().map(|event| self.describe_event(event)).collect()
+    }
+
+    /// The events of all groups that this has not returned before.
+    pub fn take_group_events(&self) -> Result<Vec<GroupEvent>> {
+        self.db.groups().take_new_events()?.into_iter().map(|event| self.describe_event(event)).collect()
+    }
+
+    pub(super) fn name_or_address(&self, person: &Address) -> Result<String> {
+        self.name_of(person)?.map_or_else(|| self.address_text(person), Ok)
+    }
+
+    fn describe_event(&self, (number, key, logged): (i64, PublicKey, Logged)) -> Result<GroupEvent> {
+        use GroupEventKind::*;
+        let Logged { kind, by, people, others, reason, after, at } = logged;
+        let name = |person: &Address| {
+            if *person == self.identity().address() {
+                Ok("you".to_owned())
+            } else {
+                self.name_or_address(person)
+            }
+        };
+        let mut names = people.iter().take(NAMED_MAX).map(name).collect::<Result<Vec<_>>>()?.join(", ");
+        match people.len().saturating_sub(NAMED_MAX) + others as usize {
+            0 => {}
+            more if names.is_empty() => names = format!("{more} more"),
+            more => names += &format!(" and {more} more"),
+        }
+        let admin = by.as_ref().map(name).transpose()?.unwrap_or_default();
+        let text = match kind {
+            Created => format!("{admin} made the group"),
+            Joined => format!("{admin} added {names}"),
+            Left => format!("{names} left"),
+            Removed => format!("{admin} removed {names}"),
+            Promoted => format!("{admin} made {names} admin"),
+            Demoted => format!("{admin} made {names} an ordinary member"),
+            Renamed => format!("{admin} renamed the group"),
+            Closed => format!("{admin} closed the group"),
+            YouWereRemoved => "you were removed".to_owned(),
+            Invited => "you were added, and this device reads no more groups unasked; join it, or leave it"
+                .to_owned(),
+            Rejected => format!("your change was not made: {}", reason.unwrap_or_default()),
+            Undone => "its swarm lost recent changes; an admin who knew of them makes them again".to_owned(),
+        };
+        Ok(GroupEvent {
+            number,
+            key: HEXLOWER.encode(&key.0),
+            group: self.about(&key)?.and_then(|about| about.name),
+            event: kind,
+            by: by.map(|by| self.address_text(&by)).transpose()?,
+            people: people.iter().map(|person| self.address_text(person)).collect::<Result<_>>()?,
+            others,
+            text,
+            after_row: after,
+            at,
+        })
+    }
+}
+
+impl Groups<'_> {
+    pub(super) fn log(self, key: &PublicKey, kind: GroupEventKind, reason: Option<String>) -> Result<()> {
+        self.add_event(key, Logged { reason, ..self.event(key, kind)? })
+    }
+
+    pub(super) fn log_step(self, key: &PublicKey, step: Step) -> Result<()> {
+        for swarmpost_group::Event { kind, people, others } in step.events {
+            let kind = match kind {
+                EventKind::Created => GroupEventKind::Created,
+                EventKind::Joined => GroupEventKind::Joined,
+                EventKind::Left => GroupEventKind::Left,
+                EventKind::Removed => GroupEventKind::Removed,
+                EventKind::Promoted => GroupEventKind::Promoted,
+                EventKind::Demoted => GroupEventKind::Demoted,
+                EventKind::Renamed => GroupEventKind::Renamed,
+                EventKind::Closed => GroupEventKind::Closed,
+            };
+            self.add_event(key, Logged { by: Some(step.by), people, others, ..self.event(key, kind)? })?;
+        }
+        Ok(())
+    }
+
+    fn event(self, key: &PublicKey, kind: GroupEventKind) -> Result<Logged> {
+        let after = self.0.value("SELECT max(row) FROM messages WHERE conversation = ?", [key.0])?;
+        Ok(Logged { kind, by: None, people: Vec::new(), others: 0, reason: None, after, at: self.0.wall() })
+    }
+
+    fn add_event(self, key: &PublicKey, logged: Logged) -> Result<()> {
+        // What the worker did themselves is no news to them.
+        let is_new = logged.by != Some(self.0.identity().address()) || logged.kind == GroupEventKind::Left;
+        Ok(self.0.db.groups().add_event(key, is_new, &logged)?)
+    }
+}

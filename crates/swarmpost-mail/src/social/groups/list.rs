@@ -1,0 +1,138 @@
+//! Keeping the worker's list of groups in its swarm, and taking from it what other devices have put there.
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::WallTime;
+use swarmpost_group::tracker::{Standing, Tracker, is_time_to_repeat};
+use swarmpost_group::{Entry, List};
+use swarmpost_wire::held::Held;
+use swarmpost_wire::mail::Op;
+use swarmpost_wire::record::{Known, Put, RecordPage, Shelves};
+
+use super::{GroupEventKind, Groups, Kept, Task, TaskName};
+use crate::Result;
+
+const STATE: &str = "list of groups";
+const RECORD: &str = "record of the list of groups";
+
+#[derive(Default, Serialize, Deserialize)]
+struct ListState {
+    /// It is fetched until an answer comes to a request that was made after the last doubt.
+    doubts: u32,
+    doubts_answered: u32,
+    /// Whether the device may know something that the list does not.
+    is_behind: bool,
+    /// Absent while the worker is known to have no list.
+    renewed_at: Option<WallTime>,
+}
+
+impl Groups<'_> {
+    /// Has the list fetched, as a device must that has just been restored.
+    pub fn read_list_again(self) -> Result<()> {
+        self.change_list(|state| state.doubts = state.doubts.wrapping_add(1))
+    }
+
+    pub(super) fn list_is_behind(self) -> Result<()> {
+        self.change_list(|state| state.is_behind = true)
+    }
+
+    /// The next request, until the list and the device agree.
+    pub(super) fn list_task(self) -> Result<Option<Task>> {
+        let state = self.list_state()?;
+        let is_time = state.renewed_at.is_some_and(|then| is_time_to_repeat(then, self.0.wall()));
+        if !state.is_behind && !is_time && state.doubts == state.doubts_answered {
+            return Ok(None);
+        }
+        let (list, held) = (List::of(self.0.identity()), self.list_record()?);
+        let task = |op, key| {
+            Some(Task { doubts: state.doubts, ..Task::new(TaskName::List, list.mailbox(), op, key) })
+        };
+        if state.doubts != state.doubts_answered {
+            return Ok(task(Op::GetRecord(Known { id: held.id(), shelves: Shelves::ALL }), None));
+        }
+        let entries: Vec<_> = self
+            .all()?
+            .into_iter()
+            .map(|kept| kept.tracker.entry)
+            .filter(|entry| !entry.seats.is_empty())
+            .collect();
+        let next = list.with(&held, &entries).or_else(|| is_time.then(|| held.clone()));
+        match next.and_then(|next| next.upload(held.id().number, Shelves::default()).pop()) {
+            Some(put) => Ok(task(Op::PutRecord(put.into()), Some(list.key().clone()))),
+            None => {
+                let renewed_at = state.renewed_at.filter(|_| held.record().is_some());
+                self.0.db.set_setting(STATE, &ListState { is_behind: false, renewed_at, ..state })?;
+                Ok(None)
+            }
+        }
+    }
+
+    pub(super) fn list_put_answered(self, put: &Put, is_taken: bool) -> Result<()> {
+        let next = self.list_record()?.followed_by(put.record.clone(), put.slots.clone());
+        if !is_taken || next.lacking() != Shelves::default() {
+            return self.read_list_again();
+        }
+        self.0.db.set_setting(RECORD, &next)?;
+        self.change_list(|state| state.renewed_at = Some(self.0.wall()))
+    }
+
+    /// The swarm's list stands, even if it is older than the one held: whatever it lacks is then written again.
+    pub(super) fn take_list(self, known: Known, doubts: u32, pages: Vec<RecordPage>) -> Result<()> {
+        let (list, held) = (List::of(self.0.identity()), self.list_record()?);
+        if known.id != held.id() {
+            return Ok(());
+        }
+        let record = pages.first().and_then(|page| page.record.clone());
+        let next =
+            record.map(|record| held.followed_by(record, pages.into_iter().flat_map(|page| page.slots)));
+        let next =
+            next.filter(|next| next.lacking() == Shelves::default() && next.is_authentic(&list.mailbox()));
+        let is_answered = next.is_some() || known.id.number == 0;
+        let next = next.unwrap_or_default();
+        self.0.db.set_setting(RECORD, &next)?;
+        list.entries(&next).iter().try_for_each(|(_, entry)| self.take_entry(entry))?;
+        self.change_list(|state| {
+            (state.is_behind, state.renewed_at) =
+                (true, state.renewed_at.or(next.record().map(|_| WallTime(0))));
+            if is_answered {
+                state.doubts_answered = doubts;
+            }
+        })
+    }
+
+    fn take_entry(self, entry: &Entry) -> Result<()> {
+        let key = entry.charter.conversation();
+        let new = || {
+            Kept::new(
+                Tracker::new(entry.charter, &entry.name, Standing::Invited, WallTime(0)),
+                entry.charter.founder,
+            )
+        };
+        let mut kept = self.get(&key)?.unwrap_or_else(new);
+        let before = kept.tracker.entry.clone();
+        kept.tracker.merge(entry);
+        if kept.tracker.entry == before {
+            return Ok(());
+        }
+        if self.0.check_room_for_group().is_ok() {
+            kept.tracker.join();
+        } else if kept.tracker.standing == Standing::Invited {
+            self.log(&key, GroupEventKind::Invited, None)?;
+        }
+        self.put(&mut kept)
+    }
+
+    fn list_state(self) -> Result<ListState> {
+        Ok(self.0.db.setting(STATE)?.unwrap_or_default())
+    }
+
+    fn list_record(self) -> Result<Held> {
+        Ok(self.0.db.setting(RECORD)?.unwrap_or_default())
+    }
+
+    fn change_list(self, change: impl FnOnce(&mut ListState)) -> Result<()> {
+        let mut state = self.list_state()?;
+        change(&mut state);
+        self.0.changes.borrow_mut().groups = true;
+        Ok(self.0.db.set_setting(STATE, &state)?)
+    }
+}

@@ -1,0 +1,233 @@
+//! Groups on a device: each one's [`Tracker`] in the store, and all that follows from it.
+//!
+//! `docs/protocol/groups.md` explains the protocol, and `swarmpost-group` holds its rules.
+
+mod commands;
+mod events;
+mod list;
+mod notices;
+mod released;
+mod route;
+mod tasks;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MailboxId, PublicKey, Random};
+use swarmpost_envelope::Address;
+use swarmpost_group::tracker::{Archive, Context, Effect, Standing, Tracker};
+use swarmpost_store::{Keys, Mailbox};
+
+pub use commands::{GROUP_MEMBERS_MAX, GROUPS_MAX};
+pub use events::{GroupEvent, GroupEventKind};
+use notices::{Answer, Notice};
+pub(crate) use route::Route;
+pub use tasks::{Task, TaskName};
+
+use super::Membership;
+use super::contacts::{About, Group};
+use crate::{Result, Tx};
+
+/// The sealed column of `groups`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Kept {
+    pub tracker: Tracker,
+    /// Who brought the worker in, which decides whether it is a request.
+    inviter: Address,
+    /// Invitations that are answered once the group is on the worker's list.
+    answers: Vec<Answer>,
+    /// The group's own name when the device last took a name from it.
+    named_after: String,
+    /// Whether it is a released group of this worker's, which this device has yet to carry over.
+    must_move: bool,
+    /// Whether it is closed, and has been read to its end.
+    is_read_out: bool,
+}
+
+impl Kept {
+    fn new(tracker: Tracker, inviter: Address) -> Self {
+        let named_after = tracker.entry.name.clone();
+        Self { tracker, inviter, answers: Vec::new(), named_after, must_move: false, is_read_out: false }
+    }
+
+    fn key(&self) -> PublicKey {
+        self.tracker.entry.charter.conversation()
+    }
+
+    fn membership(&self) -> Membership {
+        match self.tracker.standing {
+            Standing::Invited => Membership::Invited,
+            Standing::Removed => Membership::Removed,
+            _ if self.tracker.view.as_ref().is_some_and(|view| view.state.closed) => Membership::Closed,
+            Standing::Member => Membership::Active,
+            Standing::Leaving | Standing::Left | Standing::Gone => Membership::Left,
+        }
+    }
+}
+
+/// What the engine, and the rest of this crate, need of groups.
+#[derive(Clone, Copy)]
+pub struct Groups<'a>(&'a Tx<'a>);
+
+impl Tx<'_> {
+    /// The engine's way to groups.
+    pub fn groups(&self) -> Groups<'_> {
+        Groups(self)
+    }
+}
+
+impl Groups<'_> {
+    pub(crate) fn get(self, key: &PublicKey) -> Result<Option<Kept>> {
+        Ok(self.0.db.groups().get(key)?)
+    }
+
+    fn all(self) -> Result<Vec<Kept>> {
+        Ok(self.0.db.groups().all()?)
+    }
+
+    fn archive(self, key: &PublicKey) -> Result<Archive> {
+        Ok(self.0.db.groups().archive(key)?.unwrap_or_default())
+    }
+
+    /// Lets a tracker take one step, stores all that changed, and carries out its effects.
+    fn step<T>(
+        self,
+        kept: &mut Kept,
+        work: impl FnOnce(&mut Tracker, &mut Context<Random>) -> T,
+    ) -> Result<T> {
+        let (tx, key) = (self.0, kept.key());
+        let before = self.archive(&key)?;
+        let mut archive = before.clone();
+        let (value, effects) = tx.random(|random| {
+            let mut cx = Context {
+                me: tx.identity(),
+                archive: &mut archive,
+                now: tx.wall(),
+                random,
+                effects: Vec::new(),
+            };
+            (work(&mut kept.tracker, &mut cx), cx.effects)
+        });
+        if archive != before {
+            tx.db.groups().put_archive(&key, &archive)?;
+        }
+        self.put(kept)?;
+        for effect in effects {
+            match effect {
+                Effect::Invite(person, seat) => self.invite(kept, person, seat)?,
+                Effect::Leave(admins, seat) => {
+                    // The worker's other devices hear of it too.
+                    let mut told = admins.into_iter().chain([tx.identity().address()]);
+                    told.try_for_each(|person| {
+                        self.notify(&key, person, Notice::Leave { group: key, seat })
+                    })?;
+                }
+                Effect::Show(step) if kept.tracker.is_in() => self.log_step(&key, step)?,
+                Effect::Show(_) => {}
+                Effect::Rejected(why) => self.log(&key, GroupEventKind::Rejected, Some(why.to_string()))?,
+                Effect::Forked => self.log(&key, GroupEventKind::Undone, None)?,
+            }
+        }
+        Ok(value)
+    }
+
+    /// Stores a group, and brings into line its conversation, whether it is read, its posts and the worker's list.
+    fn put(self, kept: &mut Kept) -> Result<()> {
+        let (tx, key) = (self.0, kept.key());
+        let (old, about) = (self.get(&key)?, tx.about(&key)?.unwrap_or_default());
+        let Tracker { entry, view, .. } = &kept.tracker;
+        let is_renamed = std::mem::replace(&mut kept.named_after, entry.name.clone()) != entry.name;
+        let name = match about.name {
+            Some(name) if !is_renamed => name,
+            _ => tx.name_like(&entry.name, &key, &kept.inviter)?,
+        };
+        let count =
+            view.as_ref().map(|view| view.state.count).or(about.group.map(|group| group.member_count));
+        let (admin, nonce, membership) = (kept.inviter, entry.charter.nonce, kept.membership());
+        tx.put_about(
+            &key,
+            &About {
+                name: Some(name),
+                group: Some(Group { admin, nonce, membership, member_count: count.unwrap_or(1) }),
+                ..about
+            },
+        )?;
+        tx.db.groups().put(&key, kept)?;
+
+        if membership == Membership::Removed && old.as_ref().is_some_and(|old| old.tracker.is_in()) {
+            self.log(&key, GroupEventKind::YouWereRemoved, None)?;
+        }
+        if !kept.tracker.is_in() {
+            self.close_epochs(&key)?;
+        }
+        if old.as_ref().is_none_or(|old| old.tracker.entry != *entry) {
+            self.list_is_behind()?;
+        }
+        let known = |kept: &Kept| kept.tracker.reading().map(|view| view.known);
+        let is_read = known(kept).is_some() && !kept.is_read_out && !self.has_open_epoch(&key)?;
+        let (mailboxes, name) = (tx.db.mailboxes(), entry.charter.mailbox);
+        let was_read = mailboxes.is_reading(&name)?;
+        match (was_read, is_read) {
+            (false, true) => mailboxes.start(&Mailbox::new(name, Keys::Group(key)))?,
+            (true, false) => mailboxes.stop(&name)?,
+            _ => {}
+        }
+        let mut changes = tx.changes.borrow_mut();
+        changes.mailboxes |= was_read != is_read || old.as_ref().and_then(known) != known(kept);
+        changes.outbox.push(MailboxId(key));
+        changes.groups = true;
+        Ok(())
+    }
+
+    /// Changes a group, if there is one.
+    fn update(self, key: &PublicKey, work: impl FnOnce(&mut Kept)) -> Result<()> {
+        self.get(key)?.map_or(Ok(()), |mut kept| {
+            work(&mut kept);
+            self.put(&mut kept)
+        })
+    }
+
+    /// Hears that a mailbox has been read to its end.
+    pub(crate) fn reached_end(self, mailbox: &Mailbox) -> Result<()> {
+        match mailbox.keys {
+            Keys::Group(key)
+                if self.0.group(&key)?.is_some_and(|group| group.membership == Membership::Closed) =>
+            {
+                self.update(&key, |kept| kept.is_read_out = true)
+            }
+            Keys::Group(_) => Ok(()),
+            Keys::Shared(_) => self.epoch_ended(&mailbox.name),
+            Keys::Person(_) => self.move_released(),
+        }
+    }
+
+    /// Hears that items were gone before they were fetched.
+    pub(crate) fn missed(self, mailbox: &MailboxId) -> Result<()> {
+        // Invitations, and word from the worker's other devices, may have been among them.
+        if *mailbox == self.0.identity().mailbox() {
+            self.read_list_again()
+        } else {
+            self.forget_echoes(mailbox)
+        }
+    }
+
+    /// After a repair, has every record fetched again. Returns the names of the groups that may have lost their keys,
+    /// and of those that may have lost changes that were waiting.
+    pub(crate) fn mend(self, keys_whole: bool, changes_whole: bool) -> Result<(Vec<String>, Vec<String>)> {
+        let (tx, mut without_keys, mut without_changes) = (self.0, Vec::new(), Vec::new());
+        self.adopt_released()?;
+        for mut kept in self.all()? {
+            kept.tracker.doubt();
+            self.put(&mut kept)?;
+        }
+        for (key, about) in tx.group_conversations()? {
+            match self.get(&key)? {
+                _ if about.group.is_none_or(|group| group.membership != Membership::Active) => {}
+                None if !keys_whole && !self.has_epochs(&key)? => without_keys.extend(about.name),
+                Some(kept) if !changes_whole && (kept.must_move || kept.tracker.is_changing()) => {
+                    without_changes.extend(about.name)
+                }
+                _ => {}
+            }
+        }
+        self.read_list_again().map(|()| (without_keys, without_changes))
+    }
+}

@@ -1,0 +1,268 @@
+//! Invitations, leaves and answers: sending them apart from a person's mail, and acting on those that come.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::limits::BATCH_ITEMS_MAX;
+use swarmpost_base::padding::padded_len;
+use swarmpost_base::{MailboxId, MessageId, PublicKey, SigningKey, codec};
+use swarmpost_envelope::{Address, Content, Destination, Stamp};
+use swarmpost_group::tracker::{REPEAT_AFTER, Standing, Tracker};
+use swarmpost_group::{Charter, Entry, Seat, Wish};
+use swarmpost_store::Keys;
+use swarmpost_wire::mail::{Item, ItemId, ItemKind, Op};
+
+use super::{GroupEventKind, Groups, Kept, Task, TaskName};
+use crate::Result;
+use crate::social::Membership;
+
+const VERSION: u8 = 2;
+/// Anyone can send an invitation, and each group that is read costs a stream and whatever is posted there.
+const STRANGERS_GROUPS_MAX: usize = 50;
+/// Those past this go unanswered, and so come again.
+const INVITATIONS_WAITING_MAX: usize = 1000;
+const ANSWERS_MAX: usize = 16;
+
+/// New variants go at the end.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Notice {
+    Invite { charter: Charter, name: String, seat: Seat, answer: Option<Answer> },
+    Leave { group: PublicKey, seat: Seat },
+}
+
+/// Where an inviter looks for an answer: an empty item, in a mailbox that only they can link to themselves.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Answer(MailboxId, MessageId);
+
+/// The sealed column of `notices`.
+#[derive(Serialize, Deserialize)]
+enum Outgoing {
+    Notice(Address, MessageId, Box<Notice>),
+    Answer(Answer),
+}
+
+impl Outgoing {
+    fn invitation(&self) -> Option<(Address, Seat, Answer)> {
+        let Self::Notice(to, _, notice) = self else { return None };
+        let Notice::Invite { seat, answer, .. } = **notice else { return None };
+        Some((*to, seat, answer?))
+    }
+}
+
+impl Groups<'_> {
+    pub(super) fn invite(self, kept: &Kept, person: Address, seat: Seat) -> Result<()> {
+        let answer = Answer(self.answers_mailbox(), self.0.random_id());
+        let answer = Some(answer).filter(|_| person != self.0.identity().address());
+        let Entry { charter, name, .. } = kept.tracker.entry.clone();
+        self.notify(&kept.key(), person, Notice::Invite { charter, name, seat, answer })
+    }
+
+    pub(super) fn notify(self, key: &PublicKey, to: Address, notice: Notice) -> Result<()> {
+        self.add_notice(key, &Outgoing::Notice(to, self.0.random_id(), notice.into()))
+    }
+
+    /// Answers a group's invitations, once the device has tried them and the worker's list has what came of that.
+    pub(super) fn answer(self, kept: &mut Kept) -> Result<()> {
+        let Tracker { standing, trouble, .. } = kept.tracker;
+        if kept.answers.is_empty()
+            || standing == Standing::Invited
+            || trouble.is_some()
+            || kept.tracker.is_in_doubt()
+        {
+            return Ok(());
+        }
+        let key = kept.key();
+        kept.answers.drain(..).try_for_each(|answer| self.add_notice(&key, &Outgoing::Answer(answer)))?;
+        self.put(kept)
+    }
+
+    /// The first `limit` notices that are to be sent.
+    pub(super) fn notice_places(self, limit: usize) -> Result<Vec<i64>> {
+        Ok(self.0.db.groups().notices_to_send(limit)?)
+    }
+
+    pub(super) fn notice_task(self, place: i64) -> Result<Option<Task>> {
+        let (mailbox, item) = match self.0.db.groups().notice(place)? {
+            Some((_, Outgoing::Notice(to, id, notice))) => {
+                let content = Content::Group(codec::encode_versioned(VERSION, &notice).into());
+                let has_checked_address = self.0.is_written_with_check(&self.0.identity().address())?;
+                let (to, stamp) =
+                    (Destination::Person(to), Stamp { has_checked_address, ..Stamp::default() });
+                (to.mailbox(), swarmpost_envelope::seal_head(self.0.identity(), &to, id, stamp, &content)?)
+            }
+            Some((_, Outgoing::Answer(Answer(mailbox, id)))) => {
+                (mailbox, Item { id, kind: ItemKind::Head { parts: 0 }, body: vec![0; padded_len(0)].into() })
+            }
+            None => return Ok(None),
+        };
+        Ok(Some(Task::new(TaskName::Notice(place), mailbox, Op::Send(vec![item]), None)))
+    }
+
+    pub(super) fn notice_answered(self, place: i64, is_saved: bool) -> Result<()> {
+        let groups = self.0.db.groups();
+        Ok(match groups.notice::<Outgoing>(place)? {
+            Some(_) if !is_saved => groups.refuse_notice(place),
+            Some((_, outgoing)) if outgoing.invitation().is_some() => {
+                groups.notice_sent(place, self.0.wall())
+            }
+            _ => groups.remove_notice(place),
+        }?)
+    }
+
+    /// Asks which of the invitations that were sent a while ago have been answered.
+    pub(super) fn answers_task(self) -> Result<Option<Task>> {
+        let (mut places, mut ids) = (Vec::new(), Vec::new());
+        for place in self.0.db.groups().notices_sent_ago(self.0.wall(), REPEAT_AFTER, BATCH_ITEMS_MAX)? {
+            if let Some((.., Answer(_, id))) =
+                self.0.db.groups().notice::<Outgoing>(place)?.and_then(|(_, sent)| sent.invitation())
+            {
+                places.push(place);
+                ids.push(ItemId { id, part: None });
+            }
+        }
+        let task = Task::new(TaskName::Answers, self.answers_mailbox(), Op::Probe(ids), None);
+        Ok((!places.is_empty()).then_some(Task { places, ..task }))
+    }
+
+    /// Sends again each unanswered invitation, unless its seat is known to be gone.
+    pub(super) fn take_answers(self, places: &[i64], answered: &[bool]) -> Result<()> {
+        let (groups, mut seats) = (self.0.db.groups(), None);
+        for (&place, &is_answered) in places.iter().zip(answered) {
+            let Some((key, outgoing)) = groups.notice::<Outgoing>(place)? else { continue };
+            groups.remove_notice(place)?;
+            let Some((person, seat, _)) = outgoing.invitation().filter(|_| !is_answered) else { continue };
+            if seats.as_ref().is_none_or(|(of, _)| *of != key) {
+                seats = Some((key, self.seats(&key)?));
+            }
+            let is_seated = seats
+                .as_ref()
+                .is_some_and(|(_, seats)| seats.as_ref().is_none_or(|seats| seats.contains(&(person, seat))));
+            if let Outgoing::Notice(to, _, notice) = outgoing
+                && is_seated
+            {
+                self.notify(&key, to, *notice)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Who is known to be in a group. A former admin does not know, and so goes on inviting.
+    fn seats(self, key: &PublicKey) -> Result<Option<BTreeSet<(Address, Seat)>>> {
+        let tracker = self.get(key)?.map(|kept| kept.tracker);
+        let group = tracker
+            .zip(Some(self.archive(key)?))
+            .and_then(|(tracker, archive)| tracker.group(&archive, self.0.identity()));
+        Ok(match group {
+            Some(group) if group.state.closed => Some(BTreeSet::new()),
+            group => group.and_then(|group| group.roster()).map(BTreeSet::from_iter),
+        })
+    }
+
+    /// Acts on a notice. Hearing one twice does no harm, and one that is malformed or out of place is ignored.
+    pub(crate) fn hear(self, mailbox: &MailboxId, from: Address, notice: &[u8]) -> Result<()> {
+        match codec::decode_versioned(VERSION, notice) {
+            Ok(_) if *mailbox != self.0.identity().mailbox() => Ok(()),
+            Ok(Notice::Invite { charter, name, seat, answer }) => {
+                self.hear_invite(from, charter, &name, seat, answer)
+            }
+            Ok(Notice::Leave { group, seat }) => self.hear_leave(from, &group, seat),
+            Err(_) => self.hear_released(mailbox, from, notice),
+        }
+    }
+
+    fn hear_invite(
+        self,
+        from: Address,
+        charter: Charter,
+        name: &str,
+        seat: Seat,
+        answer: Option<Answer>,
+    ) -> Result<()> {
+        let (tx, key) = (self.0, charter.conversation());
+        let is_blocked = tx.about(&from.0)?.is_some_and(|about| about.blocked);
+        // A founder who signed two mailboxes for one group, or another group's, must not disturb what is there.
+        let is_taken = tx
+            .db
+            .mailboxes()
+            .find(&charter.mailbox)?
+            .is_some_and(|read| !matches!(read.keys, Keys::Group(of) if of == key));
+        let mut kept = match self.get(&key)? {
+            _ if is_blocked || !charter.is_authentic() => return Ok(()),
+            Some(kept) if kept.tracker.entry.charter.mailbox == charter.mailbox => kept,
+            None if !is_taken => match self.first_standing(&key, from, seat)? {
+                Some(standing) => {
+                    let mut tracker = Tracker::new(charter, name, standing, tx.wall());
+                    tracker.offer(seat);
+                    if standing == Standing::Leaving {
+                        tracker.begin_leaving();
+                    }
+                    Kept::new(tracker, from)
+                }
+                None => return Ok(()),
+            },
+            _ => return Ok(()),
+        };
+        kept.tracker.offer(seat);
+        if kept.answers.len() < ANSWERS_MAX {
+            kept.answers.extend(answer.filter(|answer| !kept.answers.contains(answer)));
+        }
+        self.put(&mut kept)
+    }
+
+    /// How a device takes up a group that it has no tracker for, if it does.
+    pub(super) fn first_standing(
+        self,
+        key: &PublicKey,
+        inviter: Address,
+        seat: Seat,
+    ) -> Result<Option<Standing>> {
+        let (mut of_strangers, mut waiting) = (0, 0);
+        for (other, about) in self.0.group_conversations()? {
+            match about.group.map(|group| group.membership) {
+                Some(Membership::Active) if other == *key => return Ok(Some(Standing::Member)),
+                // They left a released group while its admin was moving it.
+                Some(Membership::Left) if other == *key && seat.joined == 1 => {
+                    return Ok(Some(Standing::Leaving));
+                }
+                Some(Membership::Active) => of_strangers += usize::from(self.0.is_request(&other, &about)?),
+                Some(Membership::Invited) => waiting += 1,
+                _ => {}
+            }
+        }
+        let is_crowded = of_strangers >= STRANGERS_GROUPS_MAX && self.0.is_stranger(&inviter)?;
+        if !is_crowded && self.0.check_room_for_group().is_ok() {
+            Ok(Some(Standing::Member))
+        } else if waiting < INVITATIONS_WAITING_MAX {
+            self.log(key, GroupEventKind::Invited, None).map(|()| Some(Standing::Invited))
+        } else {
+            Ok(None)
+        }
+    }
+
+    pub(super) fn hear_leave(self, from: Address, key: &PublicKey, seat: Seat) -> Result<()> {
+        let Some(mut kept) = self.get(key)? else { return Ok(()) };
+        let release = Wish::Release(from, seat.joined);
+        if from == self.0.identity().address() {
+            kept.tracker.merge(&Entry {
+                seats: [seat].into(),
+                left: [seat].into(),
+                ..kept.tracker.entry.clone()
+            });
+            self.put(&mut kept)
+        } else if kept.tracker.is_in() && !self.archive(key)?.wishes().any(|wish| *wish == release) {
+            // This device may not know yet that it is an admin's.
+            self.0.queue_change(kept, release)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn add_notice(self, key: &PublicKey, outgoing: &Outgoing) -> Result<()> {
+        self.0.changes.borrow_mut().groups = true;
+        Ok(self.0.db.groups().add_notice(key, outgoing)?)
+    }
+
+    fn answers_mailbox(self) -> MailboxId {
+        MailboxId(SigningKey::from_seed(self.0.identity().derive_secret("swarmpost 2 answers", &[])).public())
+    }
+}

@@ -1,0 +1,339 @@
+//! Groups that version 0.1 made. Each had a mailbox for each set of keys, called an epoch.
+//!
+//! Nothing is written to those any more. They are read in order, and the admin's device then gives the group a record.
+
+use serde::Deserialize;
+use swarmpost_base::{MailboxId, MessageId, PublicKey, codec};
+use swarmpost_envelope::{Address, Destination, GroupId, GroupKeys, MailboxKeys};
+use swarmpost_group::tracker::{Standing, Tracker};
+use swarmpost_group::{Charter, Seat};
+use swarmpost_store::{Body, Phase, To};
+
+use super::{Groups, Kept, Notice};
+use crate::social::Membership;
+use crate::social::contacts::{About, Group};
+use crate::{Result, Row};
+
+const VERSION: u8 = 1;
+/// The conversation that held outgoing notices. It is of small order, so it is nobody's address.
+const NOTICES: PublicKey = PublicKey([0; 32]);
+
+/// Present once the worker's own mailbox has been read to its end by this release.
+const CAUGHT_UP: &str = "caught up since upgrading";
+/// The `stage` column of `epochs`.
+const WAITING: u8 = 0;
+const OPEN: u8 = 1;
+const CLOSED: u8 = 2;
+
+#[derive(Deserialize)]
+enum Released {
+    Welcome { nonce: [u8; 16], name: String, keys: GroupKeys, joining: bool },
+    Members { count: u32, listed: Vec<Address> },
+    Close { removed: Vec<Address> },
+    Leave { group: PublicKey },
+    Ask,
+    Out { group: PublicKey, closed: bool },
+}
+
+impl Groups<'_> {
+    /// When a released store is first opened: its posts wait for their groups to move, and its notices to groups go.
+    pub(crate) fn adopt_released(self) -> Result<()> {
+        let (tx, me) = (self.0, self.0.identity().address());
+        for row in tx.db.messages().rows_of(&NOTICES)? {
+            let listed = tx.listed(row)?;
+            let is_unsent = listed.phase == Phase::UnderWay;
+            if is_unsent && matches!(listed.record.to, Some(To::Person)) {
+                continue;
+            }
+            // Members must still learn that the group has ended, so it is moved and then closed.
+            if let Body::Group(notice) = &listed.record.body
+                && matches!(codec::decode_versioned(VERSION, notice), Ok(Released::Close { removed }) if is_unsent && removed.contains(&me))
+                && let Some((key, ..)) = self.epoch_at(&listed.record.mailbox)?
+            {
+                self.set_membership(&key, Membership::Left)?;
+            }
+            tx.leave_outbox(row)?;
+            tx.db.messages().remove(row)?;
+        }
+        for key in tx.column("SELECT DISTINCT conversation FROM epochs", [])?.into_iter().map(PublicKey) {
+            let sql = "SELECT row FROM outbox WHERE conversation = ?1 AND mailbox != ?1 ORDER BY place";
+            tx.column(sql, [key.0])?.into_iter().try_for_each(|row| self.requeue(&key, row))?;
+            self.track_if_own(&key)?;
+            self.open_next_epoch(&key)?;
+        }
+        Ok(())
+    }
+
+    /// Acts on a released notice.
+    pub(super) fn hear_released(self, mailbox: &MailboxId, from: Address, notice: &[u8]) -> Result<()> {
+        let (is_personal, me) = (*mailbox == self.0.identity().mailbox(), self.0.identity().address());
+        let is_admin_of = |key: &PublicKey| {
+            self.0.group(key).map(|group| {
+                group.is_some_and(|group| GroupId::new(&from, &group.nonce).conversation() == *key)
+            })
+        };
+        let epoch = self.epoch_at(mailbox)?.filter(|(.., stage)| *stage == OPEN);
+        match (codec::decode_versioned(VERSION, notice), epoch) {
+            (Ok(Released::Welcome { nonce, name, keys, joining }), _) if is_personal => {
+                self.hear_welcome(from, nonce, &name, &keys, joining)
+            }
+            (Ok(Released::Leave { group }), _) if is_personal && from != me => {
+                self.hear_leave(from, &group, Seat::FIRST)
+            }
+            (Ok(Released::Out { group, closed }), _) if is_personal && is_admin_of(&group)? => {
+                self.end_released(&group, if closed { Membership::Closed } else { Membership::Removed })
+            }
+            (Ok(Released::Members { count, listed }), Some((key, number, _))) if is_admin_of(&key)? => {
+                self.hear_members(&key, number, count, &listed)
+            }
+            (Ok(Released::Close { removed }), Some((key, number, _))) if is_admin_of(&key)? => {
+                let is_last = self.newest_epoch(&key)? == number;
+                if removed.contains(&from) {
+                    self.end_released(&key, Membership::Closed)?;
+                } else if removed.contains(&me) && is_last {
+                    self.end_released(&key, Membership::Removed)?;
+                }
+                removed.iter().try_for_each(|person| self.unlist_released(&key, person, number))?;
+                self.close_epoch(&key, mailbox)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The group that a released mailbox is of, and whether posts there are shown.
+    pub(crate) fn released_at(self, mailbox: &MailboxId) -> Result<Option<(PublicKey, bool)>> {
+        Ok(self.epoch_at(mailbox)?.map(|(key, _, stage)| (key, stage == OPEN)))
+    }
+
+    /// Whether a post was stored in a released mailbox, and may yet prove to lie beyond a `Close`.
+    pub(crate) fn is_unechoed(self, row: Row) -> Result<bool> {
+        self.0.value("SELECT EXISTS (SELECT 1 FROM unechoed WHERE row = ?)", [row.0])
+    }
+
+    /// Hears that one of this device's posts has been met in its mailbox. Returns whether it is this device's.
+    pub(crate) fn echoed(self, key: &PublicKey, id: MessageId) -> Result<bool> {
+        let Some(row) = self.0.find(key, id, true)? else { return Ok(false) };
+        self.0.execute("DELETE FROM unechoed WHERE row = ?", [row.0]).map(|_| true)
+    }
+
+    /// Posts whose echo may be what expired have been seen by others, and must not be sent again.
+    pub(super) fn forget_echoes(self, mailbox: &MailboxId) -> Result<()> {
+        let Some((key, ..)) = self.epoch_at(mailbox)? else { return Ok(()) };
+        self.0.execute("DELETE FROM unechoed WHERE conversation = ?", [key.0]).map(drop)
+    }
+
+    /// Nothing more will come to a released mailbox, so its end is as good as a `Close`.
+    pub(super) fn epoch_ended(self, mailbox: &MailboxId) -> Result<()> {
+        self.epoch_at(mailbox)?.map_or(Ok(()), |(key, ..)| self.close_epoch(&key, mailbox))
+    }
+
+    /// Hears that the worker's own mailbox has been read to its end, and with it every released notice there.
+    pub(super) fn move_released(self) -> Result<()> {
+        if self.0.value("SELECT NOT EXISTS (SELECT 1 FROM epochs)", [])?
+            || self.0.db.setting(CAUGHT_UP)? == Some(true)
+        {
+            return Ok(());
+        }
+        self.0.db.set_setting(CAUGHT_UP, &true)?;
+        self.all()?.into_iter().try_for_each(|kept| self.move_if_ready(kept))
+    }
+
+    pub(super) fn leave_released(self, key: &PublicKey, group: Group) -> Result<()> {
+        self.end_released(key, Membership::Left)?;
+        // With posts to send, the worker leaves once the group has moved and those have gone.
+        match self.0.db.outbox().rows_for(&MailboxId(*key))?.is_empty() {
+            true => self.notify(key, group.admin, Notice::Leave { group: *key, seat: Seat::FIRST }),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn released_members(self, key: &PublicKey) -> Result<Vec<Address>> {
+        let members = self.0.column("SELECT address FROM members WHERE conversation = ?", [key.0])?;
+        Ok(members.into_iter().map(|key| Address(PublicKey(key))).collect())
+    }
+
+    /// Takes someone off the list, unless they were added after `epoch`.
+    pub(super) fn unlist_released(self, key: &PublicKey, person: &Address, epoch: u32) -> Result<()> {
+        let sql = "DELETE FROM members WHERE conversation = ? AND address = ? AND since_epoch <= ?";
+        let gone = self.0.execute(sql, (key.0, person.as_bytes(), epoch))?;
+        self.change_released(key, |group| group.member_count = group.member_count.saturating_sub(gone as u32))
+    }
+
+    pub(super) fn has_epochs(self, key: &PublicKey) -> Result<bool> {
+        self.0.value("SELECT EXISTS (SELECT 1 FROM epochs WHERE conversation = ?)", [key.0])
+    }
+
+    pub(super) fn has_open_epoch(self, key: &PublicKey) -> Result<bool> {
+        self.0
+            .value("SELECT EXISTS (SELECT 1 FROM epochs WHERE conversation = ? AND stage = ?)", (key.0, OPEN))
+    }
+
+    pub(super) fn close_epochs(self, key: &PublicKey) -> Result<()> {
+        let sql = "UPDATE epochs SET stage = ?2 WHERE conversation = ?1 AND stage != ?2 RETURNING mailbox";
+        let closed = self.0.column(sql, (key.0, CLOSED))?;
+        closed.into_iter().try_for_each(|mailbox| self.0.stop_reading(&MailboxId(PublicKey(mailbox))))
+    }
+
+    fn hear_welcome(
+        self,
+        admin: Address,
+        nonce: [u8; 16],
+        name: &str,
+        keys: &GroupKeys,
+        joining: bool,
+    ) -> Result<()> {
+        let (tx, key) = (self.0, GroupId::new(&admin, &nonce).conversation());
+        let (about, is_tracked) = (tx.about(&key)?.unwrap_or_default(), self.get(&key)?.is_some());
+        let may_join = match about.group.map(|group| group.membership) {
+            Some(Membership::Active) => true,
+            Some(Membership::Left | Membership::Removed) => joining && !is_tracked,
+            Some(_) => false,
+            None => {
+                !tx.about(&admin.0)?.is_some_and(|about| about.blocked) && tx.check_room_for_group().is_ok()
+            }
+        };
+        let is_anothers = tx.db.mailboxes().find(&keys.mailbox())?.is_some()
+            && about.group.is_none()
+            && !self.has_epochs(&key)?;
+        if !may_join || is_anothers || self.epoch_at(&keys.mailbox())?.is_some_and(|(of, ..)| of != key) {
+            return Ok(());
+        }
+        if !is_tracked {
+            let group = about.group.unwrap_or(Group {
+                admin,
+                nonce,
+                membership: Membership::Active,
+                member_count: 1,
+            });
+            let name = Some(about.name.map_or_else(|| tx.name_like(name, &key, &admin), Ok)?);
+            tx.put_about(
+                &key,
+                &About { name, group: Some(Group { membership: Membership::Active, ..group }), ..about },
+            )?;
+        }
+        let sql = "INSERT OR IGNORE INTO epochs VALUES (?, ?, ?, ?, ?)";
+        tx.execute(sql, (keys.mailbox().as_bytes(), key.0, keys.epoch(), WAITING, tx.seal(keys)))?;
+        self.track_if_own(&key)?;
+        self.open_next_epoch(&key)
+    }
+
+    /// Within an epoch the list only grew. Across epochs, each `Close` has named whom it removed.
+    fn hear_members(self, key: &PublicKey, epoch: u32, count: u32, listed: &[Address]) -> Result<()> {
+        if self.newest_epoch(key)? > epoch {
+            return Ok(());
+        }
+        for person in listed {
+            self.0.execute(
+                "INSERT OR IGNORE INTO members VALUES (?, ?, ?)",
+                (key.0, person.as_bytes(), epoch),
+            )?;
+        }
+        // Everyone from an earlier epoch who stayed is on this one's first list, even if its `Close` has expired.
+        let sql = "DELETE FROM members WHERE conversation = ? AND address = ? AND since_epoch < ?";
+        for person in
+            self.released_members(key)?.iter().filter(|person| !listed.is_empty() && !listed.contains(person))
+        {
+            self.0.execute(sql, (key.0, person.as_bytes(), epoch))?;
+        }
+        let known = self.released_members(key)?.len() as u32;
+        self.change_released(key, |group| {
+            group.member_count = if listed.is_empty() { count.max(known) } else { known }
+        })
+    }
+
+    fn close_epoch(self, key: &PublicKey, mailbox: &MailboxId) -> Result<()> {
+        self.0.execute("UPDATE epochs SET stage = ? WHERE mailbox = ?", (CLOSED, mailbox.as_bytes()))?;
+        self.0.stop_reading(mailbox)?;
+        self.open_next_epoch(key)
+    }
+
+    /// Reads the oldest epoch that is left. After the last, sends again the posts that nobody was shown.
+    fn open_next_epoch(self, key: &PublicKey) -> Result<()> {
+        let (tx, group) = (self.0, self.0.group(key)?);
+        if group.is_none_or(|group| group.membership != Membership::Active) {
+            self.close_epochs(key)?;
+        }
+        let sql = "SELECT sealed FROM epochs WHERE conversation = ? AND stage != ? ORDER BY stage DESC, epoch LIMIT 1";
+        if let Some(sealed) = tx.column(sql, (key.0, CLOSED))?.pop() {
+            let keys: GroupKeys = tx.unseal(sealed)?;
+            tx.execute("UPDATE epochs SET stage = ? WHERE mailbox = ?", (OPEN, keys.mailbox().as_bytes()))?;
+            tx.start_reading(&MailboxKeys::Group(keys))?;
+        } else {
+            let sql = "SELECT row FROM unechoed JOIN messages USING (row) WHERE unechoed.conversation = ? AND phase = 1 ORDER BY row";
+            tx.column(sql, [key.0])?.into_iter().try_for_each(|row| self.requeue(key, row))?;
+            tx.execute("DELETE FROM unechoed WHERE conversation = ?", [key.0])?;
+        }
+        self.get(key)?.map_or(Ok(()), |kept| self.move_if_ready(kept))
+    }
+
+    fn requeue(self, key: &PublicKey, row: Row) -> Result<()> {
+        self.0.execute("DELETE FROM unechoed WHERE row = ?", [row.0])?;
+        self.0.unless_rejected(|| self.0.redirect(row, &Destination::Members(*key))).map(drop)
+    }
+
+    fn track_if_own(self, key: &PublicKey) -> Result<()> {
+        let (tx, me) = (self.0, self.0.identity());
+        let Some(About { name: Some(name), group: Some(group), .. }) = tx.about(key)? else { return Ok(()) };
+        let is_open = matches!(group.membership, Membership::Active | Membership::Left);
+        if !is_open || group.admin != me.address() || self.get(key)?.is_some() {
+            return Ok(());
+        }
+        let mut tracker = Tracker::new(Charter::new(me, group.nonce), &name, Standing::Member, tx.wall());
+        if group.membership == Membership::Left {
+            tracker.begin_leaving();
+        }
+        self.put(&mut Kept { must_move: true, ..Kept::new(tracker, me.address()) })
+    }
+
+    fn move_if_ready(self, mut kept: Kept) -> Result<()> {
+        let (tx, key) = (self.0, kept.key());
+        let (mut members, count) =
+            (self.released_members(&key)?, tx.group(&key)?.map_or(0, |group| group.member_count));
+        let is_read = tx.db.setting(CAUGHT_UP)? == Some(true) && !self.has_open_epoch(&key)?;
+        // A device that was restored from the phrase never learnt a list of over 200, and would lock the rest out.
+        let is_whole = members.len() >= count as usize || kept.tracker.view.is_some();
+        if !(kept.must_move && is_read && is_whole) {
+            return self.put(&mut kept);
+        }
+        kept.must_move = false;
+        let version = (u64::from(self.newest_epoch(&key)?) << 32 | members.len() as u64).to_be_bytes();
+        members.push(tx.identity().address());
+        self.step(&mut kept, |tracker, cx| tracker.carry_over(cx.archive, version, members))
+    }
+
+    fn end_released(self, key: &PublicKey, membership: Membership) -> Result<()> {
+        match self.get(key)? {
+            // Another of the admin's devices closed it.
+            Some(kept) if kept.must_move && kept.tracker.view.is_none() => self.0.db.groups().remove(key)?,
+            Some(_) => return Ok(()),
+            None => {}
+        }
+        self.set_membership(key, membership)?;
+        self.open_next_epoch(key)
+    }
+
+    fn set_membership(self, key: &PublicKey, membership: Membership) -> Result<()> {
+        self.change_released(key, |group| group.membership = membership)
+    }
+
+    fn change_released(self, key: &PublicKey, change: impl FnOnce(&mut Group)) -> Result<()> {
+        let Some(mut about) = self.0.about(key)? else { return Ok(()) };
+        about.group.as_mut().map(change);
+        self.0.changes.borrow_mut().outbox.push(MailboxId(*key));
+        self.0.put_about(key, &about)
+    }
+
+    fn epoch_at(self, mailbox: &MailboxId) -> Result<Option<(PublicKey, u32, u8)>> {
+        let sql = "SELECT conversation, epoch, stage FROM epochs WHERE mailbox = ?";
+        Ok(self
+            .0
+            .rows(sql, [mailbox.as_bytes()], |found| {
+                Ok((PublicKey(found.get(0)?), found.get(1)?, found.get(2)?))
+            })?
+            .pop())
+    }
+
+    fn newest_epoch(self, key: &PublicKey) -> Result<u32> {
+        self.0.value("SELECT coalesce(max(epoch), 0) FROM epochs WHERE conversation = ?", [key.0])
+    }
+}

@@ -1,0 +1,95 @@
+//! How posts leave and arrive. In the outbox a post waits under its group's key, and is sealed for the record in force.
+
+use swarmpost_base::{MailboxId, PublicKey, SigningKey};
+use swarmpost_envelope::{Address, GroupKeys, MailboxKeys};
+use swarmpost_group::tracker::{Standing, Tracker};
+use swarmpost_wire::record::{Known, RecordId};
+
+use super::Groups;
+use crate::Result;
+use crate::social::Membership;
+
+/// What is to be done with a group's queued posts.
+pub(crate) enum Route {
+    /// Seal them with these keys, name this record, and sign with this key.
+    Open(GroupKeys, RecordId, SigningKey),
+    /// The device is busy with the group's record.
+    Wait,
+    /// They cannot go, for this reason, unless the worker's mail says otherwise.
+    Held(String),
+}
+
+impl Groups<'_> {
+    /// The way out for the posts that wait under `queue`, or `None` if that is a mailbox and no group.
+    pub(crate) fn route(self, queue: &MailboxId) -> Result<Option<Route>> {
+        let held = |reason: &str| Ok(Some(Route::Held(reason.to_owned())));
+        let Some(kept) = self.get(&queue.0)? else {
+            return match self.0.group(&queue.0)?.map(|group| group.membership) {
+                None => Ok(None),
+                Some(Membership::Removed | Membership::Closed) => held("you are no longer in the group"),
+                Some(_) if self.has_epochs(&queue.0)? => {
+                    held("the group's admin has not connected with this release yet")
+                }
+                Some(_) => held("this device has lost the group's keys, and fetches them when it syncs"),
+            };
+        };
+        let tracker = &kept.tracker;
+        if let Some((view, (number, key))) = tracker.posting().zip(tracker.keys.last()) {
+            let keys = GroupKeys::of_record(tracker.entry.charter.mailbox, view.read_key(), *number, key.0);
+            return match view.post_key() {
+                Some(signer) => Ok(Some(Route::Open(keys, view.known.id, signer))),
+                None if view.state.closed => held("the group is closed"),
+                None => held("only the group's admins may post"),
+            };
+        }
+        match tracker {
+            Tracker { standing: Standing::Member | Standing::Leaving, view: None, .. } if kept.must_move => {
+                held("the group is from an earlier release, and this device has yet to carry it over")
+            }
+            Tracker { trouble: Some(trouble), .. } => held(&trouble.to_string()),
+            Tracker { standing: Standing::Member | Standing::Leaving, readmitted, .. } => {
+                match readmitted.first() {
+                    Some(person) => held(&self.undone_removal(person)?),
+                    None => Ok(Some(Route::Wait)),
+                }
+            }
+            _ => held("you are no longer in the group"),
+        }
+    }
+
+    /// Why a group's posts cannot go, if that will last.
+    pub(crate) fn hold(self, key: &PublicKey) -> Result<Option<String>> {
+        Ok(if let Some(Route::Held(reason)) = self.route(&MailboxId(*key))? { Some(reason) } else { None })
+    }
+
+    /// Has a group's record fetched again. Returns whether that can bring new keys.
+    pub(crate) fn doubt(self, key: &PublicKey) -> Result<bool> {
+        let is_in = self.get(key)?.is_none_or(|kept| kept.tracker.is_in());
+        if is_in { self.update(key, |kept| kept.tracker.doubt()).map(|()| true) } else { Ok(false) }
+    }
+
+    /// The key that fetches a group's mail, and the record that it is of.
+    pub(crate) fn reader(self, key: &PublicKey) -> Result<Option<(SigningKey, Known)>> {
+        Ok(self.get(key)?.and_then(|kept| kept.tracker.view).map(|view| (view.read_key(), view.known)))
+    }
+
+    /// Every key that a group's posts may be sealed with.
+    pub(crate) fn opening_keys(self, key: &PublicKey) -> Result<Vec<MailboxKeys>> {
+        let Some(Tracker { view: Some(view), keys, entry, .. }) = self.get(key)?.map(|kept| kept.tracker)
+        else {
+            return Ok(Vec::new());
+        };
+        let read = view.read_key();
+        Ok(keys
+            .iter()
+            .rev()
+            .map(|(number, key)| GroupKeys::of_record(entry.charter.mailbox, read.clone(), *number, key.0))
+            .map(MailboxKeys::Group)
+            .collect())
+    }
+
+    fn undone_removal(self, person: &Address) -> Result<String> {
+        let name = self.0.name_or_address(person)?;
+        Ok(format!("the group's swarm lost the removal of {name}, and an admin must make it again"))
+    }
+}

@@ -1,0 +1,153 @@
+//! The requests that groups need besides posts and fetches. The engine makes them, and knows nothing of what they mean.
+
+use swarmpost_base::{MailboxId, PublicKey, Random, SigningKey};
+use swarmpost_group::tracker::{Ask, Context, Standing, Tracker};
+use swarmpost_store::Keys;
+use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply, Request};
+use swarmpost_wire::record::{Known, RecordPage};
+
+use super::{Groups, Kept, Route};
+use crate::Result;
+
+/// A piece of work that has one request open at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TaskName {
+    /// Following or changing a group's record.
+    Group(PublicKey),
+    /// The worker's list of groups.
+    List,
+    /// Looking for answers to invitations.
+    Answers,
+    /// Sending one notice.
+    Notice(i64),
+}
+
+/// One request.
+pub struct Task {
+    /// What it is for.
+    pub name: TaskName,
+    /// The request.
+    pub request: Request,
+    /// The key that signs its onion.
+    pub key: Option<SigningKey>,
+    pub(super) doubts: u32,
+    pub(super) places: Vec<i64>,
+}
+
+impl Task {
+    pub(super) fn new(name: TaskName, mailbox: MailboxId, op: Op, key: Option<SigningKey>) -> Self {
+        Self { name, request: Request { mailbox, op }, key, doubts: 0, places: Vec::new() }
+    }
+}
+
+impl Groups<'_> {
+    /// The work that waits, with the first `notices` notices. With each comes whether it only waits for other people.
+    pub fn tasks(self, notices: usize) -> Result<Vec<(TaskName, bool)>> {
+        let (mut tasks, is_listed) = (Vec::new(), self.list_task()?.is_none());
+        for mut kept in self.all()? {
+            if kept.tracker.standing == Standing::Leaving && self.is_drained(&kept)? {
+                kept.tracker.leave();
+                self.put(&mut kept)?;
+            }
+            if is_listed {
+                self.answer(&mut kept)?;
+            }
+            if kept.tracker.is_due(self.0.wall()) {
+                tasks.push((TaskName::Group(kept.key()), kept.tracker.is_stuck()));
+            }
+        }
+        tasks.extend((!is_listed).then_some((TaskName::List, false)));
+        tasks.extend(self.answers_task()?.map(|task| (task.name, false)));
+        tasks.extend(self.notice_places(notices)?.into_iter().map(|place| (TaskName::Notice(place), false)));
+        Ok(tasks)
+    }
+
+    /// The next request of a piece of work, unless it is done.
+    pub fn task(self, name: TaskName) -> Result<Option<Task>> {
+        match name {
+            TaskName::Group(key) => self.get(&key)?.map_or(Ok(None), |kept| self.group_task(kept)),
+            TaskName::List => self.list_task(),
+            TaskName::Answers => self.answers_task(),
+            TaskName::Notice(place) => self.notice_task(place),
+        }
+    }
+
+    /// Takes the whole answer to a request for a record.
+    pub fn take_record(self, task: &Task, pages: Vec<RecordPage>) -> Result<()> {
+        match (task.name, &task.request.op) {
+            (TaskName::Group(key), Op::GetRecord(known)) => {
+                self.take_pages(&key, *known, Some(task.doubts), pages)
+            }
+            (TaskName::List, Op::GetRecord(known)) => self.take_list(*known, task.doubts, pages),
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes the record with which a swarm answered a fetch that named `known`.
+    pub fn take_record_for(self, mailbox: &MailboxId, known: Known, pages: Vec<RecordPage>) -> Result<()> {
+        match self.0.db.mailboxes().get(mailbox)?.keys {
+            Keys::Group(key) => self.take_pages(&key, known, None, pages),
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes any other reply. Returns whether the request has been carried out.
+    pub fn take_reply(self, task: &Task, reply: &Reply) -> Result<bool> {
+        let is_done = matches!(reply, Reply::RecordPut | Reply::Probed(_) | Reply::Sent { saved: 1.., .. });
+        let is_outdated = matches!(
+            reply,
+            Reply::Declined(Refusal::Stale | Refusal::Behind | Refusal::SlotsMissing | Refusal::NotOwner)
+        );
+        let is_refused =
+            matches!(reply, Reply::Declined(_) | Reply::Sent { rest: Some(NotSaved::Refused(_)), .. });
+        self.0.changes.borrow_mut().groups = true;
+        match (task.name, &task.request.op, reply) {
+            (TaskName::Group(key), Op::PutRecord(put), _) if is_done || is_outdated => {
+                self.step_in(&key, |tracker, cx| tracker.put_answered(cx, put, is_done))?;
+            }
+            (TaskName::Group(key), Op::PutRecord(put), Reply::Declined(Refusal::RecordFull)) => {
+                self.step_in(&key, |tracker, cx| tracker.put_too_large(cx, put))?;
+            }
+            (TaskName::List, Op::PutRecord(put), _) if is_done || is_outdated => {
+                self.list_put_answered(put, is_done)?
+            }
+            (TaskName::Answers, _, Reply::Probed(answered)) => self.take_answers(&task.places, answered)?,
+            (TaskName::Notice(place), ..) if is_done || is_refused => self.notice_answered(place, is_done)?,
+            _ => {}
+        }
+        Ok(is_done)
+    }
+
+    fn take_pages(
+        self,
+        key: &PublicKey,
+        known: Known,
+        doubts: Option<u32>,
+        pages: Vec<RecordPage>,
+    ) -> Result<()> {
+        self.step_in(key, |tracker, cx| tracker.take_pages(cx, known, doubts, pages))
+    }
+
+    fn step_in(self, key: &PublicKey, work: impl FnOnce(&mut Tracker, &mut Context<Random>)) -> Result<()> {
+        self.get(key)?.map_or(Ok(()), |mut kept| self.step(&mut kept, work))
+    }
+
+    fn group_task(self, mut kept: Kept) -> Result<Option<Task>> {
+        let (name, mailbox) = (TaskName::Group(kept.key()), kept.tracker.entry.charter.mailbox);
+        Ok(self.step(&mut kept, |tracker, cx| tracker.ask(cx))?.map(|ask| match ask {
+            Ask::Get(known, doubts) => {
+                Task { doubts, ..Task::new(name, mailbox, Op::GetRecord(known), None) }
+            }
+            Ask::Put(put, key) => Task::new(name, mailbox, Op::PutRecord(put), Some(key)),
+        }))
+    }
+
+    /// Whether a leaver has no change left to make, and no post that will go.
+    fn is_drained(self, kept: &Kept) -> Result<bool> {
+        let queue = MailboxId(kept.key());
+        let has_posts = self.0.outgoing().has_mail(&queue)?;
+        let can_post = matches!(self.route(&queue)?, Some(Route::Open(..) | Route::Wait))
+            || kept.tracker.trouble.is_some();
+        Ok(!(has_posts && can_post || kept.must_move || kept.tracker.is_changing()))
+    }
+}

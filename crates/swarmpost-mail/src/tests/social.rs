@@ -1,0 +1,72 @@
+//! What others can put in a mailbox, and what a person can take out of the outbox.
+
+use proptest::prelude::*;
+use swarmpost_base::codec;
+use swarmpost_envelope::Content;
+use swarmpost_group::{Charter, Seat};
+
+use super::*;
+
+impl Device {
+    fn notice(&self, number: u8, data: Vec<u8>) -> Item {
+        let (to, content) =
+            (Destination::Person(self.store.identity().address()), Content::Group(data.into()));
+        swarmpost_envelope::seal_head(&peer(), &to, MessageId([number; 16]), Stamp::default(), &content)
+            .unwrap()
+    }
+}
+
+#[test]
+fn withdrawing_a_post_says_whether_it_may_have_left() {
+    let device = Device::new();
+    let [leaving, queued] = ["a", "b"].map(|text| device.queue(Message::text(text)));
+    let parcels = device.ready();
+    device.with(|tx| tx.outgoing().open_attempt(&parcels[..1]));
+    assert_eq!([leaving, queued].map(|row| device.with(|tx| tx.withdraw(row))), [true, false]);
+    assert!(
+        matches!(device.refusal(|tx| tx.withdraw(queued)), Error::Input(InputError::NotInOutbox(row)) if row == queued)
+    );
+}
+
+#[test]
+fn an_invitation_never_takes_over_a_name_or_a_group_that_its_founder_did_not_sign() {
+    let (device, boss) = (Device::new(), Identity::from_seed([7; 32]).address());
+    device.with(|tx| tx.add_contact("Boss", &boss));
+    let charter = Charter::new(&peer(), [1; 16]);
+    let mut forged = Charter::new(&peer(), [2; 16]);
+    forged.founder = boss;
+    let invite = |number, charter| {
+        device.notice(number, codec::encode(&(2u8, 0u8, charter, "boss", Seat::FIRST, None::<()>)))
+    };
+    device.receive(0, &[invite(1, charter), invite(2, forged)]);
+    assert_eq!(device.with(|tx| tx.resolve("boss")), boss.0);
+    assert_eq!(device.with(|tx| tx.resolve("boss-2")), charter.conversation());
+    assert_eq!(device.with(|tx| tx.conversations()).len(), 2);
+    let refusal = device.refusal(|tx| tx.add_contact("BOSS", &peer().address()));
+    assert!(matches!(refusal, Error::Input(InputError::NameTaken(name)) if name == "BOSS"));
+}
+
+#[test]
+fn released_keys_are_read_one_set_at_a_time_however_many_come() {
+    let (device, mut random) = (Device::new(), Random::seed_from_u64(1));
+    let welcome = |number: u8| {
+        let keys = swarmpost_envelope::GroupKeys::generate(2 * u32::from(number), &mut random);
+        device.notice(number, codec::encode(&(1u8, 0u8, [0u8; 16], "many", keys, true)))
+    };
+    device.receive(0, &Vec::from_iter((0..40).map(welcome)));
+    assert_eq!(device.with(|tx| tx.incoming().mailboxes()).len(), 2);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 64, rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn a_malformed_notice_does_not_hold_up_later_mail(
+        start in (1..3u8, 0..6u8),
+        bytes in prop::collection::vec(any::<u8>(), 0..200),
+    ) {
+        let device = Device::new();
+        device.receive(0, &[device.notice(1, [codec::encode(&start), bytes].concat()), device.text(2)]);
+        prop_assert_eq!(device.shown(), ["2"]);
+    }
+}

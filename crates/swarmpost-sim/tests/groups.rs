@@ -1,0 +1,257 @@
+//! Groups on real engines. `cargo run --release -p swarmpost-sim --example seeds -- groups FIRST END` runs more stories.
+
+use std::time::Duration;
+
+use swarmpost_base::PublicKey;
+use swarmpost_client::social::{GROUPS_MAX, GroupEventKind, GroupSummary, InputError, Membership};
+use swarmpost_client::{Address, Error, Event, Identity, Message, Receive, Row, State};
+use swarmpost_sim::{Profile, Worker, World, run_group_seed};
+
+const DAY: Duration = Duration::from_hours(24);
+
+/// A group that the first of `N` workers made, with `crowd` more members who never connect.
+fn team<const N: usize>(world: &mut World, crowd: usize) -> (PublicKey, [Worker; N]) {
+    let workers = [(); N].map(|()| world.add_worker());
+    let people: Vec<_> =
+        workers.iter().map(|&worker| world.address(worker)).chain(strangers(crowd)).collect();
+    let group = world.command(workers[0], |tx| tx.create_group("team")).unwrap();
+    world.command(workers[0], |tx| tx.add_members(&group, &people)).unwrap();
+    world.sync(&workers[..1]);
+    world.sync(&workers);
+    (group, workers)
+}
+
+fn strangers(count: usize) -> impl Iterator<Item = Address> {
+    (0..count).map(|number| {
+        let mut seed = [9; 32];
+        seed[..8].copy_from_slice(&(number as u64).to_le_bytes());
+        Identity::from_seed(seed).address()
+    })
+}
+
+fn post(world: &mut World, from: Worker, to: PublicKey, text: &str) -> Row {
+    world.command(from, |tx| tx.post(&to, Message::text(text), None)).unwrap()
+}
+
+fn remove(world: &mut World, admin: Worker, group: PublicKey, member: Worker) {
+    let person = world.address(member);
+    world.command(admin, |tx| tx.remove_members(&group, &[person])).unwrap();
+    world.sync(&[admin]);
+}
+
+fn texts(world: &World, worker: Worker, conversation: PublicKey) -> Vec<String> {
+    world
+        .look(worker, |tx| tx.history(&conversation, None, 100))
+        .into_iter()
+        .map(|entry| entry.message.text)
+        .collect()
+}
+
+fn summaries(world: &World, worker: Worker) -> Vec<GroupSummary> {
+    world.look(worker, |tx| tx.conversations()).into_iter().filter_map(|one| one.group).collect()
+}
+
+fn await_saved(world: &mut World, worker: Worker, row: Row) -> Duration {
+    let start = world.time();
+    let is_saved =
+        |event: &Event| matches!(event, Event::Outcome { row: of, state: State::Saved, .. } if *of == row);
+    world.wait_for("a message to be saved", Duration::from_secs(120), |world| {
+        world.events(worker).iter().any(is_saved)
+    });
+    world.time() - start
+}
+
+#[test]
+fn random_stories_keep_every_requirement() {
+    let failures: Vec<_> = (0..40).map(run_group_seed).filter(|outcome| outcome.failure.is_some()).collect();
+    failures.iter().for_each(|outcome| println!("{outcome}"));
+    assert!(failures.is_empty());
+}
+
+#[test]
+fn a_post_is_saved_by_one_request_with_no_read_of_a_busy_group() {
+    let mut world = World::for_groups(1);
+    let (group, [admin, bob]) = team(&mut world, 0);
+    world.set_receive(bob, Receive::Manual);
+    world.set_online(bob, false);
+    (0..50).for_each(|_| _ = post(&mut world, admin, group, "busy"));
+    world.sync(&[admin]);
+    let (before, row) = (world.events(bob).len(), post(&mut world, bob, group, "urgent"));
+    world.set_online(bob, true);
+    await_saved(&mut world, bob, row);
+    let requests = world.events(bob)[before..].iter().filter(|event| matches!(event, Event::Path { .. }));
+    assert_eq!((requests.count(), texts(&world, bob, group)), (1, vec!["urgent".to_owned()]));
+}
+
+#[test]
+fn a_post_written_ten_minutes_after_a_removal_is_sealed_for_those_who_stay() {
+    for receive in [Receive::Manual, Receive::Poll(DAY)] {
+        let mut world = World::for_groups(2);
+        let (group, [admin, bob, carol]) = team(&mut world, 0);
+        world.set_receive(bob, receive);
+        remove(&mut world, admin, group, carol);
+        world.leap(Duration::from_mins(10));
+        let row = post(&mut world, bob, group, "private");
+        await_saved(&mut world, bob, row);
+        world.sync(&[admin, carol]);
+        assert_eq!(texts(&world, admin, group), ["private"]);
+        let stored = world.stored_posts(admin);
+        assert!(
+            stored.len() == 1
+                && !world.look(carol, |tx| swarmpost_client::social::testing::opens(tx, &group, &stored[0]))
+        );
+    }
+}
+
+#[test]
+fn one_leaver_of_5000_costs_the_admin_little_and_invitations_hold_up_no_mail() {
+    let mut world = World::for_groups(3);
+    let [admin, bob, carol] = [(); 3].map(|()| world.add_worker());
+    let people: Vec<_> =
+        [bob, carol].map(|worker| world.address(worker)).into_iter().chain(strangers(5000)).collect();
+    let group = world
+        .command(admin, |tx| {
+            tx.create_group("team").and_then(|key| tx.add_members(&key, &people).map(|()| key))
+        })
+        .unwrap();
+    let unfinished = |world: &World| world.look(admin, |tx| tx.unfinished_changes(&group));
+    while unfinished(&world)[0] > 0 {
+        world.run(Duration::from_millis(100));
+    }
+    let urgent = post(&mut world, admin, people[0].0, "urgent");
+    assert!(await_saved(&mut world, admin, urgent) < Duration::from_secs(3) && unfinished(&world)[1] > 3000);
+    world.sync(&[admin]);
+    world.sync(&[bob, carol]);
+
+    for worker in [admin, carol] {
+        world.set_online(worker, false);
+        world.run(Duration::from_secs(1));
+        world.set_profile(worker, Profile::GEO);
+        world.sync(&[worker]);
+    }
+    world.run(Duration::from_secs(10));
+    let before = [admin, carol].map(|worker| world.traffic(worker));
+    world.command(bob, |tx| tx.leave_group(&group)).unwrap();
+    world.wait_for("the leave to be in force", Duration::from_secs(60), |world| {
+        summaries(world, carol)[0].member_count == 5002
+    });
+    world.run(Duration::from_secs(3));
+    let after = [admin, carol].map(|worker| world.traffic(worker));
+    println!("before {before:?}\nafter {after:?}");
+    assert_eq!(unfinished(&world), [0; 3]);
+}
+
+#[test]
+fn an_invitation_that_expired_unread_comes_again_and_an_answered_one_does_not() {
+    let mut world = World::for_groups(4);
+    let (group, [admin, bob]) = team(&mut world, 0);
+    let late = world.add_worker();
+    world.set_online(late, false);
+    let person = world.address(late);
+    world.command(admin, |tx| tx.add_members(&group, &[person])).unwrap();
+    for _ in 0..3 {
+        world.sync(&[admin]);
+        world.run(Duration::from_secs(5));
+        world.leap(8 * DAY);
+    }
+    world.sync(&[admin]);
+    world.sync(&[bob, late]);
+    assert_eq!(summaries(&world, late)[0].member_count, 3);
+    let invitations = |worker| {
+        world.look(worker, |tx| tx.incoming().mailbox(&tx.identity().mailbox())).unwrap().cursor.number
+    };
+    assert_eq!([invitations(bob), invitations(late)], [1, 4]);
+}
+
+#[test]
+fn groups_past_a_limit_wait_to_be_joined_and_a_restored_device_gets_all_that_were() {
+    let mut world = World::for_groups(5);
+    let [stranger, bob] = [(); 2].map(|()| world.add_worker());
+    let person = world.address(bob);
+    for number in 0..52 {
+        world
+            .command(stranger, |tx| tx.add_members(&tx.create_group(&format!("site {number}"))?, &[person]))
+            .unwrap();
+    }
+    world.sync(&[stranger]);
+    world.sync(&[bob]);
+    let count = |world: &World, worker, state| {
+        summaries(world, worker).iter().filter(|one| one.state == state).count()
+    };
+    assert_eq!([Membership::Active, Membership::Invited].map(|state| count(&world, bob, state)), [50, 2]);
+    let mut told = world.command(bob, |tx| tx.take_group_events()).unwrap();
+    told.retain(|event| event.event == GroupEventKind::Invited);
+    for event in &told {
+        world.command(bob, |tx| tx.join_group(&swarmpost_client::social::parse_key(&event.key)?)).unwrap();
+    }
+    for number in 52..GROUPS_MAX {
+        world.command(bob, |tx| tx.create_group(&format!("own {number}"))).unwrap();
+    }
+    let refusal = world.command(bob, |tx| tx.create_group("one too many"));
+    assert!(matches!(refusal, Err(Error::Input(InputError::TooManyGroups))));
+    world.sync(&[bob]);
+    world.run(Duration::from_secs(5));
+    world.leap(365 * DAY);
+    [stranger, bob].into_iter().for_each(|worker| world.set_online(worker, false));
+    world.run(Duration::from_secs(5));
+    let restored = world.restore_from_phrase(bob);
+    world.sync(&[restored]);
+    assert_eq!(
+        summaries(&world, restored).iter().filter(|one| one.may_post && !one.members.is_empty()).count(),
+        GROUPS_MAX
+    );
+}
+
+#[test]
+fn a_member_holds_their_posts_until_a_removal_that_a_fork_lost_is_made_again() {
+    let mut world = World::for_groups(6);
+    let (group, [ann, unaware, bob, carol]) = team(&mut world, 0);
+    let second = world.address(unaware);
+    world.command(ann, |tx| tx.add_admins(&group, &[second])).unwrap();
+    world.sync(&[ann]);
+    world.sync(&[unaware]);
+    world.set_online(unaware, false);
+    let backups = world.back_up_swarms();
+    remove(&mut world, ann, group, carol);
+    world.sync(&[bob]);
+    [ann, bob, carol].into_iter().for_each(|worker| world.set_online(worker, false));
+    world.restore_swarms(&backups);
+    world.command(unaware, |tx| tx.rename_group(&group, "forked")).unwrap();
+    world.sync(&[unaware]);
+
+    let row = post(&mut world, bob, group, "not for carol");
+    world.sync(&[bob]);
+    let reason = world.look(bob, |tx| tx.line(tx.entry(row)?)).reason.unwrap();
+    assert!(reason.contains("lost the removal of"), "{reason}");
+    world.sync(&[ann]);
+    world.sync(&[bob]);
+    world.sync(&[unaware, carol]);
+    assert_eq!([unaware, carol].map(|worker| texts(&world, worker, group).len()), [1, 0]);
+}
+
+#[test]
+fn a_strangers_mail_is_a_request_until_they_are_added_and_unheard_in_groups_too_while_blocked() {
+    let mut world = World::for_groups(7);
+    let (group, [alice, bob]) = team(&mut world, 0);
+    let [sender, reader] = [alice, bob].map(|worker| world.address(worker));
+    let say = |world: &mut World, text| {
+        [reader.0, group].into_iter().for_each(|to| _ = post(world, alice, to, text));
+        world.sync(&[alice]);
+        world.sync(&[bob]);
+        world
+            .look(bob, |tx| tx.conversations())
+            .into_iter()
+            .map(|one| (one.request, one.unread))
+            .collect::<Vec<_>>()
+    };
+    assert_eq!(say(&mut world, "one"), [(true, 1); 2]);
+    world.command(bob, |tx| tx.add_contact("Alice", &sender)).unwrap();
+    assert_eq!(say(&mut world, "two"), [(false, 2); 2]);
+    for (blocked, text) in [(true, "three"), (false, "four")] {
+        world.command(bob, |tx| tx.set_blocked(&sender, blocked)).unwrap();
+        say(&mut world, text);
+    }
+    for conversation in [world.look(bob, |tx| tx.resolve(" aLICE ")), group] {
+        assert_eq!(texts(&world, bob, conversation), ["one", "two", "four"]);
+    }
+}

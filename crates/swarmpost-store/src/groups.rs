@@ -1,0 +1,142 @@
+//! Groups, what has happened in them, and the notices that wait to be sent. What is sealed here is the caller's.
+
+use std::time::Duration;
+
+use serde::{Serialize, de::DeserializeOwned};
+use swarmpost_base::{PublicKey, WallTime};
+
+use crate::{Result, Transaction};
+
+/// Anyone's group can make events, so each keeps only its latest.
+const EVENTS_MAX: u32 = 1000;
+
+/// See [`Transaction::groups`].
+pub struct Groups<'a>(pub(crate) &'a Transaction<'a>);
+
+impl Groups<'_> {
+    /// One group.
+    pub fn get<T: DeserializeOwned>(&self, key: &PublicKey) -> Result<Option<T>> {
+        self.0.unseal_first("SELECT sealed FROM groups WHERE conversation = ?", [key.0])
+    }
+
+    /// Whether there is such a group.
+    pub fn contains(&self, key: &PublicKey) -> Result<bool> {
+        self.0.value("SELECT EXISTS (SELECT 1 FROM groups WHERE conversation = ?)", [key.0])
+    }
+
+    /// Every group.
+    pub fn all<T: DeserializeOwned>(&self) -> Result<Vec<T>> {
+        self.0.rows("SELECT sealed FROM groups", [], |found| self.0.unseal(found.get(0)?))
+    }
+
+    /// Stores a group.
+    pub fn put(&self, key: &PublicKey, group: &impl Serialize) -> Result<()> {
+        self.0.run(
+            "INSERT INTO groups VALUES (?1, ?2) ON CONFLICT DO UPDATE SET sealed = ?2",
+            (key.0, self.0.seal(group)),
+        )
+    }
+
+    /// Forgets a group and its archive.
+    pub fn remove(&self, key: &PublicKey) -> Result<()> {
+        self.0.run("DELETE FROM groups WHERE conversation = ?", [key.0])?;
+        self.0.run("DELETE FROM group_archives WHERE conversation = ?", [key.0])
+    }
+
+    /// The large part of a group.
+    pub fn archive<T: DeserializeOwned>(&self, key: &PublicKey) -> Result<Option<T>> {
+        self.0.unseal_first("SELECT sealed FROM group_archives WHERE conversation = ?", [key.0])
+    }
+
+    /// Stores it.
+    pub fn put_archive(&self, key: &PublicKey, archive: &impl Serialize) -> Result<()> {
+        self.0.run("INSERT OR REPLACE INTO group_archives VALUES (?, ?)", (key.0, self.0.seal(archive)))
+    }
+
+    /// Adds to what has happened in a group.
+    pub fn add_event(&self, key: &PublicKey, is_new: bool, event: &impl Serialize) -> Result<()> {
+        self.0.run("INSERT INTO group_events VALUES (NULL, ?, ?, ?)", (key.0, is_new, self.0.seal(event)))?;
+        let sql = "DELETE FROM group_events WHERE place IN (
+                       SELECT place FROM group_events WHERE conversation = ? ORDER BY place DESC LIMIT -1 OFFSET ?
+                   )";
+        self.0.run(sql, (key.0, EVENTS_MAX))
+    }
+
+    /// A group's last `limit` events, oldest first, each with its place and group.
+    pub fn events<T: DeserializeOwned>(
+        &self,
+        key: &PublicKey,
+        limit: u32,
+    ) -> Result<Vec<(i64, PublicKey, T)>> {
+        let sql = "SELECT place, conversation, sealed FROM group_events WHERE conversation = ? ORDER BY place DESC LIMIT ?";
+        self.read_events(sql, (key.0, limit))
+    }
+
+    /// The events that this has not returned before.
+    pub fn take_new_events<T: DeserializeOwned>(&self) -> Result<Vec<(i64, PublicKey, T)>> {
+        self.read_events(
+            "UPDATE group_events SET new = 0 WHERE new RETURNING place, conversation, sealed",
+            [],
+        )
+    }
+
+    /// Adds a notice that is to be sent.
+    pub fn add_notice(&self, key: &PublicKey, notice: &impl Serialize) -> Result<()> {
+        self.0.run("INSERT INTO notices VALUES (NULL, ?, NULL, 0, ?)", (key.0, self.0.seal(notice)))
+    }
+
+    /// One notice, with its group.
+    pub fn notice<T: DeserializeOwned>(&self, place: i64) -> Result<Option<(PublicKey, T)>> {
+        let read = |found: &rusqlite::Row| Ok((PublicKey(found.get(0)?), self.0.unseal(found.get(1)?)?));
+        Ok(self.0.rows("SELECT conversation, sealed FROM notices WHERE place = ?", [place], read)?.pop())
+    }
+
+    /// The places of the first `limit` notices that are to be sent. Those that have been refused come last.
+    pub fn notices_to_send(&self, limit: usize) -> Result<Vec<i64>> {
+        self.0.column(
+            "SELECT place FROM notices WHERE sent_at IS NULL ORDER BY refused, place LIMIT ?",
+            [limit as u32],
+        )
+    }
+
+    /// The places of `limit` notices that were sent at least `gap` from `now`, either way.
+    pub fn notices_sent_ago(&self, now: WallTime, gap: Duration, limit: usize) -> Result<Vec<i64>> {
+        let sql = "SELECT place FROM notices WHERE sent_at <= ?1 - ?2 OR sent_at >= ?1 + ?2 LIMIT ?3";
+        self.0.column(sql, (now.0 as i64, gap.as_millis() as i64, limit as u32))
+    }
+
+    /// How many notices are to be sent, for one group or all, and how many of those have been refused.
+    pub fn unsent_notices(&self, key: Option<&PublicKey>) -> Result<(u64, u64)> {
+        let sql = "SELECT count(*), count(nullif(refused, 0)) FROM notices WHERE sent_at IS NULL AND conversation = coalesce(?, conversation)";
+        let counts = self.0.rows(sql, [key.map(|key| key.0)], |found| Ok(<(u32, u32)>::try_from(found)?))?;
+        Ok(counts.first().map_or((0, 0), |&(unsent, refused)| (unsent.into(), refused.into())))
+    }
+
+    /// Keeps a notice that has been saved, in case it must be sent again.
+    pub fn notice_sent(&self, place: i64, at: WallTime) -> Result<()> {
+        self.0.run("UPDATE notices SET sent_at = ? WHERE place = ?", (at.0 as i64, place))
+    }
+
+    /// Counts a refusal.
+    pub fn refuse_notice(&self, place: i64) -> Result<()> {
+        self.0.run("UPDATE notices SET refused = refused + 1 WHERE place = ?", [place])
+    }
+
+    /// Forgets a notice.
+    pub fn remove_notice(&self, place: i64) -> Result<()> {
+        self.0.run("DELETE FROM notices WHERE place = ?", [place])
+    }
+
+    fn read_events<T: DeserializeOwned>(
+        &self,
+        sql: &str,
+        params: impl rusqlite::Params,
+    ) -> Result<Vec<(i64, PublicKey, T)>> {
+        let read = |found: &rusqlite::Row| {
+            Ok((found.get(0)?, PublicKey(found.get(1)?), self.0.unseal(found.get(2)?)?))
+        };
+        let mut events = self.0.rows(sql, params, read)?;
+        events.sort_by_key(|(place, ..)| *place);
+        Ok(events)
+    }
+}
