@@ -223,15 +223,23 @@ impl<R: Role> Agent<R> {
         match order {
             // After a wipe it would bring a shard back empty.
             Order::Found { .. } => !self.network.roster.founded,
+            // The signed plan has already given the old history up.
+            Order::AcceptLoss { shard }
+                if self
+                    .network
+                    .roster
+                    .shards
+                    .get(shard.0 as usize)
+                    .is_some_and(|plan| plan.founder.is_some()) =>
+            {
+                true
+            }
             // It would let a shard that can still heal itself elect a leader that lacks saved mail.
             Order::AcceptLoss { shard } => self
                 .role_report(now)
                 .shards
                 .iter()
                 .any(|copy| copy.shard == *shard && copy.health.is_stranded()),
-            // The directory records the first configuration of a history as soon as it has one.
-            Order::FoundAnew { shard, history } => (self.network.roster.shards.get(shard.0 as usize))
-                .is_some_and(|plan| (plan.history, plan.config_index) == (*history, 0)),
             Order::Vouch(_) => true,
         }
     }

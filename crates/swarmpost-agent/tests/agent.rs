@@ -55,6 +55,7 @@ impl Role for Recorder {
             leads_in_term: None,
             history: 0,
             synced: 0,
+            last_usable: None,
             config_index: 1,
             voters: Vec::new(),
             learners: Vec::new(),

@@ -73,7 +73,11 @@ impl Fleet {
         let old = self.sightings.get(&node).filter(|old| old.connected);
         let version_sent = old.map_or(0, |old| old.version_sent).max(report.version);
         let since = |shard| old.and_then(|old| old.stranded_since.get(&shard).copied()).unwrap_or(now.moment);
-        let stranded = report.shards.iter().filter(|copy| copy.health.is_stranded());
+        // A copy that has just begun a new history starts its count again.
+        let is_renewed = |copy: &ShardReport| {
+            self.last_copy(node, copy.shard).is_some_and(|old| old.history != copy.history)
+        };
+        let stranded = report.shards.iter().filter(|copy| copy.health.is_stranded() && !is_renewed(copy));
         let stranded_since = stranded.map(|copy| (copy.shard, since(copy.shard))).collect();
         let heard_sound =
             if report.disk_failure().is_some() { self.last_heard_sound(node) } else { now.moment };

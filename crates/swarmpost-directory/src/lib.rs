@@ -10,6 +10,7 @@ mod departures;
 mod fleet;
 mod founding;
 mod lookout;
+mod losses;
 mod moves;
 mod office;
 pub mod planner;

@@ -113,7 +113,7 @@ impl Draft {
                 plan.holders = config.voters.iter().chain(&config.learners).copied().collect();
                 plan.holders.sort_unstable();
                 plan.holders.dedup();
-                (plan.history, plan.config_index) = (config.history, config.config_index);
+                (plan.history, plan.config_index, plan.founder) = (config.history, config.config_index, None);
             }
         }
     }

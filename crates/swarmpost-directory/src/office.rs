@@ -1,10 +1,11 @@
 //! What a directory node does while it leads: one change at a time is drafted, committed, signed and sent out.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use swarmpost_base::{Moment, NodeId, PublicKey, ShardId};
+use swarmpost_base::{Moment, NodeId, PublicKey};
+use swarmpost_map::Founder;
 use swarmpost_service::{Action, CallId, Context};
 use swarmpost_wire::report::{Control, NodeReport, Order, encode_call};
 
@@ -17,7 +18,7 @@ use crate::state::{GENESIS_VERSION, State};
 use crate::status::some;
 use crate::steward::Steward;
 use crate::updates::Updates;
-use crate::{founding, survey};
+use crate::{founding, losses, survey};
 
 /// Every node hashes the whole map for each version, so the gap between versions grows with the fleet.
 const GAP_PER_NODE: Duration = Duration::from_micros(500);
@@ -26,8 +27,6 @@ const GAP_MAX: Duration = Duration::from_secs(2);
 /// The gap when nothing has been heard. Silence is news too.
 const GAP_IDLE: Duration = Duration::from_millis(500);
 const REQUESTS_MAX: usize = 256;
-/// How long a shard may still look stranded after its loss is accepted.
-const REVIVAL_WAIT: Duration = Duration::from_secs(10);
 /// After this the operator is told to ask again.
 const REQUEST_WAIT: Duration = Duration::from_secs(10);
 
@@ -45,10 +44,6 @@ pub(crate) struct Office {
     recall: Recall,
     /// From this version on, the directory is known not to be behind the fleet. Its nodes pass that to each other.
     pub sure_from: Option<u64>,
-    /// Shards whose loss is accepted, until a member is seen in the new history. It is not stored, so it can never apply
-    /// to some later outage. If no copy is left, it names the node that is to begin the shard again.
-    losses: BTreeMap<ShardId, Option<NodeId>>,
-    accepted_at: BTreeMap<ShardId, Moment>,
     /// Nodes that the operator has declared lost while the directory still waits for others.
     given_up: BTreeSet<NodeId>,
 }
@@ -89,8 +84,6 @@ impl Office {
             signatures: Signatures::default(),
             recall: Recall::default(),
             sure_from: None,
-            losses: BTreeMap::new(),
-            accepted_at: BTreeMap::new(),
             given_up: BTreeSet::new(),
         }
     }
@@ -115,7 +108,7 @@ impl Office {
         updates.push(cx, node, &mut sighting.version_sent);
         // The committed roster, not the signed one: no order to found may follow the entry that ends the founding.
         let mut orders = founding::orders(&state.network.roster, &self.fleet, node);
-        orders.extend(self.orders_after_loss(cx, node));
+        orders.extend(losses::orders(&cx.network.roster, &self.fleet, node));
         if state.ledger.directory.contains(&node) {
             orders.push(Order::Vouch(cx.network.version));
         }
@@ -126,19 +119,6 @@ impl Office {
 
     fn is_sure(&self, cx: &Context<'_>) -> bool {
         self.sure_from.is_some_and(|version| version <= cx.network.version)
-    }
-
-    fn orders_after_loss(&mut self, cx: &Context<'_>, node: NodeId) -> Vec<Order> {
-        let plan = |shard: ShardId| &cx.network.roster.shards[shard.0 as usize];
-        let copy = |shard| self.fleet.last_copy(node, shard);
-        self.losses.retain(|&shard, _| copy(shard).is_none_or(|copy| copy.history < plan(shard).history));
-        let order = |(&shard, founder): (&ShardId, &Option<NodeId>)| match founder {
-            Some(founder) => {
-                (*founder == node).then(|| Order::FoundAnew { shard, history: plan(shard).history })
-            }
-            None => copy(shard).map(|_| Order::AcceptLoss { shard }),
-        };
-        self.losses.iter().filter_map(order).collect()
     }
 
     pub fn holds_version(&mut self, node: NodeId, version: u64) {
@@ -154,6 +134,10 @@ impl Office {
         self.fleet
             .connected()
             .for_each(|(node, sighting)| updates.push(cx, node, &mut sighting.version_sent));
+        // Orders go with the answer to a report.
+        let founders: BTreeSet<_> =
+            cx.network.roster.shards.iter().filter_map(|plan| plan.founder).map(Founder::node).collect();
+        founders.into_iter().for_each(|founder| cx.send(founder, Control::Leading.frame()));
         self.has_news = true;
     }
 
@@ -233,15 +217,8 @@ impl Office {
                         answer(cx, asked.call, &Answer::Refused(reason));
                     }
                     None => {
-                        // A second history would supersede the one that is just beginning.
-                        self.accepted_at.retain(|_, at| cx.now.moment - *at < REVIVAL_WAIT);
-                        let shards: Vec<_> = shards
-                            .iter()
-                            .copied()
-                            .filter(|shard| !self.accepted_at.contains_key(shard))
-                            .collect();
-                        self.fleet.forget_silent_copies(&shards);
-                        self.queue(cx.now.moment, Asked { request: Request::AcceptLoss(shards), ..asked });
+                        self.fleet.forget_silent_copies(shards);
+                        self.queue(cx.now.moment, asked);
                     }
                 },
                 _ => self.queue(cx.now.moment, asked),
@@ -252,37 +229,15 @@ impl Office {
 
     /// Answers the requests whose change is signed, and those that have waited too long.
     pub fn answer_requests(&mut self, cx: &mut Context<'_>) {
-        let mut lost = Vec::new();
         self.requests.retain_mut(|waiting| {
             let reply = match waiting.granted.take_if(|(version, _)| *version <= cx.network.version) {
-                Some((_, response)) => {
-                    if let Request::AcceptLoss(shards) = &waiting.asked.request {
-                        lost.extend_from_slice(shards);
-                    }
-                    Answer::Good(response)
-                }
+                Some((_, response)) => Answer::Good(response),
                 None if cx.now.moment >= waiting.deadline => Answer::Elsewhere(None),
                 None => return true,
             };
             answer(cx, waiting.asked.call, &reply);
             false
         });
-        if !lost.is_empty() {
-            tracing::warn!(shards = lost.len(), "the operator has accepted that mail may be lost");
-            let members: BTreeSet<_> =
-                lost.iter().flat_map(|shard| cx.network.roster.shards[shard.0 as usize].members()).collect();
-            for shard in lost {
-                let plan = &cx.network.roster.shards[shard.0 as usize];
-                let is_gone = plan.members().all(|member| self.fleet.copy(member, shard).is_none());
-                let mut running = plan.target.iter().copied().filter(|&member| self.fleet.is_up(member));
-                self.accepted_at.insert(shard, cx.now.moment);
-                self.losses.insert(shard, running.next().filter(|_| is_gone));
-            }
-            for member in members {
-                let orders = self.orders_after_loss(cx, member);
-                cx.send(member, Control::Noted(orders).frame());
-            }
-        }
     }
 
     pub fn next_round(&self, state: &State) -> Moment {

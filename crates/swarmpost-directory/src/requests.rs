@@ -1,6 +1,6 @@
 //! The operator's changes, and the rules that refuse one.
 
-use swarmpost_base::{NodeId, ShardId, WallTime};
+use swarmpost_base::{NodeId, WallTime};
 use swarmpost_map::{History, Network, NodeRecord, NodeState, PassRecord, Roster};
 
 use crate::admin::{CARDS_MAX, Request, Response};
@@ -65,17 +65,6 @@ impl Draft {
         self.roster.nodes.get_mut(&node).ok_or_else(|| format!("there is no node {node}"))
     }
 
-    fn accept_loss(&mut self, shard: ShardId, fleet: &Fleet) -> Result<(), String> {
-        let plan =
-            self.roster.shards.get_mut(shard.0 as usize).ok_or_else(|| format!("there is no {shard}"))?;
-        let reported =
-            plan.members().filter_map(|node| fleet.last_copy(node, shard)).map(|copy| copy.history);
-        plan.history = log_history_after(reported.fold(plan.history, u64::max), self.now);
-        // What is left may end before the recorded configuration, and would then never campaign or be believed.
-        plan.config_index = 0;
-        Ok(())
-    }
-
     fn begin_history(&mut self, history: &History, base: &Network) -> Result<(), String> {
         let about = &mut self.map.about;
         if about.history.as_ref() == Some(history) {
@@ -129,11 +118,6 @@ impl Draft {
         self.roster.passes.retain(|pass| pass.epoch != epoch);
         Ok(())
     }
-}
-
-/// The number of a log's next history. The clock keeps it above any that a restore has made everyone forget.
-pub(crate) fn log_history_after(last: u64, now: WallTime) -> u64 {
-    last.saturating_add(1).max((now.0 / 1000).min(u32::MAX.into()))
 }
 
 /// The lines for `network log`, for a request that has changed `before` into `after`.

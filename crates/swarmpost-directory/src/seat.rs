@@ -12,8 +12,8 @@ use swarmpost_wire::report::{Call, Control, Enrolment, Order, RoleReport, decode
 
 use crate::admin::{Answer, NOT_THE_OPERATOR, Request, Response};
 use crate::lookout::Lookout;
+use crate::losses::log_history_after;
 use crate::office::{Asked, Office, answer};
-use crate::requests::log_history_after;
 use crate::signatures::{OFFER_GAP, Offer};
 use crate::state::{GENESIS_VERSION, State};
 use crate::updates::Updates;

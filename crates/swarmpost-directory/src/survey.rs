@@ -139,8 +139,12 @@ fn outlook(
         fleet.is_up(*voter)
             || network.roster.nodes.get(voter).is_none_or(|record| record.state == NodeState::Lost)
     };
-    let has_given_up = |voter: &NodeId| fleet.stranded_for(*voter, shard) >= Some(STRANDED_FOR_GOOD);
     let plan = &network.roster.shards[shard.0 as usize];
+    // Copies from before an accepted loss are stranded for good, and say nothing of the history that follows them.
+    let history = |node| fleet.copy(node, shard).map(|copy| copy.history);
+    let newest = plan.members().filter_map(history).max();
+    let has_given_up =
+        |node| history(node) == newest && fleet.stranded_for(node, shard) >= Some(STRANDED_FOR_GOOD);
     let has_no_copy_left = network.roster.founded
         && voters.iter().all(|voter| is_accounted_for(voter) && waits(*voter).is_none())
         && plan.target.iter().any(|&member| fleet.is_up(member))
@@ -152,7 +156,7 @@ fn outlook(
     } else if leader.is_none()
         && hopeful == 0
         && voters.iter().all(is_accounted_for)
-        && voters.iter().any(has_given_up)
+        && plan.members().any(has_given_up)
     {
         Outlook::Stranded
     } else if hopeful == 0 || waiting > 0 && (hopeful < needed || voters.len() < SWARM_MEMBERS_MIN) {

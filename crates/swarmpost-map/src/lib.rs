@@ -25,7 +25,7 @@ pub use invite::{Invite, InvitedRelay, Pass, PassRecord};
 pub use map::{About, Contact, Duty, Extras, Map, OnionKey, Placement, Relay};
 pub use network::Network;
 pub use renumbering::Renumbering;
-pub use roster::{Departure, Host, NodeRecord, NodeRole, NodeState, Policy, Roster, ShardPlan};
+pub use roster::{Departure, Founder, Host, NodeRecord, NodeRole, NodeState, Policy, Roster, ShardPlan};
 pub use text::TextError;
 pub use trust::{Endorsement, Handover, Signers, UpdateError};
 pub use worker::WorkerMap;

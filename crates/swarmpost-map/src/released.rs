@@ -142,8 +142,12 @@ impl Network {
             let card = NodeCard { public_address, ..NodeCard::new(role, "", contact) };
             roster.nodes.insert(node, crate::NodeRecord { state, ..crate::NodeRecord::new(&card, id) });
         }
-        let plan =
-            |(target, holders, config_index)| crate::ShardPlan { target, holders, config_index, history: 0 };
+        let plan = |(target, holders, config_index)| crate::ShardPlan {
+            target,
+            holders,
+            config_index,
+            ..Default::default()
+        };
         roster.shards = self.plans.iter().cloned().map(plan).collect();
         (self.map.clone().upgraded(&duties, self.operator), roster)
     }

@@ -200,6 +200,25 @@ pub struct ShardPlan {
     pub config_index: u64,
     /// The number of the history that the operator's last accepted loss began, or 0. A copy from an earlier one counts for nothing.
     pub history: u64,
+    /// The one node that is to begin that history, until it has. Two that each began it could both grow a majority.
+    pub founder: Option<Founder>,
+}
+
+/// Who begins a shard's new history, and from what.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Founder {
+    /// This node, whose copy is the best that is left.
+    FromCopy(NodeId),
+    /// This node, from nothing.
+    Empty(NodeId),
+}
+
+impl Founder {
+    /// The node.
+    pub fn node(self) -> NodeId {
+        let (Self::FromCopy(node) | Self::Empty(node)) = self;
+        node
+    }
 }
 
 impl ShardPlan {

@@ -5,6 +5,7 @@ use std::{io, mem, sync::Arc, time::Duration};
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::{Moment, NodeId, Now, Random};
+use swarmpost_map::Founder;
 use swarmpost_map::NodeRole;
 use swarmpost_onion::Opened;
 use swarmpost_replica::{Io, Replicas, Settings};
@@ -242,12 +243,13 @@ impl Role for Member {
             Order::Found { shards, voters } => {
                 shards.into_iter().for_each(|shard| replicas.found(shard, &voters, Bytes::new()));
             }
-            Order::AcceptLoss { shard } => {
-                if let Some(plan) = cx.network.roster.shards.get(shard.0 as usize) {
-                    replicas.accept_loss(shard, plan.history);
+            Order::AcceptLoss { shard } => match cx.network.roster.shards.get(shard.0 as usize) {
+                Some(plan) if plan.founder == Some(Founder::FromCopy(cx.me)) => replicas.go_on_alone(shard),
+                Some(plan) if plan.founder == Some(Founder::Empty(cx.me)) => {
+                    replicas.found_anew(shard, plan.history, Bytes::new())
                 }
-            }
-            Order::FoundAnew { shard, history } => replicas.found_anew(shard, history, Bytes::new()),
+                _ => {}
+            },
             Order::Vouch(_) => {}
         }
     }

@@ -238,6 +238,11 @@ impl Replicas {
         }
     }
 
+    /// As [`Replicas::accept_loss`], for a group whose plan names the new history, on the one node that is to begin it.
+    pub fn go_on_alone(&mut self, group: GroupId) {
+        self.with_group(group, |group, node| group.go_on_alone(node));
+    }
+
     /// While `decline` is set, this node leads the group only if no other will.
     pub fn decline_lead(&mut self, group: GroupId, decline: bool) {
         if if decline { self.declined.insert(group) } else { self.declined.remove(&group) } {

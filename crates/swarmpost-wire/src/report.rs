@@ -171,6 +171,8 @@ pub struct ShardReport {
     pub history: u64,
     /// The last index that is committed, and fsynced here.
     pub synced: u64,
+    /// The term and index of the last entry that a new history could keep, once the copy has been checked.
+    pub last_usable: Option<(u64, u64)>,
     /// The log index of the applied configuration.
     pub config_index: u64,
     /// The voters, of both halves while the configuration is joint.
@@ -224,17 +226,10 @@ pub enum Order {
     },
     /// The operator accepts that mail may be lost, so that a shard past two bad disks serves again.
     ///
-    /// It goes on in the history that the signed plan names, so a repeat or a late order does nothing.
+    /// Only the founder that the signed plan names obeys, and only once.
     AcceptLoss {
         /// The shard.
         shard: ShardId,
-    },
-    /// As [`Order::AcceptLoss`], when no copy is left: this one node begins the shard again, empty.
-    FoundAnew {
-        /// The shard.
-        shard: ShardId,
-        /// The history to begin. The order is void once the signed plan names another.
-        history: u64,
     },
     /// To a directory node: as [`Control::Vouch`].
     Vouch(u64),

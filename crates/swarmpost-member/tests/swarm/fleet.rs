@@ -210,7 +210,12 @@ impl Fleet {
     /// Does the directory's part in giving up what `members` lack of shard 0.
     pub fn accept_loss(&mut self, members: &[NodeId]) {
         let history = self.signed.network.version + 1;
-        self.change(|_, roster| (roster.shards[0].history, roster.shards[0].config_index) = (history, 0));
+        let best = members.iter().filter_map(|&id| Some((self.copy(id)?.last_usable?, id))).max();
+        let founder = best.map(|(_, id)| swarmpost_map::Founder::FromCopy(id));
+        self.change(|_, roster| {
+            let plan = &mut roster.shards[0];
+            (plan.history, plan.config_index, plan.founder) = (history, 0, founder);
+        });
         for &id in members {
             self.call(id, |member, cx| member.obey(cx, Order::AcceptLoss { shard: ShardId(0) }));
         }

@@ -96,6 +96,14 @@ impl Group {
         }
     }
 
+    /// Begins the map's history from this copy, which the directory has found to be the best.
+    pub fn go_on_alone(&mut self, node: &mut Node) {
+        if let Some(last) = self.last_usable().filter(|_| self.is_superseded() && self.end.is_none()) {
+            let history = History { number: self.plan.history, mark: node.random.random() };
+            self.begin_history(node, history, last);
+        }
+    }
+
     /// The last entry that a new history could keep. It could never hand on a damaged one that nobody else has.
     pub(super) fn last_usable(&self) -> Option<Position> {
         (self.disk.scanned >= self.log().hard_state().commit).then(|| self.position(self.disk.scanned))

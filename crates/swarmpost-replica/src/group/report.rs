@@ -28,6 +28,7 @@ impl Group {
             leads_in_term: self.leadership.as_ref().map(|_| self.raft.term),
             history: self.history().number,
             synced: self.committed(),
+            last_usable: self.last_usable().map(|last| (last.term, last.index)),
             config_index: self.membership.index,
             voters: self.membership.all_voters().collect(),
             learners: self.membership.only_learners().collect(),

@@ -113,6 +113,7 @@ impl Replicas {
             leads_in_term: None,
             history: 0,
             synced: 0,
+            last_usable: None,
             config_index: 0,
             voters: Vec::new(),
             learners: Vec::new(),

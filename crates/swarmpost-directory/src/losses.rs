@@ -1,0 +1,60 @@
+//! Accepting a loss: giving a shard's history up, and having one node begin the next.
+
+use swarmpost_base::{NodeId, ShardId, WallTime};
+use swarmpost_map::{Founder, Roster, ShardPlan};
+use swarmpost_wire::report::Order;
+
+use crate::{fleet::Fleet, state::Draft};
+
+impl Draft {
+    /// It changes nothing while the last founder can still do its work, since a later history would supersede that one.
+    pub fn accept_loss(&mut self, shard: ShardId, fleet: &Fleet) -> Result<(), String> {
+        let plan =
+            self.roster.shards.get_mut(shard.0 as usize).ok_or_else(|| format!("there is no {shard}"))?;
+        let log = |node| fleet.copy(node, shard).and_then(|copy| Some((copy.history, copy.last_usable?)));
+        let is_under_way = match plan.founder {
+            Some(Founder::FromCopy(node)) => log(node).is_some(),
+            Some(Founder::Empty(node)) => fleet.is_up(node),
+            None => false,
+        };
+        if is_under_way {
+            return Ok(());
+        }
+        let best = plan.members().filter_map(|node| Some((log(node)?, node))).max();
+        let has_no_copy = plan.members().all(|node| fleet.copy(node, shard).is_none());
+        let empty = plan.target.iter().copied().find(|&node| has_no_copy && fleet.is_up(node));
+        let founder = best.map(|(_, node)| Founder::FromCopy(node)).or(empty.map(Founder::Empty));
+        plan.founder = Some(
+            founder.ok_or_else(|| format!("no copy of {shard} has passed its check yet; ask again soon"))?,
+        );
+        let reported =
+            plan.members().filter_map(|node| fleet.last_copy(node, shard)).map(|copy| copy.history);
+        plan.history = log_history_after(reported.fold(plan.history, u64::max), self.now);
+        // What is left may end before the recorded configuration, and would then never campaign or be believed.
+        plan.config_index = 0;
+        Ok(())
+    }
+}
+
+/// The orders for `node`, as the founder of histories that nobody has been seen in yet.
+pub(crate) fn orders(roster: &Roster, fleet: &Fleet, node: NodeId) -> Vec<Order> {
+    let is_due = |(shard, plan): &(ShardId, &ShardPlan)| {
+        plan.founder.map(Founder::node) == Some(node)
+            && plan
+                .members()
+                .filter_map(|node| fleet.last_copy(node, *shard))
+                .all(|copy| copy.history < plan.history)
+            && fleet.has_listened(roster)
+    };
+    (0..)
+        .map(ShardId)
+        .zip(&roster.shards)
+        .filter(is_due)
+        .map(|(shard, _)| Order::AcceptLoss { shard })
+        .collect()
+}
+
+/// The number of a log's next history. The clock keeps it above any that a restore has made everyone forget.
+pub(crate) fn log_history_after(last: u64, now: WallTime) -> u64 {
+    last.saturating_add(1).max((now.0 / 1000).min(u32::MAX.into()))
+}
