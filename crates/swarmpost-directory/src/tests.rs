@@ -14,6 +14,7 @@ use crate::admin::{Request, Response};
 use crate::{fleet::Fleet, state::State, steward::Steward, survey};
 
 mod departures;
+mod losses;
 
 const SECOND: Duration = Duration::from_secs(1);
 const FIRST_STORAGE: u32 = 10;
@@ -56,6 +57,7 @@ impl Bench {
             leads_in_term: None,
             history: 0,
             synced: 0,
+            last_usable: None,
             config_index: 1,
             voters: plan.target.clone(),
             learners: Vec::new(),

@@ -1,0 +1,38 @@
+//! Who begins a shard again.
+
+use swarmpost_base::{NodeId, Now, ShardId, WallTime};
+use swarmpost_map::Founder;
+
+use super::Bench;
+use crate::{admin::Request, losses};
+
+#[test]
+fn only_the_best_copy_is_told_to_go_on_and_a_repeat_changes_nothing_while_it_can() {
+    let mut bench = Bench::new(5, 1);
+    let members = bench.configs[0].voters.clone();
+    for (&node, last_usable) in members.iter().zip([None, Some((2, 5)), Some((1, 9)), Some((2, 4)), None]) {
+        let mut report = bench.fleet.report(node).unwrap().clone();
+        report.shards[0].last_usable = last_usable;
+        bench.fleet.hear(Now::new(bench.now, WallTime(0)), node, report);
+    }
+    let accept = |bench: &mut Bench| {
+        bench.decide(Some(Request::AcceptLoss(vec![ShardId(0)]))).unwrap();
+        let plan = &bench.state.network.roster.shards[0];
+        (plan.history, plan.founder)
+    };
+    let told = |bench: &Bench| -> Vec<NodeId> {
+        let has_order =
+            |node: &NodeId| !losses::orders(&bench.state.network.roster, &bench.fleet, *node).is_empty();
+        members.iter().copied().filter(has_order).collect()
+    };
+    for _ in 0..2 {
+        assert_eq!(accept(&mut bench), (1, Some(Founder::FromCopy(members[1]))));
+        assert_eq!(told(&bench), [members[1]]);
+    }
+    bench.fleet.disconnect(members[1]);
+    assert_eq!(accept(&mut bench), (2, Some(Founder::FromCopy(members[3]))));
+
+    (bench.configs[0].history, bench.configs[0].voters) = (2, vec![members[3]]);
+    bench.run(1);
+    assert_eq!((bench.state.network.roster.shards[0].founder, told(&bench)), (None, vec![]));
+}
