@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
+use swarmpost_base::limits::SWARM_MEMBERS_MIN;
 use swarmpost_base::{NodeId, ShardId, SwarmId};
 use swarmpost_directory::admin::{AdminError, Outlook, Request, Response, Status};
 use swarmpost_local::Operator;
-use swarmpost_map::NodeState;
+use swarmpost_map::{NodeRole, NodeState};
 
 use super::swarms::{self, Swarm};
 use super::{session::Session, words};
@@ -87,26 +88,29 @@ async fn found_directory_if_no_log_is_left(operator: &mut Operator) -> Result<()
     Ok(())
 }
 
-/// Returns once each of `shards` takes mail again. The order alone proves nothing.
-pub async fn revive_shards(session: &mut Session, shards: &[ShardId]) -> anyhow::Result<()> {
+/// Succeeds only once each of `shards` has a leader in its new history. Returns what is still to come, in words.
+pub async fn revive_shards(session: &mut Session, shards: &[ShardId]) -> anyhow::Result<&'static str> {
     session.ask(Request::AcceptLoss(shards.to_vec())).await?;
-    let waiting = |status: &Status| {
-        let serves = |shard: &ShardId| {
-            status.shards.get(shard.0 as usize).is_some_and(|shard| shard.outlook == Outlook::Serving)
-        };
-        shards.iter().copied().filter(|shard| !serves(shard)).collect::<Vec<_>>()
-    };
     let start = Instant::now();
     loop {
-        let waiting = waiting(&session.glance().await?);
-        if waiting.is_empty() {
-            return Ok(());
-        }
-        if start.elapsed() > session.timeout {
+        let (status, is_late) = (session.glance().await?, start.elapsed() > session.timeout);
+        let revived = status.shards.iter().filter(|shard| shards.contains(&shard.shard));
+        let leaderless: Vec<_> =
+            revived.clone().filter(|shard| shard.leader.is_none()).map(|shard| shard.shard).collect();
+        let running = status.nodes.iter().filter(|node| node.role == NodeRole::Storage && node.up);
+        let is_short = running.map(|node| &node.host).collect::<BTreeSet<_>>().len() < SWARM_MEMBERS_MIN;
+        if revived.clone().all(|shard| shard.outlook == Outlook::Serving) {
+            return Ok("They take mail again.");
+        } else if leaderless.is_empty() && is_short {
+            return Ok("They take no mail until five hosts store it: start or admit more.");
+        } else if leaderless.is_empty() && is_late {
+            return Ok(
+                "They take mail once five members have been filled; `swarmpost network status` follows that.",
+            );
+        } else if is_late {
             return Err(Exit::Unknown.because(format!(
-                "the loss is recorded, but these take no mail yet: {}. They need five running members, and time to fill them. \
-                 See `swarmpost network status`; it is safe to run this again",
-                words::some(waiting)
+                "the loss is recorded, but no member has gone on with {} yet. It is safe to run this again",
+                words::some(leaderless)
             )));
         }
         tokio::time::sleep(LOOK_GAP).await;
@@ -135,10 +139,8 @@ async fn in_swarm(mut session: Session, id: SwarmId, confirmed: bool, output: Ou
             swarm.why_waiting()
         )));
     }
-    revive_shards(&mut session, &shards).await?;
-    let text = format!(
-        "Accepted. {risk}. They take mail again; follow their refilling with `swarmpost swarm show {id}`."
-    );
+    let outlook = revive_shards(&mut session, &shards).await?;
+    let text = format!("Accepted. {risk}. {outlook}");
     output.result("loss_accepted", &json!({ "swarm": id, "shards": shards }), text)
 }
 

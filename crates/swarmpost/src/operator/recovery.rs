@@ -78,7 +78,7 @@ pub async fn start_over(mut session: Session, confirmed: bool, output: Output) -
         .map(|shard| shard.shard)
         .collect();
     if !shards.is_empty() {
-        loss::revive_shards(&mut session, &shards).await?;
+        output.note(loss::revive_shards(&mut session, &shards).await?);
     }
     let waiting = status
         .shards
