@@ -46,6 +46,11 @@ So the operator signs the history, and workers learn the operator's key from the
 A wrong guess: that a new history was enough for workers to follow unaided. One who had taken a newer invite was shut out, since the restored guards did not know its pass, and after `replace-key` the
 operator was shut out too. The operator's folder now keeps its replaced keys and the map of its last revocation, and `new-history` replays the difference.
 
+## Accepting a loss in part
+
+The test that follows the guide through a move failed in 3 of 7 runs, at its last step. A swarm's shards give up a few seconds apart, and `accept-loss` took those that had, said "Accepted", and left half the swarm out.
+It now waits for the rest once the first has given up, and exits 6 if any is left.
+
 ## Finding each other
 
 A node that lost its map knew only the first directory, and a restored directory only the first fleet. Both are now cured by one call: a node tells a silent peer "I hold version v, at this address", and the peer, if

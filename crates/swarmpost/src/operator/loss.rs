@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 use swarmpost_base::limits::SWARM_MEMBERS_MIN;
 use swarmpost_base::{NodeId, ShardId, SwarmId};
-use swarmpost_directory::admin::{AdminError, Outlook, Request, Response, Status};
+use swarmpost_directory::admin::{AdminError, Outlook, Request, Response, ShardStatus, Status};
 use swarmpost_local::Operator;
 use swarmpost_map::{NodeRole, NodeState};
 
@@ -14,6 +14,8 @@ use super::swarms::{self, Swarm};
 use super::{session::Session, words};
 use crate::{exit::Exit, output::Output};
 
+/// Longer than a failed election, and the wait after it before a shard counts as stranded.
+const GIVING_UP_WAIT: Duration = Duration::from_secs(15);
 const LOOK_GAP: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
@@ -88,6 +90,28 @@ async fn found_directory_if_no_log_is_left(operator: &mut Operator) -> Result<()
     Ok(())
 }
 
+/// A swarm's shards give up a few seconds apart. Once the first of those `wanted` has, this waits for the rest.
+pub async fn status_once_decided(
+    session: &mut Session,
+    wanted: impl Fn(&ShardStatus) -> bool,
+) -> anyhow::Result<Status> {
+    let start = Instant::now();
+    loop {
+        let status = session.status().await?;
+        let shards = || status.shards.iter().filter(|shard| wanted(shard));
+        let has_begun = shards().any(|shard| shard.outlook == Outlook::Stranded);
+        if !has_begun || !shards().any(is_undecided) || start.elapsed() > GIVING_UP_WAIT {
+            return Ok(status);
+        }
+        tokio::time::sleep(LOOK_GAP * 5).await;
+    }
+}
+
+/// Whether it neither works nor has given up.
+fn is_undecided(shard: &ShardStatus) -> bool {
+    shard.leader.is_none() && shard.outlook != Outlook::Stranded
+}
+
 /// Succeeds only once each of `shards` has a leader in its new history. Returns what is still to come, in words.
 pub async fn revive_shards(session: &mut Session, shards: &[ShardId]) -> anyhow::Result<&'static str> {
     session.ask(Request::AcceptLoss(shards.to_vec())).await?;
@@ -118,7 +142,7 @@ pub async fn revive_shards(session: &mut Session, shards: &[ShardId]) -> anyhow:
 }
 
 async fn in_swarm(mut session: Session, id: SwarmId, confirmed: bool, output: Output) -> anyhow::Result<()> {
-    let status = session.status().await?;
+    let status = status_once_decided(&mut session, |shard| shard.swarm == id).await?;
     let swarm = swarms::find(&status, id)?;
     let shards: Vec<_> = swarm.with(&[Outlook::Stranded]).map(|shard| shard.shard).collect();
     if shards.is_empty() {
@@ -141,7 +165,20 @@ async fn in_swarm(mut session: Session, id: SwarmId, confirmed: bool, output: Ou
     }
     let outlook = revive_shards(&mut session, &shards).await?;
     let text = format!("Accepted. {risk}. {outlook}");
-    output.result("loss_accepted", &json!({ "swarm": id, "shards": shards }), text)
+    output.result("loss_accepted", &json!({ "swarm": id, "shards": shards }), text)?;
+    check_none_is_left(swarm.shards.iter().copied())
+}
+
+/// Fails if any of `shards` was out, but had no loss to accept.
+pub fn check_none_is_left<'a>(shards: impl Iterator<Item = &'a ShardStatus>) -> anyhow::Result<()> {
+    let left: Vec<_> = shards.filter(|shard| is_undecided(shard)).map(|shard| shard.shard).collect();
+    match left.is_empty() {
+        true => Ok(()),
+        false => Err(Exit::Unhealthy.because(format!(
+            "{} still wait, and may have copies on a node that is away; see `swarmpost network status`, and then run this again",
+            words::some(left)
+        ))),
+    }
 }
 
 /// Why no shard of `swarm` is stranded.

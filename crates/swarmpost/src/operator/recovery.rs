@@ -70,7 +70,7 @@ pub async fn start_over(mut session: Session, confirmed: bool, output: Output) -
         loss::revive_directory(&mut session).await?;
     }
     begin_history(&mut session, output).await?;
-    let status = session.status().await?;
+    let status = loss::status_once_decided(&mut session, |_| true).await?;
     let shards: Vec<_> = status
         .shards
         .iter()
@@ -80,20 +80,9 @@ pub async fn start_over(mut session: Session, confirmed: bool, output: Output) -
     if !shards.is_empty() {
         output.note(loss::revive_shards(&mut session, &shards).await?);
     }
-    let waiting = status
-        .shards
-        .iter()
-        .filter(|shard| ![Outlook::Stranded, Outlook::Serving].contains(&shard.outlook))
-        .count();
     let text = format!("{} began again.", words::count(shards.len(), "shard"));
     output.result("started_over", &json!({ "shards": shards }), text)?;
-    match waiting {
-        0 => Ok(()),
-        _ => Err(Exit::Unhealthy.because(format!(
-            "{} may still have a copy on a node that is away; see `swarmpost network status`, and then run this again",
-            words::count(waiting, "shard")
-        ))),
-    }
+    loss::check_none_is_left(status.shards.iter())
 }
 
 async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<()> {
