@@ -95,7 +95,7 @@ async fn a_member_that_was_off_during_an_accepted_loss_is_refilled_and_its_old_l
     eventually("it is lost", || says(&fleet, &format!("node declare-lost {off}"), "Declared lost")).await;
     eventually("a loss to accept", || says(&fleet, "network accept-loss swarm1", "in 12 shards")).await;
     // With four members it takes no mail yet, and the command says so.
-    fleet.expect("network accept-loss swarm1 --yes --timeout 10s", 4, "the loss is recorded");
+    fleet.expect("network accept-loss swarm1 --yes", 0, "They take no mail until five hosts");
     let is_refilled = |shard: &ShardStatus| shard.leader.is_some() && shard.voters == [a, b, c, d];
     fleet.network.wait_until(|status| status.shards.iter().all(is_refilled)).await.unwrap();
 
