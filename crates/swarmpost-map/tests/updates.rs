@@ -262,3 +262,19 @@ fn holders_of_a_lost_map_follow_the_operators_new_history_and_never_go_back() {
     let mut newcomer = WorkerMap::invited(&second.invite(lost.invite.pass));
     assert_eq!(newcomer.apply(&node.update_for_worker(0)), Err(UpdateError::Unsigned));
 }
+
+#[test]
+fn a_map_of_another_network_with_the_same_keys_is_refused() {
+    let mut test = TestNetwork::new(6, 1, 5, 1);
+    let ours = test.network.clone();
+    test.network = Network::blank(test.invite.signers.clone()).into();
+    let theirs = test.change(|map, roster| {
+        (*map, *roster) = (Map { salt: [8; 32], ..ours.map.clone() }, ours.roster.clone())
+    });
+    assert_eq!(
+        WorkerMap::invited(&test.invite).apply(&theirs.update_for_worker(0)),
+        Err(UpdateError::Unsigned)
+    );
+    let later = test.change(|map, _| drop(map.relays.pop_last()));
+    assert_eq!(ours.updated(&later.update_for_node(0)), Err(UpdateError::Unsigned));
+}

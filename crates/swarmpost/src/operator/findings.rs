@@ -177,6 +177,17 @@ impl Findings {
             "no member to spare",
             at_risk.map(|(id, _)| id.to_string()),
         );
+        // It lasts when a host's name has been put right, and there are too few hosts to part them.
+        let crowded = swarms.iter().filter(|(_, swarm)| {
+            let members = swarm.members.iter().filter_map(|&member| status.node(member));
+            members.clone().map(|member| &member.host).collect::<BTreeSet<_>>().len() < members.count()
+        });
+        self.add_list(
+            Verdict::Degraded,
+            "shared_host",
+            "members share a host",
+            crowded.map(|(id, _)| id.to_string()),
+        );
 
         let moves: Vec<_> = status.shards.iter().filter_map(|shard| shard.moving.as_ref()).collect();
         if !moves.is_empty() {
@@ -307,7 +318,7 @@ mod tests {
                 _ => NodeRole::Directory,
             },
             state: NodeState::Active,
-            host: format!("host-{}", number / 10),
+            host: format!("host-{}", if number < 1800 { number % 180 } else { number / 10 }),
             address: ([10, 0, 0, 1], 7400).into(),
             swarm: (number < 1800).then_some(SwarmId(number / 6)),
             up: true,

@@ -59,6 +59,10 @@ fn a_host_is_one_host_however_it_is_spelt_and_its_name_can_be_put_right() {
     site.until("node show n15", "holds 0");
     site.fails("node retire n11", 3, "4 hosts");
     site.until("node ok-to-stop --host H10", "n10, n15 may be stopped");
+    let card = site.edit(12, "\"h12\"", "\"H11\"");
+    site.ok(&format!("network admit {card}"));
+    site.start([12]);
+    site.until("network status", "members share a host: swarm1");
     let card = site.edit(15, "\"H10\"", "\"H4\"");
     site.fails(&format!("network admit {card}"), 3, "relay host for good");
 }

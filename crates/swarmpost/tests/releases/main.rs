@@ -107,3 +107,19 @@ fn the_directory_keeps_its_roster_and_settings_and_can_sign_a_change() {
         );
     }
 }
+
+#[test]
+fn cards_and_invites_that_were_handed_out_still_read_and_survive_being_written_again() {
+    for folder in RELEASES.map(unpack) {
+        let read = |name: &str| std::fs::read_to_string(folder.path().join("network").join(name)).unwrap();
+        let genesis = swarmpost_map::Genesis::from_toml(&read("network.toml")).unwrap();
+        assert_eq!(swarmpost_map::Genesis::from_toml(&genesis.to_toml()).as_ref(), Ok(&genesis));
+        assert!(genesis.first_version().1.hosts.values().all(|host| host.duty != Some(Duty::Middle)));
+        for (node, card) in genesis.numbered_nodes() {
+            assert_eq!(read(&format!("nodes/{node}/card")).parse().as_ref(), Ok(card));
+        }
+        let invite: swarmpost_map::Invite = read("invite").parse().unwrap();
+        assert_eq!((&invite.signers, invite.relays.len(), invite.network), (&genesis.signers(), 4, None));
+        assert_eq!(invite.to_string().parse(), Ok(invite));
+    }
+}
