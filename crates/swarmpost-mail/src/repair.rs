@@ -135,7 +135,7 @@ impl Tx<'_> {
             files.add_download(
                 row,
                 &record.mailbox,
-                0,
+                download.number,
                 manifest.sealed_bytes() as u64,
                 download.expires_at,
             )?;

@@ -8,6 +8,8 @@ use crate::{Error, Result, Row, Transaction};
 
 /// A message whose head is here and whose parts are not.
 pub struct Download {
+    /// Its head's number in its mailbox.
+    pub number: u64,
     /// Whether its parts are being fetched, and not held back.
     pub wanted: bool,
     /// What is left of them.
@@ -114,11 +116,12 @@ impl Files<'_> {
     /// A message's download.
     pub fn download(&self, row: Row) -> Result<Option<Download>> {
         let mut found = self.0.rows(
-            "SELECT wanted, bytes_left, expires_at FROM downloads WHERE row = ?",
+            "SELECT number, wanted, bytes_left, expires_at FROM downloads WHERE row = ?",
             [row],
             |found| {
-                let (wanted, bytes_left, expires_at) = <(_, i64, i64)>::try_from(found)?;
+                let (number, wanted, bytes_left, expires_at) = <(i64, _, i64, i64)>::try_from(found)?;
                 Ok(Download {
+                    number: number as u64,
                     wanted,
                     bytes_left: bytes_left.max(0) as u64,
                     expires_at: WallTime(expires_at as u64),

@@ -195,10 +195,10 @@ impl Mailboxes<'_> {
         Ok(self.0.value::<Option<i64>>(sql, (name.as_bytes(), gone as i64))?.map(|number| number as u64))
     }
 
-    /// Forgets the numbers of those heads, which were of another history.
+    /// Forgets the numbers of those heads, which were of another history. Until met again, each lies past any cursor.
     pub fn forget_numbers(&self, name: &MailboxId) -> Result<()> {
-        self.0.run("UPDATE downloads SET number = 0 WHERE mailbox = ?", [name.as_bytes()])?;
-        self.0.run("UPDATE unopened SET number = 0 WHERE mailbox = ?", [name.as_bytes()])
+        self.0.run("UPDATE downloads SET number = ? WHERE mailbox = ?", (i64::MAX, name.as_bytes()))?;
+        self.0.run("UPDATE unopened SET number = ? WHERE mailbox = ?", (i64::MAX, name.as_bytes()))
     }
 }
 

@@ -177,7 +177,7 @@ impl Tx<'_> {
         let sql = "SELECT key, sealed FROM conversations WHERE name NOT NULL
                    UNION ALL SELECT * FROM (
                        SELECT key, sealed FROM conversations WHERE name IS NULL
-                       ORDER BY (SELECT max(row) FROM messages WHERE conversation = key) DESC LIMIT ?
+                       ORDER BY (SELECT max(display) FROM messages WHERE conversation = key) DESC LIMIT ?
                    )";
         let mut all = self.rows(sql, [UNNAMED_MAX], |found| {
             self.conversation(PublicKey(found.get(0)?), self.unseal(found.get(1)?)?)

@@ -100,3 +100,15 @@ fn past_the_bound_it_stays_in_the_swarm_until_it_expires_or_an_upgrade_fetches_i
         assert_eq!(device.droppable(if upgrades { 0 } else { most + 1 }), most + 2);
     }
 }
+
+#[test]
+fn after_a_divergence_a_held_file_stops_a_drop_only_if_the_swarm_still_has_it() {
+    let device = Device::new();
+    let [lost, kept] = [1, 2].map(|sequence| device.letter(sequence, &photo()).pop().unwrap());
+    device.with(|tx| tx.set_low_data(true));
+    device.receive(0, &[lost, kept.clone()]);
+    let old = device.place();
+    device.with(|tx| tx.incoming().diverged(&device.mailbox(), old));
+    device.receive(0, &[device.text(3), device.text(4), kept]);
+    assert_eq!(device.droppable(0), 2);
+}
