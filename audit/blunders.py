@@ -10,6 +10,7 @@ from signal import SIGKILL, SIGSTOP, SIGTERM
 
 from estate import Estate, Identity, is_running, say
 from fleet import Node
+from wires import both_ways, dropping
 
 Blunder = Callable[["Operator"], None]
 WEIGHTS: dict[str, int] = {}
@@ -32,7 +33,7 @@ class Operator:
         self.victims: list[Identity] = []
         self.old_folders: list[Path] = []
         self.pool = ThreadPoolExecutor(8)
-        self.commands: list[Future[tuple[int, str]]] = []
+        self.commands: list[Future[object]] = []
 
     def begin_round(self) -> None:
         """Chooses two storage nodes, and perhaps one of each other role."""
@@ -239,6 +240,22 @@ class Operator:
             chosen[0].signal(SIGSTOP)
         else:
             self.halt(chosen)
+
+    @blunder(2)
+    def misconfigure_a_firewall(self) -> None:
+        """For a few seconds some machines, copies' among them, lose the rest."""
+        machines = list(dict.fromkeys(site.machine for site in self.estate.nodes))
+        copies = [site.machine for victim in self.victims for site in victim.sites[1:]]
+        storage = [identity.home.machine for identity in self.estate.having("storage")]
+        these = [*self.draw.sample(storage, self.draw.choice([1, 2])), *copies[-1:]]
+        those, seconds = [each for each in machines if each not in these], self.draw.uniform(1, 5)
+        say(f"cut off {', '.join(each.addresses[0] for each in these)} for {seconds:.1f} s")
+
+        def cut() -> None:
+            with dropping(both_ways(these, those)):
+                time.sleep(seconds)
+
+        self.commands.append(self.pool.submit(cut))
 
     @blunder(4)
     def start_some(self) -> None:

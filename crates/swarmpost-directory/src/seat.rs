@@ -31,7 +31,7 @@ pub(crate) struct Seat {
     genesis: State,
     state: State,
     /// The history of the log that `state` comes from.
-    history: u64,
+    history: Option<u64>,
     applied: u64,
     compacted: u64,
     plan: Plan,
@@ -71,7 +71,7 @@ impl Seat {
             replicas,
             state: genesis.clone(),
             genesis,
-            history: 0,
+            history: None,
             applied: 0,
             compacted: 0,
             plan: Plan::default(),
@@ -229,12 +229,16 @@ impl Seat {
         self.replicas.set_lost(lost.map(|(node, _)| node).chain(gone).collect());
     }
 
-    fn apply_committed(&mut self) -> Result<(), UpdateError> {
-        // Indexes mean nothing across an accepted loss.
-        if let Some(history) = self.replicas.history(GROUP).filter(|history| history.number != self.history) {
-            (self.state, self.history, self.applied, self.compacted) =
-                (self.genesis.clone(), history.number, 0, 0);
+    /// Indexes mean nothing across an accepted loss, or once the log that they were read from is gone.
+    fn forget_any_former_log(&mut self) {
+        let history = self.replicas.history(GROUP).map(|history| history.number);
+        if history != self.history {
+            (self.state, self.history, self.applied, self.compacted) = (self.genesis.clone(), history, 0, 0);
         }
+    }
+
+    fn apply_committed(&mut self) -> Result<(), UpdateError> {
+        self.forget_any_former_log();
         if let Some(snapshot) = self.replicas.snapshot(GROUP).filter(|snapshot| snapshot.index > self.applied)
         {
             self.state.apply(&snapshot.data)?;
@@ -398,6 +402,8 @@ impl Role for Seat {
         self.steer_group(cx);
         let wakes = [self.endorse(cx), self.govern(cx), self.lookout.flush(cx)];
         let wake = self.replicas.flush(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
+        // A new log may have taken its place by the next flush.
+        self.forget_any_former_log();
         if self.stopping && self.replicas.is_stopped() {
             self.replicas.close(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
         }

@@ -12,6 +12,8 @@ use crate::{Mailbox, World};
 
 const HEALING_TIME_MAX: Duration = Duration::from_secs(120);
 const VISIBLE_WITHIN: Duration = Duration::from_secs(5);
+/// How long an idle copy may take to notice that its files have gone.
+const FILE_CHECK_TIME_MAX: Duration = Duration::from_secs(2);
 const LOOK_GAP: Duration = Duration::from_millis(100);
 
 impl World {
@@ -46,6 +48,9 @@ impl World {
     /// Runs until every node is up, no shard is moving, and each node holds current copies of its shards and no others.
     pub fn settle(&mut self) {
         let deadline = self.elapsed + HEALING_TIME_MAX;
+        if self.nodes.iter().any(|node| node.undermined.is_some()) {
+            self.run(FILE_CHECK_TIME_MAX);
+        }
         while self.failure.is_none() {
             let verdict =
                 self.check_copies().and_then(|()| self.check_status()).and_then(|()| self.check_copies());

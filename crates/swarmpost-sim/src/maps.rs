@@ -10,6 +10,8 @@ use crate::ledger::{Verdict, ensure};
 
 #[derive(Default)]
 pub(crate) struct Maps {
+    /// Earlier versions are from before a new history, and may have forked.
+    pub first_version: u64,
     seen: BTreeMap<u64, Arc<Network>>,
     revoked_passes: BTreeSet<u32>,
     departed: BTreeSet<PublicKey>,
@@ -19,6 +21,9 @@ impl Maps {
     /// No version means two things, and no later one undoes a revocation or a departure.
     pub fn check(&mut self, network: &Arc<Network>) -> Verdict {
         let Network { version, map, roster, .. } = &**network;
+        if *version < self.first_version {
+            return Ok(());
+        }
         if let Some(known) = self.seen.get(version) {
             let is_same = (&known.map, &known.roster) == (map, roster);
             return ensure(is_same, || format!("maps: version {version} has been signed twice, differently"));

@@ -62,7 +62,9 @@ impl World {
 
     /// Starts a new history of maps, as after restoring everything.
     pub fn start_new_history(&mut self) {
-        self.insist(Request::NewHistory(History::new(&self.network, self.wall(), [&self.operator.key])));
+        let history = History::new(&self.network, self.wall(), [&self.operator.key]);
+        self.maps.first_version = history.start;
+        self.insist(Request::NewHistory(history));
     }
 
     /// The directory's view.

@@ -125,7 +125,7 @@ fn simulate(seed: u64) -> Outcome {
         let ages = world.layout.policy.retention > HOUR && world.random.random_bool(0.1);
         let policy = &world.layout.policy;
         let is_patient = policy.retention > HOUR && policy.replace_after == Policy::default().replace_after;
-        faults += u64::from(is_patient && disasters::perhaps_strike(&mut world, &mut traffic));
+        faults += u64::from(is_patient && disasters::perhaps_strike(&mut world, &mut traffic, &mut storm));
         for _ in 0..if world.random.random_bool(0.2) { 2 } else { 1 } {
             storm.rage(&mut world, &mut traffic);
             traffic.hang_up(&mut world);
@@ -133,7 +133,7 @@ fn simulate(seed: u64) -> Outcome {
             world.heal();
         }
         if ages {
-            outlive_retention(&mut world, &mut traffic);
+            outlive_retention(&mut world, &mut traffic, storm.damages_indexes());
         }
         faults += storm.faults;
     }
@@ -170,11 +170,13 @@ fn choose_layout(random: &mut Random) -> Layout {
 }
 
 /// Lets fourteen days pass in leaps. The ledger objects if anything expires early, and in the end it all must.
-fn outlive_retention(world: &mut World, traffic: &mut Traffic) {
+fn outlive_retention(world: &mut World, traffic: &mut Traffic, has_damaged_indexes: bool) {
     let retention = world.layout.policy.retention;
     let counts: Vec<_> =
         traffic.mailboxes.iter().map(|mailbox| world.ledger.account(mailbox.id).highest_number).collect();
-    for leap in [HOUR, retention / 2, retention / 2 - 2 * HOUR, 4 * HOUR] {
+    // A leader that rebuilds its index forgets the time since its last stamp, which here can be a whole leap.
+    let forgotten = has_damaged_indexes.then_some(retention);
+    for leap in [HOUR, retention / 2, retention / 2 - 2 * HOUR, 4 * HOUR].into_iter().chain(forgotten) {
         world.leap(leap);
         for _ in 0..4 {
             traffic.act(world);

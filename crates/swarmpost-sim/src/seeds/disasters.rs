@@ -7,14 +7,14 @@ use swarmpost_base::{NodeId, ShardId, limits::SWARM_MEMBERS_MIN};
 use swarmpost_directory::admin::{Outlook, Request, Response};
 use swarmpost_map::NodeRole;
 
-use super::traffic::Traffic;
+use super::{storm::Storm, traffic::Traffic};
 use crate::World;
 
 const MINUTE: Duration = Duration::from_secs(60);
 /// Long enough for every reply to reach its worker, and for every node to get a new map.
 const QUIET: Duration = Duration::from_secs(3);
 
-type Disaster = fn(&mut World, &mut Traffic) -> Option<()>;
+type Disaster = fn(&mut World, &mut Traffic, &mut Storm) -> Option<()>;
 
 /// Each with the share of seeds that it strikes.
 const DISASTERS: &[(&str, Disaster, f64)] = &[
@@ -24,7 +24,7 @@ const DISASTERS: &[(&str, Disaster, f64)] = &[
 ];
 
 /// Now and then strikes a new network with one disaster, and sees it healed.
-pub fn perhaps_strike(world: &mut World, traffic: &mut Traffic) -> bool {
+pub fn perhaps_strike(world: &mut World, traffic: &mut Traffic, storm: &mut Storm) -> bool {
     let Some((name, disaster, _)) = DISASTERS.iter().find(|(.., odds)| world.random.random_bool(*odds))
     else {
         return false;
@@ -32,29 +32,33 @@ pub fn perhaps_strike(world: &mut World, traffic: &mut Traffic) -> bool {
     world.note(format_args!("disaster: {name}"));
     // A drop would excuse a loss.
     traffic.drops = false;
-    if disaster(world, traffic).is_none() {
+    if disaster(world, traffic, storm).is_none() {
         world.fail("the directory refused the remedy that its status called for".into());
     }
     traffic.hang_up(world);
     traffic.away = None;
     world.heal();
+    world.wait_for("retired nodes to exit", 2 * MINUTE, |world| {
+        world.all_nodes().iter().all(|node| world.network.roster.nodes.contains_key(node))
+    });
     traffic.mailboxes.iter().for_each(|mailbox| world.check_old_cursors(mailbox));
     true
 }
 
 /// At most two of a swarm are left, and those may be behind. Some of the lost come back afterwards.
-fn lose_a_swarm(world: &mut World, traffic: &mut Traffic) -> Option<()> {
+fn lose_a_swarm(world: &mut World, traffic: &mut Traffic, storm: &mut Storm) -> Option<()> {
     traffic.work_for(world, 12);
     let mailbox = world.pick(&traffic.mailboxes)?;
     let mut lost = world.members(&mailbox);
     lost.shuffle(&mut world.random);
-    let survivors = lost.split_off(lost.len() - world.random.random_range(1..=2));
+    let survivors = lost.split_off(lost.len() - world.random.random_range(0..=2));
     let backups: Vec<_> = survivors.iter().map(|node| world.backup(*node)).collect();
     if world.random.random_bool(0.5) {
         world.partition(&survivors, &lost);
     }
     traffic.work_for(world, 20);
     traffic.send_a_worker_away(world);
+    storm.keep_backups(world);
 
     let sleepers = world.random.random_range(0..=2);
     for (place, &node) in lost.iter().enumerate() {
@@ -80,8 +84,10 @@ fn lose_a_swarm(world: &mut World, traffic: &mut Traffic) -> Option<()> {
     world.expect_word_of_loss(&stranded);
     world.admin(Request::AcceptLoss(stranded.clone())).ok()?;
 
-    if world.random.random_bool(0.3) {
-        world.order(Request::AcceptLoss(stranded));
+    let repeats = world.pick(&[0, 0, 1, 12])?;
+    for gap in (0..repeats).map(|count| count * Duration::from_millis(300)) {
+        let again = Request::AcceptLoss(stranded.clone());
+        world.after(gap, |world| world.order(again));
     }
     let directory_fails = world.random.random_bool(0.3);
     for step in 0..4 {
@@ -90,20 +96,9 @@ fn lose_a_swarm(world: &mut World, traffic: &mut Traffic) -> Option<()> {
         if directory_fails && world.random.random_bool(0.5) {
             world.nodes(NodeRole::Directory).into_iter().for_each(|node| world.power_cut(node));
         }
+        storm.keep_backups(world);
         world.pick(&lost).into_iter().for_each(|node| world.start(node));
         traffic.work_for(world, 8);
-    }
-    // A directory that lost power at once may not have passed the order on. Then its status asks for it again.
-    if directory_fails {
-        world.end_faults();
-        world.wait_for("every shard to serve", MINUTE, |world| {
-            let [stranded, serving] = roll_call(world);
-            if !stranded.is_empty() {
-                world.order(Request::AcceptLoss(stranded));
-                world.run(QUIET);
-            }
-            serving.len() == world.layout.shards as usize
-        });
     }
     Some(())
 }
@@ -112,30 +107,24 @@ fn lose_a_swarm(world: &mut World, traffic: &mut Traffic) -> Option<()> {
 fn await_stranded(world: &mut World, shard: ShardId) -> Vec<ShardId> {
     let mut stranded = Vec::new();
     world.wait_for("the status to say that a loss must be accepted", MINUTE, |world| {
-        let serving;
-        [stranded, serving] = roll_call(world);
-        stranded.contains(&shard) && stranded.len() + serving.len() == world.layout.shards as usize
+        world.run(Duration::from_millis(500));
+        let Ok(Response::Status(status)) = world.admin(Request::RollCall) else { return false };
+        let with = |outlook| status.shards.iter().filter(move |each| each.outlook == outlook);
+        stranded = with(Outlook::Stranded).map(|each| each.shard).collect();
+        stranded.contains(&shard) && stranded.len() + with(Outlook::Serving).count() == status.shards.len()
     });
     stranded
 }
 
-/// After a pause, the shards that are stranded and those that serve.
-fn roll_call(world: &mut World) -> [Vec<ShardId>; 2] {
-    world.run(Duration::from_millis(500));
-    let Ok(Response::Status(status)) = world.admin(Request::RollCall) else { return Default::default() };
-    [Outlook::Stranded, Outlook::Serving].map(|outlook| {
-        status.shards.iter().filter(|each| each.outlook == outlook).map(|each| each.shard).collect()
-    })
-}
-
 /// Every directory node goes back to before a revocation and a retirement, and may be up long before it hears the fleet.
-fn restore_the_directory(world: &mut World, traffic: &mut Traffic) -> Option<()> {
+fn restore_the_directory(world: &mut World, traffic: &mut Traffic, storm: &mut Storm) -> Option<()> {
     let directory = world.nodes(NodeRole::Directory);
     let fleet: Vec<_> = world.all_nodes().into_iter().filter(|node| !directory.contains(node)).collect();
     let (revoked, newcomer) = (world.add_pass(), world.join(NodeRole::Storage));
     world.add_pass();
     let backups: Vec<_> = directory.iter().map(|node| world.backup(*node)).collect();
     traffic.work_for(world, 10);
+    storm.keep_backups(world);
     world.insist(Request::RevokePass(revoked));
     let leaver = world.pick(&world.nodes(NodeRole::Storage))?;
     if world.random.random_bool(0.7) {
@@ -162,7 +151,7 @@ fn restore_the_directory(world: &mut World, traffic: &mut Traffic) -> Option<()>
 }
 
 /// Every node goes back to a backup, while workers keep the later map and the later mail that they have seen.
-fn restore_everything(world: &mut World, traffic: &mut Traffic) -> Option<()> {
+fn restore_everything(world: &mut World, traffic: &mut Traffic, storm: &mut Storm) -> Option<()> {
     traffic.work_for(world, 10);
     let backup = world.backup_everything();
     let newcomer = world.join(NodeRole::Relay);
@@ -172,6 +161,7 @@ fn restore_everything(world: &mut World, traffic: &mut Traffic) -> Option<()> {
     traffic.work_for(world, 20);
     world.run(QUIET);
     traffic.send_a_worker_away(world);
+    storm.keep_backups(world);
 
     traffic.hang_up(world);
     world.power_cut(newcomer);

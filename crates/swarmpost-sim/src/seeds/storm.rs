@@ -141,6 +141,16 @@ impl Storm {
         }
     }
 
+    /// Backs up every node, and sees to it that backups come back. In a disaster they may hold a history that is given up.
+    pub fn keep_backups(&mut self, world: &World) {
+        world.all_nodes().into_iter().for_each(|node| self.back_up(world, node));
+        self.kinds.push(RollBack);
+    }
+
+    pub fn damages_indexes(&self) -> bool {
+        self.kinds.contains(&DamageIndex)
+    }
+
     /// Mixes faults with traffic for some seconds.
     pub fn rage(&mut self, world: &mut World, traffic: &mut Traffic) {
         let gap = world.draw(Duration::from_millis(20)..Duration::from_millis(250));

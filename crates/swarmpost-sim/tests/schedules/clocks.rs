@@ -16,8 +16,12 @@ fn no_hardware_clock_ages_mail_by_a_suspension_that_never_was() {
 
 #[test]
 fn a_new_leader_does_not_count_the_time_for_which_it_ran_before_the_mail_came() {
-    let mut world = World::new(1, Layout::default());
-    let mailbox = world.mailbox_in(SHARD);
+    let (mut world, mailbox, [a, ..]) = swarm::<5>();
+    world.wait_for("expiry", seconds(60), |world| {
+        world.leap(5 * DAY);
+        world.run(seconds(5));
+        world.read(a, &mailbox).expired == 1
+    });
     // An empty shard logs no time, so a member that restarts knows of none.
     world.leap(20 * DAY);
     world.run(seconds(10));
@@ -27,10 +31,9 @@ fn a_new_leader_does_not_count_the_time_for_which_it_ran_before_the_mail_came() 
     world.run(seconds(3));
     world.wait_for("its return to the lead", seconds(60), |world| world.leader(SHARD) == Some(first));
     let ids = world.save_many(&mailbox, 1);
-    world.leap(DAY);
-    world.run(seconds(10));
+    world.run(seconds(150));
     world.kill(first);
-    world.run(seconds(30));
+    world.run(seconds(150));
     let second = world.leader(SHARD).expect("four are left");
     assert_eq!(world.read(second, &mailbox).ids, ids);
 }

@@ -1,8 +1,10 @@
 //! Directories and whole networks that go back to a backup, while nodes or workers hold later maps.
 
+use swarmpost_base::codec;
 use swarmpost_client::Message;
 use swarmpost_directory::admin::Request;
 use swarmpost_map::NodeRole;
+use swarmpost_wire::{peer::PeerFrame, report::Control};
 
 use crate::*;
 
@@ -31,12 +33,36 @@ fn a_restored_directory_signs_nothing_until_it_has_the_fleets_newest_map() {
     directory.iter().zip(&backups).for_each(|(node, backup)| world.restore_folder(*node, backup));
     world.order(set_quota(1 << 30));
     world.run(seconds(30));
+    // Reports get through at once, and the map that they name takes a moment.
+    world.filter_frames(|_, _, frame| {
+        !matches!(frame, PeerFrame::Control(bytes) if matches!(codec::decode(bytes), Ok(Control::Update(_))))
+    });
+    world.rejoin(&directory, &fleet);
+    world.run(seconds(4));
     world.heal();
     for node in fleet {
         let roster = &world.network_at(node).expect("it runs").roster;
         assert_eq!(roster.policy.mailbox_bytes_max, 1 << 30, "{node} ignores the directory");
         assert!(roster.passes.iter().all(|pass| pass.epoch != revoked));
     }
+}
+
+#[test]
+fn a_directory_node_forgets_what_it_read_from_a_log_that_is_set_aside() {
+    let mut world = World::new(1, Layout::default());
+    let (directory, backup) = (world.nodes(NodeRole::Directory), world.backup_everything());
+    (1..12).for_each(|quota| world.insist(set_quota(quota << 30)));
+    world.run(seconds(1));
+    let lost_future = world.backup(directory[0]);
+    world.restore_everything(&backup);
+    world.start_new_history();
+    (12..24).for_each(|quota| world.insist(set_quota(quota << 30)));
+
+    world.power_cut(directory[0]);
+    world.roll_back(directory[0], &lost_future);
+    world.heal();
+    world.kill(directory[1]);
+    world.insist(set_quota(1 << 29));
 }
 
 #[test]
