@@ -14,7 +14,7 @@ use swarmpost_base::Random;
 use swarmpost_link::quinn::udp::{RecvMeta, Transmit};
 use swarmpost_link::quinn::{AsyncUdpSocket, UdpPoller};
 use swarmpost_link::{Connecting, Dialer, Sockets};
-use swarmpost_map::Contact;
+use swarmpost_map::{Contact, Duty};
 use swarmpost_net::WorkerLinks;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -48,6 +48,8 @@ pub struct Link {
     pub profile: Profile,
     /// Whether everything towards the guard is dropped.
     pub is_one_way: bool,
+    /// Larger IP packets vanish.
+    pub mtu: usize,
     random: Random,
     /// Down, then up.
     ways: [Way; 2],
@@ -66,6 +68,10 @@ pub struct BadLink(pub Arc<Mutex<Link>>);
 
 impl BadLink {
     pub fn start(profile: Profile, seed: u64) -> (Self, Worker) {
+        Self::start_for(Duty::Read, profile, seed)
+    }
+
+    pub fn start_for(duty: Duty, profile: Profile, seed: u64) -> (Self, Worker) {
         let ways = [(); 2].map(|()| {
             let (wire, mut packets) = mpsc::unbounded_channel();
             let way = Way { queue: VecDeque::new(), losing: 0, wire };
@@ -81,6 +87,7 @@ impl BadLink {
         let link = Self(Arc::new(Mutex::new(Link {
             profile,
             is_one_way: false,
+            mtu: 1500,
             random,
             ways,
             ports: HashMap::new(),
@@ -88,7 +95,7 @@ impl BadLink {
         let (sender, events) = mpsc::channel(64);
         guard::serve(WorkerLinks::new(&key(1), link.socket(), 0, sender).unwrap(), events);
         let guard = Contact { key: key(1).public(), address: address(GUARD_PORT) };
-        let worker = Worker::dial(&Dialer::new(Arc::new(link.clone())), guard, PASS);
+        let worker = Worker::dial_for(duty, &Dialer::new(Arc::new(link.clone())), guard, PASS);
         (link, worker)
     }
 
@@ -102,7 +109,7 @@ impl BadLink {
 
 impl Link {
     fn carry(&mut self, from: u16, to: u16, bytes: &[u8]) {
-        if self.is_one_way && to == GUARD_PORT {
+        if self.is_one_way && to == GUARD_PORT || bytes.len() + 28 > self.mtu {
             return;
         }
         let (profile, now, size) = (self.profile, Instant::now(), bytes.len() as u64 + 28);

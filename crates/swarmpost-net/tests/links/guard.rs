@@ -65,14 +65,13 @@ pub struct Worker {
 
 impl Worker {
     pub fn dial(dialer: &Dialer, guard: Contact, pass: Pass) -> Self {
+        Self::dial_for(Duty::Read, dialer, guard, pass)
+    }
+
+    pub fn dial_for(duty: Duty, dialer: &Dialer, guard: Contact, pass: Pass) -> Self {
         let (sender, events) = mpsc::channel(16);
         Self {
-            link: dialer.dial(
-                LinkId(1),
-                guard,
-                Hello { pass, duty: Duty::Read, map_version: Some(0) },
-                sender,
-            ),
+            link: dialer.dial(LinkId(1), guard, Hello { pass, duty, map_version: Some(0) }, sender),
             events,
             replies: vec![],
         }

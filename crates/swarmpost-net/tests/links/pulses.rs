@@ -1,7 +1,8 @@
-//! What it costs a follower to know that its guard is there. Run with `--nocapture` for the figures.
+//! What it costs a follower to know that its guard is there, and how a link meets outages and narrow paths. Run with `--nocapture` for the figures.
 
 use std::time::Duration;
 
+use swarmpost_map::Duty;
 use swarmpost_wire::link::{PULSE_GAP, pulse_missed_after};
 use tokio::time::{Instant, sleep};
 
@@ -68,4 +69,58 @@ async fn a_guard_that_no_longer_hears_its_worker_does_not_keep_it_waiting() {
         assert!(start.elapsed() < Duration::from_secs(30), "the guard still seems to be there");
         sleep(LOOK_EVERY).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_probe_restarts_a_download_as_soon_as_an_outage_ends() {
+    for seconds in [8, 14, 20] {
+        let (link, mut worker) = BadLink::start(Profile { loss: 0.0, ..GEO }, 1);
+        let endless = worker.ask(256, u32::MAX, false);
+        while worker.replies[endless].0 < 200_000 {
+            worker.take_event().await;
+        }
+        link.0.lock().unwrap().profile.loss = 1.0;
+        sleep(Duration::from_secs(seconds)).await;
+        while worker.events.try_recv().is_ok() {}
+        link.0.lock().unwrap().profile.loss = 0.0;
+        let (start, before) = (Instant::now(), worker.replies[endless].0);
+        worker.link.probe();
+        while worker.replies[endless].0 == before {
+            worker.take_event().await;
+        }
+        println!("after {seconds} s: {:?}", start.elapsed());
+        assert!(start.elapsed() < 4 * Duration::from_millis(GEO.rtt_ms));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_path_with_small_packets_costs_no_time_and_a_usual_one_gets_larger_packets() {
+    let mut cold_and_bytes = Vec::new();
+    for mtu in [1500, 1420, 1280] {
+        let (link, mut worker) = BadLink::start(Profile { loss: 0.0, ..GEO }, 1);
+        link.0.lock().unwrap().mtu = mtu;
+        let (start, first) = (Instant::now(), worker.ask(256, 128, false));
+        worker.answer(first).await;
+        let (cold, download) = (start.elapsed(), worker.ask(256, 1_000_000, true));
+        worker.answer(download).await;
+        cold_and_bytes.push((cold, worker.link.status().bytes_received));
+    }
+    println!("{cold_and_bytes:?}");
+    let [usual, tunnel, narrow] = cold_and_bytes[..] else { unreachable!() };
+    assert!(tunnel.0.max(narrow.0) <= usual.0.mul_f64(1.1) && usual.1.max(tunnel.1) < narrow.1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_link_is_silent_for_an_hour_and_then_answers_in_one_round_trip() {
+    let (_link, mut worker) = BadLink::start_for(Duty::Send, Profile { loss: 0.0, ..GEO }, 1);
+    let first = worker.ask(256, 128, false);
+    worker.answer(first).await;
+    sleep(Duration::from_secs(10)).await;
+    let before = worker.link.status();
+    sleep(Duration::from_hours(1)).await;
+    let after = worker.link.status();
+    assert_eq!((after.bytes_sent, after.bytes_received), (before.bytes_sent, before.bytes_received));
+    let (start, second) = (Instant::now(), worker.ask(256, 128, false));
+    worker.answer(second).await;
+    assert!(start.elapsed() < Duration::from_millis(GEO.rtt_ms + 50));
 }

@@ -3,6 +3,7 @@
 mod catch_up;
 mod outbox;
 mod reaching;
+mod rough_links;
 
 use std::fmt::Debug;
 use std::time::Duration;
