@@ -1,6 +1,5 @@
 //! The handle that programs use.
 
-use std::fs::File;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -41,21 +40,22 @@ struct Handle {
 impl Client {
     /// Starts a client on a home, which other processes may be using too. It must be called inside a tokio runtime.
     pub fn open(home: &Home, options: Options) -> Result<Self> {
-        let lock = (options.store_mode == StoreMode::Shared).then(|| home.lock_file()).transpose()?;
-        Self::start(home.store(options.store_mode)?, lock, true, options)
+        Self::start(home.store(options.store_mode)?, Some(home), options)
     }
 
     /// Starts a client that keeps nothing on disk. It must be called inside a tokio runtime.
     pub fn in_memory(identity: Identity, invite: &Invite, options: Options) -> Result<Self> {
-        Self::start(Store::in_memory(identity, invite, &mut system_random())?, None, false, options)
+        Self::start(Store::in_memory(identity, invite, &mut system_random())?, None, options)
     }
 
-    fn start(store: Store, lock: Option<File>, store_map: bool, mut options: Options) -> Result<Self> {
-        let identity = store.identity().clone();
+    fn start(store: Store, home: Option<&Home>, mut options: Options) -> Result<Self> {
+        let (identity, store_map, wake) = (store.identity().clone(), home.is_some(), Arc::new(Notify::new()));
+        let shared = home.filter(|_| options.store_mode == StoreMode::Shared);
+        let sharing = shared.map(|home| home.sharing(wake.clone())).transpose()?;
         let settings = Settings { map: options.map.take(), map_memo: options.map_memo.clone(), store_map };
         let engine = Engine::with_settings(store, Random::from_rng(&mut rand::rng()), settings)?;
-        let (driver, inbox) = Driver::new(engine, lock, options)?;
-        let (changes, wake) = (driver.changes(), Arc::new(Notify::new()));
+        let (driver, inbox) = Driver::new(engine, sharing, options)?;
+        let changes = driver.changes();
         let driver = Arc::new(Mutex::new(driver));
         let task = tokio::spawn(driver::run(Arc::downgrade(&driver), inbox, wake.clone())).abort_handle();
         Ok(Self(Arc::new(Handle { driver: Some(driver), wake, changes, identity, task })))

@@ -1,40 +1,45 @@
-//! Gives the engine real links and clocks, and shares a home with other processes.
-//!
-//! Any process may read mailboxes. Only the holder of the home's lock sends the outbox and downloads attachments, so
-//! that no large body crosses the link twice. The others see its work in the store, and take over when it leaves.
+//! Gives the engine real links and clocks.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
 use swarmpost_base::{Moment, Now};
 use swarmpost_link::{Dialer, GuardEvent, GuardLink, LinkStatus};
 use swarmpost_wire::link::LinkId;
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 
 use crate::engine::{Engine, Input, Output};
+use crate::sharing::Sharing;
 use crate::{Event, Observer, Options, Result, Usage, WallClock};
 
-/// How often to look for other processes' commits, and for the lock.
-const SHARE_INTERVAL: Duration = Duration::from_millis(50);
+/// The data used is recorded this often while it is worth a write, and otherwise seldom.
 const USAGE_INTERVAL: Duration = Duration::from_secs(5);
-const IDLE_WAIT: Duration = Duration::from_secs(3600);
+const IDLE_USAGE_INTERVAL: Duration = Duration::from_secs(600);
+const USAGE_BYTES_MIN: u64 = 2048;
+/// The runtime's timers stop while the device sleeps, so one that fell due meanwhile is at most this late.
+const IDLE_WAIT: Duration = Duration::from_secs(60);
 /// Link events that may wait, and so the most that one transaction takes in.
 const INBOX_EVENTS: usize = 32;
 const BROADCAST_EVENTS: usize = 1024;
 
-static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+/// The clock that counts sleep, so that a device which wakes knows that its polls are due and its links stale.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const CLOCK: ClockId = ClockId::Boottime;
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+const CLOCK: ClockId = ClockId::Monotonic;
 
 type Inbox = mpsc::Receiver<(LinkId, GuardEvent)>;
 
 /// The instant of a [`Moment`] in this process's events.
-pub fn instant_of(moment: Moment) -> Instant {
-    *EPOCH + Duration::from_micros(moment.0)
+pub fn instant_of(at: Moment) -> Instant {
+    let (now, instant) = (moment(), Instant::now());
+    instant.checked_sub(now - at).unwrap_or(instant) + (at - now)
 }
 
 pub(crate) fn moment() -> Moment {
-    Moment::default() + EPOCH.elapsed()
+    Moment::default() + Duration::try_from(clock_gettime(CLOCK)).unwrap_or_default()
 }
 
 /// A panic in a caller's transaction rolls it back, and leaves the driver sound.
@@ -59,6 +64,7 @@ pub(crate) struct Driver {
     links: BTreeMap<LinkId, GuardLink>,
     link_events: mpsc::Sender<(LinkId, GuardEvent)>,
     sharing: Option<Sharing>,
+    foreign_version: i64,
     online: bool,
     stopped: bool,
     wall_clock: WallClock,
@@ -67,19 +73,17 @@ pub(crate) struct Driver {
     changes: watch::Sender<()>,
     revision: u64,
     usage_recorded: (u64, u64),
-    usage_due: Moment,
-}
-
-struct Sharing {
-    lock: File,
-    held: bool,
-    foreign_version: i64,
+    usage_recorded_at: Moment,
 }
 
 impl Driver {
-    pub(crate) fn new(mut engine: Engine, lock: Option<File>, options: Options) -> Result<(Self, Inbox)> {
+    pub(crate) fn new(
+        mut engine: Engine,
+        sharing: Option<Sharing>,
+        options: Options,
+    ) -> Result<(Self, Inbox)> {
         engine.set_receive(options.receive);
-        engine.set_transfers(lock.is_none());
+        engine.set_transfers(sharing.is_none());
         if engine.used_tcp() {
             options.dialer.expect_tcp();
         }
@@ -91,7 +95,8 @@ impl Driver {
             dialer: options.dialer,
             links: BTreeMap::new(),
             link_events,
-            sharing: lock.map(|lock| Sharing { lock, held: false, foreign_version }),
+            sharing,
+            foreign_version,
             online: false,
             stopped: false,
             wall_clock: options.wall_clock,
@@ -99,10 +104,10 @@ impl Driver {
             events: None,
             changes: watch::Sender::new(()),
             revision: 0,
-            usage_due: moment() + USAGE_INTERVAL,
+            usage_recorded_at: moment(),
         };
         // Even offline, taking the lock for one step settles the attempts that a dead process left open.
-        driver.take_lock();
+        driver.hold_lock(true);
         driver.set_online(options.online);
         Ok((driver, inbox))
     }
@@ -123,7 +128,6 @@ impl Driver {
         self.online = online;
         self.engine.set_online(moment(), online);
         if !online {
-            self.usage_due = Moment::default();
             self.step(Vec::new());
         }
     }
@@ -154,13 +158,13 @@ impl Driver {
         let next = self.engine.flush(now, &mut outputs);
         outputs.into_iter().for_each(|output| self.act(output));
         if !self.online {
-            self.release_lock();
+            self.hold_lock(false);
         }
         if std::mem::replace(&mut self.revision, self.engine.revision()) != self.revision {
             self.changes.send_replace(());
         }
-        let longest = now.moment + if self.sharing.is_some() { SHARE_INTERVAL } else { IDLE_WAIT };
-        next.map_or(longest, |next| next.min(longest))
+        let look = self.sharing.as_mut().map(|sharing| sharing.next_look(now.moment));
+        next.into_iter().chain(look).fold(now.moment + IDLE_WAIT, Moment::min)
     }
 
     fn act(&mut self, output: Output) {
@@ -193,46 +197,38 @@ impl Driver {
 
     fn watch_others(&mut self) {
         if self.online {
-            self.take_lock();
+            self.hold_lock(true);
         }
-        if let Some(sharing) = &mut self.sharing
+        if self.sharing.is_some()
             && let Ok(version) = self.engine.store().foreign_version()
-            && std::mem::replace(&mut sharing.foreign_version, version) != version
+            && std::mem::replace(&mut self.foreign_version, version) != version
         {
             self.engine.reload();
         }
     }
 
-    fn take_lock(&mut self) {
-        if let Some(sharing) = &mut self.sharing
-            && !sharing.held
-            && sharing.lock.try_lock().is_ok()
-        {
-            sharing.held = true;
-            self.engine.set_transfers(true);
-        }
-    }
-
-    fn release_lock(&mut self) {
-        if let Some(sharing) = &mut self.sharing
-            && sharing.held
-            && sharing.lock.unlock().is_ok()
-        {
-            sharing.held = false;
-            self.engine.set_transfers(false);
+    fn hold_lock(&mut self, is_wanted: bool) {
+        if self.sharing.as_mut().is_some_and(|sharing| sharing.hold_lock(is_wanted)) {
+            self.engine.set_transfers(is_wanted);
         }
     }
 
     fn record_usage(&mut self, now: Now) {
         let (sent, received) = self.dialer.bytes();
-        if now.moment < self.usage_due || (sent, received) == self.usage_recorded {
-            return;
-        }
-        self.usage_due = now.moment + USAGE_INTERVAL;
         let more = Usage {
             sent_bytes: sent - self.usage_recorded.0,
             received_bytes: received - self.usage_recorded.1,
         };
+        let interval = match more.sent_bytes + more.received_bytes {
+            0 => return,
+            _ if !self.online => Duration::ZERO,
+            1..USAGE_BYTES_MIN => IDLE_USAGE_INTERVAL,
+            _ => USAGE_INTERVAL,
+        };
+        if now.moment < self.usage_recorded_at + interval {
+            return;
+        }
+        self.usage_recorded_at = now.moment;
         if self.engine.write(now.wall, |tx| tx.add_usage(more)).is_ok() {
             self.usage_recorded = (sent, received);
         }

@@ -10,6 +10,7 @@ use swarmpost_envelope::{Identity, KeyFileError};
 use swarmpost_map::Invite;
 
 use crate::database;
+use crate::sharing::Sharing;
 use crate::wreck::{Log, Wreck};
 use crate::{Error, Options, Result, Salvage, Store, StoreMode};
 
@@ -235,7 +236,13 @@ impl Home {
     }
 
     /// The file whose lock says which process sends the outbox and downloads attachments.
-    pub(crate) fn lock_file(&self) -> Result<File> {
+    pub(crate) fn sharing(&self, wake: std::sync::Arc<tokio::sync::Notify>) -> Result<Sharing> {
+        Sharing::new(&self.path, self.lock_file()?, wake)
+            .map_err(std::io::Error::other)
+            .map_err(at(&self.path))
+    }
+
+    fn lock_file(&self) -> Result<File> {
         let path = self.path.join(LOCK_FILE);
         private().open(&path).map_err(at(&path))
     }

@@ -23,6 +23,7 @@ mod database;
 mod driver;
 mod home;
 mod options;
+mod sharing;
 mod wreck;
 
 pub use client::Client;

@@ -213,7 +213,9 @@ impl Line {
         mut race: Race,
     ) -> State {
         let (mut is_beaten, mut dial_at) = (true, race.busy_until());
-        let mut known_rtt = race.standby.as_ref().map(|link| link.rtt);
+        let working_rtt =
+            world.memory.is_any_relay_answering.then_some(world.memory.rtt).filter(|_| old.is_none());
+        let mut known_rtt = race.standby.as_ref().map(|link| link.rtt).or(working_rtt);
         if let Some((link, doubt)) = &mut old {
             link.troubles(setting.owed)
                 .filter(|(at, _)| *at > world.now)

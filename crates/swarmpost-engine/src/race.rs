@@ -16,7 +16,7 @@ use crate::Output;
 use crate::link::Link;
 use crate::links::World;
 
-const STRANGERS_PER_LAP: usize = 3;
+const STRANGERS_PER_LAP: usize = 6;
 const DIALS_AT_ONCE: usize = 4;
 /// A handshake that is being answered is left alone for this long. On a slow link, another would only get in its way.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(8);

@@ -100,7 +100,11 @@ fn text_and_photos_through_three_deaths(seed: u64) -> (Duration, f64) {
 
 #[test]
 fn a_guard_that_loses_power_in_mid_download_costs_a_few_round_trips() {
-    let mut world = world(34, 8, 5);
+    assert_usually_within((34..43).map(wait_for_mail_after_a_guard_dies), 3 * SECOND, 7 * SECOND);
+}
+
+fn wait_for_mail_after_a_guard_dies(seed: u64) -> Duration {
+    let mut world = world(seed, 8, 5);
     let alice = worker_on(&mut world, Profile::GEO);
     world.set_online(alice, false);
     let sent = backlog(&mut world, alice, 2000, 0);
@@ -110,8 +114,9 @@ fn a_guard_that_loses_power_in_mid_download_costs_a_few_round_trips() {
     world.power_cut(guard);
     world.run(SECOND);
     let before = delivered(&world, alice).len();
-    wait(&mut world, "more mail", 3 * SECOND, |world| delivered(world, alice).len() > before);
+    let took = wait(&mut world, "more mail", MINUTE, |world| delivered(world, alice).len() > before);
     wait(&mut world, "the rest", 15 * SECOND, |world| delivered(world, alice) == sent);
+    took
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A network, and workers who run commands against it.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -173,6 +174,20 @@ pub struct Running {
 }
 
 impl Running {
+    /// How often each of its threads has gone to sleep so far.
+    pub fn sleeps(&self) -> BTreeMap<PathBuf, u64> {
+        let of_thread = |thread: std::fs::DirEntry| {
+            let status = std::fs::read_to_string(thread.path().join("status")).ok()?;
+            let count = status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"))?;
+            Some((thread.path(), count.trim().parse().ok()?))
+        };
+        std::fs::read_dir(format!("/proc/{}/task", self.child.id()))
+            .unwrap()
+            .flatten()
+            .filter_map(of_thread)
+            .collect()
+    }
+
     pub fn next_line(&self) -> Value {
         serde_json::from_str(&self.lines.recv_timeout(PATIENCE).unwrap()).unwrap()
     }

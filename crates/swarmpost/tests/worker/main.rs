@@ -11,3 +11,4 @@ mod names;
 mod oversized;
 mod people;
 mod printing;
+mod routes;
