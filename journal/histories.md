@@ -30,6 +30,8 @@ With the survivors comparing logs, the simulator's seed 7692 (at `80eda2e`) spli
 survivor each won their own comparison, and with ten nodes about, each grew to five voters. In seed 5343 a repeated `accept-loss` superseded the history that had just begun.
 The signed plan now names one founder until its history is reported, and a repeat changes nothing meanwhile. The founder waits for the directory's order, and does not act on the
 map alone, since a backup of it would hold a map that still names it.
+- **A backup of the founder, from when it was the only voter, can elect itself.** In a test it then had the four good members set their logs
+  aside as diverged. A copy with enough voters now ignores a leader with too few, which stands down on hearing of a commit that it lacks.
 
 ## The cost
 The other survivors are refilled whole, even if their logs are a prefix of the best. Keeping a prefix would save one copy in four, in a

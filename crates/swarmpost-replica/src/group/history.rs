@@ -14,7 +14,7 @@ use crate::membership::Membership;
 use crate::node::Node;
 use crate::recorded::Recorded;
 use crate::seats::Seats;
-use crate::wire::{Body, Note, Position, Whereabouts};
+use crate::wire::{Body, Heartbeat, Note, Position, Whereabouts};
 
 /// How long the other copies have to say how far their logs reach, besides two round trips.
 const SURVEY_TIME: Duration = Duration::from_millis(750);
@@ -61,7 +61,8 @@ impl Group {
                 self.tell_whereabouts(from);
                 return false;
             }
-            if let Body::Where(Whereabouts { commit, holds: true, .. }) = note.body
+            if let Body::Where(Whereabouts { commit, holds: true, .. })
+            | Body::Heartbeat(Heartbeat { leader_commit: commit, .. }) = note.body
                 && lacks_voters
                 && !note.lacks_voters
                 && self.lacks(commit)

@@ -1,7 +1,8 @@
 //! Two processes with one key, and watermarks that are left behind.
 
 use super::cluster::{Cluster, GROUP, TWIN, ms, note, secs};
-use crate::wire::{Body, Canvass, Position};
+use crate::rule::Standing;
+use crate::wire::{Body, Canvass, Note, Position};
 use crate::{Freshness, Lead};
 
 /// Node 1 is copied, and the copy is seated while the original is cut off with nodes 2 and 3.
@@ -128,4 +129,21 @@ fn a_vote_does_not_count_for_a_candidate_that_lacks_what_the_voter_has_committed
     }
     cluster.run(ms(10));
     assert_eq!(cluster.total("elections_won_total"), 0);
+}
+
+#[test]
+fn only_a_current_candidate_gets_an_unused_vote_in_the_voters_own_term() {
+    let mut cluster = Cluster::new(5, 5);
+    let ballots = cluster.hold(|note| matches!(note.body, Body::Ballot(_)));
+    cluster.deliver_note(4, 3, &note(Body::Missing { term: 3 }));
+    let last = Position { index: cluster.node(3).last_index(GROUP).unwrap(), term: 2 };
+    let request =
+        note(Body::Canvass(Canvass { trial: false, term: 3, round: 1, last, commit: last, config_index: 1 }));
+    for request in [Note { standing: Standing::Suspect(1), ..request.clone() }, request] {
+        cluster.deliver_note(2, 3, &request);
+        cluster.run(ms(2));
+    }
+    let granted =
+        |(_, _, note): (u32, u32, Note)| matches!(note.body, Body::Ballot(ballot) if ballot.granted);
+    assert_eq!(ballots.take().into_iter().map(granted).collect::<Vec<_>>(), [false, true]);
 }

@@ -208,7 +208,7 @@ fn disks_that_are_swapped_between_swarms_are_both_refilled() {
 
 #[test]
 fn a_backup_from_when_a_new_history_had_one_voter_does_not_displace_the_others() {
-    for is_compacted in [false, true] {
+    for (is_compacted, is_told) in [(false, true), (true, true), (false, false), (true, false)] {
         let (mut cluster, kept) = stranded();
         cluster.accept_loss(7, kept);
         cluster.lose(|_, _, note| matches!(note.body, Body::SnapshotPart(_)));
@@ -232,8 +232,13 @@ fn a_backup_from_when_a_new_history_had_one_voter_does_not_displace_the_others()
             cluster.kill([1]);
         }
         cluster.heal();
+        // At first nothing tells it that the group has grown, so it goes on leading.
+        cluster.lose(|_, to, _| to == 1);
         cluster.start([1]);
+        cluster.run(secs(2));
+        cluster.lose(move |_, _, note| !is_told && matches!(note.body, Body::Where(_)));
         cluster.run(secs(10));
+        cluster.heal();
         cluster.applies = true;
         let term = Some(cluster.ledger[&(GROUP, index)].term);
         assert!([2, 3, 4, 6].iter().all(|id| cluster.node(*id).term(GROUP, index) == term));
