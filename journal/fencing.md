@@ -42,6 +42,8 @@ could reach the last good copy. A released log has no identity, so it is taken f
   committed. Heartbeats now carry the leader's own commit position.
 - The simulator deleted a log just before a new segment began, and the check of the last segment then saw only the new one. It now runs
   before a segment is closed too.
+- The simulator restored every disk from Monday, and later one from Tuesday. Both futures had used the same terms, so the logs seemed to
+  match, and wrong entries spread to a good member. A candidate that is not current now skips a random number of terms.
 - The first random test let each peer hear both twins at once. It was safe, but each frame drew two answers, and 60 seeds took nine minutes
   in place of seconds. The replica relies on the peer links to keep one process for each node.
 

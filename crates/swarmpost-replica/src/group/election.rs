@@ -28,6 +28,8 @@ const QUICK_RETRIES: u32 = 4;
 const SLOW_RETRY: Duration = Duration::from_secs(1);
 /// A group that has had no leader for this long is not expected to have one soon.
 const LEADERLESS_MAX: Duration = Duration::from_secs(5);
+/// A candidate that is not current skips a random number of terms, below this.
+const TERM_JUMP_MAX: u64 = 1 << 16;
 
 /// Every peer has been asked for a damaged entry several times by now.
 const REPAIR_WAIT: Duration = Duration::from_secs(3);
@@ -349,6 +351,15 @@ impl Group {
             None => Answer::Silent,
         };
         if rule::suffices(&self.membership, |voter| self.weigh(voter, answer(voter))) {
+            // Disks that were all restored would otherwise use the terms of their lost future again, and a later backup
+            // of one of them would pass for a match. The log of a group that has never had a leader has no such future.
+            if campaign.trial && !self.is_current() && self.last_index() > 1 {
+                let term = self.raft.term + node.random.random_range(0..TERM_JUMP_MAX);
+                return self.call(node, |raft| {
+                    raft.become_follower(term, raft::INVALID_ID);
+                    raft.campaign(raft::CAMPAIGN_ELECTION);
+                });
+            }
             let kind = if campaign.trial {
                 MessageType::MsgRequestPreVoteResponse
             } else {

@@ -151,7 +151,8 @@ fn disk_from_elsewhere(network: NetworkId) -> MemoryDisk {
     }
     other.save_many(GROUP, 100, 0);
     other.run(secs(2));
-    other.power_off([1]);
+    // With no torn write, which any opening would cut off.
+    other.machines[&1].data.power_cut();
     other.backup(1)
 }
 
@@ -244,4 +245,29 @@ fn a_backup_from_when_a_new_history_had_one_voter_does_not_displace_the_others()
         assert!([2, 3, 4, 6].iter().all(|id| cluster.node(*id).term(GROUP, index) == term));
         cluster.assert_heals();
     }
+}
+
+#[test]
+fn a_backup_from_the_future_that_a_whole_restore_gave_up_does_not_pass_for_a_match() {
+    let mut cluster = Cluster::new(5, 5);
+    let (kept, monday) = (cluster.save(), [1, 2, 3, 4, 5].map(|id| cluster.backup(id)));
+    let reboot_and_save = |cluster: &mut Cluster, count| {
+        cluster.power_off(1..=5);
+        cluster.start(1..=5);
+        cluster.save_many(GROUP, count, 0);
+        cluster.run(secs(2));
+    };
+    reboot_and_save(&mut cluster, 10);
+    cluster.power_off([5]);
+    let tuesday = cluster.backup(5);
+    (1..).zip(&monday).for_each(|(id, backup)| cluster.roll_back(id, backup));
+    cluster.give_up_after(0, kept);
+    reboot_and_save(&mut cluster, 20);
+    cluster.roll_back(5, &tuesday);
+    cluster.applies = false;
+    cluster.start([5]);
+    cluster.until("its refill", secs(5), |cluster| cluster.metric(5, "snapshots_installed_total") == 1);
+    cluster.applies = true;
+    cluster.assert_heals();
+    assert_eq!((cluster.total("copies_set_aside"), cluster.metric(5, "copies_set_aside")), (1, 1));
 }
