@@ -1,28 +1,45 @@
-# Removing someone from a group whose members are offline
+# A group's one state
 
 ## Problem
-A removed member must read nothing new and post nothing that is shown, while the others may be days from a link and have posts in their outboxes.
-A new mailbox for each epoch settles the keys. What is left is the change-over, where the old mailbox is still open to everyone.
+The first release let the admin's device decide a group's state and copy it around: a new mailbox for each set of keys, a `Close` in the old one, and a `Welcome` to each member.
+That was chosen so that a removal cost each reader one small message. Using it through the command line showed what else it cost:
+
+- A backup or second device of the admin forked the group. Both sides' posts said `saved`, and a removed person kept reading.
+- `saved` meant nothing until the post had been read back before a `Close`, so a busy group held up every outbox. A member who had missed the `Close` posted into a closed mailbox.
+- Everything that a member needed expired with the mail, so a long absence or a restore needed the admin.
+- One leaver of 5,000 cost the admin 5 MB.
+
+Its tests had passed. They ran on mailboxes that were plain lists, bypassed the engine, and never had two devices for one admin.
 
 ## Options
-These were reasoned through, not built.
+These were reasoned through. Only the chosen one was built.
 
 | question | option | why, or why not |
 |---|---|---|
-| How do the new keys travel? | Wrapped for each member, in one post to the group | At about 80 bytes each, every one of 20,000 readers would download 1.6 MB for each removal |
-| | **One small message to each member** | The admin pays for all of them, and each reader for one |
-| Which late posts in the old mailbox are shown? | Those from members who remain | Everyone needs the full member list, and must read old mailboxes for 14 days |
-| | **None after the admin's `Close`** | The mailbox's one order makes all readers agree. A sender who misses their own post before it sends it again |
-| When may a queued post go? | At once | A post written offline would land where the removed member can read it |
-| | **After reading the group to its end** | It costs a round trip, and that group's text backlog, on each new link |
-| In what order are epochs read? | All at once | A returning member would see several days shuffled together |
-| | **Each after the last one's `Close`** | It needs a way out when the `Close` has expired: `Ask` |
+| Who orders changes? | The admins' devices, merging | Two removals can be merged, but not the keys that each side has already used |
+| | Posts in the mailbox, as a log | They expire, and the swarm cannot refuse a post for old keys |
+| | **The swarm, by a signed record** | It already orders the mailbox, and can refuse a late post in the same step |
+| What does a change compare? | The number that it expects | Putting back a lost record must skip numbers, so it would need a second rule |
+| | **Ancestry: the new record lists the one in force** | One rule serves changing, putting back and renewing |
+| What is put back? | Each signed change, replayed | A reader sees only merged slots, and only some shelves, so only admins could |
+| | **The state: the record signs a hash of each shelf** | Any member can give back the shelves that they hold. It costs about 40 B for each changed shelf |
+| Who joined or left? | A post by the admin | Not atomic with the change, and a full mailbox refuses it |
+| | **A sealed step in the record** | It also carries the key before, and the intents that were carried out |
+| Who can list 20,000 members? | Every member | A list under old keys needs all old keys for ever. Under one lasting key, a removed member reads its changes |
+| | **Admins; everyone up to 200** | As before, but a restored admin now has it too |
+| How is an invitation answered? | A message to the admin | 20,000 answers would lie ahead of a person's mail |
+| | **An empty item that the inviter probes for** | 17 B each, 256 to a request |
 
 ## What failed
-- `Ask` from a removed member was first answered by posting a `Close` that named them. A test with two askers showed the flaw: the `Close` posted for the
-  other one came first, so the removed member stopped there and waited for keys for ever. They now get `Out` in their own mailbox.
-- On a real network, the admin's first `send` after a removal timed out. The post waited for the new mailbox to be read, that waited for the old one's `Close`,
-  and `send` reads nothing. The tests with lists for mailboxes could not see it, because they always fetch everything. A post that waits for an unread
-  mailbox now has the others read.
+- A backup holds the changes that were queued when it was taken. Carrying out "add X" again, a year later, would bring back someone who has since been removed. Hence intents have IDs that
+  steps list, and a leave names its seats when it is asked for.
+- An admin's stale view can make a change look done: "remove X", where this device has not heard that X was added. So each intent first fetches the record, for one more round trip.
+- Removing a member who had filled the mailbox worked, and left it full. A fresh mailbox used to hide that. The quota now starts again with each posting key.
+- On real processes, the first `group create --wait` never ended: a saved invitation was sent again before the engine had looked at the store.
+- An audit on real processes found that a swarm's loss of the worker's list went unnoticed for a week, so a restore meanwhile found no groups. Each `sync` now looks.
+- Seed 1,818: a member who was added again, and left before hearing of it, named their old seat and stayed. A new leave now ends whatever seat its first look finds, unless the history shows that they were out in between.
+- The first 800 seeds found two faults. A leaver's notice went to an admin who was being replaced, and waited a week to be repeated. A file that a member was fetching as they left was marked lost, and stayed so when they were added again.
 
-A seeded test interleaves 60 posts, removals, additions, fetches and blind sends, for 20 seeds, and checks that those who stay see every post once.
+## What is left
+After a restore, an admin who knew nothing of the lost records can build on the old one. Making the swarm prefer the longer branch would undo a change that had been reported done. So its branch stands,
+admins who knew better make their changes again, and members who knew of a lost removal hold their posts. A member who knew nothing posts as usual.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use swarmpost_base::Moment;
 use swarmpost_mail::social::{Task, TaskName};
 use swarmpost_mail::{Result, Tx};
-use swarmpost_wire::mail::Reply;
+use swarmpost_wire::mail::{Op, Reply};
 use swarmpost_wire::record::RecordPage;
 
 use crate::exchange::{Exchange, Heard};
@@ -20,6 +20,8 @@ const NOTICES_OPEN_MAX: usize = 8;
 const OTHERS_OPEN_MAX: usize = 32;
 /// Notices that are looked at, so that some refused ones do not hold up the rest.
 const NOTICES_KNOWN_MAX: usize = 64;
+/// Up to 1,024 members.
+const SHELVES_OF_SMALL_GROUP: u32 = 5;
 /// Some work falls due by the calendar.
 const LOOK_INTERVAL: Duration = Duration::from_hours(1);
 /// The wait after a refusal. It doubles with each one, up to the wait for what depends on other people.
@@ -32,6 +34,7 @@ const REFUSALS_AWAITED: u32 = 5;
 pub(crate) struct Keeper {
     /// When the store was last asked what is to be done, unless it has changed since.
     looked_at: Option<Moment>,
+    is_hurried: bool,
     jobs: BTreeMap<TaskName, Job>,
     /// Rises whenever [`Keeper::is_settled`] may have changed.
     pub revision: u64,
@@ -59,6 +62,7 @@ impl Keeper {
     /// Has everything tried again now.
     pub(crate) fn hurry(&mut self) {
         self.jobs.retain(|_, job| job.exchange.is_open());
+        self.is_hurried = true;
         self.wake();
     }
 
@@ -90,6 +94,9 @@ impl Keeper {
         now: Moment,
         is_mail_leaving: bool,
     ) -> Result<()> {
+        if std::mem::take(&mut self.is_hurried) {
+            tx.groups().look_again()?;
+        }
         if self.looked_at.is_none_or(|at| now >= at + LOOK_INTERVAL) {
             let tasks = BTreeMap::from_iter(tx.groups().tasks(NOTICES_KNOWN_MAX)?);
             self.jobs.retain(|name, job| job.exchange.is_open() || tasks.contains_key(name));
@@ -179,12 +186,26 @@ impl Job {
         if is_read && network.link().is_none() && !std::mem::replace(&mut self.has_asked_for_link, true) {
             network.hurry();
         }
+        // A large group's tree goes behind a person's mail, as files do.
+        let bulk = match &request.op {
+            Op::PutRecord(put) => put.piece > 0 || !put.last,
+            Op::GetRecord(known) => {
+                known.id.number == 0
+                    && known.shelves.0.count_ones() > SHELVES_OF_SMALL_GROUP
+                    && name != TaskName::List
+            }
+            _ => false,
+        };
         let ask = Ask {
             owner: Owner::Keeper(name),
             request: request.clone(),
             key: key.as_ref(),
-            class: if is_read { Class::Mail } else { Class::Write },
-            bulk: false,
+            class: match is_read {
+                true if bulk => Class::Bulk,
+                true => Class::Mail,
+                false => Class::Write,
+            },
+            bulk,
             aim: if is_read { Aim::Any } else { Aim::Leader },
             spare: !is_notice(&name),
         };

@@ -48,9 +48,10 @@ impl Downloading<'_> {
         Ok(None)
     }
 
-    /// Gives up a message whose parts this device has no right to fetch any more.
-    pub fn give_up(&self, row: Row) -> Result<()> {
-        self.0.lose(row)
+    /// Leaves a message's parts in the swarm, until they are asked for again.
+    pub fn hold(&self, row: Row) -> Result<()> {
+        self.0.changes.borrow_mut().downloads = true;
+        Ok(self.0.db.files().remove_parts(row).and_then(|()| self.0.db.files().hold(row))?)
     }
 
     /// What has arrived of a part that is not yet whole.
@@ -82,8 +83,7 @@ impl Downloading<'_> {
         let (tx, files) = (self.0, self.0.db.files());
         let Some(download) = files.download(row)?.filter(|download| download.wanted) else { return Ok(None) };
         if tx.check_room(download.bytes_left).is_err() {
-            tx.changes.borrow_mut().downloads = true;
-            return Ok(files.remove_parts(row).and_then(|()| files.hold(row)).map(|()| None)?);
+            return self.hold(row).map(|()| None);
         }
         match tx.listed(row).map(|listed| (stored::manifest(&listed.record), listed.record)) {
             Ok((Some(manifest), record)) => Ok(Some((record, manifest))),

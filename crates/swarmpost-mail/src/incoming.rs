@@ -87,7 +87,7 @@ impl Incoming<'_> {
         if let Some(mark) = page.loss
             && mailbox.loss.replace(mark.0) != Some(mark.0)
         {
-            self.note_loss(&mut mailbox);
+            self.note_loss(&mut mailbox)?;
         }
         let keys = self.opening_keys(&mailbox.keys)?;
         let expires_at = tx.wall() + Duration::from_secs(page.expires_in_seconds.into());
@@ -119,7 +119,7 @@ impl Incoming<'_> {
         if cursor_of(&mailbox) == cursor {
             mailbox.rewind();
             mailbox.repeated_through = 0;
-            self.note_loss(&mut mailbox);
+            self.note_loss(&mut mailbox)?;
             self.0.changes.borrow_mut().mailboxes = true;
             mailboxes.forget_numbers(name)?;
             mailboxes.put(&mailbox)?;
@@ -212,9 +212,10 @@ impl Incoming<'_> {
         Ok(())
     }
 
-    fn note_loss(&self, mailbox: &mut Mailbox) {
+    fn note_loss(&self, mailbox: &mut Mailbox) -> Result<()> {
         mailbox.losses += 1;
         self.0.emit(Event::Loss { mailbox: mailbox.name });
+        self.0.groups().check_list()
     }
 
     fn followed(&self, mailbox: &Mailbox) -> Result<Option<Followed>> {

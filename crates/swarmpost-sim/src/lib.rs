@@ -39,12 +39,12 @@ mod worker_link;
 mod world;
 
 pub use faults::Backup;
-pub use groups::{HomeBackup, run_group_seed};
+pub use groups::HomeBackup;
 pub use losses::NetworkBackup;
 pub use mail::{Fetched, Mailbox, Sent};
 pub use probe::Exchange;
 pub use radio::{Profile, Traffic};
-pub use seeds::{Outcome, Summary, Totals, run_seed, run_seeds};
+pub use seeds::{Outcome, Summary, Totals, run_group_seeds, run_seed, run_seeds};
 pub use sightings::{Sighted, Sighting};
 pub use worker::Worker;
 pub use world::{Layout, World};

@@ -66,13 +66,22 @@ pub struct Summary {
 
 /// Runs `seeds` on every core, and shows each outcome to `on_outcome` as it comes.
 pub fn run_seeds(seeds: Range<u64>, on_outcome: impl Fn(&Outcome) + Sync) -> Summary {
+    run_all(simulate, seeds, on_outcome)
+}
+
+/// The same for stories of groups.
+pub fn run_group_seeds(seeds: Range<u64>, on_outcome: impl Fn(&Outcome) + Sync) -> Summary {
+    run_all(crate::groups::simulate, seeds, on_outcome)
+}
+
+fn run_all(story: fn(u64) -> Outcome, seeds: Range<u64>, on_outcome: impl Fn(&Outcome) + Sync) -> Summary {
     let (started, taken, summary) = (Instant::now(), AtomicU64::new(0), Mutex::new(Summary::default()));
     let next =
         || seeds.start.checked_add(taken.fetch_add(1, Ordering::Relaxed)).filter(|seed| *seed < seeds.end);
     thread::scope(|scope| {
         for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
             scope.spawn(|| {
-                while let Some(outcome) = next().map(run_seed) {
+                while let Some(outcome) = next().map(|seed| run_one(story, seed)) {
                     on_outcome(&outcome);
                     summary.lock().expect("adding never panics").add(outcome);
                 }
@@ -86,9 +95,13 @@ pub fn run_seeds(seeds: Range<u64>, on_outcome: impl Fn(&Outcome) + Sync) -> Sum
 
 /// Runs one seed. The same build always gives the same outcome.
 pub fn run_seed(seed: u64) -> Outcome {
+    run_one(simulate, seed)
+}
+
+fn run_one(story: fn(u64) -> Outcome, seed: u64) -> Outcome {
     name_seeds_in_panics();
     RUNNING_SEED.set(Some(seed));
-    let outcome = panic::catch_unwind(AssertUnwindSafe(|| simulate(seed)));
+    let outcome = panic::catch_unwind(AssertUnwindSafe(|| story(seed)));
     RUNNING_SEED.set(None);
     outcome.unwrap_or_else(|panic| {
         let message =

@@ -5,7 +5,7 @@ use std::time::Duration;
 use swarmpost_base::PublicKey;
 use swarmpost_client::social::{GROUPS_MAX, GroupEventKind, GroupSummary, InputError, Membership};
 use swarmpost_client::{Address, Error, Event, Identity, Message, Receive, Row, State};
-use swarmpost_sim::{Profile, Worker, World, run_group_seed};
+use swarmpost_sim::{Profile, Worker, World, run_group_seeds};
 
 const DAY: Duration = Duration::from_hours(24);
 
@@ -63,9 +63,8 @@ fn await_saved(world: &mut World, worker: Worker, row: Row) -> Duration {
 
 #[test]
 fn random_stories_keep_every_requirement() {
-    let failures: Vec<_> = (0..40).map(run_group_seed).filter(|outcome| outcome.failure.is_some()).collect();
-    failures.iter().for_each(|outcome| println!("{outcome}"));
-    assert!(failures.is_empty());
+    let summary = run_group_seeds(0..40, |_| {});
+    assert!(summary.failures.is_empty(), "{}", summary.failures[0]);
 }
 
 #[test]
@@ -104,11 +103,15 @@ fn a_post_written_ten_minutes_after_a_removal_is_sealed_for_those_who_stay() {
 }
 
 #[test]
-fn one_leaver_of_5000_costs_the_admin_little_and_invitations_hold_up_no_mail() {
+fn one_leaver_of_5000_costs_the_admin_little_and_housekeeping_holds_up_no_mail() {
     let mut world = World::for_groups(3);
-    let [admin, bob, carol] = [(); 3].map(|()| world.add_worker());
-    let people: Vec<_> =
-        [bob, carol].map(|worker| world.address(worker)).into_iter().chain(strangers(5000)).collect();
+    let [admin, bob, carol, far] = [(); 4].map(|()| world.add_worker());
+    let people: Vec<_> = [bob, carol]
+        .map(|worker| world.address(worker))
+        .into_iter()
+        .chain(strangers(5000))
+        .chain([world.address(far)])
+        .collect();
     let group = world
         .command(admin, |tx| {
             tx.create_group("team").and_then(|key| tx.add_members(&key, &people).map(|()| key))
@@ -121,24 +124,36 @@ fn one_leaver_of_5000_costs_the_admin_little_and_invitations_hold_up_no_mail() {
     let urgent = post(&mut world, admin, people[0].0, "urgent");
     assert!(await_saved(&mut world, admin, urgent) < Duration::from_secs(3) && unfinished(&world)[1] > 3000);
     world.sync(&[admin]);
-    world.sync(&[bob, carol]);
+    world.sync(&[bob, carol, far]);
 
-    for worker in [admin, carol] {
+    for worker in [admin, carol, far] {
         world.set_online(worker, false);
         world.run(Duration::from_secs(1));
         world.set_profile(worker, Profile::GEO);
         world.sync(&[worker]);
     }
     world.run(Duration::from_secs(10));
-    let before = [admin, carol].map(|worker| world.traffic(worker));
+    let before = [admin, carol, far].map(|worker| world.traffic(worker));
     world.command(bob, |tx| tx.leave_group(&group)).unwrap();
     world.wait_for("the leave to be in force", Duration::from_secs(60), |world| {
-        summaries(world, carol)[0].member_count == 5002
+        summaries(world, carol)[0].member_count == 5003
     });
     world.run(Duration::from_secs(3));
-    let after = [admin, carol].map(|worker| world.traffic(worker));
-    println!("before {before:?}\nafter {after:?}");
+    let after = [admin, carol, far].map(|worker| world.traffic(worker));
+    let [admins, near, others] = [0, 1, 2].map(|one| {
+        [after[one].up_bytes - before[one].up_bytes, after[one].down_bytes - before[one].down_bytes]
+    });
+    println!("up and down: the admin {admins:?}, a reader in the leaver's run {near:?}, another {others:?}");
+    assert!(admins[0] + admins[1] < 20_000 && others[1] < 2000, "{admins:?} {others:?}");
     assert_eq!(unfinished(&world), [0; 3]);
+
+    // Demoting an admin writes the whole tree again.
+    world.command(admin, |tx| tx.add_admins(&group, &people[1..2])).unwrap();
+    world.sync(&[admin]);
+    world.command(admin, |tx| tx.remove_admins(&group, &people[1..2])).unwrap();
+    world.run(Duration::from_secs(10));
+    let urgent = post(&mut world, admin, people[0].0, "urgent again");
+    assert!(await_saved(&mut world, admin, urgent) < Duration::from_secs(3) && unfinished(&world)[0] == 1);
 }
 
 #[test]
@@ -227,6 +242,36 @@ fn a_member_holds_their_posts_until_a_removal_that_a_fork_lost_is_made_again() {
     world.sync(&[bob]);
     world.sync(&[unaware, carol]);
     assert_eq!([unaware, carol].map(|worker| texts(&world, worker, group).len()), [1, 0]);
+}
+
+#[test]
+fn a_leave_holds_though_the_member_had_not_heard_that_they_were_added_again() {
+    let mut world = World::for_groups(9);
+    let (group, [admin, bob]) = team(&mut world, 0);
+    world.set_online(bob, false);
+    let person = world.address(bob);
+    world.command(admin, |tx| tx.add_members(&group, &[person])).unwrap();
+    world.sync(&[admin]);
+    world.command(bob, |tx| tx.leave_group(&group)).unwrap();
+    world.sync(&[bob]);
+    world.sync(&[admin]);
+    assert_eq!(
+        (summaries(&world, bob)[0].state, summaries(&world, admin)[0].member_count),
+        (Membership::Left, 1)
+    );
+}
+
+#[test]
+fn a_list_of_groups_that_a_swarm_lost_is_put_back_at_the_next_sync() {
+    let mut world = World::for_groups(8);
+    let backups = world.back_up_swarms();
+    let (_, [admin, bob]) = team(&mut world, 0);
+    [admin, bob].into_iter().for_each(|worker| world.set_online(worker, false));
+    world.restore_swarms(&backups);
+    world.sync(&[bob]);
+    let restored = world.restore_from_phrase(bob);
+    world.sync(&[restored]);
+    assert_eq!(summaries(&world, restored).iter().map(|one| one.members.len()).collect::<Vec<_>>(), [2]);
 }
 
 #[test]

@@ -41,7 +41,7 @@ impl Tracker {
         if self.upload.is_none() && is_sure && self.is_time_to_renew(cx.now) {
             self.renewed_at = cx.now;
             match self.standing {
-                Standing::Left => self.doubt(),
+                Standing::Left => self.leave(),
                 _ => self.send_again(cx.archive.held.id().number, Shelves::default()),
             }
         }

@@ -8,7 +8,7 @@ use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{Known, RecordPage, Shelves, SignedRecord};
 
 use super::{Context, Effect, Standing, Tracker, Trouble, View};
-use crate::{Group, Intent, Rejection, Secret, Shut, Wish, shelves_for};
+use crate::{EventKind, Group, Intent, Rejection, Secret, Shut, Wish, shelves_for};
 
 impl Tracker {
     /// Takes the whole answer to `known`. `doubts` is that of an [`super::Ask::Get`], and absent for a fetch.
@@ -140,6 +140,11 @@ impl Tracker {
 
     fn take_seat(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
         let release = Wish::Release(cx.me.address(), group.seat.joined);
+        if self.is_leave_new && !self.has_been_out(cx.me, group) {
+            // They were added again while still a member, and asked to leave before they heard of it.
+            self.entry.merge(&crate::Entry { left: [group.seat].into(), ..self.entry.clone() });
+        }
+        self.is_leave_new &= self.standing == Standing::Leaving && self.entry.left.contains(&group.seat);
         match self.standing {
             Standing::Member | Standing::Invited if self.entry.left.contains(&group.seat) => {
                 self.standing = Standing::Leaving;
@@ -149,9 +154,11 @@ impl Tracker {
             Standing::Leaving => {}
             _ if group.state.closed => self.standing = Standing::Gone,
             _ if !group.is_admin() => {
-                let admins = group.state.admins.iter().map(|admin| admin.address).collect();
-                cx.effects.push(Effect::Leave(admins, group.seat));
-                (self.standing, self.renewed_at) = (Standing::Left, cx.now);
+                let admins: Vec<_> = group.state.admins.iter().map(|admin| admin.address).collect();
+                if self.told != admins {
+                    cx.effects.push(Effect::Leave(admins.clone(), group.seat));
+                    (self.standing, self.told, self.renewed_at) = (Standing::Left, admins, cx.now);
+                }
             }
             _ if cx.archive.wishes().any(|wish| *wish == release) => {}
             _ => {
@@ -161,6 +168,16 @@ impl Tracker {
         }
     }
 
+    /// Whether the record shows that the last seat which the worker gave up has been freed.
+    fn has_been_out(&self, me: &Identity, group: &Group) -> bool {
+        let since = self.entry.left.last().map_or(0, |seat| seat.joined);
+        let mut events =
+            group.steps().into_iter().filter(|step| step.number > since).flat_map(|step| step.events);
+        events.any(|event| {
+            matches!(event.kind, EventKind::Left | EventKind::Removed) && event.people.contains(&me.address())
+        })
+    }
+
     /// The worker has no seat. The record that they last held is of no more use, and must not be put back.
     pub(super) fn shut_out(&mut self, cx: &mut Context<impl CryptoRng>) {
         let has_left = self.entry.seats.last().is_some_and(|seat| self.entry.left.contains(seat));
@@ -168,8 +185,8 @@ impl Tracker {
         let outcomes: Vec<_> =
             cx.archive.intents.iter().map(|intent| (intent.id, Err(Rejection::NotAdmin))).collect();
         self.settle(cx, None, &outcomes);
-        *cx.archive = super::Archive::default();
-        (self.upload, self.founding, self.wanted_whole) = (None, None, None);
+        (*cx.archive, self.is_leave_new) = (super::Archive::default(), false);
+        (self.upload, self.founding, self.wanted_whole, self.told) = (None, None, None, Vec::new());
         if let Some(view) = &mut self.view {
             (view.is_admin, view.post) = (false, None);
         }

@@ -116,6 +116,10 @@ pub struct Tracker {
     upload: Option<Upload>,
     oldest: u32,
     renewed_at: WallTime,
+    /// The admins who have lately been asked to free the worker's seat.
+    told: Vec<Address>,
+    /// Whether the worker has asked to leave on this device, and no admin has been told yet.
+    is_leave_new: bool,
     shown_through: Option<u32>,
 }
 
@@ -207,6 +211,8 @@ impl Tracker {
             upload: None,
             oldest: 0,
             renewed_at,
+            told: Vec::new(),
+            is_leave_new: false,
             shown_through: None,
         }
     }
@@ -272,12 +278,12 @@ impl Tracker {
             seats.extend(self.offers.iter().copied().chain(self.offers.is_empty().then_some(Seat::FIRST)));
         }
         self.entry.merge(&Entry { seats: seats.clone(), left: seats, ..self.entry.clone() });
-        self.standing = Standing::Leaving;
+        (self.standing, self.is_leave_new) = (Standing::Leaving, true);
     }
 
     /// Hears that a leaver has nothing left to post.
     pub fn leave(&mut self) {
-        self.standing = Standing::Left;
+        (self.standing, self.told) = (Standing::Left, Vec::new());
         self.doubt();
     }
 
@@ -310,8 +316,8 @@ impl Tracker {
 
     /// How many of the worker's changes are not yet in force. Leaving counts until the admins are to be told.
     pub fn changes_waiting(&self) -> u32 {
-        let is_leaving =
-            self.standing == Standing::Leaving || self.standing == Standing::Left && self.is_in_doubt();
+        let is_leaving = self.standing == Standing::Leaving
+            || self.standing == Standing::Left && self.is_in_doubt() && self.told.is_empty();
         self.intents + u32::from(is_leaving)
     }
 

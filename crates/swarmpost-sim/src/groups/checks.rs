@@ -35,8 +35,12 @@ impl Story {
                     self.numbers(&roll.admins),
                     self.numbers(&roll.members)
                 ));
-                self.roll = roll;
-                self.changes.clear();
+                // If everyone here has left, only those who are away can say how the group stands.
+                if !roll.members.is_empty() {
+                    let is_open = |person: &Address| !roll.admins.is_empty() && roll.members.contains(person);
+                    self.changes.retain(|person, change| change.kind == Kind::Leave && is_open(person));
+                    self.roll = roll;
+                }
             }
             Err(what) => self.world.fail(what),
         }
@@ -64,7 +68,6 @@ impl Story {
         let Some((.., agreed)) =
             rolls.iter().find(|(_, state, _)| matches!(state, Some(Membership::Active | Membership::Closed)))
         else {
-            // Everyone here has left, so only those who are away can say.
             return Ok(Roll::default());
         };
         for (device, state, roll) in &rolls {

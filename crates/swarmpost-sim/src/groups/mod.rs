@@ -14,7 +14,7 @@ use swarmpost_mail::Followed;
 use swarmpost_map::NodeRole;
 use swarmpost_wire::mail::{Fetch, Item, Op, Reply, Request};
 
-pub use story::run_group_seed;
+pub(crate) use story::simulate;
 
 use crate::{Layout, Worker, World};
 
@@ -121,10 +121,13 @@ impl World {
 
     /// The heads that the swarm holds for the one group that `reader` reads.
     pub fn stored_posts(&mut self, reader: Worker) -> Vec<Item> {
-        let Followed { mailbox, key, .. } = self.followed_group(reader).expect("the worker reads a group");
-        // The ledger remembers the tags of a history that the swarm may have lost.
-        self.ledger.mailboxes.remove(&mailbox);
         self.keep_trying("a group's posts", |world| {
+            world.sync(&[reader]);
+            let Some(Followed { mailbox, key, .. }) = world.followed_group(reader) else {
+                return Ok(Vec::new());
+            };
+            // The ledger remembers the tags of a history that the swarm may have lost.
+            world.ledger.mailboxes.remove(&mailbox);
             let members = world.network.map.members(world.network.map.shard_of(&mailbox)).to_vec();
             let member = world.pick(&members).expect("a shard has members");
             let exchange =

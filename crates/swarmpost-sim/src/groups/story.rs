@@ -72,8 +72,7 @@ pub(super) struct Story {
     acts: u64,
 }
 
-/// Runs one seed's story. The same build always gives the same outcome.
-pub fn run_group_seed(seed: u64) -> Outcome {
+pub(crate) fn simulate(seed: u64) -> Outcome {
     let mut world = World::found(seed, World::layout_for_groups(), true);
     world.ledger.judges_pages = false;
     let mut story = Story::begin(world);
@@ -196,6 +195,8 @@ impl Story {
         self.rush();
         let mut stayed: BTreeSet<_> = before.intersection(&self.roll.members).copied().collect();
         stayed.extend(self.roll.members.iter().filter(|person| is_present(self, person)));
+
+        stayed.retain(|person| !self.changes.contains_key(person));
 
         let days = self.world.random.random_range(16..=365);
         self.present().into_iter().for_each(|device| self.world.set_online(device, false));

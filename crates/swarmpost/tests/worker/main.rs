@@ -12,3 +12,4 @@ mod oversized;
 mod people;
 mod printing;
 mod routes;
+mod upgrade;

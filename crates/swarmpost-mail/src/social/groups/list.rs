@@ -31,6 +31,11 @@ impl Groups<'_> {
         self.change_list(|state| state.doubts = state.doubts.wrapping_add(1))
     }
 
+    /// Has the list fetched, and so put back if a swarm has lost it, unless the worker has none.
+    pub(crate) fn check_list(self) -> Result<()> {
+        if self.list_state()?.renewed_at.is_some() { self.read_list_again() } else { Ok(()) }
+    }
+
     pub(super) fn list_is_behind(self) -> Result<()> {
         self.change_list(|state| state.is_behind = true)
     }

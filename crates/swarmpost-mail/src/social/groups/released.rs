@@ -55,9 +55,14 @@ impl Groups<'_> {
             tx.leave_outbox(row)?;
             tx.db.messages().remove(row)?;
         }
+        let sql = "SELECT place, row, conversation FROM outbox
+                   WHERE conversation IN (SELECT conversation FROM epochs) AND mailbox != conversation ORDER BY place";
+        for (place, row, key) in tx.rows(sql, [], |found| Ok(<(i64, Row, _)>::try_from(found)?))? {
+            self.requeue(&PublicKey(key), row)?;
+            // No attempt is open yet, so it can keep its place.
+            tx.execute("UPDATE outbox SET place = ? WHERE row = ?", (place, row))?;
+        }
         for key in tx.column("SELECT DISTINCT conversation FROM epochs", [])?.into_iter().map(PublicKey) {
-            let sql = "SELECT row FROM outbox WHERE conversation = ?1 AND mailbox != ?1 ORDER BY place";
-            tx.column(sql, [key.0])?.into_iter().try_for_each(|row| self.requeue(&key, row))?;
             self.track_if_own(&key)?;
             self.open_next_epoch(&key)?;
         }

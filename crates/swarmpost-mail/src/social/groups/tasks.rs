@@ -62,6 +62,14 @@ impl Groups<'_> {
         Ok(tasks)
     }
 
+    /// Has the device look at what no fetch shows: whether its list of groups is still in its swarm, and whether its
+    /// leaves have been heard. The admins whom it told may since have been replaced.
+    pub fn look_again(self) -> Result<()> {
+        self.check_list()?;
+        let mut left = self.all()?.into_iter().filter(|kept| kept.tracker.standing == Standing::Left);
+        left.try_for_each(|kept| self.update(&kept.key(), |kept| kept.tracker.doubt()))
+    }
+
     /// The next request of a piece of work, unless it is done.
     pub fn task(self, name: TaskName) -> Result<Option<Task>> {
         match name {

@@ -1,0 +1,79 @@
+//! Groups that the released program made, on the network that it left. `releases/make-groups` says what had been done.
+
+use std::path::Path;
+use std::process::Command;
+
+use swarmpost_directory::admin::Request;
+use swarmpost_local::LocalNetwork;
+use swarmpost_map::{Duty, NodeRole};
+use tempfile::TempDir;
+
+use crate::harness::*;
+
+/// Starts the released nodes' folders with this program, and admits the middles that they lack.
+async fn upgraded(folder: &Path) -> LocalNetwork {
+    let mut network = LocalNetwork::open(folder, Path::new(PROGRAM)).unwrap();
+    for role in [NodeRole::Directory, NodeRole::Relay, NodeRole::Storage] {
+        network.nodes_with(role).into_iter().for_each(|node| network.node(node).start().unwrap());
+    }
+    network.wait_until(|status| status.founded).await.unwrap();
+    let cards = [(); 2].map(|()| network.add_node(NodeRole::Relay).unwrap().1);
+    network.operator.ask(&Request::AdmitAs(Duty::Middle, cards.into())).await.unwrap();
+    network.up().await.unwrap();
+    network
+}
+
+#[test]
+fn released_groups_move_whole_with_their_waiting_and_queued_posts() {
+    let (folder, archive) =
+        (TempDir::new().unwrap(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases/0.1.0-groups.tar.gz"));
+    assert!(Command::new("tar").args(["-xzf", archive, "-C"]).arg(folder.path()).status().unwrap().success());
+    let _network = tokio::runtime::Runtime::new().unwrap().block_on(upgraded(&folder.path().join("network")));
+    let [ann, backup, bob, carol, dan, erin] =
+        ["ann", "ann-backup", "bob", "carol", "dan", "erin"].map(|name| {
+            let worker = Worker {
+                home: folder.path().join(name),
+                address: String::new(),
+                passphrase_file: None,
+                environment: Vec::new(),
+            };
+            Worker { address: worker.ok(&["address"]).trim_end().to_owned(), ..worker }
+        });
+
+    // Before any admin has connected, what waited can be read, and nothing is written.
+    assert_eq!(dan.fetch(), ["two", "three"]);
+    dan.fails(&["sync"], 3, "not saved");
+    let waiting = dan.json(&["outbox"]);
+    assert_eq!(texts(&waiting), ["queued by dan", "for the orphans"]);
+    assert!(
+        waiting.iter().all(|post| post["reason"].as_str().unwrap().contains("admin has not connected")),
+        "{waiting:?}"
+    );
+
+    // A backup from before a removal and an addition moves the group first, and to the same place.
+    backup.ok(&["sync"]);
+    ann.ok(&["sync"]);
+    dan.fails(&["sync"], 3, "1 message not saved");
+    let fetched = bob.json(&["fetch"]);
+    assert_eq!(texts(&fetched), ["two", "three", "queued by ann", "queued by dan"]);
+    assert!(
+        contents(&fetched[3])
+            == (1..=8000).map(|number| format!("{number}\n")).collect::<String>().as_bytes()
+    );
+    assert_eq!(erin.fetch(), ["three", "queued by ann", "queued by dan"]);
+    let mut expected = [&ann, &bob, &dan, &erin].map(|worker| worker.address.clone());
+    expected.sort();
+    for device in [&ann, &backup, &bob, &erin] {
+        let members = device.json(&["group", "members", "Team"]);
+        let mut members: Vec<_> = members.iter().map(|member| member["address"].as_str().unwrap()).collect();
+        members.sort();
+        assert_eq!(members, expected);
+    }
+
+    // The other group's admin has not come back.
+    dan.ok(&["group", "create", "Adopted", &bob.address]);
+    dan.ok(&["group", "move-posts", "Orphans", "Adopted", "--wait"]);
+    assert_eq!(bob.fetch(), ["for the orphans"]);
+    assert_eq!(carol.fetch(), ["two"]);
+    carol.fails(&["send", "Team", "hello?"], 2, "no longer in that group");
+}
