@@ -1,0 +1,90 @@
+"""Plays stories of workers and operators, each on a network of its own, and judges the record.
+
+The exit codes are those of run.py.
+"""
+
+import argparse
+import os
+import random
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import story_devices
+import story_groups
+import story_operators
+import story_storm
+import story_upgrade
+from fleet import Fleet
+from ledger import Town
+from record import Record
+from sandbox import MEMORY, conclude, enter_sandbox, exit_with, noting_stuck, report
+
+STORIES = {
+    story.__name__: story
+    for module in (story_storm, story_operators, story_groups, story_devices)
+    for story in module.STORIES
+}
+UPGRADES = {story.__name__: story for story in story_upgrade.STORIES}
+
+
+def play(binary: Path, released: Path | None, name: str, seed: int) -> int:
+    root = enter_sandbox()
+    fleet = Fleet(released if released and name in UPGRADES else binary, root, MEMORY, Record())
+    town = Town(fleet)
+    with noting_stuck(fleet):
+        if name in UPGRADES:
+            UPGRADES[name](town, binary)
+        else:
+            fleet.found()
+            STORIES[name](town, random.Random(seed))
+    for node in fleet.nodes:
+        if node.process:
+            node.process.kill()
+            node.process.wait()
+    for node in fleet.nodes + fleet.gone:
+        fleet.search_files(node)
+    ledger = town.ledger
+    shown = sum(map(len, ledger.sights.values()))
+    print(
+        f"letters: {len(ledger.letters)}; shown: {shown}; fetches: {len(ledger.readings)}; ", end=""
+    )
+    print(f"answers checked: {town.checks}; searched: {fleet.searched_bytes / 1e6:.0f} MB")
+    failed = report([*fleet.record.observed, *ledger.violations()])
+    return conclude(1 if failed else 0 if all(ledger.planted().values()) else 2, root)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path, help="the swarmpost program")
+    parser.add_argument("--released", type=Path, help="release 0.1.0's, for the upgrades")
+    parser.add_argument("--seed", type=int, default=1, help="picks faults and mail, not timing")
+    parser.add_argument("--jobs", type=int, default=4, help="networks to run at once")
+    parser.add_argument("--only", nargs="+", choices=[*STORIES, *UPGRADES], metavar="STORY")
+    options = parser.parse_args()
+    names = options.only or [*STORIES, *(UPGRADES if options.released else ())]
+    if not options.released and UPGRADES.keys() & names:
+        parser.error("an upgrade needs --released")
+    if len(names) == 1:
+        released = options.released and options.released.resolve()
+        return play(options.binary.resolve(), released, names[0], options.seed)
+
+    def run(name: str) -> int:
+        began, line = time.monotonic(), [sys.executable, *sys.argv, "--only", name]
+        done = subprocess.run(line, capture_output=True, text=True, check=False)
+        took, load = time.monotonic() - began, os.getloadavg()[0]
+        title = f"== {name}: exit code {done.returncode}, {took:.0f} s, load average {load:.0f}"
+        print(f"{title}\n{done.stdout}{done.stderr}", flush=True)
+        return done.returncode
+
+    with ThreadPoolExecutor(options.jobs) as pool:
+        codes = dict(zip(names, pool.map(run, names), strict=True))
+    failed = [name for name, code in codes.items() if code]
+    print(f"{len(codes) - len(failed)} of {len(codes)} passed; failed: {failed or 'none'}")
+    return 1 if 1 in codes.values() else 2 if failed else 0
+
+
+if __name__ == "__main__":
+    exit_with(main)
