@@ -102,7 +102,8 @@ struct Link {
 #[derive(Clone, Copy)]
 struct Asked {
     mailbox: usize,
-    /// The cursor of a fetch.
+    /// How far back from the end a read begins.
+    newest: u64,
     due: Instant,
     trip: Trip,
 }
@@ -133,12 +134,14 @@ impl Work {
         }
     }
 
-    fn is_done_by(&self, reply: &Reply) -> bool {
+    fn is_done_by(&self, reply: &Reply, asked: &Asked, mailbox: &Mailbox) -> bool {
         match (self, reply) {
             (Self::Sends(items), Reply::Sent { saved, rest: None }) => usize::from(*saved) == items.len(),
             (Self::EmptyPolls, Reply::Page(page)) => page.end && page.next() == 0,
             (Self::Reads(items), Reply::Page(page)) => {
-                page.gone() == 0
+                let held = mailbox.acknowledged.load(Relaxed)..=mailbox.maybe_stored.load(Relaxed);
+                held.contains(&(page.after + asked.newest))
+                    && page.gone() == 0
                     && page.items.iter().map(|item| &item.body).eq(items.last().map(|head| &head.body))
             }
             _ => false,
@@ -242,7 +245,7 @@ impl Target {
             };
             let mailbox = &self.mailboxes[asked.mailbox];
             match answer {
-                Answer::Reply(reply) if self.work.is_done_by(&reply) => {
+                Answer::Reply(reply) if self.work.is_done_by(&reply, &asked, mailbox) => {
                     mailbox.acknowledged.fetch_add(stores, Relaxed);
                     counts.waits.extend(window.is_open().then(|| asked.due.elapsed().as_secs_f64()));
                 }
@@ -357,7 +360,7 @@ impl Link {
             .context("the map has no key for a member")?;
         let path =
             Path { middle: *self.middles.choose(&mut self.random).context("the map has no middle")?, member };
-
+        let newest = if let Op::CatchUp(read) = &op { read.newest.into() } else { 0 };
         let owner = op.is_owner_only().then_some(&mailbox.key);
         let (onion, reader) = swarmpost_onion::seal(
             &Request { mailbox: mailbox.id, op },
@@ -370,7 +373,7 @@ impl Link {
         self.target.tally.count_onion();
         let trip = Trip { middle: path.middle.node, member: member.node, sent: Instant::now() };
         self.link.open(StreamId(self.streams_total), onion);
-        self.open.insert(StreamId(self.streams_total), (reader, Asked { mailbox: index, due, trip }));
+        self.open.insert(StreamId(self.streams_total), (reader, Asked { mailbox: index, newest, due, trip }));
         Ok(())
     }
 
