@@ -57,9 +57,12 @@ def roll_back(fleet: Fleet, nodes: list[Node], name: str) -> None:
         shutil.copytree(backup_of(fleet, node, name), node.folder / "data")
 
 
-def restart_from(fleet: Fleet, nodes: list[Node], name: str) -> None:
+def restore_machines(fleet: Fleet, nodes: list[Node], name: str) -> None:
+    """Backups leave `keys` out, as docs/nodes.md says."""
     fleet.stop(nodes)
     reboot(nodes)
+    for node in nodes:
+        shutil.rmtree(node.folder / "keys", ignore_errors=True)
     roll_back(fleet, nodes, name)
     fleet.start(nodes)
 

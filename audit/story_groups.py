@@ -6,7 +6,7 @@ from itertools import count
 
 from fleet import wait_until
 from ledger import NEVER, Person, Town
-from scenes import at_once, back_up, everyone_reads, reboot, restart_from, wipe
+from scenes import at_once, back_up, everyone_reads, reboot, restore_machines, wipe
 
 
 def agree(town: Town, group: str, members: str, *devices: Person) -> None:
@@ -163,7 +163,7 @@ def lost_removal(town: Town, _: random.Random) -> None:
     bob.deliver("team").given_up = True
     bob.deliver(cat).given_up = True
     at_once(bob.catch_up, cat.catch_up)
-    restart_from(fleet, storage, "before")
+    restore_machines(fleet, storage, "before")
     fleet.settle()
     # A member puts it back, with the admin away.
     bob.deliver("team")
@@ -268,7 +268,7 @@ def forked_record(town: Town, _: random.Random) -> None:
     back_up(fleet, storage, "before")
     town.expect(ann.remove("team", dan), "a removal is confirmed")
     cat.catch_up()
-    restart_from(fleet, storage, "before")
+    restore_machines(fleet, storage, "before")
     fleet.settle()
     bob.change("add", "team", eve)
     eve.boxes.add("team")

@@ -15,8 +15,7 @@ from scenes import (
     everyone_reads,
     mount_disk,
     reboot,
-    restart_from,
-    roll_back,
+    restore_machines,
     wipe,
 )
 from wires import both_ways, dropping, new_machine
@@ -171,7 +170,8 @@ def restored_network(town: Town, draw: random.Random) -> None:
     fleet.invite.write_text(fleet.must("network", "pass", "rotate"))
     town.must("network", "pass", "revoke", 1)
     seized = draw.choice(fleet.of("storage"))
-    town.must("node", "evict", fleet.name(seized), "--yes")
+    name = fleet.name(seized)
+    town.must("node", "evict", name, "--yes")
     ann, bob = town.people("ann bob")
     away.must("rejoin", "--invite", fleet.invite)
     seized.signal(signal.SIGKILL)
@@ -184,7 +184,7 @@ def restored_network(town: Town, draw: random.Random) -> None:
 
     rest = [node for node in fleet.nodes if node not in directory]
     fleet.stop(rest)
-    restart_from(fleet, directory, "early")
+    restore_machines(fleet, directory, "early")
     town.run("network", "set", "--replace-after", "20m", "--timeout", "15s")
     fleet.start(rest)
     wait_until("a change", lambda: town.run("network", "set", "--replace-after", "25m").code == 0)
@@ -194,15 +194,12 @@ def restored_network(town: Town, draw: random.Random) -> None:
     everyone_reads(bob, away)
 
     give_up_all(town)
-    fleet.stop(fleet.nodes)
-    reboot(fleet.nodes)
-    roll_back(fleet, fleet.nodes, "early")
-    fleet.start(fleet.nodes)
+    restore_machines(fleet, fleet.nodes, "early")
     again = ("network", "new-history", "--yes")
     waited = town.run(*again, "--timeout", "30s")
     if waited.code:
-        print(f"new-history: {waited.said}")
-        town.run("node", "declare-lost", "n15")
+        town.expect("declare-lost" in waited.said, "a directory that waits says why", waited.said)
+        town.must("node", "declare-lost", name)
         wait_until("a new history", lambda: town.run(*again).code == 0)
     town.run(*again)
     fleet.settle()
