@@ -34,7 +34,7 @@ The first and the third were both built. They found different things.
 | lost a saved message | 4 |
 | never recovered: no remedy worked in 90 s | 40 |
 | ran two processes with one key, and the status never said so | 69 |
-| a good directory node panicked, at a report of a shard that its network does not have | 1 |
+| a directory node panicked, at a report of a shard that its network does not have | 1 |
 
 A seed can be in several rows. Most that never recovered ended before their last reading, so 4 is a least figure.
 

@@ -132,7 +132,7 @@ impl Group {
 
     /// Takes one note that [`Group::admits`].
     pub fn receive(&mut self, node: &mut Node, from: NodeId, note: Note) {
-        if self.is_superseded() && !matches!(note.body, Body::AskWhere | Body::Where(_)) {
+        if self.is_superseded() && !matches!(note.body, Body::AskWhere(_) | Body::Where(_)) {
             return;
         }
         self.observe_member(from, &note);
@@ -147,7 +147,8 @@ impl Group {
             Body::Ballot(ballot) => self.on_ballot(node, from, note.standing, ballot),
             Body::AskRead { id } => self.on_ask_read(node, from, id),
             Body::ReadAt { id, commit } => self.on_read_at(id, commit),
-            Body::AskWhere => self.on_ask_where(node, from),
+            Body::AskWhere(commit) => self.on_ask_where(node, from, commit),
+            Body::Diverged => self.on_diverged(from),
             Body::Where(whereabouts) => self.on_where(node, from, whereabouts),
             Body::Fetch(position) => self.on_fetch(node, from, position),
             Body::Fetched { index, entry } => self.on_fetched(node, from, entry.at(index)),

@@ -106,9 +106,11 @@ pub enum Body {
         index: u64,
         bytes: u64,
     },
-    /// The sender has no leader, or may have been removed.
-    AskWhere,
+    /// The sender has no leader, or may have been removed. It has committed this entry.
+    AskWhere(Position),
     Where(Whereabouts),
+    /// The sender has committed another entry in that one's place.
+    Diverged,
     /// Asks for an entry that is damaged at the sender.
     Fetch(Position),
     Fetched {

@@ -113,8 +113,8 @@ impl Group {
         commit.index >= self.log().snapshot().index && self.term_at(commit.index) != Some(commit.term)
     }
 
-    /// Two different entries are committed at one index, and the leader's voters agree with the leader.
-    fn set_aside_as_diverged(&mut self) {
+    /// Two different entries are committed at one index, and a majority has the other.
+    pub(super) fn set_aside_as_diverged(&mut self) {
         self.end = Some(End::SetAside("it holds committed entries that the other members do not".into()));
     }
 

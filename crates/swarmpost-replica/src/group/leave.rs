@@ -22,6 +22,8 @@ pub struct Departure {
     newest: Option<(Membership, Position)>,
     /// For each node, the newest configuration that it holds and has fsynced as committed.
     holders: BTreeMap<NodeId, u64>,
+    /// Those that have committed other entries than this copy.
+    diverged: BTreeSet<NodeId>,
     asked_at: Moment,
 }
 
@@ -30,13 +32,26 @@ impl Group {
         self.departure.asked_at = node.now;
         let known = self.newest_membership().members().chain(self.plan.holders.iter().copied());
         for id in known.filter(|id| *id != self.me).collect::<BTreeSet<_>>() {
-            self.send(node, id, Body::AskWhere);
+            self.send(node, id, Body::AskWhere(self.commit_position()));
         }
     }
 
-    pub(super) fn on_ask_where(&mut self, node: &mut Node, from: NodeId) {
+    pub(super) fn on_ask_where(&mut self, node: &mut Node, from: NodeId, commit: Position) {
+        if self.contradicts(commit) {
+            self.send(node, from, Body::Diverged);
+        }
         self.tell_whereabouts(from);
         self.send_heartbeat(node, from);
+    }
+
+    /// No leader ever speaks to a copy that is a member only by its own log, as after a restore of all the others.
+    pub(super) fn on_diverged(&mut self, from: NodeId) {
+        self.departure.diverged.insert(from);
+        let holders = &self.plan.holders;
+        let against = holders.iter().filter(|id| self.departure.diverged.contains(id)).count();
+        if !holders.contains(&self.me) && against > holders.len() / 2 {
+            self.set_aside_as_diverged();
+        }
     }
 
     pub(super) fn tell_whereabouts(&mut self, to: NodeId) {

@@ -60,7 +60,7 @@ impl Replicas {
             Body::Canvass(Canvass { config_index, .. }) | Body::Heartbeat(Heartbeat { config_index, .. }) => {
                 config_index
             }
-            Body::Append(_) | Body::AskWhere | Body::AskRead { .. } => 0,
+            Body::Append(_) | Body::AskWhere(_) | Body::AskRead { .. } => 0,
             _ => return,
         };
         let answer = match body {

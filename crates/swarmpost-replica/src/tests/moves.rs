@@ -117,7 +117,7 @@ fn old_members_keep_their_copies_until_a_majority_of_the_new_know_that_the_move_
             .is_some_and(|change| change.voters.contains(&NodeId(6)) && !change.is_joint())
     });
     // The other new members have been sent it, but never hear that it is committed. The old ones do.
-    cluster.lose(|_, to, note| to > 6 && !matches!(note.body, Body::AskWhere));
+    cluster.lose(|_, to, note| to > 6 && !matches!(note.body, Body::AskWhere(_)));
     cluster.run(secs(1));
     assert!(!cluster.report(6, GROUP).unwrap().joint && cluster.report(7, GROUP).unwrap().joint);
     assert!((1..=5).all(|id| has_files(&cluster, id)));

@@ -45,7 +45,7 @@ fn assert_has_all(cluster: &mut Cluster, id: u32) {
     assert_eq!(cluster.node(id).log(GROUP).unwrap().entry(2).unwrap().data, "old mail");
     assert_eq!(cluster.total("snapshots_installed_total"), 0);
     let answers = cluster.hold(|note| note.group == MOVED);
-    cluster.deliver_note(2, id, &Note { group: MOVED, ..note(Body::AskWhere) });
+    cluster.deliver_note(2, id, &Note { group: MOVED, ..note(Body::AskWhere(Default::default())) });
     cluster.run(ms(5));
     assert!(
         matches!(&answers.take()[..], [(.., Note { body: Body::Where(to), .. })] if to.membership.index == 9)

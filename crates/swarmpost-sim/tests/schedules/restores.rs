@@ -66,6 +66,28 @@ fn a_directory_node_forgets_what_it_read_from_a_log_that_is_set_aside() {
 }
 
 #[test]
+fn a_node_that_was_a_member_only_in_a_lost_future_sets_that_copy_aside() {
+    let mut world = World::new(1, Layout { storage: 8, ..Layout::default() });
+    let mailbox = world.mailbox();
+    let (members, backup) = (world.members(&mailbox), world.backup_everything());
+    let spare = world.nodes(NodeRole::Storage).into_iter().find(|node| !members.contains(node)).unwrap();
+    members[..3].iter().for_each(|node| world.retire(*node));
+    world.wait_for("the move", seconds(60), |world| {
+        world.copy(spare, SHARD).is_some_and(|copy| copy.voters.contains(&spare))
+    });
+    world.save_many(&mailbox, 3);
+    let lost_future = world.backup(spare);
+    world.restore_everything(&backup);
+    world.start_new_history();
+    world.save_many(&mailbox, 40);
+
+    world.power_cut(spare);
+    world.roll_back(spare, &lost_future);
+    world.heal();
+    assert!(!world.members(&mailbox).contains(&spare));
+}
+
+#[test]
 fn a_worker_who_saw_a_lost_map_with_other_signers_follows_the_new_history() {
     let mut world = World::new(1, Layout::default());
     let (worker, backup) = (world.add_worker(), world.backup_everything());
