@@ -155,6 +155,36 @@ test("a stray click or Enter removes and blocks nobody", async () => {
   assert.ok(me.run("contact", "list").every((contact) => contact.name !== "Jonas" || !contact.blocked));
 });
 
+test("an announcement group is renamed and gets a second admin, and its readers see that", async () => {
+  await button("+ Group").click();
+  await page.locator("#group-name").fill("Orders");
+  await page.getByLabel("Announcements").check();
+  await button("Create").click();
+  await page.getByRole("heading", { name: "Orders" }).waitFor();
+  await button("Details").click();
+  await page.getByLabel("Add a member").fill("Amina");
+  await button("Add member").click();
+  const member = page.locator("#details li", { hasText: "Amina" });
+  await member.waitFor();
+  await page.locator("#subtitle", { hasText: /^2 members · announcements$/ }).waitFor();
+
+  const reader = await browser.newPage();
+  await reader.goto(await world.serve(amina.home));
+  await reader.locator("#conversations .name", { hasText: "Orders" }).click();
+  await reader.getByText("Only admins can post in this group").waitFor();
+  await member.getByRole("button", { name: "Make admin" }).click();
+  await answer("Make admin");
+  await reader.getByRole("textbox", { name: "Message" }).waitFor();
+  await page.getByLabel("New name").fill("Standing orders");
+  await button("Rename group").click();
+  await reader.locator(".event", { hasText: "renamed the group" }).waitFor();
+  await reader.getByRole("heading", { name: "Standing orders" }).waitFor();
+  await button("Leave group").waitFor();
+  await screenshot("admins");
+  await reader.close();
+  await page.keyboard.press("Escape");
+});
+
 test("adding a known address asks before it renames that contact", async () => {
   const name = () => me.run("contact", "list").find((contact) => contact.address === jonas.address).name;
   await button("+ Contact").click();

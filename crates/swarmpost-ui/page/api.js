@@ -20,9 +20,20 @@
  *
  * @typedef {object} Group
  * @property {string} admin
- * @property {"active" | "left" | "removed" | "closed"} state
+ * @property {string[]} admins
+ * @property {boolean} you_are_admin
+ * @property {boolean} announce
+ * @property {boolean} may_post
+ * @property {"active" | "left" | "removed" | "closed" | "invited"} state
+ * @property {number} changes_waiting
+ * @property {string | null} waiting Why posts cannot go for now.
  * @property {number} member_count
  * @property {string[]} members
+ *
+ * @typedef {object} GroupEvent Someone joined, left or was removed, or the group changed in another way.
+ * @property {number} number
+ * @property {string} text
+ * @property {number | null} after_row
  *
  * @typedef {object} Conversation
  * @property {string} key
@@ -87,6 +98,14 @@ export function nextState(change) {
  */
 export function history(key, { limit, before }) {
   return ask(`conversations/${key}?limit=${limit}${before ? `&before=${before}` : ""}`);
+}
+
+/**
+ * @param {string} key
+ * @returns {Promise<GroupEvent[]>}
+ */
+export function groupEvents(key) {
+  return ask(`conversations/${key}/events`);
 }
 
 /**

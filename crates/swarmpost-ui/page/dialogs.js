@@ -18,12 +18,13 @@ export function showDialogs(state, open) {
   if (!open) return;
 
   const { key, name, address, blocked, group } = open;
-  const isAdmin = group?.admin === state.address && group.state === "active";
-  const groupEnding = isAdmin ? "Close group" : "Leave group";
+  const isAdmin = !!group?.you_are_admin && group.state === "active";
+  const closes = isAdmin && group.admins.length === 1;
+  const groupEnding = closes ? "Close group" : "Leave group";
   const part = attempt(async () => {
     const title = isolated(nameOr(name, address));
     if (group) {
-      if (!(await ask(isAdmin ? `Close ${title} for everyone?` : `Leave ${title}?`, groupEnding))) return;
+      if (!(await ask(closes ? `Close ${title} for everyone?` : `Leave ${title}?`, groupEnding))) return;
       await act("leave_group", { key });
     } else {
       if (!blocked && !(await ask(`Block ${title}? What they send meanwhile is never shown.`, "Block"))) return;
@@ -55,6 +56,12 @@ export function showDialogs(state, open) {
     await act("add_member", { key, member: find("input", "member").value });
     memberForm.reset();
   });
+  const renameForm = find("form", "rename-form");
+  renameForm.hidden = !isAdmin;
+  renameForm.onsubmit = attempt(async () => {
+    await act("rename_group", { key, name: find("input", "new-name").value });
+    renameForm.reset();
+  });
 }
 
 /**
@@ -63,23 +70,33 @@ export function showDialogs(state, open) {
  * @param {Group} group
  * @param {boolean} isAdmin
  */
-function drawMembers(state, key, { admin, members, member_count }, isAdmin) {
+function drawMembers(state, key, { admins, members, member_count }, isAdmin) {
   const names = new Map(state.conversations.map(({ address, name }) => [address, name])).set(state.address, "You");
-  /** @param {string} member */
-  const remove = async (member) => {
-    const question = `Remove ${isolated(nameOr(names.get(member), member))} from this group?`;
-    if (await ask(question, "Remove")) await act("remove_member", { key, member });
-  };
-  const rows = members.map((member) =>
-    make(
+  /**
+   * @param {string} verb
+   * @param {string} question
+   * @param {() => Promise<unknown>} change
+   */
+  const offer = (verb, question, change) =>
+    make("button", { onclick: attempt(async () => (await ask(question, verb)) && change()) }, verb);
+  const rows = members.map((member) => {
+    const [name, admin] = [nameOr(names.get(member), member), admins.includes(member)];
+    const setAdmin = () => act("set_admin", { key, member, admin: !admin });
+    const remove = () => act("remove_member", { key, member });
+    const changes = [
+      admin
+        ? offer("End admin", `Stop ${isolated(name)} from changing this group?`, setAdmin)
+        : offer("Make admin", `Let ${isolated(name)} change this group, and remove you from it?`, setAdmin),
+      offer("Remove", `Remove ${isolated(name)} from this group?`, remove),
+    ];
+    return make(
       "li",
       { title: member },
-      make("bdi", {}, nameOr(names.get(member), member)),
-      member === admin
-        ? make("span", { className: "tag" }, "admin")
-        : isAdmin && make("button", { onclick: attempt(() => remove(member)) }, "Remove"),
-    ),
-  );
+      make("bdi", {}, name),
+      admin && make("span", { className: "tag" }, "admin"),
+      ...(isAdmin && member !== state.address ? changes : []),
+    );
+  });
   const unlisted = member_count - members.length;
   return make("ul", {}, ...rows, unlisted > 0 && make("li", {}, `${count(unlisted, "member")} not listed`));
 }
@@ -106,7 +123,9 @@ opensConversation("contact-form", async () => {
   if (known !== null && known !== name && !(await ask(question, "Rename"))) return null;
   return act("add_contact", { name, address });
 });
-opensConversation("group-form", () => act("create_group", { name: find("input", "group-name").value }));
+opensConversation("group-form", () =>
+  act("create_group", { name: find("input", "group-name").value, announce: find("input", "announce").checked }),
+);
 
 lowData.onchange = attempt(() => act("low_data", { on: lowData.checked }));
 find("button", "copy").onclick = attempt(() => navigator.clipboard.writeText(find("code", "address").innerText));

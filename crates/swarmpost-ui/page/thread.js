@@ -1,11 +1,11 @@
 // The open conversation: its messages, and the box to write in.
 
-import { act, history, post } from "./api.js";
-import { attempt, find, showAll } from "./dom.js";
+import { act, groupEvents, history, post } from "./api.js";
+import { attempt, find, make, showAll } from "./dom.js";
 import { count, nameOr, size } from "./format.js";
 import { drawMessage } from "./message.js";
 
-/** @import { Conversation, Entry } from "./api.js" */
+/** @import { Conversation, Entry, Group, GroupEvent } from "./api.js" */
 
 const PAGE_MESSAGES = 50;
 /** Past this many, showing earlier messages takes later ones off the page. */
@@ -16,6 +16,7 @@ const ENDINGS = {
   left: "You left this group.",
   removed: "You were removed from this group.",
   closed: "The admin closed this group.",
+  invited: "You were added to this group while this device had as many as it takes.",
 };
 
 const text = find("textarea", "text");
@@ -61,28 +62,57 @@ export async function showThread(conversation) {
 
   const { name, address, request, blocked, group } = open;
   find("h2", "title").textContent = nameOr(name, address);
-  find("p", "subtitle").textContent = group ? count(group.member_count, "member") : name && nameOr(null, address);
+  find("p", "subtitle").textContent = group ? describe(group) : name && nameOr(null, address);
+  const readOnly = group?.announce && !group.may_post ? "Only admins can post in this group." : "";
   const ending = blocked ? "You blocked this sender." : ENDINGS[group?.state ?? "active"];
   find("div", "request").hidden = !request || !!ending;
   find("span", "request-text").textContent = group
     ? "Someone who is not in your contacts added you to this group."
     : "This sender is not in your contacts.";
   find("button", "reject").textContent = group ? "Leave" : "Block";
-  Object.assign(find("p", "closed"), { hidden: !ending, textContent: ending });
-  composer.hidden = !!ending;
+  const notice = ending || readOnly || (group?.waiting ? `Posts wait here: ${group.waiting}.` : "");
+  find("p", "closed").hidden = !notice;
+  find("span", "closed-text").textContent = notice;
+  find("button", "join").hidden = group?.state !== "invited";
+  composer.hidden = !!(ending || readOnly);
   // On a phone, focus would cover the messages with the keyboard.
   if (switched && matchMedia("(pointer: fine)").matches) text.focus();
   await load();
+}
+
+/** @param {Group} group */
+function describe({ member_count, announce, changes_waiting }) {
+  const waiting = changes_waiting > 0 && `${count(changes_waiting, "change")} not yet in force`;
+  return [count(member_count, "member"), announce && "announcements", waiting].filter(Boolean).join(" · ");
+}
+
+/**
+ * Puts each event after the message that it followed. Those outside the messages on the page are left out.
+ * @param {Entry[]} entries
+ * @param {GroupEvent[]} events
+ * @returns {(Entry | GroupEvent)[]}
+ */
+function interleave(entries, events) {
+  const first = entries.length < view.limit ? 0 : Math.min(...entries.map(({ row }) => row));
+  const left = events
+    .map((event) => ({ ...event, after_row: event.after_row ?? 0 }))
+    .filter(({ after_row }) => after_row >= first && after_row < (view.before ?? Infinity));
+  left.sort((one, other) => one.number - other.number);
+  /** @param {number} row */
+  const takeBefore = (row) => left.splice(0, left.findLastIndex(({ after_row }) => after_row < row) + 1);
+  return [...entries.flatMap((entry) => [...takeBefore(entry.row), entry]), ...left];
 }
 
 async function load() {
   if (!open) return;
   const { key, group, unread } = open;
   const thisLoad = ++loads;
-  const entries = await history(key, view);
+  const [entries, events] = await Promise.all([history(key, view), group ? groupEvents(key) : []]);
   if (thisLoad !== loads || key !== open?.key) return;
   shown = entries;
-  showAll(messages, entries, (entry) => drawMessage(entry, !!group));
+  showAll(messages, interleave(entries, events), (item) =>
+    "row" in item ? drawMessage(item, !!group) : make("li", { className: "event", dir: "auto" }, item.text),
+  );
   find("button", "earlier").hidden = entries.length < view.limit;
   find("button", "latest").hidden = !view.before;
   const newest = entries.at(-1);
@@ -116,6 +146,7 @@ find("button", "earlier").onclick = attempt(async () => {
   top?.scrollIntoView({ block: "center" });
 });
 find("button", "latest").onclick = attempt(showLatest);
+find("button", "join").onclick = attempt(() => act("join_group", { key: open?.key }));
 find("button", "attach").onclick = () => file.click();
 find("button", "unchoose").onclick = () => choose();
 
