@@ -28,6 +28,11 @@ impl Doubt {
         Self { since: now, probe_at: now, probes: 0, probed_at: now, answers: 0 }
     }
 
+    /// Enough to start a dial, which the last answer will be back before.
+    pub(crate) fn is_likely(&self) -> bool {
+        self.answers + 1 >= ANSWERS_TO_CONVICT
+    }
+
     pub(crate) fn is_confirmed(&self) -> bool {
         self.answers >= ANSWERS_TO_CONVICT
     }

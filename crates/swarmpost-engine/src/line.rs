@@ -141,8 +141,9 @@ impl Line {
             && link.id != id
             && !doubt.is_confirmed()
         {
+            let was_likely = doubt.is_likely();
             doubt.note_witness_answer();
-            if doubt.is_confirmed() {
+            if doubt.is_likely() && !was_likely {
                 self.pace = Pace::default();
             }
         }
@@ -224,14 +225,14 @@ impl Line {
                 let witness = race.standby.as_ref().map(|link| link.id).or(setting.witness);
                 self.probe(world, setting.owed, link, doubt, witness);
                 is_beaten = doubt.is_confirmed();
-                if !is_beaten && race.standby.is_none() && witness.is_some() {
+                if !doubt.is_likely() && race.standby.is_none() && witness.is_some() {
                     let is_flapping =
                         world.memory.outage_ended_at.is_some_and(|at| world.now < at + OUTAGE_MEMORY);
                     dial_at = dial_at
                         .max(doubt.since + if is_flapping { OUTAGE_PATIENCE } else { OUTAGE_MIN + link.rtt });
                 }
             }
-            known_rtt = known_rtt.or(is_beaten.then_some(link.rtt));
+            known_rtt = known_rtt.or((is_beaten || doubt.is_likely()).then_some(link.rtt));
         }
         if let Some(standby) = race.standby.take() {
             // A stranger gives the last of the guards time for a lost packet, too.

@@ -57,11 +57,9 @@ fn w4_a_worker_returns_unaided_after_its_guards_half_the_fleet_and_every_onion_k
         world.run(2 * MINUTE);
     }
     let map = &world.network().map;
-    assert!(
-        old_keys
-            .iter()
-            .all(|(node, old)| map.onion_key(*node).is_none_or(|new| new.serial >= old[0].serial + 2))
-    );
+    assert!(old_keys.iter().all(|(node, old)| {
+        map.onion_key(*node).is_none_or(|new| new.serial.wrapping_sub(old[0].serial) >= 2)
+    }));
 
     let id = text(&mut world, alice, bob);
     world.set_online(alice, true);
