@@ -169,8 +169,11 @@ impl Driver {
 
     fn act(&mut self, output: Output) {
         match output {
-            Output::Dial { link, target, hello } => {
-                self.links.insert(link, self.dialer.dial(link, target, hello, self.link_events.clone()));
+            Output::Dial { link, target, hello, twice } => {
+                self.links.insert(
+                    link,
+                    self.dialer.dial_with(link, target, hello, twice, self.link_events.clone()),
+                );
             }
             Output::Probe { link } => self.links.get(&link).into_iter().for_each(GuardLink::probe),
             Output::Open { link, stream, onion } => {

@@ -85,6 +85,8 @@ pub enum Output {
         target: Target,
         /// The first words.
         hello: Hello,
+        /// Whether the handshake is worth sending twice.
+        twice: bool,
     },
     /// Sends an onion on a new stream.
     Open {

@@ -23,6 +23,8 @@ const OUTAGE_PATIENCE: Duration = Duration::from_secs(25);
 const OUTAGE_MEMORY: Duration = Duration::from_secs(600);
 /// How long a relay that is only standing by may bring no map, beyond four round trips.
 const STANDBY_SILENCE_MAX: Duration = Duration::from_secs(5);
+/// On a longer round trip QUIC repeats its first flight by itself, and copies only delay the rest.
+const HANDSHAKE_REPEATS_FROM: Duration = Duration::from_secs(1);
 /// How long a guard that was of no use is passed over.
 const USELESS_HOLD: Duration = Duration::from_secs(20);
 /// Everyone on a guard that stops dials at once, and is spread over this.
@@ -45,6 +47,7 @@ pub(crate) struct Line {
     pub pace: Pace,
     /// The start of the last silence that a follower's probe has gone into.
     probed_silence: Option<Moment>,
+    has_dialled: bool,
     pub timer: Option<Moment>,
 }
 
@@ -52,6 +55,8 @@ pub(crate) struct Line {
 #[derive(Clone, Copy)]
 pub(crate) struct Setting {
     pub is_wanted: bool,
+    /// Whether work is waiting for the link.
+    pub is_awaited: bool,
     pub owed: Owed,
     /// The other duty's link.
     pub witness: Option<LinkId>,
@@ -60,7 +65,14 @@ pub(crate) struct Setting {
 
 impl Line {
     pub(crate) fn new(duty: Duty) -> Self {
-        Self { duty, state: State::Closed, pace: Pace::default(), probed_silence: None, timer: None }
+        Self {
+            duty,
+            state: State::Closed,
+            pace: Pace::default(),
+            probed_silence: None,
+            has_dialled: false,
+            timer: None,
+        }
     }
 
     /// The link that carries requests.
@@ -228,8 +240,11 @@ impl Line {
                 if !doubt.is_likely() && race.standby.is_none() && witness.is_some() {
                     let is_flapping =
                         world.memory.outage_ended_at.is_some_and(|at| world.now < at + OUTAGE_MEMORY);
-                    dial_at = dial_at
-                        .max(doubt.since + if is_flapping { OUTAGE_PATIENCE } else { OUTAGE_MIN + link.rtt });
+                    // If only a subscription waits, one dial is enough to rule out two dead guards.
+                    let has_tried = !setting.owed.is_urgent() && self.pace.last_at >= doubt.since;
+                    let patience =
+                        if is_flapping || has_tried { OUTAGE_PATIENCE } else { OUTAGE_MIN + link.rtt };
+                    dial_at = dial_at.max(doubt.since + patience);
                 }
             }
             known_rtt = known_rtt.or((is_beaten || doubt.is_likely()).then_some(link.rtt));
@@ -264,7 +279,12 @@ impl Line {
                 duty: self.duty,
                 map_version: setting.map_version,
             };
-            race.dial_next(world, hello, old.as_ref().and_then(|(link, _)| link.key));
+            // Only on waking: after a failure, the dial may well go into an outage.
+            let twice = !std::mem::replace(&mut self.has_dialled, true)
+                && setting.is_awaited
+                && world.memory.copies_pay()
+                && world.memory.rtt < HANDSHAKE_REPEATS_FROM;
+            race.dial_next(world, hello, twice, old.as_ref().and_then(|(link, _)| link.key));
             let handshake =
                 known_rtt.map_or(2 * world.memory.rtt + HANDSHAKE_SLACK, |rtt| rtt * 3 / 2 + FAILOVER_SLACK);
             self.pace.note_dial(world, handshake);
@@ -290,7 +310,7 @@ impl Line {
         if doubt.probe_at <= world.now {
             let links = [link.id].into_iter().chain(witness.filter(|_| !doubt.is_confirmed()));
             world.out.extend(links.map(|link| Output::Probe { link }));
-            doubt.note_probe(world.now, link.rtt, owed.mid_stream || owed.unsent.is_some());
+            doubt.note_probe(world.now, link.rtt, owed.is_urgent());
         }
         self.wake_at(doubt.probe_at);
     }

@@ -32,6 +32,13 @@ pub(crate) struct Owed {
     pub anything: bool,
 }
 
+impl Owed {
+    /// Whether more than a subscription is waiting.
+    pub(crate) fn is_urgent(self) -> bool {
+        self.mid_stream || self.unsent.is_some()
+    }
+}
+
 /// What is wrong with a link.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Trouble {

@@ -21,7 +21,7 @@ use crate::race::{DIAL_GAP_MAX, Pace};
 const GUARDS: &str = "guards";
 const ROUND_TRIP: &str = "round trip";
 const USED_TCP: &str = "used tcp";
-const ROUND_TRIP_GUESS: Duration = Duration::from_millis(500);
+const ROUND_TRIP_GUESS: Duration = Duration::from_millis(375);
 /// How long the link that nothing waits for leaves the other one a clear path. A command that only sends is over by then.
 const SECOND_LINK_AFTER: Duration = Duration::from_secs(1);
 const UNASKED_READ_LINK_AFTER: Duration = Duration::from_secs(4);
@@ -31,6 +31,8 @@ const SPARE_DIALS_MAX: u32 = 8;
 const TCP_SEND_IDLE_MAX: Duration = Duration::from_secs(20);
 /// The longest gap between dials once a person is waiting.
 const HURRIED_GAP: Duration = Duration::from_secs(8);
+/// On a shorter round trip, a lost packet is sent again soon enough.
+const COPIES_FROM: Duration = Duration::from_millis(400);
 const HOLD_MAX: Duration = Duration::from_secs(300);
 /// One guard alone may only be behind with the map, or with its upgrade.
 const REFUSALS_TO_BELIEVE: u32 = 2;
@@ -48,6 +50,7 @@ pub(crate) struct Memory {
     /// When a link last came back after a silence that was not its guard's fault.
     pub outage_ended_at: Option<Moment>,
     pub is_any_relay_answering: bool,
+    pub is_low_data: bool,
 }
 
 /// What a line needs from the rest of the engine.
@@ -128,7 +131,13 @@ impl Memory {
             used_tcp: tx.setting(USED_TCP).unwrap_or_default().unwrap_or_default(),
             outage_ended_at: None,
             is_any_relay_answering: false,
+            is_low_data: false,
         })
+    }
+
+    /// Whether small packets that somebody waits for are sent twice.
+    pub(crate) fn copies_pay(&self) -> bool {
+        self.rtt >= COPIES_FROM && !self.is_low_data
     }
 
     /// The part that is stored, with the round trip in steps, so that it seldom changes.
@@ -345,7 +354,17 @@ impl Links {
             let (was_cut_off, dialled_at) = (line.link().is_none(), line.pace.last_at);
             let (is_wanted, witness) =
                 (wanted_at.is_some_and(|at| at <= now), other.link().map(|link| link.id));
-            line.advance(world, Setting { is_wanted, owed: owed[duty], witness, map_version });
+            line.advance(
+                world,
+                Setting {
+                    is_wanted,
+                    is_awaited: duty == place(Duty::Read) && self.is_reading
+                        || has_outbox && duty == place(Duty::Send),
+                    owed: owed[duty],
+                    witness,
+                    map_version,
+                },
+            );
             let is_back = was_cut_off && line.is_open() || world.memory.outage_ended_at == Some(now);
             let gap = line.pace.next_at.max(now) - now;
             if is_back && other.link().is_none() && other.pace.next_at > now + HURRIED_GAP {

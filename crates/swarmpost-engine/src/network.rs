@@ -5,7 +5,7 @@ use std::time::Duration;
 use swarmpost_base::limits::PART_BYTES_MAX;
 use swarmpost_base::{Moment, NodeId, Random, SigningKey};
 use swarmpost_map::{Duty, WorkerMap};
-use swarmpost_wire::link::{Down, LinkId, Notice, Obstacle, StreamId, duty_of};
+use swarmpost_wire::link::{Down, LinkId, Notice, Obstacle, StreamId, TWICE_BYTES_MAX, duty_of};
 use swarmpost_wire::mail::{self, Refusal};
 
 use crate::discretion::Discretion;
@@ -201,6 +201,7 @@ impl Network {
         self.is_send_waiting &= self.send_link().is_none();
         let has_outbox = self.is_send_waiting
             || is_sending && self.links.heeds_outbox() && !tx.outgoing().mailboxes()?.is_empty();
+        self.memory.is_low_data = tx.low_data()?;
         let owed = self.owed();
         self.with_links(now, |links, world| links.advance(world, owed, has_outbox));
         self.discretion.note_read_link(self.links.is_read_link_near());
@@ -285,7 +286,7 @@ impl Network {
             routes: if ask.spare || retry.failures() > 0 { 2 } else { 1 },
         };
         let paths = self.paths.choose(now, &trip, retry, &mut self.random);
-        let Ok((onion, reader)) =
+        let Ok((mut onion, reader)) =
             swarmpost_onion::seal(&ask.request, ask.key, &paths, ask.bulk, &mut self.random)
         else {
             self.budget.fail(now, retry, &Failure::Busy(Duration::from_secs(1)), &mut self.random);
@@ -293,6 +294,11 @@ impl Network {
         };
         self.discretion.note_request(now, duty, mailbox, paths[0].member.node, &mut self.random);
         let requests = &mut self.requests[place(duty)];
+        // A copy of a routine poll would double its cost, and one behind other requests would hold them up.
+        let is_awaited = ask.class == Class::Write || !link.has_answered;
+        let is_alone = requests.unsent_requests().next().is_none();
+        onion.twice =
+            is_awaited && is_alone && onion.payload.len() <= TWICE_BYTES_MAX && self.memory.copies_pay();
         let request = Request {
             owner: ask.owner,
             mailbox: *mailbox,

@@ -38,7 +38,13 @@ pub(crate) struct Race {
 
 impl Race {
     /// Dials the next in the lap, if anybody is left. `in_use` has the link that is in doubt, and comes last.
-    pub(crate) fn dial_next(&mut self, world: &mut World, hello: Hello, in_use: Option<PublicKey>) {
+    pub(crate) fn dial_next(
+        &mut self,
+        world: &mut World,
+        hello: Hello,
+        twice: bool,
+        in_use: Option<PublicKey>,
+    ) {
         self.lap.retain(|target| key_of(target).is_none_or(|key| !world.is_held(key)));
         if self.lap.is_empty() && self.standby.is_none() {
             self.start_guards_lap(world, hello.duty, in_use);
@@ -52,7 +58,7 @@ impl Race {
         world.memory.links_made += 1;
         let link = LinkId(world.memory.links_made);
         self.dials.push(Link::new(link, key_of(&target), world.now));
-        world.out.push(Output::Dial { link, target, hello });
+        world.out.push(Output::Dial { link, target, hello, twice });
     }
 
     pub(crate) fn start_guards_lap(&mut self, world: &World, duty: Duty, in_use: Option<PublicKey>) {

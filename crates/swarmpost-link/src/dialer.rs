@@ -99,13 +99,25 @@ impl Dialer {
         &self,
         id: LinkId,
         target: impl Into<Target>,
+        hello: Hello,
+        events: mpsc::Sender<(LinkId, GuardEvent)>,
+    ) -> GuardLink {
+        self.dial_with(id, target.into(), hello, false, events)
+    }
+
+    /// The same. With `twice`, both ends send a QUIC handshake's packets twice, which costs 6 kB.
+    pub fn dial_with(
+        &self,
+        id: LinkId,
+        target: Target,
         mut hello: Hello,
+        twice: bool,
         events: mpsc::Sender<(LinkId, GuardEvent)>,
     ) -> GuardLink {
         let (commands, inbox) = mpsc::unbounded_channel();
         let meter = Arc::new(Meter::new(self.totals.clone()));
-        let dial = Dial { sockets: self.sockets.clone(), meter: meter.clone(), duty: hello.duty };
-        let (target, expects_tcp) = (target.into(), self.expects_tcp.clone());
+        let dial = Dial { sockets: self.sockets.clone(), meter: meter.clone(), duty: hello.duty, twice };
+        let expects_tcp = self.expects_tcp.clone();
         let task = tokio::spawn(async move {
             let (meter, is_stranger) = (dial.meter.clone(), matches!(target, Target::Name(_)));
             let obstacle = match Box::pin(dial.run(target, expects_tcp.load(Ordering::Relaxed))).await {
@@ -219,6 +231,9 @@ impl Session {
         match command {
             Command::Open(StreamId(number), onion) => {
                 let class = if onion.bulk { Class::Bulk } else { Class::Ordinary };
+                if onion.twice {
+                    self.wire.mux.copy_next(swarmpost_base::codec::encoded_len(&onion));
+                }
                 self.streams.insert(number + 1, Deframer::default());
                 self.wire.outbox.push(number + 1, class, &onion, 0);
                 self.wire.outbox.finish(number + 1);

@@ -48,6 +48,7 @@ pub struct Dial {
     pub sockets: Arc<dyn Sockets>,
     pub meter: Arc<Meter>,
     pub duty: Duty,
+    pub twice: bool,
 }
 
 impl Dial {
@@ -89,7 +90,8 @@ impl Dial {
             Way::Quic(guard) => {
                 let socket = self.sockets.packet_socket(guard.address).map_err(|_| Obstacle::NoRoute)?;
                 let socket = Arc::new(Metered(socket, self.meter.clone()));
-                let (wire, purpose) = quic::connect(socket, guard, self.duty).await.map_err(obstacle)?;
+                let (wire, purpose) =
+                    quic::connect(socket, guard, self.duty, self.twice).await.map_err(obstacle)?;
                 (Connected { wire, key: guard.key, is_tcp: false }, purpose)
             }
             Way::Tcp(guard) => self.tls(self.sockets.connect(guard.address), Some(guard.key)).await?,

@@ -13,9 +13,9 @@ use swarmpost_base::SigningKey;
 use swarmpost_base::limits::PAYLOAD_BYTES_MAX;
 use swarmpost_link::frame::Deframer;
 use swarmpost_link::tls::Purpose;
-use swarmpost_link::transport::{CONTROL_STREAM, Class, End, MuxEvent, TcpMux, Wire, quic};
+use swarmpost_link::transport::{CONTROL_STREAM, Class, Copier, End, MuxEvent, TcpMux, Wire, quic};
 use swarmpost_service::{Event, LinkAction, LinkEvent};
-use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, StreamId};
+use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, StreamId, TWICE_BYTES_MAX};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -90,6 +90,7 @@ impl WorkerLinks {
         tcp_links_max: usize,
         events: mpsc::Sender<Event>,
     ) -> io::Result<Self> {
+        let socket = Copier::new(socket, End::Guard);
         let (endpoint, server) = quic::guard_endpoint(key, socket.clone())?;
         let links = Self {
             events,
@@ -120,7 +121,7 @@ impl WorkerLinks {
         self.endpoint.close(0u32.into(), b"");
     }
 
-    async fn accept_quic(self, server: ServerConfig, socket: Arc<dyn AsyncUdpSocket>) {
+    async fn accept_quic(self, server: ServerConfig, socket: Arc<Copier>) {
         let mut lobby = Lobby::new(QUIC_GREETINGS_MAX);
         while let Some(incoming) = self.endpoint.accept().await {
             // Under pressure a forged address must not cost a handshake, or an honest worker's place.
@@ -318,7 +319,11 @@ struct Session {
 
 enum Stream {
     Arriving(Deframer),
-    Answering(Class),
+    /// `twice` holds until the first reply.
+    Answering {
+        class: Class,
+        twice: bool,
+    },
     /// The last frame is queued.
     Ending,
 }
@@ -347,7 +352,8 @@ impl Session {
                 deframer.feed(&bytes, ONION_BYTES_MAX, |onion| whole = Some(onion))?;
                 match whole {
                     Some(onion) => {
-                        *stream = Stream::Answering(if onion.bulk { Class::Bulk } else { Class::Ordinary });
+                        let class = if onion.bulk { Class::Bulk } else { Class::Ordinary };
+                        *stream = Stream::Answering { class, twice: onion.twice };
                         news.push(LinkEvent::Onion(StreamId(id), onion));
                     }
                     None => self.partial.add(deframer.held_bytes())?,
@@ -374,8 +380,11 @@ impl Session {
     }
 
     fn send_down(&mut self, id: u64, down: &Down) {
-        let Some(&Stream::Answering(class)) = self.streams.get(&id) else { return };
+        let Some(&mut Stream::Answering { class, ref mut twice }) = self.streams.get_mut(&id) else { return };
         let credit = if let Down::Reply { sealed, .. } = down { sealed.len() as u32 } else { 0 };
+        if credit > 0 && std::mem::take(twice) && credit as usize <= TWICE_BYTES_MAX {
+            self.wire.mux.copy_next(credit as usize);
+        }
         self.wire.outbox.push(id, class, down, credit);
         if down.ends_stream() {
             self.wire.outbox.finish(id);

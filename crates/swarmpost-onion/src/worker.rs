@@ -104,7 +104,7 @@ pub fn seal(
     Cipher::for_payload(middle_seed).seal(&mut payload, 0);
 
     let reader = ReplyReader { layers, chosen: None, pending: BytesMut::new(), ended: false };
-    Ok((Onion { bulk, routes, payload: payload.into() }, reader))
+    Ok((Onion { bulk, twice: false, routes, payload: payload.into() }, reader))
 }
 
 /// Turns one onion's sealed frames back into replies.

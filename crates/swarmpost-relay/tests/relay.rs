@@ -131,7 +131,10 @@ impl Bench {
             middles.iter().map(|&middle| Route { middle: NodeId(middle), header: Bytes::new() }).collect();
         self.event(Event::Link(
             LINK,
-            LinkEvent::Onion(StreamId(stream), Onion { bulk: false, routes, payload: vec![0; 512].into() }),
+            LinkEvent::Onion(
+                StreamId(stream),
+                Onion { bulk: false, twice: false, routes, payload: vec![0; 512].into() },
+            ),
         ))
     }
 
@@ -434,7 +437,7 @@ fn a_guard_with_too_much_unanswered_pushes_back_until_an_answer_comes() {
     let first = bench.ask(0, &[7]).opened()[0];
     let hello = Hello { pass: bench.network.invite.pass, duty: Duty::Read, map_version: Some(0) };
     let routes = vec![Route { middle: NodeId(7), header: Bytes::new() }];
-    let onion = Onion { bulk: false, routes, payload: vec![0; 512].into() };
+    let onion = Onion { bulk: false, twice: false, routes, payload: vec![0; 512].into() };
     for link in (2..=32_768).map(LinkId) {
         bench.event(Event::Link(link, LinkEvent::Opened(hello.clone())));
         assert!(

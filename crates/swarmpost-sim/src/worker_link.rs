@@ -15,7 +15,7 @@ impl World {
     pub(crate) fn worker_acts(&mut self, worker: Worker, output: Output) {
         let links = &mut self.devices[worker.0].links;
         let (open, event) = match output {
-            Output::Dial { link, target, hello } => {
+            Output::Dial { link, target, hello, .. } => {
                 links.insert(link, None);
                 let Target::Relay { key, addresses } = target else { return };
                 return self.dial_guard(

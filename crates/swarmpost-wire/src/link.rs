@@ -21,6 +21,9 @@ pub const KEEP_ALIVE_GAP: Duration = Duration::from_secs(25);
 /// can read none of it before it has it all.
 pub const TCP_BATCH_BYTES: usize = 4096;
 
+/// The largest payload, or first reply, that is worth sending twice.
+pub const TWICE_BYTES_MAX: usize = 1024;
+
 /// How long a follower lets its guard be silent before it takes a pulse for missed.
 pub fn pulse_missed_after(rtt: Duration) -> Duration {
     PULSE_GAP + Duration::from_millis(80) + rtt / 4
@@ -128,6 +131,8 @@ pub enum Notice {
 pub struct Onion {
     /// Whether this stream yields the link to the others, both ways.
     pub bulk: bool,
+    /// Whether its packets are sent twice, and those of its first reply if that is small. Only the guard gets the copy.
+    pub twice: bool,
     /// The guard tries these in turn until one answers.
     pub routes: Vec<Route>,
     /// The same bytes serve every route.

@@ -4,6 +4,7 @@
 //! carries the hello and the notices, and each onion has another.
 
 mod controller;
+mod copier;
 mod outbox;
 mod pulse;
 pub mod quic;
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+pub use copier::Copier;
 pub use outbox::Class;
 use outbox::Outbox;
 pub use tcp::TcpMux;
@@ -50,6 +52,8 @@ pub trait Mux: Send {
     fn cancel(&mut self, stream: u64);
     /// Sends a [`MuxEvent::Probe`] ahead of all data. A guard answers each with one of its own.
     fn probe(&mut self);
+    /// Sends the packets of the next `bytes` twice, where the transport can.
+    fn copy_next(&self, _bytes: usize) {}
     /// The smoothed round trip.
     fn rtt(&self) -> Duration;
     /// The worker has shown a good pass, and may now have more on its way.

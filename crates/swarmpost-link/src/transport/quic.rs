@@ -11,14 +11,16 @@ use aws_lc_rs::hmac;
 use bytes::{Buf, Bytes};
 use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use quinn::{
-    AsyncUdpSocket, Connection, ConnectionError, Endpoint, EndpointConfig, Incoming, MtuDiscoveryConfig,
-    ReadError, RecvStream, SendStream, ServerConfig, StoppedError, TokioRuntime, TransportConfig, VarInt,
+    AsyncUdpSocket, Connection, ConnectionError, ConnectionId, Endpoint, EndpointConfig, Incoming,
+    MtuDiscoveryConfig, ReadError, RecvStream, SendStream, ServerConfig, StoppedError, TokioRuntime,
+    TransportConfig, VarInt,
 };
 use quinn_proto::RandomConnectionIdGenerator;
 use swarmpost_base::SigningKey;
 use swarmpost_map::{Contact, Duty};
 use swarmpost_wire::link::{KEEP_ALIVE_GAP, PULSE_GAP};
 
+use super::copier::{Copier, Packets};
 use super::outbox::{Class, Outbox};
 use super::pulse::Pulse;
 use super::window::{SMALL_EXTRA_PACKETS, Window};
@@ -37,6 +39,11 @@ const PROBE: Bytes = Bytes::from_static(&[0]);
 const PROBE_BUFFER_BYTES: usize = 256;
 /// A guard tells its workers apart by this. A worker has a socket for each link, and needs none.
 const GUARD_CONNECTION_ID_BYTES: usize = 4;
+/// A first connection ID of this length asks the guard to send its half of the handshake twice.
+const TWICE_CONNECTION_ID_BYTES: usize = 19;
+const WORKER_HANDSHAKE_BYTES: usize = 4 * FIRST_PACKET_BYTES as usize;
+/// With its copy, this stays within three times what the worker has sent, as QUIC requires for an unproven address.
+const GUARD_HANDSHAKE_BYTES: usize = 3 * FIRST_PACKET_BYTES as usize;
 const RECEIVE_WINDOW_BYTES: u32 = 2 << 20;
 /// Until it has shown a pass. quinn holds a whole window of whatever arrives behind a gap.
 const STRANGER_WINDOW_BYTES: u32 = 64 * 1024;
@@ -112,10 +119,13 @@ pub fn guard_endpoint(
 pub fn accept(
     incoming: Incoming,
     mut server: ServerConfig,
-    socket: Arc<dyn AsyncUdpSocket>,
+    socket: Arc<Copier>,
 ) -> io::Result<impl Future<Output = io::Result<(Wire, Purpose)>> + use<>> {
     let window = Arc::new(Window::new(End::Guard));
     server.transport_config(transport(&window, false));
+    if incoming.orig_dst_cid().len() == TWICE_CONNECTION_ID_BYTES {
+        socket.copy_next(incoming.remote_address(), Packets::Handshake, GUARD_HANDSHAKE_BYTES);
+    }
     let connecting = incoming.accept_with(Arc::new(server))?;
     Ok(async move { Ok(QuicMux::start(connecting.await?, End::Guard, window, socket)) })
 }
@@ -125,14 +135,22 @@ pub async fn connect(
     socket: Arc<dyn AsyncUdpSocket>,
     guard: Contact,
     duty: Duty,
+    twice: bool,
 ) -> io::Result<(Wire, Purpose)> {
-    let mut config = EndpointConfig::default();
+    let (mut config, socket) = (EndpointConfig::default(), Copier::new(socket, End::Worker));
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0)));
     let endpoint = Endpoint::new_with_abstract_socket(config, None, socket.clone(), Arc::new(TokioRuntime))?;
     let crypto = QuicClientConfig::try_from(tls::client_config(Purpose::Worker, None, guard.key));
     let mut client = quinn::ClientConfig::new(Arc::new(crypto.map_err(io::Error::other)?));
     let window = Arc::new(Window::new(End::Worker));
     client.transport_config(transport(&window, duty == Duty::Read));
+    if twice {
+        client.initial_dst_cid_provider(Arc::new(|| {
+            ConnectionId::new(&rand::random::<[u8; TWICE_CONNECTION_ID_BYTES]>())
+        }));
+        socket.copy_next(guard.address, Packets::Handshake, WORKER_HANDSHAKE_BYTES);
+        socket.copy_next(guard.address, Packets::Data, 1);
+    }
     let connecting = endpoint.connect_with(client, guard.address, &tls::UNUSED_NAME.to_string());
     Ok(QuicMux::start(connecting.map_err(io::Error::other)?.await?, End::Worker, window, socket))
 }
@@ -144,6 +162,7 @@ struct QuicMux {
     connection: Connection,
     end: End,
     window: Arc<Window>,
+    socket: Arc<Copier>,
     pulse: Pulse,
     streams: BTreeMap<u64, Stream>,
     /// The next stream: being accepted at the guard, being opened at the worker.
@@ -165,17 +184,13 @@ fn next_datagram(connection: &Connection) -> Later<Result<Bytes, ConnectionError
 }
 
 impl QuicMux {
-    fn start(
-        connection: Connection,
-        end: End,
-        window: Arc<Window>,
-        socket: Arc<dyn AsyncUdpSocket>,
-    ) -> (Wire, Purpose) {
+    fn start(connection: Connection, end: End, window: Arc<Window>, socket: Arc<Copier>) -> (Wire, Purpose) {
         let agreed =
             connection.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok()?.protocol);
-        let pulse = Pulse::new(socket, if end == End::Guard { PULSE_GAP } else { KEEP_ALIVE_GAP });
+        let pulse = Pulse::new(socket.clone(), if end == End::Guard { PULSE_GAP } else { KEEP_ALIVE_GAP });
         let next_probe = next_datagram(&connection);
-        let mux = Self { next_probe, connection, end, window, pulse, streams: BTreeMap::new(), next: None };
+        let mux =
+            Self { next_probe, connection, end, window, socket, pulse, streams: BTreeMap::new(), next: None };
         (Wire::new(mux), Purpose::of_worker(agreed.as_deref()))
     }
 
@@ -274,6 +289,10 @@ impl Mux for QuicMux {
     fn probe(&mut self) {
         self.window.note_probe();
         self.connection.send_datagram(PROBE).ok();
+    }
+
+    fn copy_next(&self, bytes: usize) {
+        self.socket.copy_next(self.connection.remote_address(), Packets::Data, bytes);
     }
 
     fn rtt(&self) -> Duration {

@@ -68,10 +68,10 @@ pub struct BadLink(pub Arc<Mutex<Link>>);
 
 impl BadLink {
     pub fn start(profile: Profile, seed: u64) -> (Self, Worker) {
-        Self::start_for(Duty::Read, profile, seed)
+        Self::start_for(Duty::Read, false, profile, seed)
     }
 
-    pub fn start_for(duty: Duty, profile: Profile, seed: u64) -> (Self, Worker) {
+    pub fn start_for(duty: Duty, twice: bool, profile: Profile, seed: u64) -> (Self, Worker) {
         let ways = [(); 2].map(|()| {
             let (wire, mut packets) = mpsc::unbounded_channel();
             let way = Way { queue: VecDeque::new(), losing: 0, wire };
@@ -95,7 +95,7 @@ impl BadLink {
         let (sender, events) = mpsc::channel(64);
         guard::serve(WorkerLinks::new(&key(1), link.socket(), 0, sender).unwrap(), events);
         let guard = Contact { key: key(1).public(), address: address(GUARD_PORT) };
-        let worker = Worker::dial_for(duty, &Dialer::new(Arc::new(link.clone())), guard, PASS);
+        let worker = Worker::dial_for(duty, twice, &Dialer::new(Arc::new(link.clone())), guard, PASS);
         (link, worker)
     }
 

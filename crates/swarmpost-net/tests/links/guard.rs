@@ -58,6 +58,7 @@ pub fn serve(links: WorkerLinks, mut events: mpsc::Receiver<Event>) -> mpsc::Rec
 
 pub struct Worker {
     pub link: GuardLink,
+    twice: bool,
     pub events: mpsc::Receiver<(LinkId, GuardEvent)>,
     /// Reply bytes so far, and whether that is all, by stream.
     pub replies: Vec<(usize, bool)>,
@@ -65,13 +66,20 @@ pub struct Worker {
 
 impl Worker {
     pub fn dial(dialer: &Dialer, guard: Contact, pass: Pass) -> Self {
-        Self::dial_for(Duty::Read, dialer, guard, pass)
+        Self::dial_for(Duty::Read, false, dialer, guard, pass)
     }
 
-    pub fn dial_for(duty: Duty, dialer: &Dialer, guard: Contact, pass: Pass) -> Self {
+    pub fn dial_for(duty: Duty, twice: bool, dialer: &Dialer, guard: Contact, pass: Pass) -> Self {
         let (sender, events) = mpsc::channel(16);
         Self {
-            link: dialer.dial(LinkId(1), guard, Hello { pass, duty, map_version: Some(0) }, sender),
+            link: dialer.dial_with(
+                LinkId(1),
+                guard.into(),
+                Hello { pass, duty, map_version: Some(0) },
+                twice,
+                sender,
+            ),
+            twice,
             events,
             replies: vec![],
         }
@@ -81,7 +89,10 @@ impl Worker {
         let mut payload = down_bytes.to_le_bytes().to_vec();
         payload.resize(up_bytes, 0);
         let routes = vec![Route { middle: NodeId(1), header: vec![0; 135].into() }];
-        self.link.open(StreamId(self.replies.len() as u64), Onion { bulk, routes, payload: payload.into() });
+        self.link.open(
+            StreamId(self.replies.len() as u64),
+            Onion { bulk, twice: self.twice, routes, payload: payload.into() },
+        );
         self.replies.push((0, false));
         self.replies.len() - 1
     }

@@ -2,6 +2,7 @@
 
 mod bad_link;
 mod controller;
+mod copies;
 mod guard;
 mod peers;
 mod pulses;

@@ -112,7 +112,7 @@ async fn a_path_with_small_packets_costs_no_time_and_a_usual_one_gets_larger_pac
 
 #[tokio::test(start_paused = true)]
 async fn a_send_link_is_silent_for_an_hour_and_then_answers_in_one_round_trip() {
-    let (_link, mut worker) = BadLink::start_for(Duty::Send, Profile { loss: 0.0, ..GEO }, 1);
+    let (_link, mut worker) = BadLink::start_for(Duty::Send, false, Profile { loss: 0.0, ..GEO }, 1);
     let first = worker.ask(256, 128, false);
     worker.answer(first).await;
     sleep(Duration::from_secs(10)).await;

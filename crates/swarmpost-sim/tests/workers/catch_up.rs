@@ -23,7 +23,11 @@ fn sorted(mut ids: Vec<MessageId>) -> Vec<MessageId> {
 
 #[test]
 fn w2_a_restored_key_killed_again_and_again_gets_each_message_once_for_one_mailbox_of_bytes() {
-    let mut world = world(2, 6, 5);
+    assert_usually_within((2..7).map(mailboxes_fetched_between_kills), 1.25, 1.35);
+}
+
+fn mailboxes_fetched_between_kills(seed: u64) -> f64 {
+    let mut world = world(seed, 6, 5);
     let lost = writer(&mut world);
     let sent = backlog(&mut world, lost, 2000, 10);
     let restored = world.add_worker_as(world.engine(lost).store().identity().clone());
@@ -38,8 +42,8 @@ fn w2_a_restored_key_killed_again_and_again_gets_each_message_once_for_one_mailb
     }
     assert_eq!(sorted(delivered(&world, restored)), sorted(sent));
     // Headers and lost packets take 5.5%, and each kill repeats what was in flight and half a part.
-    let share = world.traffic(restored).down_bytes as f64 / (2000 * TEXT_BYTES + 10 * 200_000) as f64;
-    assert!(kills >= 6 && share < 1.25, "{share} mailboxes in {kills} lives");
+    assert!(kills >= 6);
+    world.traffic(restored).down_bytes as f64 / (2000 * TEXT_BYTES + 10 * 200_000) as f64
 }
 
 #[test]

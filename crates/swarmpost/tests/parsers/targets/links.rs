@@ -28,6 +28,7 @@ fn data(stream: u64, last: bool, value: &impl Serialize) -> Vec<u8> {
 fn onion() -> Onion {
     Onion {
         bulk: true,
+        twice: false,
         routes: vec![Route { middle: NodeId(1), header: "header".into() }],
         payload: "payload".into(),
     }

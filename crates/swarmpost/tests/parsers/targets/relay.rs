@@ -61,7 +61,7 @@ pub struct RelayEvents;
 impl Target for RelayEvents {
     fn samples() -> Vec<Vec<u8>> {
         let routes = [11, 8, 14].map(|node| Route { middle: NodeId(node), header: "header".into() });
-        let onion = Onion { bulk: false, routes: routes.into(), payload: "payload".into() };
+        let onion = Onion { bulk: false, twice: false, routes: routes.into(), payload: "payload".into() };
         let reply = |last| PeerFrame::Back(CircuitId(2), Back::Reply { sealed: "reply".into(), last });
         let open = Forward::Open { header: "header".into(), payload: "payload".into(), is_hedge: false };
         vec![script(&[

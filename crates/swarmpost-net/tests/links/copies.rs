@@ -1,0 +1,51 @@
+//! What sending small requests and handshakes twice gains and costs. Run with `--nocapture` for the figures.
+
+use std::time::Duration;
+
+use swarmpost_map::Duty;
+use tokio::time::{Instant, sleep};
+
+use crate::bad_link::{AWFUL, BadLink, EDGE, GEO, Profile};
+
+const LINKS: usize = 400;
+const WARM_REQUESTS: usize = 5;
+
+/// The median and 99th percentile in seconds, and the mean bytes.
+#[derive(Debug)]
+struct Figures([f64; 2], u64);
+
+/// For a first request, handshake included, and for later ones.
+async fn cold_and_warm(profile: Profile, twice: bool) -> [Figures; 2] {
+    let mut samples = [Vec::new(), Vec::new()];
+    for seed in 0..LINKS {
+        let (_link, mut worker) = BadLink::start_for(Duty::Send, twice, profile, seed as u64);
+        for number in 0..=WARM_REQUESTS {
+            let (start, before, stream) = (Instant::now(), worker.link.status(), worker.ask(640, 128, false));
+            worker.answer(stream).await;
+            let seconds = start.elapsed().as_secs_f64();
+            sleep(Duration::from_secs(20)).await;
+            let after = worker.link.status();
+            let bytes = after.bytes_sent + after.bytes_received - before.bytes_sent - before.bytes_received;
+            samples[number.min(1)].push((seconds, bytes));
+        }
+    }
+    samples.map(|mut samples| {
+        samples.sort_by(|one, other| one.0.total_cmp(&other.0));
+        let bytes = samples.iter().map(|sample| sample.1).sum::<u64>() / samples.len() as u64;
+        Figures([50, 99].map(|share| samples[samples.len() * share / 100].0), bytes)
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_take_the_tail_off_small_requests_for_at_most_twice_the_bytes() {
+    for (name, profile) in
+        [("geo", GEO), ("edge", EDGE), ("awful, with 3% lost", Profile { loss: 0.03, ..AWFUL })]
+    {
+        let (once, twice) = (cold_and_warm(profile, false).await, cold_and_warm(profile, true).await);
+        println!("{name}: once {once:.2?}; twice {twice:.2?}");
+        // The engine copies no handshake on so long a round trip.
+        for (once, twice) in once.iter().zip(&twice).skip(usize::from(profile.rtt_ms > 1000)) {
+            assert!(twice.0[1] < 0.8 * once.0[1] && twice.1 <= 2 * once.1, "{name}");
+        }
+    }
+}
