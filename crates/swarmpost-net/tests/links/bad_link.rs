@@ -188,6 +188,10 @@ impl AsyncUdpSocket for Socket {
     fn local_addr(&self) -> io::Result<SocketAddr> {
         Ok(address(self.port))
     }
+
+    fn may_fragment(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Debug)]

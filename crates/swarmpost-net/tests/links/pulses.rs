@@ -107,7 +107,7 @@ async fn a_path_with_small_packets_costs_no_time_and_a_usual_one_gets_larger_pac
     }
     println!("{cold_and_bytes:?}");
     let [usual, tunnel, narrow] = cold_and_bytes[..] else { unreachable!() };
-    assert!(tunnel.0.max(narrow.0) <= usual.0.mul_f64(1.1) && usual.1.max(tunnel.1) < narrow.1);
+    assert!(tunnel.0.max(narrow.0) <= usual.0.mul_f64(1.1) && usual.1.max(tunnel.1) + 3000 < narrow.1);
 }
 
 #[tokio::test(start_paused = true)]
