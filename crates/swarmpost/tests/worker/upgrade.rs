@@ -70,7 +70,20 @@ fn released_groups_move_whole_with_their_waiting_and_queued_posts() {
         assert_eq!(members, expected);
     }
 
-    // The other group's admin has not come back.
+    // A removal and a closing that were still queued take effect.
+    bob.ok(&["sync"]);
+    let state = |worker: &Worker, name: &str| {
+        worker.run(&["sync"]);
+        let group = worker.json(&["group", "list"]).into_iter().find(|group| group["name"] == name).unwrap();
+        (
+            group["group"]["state"].as_str().unwrap().to_owned(),
+            group["group"]["member_count"].as_u64().unwrap(),
+        )
+    };
+    assert_eq!(state(&ann, "Trimmed"), ("active".to_owned(), 2));
+    assert_eq!([state(&ann, "Ending").0, state(&dan, "Trimmed").0], ["closed", "removed"]);
+
+    // Another group's admin has not come back.
     dan.ok(&["group", "create", "Adopted", &bob.address]);
     dan.ok(&["group", "move-posts", "Orphans", "Adopted", "--wait"]);
     assert_eq!(bob.fetch(), ["for the orphans"]);

@@ -26,8 +26,20 @@ const ANSWERS_MAX: usize = 16;
 /// New variants go at the end.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Notice {
-    Invite { charter: Charter, name: String, seat: Seat, answer: Option<Answer> },
-    Leave { group: PublicKey, seat: Seat },
+    Invite {
+        charter: Charter,
+        name: String,
+        seat: Seat,
+        answer: Option<Answer>,
+    },
+    Leave {
+        group: PublicKey,
+        seat: Seat,
+    },
+    /// To someone whose removal from a released group was still queued at the upgrade.
+    Removed {
+        group: PublicKey,
+    },
 }
 
 /// Where an inviter looks for an answer: an empty item, in a mailbox that only they can link to themselves.
@@ -166,6 +178,7 @@ impl Groups<'_> {
                 self.hear_invite(from, charter, &name, seat, answer)
             }
             Ok(Notice::Leave { group, seat }) => self.hear_leave(from, &group, seat),
+            Ok(Notice::Removed { group }) => self.hear_out(from, &group, Membership::Removed),
             Err(_) => self.hear_released(mailbox, from, notice),
         }
     }

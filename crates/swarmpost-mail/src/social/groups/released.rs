@@ -45,12 +45,17 @@ impl Groups<'_> {
             if is_unsent && matches!(listed.record.to, Some(To::Person)) {
                 continue;
             }
-            // Members must still learn that the group has ended, so it is moved and then closed.
             if let Body::Group(notice) = &listed.record.body
-                && matches!(codec::decode_versioned(VERSION, notice), Ok(Released::Close { removed }) if is_unsent && removed.contains(&me))
-                && let Some((key, ..)) = self.epoch_at(&listed.record.mailbox)?
+                && let Ok(Released::Close { removed }) = codec::decode_versioned(VERSION, notice)
+                && let Some((key, ..)) = self.epoch_at(&listed.record.mailbox)?.filter(|_| is_unsent)
             {
-                self.set_membership(&key, Membership::Left)?;
+                for person in removed {
+                    match person == me {
+                        // Members must still learn that the group has ended, so it is moved and then closed.
+                        true => self.set_membership(&key, Membership::Left)?,
+                        false => self.notify(&key, person, Notice::Removed { group: key })?,
+                    }
+                }
             }
             tx.leave_outbox(row)?;
             tx.db.messages().remove(row)?;
@@ -72,11 +77,7 @@ impl Groups<'_> {
     /// Acts on a released notice.
     pub(super) fn hear_released(self, mailbox: &MailboxId, from: Address, notice: &[u8]) -> Result<()> {
         let (is_personal, me) = (*mailbox == self.0.identity().mailbox(), self.0.identity().address());
-        let is_admin_of = |key: &PublicKey| {
-            self.0.group(key).map(|group| {
-                group.is_some_and(|group| GroupId::new(&from, &group.nonce).conversation() == *key)
-            })
-        };
+        let is_admin_of = |key: &PublicKey| self.is_founder(&from, key);
         let epoch = self.epoch_at(mailbox)?.filter(|(.., stage)| *stage == OPEN);
         match (codec::decode_versioned(VERSION, notice), epoch) {
             (Ok(Released::Welcome { nonce, name, keys, joining }), _) if is_personal => {
@@ -85,8 +86,8 @@ impl Groups<'_> {
             (Ok(Released::Leave { group }), _) if is_personal && from != me => {
                 self.hear_leave(from, &group, Seat::FIRST)
             }
-            (Ok(Released::Out { group, closed }), _) if is_personal && is_admin_of(&group)? => {
-                self.end_released(&group, if closed { Membership::Closed } else { Membership::Removed })
+            (Ok(Released::Out { group, closed }), _) if is_personal => {
+                self.hear_out(from, &group, if closed { Membership::Closed } else { Membership::Removed })
             }
             (Ok(Released::Members { count, listed }), Some((key, number, _))) if is_admin_of(&key)? => {
                 self.hear_members(&key, number, count, &listed)
@@ -103,6 +104,15 @@ impl Groups<'_> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Hears that the worker is no longer in a released group.
+    pub(super) fn hear_out(self, from: Address, key: &PublicKey, membership: Membership) -> Result<()> {
+        if self.is_founder(&from, key)? { self.end_released(key, membership) } else { Ok(()) }
+    }
+
+    fn is_founder(self, person: &Address, key: &PublicKey) -> Result<bool> {
+        Ok(self.0.group(key)?.is_some_and(|group| GroupId::new(person, &group.nonce).conversation() == *key))
     }
 
     /// The group that a released mailbox is of, and whether posts there are shown.
