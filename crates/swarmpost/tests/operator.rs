@@ -349,7 +349,8 @@ fn status_and_ok_to_stop_follow_a_swarm_down_and_back() {
     site.ok("node ok-to-stop n10 n11");
     site.fails("node ok-to-stop n10 n11 n12", 6, "without a majority");
     site.fails("node ok-to-stop n1 n2", 6, "directory");
-    site.fails("node ok-to-stop n4 n5", 6, "relay");
+    site.ok("node ok-to-stop n4 n5");
+    site.fails("node ok-to-stop n4 n7", 6, "relay");
     site.fails("network accept-loss swarm1 --yes", 3, "no loss to accept");
 
     [4, 10, 11].into_iter().for_each(|node| site.node(node).kill().unwrap());
