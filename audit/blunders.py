@@ -14,7 +14,7 @@ from wires import both_ways, dropping
 
 Blunder = Callable[["Operator"], None]
 WEIGHTS: dict[str, int] = {}
-# Parts of a folder whose loss a running node must notice by itself.
+# Parts of a folder whose loss a running node must notice by itself, if it keeps a log.
 WHOLE_PARTS = (".", "data")
 
 
@@ -104,7 +104,8 @@ class Operator:
         if when == "then stopped":
             self.halt(sites)
         for victim in victims:
-            victim.needs_restart |= is_running(victim.home) and part not in WHOLE_PARTS
+            must_notice = part in WHOLE_PARTS and victim.role != "relay"
+            victim.needs_restart |= is_running(victim.home) and not must_notice
         if self.chance(0.8):
             self.resume(sites)
 

@@ -76,6 +76,7 @@ class Devices:
         doctor, repair = device.run("doctor"), device.run("repair")
         report = next(iter(lines(repair.stdout)), {})
         device.name += ".repaired"  # What it shows from here on is a repeat, and is counted apart.
+        device.mailboxes = ()  # So it owes no showing. `held` says whether it has the mail.
         address = [row["address"] for row in lines(device.run("address").stdout)]
         codes = (repair.returncode, device.run("sync").returncode, device.run("doctor").returncode)
         if not any(codes):

@@ -88,9 +88,11 @@ class Estate(Fleet):
         subprocess.run(["cp", "-aT", self.own(source), target], check=False, capture_output=True)
 
     def move(self, source: Path, target: Path) -> None:
+        """It fails if a running node has just made the target again."""
         if source.exists():
             self.own(target).parent.mkdir(parents=True, exist_ok=True)
-            self.own(source).rename(target)
+            line = ["mv", "-T", str(self.own(source)), str(target)]
+            subprocess.run(line, check=False, capture_output=True)
 
     def papers(self, site: Node) -> Path:
         return self.root / "papers" / site.folder.name

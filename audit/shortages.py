@@ -119,5 +119,5 @@ class Shortages:
         reader.fetch(30)
         self.record.queues.append(Queue(reader.name, (first.label, second.label)))
         notes = lines(reader.restore("later").run("fetch").stderr)
-        self.record.drops.append((1, sum(n["count"] for n in notes if n["type"] == "expired")))
+        self.record.drops.append((1, sum(n["count"] for n in notes if n["type"] == "dropped")))
         self.fleet.must("network", "set", "--mailbox-bytes", usual)
