@@ -79,6 +79,11 @@ async fn pump(
 }
 
 impl AsyncUdpSocket for ShapedSocket {
+    /// Otherwise QUIC would not look for a larger packet size, as it does on a real socket.
+    fn may_fragment(&self) -> bool {
+        false
+    }
+
     fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
         Box::pin(AlwaysWritable)
     }

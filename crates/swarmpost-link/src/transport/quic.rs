@@ -62,7 +62,7 @@ const QUIC_KEEP_ALIVE_GAP: Duration = Duration::from_secs(90);
 const CANCELLED: VarInt = VarInt::from_u32(0);
 
 /// The lesser of the two ends' timeouts holds, so a guard sets none of its own below a send link's.
-fn transport(window: &Arc<Window>, keeps_alive: bool) -> Arc<TransportConfig> {
+fn transport(window: &Arc<Window>, is_reader: bool) -> Arc<TransportConfig> {
     let mut discovery = MtuDiscoveryConfig::default();
     discovery
         .upper_bound(PACKET_BYTES)
@@ -76,9 +76,9 @@ fn transport(window: &Arc<Window>, keeps_alive: bool) -> Arc<TransportConfig> {
     config
         .congestion_controller_factory(window.clone())
         .initial_mtu(FIRST_PACKET_BYTES)
-        .mtu_discovery_config(Some(discovery))
-        .max_idle_timeout(if keeps_alive { SILENCE_MAX } else { SEND_SILENCE_MAX }.try_into().ok())
-        .keep_alive_interval(keeps_alive.then_some(QUIC_KEEP_ALIVE_GAP))
+        .mtu_discovery_config((!is_reader).then_some(discovery))
+        .max_idle_timeout(if is_reader { SILENCE_MAX } else { SEND_SILENCE_MAX }.try_into().ok())
+        .keep_alive_interval(is_reader.then_some(QUIC_KEEP_ALIVE_GAP))
         .max_concurrent_bidi_streams(VarInt::from_u32(streams))
         .max_concurrent_uni_streams(VarInt::from_u32(0))
         .stream_receive_window(RECEIVE_WINDOW_BYTES.into())
@@ -139,6 +139,10 @@ pub async fn connect(
 ) -> io::Result<(Wire, Purpose)> {
     let (mut config, socket) = (EndpointConfig::default(), Copier::new(socket, End::Worker));
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0)));
+    // Each link carries bulk one way only, and a probe the other way would be wasted.
+    if duty == Duty::Send {
+        config.max_udp_payload_size(FIRST_PACKET_BYTES).map_err(io::Error::other)?;
+    }
     let endpoint = Endpoint::new_with_abstract_socket(config, None, socket.clone(), Arc::new(TokioRuntime))?;
     let crypto = QuicClientConfig::try_from(tls::client_config(Purpose::Worker, None, guard.key));
     let mut client = quinn::ClientConfig::new(Arc::new(crypto.map_err(io::Error::other)?));
