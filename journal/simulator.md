@@ -88,3 +88,38 @@ wiped leader knew of, so outgoing voters are exempt: the new half must suffice a
 
 One sibling stays, as a stated limit. If every old member has missed the map as well, nothing tells them that the move happened. The directory is always in that position,
 since its own configuration's index is in no map.
+
+
+## Clones, foreign disks and restores
+
+All those seeds passed on code that a copied folder, a trial's backup or three wrong clocks made lose mail. The simulator had only the faults that the design had thought of.
+With the new ones added, 92 of 400 seeds failed just before seats and logs' identities came in.
+
+**A clone** could have been a node with another address, found through the roster as a real one is. But then the seeds would test the rule that picks between two processes, and
+safety must hold when peers pick differently. So a clone is a second machine under the same number, and a table says which of the two each peer talks to. It changes at random.
+For the same reason a foreign folder is put straight under the logic, past the check on its owner, which a partial copy gets past too.
+
+**An accepted loss** breaks the ledger's one order. It is told to forget the order, and to go on owing only what every survivor's disk holds. A member that has not heard of the loss may still serve
+old pages, which the first version took for a fault. They are harmless, since the reader's cursor is refused later, so they are passed over unless they claim the end.
+
+What it then found in the fixes. Seed numbers are those of the commit.
+
+| commit, seeds | what happened | cause | fix |
+|---|---|---|---|
+| 80eda2e, 7692 | **two leaders of one shard, for good** | a lost member came back 12 ms after `accept-loss`. It and a survivor each won their own search for the best log, and each grew to five voters | the directory names one founder, in the map |
+| 80eda2e, 5343 | a shard was stranded with no way back | a repeated `accept-loss` was signed after the first new history had taken mail and moved | a repeat changes nothing while the founder can work |
+| a1e3097, 444, 6407, 8769 | **a bad log spread to a good member** | everything was restored, and later one node got a newer backup. Both futures had used the same terms, so different entries passed for a match | a candidate that is not current skips a random number of terms |
+| a1e3097, 277 | a node was never ready again | the same, but it was a member only by its own log, so no leader spoke to it | holders tell an asker that it has diverged |
+| before a1e3097, 160 | a directory node exited | its diverged log was set aside, and it applied the new one to the old state | it forgets what it read |
+| 80eda2e, 15939 | a member panicked at each start | a backup was copied over a later log, and two segments had one number | such a log is refused |
+| before 6751884, 3 of 5,000 | a copy counted as current with its files gone | they were deleted just before a new segment began, and only the last segment was checked | it is checked before it is closed too |
+
+Those about the lost future came from one line: backups that are taken in a disaster go into the pool that later faults restore from.
+
+The first fix for the panic refused any two segments with one number. The log's own crash test failed at once: a crash can leave such a pair, past the end.
+
+**False alarms, again.** A new storm began before an idle copy had noticed its deleted files, which made three bad disks. A node that had retired but not yet exited was counted
+as a member. A leader that rebuilt its index forgot a whole leap, so mail expired late.
+
+**Five safeguards were at first not shown to be needed**, because the patch missed or the test proved nothing. In one test, a leap had made the leader resign, so the clock in question never stamped anything. In
+another, the newer map always reached the directory before it could sign. Building the weakened crates in the usual target folder was a mistake too: cargo then took them for the real ones.

@@ -7,7 +7,7 @@ use swarmpost_log::{Config, Entry, HardState, Log, Snapshot};
 use swarmpost_map::testing::TestNetwork;
 
 use super::*;
-use crate::copies::Image;
+use crate::{copies::Image, maps::Maps};
 
 const MAILBOX: MailboxId = MailboxId(PublicKey([1; 32]));
 const A: MessageId = MessageId([0xA; 16]);
@@ -122,4 +122,38 @@ fn a_part_that_goes_before_its_head_is_caught() {
     ledger.account(MAILBOX).messages.get_mut(&A).unwrap().pieces = 2;
     ledger.part_missing(MAILBOX, A, 1, Duration::from_secs(9)).unwrap();
     assert_broken(ledger.part_missing(MAILBOX, A, 0, Duration::from_secs(9)), "before its head");
+}
+
+#[test]
+fn a_resend_after_expiry_that_is_saved_and_not_stored_is_caught() {
+    for (stored, is_broken) in [(&[][..], true), (&[A], false)] {
+        let (mut ledger, late) = (two_saved(), RETENTION_SECONDS + 5);
+        page(&mut ledger, 3, 0, 0, &[A, B]).unwrap();
+        page(&mut ledger, late, 0, 2, &[]).unwrap();
+        ledger.renewed(MAILBOX, A, 2, Duration::from_secs(late));
+        assert_eq!(page(&mut ledger, late + 5, 2, 0, stored).is_err(), is_broken);
+    }
+}
+
+#[test]
+fn after_an_accepted_loss_what_survived_is_still_owed_and_the_mark_must_change() {
+    let mut ledger = two_saved();
+    page(&mut ledger, 3, 0, 0, &[A, B]).unwrap();
+    ledger.account(MAILBOX).give_up(|id, _| id == A);
+    ledger.account(MAILBOX).expect_new_mark();
+    assert_broken(ledger.check_complete(MAILBOX, Duration::from_secs(9)), "is lost");
+    page(&mut ledger, 9, 0, 0, &[A]).unwrap();
+    ledger.check_complete(MAILBOX, Duration::from_secs(9)).unwrap();
+    assert_broken(ledger.account(MAILBOX).note_mark(None), "does not tell");
+    ledger.account(MAILBOX).note_mark(Some(LossMark([1; 8]))).unwrap();
+}
+
+#[test]
+fn a_forked_map_or_a_node_that_comes_back_is_caught() {
+    let (mut maps, [mut one, mut other]) = (Maps::default(), [(); 2].map(|()| TestNetwork::new(6, 1, 5, 1)));
+    let (node, record) = one.network.roster.nodes.last_key_value().map(|(id, it)| (*id, it.clone())).unwrap();
+    maps.check(&one.network).unwrap();
+    maps.check(&one.change(|_, roster| _ = roster.nodes.remove(&node))).unwrap();
+    assert_broken(maps.check(&other.change(|_, roster| roster.policy.mailbox_bytes_max += 1)), "twice");
+    assert_broken(maps.check(&one.change(|_, roster| _ = roster.nodes.insert(node, record))), "had left");
 }
