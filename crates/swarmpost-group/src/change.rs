@@ -134,10 +134,16 @@ impl Group {
         let (mut changed, steps) = (Changed::default(), self.steps());
         let mut work = if self.is_admin() { Some(Work::on(self, me)?) } else { None };
         let listed_after = steps.first().map_or(0, |step| step.number.saturating_sub(1));
+        let admin_since =
+            self.state.admins.iter().find(|admin| admin.address == me).map_or(0, |admin| admin.since);
         for Intent { id, made_at, wish } in intents {
             let outcome = match &mut work {
                 _ if steps.iter().any(|step| step.intents.contains(id)) => Ok(()),
                 None => Err(Rejection::NotAdmin),
+                // It is from an earlier term as admin, at whose end it was rejected.
+                _ if admin_since > (*made_at).max(1) && !matches!(wish, Wish::Release(..)) => {
+                    Err(Rejection::NotAdmin)
+                }
                 _ if *made_at < listed_after && !matches!(wish, Wish::Release(..)) => {
                     Err(Rejection::Outdated)
                 }

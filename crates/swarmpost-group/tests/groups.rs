@@ -239,6 +239,19 @@ fn an_intent_that_a_backup_brings_back_is_not_carried_out_again() {
 }
 
 #[test]
+fn an_intent_from_before_a_demotion_stays_rejected_after_a_promotion() {
+    let mut world = World::new(2, false);
+    world.change(0, Wish::Promote(addresses([1]))).unwrap();
+    let intents = [Intent { id: [1; 8], made_at: 2, wish: Wish::Add(addresses([5])) }];
+    for wish in [Wish::Demote, Wish::Promote] {
+        world.change(1, wish(addresses([0]))).unwrap();
+        let changed =
+            world.open(0).unwrap().change(person(0).address(), &intents, 0, &mut Random::seed_from_u64(1));
+        assert_eq!(changed.unwrap().settled, [([1; 8], Err(Rejection::NotAdmin))]);
+    }
+}
+
+#[test]
 fn members_put_back_a_lost_removal_shelf_by_shelf() {
     let mut world = World::new(4000, false);
     let backup = world.swarm.clone();
