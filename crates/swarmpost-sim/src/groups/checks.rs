@@ -15,12 +15,12 @@ const SYNCS_MAX: usize = 6;
 impl Story {
     /// Syncs every device that is not away until they agree, and checks all that they then hold.
     pub(super) fn calm(&mut self) {
-        let mut verdict = Err(String::new());
-        for _ in 0..SYNCS_MAX {
-            if verdict.is_ok() || self.world.failure.is_some() {
-                break;
-            }
+        let (mut verdict, mut syncs) = (Err(String::new()), 0);
+        while verdict.is_err() && self.world.failure.is_none() && syncs < SYNCS_MAX {
+            let saved = self.saved_count();
             self.world.sync(&self.present());
+            // A post that was saved in the last round may have come after another device's fetch.
+            syncs += usize::from(syncs + 1 < SYNCS_MAX || self.saved_count() == saved);
             self.note_reports();
             verdict = self.agreed_roll().and_then(|roll| {
                 self.check_changes(&roll).and_then(|()| self.check_posts(&roll)).map(|()| roll)
@@ -44,6 +44,13 @@ impl Story {
             }
             Err(what) => self.world.fail(what),
         }
+    }
+
+    fn saved_count(&self) -> usize {
+        self.posts
+            .iter()
+            .filter(|post| self.world.look(post.device, |tx| tx.entry(post.row)).state == State::Saved)
+            .count()
     }
 
     /// Every device that calls itself a member lists the same members and admins, and is that of one of them.
