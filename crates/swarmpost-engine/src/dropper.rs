@@ -2,7 +2,7 @@
 
 use swarmpost_base::Moment;
 use swarmpost_mail::{Error, Result, Tx};
-use swarmpost_wire::mail::{Cursor, Fetch, Lane, Op, Refusal, Reply, Request};
+use swarmpost_wire::mail::{Cursor, Fetch, Op, Refusal, Reply, Request};
 
 use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
@@ -68,15 +68,7 @@ impl Dropper {
         let point = tx.incoming().drop_point(&mailbox, gone.unwrap_or(0))?;
         let (op, class) = if gone.is_none() && point.through < point.cursor.number {
             self.stage = Stage::Looking;
-            (
-                Op::Fetch(Fetch {
-                    lane: Lane::Main,
-                    cursor: Cursor::default(),
-                    limit: Some(1),
-                    follow: false,
-                }),
-                Class::Mail,
-            )
+            (Op::Fetch(Fetch { limit: Some(1), ..Fetch::default() }), Class::Mail)
         } else {
             self.stage = Stage::Dropping { gone, cursor: point.cursor };
             (Op::Drop { through: point.through, cursor: point.cursor }, Class::Write)

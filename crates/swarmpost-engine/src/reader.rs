@@ -6,7 +6,7 @@ use std::time::Duration;
 use swarmpost_base::{MailboxId, Moment};
 use swarmpost_mail::{Error, Event, Followed, PageSeen, Result, Tx};
 use swarmpost_wire::link::LinkId;
-use swarmpost_wire::mail::{CatchUp, Cursor, Fetch, Lane, Op, Page, Refusal, Reply, Request};
+use swarmpost_wire::mail::{Cursor, Fetch, Op, Page, Refusal, Reply, Request};
 use swarmpost_wire::record::{Known, RecordPage};
 
 use crate::Receive;
@@ -275,9 +275,7 @@ impl Reading {
         let Some(Followed { key, record, cursor, .. }) = tx.incoming().mailbox(&mailbox)? else {
             return Ok(());
         };
-        let fetch = Fetch { lane: Lane::Main, cursor, limit: None, follow };
-        let op =
-            if record.is_some() { Op::CatchUp(CatchUp { record, ..fetch.into() }) } else { Op::Fetch(fetch) };
+        let op = Op::Fetch(Fetch { cursor, follow, record, ..Fetch::default() });
         let routine = self.wanted_since.is_none() && self.finished_at(network).is_some();
         let ask = Ask {
             owner: Owner::Reader(mailbox),

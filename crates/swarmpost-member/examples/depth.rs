@@ -23,7 +23,7 @@ use swarmpost_member::{FjallIndex, Member};
 use swarmpost_onion::{Hop, Keyring, MiddleCircuit, Path as OnionPath, ReplyReader};
 use swarmpost_replica::Settings;
 use swarmpost_service::{Action, Context, Disks, Event, JobId, Role};
-use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemKind, Lane, Op, Reply, Request};
+use swarmpost_wire::mail::{Fetch, Item, ItemKind, Lane, Op, Reply, Request};
 use swarmpost_wire::peer::{Back, CircuitId, Forward, PeerFrame};
 use swarmpost_wire::report::Order;
 
@@ -119,7 +119,7 @@ impl Worker {
     /// Reads the oldest mail, which is never in memory once the store is deep.
     fn fetch(&mut self) -> Sealed {
         let lane = Lane::Main;
-        self.seal(|_| Op::Fetch(Fetch { lane, cursor: Cursor::default(), limit: Some(10), follow: false }))
+        self.seal(|_| Op::Fetch(Fetch { lane, limit: Some(10), ..Fetch::default() }))
     }
 
     fn seal(&mut self, op: impl FnOnce(&MailboxId) -> Op) -> Sealed {

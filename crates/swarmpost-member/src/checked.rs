@@ -21,7 +21,7 @@ impl<'a> CheckedRequest<'a> {
         request.check()?;
         let key = match &request.op {
             Op::Send(_) | Op::Probe(_) | Op::GetRecord(_) => None,
-            Op::Fetch(_) | Op::CatchUp(_) | Op::Parts(_) => Some(held.reader(&request.mailbox)),
+            Op::Fetch(_) | Op::Parts(_) => Some(held.reader(&request.mailbox)),
             Op::Drop { .. } => Some(held.admin(&request.mailbox)),
             Op::Post { .. } => held.record().and_then(|signed| signed.record.poster),
             Op::PutRecord(put) => Some(put.record.record.reader),

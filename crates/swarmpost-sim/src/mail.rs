@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::{Rng, RngExt};
 use swarmpost_base::{MailboxId, MessageId, NodeId, ShardId, SigningKey, padding::padded_len};
 use swarmpost_map::NodeRole;
-use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemKind, Lane, NotSaved, Op, Refusal, Reply, Request};
+use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemKind, NotSaved, Op, Refusal, Reply, Request};
 
 use crate::{Exchange, World, copies::Image};
 
@@ -156,7 +156,7 @@ impl World {
         limit: Option<u32>,
         follow: bool,
     ) -> Exchange {
-        let op = Op::Fetch(Fetch { lane: Lane::Main, cursor, limit, follow });
+        let op = Op::Fetch(Fetch { cursor, limit, follow, ..Fetch::default() });
         self.ask(member, Request { mailbox: mailbox.id, op }, Some(&mailbox.key))
     }
 

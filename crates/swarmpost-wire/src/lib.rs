@@ -7,7 +7,6 @@
 //! - [`report`] and [`machine`]: node and directory.
 
 pub mod held;
-pub mod holdings;
 pub mod link;
 pub mod machine;
 pub mod mail;

@@ -33,7 +33,7 @@ pub fn pulse_missed_after(rtt: Duration) -> Duration {
 pub fn duty_of(op: &Op) -> Duty {
     match op {
         Op::Send(_) | Op::Probe(_) | Op::Post { .. } | Op::PutRecord(_) => Duty::Send,
-        Op::Fetch(_) | Op::Parts(_) | Op::Drop { .. } | Op::GetRecord(_) | Op::CatchUp(_) => Duty::Read,
+        Op::Fetch(_) | Op::Parts(_) | Op::Drop { .. } | Op::GetRecord(_) => Duty::Read,
     }
 }
 

@@ -7,7 +7,6 @@ use swarmpost_base::padding::padded_len;
 use swarmpost_base::{MailboxId, MessageId, NodeId, codec};
 
 use crate::held::RecordError;
-use crate::holdings::{RANGES_MAX, Range};
 use crate::record::{Known, Put, RecordId, RecordPage};
 
 /// One onion's request. It names one mailbox.
@@ -29,8 +28,10 @@ impl Request {
             }
             Op::Probe(items) => is_batch(items.len()),
             Op::Parts(ranges) => is_batch(ranges.len()) && ranges.iter().all(PartRange::is_valid),
+            Op::Fetch(Fetch { cursor, follow, span: Span::Before(held), .. }) => {
+                !follow && cursor.number < held.after && held.after < held.through.number
+            }
             Op::Fetch(_) | Op::GetRecord(_) => true,
-            Op::CatchUp(catch_up) => catch_up.have.len() <= RANGES_MAX,
             Op::PutRecord(put) => put.is_valid(),
             Op::Drop { through, cursor } => *through <= cursor.number,
         };
@@ -67,20 +68,18 @@ pub enum Op {
     GetRecord(Known),
     /// Changes or renews the record, in an onion signed by the put's read key. Answered by [`Reply::RecordPut`].
     PutRecord(Box<Put>),
-    /// A fetch by a reader who says what else it holds. Owner only.
-    CatchUp(CatchUp),
 }
 
 impl Op {
     /// Whether any member answers it from its own copy. All else goes to the shard's leader.
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::Fetch(_) | Self::CatchUp(_) | Self::Parts(_) | Self::GetRecord(_))
+        matches!(self, Self::Fetch(_) | Self::Parts(_) | Self::GetRecord(_))
     }
 
     /// Whether the onion must be signed with the mailbox's key. With a record, reads take its read key instead, and a drop
     /// its admin key.
     pub fn is_owner_only(&self) -> bool {
-        matches!(self, Self::Fetch(_) | Self::CatchUp(_) | Self::Parts(_) | Self::Drop { .. })
+        matches!(self, Self::Fetch(_) | Self::Parts(_) | Self::Drop { .. })
     }
 }
 
@@ -222,25 +221,31 @@ pub struct Fetch {
     pub limit: Option<u32>,
     /// Keeps the stream open at the end, and pushes new mail.
     pub follow: bool,
-}
-
-/// A [`Fetch`], and what its reader holds beside the cursor.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CatchUp {
-    /// The read itself.
-    pub fetch: Fetch,
-    /// Unless this is 0, so many of the lane's last items, and all that come later, go before the older ones.
-    pub newest: u32,
-    /// Items beyond the cursor that are not to be sent again. At most [`RANGES_MAX`].
-    pub have: Vec<Range>,
+    /// Which of the items after the cursor are wanted.
+    pub span: Span,
     /// The mailbox's record. Once it is not the one in force, [`Reply::Record`]s end the stream.
     pub record: Option<Known>,
 }
 
-impl From<Fetch> for CatchUp {
-    fn from(fetch: Fetch) -> Self {
-        Self { fetch, ..Self::default() }
-    }
+/// Which items a [`Fetch`] is for. Two of them, side by side, bring the newest mail before the backlog.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Span {
+    /// All of them.
+    #[default]
+    All,
+    /// At most so many of the lane's last items, and all that come later.
+    Newest(u32),
+    /// Those before some that the reader holds. The stream ends there, and never claims the lane's end.
+    Before(Range),
+}
+
+/// Consecutive items of one history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Range {
+    /// The number just before the first.
+    pub after: u64,
+    /// The cursor just after the last. Its tag vouches for them, and for all before them.
+    pub through: Cursor,
 }
 
 /// One message in the stream that answers a request.
@@ -301,7 +306,7 @@ pub enum NotSaved {
 /// A run of consecutive items.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
-    /// The number just before what this page covers. Only in a [`CatchUp`] may that be past the cursor.
+    /// The number just before what this page covers. Only with [`Span::Newest`] may that be past the cursor.
     pub after: u64,
     /// How many items, next after `after`, the owner has dropped.
     pub dropped: u64,
@@ -311,9 +316,9 @@ pub struct Page {
     pub items: Vec<Item>,
     /// The tag of the cursor after this page.
     pub tag: Tag,
-    /// How many more the member holds that the reader lacks, for progress bars.
+    /// How many more of those asked for the member holds, for progress bars.
     pub remaining: u64,
-    /// Whether the page claims, on a fresh read index, that the reader now has everything.
+    /// Whether the page claims, on a fresh read index, that no item comes after it.
     pub end: bool,
     /// If this differs from the mark that the reader saw last, mail may have been given up in between.
     pub loss: Option<LossMark>,

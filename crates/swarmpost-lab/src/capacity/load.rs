@@ -19,7 +19,7 @@ use swarmpost_map::{Duty, Map, Pass};
 use swarmpost_onion::{Hop, MiddleFailure, Path, ReadError, ReplyReader};
 use swarmpost_wire::{
     link::{Breakage, Down, Hello, LinkId, StreamId},
-    mail::{CatchUp, Fetch, Item, NotSaved, Op, Refusal, Reply, Request},
+    mail::{Fetch, Item, NotSaved, Op, Refusal, Reply, Request, Span},
 };
 use tokio::{
     sync::mpsc,
@@ -340,8 +340,8 @@ impl Link {
             Work::Reads(_) => {
                 // Counting back from the end reaches any message, with no need for a cursor's tag.
                 let held = mailbox.acknowledged.load(Relaxed).clamp(1, u32::MAX.into()) as u32;
-                let fetch = Fetch { limit: Some(1), ..Fetch::default() };
-                Op::CatchUp(CatchUp { newest: self.random.random_range(1..=held), ..fetch.into() })
+                let span = Span::Newest(self.random.random_range(1..=held));
+                Op::Fetch(Fetch { limit: Some(1), span, ..Fetch::default() })
             }
         };
         self.ask(index, op, due)

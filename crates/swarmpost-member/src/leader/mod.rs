@@ -153,7 +153,7 @@ impl Desk<'_> {
             Op::PutRecord(put) => Ok(self.judge_put(mailbox, put, request.signer())),
             Op::Probe(items) => self.judge_probe(mailbox, items),
             Op::Drop { through, cursor } => self.judge_drop(mailbox, *through, *cursor),
-            Op::Fetch(_) | Op::CatchUp(_) | Op::Parts(_) | Op::GetRecord(_) => {
+            Op::Fetch(_) | Op::Parts(_) | Op::GetRecord(_) => {
                 Ok(Verdict::Now(Reply::Declined(Refusal::Malformed)))
             }
         }

@@ -3,7 +3,7 @@
 use swarmpost_base::PublicKey;
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_wire::held::RecordPages;
-use swarmpost_wire::mail::{CatchUp, Op, Reply};
+use swarmpost_wire::mail::{Op, Reply};
 
 use super::task::{Failure, Next, Source, Task};
 use crate::checked::CheckedRequest;
@@ -27,7 +27,7 @@ impl Reader {
     }
 
     pub fn follows(&self) -> bool {
-        matches!(&self.unchecked.request.op, Op::Fetch(fetch) | Op::CatchUp(CatchUp { fetch, .. }) if fetch.follow)
+        matches!(&self.unchecked.request.op, Op::Fetch(fetch) if fetch.follow)
     }
 
     pub fn is_subscribed(&self) -> bool {
@@ -43,7 +43,7 @@ impl Reader {
         let held = source.ledger.held(source.mailbox);
         let news = match &self.unchecked.request.op {
             Op::GetRecord(known) => Some(*known),
-            Op::CatchUp(catch_up) => catch_up.record.filter(|known| !held.is_current(known)),
+            Op::Fetch(fetch) => fetch.record.filter(|known| !held.is_current(known)),
             _ => None,
         };
         // This copy may be behind the reader, so neither its record nor its refusal is given without a read index.

@@ -56,8 +56,7 @@ pub struct Source<'a> {
 impl Task {
     pub fn new(request: CheckedRequest<'_>) -> Result<Self, Refusal> {
         match &request.op {
-            Op::Fetch(fetch) => Ok(Self::Pages(Pages::new(&(*fetch).into()))),
-            Op::CatchUp(catch_up) => Ok(Self::Pages(Pages::new(catch_up))),
+            Op::Fetch(fetch) => Ok(Self::Pages(Pages::new(*fetch))),
             Op::Parts(ranges) => Ok(Self::Parts(ranges.iter().copied().collect())),
             _ => Err(Refusal::Malformed),
         }

@@ -1,10 +1,8 @@
-//! The newest mail first, live mail next, and the backlog behind.
+//! One stream for the newest mail and live mail, and another for the backlog.
 
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::{NodeId, Random};
-use swarmpost_wire::holdings::{Holdings, RANGES_MAX, Range};
-use swarmpost_wire::mail::{CatchUp, Cursor, Fetch, Op, Page, Refusal, Reply};
-use swarmpost_wire::peer::Forward;
+use swarmpost_wire::mail::{Cursor, Fetch, Op, Page, Range, Refusal, Reply, Span};
 
 use crate::fleet::{DAY, Fleet, SECOND};
 use crate::worker::{Owner, text, texts};
@@ -23,73 +21,75 @@ fn numbers(pages: &[Page]) -> Vec<u32> {
     numbered.inspect(|(number, item)| assert_eq!(**item, text(*number))).map(|(number, _)| number).collect()
 }
 
-fn catch_up(fleet: &mut Fleet, owner: &Owner, member: NodeId, catch_up: CatchUp) -> Vec<Reply> {
-    let circuit = fleet.begin(member, owner, Op::CatchUp(catch_up));
+fn read(fleet: &mut Fleet, owner: &Owner, member: NodeId, fetch: Fetch) -> Vec<Reply> {
+    let circuit = fleet.begin(member, owner, Op::Fetch(fetch));
     fleet.replies(circuit)
 }
 
 #[test]
-fn the_newest_come_first_and_live_mail_overtakes_the_backlog() {
+fn one_stream_brings_only_the_newest_and_live_mail_and_another_only_the_backlog() {
     let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
     fleet.store(LEADER, &ada, &texts(1..=2000));
-    fleet.streams.stalled = true;
-    let fetch = Fetch { follow: true, ..Fetch::default() };
-    let circuit = fleet.begin(FOLLOWER, &ada, Op::CatchUp(CatchUp { newest: 50, ..fetch.into() }));
+    let fetch = Fetch { follow: true, span: Span::Newest(50), ..Fetch::default() };
+    let circuit = fleet.begin(FOLLOWER, &ada, Op::Fetch(fetch));
     fleet.store(LEADER, &ada, &[text(2001)]);
-    fleet.streams.stalled = false;
-    fleet.forward(circuit, Forward::Credit(1 << 20));
     fleet.run_for(SECOND);
-    fleet.store(LEADER, &ada, &[text(2002)]);
+    let newest = pages(&fleet.stream(circuit).replies);
+    assert!(numbers(&newest).into_iter().eq(1951..=2001));
+    assert!(newest.iter().all(|page| page.end == (page.remaining == 0)));
 
-    let pages = pages(&fleet.stream(circuit).replies);
-    let mut sent = numbers(&pages);
-    let live = sent.iter().position(|&number| number == 2001).unwrap();
-    assert!((50..1000).contains(&live), "it waits only for the window that was in flight: {live}");
-    sent.remove(live);
-    assert!(sent.into_iter().eq((1951..=2000).chain(1..=1950).chain([2002])));
-    assert!(pages.iter().all(|page| page.end == (page.remaining == 0)));
+    let fetch = Fetch { span: Span::Before(newest[0].range()), ..Fetch::default() };
+    let backlog = pages(&read(&mut fleet, &ada, LEADER, fetch));
+    assert!(numbers(&backlog).into_iter().eq(1..=1950));
+    assert!(backlog.iter().all(|page| !page.end && page.remaining == 1950 - page.next()));
 }
 
 #[test]
-fn ranges_are_skipped_and_gone_items_are_counted_only_outside_them() {
+fn gone_items_are_counted_only_outside_what_is_held() {
     let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
     fleet.store(LEADER, &ada, &texts(1..=10));
     assert_eq!(fleet.drop(LEADER, &ada, 2), Reply::Dropped);
     fleet.age(DAY * 10);
     fleet.store(LEADER, &ada, &texts(11..=20));
-    let have = [(4, 6), (9, 12), (17, 19)]
+    let [low, middle, high] = [(4, 6), (9, 12), (17, 19)]
         .map(|(after, through)| Range { after, through: fleet.cursor(&ada, through) });
     fleet.age(DAY * 5);
-    let pages = pages(&catch_up(
-        &mut fleet,
-        &ada,
-        FOLLOWER,
-        CatchUp { newest: 5, have: have.into(), ..CatchUp::default() },
-    ));
-    assert_eq!(numbers(&pages), [16, 17, 20, 13, 14, 15]);
-    let gone: Vec<_> =
-        pages.iter().map(|page| (page.after, page.dropped, page.expired, page.remaining)).collect();
-    assert_eq!(gone, [(15, 0, 0, 4), (19, 0, 0, 3), (0, 2, 2, 3), (6, 0, 3, 3), (12, 0, 0, 0)]);
+    for (cursor, span, gone, items) in [
+        (Cursor::default(), Span::Before(low), (0, 2, 2), vec![]),
+        (low.through, Span::Before(middle), (6, 0, 3), vec![]),
+        (middle.through, Span::Before(high), (12, 0, 0), (13..=17).collect()),
+        (high.through, Span::Newest(5), (19, 0, 0), vec![20]),
+        (Cursor::default(), Span::Newest(15), (0, 2, 8), (11..=20).collect()),
+    ] {
+        let pages = pages(&read(&mut fleet, &ada, FOLLOWER, Fetch { cursor, span, ..Fetch::default() }));
+        assert_eq!(numbers(&pages), items);
+        let seen: Vec<_> = pages.iter().map(|page| (page.after, page.dropped, page.expired)).collect();
+        assert_eq!((seen, pages[0].remaining), (vec![gone], 0));
+    }
 }
 
 #[test]
 fn a_reader_whose_streams_keep_being_cut_gets_every_item_once() {
     for seed in 0..10 {
         let (mut fleet, ada, mut random) = (Fleet::new(5), Owner::new(1), Random::seed_from_u64(seed));
-        let (mut holdings, mut sent, mut stored) = (Holdings::default(), Vec::new(), 0);
+        let (mut held, mut sent, mut stored) = (vec![Page::default().range()], Vec::new(), 0);
         for round in (0..=20).rev() {
             let count = random.random_range(1..80);
             fleet.store(LEADER, &ada, &texts(stored + 1..=stored + count));
             stored += count;
-            let limit = (round > 0).then(|| random.random_range(0..50));
-            let fetch = Fetch { cursor: holdings.cursor(), limit, ..Fetch::default() };
-            let newest = if holdings.ranges().len() < RANGES_MAX { random.random_range(0..40) } else { 0 };
-            let asked = CatchUp { newest, have: holdings.ranges().to_vec(), ..fetch.into() };
-            let pages = pages(&catch_up(&mut fleet, &ada, NodeId(random.random_range(1..=5)), asked));
-            sent.extend(numbers(&pages));
-            for page in pages {
-                holdings.add(page.range());
-                assert_eq!(page.end, holdings.cursor().number == u64::from(stored));
+            let newest = (held[held.len() - 1].through, Span::Newest(random.random_range(0..40)));
+            let mut asked = Some(newest);
+            while let Some((cursor, span)) = asked {
+                let limit = (round > 0).then(|| random.random_range(1..50));
+                let fetch = Fetch { cursor, span, limit, ..Fetch::default() };
+                let pages = pages(&read(&mut fleet, &ada, NodeId(random.random_range(1..=5)), fetch));
+                assert!(pages.iter().all(|page| page.end == (page.next() == u64::from(stored))));
+                sent.extend(numbers(&pages));
+                held.extend(pages.iter().map(Page::range));
+                held.sort_by_key(|range| range.after);
+                let gap = held.windows(2).find(|pair| pair[0].through.number < pair[1].after);
+                let goes_on = round == 0 || (cursor, span) == newest;
+                asked = gap.filter(|_| goes_on).map(|pair| (pair[0].through, Span::Before(pair[1])));
             }
         }
         sent.sort_unstable();
@@ -98,16 +98,18 @@ fn a_reader_whose_streams_keep_being_cut_gets_every_item_once() {
 }
 
 #[test]
-fn a_range_of_another_history_or_a_ninth_is_refused() {
+fn a_range_of_another_history_or_out_of_order_is_refused() {
     let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
     fleet.store(LEADER, &ada, &texts(1..=5));
     let range = Range { after: 2, through: fleet.cursor(&ada, 4) };
-    for (have, refusal) in [
-        (vec![Range { through: Cursor { number: 3, ..range.through }, ..range }], Refusal::Diverged),
-        (vec![Range { through: Cursor { number: 6, ..range.through }, ..range }], Refusal::Diverged),
-        (vec![range; RANGES_MAX + 1], Refusal::Malformed),
+    for (held, refusal) in [
+        (Range { through: Cursor { number: 3, ..range.through }, ..range }, Refusal::Diverged),
+        (Range { through: Cursor { number: 6, ..range.through }, ..range }, Refusal::Diverged),
+        (Range { after: 0, ..range }, Refusal::Malformed),
+        (Range { after: 9, ..range }, Refusal::Malformed),
     ] {
-        let replies = catch_up(&mut fleet, &ada, FOLLOWER, CatchUp { have, ..CatchUp::default() });
+        let replies =
+            read(&mut fleet, &ada, FOLLOWER, Fetch { span: Span::Before(held), ..Fetch::default() });
         assert_eq!(replies, [Reply::Declined(refusal)]);
     }
 }

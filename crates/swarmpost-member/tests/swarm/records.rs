@@ -6,7 +6,7 @@ use bytes::Bytes;
 use swarmpost_base::{NodeId, codec};
 use swarmpost_service::Event;
 use swarmpost_wire::held::Held;
-use swarmpost_wire::mail::{CatchUp, Fetch, Item, Op, PartRange, Refusal, Reply};
+use swarmpost_wire::mail::{Fetch, Item, Op, PartRange, Refusal, Reply};
 use swarmpost_wire::peer::CircuitId;
 use swarmpost_wire::record::{
     HISTORY, Known, LEASE, Put, Record, SLOT_BYTES_MAX, SUMS, ShelfSum, Shelves, SignedRecord, Slot,
@@ -92,9 +92,8 @@ impl Group {
     }
 
     fn fetch(&self, fleet: &mut Fleet, member: NodeId, follow: bool) -> CircuitId {
-        let fetch = Fetch { follow, ..Fetch::default() };
-        let catch_up = CatchUp { record: Some(self.known()), ..fetch.into() };
-        self.begin(fleet, member, &self.keys[0], Op::CatchUp(catch_up))
+        let fetch = Fetch { follow, record: Some(self.known()), ..Fetch::default() };
+        self.begin(fleet, member, &self.keys[0], Op::Fetch(fetch))
     }
 
     /// The mail in a stream, and what its pages of the record make of this state.

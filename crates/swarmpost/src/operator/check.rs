@@ -15,7 +15,7 @@ use swarmpost_link::{Dialer, GuardEvent, GuardLink};
 use swarmpost_map::{Duty, Map, Pass, Relay};
 use swarmpost_onion::{Hop, Path};
 use swarmpost_wire::link::{Down, Hello, LinkId, Notice, StreamId, duty_of};
-use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemKind, Lane, NotSaved, Op, Reply, Request};
+use swarmpost_wire::mail::{Fetch, Item, ItemKind, NotSaved, Op, Reply, Request};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 
@@ -147,7 +147,7 @@ impl Prober {
         let (writer, wait, ()) =
             self.insist(key, shard, None, Op::Send(vec![canary.clone()]), saved).await.context("send")?;
 
-        let fetch = Fetch { lane: Lane::Main, cursor: Cursor::default(), limit: None, follow: false };
+        let fetch = Fetch::default();
         let found = |replies: &[Reply]| {
             let tidy = replies.iter().find_map(|reply| match reply {
                 Reply::Page(page) => {

@@ -110,7 +110,7 @@ fn send(number: u8) -> Op {
 }
 
 fn fetch(lane: Lane) -> Op {
-    Op::Fetch(Fetch { lane, cursor: Cursor::default(), limit: None, follow: false })
+    Op::Fetch(Fetch { lane, ..Fetch::default() })
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

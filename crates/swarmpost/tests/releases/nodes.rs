@@ -17,7 +17,7 @@ use swarmpost_node::Config;
 use swarmpost_onion::{Hop, Keyring};
 use swarmpost_relay::Relay;
 use swarmpost_service::{Action, CallId, Disks, Event, Service};
-use swarmpost_wire::mail::{Cursor, Fetch, Item, Lane, Op, Reply, Request};
+use swarmpost_wire::mail::{Fetch, Item, Lane, Op, Reply, Request};
 use swarmpost_wire::peer::{Back, CircuitId, Forward, PeerFrame};
 
 const STEP: Duration = Duration::from_millis(5);
@@ -94,7 +94,7 @@ impl Nodes {
         let middle = Hop { node: *self.network.map.relays.keys().next().unwrap(), key: keyring.newest() };
         let path =
             swarmpost_onion::Path { middle, member: Hop::from_map(&self.network.map, member).unwrap() };
-        let op = Op::Fetch(Fetch { lane, cursor: Cursor::default(), limit: None, follow: false });
+        let op = Op::Fetch(Fetch { lane, ..Fetch::default() });
         let sealed = swarmpost_onion::seal(
             &Request { mailbox, op },
             Some(owner.signing_key()),

@@ -163,7 +163,7 @@ impl Target for Requests {
     fn samples() -> Vec<Vec<u8>> {
         let (id, cursor) = (MessageId([1; 16]), Cursor::untagged);
         let item = |kind| Item { id, kind, body: Bytes::new() };
-        let fetch = |lane| Op::Fetch(Fetch { lane, cursor: cursor(0), limit: Some(5), follow: false });
+        let fetch = |lane| Op::Fetch(Fetch { lane, cursor: cursor(0), limit: Some(5), ..Fetch::default() });
         let ops = [
             Op::Send(vec![item(ItemKind::Part { index: 0 }), item(ItemKind::Head { parts: 1 })]),
             Op::Probe(vec![ItemId { id, part: Some(0) }]),
