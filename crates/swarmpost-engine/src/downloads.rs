@@ -73,6 +73,11 @@ impl Downloads {
         self.jobs.values().filter_map(|job| job.exchange.due_at())
     }
 
+    /// Has the open requests made again. The guard serves older streams first, so they then yield to those made since.
+    pub(crate) fn give_way(&mut self, network: &mut Network) {
+        self.jobs.values_mut().for_each(|job| job.exchange.close(network));
+    }
+
     pub(crate) fn advance(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<()> {
         if network.link().is_none() {
             return Ok(());

@@ -29,7 +29,7 @@ pub enum State {
     Abandoned,
     /// Damaged on this device before it was saved.
     Failed,
-    /// Received, whole.
+    /// Received, whole. It has no [`Entry::delivery`] yet if older mail is still to come.
     Delivered,
     /// Its head is here, and its parts are on their way.
     Downloading,
@@ -203,7 +203,10 @@ impl Tx<'_> {
             (true, Phase::Cancelled) => State::Cancelled,
             (true, Phase::Abandoned) => State::Abandoned,
             (true, Phase::Failed) => State::Failed,
-            (false, Phase::UnderWay) => self.download_state(row)?.unwrap_or(State::Lost),
+            (false, Phase::UnderWay) => match self.download_state(row)? {
+                None if self.db.ahead().is_early(row)? => State::Delivered,
+                state => state.unwrap_or(State::Lost),
+            },
             (false, Phase::Done) if parts == 0 => State::Delivered,
             // After a repair, the parts of a delivered message may be on their way again.
             (false, Phase::Done) => self.download_state(row)?.unwrap_or(State::Delivered),

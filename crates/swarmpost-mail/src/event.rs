@@ -9,7 +9,17 @@ use crate::{Row, State};
 /// Something that happened in this process. An event about the store comes after its transaction has committed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
-    /// A message is on the device, whole.
+    /// A message can be read in [`crate::Tx::history`] before it is delivered: its text is here, and for a picture a
+    /// preview or the whole. It is ahead of the cursor, or its file is still to come. Any other is shown on delivery.
+    Shown {
+        /// The message.
+        row: Row,
+        /// Where it waited.
+        mailbox: MailboxId,
+        /// Its ID.
+        id: MessageId,
+    },
+    /// A message is on the device, whole, and so is the head of each one before it in its mailbox.
     Delivered {
         /// The message.
         row: Row,
@@ -45,7 +55,7 @@ pub enum Event {
         /// The mailbox.
         mailbox: MailboxId,
     },
-    /// A page arrived. This comes before its deliveries, and shows it before de-duplication.
+    /// The cursor passed a page. This comes before its deliveries, and shows it before de-duplication.
     Page(PageSeen),
     /// A read of a mailbox ended without a page to show for it, or broke off. It will be tried again.
     FetchFailed {

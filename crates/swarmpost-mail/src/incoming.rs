@@ -17,6 +17,9 @@ pub const UNOPENED_HEADS_MAX: u32 = 4096;
 /// The formats that were known when the kept heads were last tried.
 pub(crate) const FORMATS_TRIED: &str = "formats tried";
 
+/// The digest of each head in a page, if it could be opened.
+pub type Digests = Vec<Option<[u8; 32]>>;
+
 /// What it takes to ask for a mailbox's mail.
 pub struct Followed {
     /// The mailbox.
@@ -25,6 +28,8 @@ pub struct Followed {
     pub key: SigningKey,
     /// Whether others read it too.
     pub shared: bool,
+    /// Whether it must be read in order, as a released group's must: a notice in it decides if later posts count.
+    pub in_order: bool,
     /// For a group, the record that `key` is of.
     pub record: Option<Known>,
     /// How far it has been read.
@@ -42,7 +47,7 @@ pub struct DropPoint {
 }
 
 /// What the engine needs in order to read mailboxes.
-pub struct Incoming<'a>(&'a Tx<'a>);
+pub struct Incoming<'a>(pub(crate) &'a Tx<'a>);
 
 impl Incoming<'_> {
     /// The mailboxes being read.
@@ -74,10 +79,10 @@ impl Incoming<'_> {
         }
     }
 
-    /// Takes a page in, and moves the cursor past it. Returns the digest of each head that could be opened.
+    /// Takes a page in, and moves the cursor past it.
     ///
     /// Returns `None`, and stores nothing, if the page starts beyond the cursor: that would skip mail.
-    pub fn take_page(&self, name: &MailboxId, page: &Page) -> Result<Option<Vec<Option<[u8; 32]>>>> {
+    pub fn take_page(&self, name: &MailboxId, page: &Page) -> Result<Option<Digests>> {
         let tx = self.0;
         let mut mailbox = tx.db.mailboxes().get(name)?;
         if page.after > mailbox.cursor.number {
@@ -106,12 +111,13 @@ impl Incoming<'_> {
             tx.note_sync()?;
         }
         if page.end {
+            self.deliver_unmet(name)?;
             tx.unless_rejected(|| tx.groups().reached_end(&mailbox))?;
         }
         Ok(Some(digests))
     }
 
-    /// Hears that `cursor` is not of the mailbox's present history. All is read again, and what was seen is hidden.
+    /// Hears that `cursor`, or what is held ahead of it, is not of the mailbox's present history. All is read again, and what was seen is hidden.
     pub fn diverged(&self, name: &MailboxId, cursor: Cursor) -> Result<()> {
         let mailboxes = self.0.db.mailboxes();
         let mut mailbox = mailboxes.get(name)?;
@@ -121,6 +127,7 @@ impl Incoming<'_> {
             mailbox.repeated_through = 0;
             self.note_loss(&mut mailbox)?;
             self.0.changes.borrow_mut().mailboxes = true;
+            self.0.db.ahead().discard(name, u64::MAX)?;
             mailboxes.forget_numbers(name)?;
             mailboxes.put(&mailbox)?;
         }
@@ -226,10 +233,11 @@ impl Incoming<'_> {
         };
         let (name, shared, cursor) =
             (mailbox.name, !matches!(mailbox.keys, Keys::Person(_)), cursor_of(mailbox));
-        Ok(found.map(|(key, record)| Followed { mailbox: name, key, shared, record, cursor }))
+        let in_order = matches!(mailbox.keys, Keys::Shared(_));
+        Ok(found.map(|(key, record)| Followed { mailbox: name, key, shared, in_order, record, cursor }))
     }
 
-    fn opening_keys(&self, keys: &Keys) -> Result<Vec<MailboxKeys>> {
+    pub(crate) fn opening_keys(&self, keys: &Keys) -> Result<Vec<MailboxKeys>> {
         Ok(match keys {
             Keys::Person(seed) => vec![MailboxKeys::Person(Identity::from_seed(*seed))],
             Keys::Shared(keys) => vec![MailboxKeys::Group(stored::group_keys(keys))],

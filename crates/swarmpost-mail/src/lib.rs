@@ -4,6 +4,7 @@
 //! [`Tx::incoming`] and [`Tx::downloading`] are what the engine uses, and they give and take only sealed items.
 //! Nothing here touches a socket, a file, a thread or a clock.
 
+mod ahead;
 mod budget;
 mod compose;
 mod delete;
@@ -22,13 +23,14 @@ mod take;
 #[cfg(test)]
 mod tests;
 
+pub use ahead::Ahead;
 pub use budget::{DiskBudget, FREE_BYTES_MIN};
 pub use compose::{Draft, OUTBOX_MESSAGES_MAX};
 pub use downloading::{Downloading, MissingParts};
 pub use entry::{Entry, State};
 pub use error::{Error, Result};
 pub use event::{Event, PageSeen};
-pub use incoming::{DropPoint, Followed, Incoming, UNOPENED_HEADS_MAX};
+pub use incoming::{Digests, DropPoint, Followed, Incoming, UNOPENED_HEADS_MAX};
 pub use outgoing::{Outgoing, Parcel, Verdict, Way};
 pub use repair::Salvage;
 pub use settings::{Summary, Usage};

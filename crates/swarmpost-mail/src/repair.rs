@@ -121,6 +121,10 @@ impl Tx<'_> {
         let (files, outgoing) = (self.db.files(), record.to.is_some());
         if !outgoing {
             self.remember(&conversation, &record, Some(row))?;
+            // It was shown early, and the note that it waits for the cursor is lost.
+            if phase == Phase::UnderWay && !self.lacks_parts(row, &record)? && !self.db.ahead().is_early(row)? {
+                self.db.messages().deliver(row)?;
+            }
         }
         if phase == Phase::Failed || !self.lacks_parts(row, &record)? {
             return Ok(());

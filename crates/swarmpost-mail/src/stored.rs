@@ -45,6 +45,13 @@ pub(crate) fn parts(record: &Record) -> u16 {
     }
 }
 
+/// Whether a message's head holds all of its text, and what a person needs to recognise a picture.
+pub(crate) fn head_shows_it(record: &Record) -> bool {
+    let Body::Chat { file_name, parts: Some(parts), .. } = &record.body else { return true };
+    let ending = file_name.as_deref().and_then(|name| name.rsplit_once('.')).map(|(_, end)| end.to_lowercase());
+    parts.text_bytes == 0 && !matches!(ending.as_deref(), Some("jpg" | "jpeg" | "png" | "gif" | "webp"))
+}
+
 pub(crate) fn stamp(record: &Record, has_checked_address: bool) -> Stamp {
     Stamp {
         device: record.device,

@@ -30,6 +30,9 @@ impl Tx<'_> {
 
     pub(crate) fn take_head(&self, arrival: &Arrival, opened: Opened, digest: [u8; 32]) -> Result<()> {
         let Arrival { mailbox, id, .. } = *arrival;
+        if let Some(row) = self.db.ahead().find_early(&mailbox, id)? {
+            return self.pass_early(row, Some(arrival));
+        }
         let is_new = self.first_sight(&mailbox, id)?;
         match &opened.content {
             _ if arrival.passed && !is_new => return Ok(()),
@@ -41,36 +44,68 @@ impl Tx<'_> {
             }
             _ => {}
         }
+        let (conversation, record) = self.admit(arrival, opened)?;
+        let overtaken = !arrival.repeated && self.count_sequence(&record)?;
+        let Some(conversation) = conversation else {
+            return Ok(self.db.seen().add(&name(&mailbox, id), None)?);
+        };
+        let row = self.add_received(arrival, &conversation, &record, false)?;
+        if overtaken {
+            self.show_where_written(row, &conversation, &record)?;
+        }
+        if stored::parts(&record) == 0 { self.deliver(row, &record, digest) } else { Ok(()) }
+    }
+
+    /// Shows a head that is ahead of the cursor, if it is a new one for a person to read. All else waits.
+    pub(crate) fn show_head(&self, arrival: &Arrival, opened: Opened) -> Result<()> {
+        if !matches!(opened.content, Content::Chat { .. }) || !self.first_sight(&arrival.mailbox, arrival.id)? {
+            return Ok(());
+        }
+        let digest = opened.content.digest();
+        let (Some(conversation), record) = self.admit(arrival, opened)? else { return Ok(()) };
+        let row = self.add_received(arrival, &conversation, &record, true)?;
+        Ok(self.db.ahead().mark_early(row, &arrival.mailbox, &digest)?)
+    }
+
+    /// A new head's record, and the conversation that shows it, unless it is passed over.
+    fn admit(&self, arrival: &Arrival, opened: Opened) -> Result<(Option<PublicKey>, Record)> {
+        let Arrival { mailbox, id, .. } = *arrival;
         if opened.stamp.has_checked_address {
             self.write_with_check_if_new(&opened.from)?;
         }
-        let overtaken = !arrival.repeated && self.count_sequence(&mailbox, &opened)?;
         let conversation = self.unless_rejected(|| social::admit(self, &mailbox, id, &opened))?.flatten();
         let Opened { from, stamp, content } = opened;
-        let (has_parts, body) = (content.parts() > 0, stored::body(content));
-        let (device, sequence, written_at, stored_at) =
-            (stamp.device, stamp.sequence, stamp.written_at, self.wall());
+        let (body, device, sequence, written_at, stored_at) =
+            (stored::body(content), stamp.device, stamp.sequence, stamp.written_at, self.wall());
         let record =
             Record { mailbox, id, from: from.0, device, sequence, written_at, stored_at, body, to: None };
-        match conversation {
-            Some(conversation) if !self.is_repeat(&conversation, &record)? => {
-                let row = self.db.messages().add(&conversation, &record)?;
-                self.remember(&conversation, &record, Some(row))?;
-                if overtaken {
-                    self.show_where_written(row, &conversation, &record)?;
-                }
-                match has_parts {
-                    true => self.await_parts(row, &record, arrival.number, arrival.expires_at),
-                    false => self.deliver(row, &record, digest),
-                }
-            }
-            _ => Ok(self.db.seen().add(&name(&mailbox, id), None)?),
-        }
+        let is_repeat = conversation.map_or(Ok(false), |conversation| self.is_repeat(&conversation, &record))?;
+        Ok((conversation.filter(|_| !is_repeat), record))
     }
 
+    fn add_received(&self, arrival: &Arrival, conversation: &PublicKey, record: &Record, is_early: bool) -> Result<Row> {
+        let reserved = self.db.ahead().row_for(&arrival.mailbox, arrival.number)?;
+        let (row, has_parts) = (self.db.messages().add_at(reserved, conversation, record)?, stored::parts(record) > 0);
+        self.remember(conversation, record, Some(row))?;
+        if (is_early || has_parts) && stored::head_shows_it(record) {
+            self.emit(Event::Shown { row, mailbox: record.mailbox, id: record.id });
+        }
+        if has_parts {
+            self.await_parts(row, record, arrival.number, arrival.expires_at)?;
+        }
+        Ok(row)
+    }
+
+    /// Delivers a message that is whole, unless it must wait for the cursor.
     pub(crate) fn deliver(&self, row: Row, record: &Record, digest: [u8; 32]) -> Result<()> {
-        self.emit(Event::Delivered { row, mailbox: record.mailbox, id: record.id, digest });
-        Ok(self.db.messages().deliver(row)?)
+        let (mailbox, id) = (record.mailbox, record.id);
+        if !self.db.ahead().is_early(row)? {
+            self.emit(Event::Delivered { row, mailbox, id, digest });
+            self.db.messages().deliver(row)?;
+        } else if !stored::head_shows_it(record) {
+            self.emit(Event::Shown { row, mailbox, id });
+        }
+        Ok(())
     }
 
     /// Records a received message as seen, under every name that it has.
@@ -110,7 +145,7 @@ impl Tx<'_> {
     }
 
     /// If a message lacks its parts, the swarm has them at its new number, now that its head has come again.
-    fn await_lost_parts(&self, arrival: &Arrival, digest: [u8; 32]) -> Result<()> {
+    pub(crate) fn await_lost_parts(&self, arrival: &Arrival, digest: [u8; 32]) -> Result<()> {
         for row in self.db.messages().received_as(arrival.id)? {
             let Ok(listed) = self.listed(row) else { continue };
             let is_same = listed.record.mailbox == arrival.mailbox
@@ -126,22 +161,23 @@ impl Tx<'_> {
     }
 
     /// Returns whether a later message from the same device has come first.
-    fn count_sequence(&self, mailbox: &MailboxId, opened: &Opened) -> Result<bool> {
-        // The sender chooses the number, so it is kept where arithmetic cannot overflow.
-        let sequence = u32::try_from(opened.stamp.sequence).unwrap_or(u32::MAX);
-        let Some(highest) =
-            self.db.seen().add_sequence(&opened.from.0, mailbox, opened.stamp.device, sequence)?
-        else {
-            return Ok(false);
-        };
+    pub(crate) fn count_sequence(&self, record: &Record) -> Result<bool> {
+        let (sequence, Some(highest)) = self.note_sequence(record)? else { return Ok(false) };
         if let missing @ 1.. = sequence.saturating_sub(highest).saturating_sub(1) {
-            self.emit(Event::Gap { from: opened.from, missing: missing.into() });
+            self.emit(Event::Gap { from: Address(record.from), missing: missing.into() });
         }
         Ok(sequence < highest)
     }
 
+    /// Returns a message's number from its device, and the highest before it.
+    pub(crate) fn note_sequence(&self, record: &Record) -> Result<(u32, Option<u32>)> {
+        // The sender chooses the number, so it is kept where arithmetic cannot overflow.
+        let sequence = u32::try_from(record.sequence).unwrap_or(u32::MAX);
+        Ok((sequence, self.db.seen().add_sequence(&record.from, &record.mailbox, record.device, sequence)?))
+    }
+
     /// Shows a message before the first of those that overtook it.
-    fn show_where_written(&self, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
+    pub(crate) fn show_where_written(&self, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
         let source = |record: &Record| (record.from, record.mailbox, record.device);
         let mut recent = match self.db.messages().before(conversation, Some(row), OVERTAKERS_MAX.into()) {
             // A damaged neighbour must not stop the mailbox.

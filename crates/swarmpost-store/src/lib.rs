@@ -3,6 +3,7 @@
 //! It holds no protocol: it opens no envelope and decides nothing about mail. It is handed an open connection, so it
 //! knows of no path or lock. The types that it seals are its own, and change only with a migration.
 
+mod ahead;
 mod files;
 mod groups;
 mod layout;
@@ -23,6 +24,7 @@ use rusqlite::{Connection, ErrorCode, Params, TransactionBehavior};
 use serde::{Serialize, de::DeserializeOwned};
 use swarmpost_base::Random;
 
+pub use ahead::Ahead;
 pub use files::{Download, Files};
 pub use groups::Groups;
 pub use mailboxes::{Keys, Left, Mailbox, Mailboxes, Place, Unopened};
@@ -161,6 +163,11 @@ impl Transaction<'_> {
     /// The mailboxes that are read.
     pub fn mailboxes(&self) -> Mailboxes<'_> {
         Mailboxes(self)
+    }
+
+    /// What has come before a cursor reached it.
+    pub fn ahead(&self) -> Ahead<'_> {
+        Ahead(self)
     }
 
     /// Groups, their events and their notices.

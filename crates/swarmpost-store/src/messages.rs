@@ -12,7 +12,11 @@ use crate::{Record, Result, Transaction};
 /// How far apart neighbouring rows are in the order of display, which leaves room for messages that they overtook.
 pub(crate) const DISPLAY_STEP: i64 = 1 << 16;
 
-/// Names a message on this device. Later messages have higher rows, and none is used twice.
+/// The tables that say more about a message that is not in the outbox.
+pub(crate) const TABLES_BY_ROW: [&str; 8] =
+    ["seen", "parts", "scraps", "downloads", "budget", "unechoed", "noted", "early"];
+
+/// Names a message on this device. Later messages of a mailbox have higher rows, and none is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Row(pub i64);
 
@@ -37,7 +41,7 @@ impl FromSql for Row {
 /// How far a message has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
-    /// In the outbox, or being downloaded.
+    /// In the outbox, being downloaded, or shown ahead of the cursor.
     UnderWay = 0,
     /// Saved, or delivered.
     Done = 1,
@@ -144,8 +148,40 @@ impl Messages<'_> {
 
     /// Stores a message under a new row, at the end of its conversation.
     pub fn add(&self, conversation: &PublicKey, record: &Record) -> Result<Row> {
-        let row = Row(self.last_row()? + 1);
+        self.add_at(None, conversation, record)
+    }
+
+    /// The same, but under a row that was `reserved`, if that is still free.
+    pub fn add_at(&self, reserved: Option<Row>, conversation: &PublicKey, record: &Record) -> Result<Row> {
+        let row = self.free_row(reserved)?;
         self.insert(row, conversation, record).map(|()| row)
+    }
+
+    /// Gives a received message the row that [`Messages::add_at`] would, and returns it.
+    pub fn move_to(&self, row: Row, reserved: Option<Row>) -> Result<Row> {
+        if reserved == Some(row) {
+            return Ok(row);
+        }
+        let new = self.free_row(reserved)?;
+        self.use_rows_after(self.last_row()?.max(new.0))?;
+        self.0.run("UPDATE messages SET row = ?, display = ? WHERE row = ?", (new, new.0 * DISPLAY_STEP, row))?;
+        for table in TABLES_BY_ROW {
+            self.0.run(&format!("UPDATE {table} SET row = ? WHERE row = ?"), (new, row))?;
+        }
+        Ok(new)
+    }
+
+    fn free_row(&self, reserved: Option<Row>) -> Result<Row> {
+        match reserved {
+            Some(row) if self.id(row)?.is_none() => Ok(row),
+            _ => Ok(Row(self.last_row()? + 1)),
+        }
+    }
+
+    /// Sets the next `count` rows aside, and returns the last of them.
+    pub(crate) fn reserve(&self, count: u32) -> Result<Row> {
+        let last = self.last_row()? + i64::from(count);
+        self.use_rows_after(last).map(|()| Row(last))
     }
 
     pub(crate) fn insert(&self, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
@@ -204,6 +240,7 @@ impl Messages<'_> {
     /// Removes a message's row.
     pub fn remove(&self, row: Row) -> Result<()> {
         self.0.run("DELETE FROM noted WHERE row = ?", [row])?;
+        self.0.run("DELETE FROM early WHERE row = ?", [row])?;
         self.0.run("DELETE FROM messages WHERE row = ?", [row])
     }
 

@@ -6,6 +6,7 @@ use rusqlite::types::ValueRef;
 use swarmpost_base::PublicKey;
 
 use crate::layout::{self, CURRENT, Layout, Table};
+use crate::messages::TABLES_BY_ROW;
 use crate::migrations::MIGRATIONS;
 use crate::{Result, Row, Transaction};
 
@@ -128,9 +129,9 @@ impl Transaction<'_> {
         // In two steps, since places must differ at every moment.
         self.sql().execute_batch(
             "UPDATE outbox SET place = -row; UPDATE outbox SET place = -place;
-             DELETE FROM uploads WHERE row NOT IN (SELECT row FROM outbox)",
+             DELETE FROM pages_ahead; DELETE FROM uploads WHERE row NOT IN (SELECT row FROM outbox)",
         )?;
-        ["seen", "parts", "scraps", "downloads", "budget", "unechoed", "noted"].iter().try_for_each(|table| {
+        TABLES_BY_ROW.iter().try_for_each(|table| {
             self.run(
                 &format!("DELETE FROM {table} WHERE row NOT NULL AND row NOT IN (SELECT row FROM messages)"),
                 [],

@@ -24,6 +24,25 @@ CREATE TABLE mailboxes (
     sum AS (checksum('mailboxes', mailbox, reading, sealed)) STORED
 ) WITHOUT ROWID;
 
+-- Pages beyond a cursor, as they came. Item `through` has `last_row`, and those before it count down, `rows` in all.
+CREATE TABLE pages_ahead (
+    mailbox BLOB NOT NULL,
+    through INTEGER NOT NULL,
+    rows INTEGER NOT NULL,
+    last_row INTEGER NOT NULL,
+    sealed BLOB NOT NULL,
+    sum AS (checksum('pages_ahead', mailbox, through, rows, last_row, sealed)) STORED,
+    UNIQUE (mailbox, through)
+);
+
+-- Messages that are shown, and that their mailbox's cursor has yet to pass. Each has its digest.
+CREATE TABLE early (
+    row INTEGER PRIMARY KEY,
+    mailbox BLOB NOT NULL,
+    sealed BLOB NOT NULL,
+    sum AS (checksum('early', row, mailbox, sealed)) STORED
+);
+
 -- Heads that this release could not open, as they came.
 CREATE TABLE unopened (
     place INTEGER PRIMARY KEY,

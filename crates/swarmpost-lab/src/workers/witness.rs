@@ -158,6 +158,12 @@ impl Witness {
     pub fn observe(&self, event: &Event) {
         let (now, client, mut seen) = (self.clock.now(), self.name.clone(), lock(&self.seen));
         let record = match *event {
+            Event::Shown { mailbox, id, .. } => Record::Show(record::Show {
+                client,
+                mailbox: hex(&mailbox),
+                id: HEXLOWER.encode(&id.0),
+                end: now,
+            }),
             Event::Delivered { mailbox, id, digest, .. } => Record::Deliver(record::Deliver {
                 client,
                 mailbox: hex(&mailbox),

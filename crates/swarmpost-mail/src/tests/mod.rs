@@ -1,3 +1,4 @@
+mod ahead;
 mod histories;
 mod keeping;
 mod social;

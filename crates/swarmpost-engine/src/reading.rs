@@ -1,0 +1,338 @@
+//! Reads one mailbox, on two streams.
+//!
+//! The front stream brings the newest mail, and with push all that comes after it. If it starts past the cursor, its
+//! pages are kept ahead, and a bulk stream brings the backlog before them. So the guard sends every mailbox's newest
+//! mail, and live mail, before any backlog.
+
+use std::time::Duration;
+
+use swarmpost_base::{MailboxId, Moment};
+use swarmpost_mail::{Digests, Event, Followed, PageSeen, Result, Tx};
+use swarmpost_wire::link::LinkId;
+use swarmpost_wire::mail::{Cursor, Fetch, Op, Page, Refusal, Reply, Request, Span};
+use swarmpost_wire::record::RecordPage;
+
+use crate::Receive;
+use crate::exchange::{Exchange, Heard};
+use crate::network::{Ask, Network};
+use crate::paths::Aim;
+use crate::requests::{Class, Owner, Report};
+use crate::retry::{Failure, Retry, is_final};
+
+/// Each hop watches the next, but a subscription is still opened again after this much silence, in case one has only dropped it.
+const RESUBSCRIBE_AFTER: Duration = Duration::from_mins(30);
+const POLL_INTERVAL_MIN: Duration = Duration::from_millis(10);
+/// A screen of 50, and room for what arrives while the worker connects.
+const NEWEST_OWN: u32 = 64;
+/// Live mail waits behind the newest posts of every group.
+const NEWEST_SHARED: u32 = 16;
+
+pub(crate) struct Reading {
+    mailbox: MailboxId,
+    /// Whether others read it too.
+    pub shared: bool,
+    front: Stream,
+    backlog: Stream,
+    /// Whether the front stream is past a gap, which the other is to fill.
+    is_ahead: bool,
+    /// It is to be read to its end by a request made at this moment or later.
+    wanted_since: Option<Moment>,
+    /// The link on which the front stream last reached the end, and when that request was made.
+    finished: Option<(LinkId, Moment)>,
+    /// A refusal that trying again will not cure.
+    pub stuck: Option<Refusal>,
+}
+
+#[derive(Default)]
+struct Stream {
+    exchange: Exchange,
+    /// Present while the exchange is open.
+    open: Option<Open>,
+}
+
+struct Open {
+    started: Moment,
+    /// What is left of the request. The next page must answer it.
+    fetch: Fetch,
+    /// The store's cursor, as far as this stream knows.
+    cursor: Cursor,
+    /// When the last page came, once the stream has reached the end.
+    resting_since: Option<Moment>,
+    /// The pages so far of a group's record that has come in place of mail.
+    pages: Vec<RecordPage>,
+}
+
+impl Reading {
+    pub(crate) fn new(stored: &Followed, wanted_since: Option<Moment>) -> Self {
+        Self {
+            mailbox: stored.mailbox,
+            shared: stored.shared,
+            front: Stream::default(),
+            backlog: Stream::default(),
+            is_ahead: false,
+            wanted_since,
+            finished: None,
+            stuck: None,
+        }
+    }
+
+    fn streams(&mut self) -> impl Iterator<Item = &mut Stream> {
+        [&mut self.front, &mut self.backlog].into_iter()
+    }
+
+    pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
+        self.streams().map(|stream| &mut stream.exchange.retry)
+    }
+
+    pub(crate) fn fetch(&mut self, now: Moment) {
+        (self.wanted_since, self.stuck) = (Some(now), None);
+        self.retries().for_each(|retry| *retry = Retry::default());
+    }
+
+    pub(crate) fn is_wanted(&self) -> bool {
+        self.wanted_since.is_some() || self.is_ahead
+    }
+
+    /// Whether it has been read to its end on the present link. If not, it soon will be.
+    pub(crate) fn freshen(&mut self, network: &Network, now: Moment) -> bool {
+        let is_finished = self.finished_at(network).is_some();
+        if !is_finished && self.front.open.is_none() {
+            self.wanted_since.get_or_insert(now);
+        }
+        is_finished && !self.is_ahead
+    }
+
+    pub(crate) fn unsubscribe(&mut self, network: &mut Network) {
+        if self.front.open.as_ref().is_some_and(|open| open.fetch.follow) {
+            self.front.close(network);
+        }
+    }
+
+    pub(crate) fn close(&mut self, network: &mut Network) {
+        self.streams().for_each(|stream| stream.close(network));
+        self.is_ahead = false;
+    }
+
+    /// Starts again if the cursor has gone back, or the group's record has changed.
+    pub(crate) fn restart_if_outdated(&mut self, network: &mut Network, now: Moment, stored: &Followed) {
+        let is_outdated = |open: &Open| open.cursor.number > stored.cursor.number || open.fetch.record != stored.record;
+        if self.streams().any(|stream| stream.open.as_ref().is_some_and(is_outdated)) {
+            self.close(network);
+            self.wanted_since.get_or_insert(now);
+        }
+    }
+
+    pub(crate) fn forget(&mut self, now: Moment) {
+        for stream in self.streams() {
+            stream.exchange.forget();
+            stream.open = None;
+        }
+        (self.finished, self.is_ahead) = (None, false);
+        self.wanted_since.get_or_insert(now);
+    }
+
+    fn finished_at(&self, network: &Network) -> Option<Moment> {
+        self.finished.filter(|(link, _)| Some(*link) == network.link()).map(|(_, at)| at)
+    }
+
+    /// When the front stream's next request should be made.
+    pub(crate) fn due_at(&self, network: &Network, mode: Receive) -> Option<Moment> {
+        if let Some(open) = &self.front.open {
+            let resting_since = open.resting_since?;
+            return Some(self.wanted_since.unwrap_or(resting_since + RESUBSCRIBE_AFTER));
+        }
+        let at = match (mode, self.finished_at(network)) {
+            (Receive::Poll(interval), Some(last)) if self.wanted_since.is_none() => {
+                Some(last + interval.max(POLL_INTERVAL_MIN))
+            }
+            (Receive::Manual, _) => self.wanted_since,
+            _ => Some(Moment::default()),
+        };
+        Some(at?.max(self.front.exchange.retry.due_at()))
+    }
+
+    pub(crate) fn backlog_due_at(&self) -> Option<Moment> {
+        self.backlog.exchange.due_at().filter(|_| self.is_ahead)
+    }
+
+    pub(crate) fn ask(&mut self, tx: &Tx, network: &mut Network, now: Moment, follow: bool, may_read_ahead: bool) -> Result<()> {
+        let Some(stored) = tx.incoming().mailbox(&self.mailbox)? else { return Ok(()) };
+        let mut fetch = Fetch { cursor: stored.cursor, follow, record: stored.record, ..Fetch::default() };
+        let mut ahead = None;
+        if may_read_ahead && !stored.in_order {
+            ahead = tx.incoming().ahead(&self.mailbox)?;
+            fetch.cursor = ahead.map_or(stored.cursor, |ahead| ahead.last);
+            fetch.span = Span::Newest(if self.shared { NEWEST_SHARED } else { NEWEST_OWN });
+        }
+        self.is_ahead = ahead.is_some();
+        if !self.is_ahead {
+            self.backlog.close(network);
+        }
+        let routine = self.wanted_since.is_none() && self.finished_at(network).is_some();
+        self.front.ask(network, now, &stored, fetch, !routine);
+        Ok(())
+    }
+
+    /// Returns whether a request was made.
+    pub(crate) fn ask_for_backlog(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<bool> {
+        let Some((stored, ahead)) = tx.incoming().mailbox(&self.mailbox)?.zip(tx.incoming().ahead(&self.mailbox)?) else {
+            self.end_backlog(now);
+            return Ok(false);
+        };
+        let fetch = Fetch { cursor: stored.cursor, span: Span::Before(ahead.first), record: stored.record, ..Fetch::default() };
+        self.backlog.ask(network, now, &stored, fetch, true);
+        Ok(self.backlog.open.is_some())
+    }
+
+    /// The end that the front stream reached is old by now, so it is sought again.
+    fn end_backlog(&mut self, now: Moment) {
+        (self.is_ahead, self.finished, self.wanted_since) = (false, None, Some(now));
+    }
+
+    pub(crate) fn hear(&mut self, tx: &Tx, network: &mut Network, now: Moment, report: Report) -> Result<()> {
+        let (mailbox, is_ahead, is_front) = (self.mailbox, self.is_ahead, self.front.exchange.awaits(&report));
+        let stream = if is_front { &mut self.front } else { &mut self.backlog };
+        let Some(mut open) = stream.open.take_if(|_| stream.exchange.awaits(&report)) else { return Ok(()) };
+        let (mut passed, mut taken) = (Vec::new(), None);
+        let failure = stream.exchange.hear(network, now, report, |reply| {
+            let page = match reply {
+                Reply::Page(page) if open.is_answered_by(&page) => page,
+                Reply::Record(page) => return open.take_record(tx, &mailbox, *page),
+                _ => return Ok(Heard::Wrong),
+            };
+            let keeps = is_front && (is_ahead || page.after > open.fetch.cursor.number);
+            let is_taken = if keeps { tx.incoming().keep_ahead(&mailbox, &page)? } else { open.take_page(tx, mailbox, &page, &mut passed)? };
+            if !is_taken {
+                return Ok(Heard::Wrong);
+            }
+            taken = Some((page.end, keeps));
+            Ok(open.continue_after(&page))
+        })?;
+        passed.into_iter().for_each(|page| network.emit(Event::Page(page)));
+        if let Some(failure) = failure {
+            return self.fail(tx, network, now, &open, failure);
+        }
+        let (started, is_open) = (open.started, stream.exchange.is_open());
+        if taken.is_some_and(|(end, _)| end || open.resting_since.is_some()) {
+            open.resting_since = Some(now);
+            stream.exchange.rest(network);
+        }
+        stream.open = is_open.then_some(open);
+        match taken {
+            Some((end, is_kept)) => {
+                (self.stuck, self.is_ahead) = (None, is_ahead || is_kept);
+                if end {
+                    self.wanted_since.take_if(|since| *since <= started);
+                    self.finished = network.link().map(|link| (link, started));
+                }
+                if !is_front && !is_open && tx.incoming().ahead(&mailbox)?.is_none() {
+                    self.end_backlog(now);
+                }
+            }
+            None if is_open => {}
+            // It is asked again with the new record.
+            None => drop(self.wanted_since.get_or_insert(now)),
+        }
+        Ok(())
+    }
+
+    fn fail(&mut self, tx: &Tx, network: &mut Network, now: Moment, open: &Open, failure: Failure) -> Result<()> {
+        // A subscription that ends after it has caught up was no failed fetch.
+        if open.resting_since.is_none() {
+            let cursor = tx.incoming().mailbox(&self.mailbox)?.map_or(open.cursor, |stored| stored.cursor);
+            let (mailbox, cursor, started) = (self.mailbox, cursor.number, open.started);
+            network.emit(Event::FetchFailed { mailbox, cursor, started, cause: failure.to_string() });
+        }
+        match failure {
+            // The start is in every history.
+            Failure::Declined(Refusal::Diverged) if open.cursor.number > 0 || self.is_ahead => {
+                tx.incoming().diverged(&self.mailbox, open.cursor)?;
+                self.close(network);
+                self.fetch(self.wanted_since.unwrap_or(now));
+            }
+            Failure::Declined(refusal) if is_final(&refusal) => self.stuck = Some(refusal),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl Stream {
+    fn ask(&mut self, network: &mut Network, now: Moment, stored: &Followed, fetch: Fetch, spare: bool) {
+        let (mailbox, bulk) = (stored.mailbox, matches!(fetch.span, Span::Before(_)));
+        let ask = Ask {
+            owner: Owner::Reader(mailbox),
+            request: Request { mailbox, op: Op::Fetch(fetch) },
+            key: Some(&stored.key),
+            class: if bulk { Class::Bulk } else { Class::Mail },
+            bulk,
+            aim: if stored.shared { Aim::Any } else { Aim::Leader },
+            spare,
+        };
+        self.exchange.ask(network, now, ask);
+        let open = Open { started: now, fetch, cursor: stored.cursor, resting_since: None, pages: Vec::new() };
+        self.open = self.exchange.is_open().then_some(open);
+    }
+
+    fn close(&mut self, network: &mut Network) {
+        self.exchange.close(network);
+        self.open = None;
+    }
+}
+
+impl Open {
+    fn is_answered_by(&self, page: &Page) -> bool {
+        let position = self.fetch.cursor.number;
+        match self.fetch.span {
+            Span::All => page.after == position,
+            Span::Newest(_) => page.after >= position,
+            Span::Before(held) => page.after == position && page.next() <= held.after && !page.end,
+        }
+    }
+
+    /// Moves the cursor past a page, and then past those that were kept ahead and join on to it.
+    fn take_page(&mut self, tx: &Tx, mailbox: MailboxId, page: &Page, passed: &mut Vec<PageSeen>) -> Result<bool> {
+        let Some(digests) = tx.incoming().take_page(&mailbox, page)? else { return Ok(false) };
+        passed.push(self.pass(mailbox, page, digests));
+        while matches!(self.fetch.span, Span::Before(_))
+            && let Some((page, digests)) = tx.incoming().pass_ahead(&mailbox, self.cursor.number)?
+        {
+            passed.push(self.pass(mailbox, &page, digests));
+        }
+        Ok(true)
+    }
+
+    fn pass(&mut self, mailbox: MailboxId, page: &Page, digests: Digests) -> PageSeen {
+        self.cursor = page.cursor();
+        PageSeen {
+            mailbox,
+            cursor: page.after,
+            next: page.next(),
+            expired: page.gone(),
+            end: page.end,
+            pushed: self.resting_since.is_some(),
+            started: self.started,
+            messages: page.items.iter().map(|item| item.id).zip(digests).collect(),
+        }
+    }
+
+    fn continue_after(&mut self, page: &Page) -> Heard {
+        self.fetch.cursor = page.cursor();
+        let is_last = if let Span::Before(held) = self.fetch.span {
+            page.next() == held.after
+        } else {
+            self.fetch.span = Span::All;
+            page.end && !self.fetch.follow
+        };
+        if is_last { Heard::Last } else { Heard::More }
+    }
+
+    fn take_record(&mut self, tx: &Tx, mailbox: &MailboxId, page: RecordPage) -> Result<Heard> {
+        let (Some(known), end) = (self.fetch.record, page.end) else { return Ok(Heard::Wrong) };
+        self.pages.push(page);
+        if !end {
+            return Ok(Heard::More);
+        }
+        tx.groups().take_record_for(mailbox, known, std::mem::take(&mut self.pages)).map(|()| Heard::Last)
+    }
+}

@@ -1,0 +1,185 @@
+//! What a returning worker sees first, and what stays in the swarm's order meanwhile.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use swarmpost_base::PublicKey;
+use swarmpost_client::Row;
+
+use super::*;
+
+fn shown(world: &World, worker: Worker) -> BTreeSet<MessageId> {
+    let id = |event: &Event| match event {
+        Event::Shown { id, .. } | Event::Delivered { id, .. } => Some(*id),
+        _ => None,
+    };
+    world.events(worker).iter().filter_map(id).collect()
+}
+
+/// A text that no codec makes smaller than a usual one.
+fn note(world: &mut World) -> Message {
+    Message::text((0..200).map(|_| world.random().random_range('a'..='z')).collect::<String>())
+}
+
+fn write(world: &mut World, from: Worker, to: Worker, count: usize) -> Vec<MessageId> {
+    let (to, notes): (_, Vec<_>) = (world.address(to), (0..count).map(|_| note(world)).collect());
+    notes.into_iter().map(|note| world.queue(from, to, note)).collect()
+}
+
+fn post(world: &mut World, from: Worker, group: PublicKey, count: usize) -> Vec<MessageId> {
+    let notes: Vec<_> = (0..count).map(|_| note(world)).collect();
+    let post = |note| world.command(from, |tx| tx.entry(tx.post(&group, note, None)?)).unwrap().id;
+    notes.into_iter().map(post).collect()
+}
+
+fn groups(world: &mut World, admin: Worker, member: Worker, count: usize) -> Vec<PublicKey> {
+    let people = [world.address(member)];
+    let name = world.address(admin);
+    world.command(member, |tx| tx.add_contact("admin", &name)).unwrap();
+    let create = |number| {
+        let group = world.command(admin, |tx| tx.create_group(&format!("team {number}"))).unwrap();
+        world.command(admin, |tx| tx.add_members(&group, &people)).map(|()| group).unwrap()
+    };
+    let groups = (0..count).map(create).collect();
+    world.sync(&[admin]);
+    world.sync(&[admin, member]);
+    groups
+}
+
+/// The times to the newest 50, the slowest live message and send, and all of the text over what its bytes need.
+fn homecoming(seed: u64, profile: Profile, texts: usize, posts: usize) -> [f64; 4] {
+    let mut world = world(seed, 8, 10);
+    let (alice, bob) = (world.add_worker(), writer(&mut world));
+    let groups = groups(&mut world, bob, alice, 25);
+    world.set_online(alice, false);
+    world.set_profile(alice, profile);
+    (0..8).for_each(|_| drop(file(&mut world, bob, alice, 100_000)));
+    await_outbox(&mut world, bob, MINUTE);
+    let own = write(&mut world, bob, alice, texts);
+    let mut all: Vec<_> = groups.iter().flat_map(|group| post(&mut world, bob, *group, posts)).collect();
+    all.extend(&own);
+    await_outbox(&mut world, bob, 5 * MINUTE);
+
+    let (start, before) = (world.time(), world.traffic(alice).down_bytes);
+    let has = |world: &World, ids: &[MessageId]| shown(world, alice).is_superset(&ids.iter().copied().collect());
+    world.set_online(alice, true);
+    let newest = wait(&mut world, "the newest", MINUTE, |world| has(world, &own[texts - 50..]));
+    assert!(delivered(&world, alice).iter().all(|id| !own[100..].contains(id)));
+    let (mut live, mut send) = (Duration::ZERO, Duration::ZERO);
+    for group in &groups[22..] {
+        let ids = [write(&mut world, bob, alice, 1)[0], post(&mut world, bob, *group, 1)[0]];
+        wait(&mut world, "live mail to be saved", MINUTE, |world| ids.iter().all(|id| is_saved(world, bob, *id)));
+        live = live.max(wait(&mut world, "live mail", MINUTE, |world| has(world, &ids)));
+        let id = write(&mut world, alice, bob, 1)[0];
+        send = send.max(wait(&mut world, "a send", MINUTE, |world| is_saved(world, alice, id)));
+    }
+    assert!(!has(&world, &own), "the live mail was to meet a backlog");
+    wait(&mut world, "all of the text", 3 * MINUTE, |world| has(world, &all));
+    let bytes = world.traffic(alice).down_bytes - before;
+    println!("{:?} for {bytes} bytes", world.time() - start);
+    let needed = (all.len() * 450 * 8) as f64 / (f64::from(profile.down_kbit) * 1000.0);
+    [newest.as_secs_f64(), live.as_secs_f64(), send.as_secs_f64(), (world.time() - start).as_secs_f64() / needed]
+}
+
+#[test]
+fn the_newest_and_live_mail_and_sends_pass_a_backlog_in_25_groups_on_a_satellite() {
+    let runs: Vec<_> = (50..55).map(|seed| homecoming(seed, Profile::GEO, 2500, 20)).collect();
+    for (figure, (limit, worst)) in [(3.5, 5.0), (2.0, 3.0), (2.5, 4.0), (1.25, 1.4)].into_iter().enumerate() {
+        assert_usually_within(runs.iter().map(|run| run[figure]), limit, worst);
+    }
+}
+
+#[test]
+fn the_newest_and_live_mail_and_sends_pass_a_backlog_in_25_groups_on_2g() {
+    let runs: Vec<_> = (55..60).map(|seed| homecoming(seed, Profile::EDGE, 800, 3)).collect();
+    for (figure, (limit, worst)) in [(7.0, 10.0), (3.0, 6.0), (2.5, 5.0), (1.3, 1.5)].into_iter().enumerate() {
+        assert_usually_within(runs.iter().map(|run| run[figure]), limit, worst);
+    }
+}
+
+#[test]
+fn through_crashes_cuts_and_more_mail_all_is_shown_once_and_stored_in_order() {
+    (60..76).for_each(rough_homecoming);
+}
+
+fn rough_homecoming(seed: u64) {
+    let mut world = world(seed, 8, 5);
+    let (alice, bob) = (world.add_worker(), writer(&mut world));
+    let group = groups(&mut world, bob, alice, 1)[0];
+    world.set_online(alice, false);
+    world.set_profile(alice, Profile::EDGE);
+    let (mut own, mut posts) = (write(&mut world, bob, alice, 400), post(&mut world, bob, group, 100));
+    let mut files = Vec::new();
+    await_outbox(&mut world, bob, MINUTE);
+    world.set_online(alice, true);
+    for _ in 0..14 {
+        let (pause, count) = (world.random().random_range(SECOND..4 * SECOND), world.random().random_range(0..90));
+        world.run(pause);
+        match world.random().random_range(0..8) {
+            0 => world.crash_worker(alice),
+            1 => world.cut_links(alice),
+            2 => world.set_receive(alice, Receive::Poll(3 * SECOND)),
+            3 => files.push(file(&mut world, bob, alice, 20_000).0),
+            4 => {
+                // A removal changes the group's keys.
+                let other = [swarmpost_client::Identity::generate(world.random()).address()];
+                world.command(bob, |tx| tx.add_members(&group, &other)).unwrap();
+                world.sync(&[bob]);
+                world.command(bob, |tx| tx.remove_members(&group, &other)).unwrap();
+            }
+            away => {
+                world.set_online(alice, away == 5);
+                own.extend(write(&mut world, bob, alice, count));
+                posts.extend(post(&mut world, bob, group, count / 3));
+                await_outbox(&mut world, bob, MINUTE);
+                world.set_online(alice, true);
+            }
+        }
+    }
+    let count = own.len() + posts.len() + files.len();
+    wait(&mut world, "everything", 3 * MINUTE, |world| delivered(world, alice).len() == count);
+
+    let (mut rows, mut cursors) = (BTreeMap::<MessageId, Row>::new(), BTreeMap::new());
+    for event in world.events(alice) {
+        match event {
+            Event::Shown { id, row, .. } | Event::Delivered { id, row, .. } => {
+                assert_eq!(rows.entry(*id).or_insert(*row), row, "seed {seed}");
+            }
+            Event::Page(page) => assert_eq!(cursors.insert(page.mailbox, page.next).unwrap_or(0), page.cursor),
+            Event::Gap { .. } if files.is_empty() => panic!("seed {seed}: {event:?}"),
+            _ => {}
+        }
+    }
+    assert!(world.events(alice).iter().any(|event| matches!(event, Event::Shown { .. })));
+    for (conversation, sent) in [(world.address(bob).0, own), (group, posts)] {
+        assert!(delivered(&world, alice).iter().filter(|id| sent.contains(id)).eq(&sent), "seed {seed}");
+        assert!(sent.iter().map(|id| rows[id]).is_sorted(), "seed {seed}");
+        let history = world.look(alice, |tx| tx.history(&conversation, None, u32::MAX));
+        assert!(history.iter().filter(|entry| entry.parts == 0).map(|entry| &entry.id).eq(&sent), "seed {seed}");
+    }
+}
+
+#[test]
+fn what_was_shown_from_a_history_that_a_restore_undid_is_delivered_after_all_that_survived() {
+    for seed in 80..84 {
+        let mut world = world(seed, 8, 5);
+        let (alice, bob) = (worker_on(&mut world, Profile::EDGE), writer(&mut world));
+        world.set_online(alice, false);
+        let mut sent = write(&mut world, bob, alice, 400);
+        await_outbox(&mut world, bob, MINUTE);
+        let backups = world.back_up_swarms();
+        sent.extend(write(&mut world, bob, alice, 20));
+        await_outbox(&mut world, bob, MINUTE);
+        world.set_online(alice, true);
+        wait(&mut world, "the newest", MINUTE, |world| shown(world, alice).contains(&sent[419]));
+        world.set_online(alice, false);
+        world.run(5 * SECOND);
+        world.restore_swarms(&backups);
+        let carol = writer(&mut world);
+        let later = write(&mut world, carol, alice, 30);
+        await_outbox(&mut world, carol, 2 * MINUTE);
+        world.set_online(alice, true);
+        wait(&mut world, "everything", 3 * MINUTE, |world| delivered(world, alice).len() == 450);
+        assert_eq!(delivered(&world, alice), [&sent[..400], &later, &sent[400..]].concat());
+        assert_eq!(world.look(alice, |tx| tx.summary()).losses, 1);
+    }
+}
