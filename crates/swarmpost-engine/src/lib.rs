@@ -18,6 +18,7 @@ mod network;
 mod paths;
 mod race;
 mod reader;
+mod reading;
 mod requests;
 mod retry;
 mod sender;
@@ -408,7 +409,9 @@ impl Work {
             retries.for_each(|retry| retry.on_new_link(now));
         }
         // In this order, so that the small requests that start a download are ahead of any upload.
-        reader.advance(tx, network, now)?;
+        if reader.advance(tx, network, now, *transfers)? {
+            downloads.give_way(network);
+        }
         dropper.advance(tx, network, now)?;
         if *transfers {
             downloads.advance(tx, network, now)?;

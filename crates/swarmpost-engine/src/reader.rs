@@ -89,7 +89,13 @@ impl Reader {
     /// Makes the requests that are due. Returns whether one is for a backlog, which parts must let pass.
     ///
     /// Of the processes on one home, only one `may_read_ahead`.
-    pub(crate) fn advance(&mut self, tx: &Tx, network: &mut Network, now: Moment, may_read_ahead: bool) -> Result<bool> {
+    pub(crate) fn advance(
+        &mut self,
+        tx: &Tx,
+        network: &mut Network,
+        now: Moment,
+        may_read_ahead: bool,
+    ) -> Result<bool> {
         if std::mem::take(&mut self.stale) {
             self.reload(tx, network, now)?;
         }
@@ -123,7 +129,8 @@ impl Reader {
         // A mailbox that is joined during a fetch is part of that fetch.
         let wanted_since = if old.is_empty() { self.fetch_at_load } else { Some(now) };
         for stored in tx.incoming().mailboxes()? {
-            let mut reading = old.remove(&stored.mailbox).unwrap_or_else(|| Reading::new(&stored, wanted_since));
+            let mut reading =
+                old.remove(&stored.mailbox).unwrap_or_else(|| Reading::new(&stored, wanted_since));
             reading.restart_if_outdated(network, now, &stored);
             self.readings.insert(stored.mailbox, reading);
         }

@@ -115,7 +115,8 @@ impl Reading {
 
     /// Starts again if the cursor has gone back, or the group's record has changed.
     pub(crate) fn restart_if_outdated(&mut self, network: &mut Network, now: Moment, stored: &Followed) {
-        let is_outdated = |open: &Open| open.cursor.number > stored.cursor.number || open.fetch.record != stored.record;
+        let is_outdated =
+            |open: &Open| open.cursor.number > stored.cursor.number || open.fetch.record != stored.record;
         if self.streams().any(|stream| stream.open.as_ref().is_some_and(is_outdated)) {
             self.close(network);
             self.wanted_since.get_or_insert(now);
@@ -155,7 +156,14 @@ impl Reading {
         self.backlog.exchange.due_at().filter(|_| self.is_ahead)
     }
 
-    pub(crate) fn ask(&mut self, tx: &Tx, network: &mut Network, now: Moment, follow: bool, may_read_ahead: bool) -> Result<()> {
+    pub(crate) fn ask(
+        &mut self,
+        tx: &Tx,
+        network: &mut Network,
+        now: Moment,
+        follow: bool,
+        may_read_ahead: bool,
+    ) -> Result<()> {
         let Some(stored) = tx.incoming().mailbox(&self.mailbox)? else { return Ok(()) };
         let mut fetch = Fetch { cursor: stored.cursor, follow, record: stored.record, ..Fetch::default() };
         let mut ahead = None;
@@ -175,11 +183,18 @@ impl Reading {
 
     /// Returns whether a request was made.
     pub(crate) fn ask_for_backlog(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<bool> {
-        let Some((stored, ahead)) = tx.incoming().mailbox(&self.mailbox)?.zip(tx.incoming().ahead(&self.mailbox)?) else {
+        let Some((stored, ahead)) =
+            tx.incoming().mailbox(&self.mailbox)?.zip(tx.incoming().ahead(&self.mailbox)?)
+        else {
             self.end_backlog(now);
             return Ok(false);
         };
-        let fetch = Fetch { cursor: stored.cursor, span: Span::Before(ahead.first), record: stored.record, ..Fetch::default() };
+        let fetch = Fetch {
+            cursor: stored.cursor,
+            span: Span::Before(ahead.first),
+            record: stored.record,
+            ..Fetch::default()
+        };
         self.backlog.ask(network, now, &stored, fetch, true);
         Ok(self.backlog.open.is_some())
     }
@@ -190,7 +205,8 @@ impl Reading {
     }
 
     pub(crate) fn hear(&mut self, tx: &Tx, network: &mut Network, now: Moment, report: Report) -> Result<()> {
-        let (mailbox, is_ahead, is_front) = (self.mailbox, self.is_ahead, self.front.exchange.awaits(&report));
+        let (mailbox, is_ahead, is_front) =
+            (self.mailbox, self.is_ahead, self.front.exchange.awaits(&report));
         let stream = if is_front { &mut self.front } else { &mut self.backlog };
         let Some(mut open) = stream.open.take_if(|_| stream.exchange.awaits(&report)) else { return Ok(()) };
         let (mut passed, mut taken) = (Vec::new(), None);
@@ -201,7 +217,11 @@ impl Reading {
                 _ => return Ok(Heard::Wrong),
             };
             let keeps = is_front && (is_ahead || page.after > open.fetch.cursor.number);
-            let is_taken = if keeps { tx.incoming().keep_ahead(&mailbox, &page)? } else { open.take_page(tx, mailbox, &page, &mut passed)? };
+            let is_taken = if keeps {
+                tx.incoming().keep_ahead(&mailbox, &page)?
+            } else {
+                open.take_page(tx, mailbox, &page, &mut passed)?
+            };
             if !is_taken {
                 return Ok(Heard::Wrong);
             }
@@ -236,7 +256,14 @@ impl Reading {
         Ok(())
     }
 
-    fn fail(&mut self, tx: &Tx, network: &mut Network, now: Moment, open: &Open, failure: Failure) -> Result<()> {
+    fn fail(
+        &mut self,
+        tx: &Tx,
+        network: &mut Network,
+        now: Moment,
+        open: &Open,
+        failure: Failure,
+    ) -> Result<()> {
         // A subscription that ends after it has caught up was no failed fetch.
         if open.resting_since.is_none() {
             let cursor = tx.incoming().mailbox(&self.mailbox)?.map_or(open.cursor, |stored| stored.cursor);
@@ -270,7 +297,8 @@ impl Stream {
             spare,
         };
         self.exchange.ask(network, now, ask);
-        let open = Open { started: now, fetch, cursor: stored.cursor, resting_since: None, pages: Vec::new() };
+        let open =
+            Open { started: now, fetch, cursor: stored.cursor, resting_since: None, pages: Vec::new() };
         self.open = self.exchange.is_open().then_some(open);
     }
 
@@ -291,7 +319,13 @@ impl Open {
     }
 
     /// Moves the cursor past a page, and then past those that were kept ahead and join on to it.
-    fn take_page(&mut self, tx: &Tx, mailbox: MailboxId, page: &Page, passed: &mut Vec<PageSeen>) -> Result<bool> {
+    fn take_page(
+        &mut self,
+        tx: &Tx,
+        mailbox: MailboxId,
+        page: &Page,
+        passed: &mut Vec<PageSeen>,
+    ) -> Result<bool> {
         let Some(digests) = tx.incoming().take_page(&mailbox, page)? else { return Ok(false) };
         passed.push(self.pass(mailbox, page, digests));
         while matches!(self.fetch.span, Span::Before(_))

@@ -72,12 +72,14 @@ impl Incoming<'_> {
     /// Moves the cursor past the page that was kept ahead and starts just `after` a number, if there is one.
     pub fn pass_ahead(&self, name: &MailboxId, after: u64) -> Result<Option<(Page, Digests)>> {
         let ahead = self.0.db.ahead();
-        let Some((page, expires_at)) = ahead.first::<Kept>(name)?.filter(|(page, _)| page.after == after) else {
+        let Some((page, expires_at)) = ahead.first::<Kept>(name)?.filter(|(page, _)| page.after == after)
+        else {
             return Ok(None);
         };
         let life = expires_at.0.saturating_sub(self.0.wall().0) / 1000;
         // What it said of the end and of losses is old news.
-        let page = Page { end: false, loss: None, expires_in_seconds: life.try_into().unwrap_or(u32::MAX), ..page };
+        let page =
+            Page { end: false, loss: None, expires_in_seconds: life.try_into().unwrap_or(u32::MAX), ..page };
         let digests = self.take_page(name, &page)?;
         ahead.discard(name, page.next())?;
         Ok(digests.map(|digests| (page, digests)))
@@ -106,7 +108,8 @@ impl Tx<'_> {
     /// Does for a message that was shown early all that had to wait for the cursor.
     pub(crate) fn pass_early(&self, shown_as: Row, arrival: Option<&Arrival>) -> Result<()> {
         let Some(digest) = self.db.ahead().unmark(shown_as)? else { return Ok(()) };
-        let reserved = arrival.map(|at| self.db.ahead().row_for(&at.mailbox, at.number)).transpose()?.flatten();
+        let reserved =
+            arrival.map(|at| self.db.ahead().row_for(&at.mailbox, at.number)).transpose()?.flatten();
         // It moves only if its page was discarded, and with it the rows for those before it.
         let row = self.db.messages().move_to(shown_as, reserved)?;
         self.changes.borrow_mut().downloads |= row != shown_as;

@@ -122,7 +122,10 @@ impl Tx<'_> {
         if !outgoing {
             self.remember(&conversation, &record, Some(row))?;
             // It was shown early, and the note that it waits for the cursor is lost.
-            if phase == Phase::UnderWay && !self.lacks_parts(row, &record)? && !self.db.ahead().is_early(row)? {
+            if phase == Phase::UnderWay
+                && !self.lacks_parts(row, &record)?
+                && !self.db.ahead().is_early(row)?
+            {
                 self.db.messages().deliver(row)?;
             }
         }

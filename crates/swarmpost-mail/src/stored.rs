@@ -48,7 +48,8 @@ pub(crate) fn parts(record: &Record) -> u16 {
 /// Whether a message's head holds all of its text, and what a person needs to recognise a picture.
 pub(crate) fn head_shows_it(record: &Record) -> bool {
     let Body::Chat { file_name, parts: Some(parts), .. } = &record.body else { return true };
-    let ending = file_name.as_deref().and_then(|name| name.rsplit_once('.')).map(|(_, end)| end.to_lowercase());
+    let ending =
+        file_name.as_deref().and_then(|name| name.rsplit_once('.')).map(|(_, end)| end.to_lowercase());
     parts.text_bytes == 0 && !matches!(ending.as_deref(), Some("jpg" | "jpeg" | "png" | "gif" | "webp"))
 }
 

@@ -58,7 +58,9 @@ impl Tx<'_> {
 
     /// Shows a head that is ahead of the cursor, if it is a new one for a person to read. All else waits.
     pub(crate) fn show_head(&self, arrival: &Arrival, opened: Opened) -> Result<()> {
-        if !matches!(opened.content, Content::Chat { .. }) || !self.first_sight(&arrival.mailbox, arrival.id)? {
+        if !matches!(opened.content, Content::Chat { .. })
+            || !self.first_sight(&arrival.mailbox, arrival.id)?
+        {
             return Ok(());
         }
         let digest = opened.content.digest();
@@ -79,13 +81,21 @@ impl Tx<'_> {
             (stored::body(content), stamp.device, stamp.sequence, stamp.written_at, self.wall());
         let record =
             Record { mailbox, id, from: from.0, device, sequence, written_at, stored_at, body, to: None };
-        let is_repeat = conversation.map_or(Ok(false), |conversation| self.is_repeat(&conversation, &record))?;
+        let is_repeat =
+            conversation.map_or(Ok(false), |conversation| self.is_repeat(&conversation, &record))?;
         Ok((conversation.filter(|_| !is_repeat), record))
     }
 
-    fn add_received(&self, arrival: &Arrival, conversation: &PublicKey, record: &Record, is_early: bool) -> Result<Row> {
+    fn add_received(
+        &self,
+        arrival: &Arrival,
+        conversation: &PublicKey,
+        record: &Record,
+        is_early: bool,
+    ) -> Result<Row> {
         let reserved = self.db.ahead().row_for(&arrival.mailbox, arrival.number)?;
-        let (row, has_parts) = (self.db.messages().add_at(reserved, conversation, record)?, stored::parts(record) > 0);
+        let (row, has_parts) =
+            (self.db.messages().add_at(reserved, conversation, record)?, stored::parts(record) > 0);
         self.remember(conversation, record, Some(row))?;
         if (is_early || has_parts) && stored::head_shows_it(record) {
             self.emit(Event::Shown { row, mailbox: record.mailbox, id: record.id });
@@ -177,7 +187,12 @@ impl Tx<'_> {
     }
 
     /// Shows a message before the first of those that overtook it.
-    pub(crate) fn show_where_written(&self, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
+    pub(crate) fn show_where_written(
+        &self,
+        row: Row,
+        conversation: &PublicKey,
+        record: &Record,
+    ) -> Result<()> {
         let source = |record: &Record| (record.from, record.mailbox, record.device);
         let mut recent = match self.db.messages().before(conversation, Some(row), OVERTAKERS_MAX.into()) {
             // A damaged neighbour must not stop the mailbox.

@@ -12,7 +12,7 @@ use swarmpost_client::{Address, Draft, Event, Identity, Message, PageSeen, Recei
 use swarmpost_map::Pass;
 use swarmpost_wire::link::LinkId;
 
-use crate::ledger::{Reading, Verdict};
+use crate::ledger::{Reading, Verdict, ensure};
 use crate::{World, copies::Witness, radio::Radio};
 
 const STEP_DELAY: Duration = Duration::from_micros(30);
@@ -38,6 +38,7 @@ pub(crate) struct Device {
     events: Vec<Event>,
     letters: BTreeMap<MessageId, Letter>,
     last_texts: BTreeMap<MailboxId, MessageId>,
+    shown: BTreeSet<MessageId>,
     delivered: BTreeSet<MessageId>,
 }
 
@@ -78,6 +79,7 @@ impl World {
             events: Vec::new(),
             letters: BTreeMap::new(),
             last_texts: BTreeMap::new(),
+            shown: BTreeSet::new(),
             delivered: BTreeSet::new(),
         });
         let worker = Worker(self.devices.len() - 1);
@@ -286,6 +288,11 @@ impl World {
                 let messages: Vec<_> = messages.iter().map(|(id, _)| (*id, None)).collect();
                 let time = witness.ok_or_else(unprompted)?.time;
                 self.ledger.page(mailbox, &Reading { after: cursor, expired, messages: &messages, end, time })
+            }
+            Event::Shown { id, .. } => {
+                let device = &mut self.devices[worker.0];
+                let is_new = device.shown.insert(*id) && !device.delivered.contains(id);
+                ensure(is_new, || format!("once: {id:?} was shown twice"))
             }
             Event::Delivered { id, .. } => {
                 if !self.devices[worker.0].delivered.insert(*id) {

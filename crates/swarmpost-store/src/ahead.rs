@@ -32,7 +32,8 @@ impl Ahead<'_> {
     /// Forgets its pages up to a number. Their messages stay.
     pub fn discard(&self, mailbox: &MailboxId, through: u64) -> Result<()> {
         let through = i64::try_from(through).unwrap_or(i64::MAX);
-        self.0.run("DELETE FROM pages_ahead WHERE mailbox = ? AND through <= ?", (mailbox.as_bytes(), through))
+        self.0
+            .run("DELETE FROM pages_ahead WHERE mailbox = ? AND through <= ?", (mailbox.as_bytes(), through))
     }
 
     /// The row that is set aside for an item.

@@ -164,7 +164,10 @@ impl Messages<'_> {
         }
         let new = self.free_row(reserved)?;
         self.use_rows_after(self.last_row()?.max(new.0))?;
-        self.0.run("UPDATE messages SET row = ?, display = ? WHERE row = ?", (new, new.0 * DISPLAY_STEP, row))?;
+        self.0.run(
+            "UPDATE messages SET row = ?, display = ? WHERE row = ?",
+            (new, new.0 * DISPLAY_STEP, row),
+        )?;
         for table in TABLES_BY_ROW {
             self.0.run(&format!("UPDATE {table} SET row = ? WHERE row = ?"), (new, row))?;
         }

@@ -360,7 +360,8 @@ impl Link {
             .context("the map has no key for a member")?;
         let path =
             Path { middle: *self.middles.choose(&mut self.random).context("the map has no middle")?, member };
-        let newest = if let Op::CatchUp(read) = &op { read.newest.into() } else { 0 };
+        let newest =
+            if let Op::Fetch(Fetch { span: Span::Newest(count), .. }) = op { count.into() } else { 0 };
         let owner = op.is_owner_only().then_some(&mailbox.key);
         let (onion, reader) = swarmpost_onion::seal(
             &Request { mailbox: mailbox.id, op },

@@ -25,11 +25,16 @@ const SYNC_LOOK_GAP: Duration = Duration::from_millis(100);
 pub struct HomeBackup(Store);
 
 impl World {
-    /// The smallest network, for groups. Their devices choose their own IDs, so pages are not held against the ledger.
+    /// The smallest network, for groups.
     pub fn for_groups(seed: u64) -> Self {
         let mut world = Self::new(seed, Self::layout_for_groups());
-        world.ledger.judges_pages = false;
+        world.allow_groups();
         world
+    }
+
+    /// Groups' devices choose their own IDs, so from now on pages are not held against the ledger.
+    pub fn allow_groups(&mut self) {
+        self.ledger.judges_pages = false;
     }
 
     fn layout_for_groups() -> Layout {

@@ -32,6 +32,7 @@ fn post(world: &mut World, from: Worker, group: PublicKey, count: usize) -> Vec<
 }
 
 fn groups(world: &mut World, admin: Worker, member: Worker, count: usize) -> Vec<PublicKey> {
+    world.allow_groups();
     let people = [world.address(member)];
     let name = world.address(admin);
     world.command(member, |tx| tx.add_contact("admin", &name)).unwrap();
@@ -60,14 +61,17 @@ fn homecoming(seed: u64, profile: Profile, texts: usize, posts: usize) -> [f64; 
     await_outbox(&mut world, bob, 5 * MINUTE);
 
     let (start, before) = (world.time(), world.traffic(alice).down_bytes);
-    let has = |world: &World, ids: &[MessageId]| shown(world, alice).is_superset(&ids.iter().copied().collect());
+    let has =
+        |world: &World, ids: &[MessageId]| shown(world, alice).is_superset(&ids.iter().copied().collect());
     world.set_online(alice, true);
     let newest = wait(&mut world, "the newest", MINUTE, |world| has(world, &own[texts - 50..]));
     assert!(delivered(&world, alice).iter().all(|id| !own[100..].contains(id)));
     let (mut live, mut send) = (Duration::ZERO, Duration::ZERO);
     for group in &groups[22..] {
         let ids = [write(&mut world, bob, alice, 1)[0], post(&mut world, bob, *group, 1)[0]];
-        wait(&mut world, "live mail to be saved", MINUTE, |world| ids.iter().all(|id| is_saved(world, bob, *id)));
+        wait(&mut world, "live mail to be saved", MINUTE, |world| {
+            ids.iter().all(|id| is_saved(world, bob, *id))
+        });
         live = live.max(wait(&mut world, "live mail", MINUTE, |world| has(world, &ids)));
         let id = write(&mut world, alice, bob, 1)[0];
         send = send.max(wait(&mut world, "a send", MINUTE, |world| is_saved(world, alice, id)));
@@ -77,13 +81,19 @@ fn homecoming(seed: u64, profile: Profile, texts: usize, posts: usize) -> [f64; 
     let bytes = world.traffic(alice).down_bytes - before;
     println!("{:?} for {bytes} bytes", world.time() - start);
     let needed = (all.len() * 450 * 8) as f64 / (f64::from(profile.down_kbit) * 1000.0);
-    [newest.as_secs_f64(), live.as_secs_f64(), send.as_secs_f64(), (world.time() - start).as_secs_f64() / needed]
+    [
+        newest.as_secs_f64(),
+        live.as_secs_f64(),
+        send.as_secs_f64(),
+        (world.time() - start).as_secs_f64() / needed,
+    ]
 }
 
 #[test]
 fn the_newest_and_live_mail_and_sends_pass_a_backlog_in_25_groups_on_a_satellite() {
     let runs: Vec<_> = (50..55).map(|seed| homecoming(seed, Profile::GEO, 2500, 20)).collect();
-    for (figure, (limit, worst)) in [(3.5, 5.0), (2.0, 3.0), (2.5, 4.0), (1.25, 1.4)].into_iter().enumerate() {
+    for (figure, (limit, worst)) in [(3.5, 5.0), (2.0, 3.0), (2.5, 4.0), (1.25, 1.4)].into_iter().enumerate()
+    {
         assert_usually_within(runs.iter().map(|run| run[figure]), limit, worst);
     }
 }
@@ -91,7 +101,8 @@ fn the_newest_and_live_mail_and_sends_pass_a_backlog_in_25_groups_on_a_satellite
 #[test]
 fn the_newest_and_live_mail_and_sends_pass_a_backlog_in_25_groups_on_2g() {
     let runs: Vec<_> = (55..60).map(|seed| homecoming(seed, Profile::EDGE, 800, 3)).collect();
-    for (figure, (limit, worst)) in [(7.0, 10.0), (3.0, 6.0), (2.5, 5.0), (1.3, 1.5)].into_iter().enumerate() {
+    for (figure, (limit, worst)) in [(7.0, 10.0), (3.0, 6.0), (2.5, 5.0), (1.3, 1.5)].into_iter().enumerate()
+    {
         assert_usually_within(runs.iter().map(|run| run[figure]), limit, worst);
     }
 }
@@ -112,7 +123,8 @@ fn rough_homecoming(seed: u64) {
     await_outbox(&mut world, bob, MINUTE);
     world.set_online(alice, true);
     for _ in 0..14 {
-        let (pause, count) = (world.random().random_range(SECOND..4 * SECOND), world.random().random_range(0..90));
+        let (pause, count) =
+            (world.random().random_range(SECOND..4 * SECOND), world.random().random_range(0..90));
         world.run(pause);
         match world.random().random_range(0..8) {
             0 => world.crash_worker(alice),
@@ -144,7 +156,9 @@ fn rough_homecoming(seed: u64) {
             Event::Shown { id, row, .. } | Event::Delivered { id, row, .. } => {
                 assert_eq!(rows.entry(*id).or_insert(*row), row, "seed {seed}");
             }
-            Event::Page(page) => assert_eq!(cursors.insert(page.mailbox, page.next).unwrap_or(0), page.cursor),
+            Event::Page(page) => {
+                assert_eq!(cursors.insert(page.mailbox, page.next).unwrap_or(0), page.cursor)
+            }
             Event::Gap { .. } if files.is_empty() => panic!("seed {seed}: {event:?}"),
             _ => {}
         }
@@ -154,7 +168,10 @@ fn rough_homecoming(seed: u64) {
         assert!(delivered(&world, alice).iter().filter(|id| sent.contains(id)).eq(&sent), "seed {seed}");
         assert!(sent.iter().map(|id| rows[id]).is_sorted(), "seed {seed}");
         let history = world.look(alice, |tx| tx.history(&conversation, None, u32::MAX));
-        assert!(history.iter().filter(|entry| entry.parts == 0).map(|entry| &entry.id).eq(&sent), "seed {seed}");
+        assert!(
+            history.iter().filter(|entry| entry.parts == 0).map(|entry| &entry.id).eq(&sent),
+            "seed {seed}"
+        );
     }
 }
 
