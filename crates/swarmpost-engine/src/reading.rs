@@ -22,10 +22,6 @@ use crate::retry::{Failure, Retry, is_final};
 /// Each hop watches the next, but a subscription is still opened again after this much silence, in case one has only dropped it.
 const RESUBSCRIBE_AFTER: Duration = Duration::from_mins(30);
 const POLL_INTERVAL_MIN: Duration = Duration::from_millis(10);
-/// A screen of 50, and room for what arrives while the worker connects.
-const NEWEST_OWN: u32 = 64;
-/// Live mail waits behind the newest posts of every group.
-const NEWEST_SHARED: u32 = 16;
 
 pub(crate) struct Reading {
     mailbox: MailboxId,
@@ -156,21 +152,22 @@ impl Reading {
         self.backlog.exchange.due_at().filter(|_| self.is_ahead)
     }
 
+    /// Asks on the front stream: for at most so many of the `newest` items, or else for all in order.
     pub(crate) fn ask(
         &mut self,
         tx: &Tx,
         network: &mut Network,
         now: Moment,
         follow: bool,
-        may_read_ahead: bool,
+        newest: Option<u32>,
     ) -> Result<()> {
         let Some(stored) = tx.incoming().mailbox(&self.mailbox)? else { return Ok(()) };
         let mut fetch = Fetch { cursor: stored.cursor, follow, record: stored.record, ..Fetch::default() };
         let mut ahead = None;
-        if may_read_ahead && !stored.in_order {
+        if let Some(count) = newest.filter(|_| !stored.in_order) {
             ahead = tx.incoming().ahead(&self.mailbox)?;
             fetch.cursor = ahead.map_or(stored.cursor, |ahead| ahead.last);
-            fetch.span = Span::Newest(if self.shared { NEWEST_SHARED } else { NEWEST_OWN });
+            fetch.span = Span::Newest(count);
         }
         self.is_ahead = ahead.is_some();
         if !self.is_ahead {
