@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from fleet import Fleet, Node, wait_until
-from ledger import VISIBLE_SECONDS, Person
+from ledger import VISIBLE_SECONDS, Person, Town
 
 Result = TypeVar("Result")
 
@@ -24,6 +24,11 @@ def everyone_reads(*people: Person) -> None:
     """Waits until all that was saved is due."""
     time.sleep(VISIBLE_SECONDS + 0.1)
     at_once(*(person.catch_up for person in people))
+
+
+def give_up_all(town: Town) -> None:
+    for letter in town.ledger.letters.values():
+        letter.given_up = True
 
 
 def back_up(fleet: Fleet, nodes: list[Node], name: str) -> None:

@@ -6,13 +6,25 @@ from itertools import count
 
 from fleet import wait_until
 from ledger import NEVER, Person, Town
-from scenes import at_once, back_up, everyone_reads, reboot, restore_machines, wipe
+from privacy import PLAINTEXT, public_key
+from scenes import at_once, back_up, everyone_reads, give_up_all, reboot, restore_machines, wipe
 
 
 def agree(town: Town, group: str, members: str, *devices: Person) -> None:
     for device in devices:
         listed = device.members(group)
         town.expect(listed == members.split(), "devices agree", (device.name, group, listed))
+
+
+def let_all_expire(town: Town) -> None:
+    town.must("network", "set", "--retention", "2s", "--yes")
+    writer, witness = town.people("writer witness")
+    writer.deliver(witness)
+    numbers = count()
+    give_up_all(town)
+    wait_until("expiry", lambda: '"expired"' in witness.restored(str(next(numbers))).fetch().said)
+    town.must("network", "set", "--retention", "14d")
+    town.fleet.settle()
 
 
 def copied_admins(town: Town, _: random.Random) -> None:
@@ -171,8 +183,7 @@ def lost_removal(town: Town, _: random.Random) -> None:
     town.expect(dan.send("team", 5).saved == NEVER, "a lost removal is put back")
     everyone_reads(cat, dan, ann)
 
-    for letter in town.ledger.letters.values():
-        letter.given_up = True
+    give_up_all(town)
     fleet.stop(storage)
     reboot(storage)
     wipe(storage)
@@ -197,13 +208,7 @@ def lost_phones(town: Town, _: random.Random) -> None:
     eve.boxes.discard("team")
     eve.change("leave", "team")
     town.expect(ann.remove("team", dan), "a removal is confirmed")
-    town.must("network", "set", "--retention", "2s", "--yes")
-    witness = town.people("witness")[0]
-    ann.deliver(witness).given_up = True
-    numbers = count()
-    wait_until("expiry", lambda: '"expired"' in witness.restored(str(next(numbers))).fetch().said)
-    town.must("network", "set", "--retention", "14d")
-    town.fleet.settle()
+    let_all_expire(town)
     twins = [person.restored() for person in (ann, bob, dan, eve)]
     cat.deliver("team")
     everyone_reads(*twins)
@@ -283,7 +288,102 @@ def forked_record(town: Town, _: random.Random) -> None:
     agree(town, "team", "ann* bob* cat eve", ann, bob, cat, eve)
 
 
+def moved_records(town: Town, draw: random.Random) -> None:
+    """Records outlive their mail, every disk that held them, and a move to other nodes."""
+    fleet, old = town.fleet, town.fleet.of("storage")
+    ann, bob, cat = town.people("ann bob cat")
+
+    def mentions() -> list[int]:
+        fleet.settle()
+        logs = [p.read_bytes() for p in old[0].folder.glob("data/groups/**/*") if p.is_file()]
+        return [sum(log.count(public_key(p.address)) for log in logs) for p in (ann, bob, cat)]
+
+    # The search of the nodes' disks then looks for the group's name too.
+    ann.create(PLAINTEXT, bob, cat)
+    at_once(bob.catch_up, cat.catch_up)
+    (fleet.root / "photo").write_bytes(draw.randbytes(20_000_000))
+    ann.must("send", PLAINTEXT, "--file", "photo", "--wait")
+    town.expect(ann.remove(PLAINTEXT, cat), "a removal is confirmed")
+    town.expect(mentions() == [1, 1, 1], "a member's key is stored only with their invitation")
+    let_all_expire(town)
+    for pair in (old[:2], old[2:4], old[4:]):
+        with fleet.killed(pair):
+            wipe(pair)
+        fleet.settle()
+    fleet.enrol([fleet.create("storage") for _ in old], "admit")
+    fleet.settle()
+    town.must("node", "retire", *map(fleet.name, old))
+    for node in old:
+        fleet.expect_retirement(node)
+    admin, member = ann.restored(), bob.restored()
+    at_once(admin.catch_up, member.catch_up)
+    town.expect(cat.send(PLAINTEXT, 5).saved == NEVER, "a removed member cannot post")
+    admin.deliver(PLAINTEXT)
+    member.deliver(PLAINTEXT)
+    everyone_reads(admin, member, bob, cat)
+
+
+def posts_across_keys(town: Town, draw: random.Random) -> None:
+    """An upload is cut, and a post is resent, on the two sides of a removal."""
+    fleet = town.fleet
+    ann, bob, cat, dan, eve = town.people("ann bob cat dan eve")
+    ann.create("team", bob, cat, dan)
+    at_once(bob.catch_up, cat.catch_up, dan.catch_up)
+    twice = bob.send("team", 0)
+    copy = bob.copied()
+    bob.flush(twice)
+    film = draw.randbytes(24_000_000)
+    (fleet.root / "film").write_bytes(film)
+    bob.must("send", "team", "--file", "film", "--timeout", 0)
+    for milliseconds in range(50, 5000, 25):
+        bob.must("send", ann.address, "hello", "--timeout", f"{milliseconds}ms")
+        if any(x["file"] and x["file"]["done_bytes"] for x in bob.must("outbox").lines):
+            break
+    town.expect("film" in bob.must("outbox").said, "the story cut an upload short")
+    town.expect(ann.remove("team", dan), "a removal is confirmed")
+    at_once(bob.flush, copy.flush)
+    ann.change("add", "team", eve)
+    eve.boxes.add("team")
+    everyone_reads(ann, cat, dan, eve)
+    for person in (ann, cat, dan, eve):
+        files = [path.read_bytes() for path in person.path.glob("downloads/*")]
+        town.expect(files == [film] * (person is not dan), "only members get a file", person.name)
+
+    # What a reader has deleted stays deleted when a restore makes her read again.
+    back_up(fleet, fleet.of("storage"), "before")
+    bob.deliver("team").given_up = True
+    cat.catch_up()
+    cat.must("delete", "--conversation", "team")
+    restore_machines(fleet, fleet.of("storage"), "before")
+    fleet.settle()
+    bob.deliver("team")
+    everyone_reads(ann, cat)
+    town.expect(len(cat.must("history", "team").lines) == 1, "deleted posts stay deleted")
+
+
+def too_many_groups(town: Town, _: random.Random) -> None:
+    """A device reads 250 groups, refuses the next aloud, and a restore brings them all."""
+    ann, bob = town.people("ann bob")
+    bob.must("contact", "add", "ann", ann.address)
+    for number in range(250):
+        ann.must("group", "create", f"site{number}", bob.address, "--timeout", 0)
+    answer = ann.run("group", "create", "another", "--timeout", 0)
+    town.expect(answer.code == 2, "a limit refuses aloud", answer.said)
+    ann.flush()
+    ann.deliver("site249")
+    bob.boxes.add("site249")
+    everyone_reads(bob)
+    bob.must("drop")
+    for twin in (ann.restored(), bob.restored()):
+        twin.catch_up()
+        groups = len(twin.must("group", "list").lines)
+        town.expect(groups == 250, "a restore brings every group back", (twin.name, groups))
+
+
 STORIES = [
+    moved_records,
+    posts_across_keys,
+    too_many_groups,
     copied_admins,
     comings_and_goings,
     many_groups,

@@ -13,6 +13,7 @@ from scenes import (
     at_once,
     back_up,
     everyone_reads,
+    give_up_all,
     mount_disk,
     reboot,
     restore_machines,
@@ -24,11 +25,6 @@ from wires import both_ways, dropping, new_machine
 def write_to_all(writer: Person, readers: list[Person]) -> None:
     for reader in readers:
         writer.deliver(reader)
-
-
-def give_up_all(town: Town) -> None:
-    for letter in town.ledger.letters.values():
-        letter.given_up = True
 
 
 def expect_refusal_to_start(town: Town, node: Node) -> None:

@@ -63,6 +63,11 @@ def upgrade(town: Town, new: Path) -> None:
     town.expect(early.code in (3, 4), "posts wait for the admin to move a group", early.said)
     waiting = bob.must("outbox").lines
     town.expect(all(x["group"] and x["reason"] for x in waiting), "they say why", waiting)
+    fleet.binary = old
+    for command in ("status", "repair"):
+        answer = bob.run(command)
+        town.expect(answer.code, "the released program leaves a new store alone", answer.said)
+    fleet.binary = new
     ann.flush(*anns)
     backup.flush()
     cat.flush(*cats)
