@@ -10,7 +10,7 @@ from record import now
 
 ACCEPT = ("network", "accept-loss", "directory")
 BRIEFLY = ("--timeout", "3s")
-REFUSED, UNKNOWN, UNREACHABLE = 3, 4, 5
+REFUSED, UNKNOWN, UNHEALTHY = 3, 4, 6
 
 
 class Controls:
@@ -80,9 +80,9 @@ class Controls:
         return self.fleet.must("network", "set") + self.fleet.must("network", "pass", "list")
 
     def expect_stranded_directory(self, when: str) -> None:
-        """It does not answer the present key, and `accept-loss` still offers to act."""
+        """It has no leader, and `accept-loss` still offers to act."""
         status = self.fleet.command("network", "status", *BRIEFLY)
         offer = self.fleet.command(*ACCEPT, *BRIEFLY)
         found = (status.returncode, offer.returncode, "--yes" in offer.stderr)
-        is_stranded = found == (UNREACHABLE, REFUSED, True)
+        is_stranded = found == (UNHEALTHY, REFUSED, True) and "has no leader" in status.stdout
         self.record.expect(is_stranded, "old-key", f"not stranded {when}: {status}, {offer}")
