@@ -37,7 +37,7 @@ These were reasoned through. Only the chosen one was built.
 - Removing a member who had filled the mailbox worked, and left it full. A fresh mailbox used to hide that. The quota now starts again with each posting key.
 - On real processes, the first `group create --wait` never ended: a saved invitation was sent again before the engine had looked at the store.
 - An audit on real processes found that a swarm's loss of the worker's list went unnoticed for a week, so a restore meanwhile found no groups. Each `sync` now looks.
-- Seed 3,882: a change was rejected because its author had been demoted, and a backup carried it out after they were promoted again. An intent now dies with its author's term.
+- Seed 3,882: a change was rejected because its author had been demoted, and a backup carried it out after they were promoted again. An intent now dies with its author's term. Seed 114,097 did the same with a last admin's stepping down, so a rejection now takes a record too.
 - Seed 1,818: a member who was added again, and left before hearing of it, named their old seat and stayed. A new leave now ends whatever seat its first look finds, unless the history shows that they were out in between.
 - The first 800 seeds found two faults. A leaver's notice went to an admin who was being replaced, and waited a week to be repeated. A file that a member was fetching as they left was marked lost, and stayed so when they were added again.
 

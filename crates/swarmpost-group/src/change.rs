@@ -24,6 +24,9 @@ const INTENTS_MAX: usize = 64;
 /// Names an intent in the group's history, so that no retry, copy or backup carries it out twice.
 pub type IntentId = [u8; 8];
 
+/// How an intent ended.
+pub type Outcome = (IntentId, Result<(), Rejection>);
+
 /// What an admin wants.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wish {
@@ -87,7 +90,7 @@ pub enum Rejection {
     #[error("a name is too long, or an address holds no usable key")]
     BadInput,
     /// The history no longer shows whether it was carried out, by a copy of this device say.
-    #[error("the group has changed too often since then; make the change again if it is still wanted")]
+    #[error("the group has changed too much since then; make the change again if it is still wanted")]
     Outdated,
     /// The record, or its shard, is full.
     #[error("the group's swarm has no room for it")]
@@ -98,11 +101,12 @@ pub enum Rejection {
 #[derive(Debug, Default)]
 pub struct Changed {
     /// Intents that are over, whatever becomes of `next`: in force already, or rejected.
-    pub settled: Vec<(IntentId, Result<(), Rejection>)>,
+    pub settled: Vec<Outcome>,
     /// The next record, if one is needed, and the key that reads under it.
     pub next: Option<(Held, SigningKey)>,
-    /// The intents that are carried out once `next` is in force. Any others wait for the record after it.
-    pub carried: Vec<IntentId>,
+    /// The intents that are over once `next` is in force. It lists the rejected ones too, or a backup could bring them
+    /// back at a better time. Any others wait for the record after it.
+    pub carried: Vec<Outcome>,
 }
 
 impl Group {
@@ -137,8 +141,9 @@ impl Group {
         let admin_since =
             self.state.admins.iter().find(|admin| admin.address == me).map_or(0, |admin| admin.since);
         for Intent { id, made_at, wish } in intents {
+            let listed = steps.iter().flat_map(|step| &step.intents).find(|(listed, _)| listed == id);
             let outcome = match &mut work {
-                _ if steps.iter().any(|step| step.intents.contains(id)) => Ok(()),
+                _ if let Some((_, outcome)) = listed => *outcome,
                 None => Err(Rejection::NotAdmin),
                 // It is from an earlier term as admin, at whose end it was rejected.
                 _ if admin_since > (*made_at).max(1) && !matches!(wish, Wish::Release(..)) => {
@@ -152,18 +157,17 @@ impl Group {
                 Some(_) if !changed.carried.is_empty() && wish.unseats(&me) => break,
                 Some(work) => match work.grant(wish) {
                     Ok(()) if work.events.is_empty() => Ok(()),
-                    Ok(()) => {
-                        changed.carried.push(*id);
+                    outcome => {
+                        changed.carried.push((*id, outcome));
                         continue;
                     }
-                    // It was judged by a state that may never be in force.
-                    Err(_) if !changed.carried.is_empty() => break,
-                    rejected => rejected,
                 },
             };
             changed.settled.push((*id, outcome));
         }
-        if let Some(work) = work.filter(|work| !work.events.is_empty() || self.state.needs_renewal) {
+        if let Some(work) = work
+            .filter(|work| !work.events.is_empty() || !changed.carried.is_empty() || self.state.needs_renewal)
+        {
             changed.next = Some(work.finish(self, changed.carried.clone(), oldest, random)?);
         }
         Some(changed)
@@ -325,7 +329,7 @@ impl Work {
     fn finish(
         mut self,
         group: &Group,
-        intents: Vec<IntentId>,
+        intents: Vec<Outcome>,
         oldest: u32,
         random: &mut impl CryptoRng,
     ) -> Option<(Held, SigningKey)> {

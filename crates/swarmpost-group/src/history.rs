@@ -5,7 +5,7 @@ use swarmpost_envelope::Address;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{HISTORY, RecordId};
 
-use crate::{IntentId, Secret};
+use crate::{Outcome, Secret};
 
 /// One record's change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,8 +16,8 @@ pub struct Step {
     pub by: Address,
     /// What it did, in order.
     pub events: Vec<Event>,
-    /// The intents that it carried out.
-    pub intents: Vec<IntentId>,
+    /// The intents that it carried out or rejected.
+    pub intents: Vec<Outcome>,
     /// The key that it replaced, and the record that had made that one.
     pub(crate) old_key: Option<(u32, Secret)>,
 }

@@ -15,7 +15,7 @@ mod secret;
 pub mod tracker;
 mod tree;
 
-pub use change::{Changed, Intent, IntentId, Rejection, Wish};
+pub use change::{Changed, Intent, IntentId, Outcome, Rejection, Wish};
 pub use charter::{Charter, Seat};
 pub use fork::Undone;
 pub use group::{Admin, Group, Shut, State, shelves_for};

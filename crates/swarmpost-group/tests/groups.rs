@@ -78,7 +78,12 @@ impl World {
         let after = Group::open(self.mailbox, self.swarm.clone(), &person(who), group.seat.leaf);
         let roster = after.ok().and_then(|group| group.roster()).unwrap_or_default();
         self.leaves.extend(roster.into_iter().map(|(address, seat)| (address, seat.leaf)));
-        changed.settled.first().map_or(Ok(()), |(_, outcome)| *outcome).map(|()| bytes)
+        changed
+            .settled
+            .first()
+            .or(changed.carried.first())
+            .map_or(Ok(()), |(_, outcome)| *outcome)
+            .map(|()| bytes)
     }
 }
 
@@ -249,6 +254,23 @@ fn an_intent_from_before_a_demotion_stays_rejected_after_a_promotion() {
             world.open(0).unwrap().change(person(0).address(), &intents, 0, &mut Random::seed_from_u64(1));
         assert_eq!(changed.unwrap().settled, [([1; 8], Err(Rejection::NotAdmin))]);
     }
+}
+
+#[test]
+fn an_intent_that_was_rejected_stays_so_when_it_could_be_carried_out() {
+    let mut world = World::new(2, false);
+    let intents = [Intent { id: [1; 8], made_at: 1, wish: Wish::Demote(addresses([0])) }];
+    let attempt = |world: &World| {
+        world
+            .open(0)
+            .unwrap()
+            .change(person(0).address(), &intents, 0, &mut Random::seed_from_u64(1))
+            .unwrap()
+    };
+    let next = attempt(&world).next.unwrap().0;
+    put(&mut world.swarm, &world.mailbox, &next, 1).unwrap();
+    world.change(0, Wish::Promote(addresses([1]))).unwrap();
+    assert_eq!(attempt(&world).settled, [([1; 8], Err(Rejection::LastAdmin))]);
 }
 
 #[test]

@@ -79,7 +79,7 @@ impl Tracker {
         let carried = self.upload.take().and_then(|upload| upload.carried);
         if let Some((carried, next)) = carried.zip(cx.archive.attempt.take()) {
             let group = self.open(cx.me, &next).ok();
-            self.settle(cx, group.as_ref(), &carried.into_iter().map(|id| (id, Ok(()))).collect::<Vec<_>>());
+            self.settle(cx, group.as_ref(), &carried);
             match group {
                 Some(group) => self.adopt(cx, group, Shelves::default()),
                 None => self.shut_out(cx),
@@ -96,7 +96,7 @@ impl Tracker {
                 self.settle(
                     cx,
                     None,
-                    &Vec::from_iter(carried.into_iter().map(|id| (id, Err(Rejection::NoRoom)))),
+                    &Vec::from_iter(carried.into_iter().map(|(id, _)| (id, Err(Rejection::NoRoom)))),
                 );
             }
             None => self.trouble = Some(Trouble::NoRoom),
@@ -149,7 +149,11 @@ impl Tracker {
         let Some((version, roster)) = cx.archive.moving.zip(group.roster()) else { return };
         cx.archive.moving = None;
         let steps = group.steps();
-        let moved_as = steps.first().filter(|step| step.number == 1).and_then(|step| step.intents.first());
+        let moved_as = steps
+            .first()
+            .filter(|step| step.number == 1)
+            .and_then(|step| step.intents.first())
+            .map(|(id, _)| id);
         let place = cx.archive.intents.iter().position(|intent| intent.id == version);
         let Some(place) = place.filter(|_| moved_as != Some(&version)) else { return };
         let intent = cx.archive.intents.remove(place);

@@ -144,6 +144,10 @@ impl Tracker {
             // They were added again while still a member, and asked to leave before they heard of it.
             self.entry.merge(&crate::Entry { left: [group.seat].into(), ..self.entry.clone() });
         }
+        if self.is_leave_new && !self.entry.left.contains(&group.seat) {
+            // The leave may be an old one that a backup has brought back, so they are asked to repeat it.
+            cx.effects.push(Effect::Rejected(Rejection::Outdated));
+        }
         self.is_leave_new &= self.standing == Standing::Leaving && self.entry.left.contains(&group.seat);
         match self.standing {
             Standing::Member | Standing::Invited if self.entry.left.contains(&group.seat) => {

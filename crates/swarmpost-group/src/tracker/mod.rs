@@ -15,7 +15,7 @@ use swarmpost_envelope::{Address, Identity};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{Known, Put, RecordId, Shelves};
 
-use crate::{Charter, Entry, Group, Intent, IntentId, Rejection, Seat, Secret, State, Step, Wish};
+use crate::{Charter, Entry, Group, Intent, IntentId, Outcome, Rejection, Seat, Secret, State, Step, Wish};
 
 /// How often a device renews a record's lease, and repeats an invitation or a leave that has had no effect.
 pub const REPEAT_AFTER: Duration = Duration::from_hours(7 * 24);
@@ -131,7 +131,7 @@ struct Upload {
     piece: u16,
     reader: Secret,
     /// Present for a change, and absent for a record that is only sent again.
-    carried: Option<Vec<IntentId>>,
+    carried: Option<Vec<Outcome>>,
 }
 
 /// The large part of what a device keeps for a group, which reading and posting do not need.
@@ -349,12 +349,7 @@ impl Tracker {
     }
 
     /// Ends the intents that are in `outcomes`, and invites whom they added.
-    fn settle(
-        &mut self,
-        cx: &mut Context<impl CryptoRng>,
-        group: Option<&Group>,
-        outcomes: &[(IntentId, Result<(), Rejection>)],
-    ) {
+    fn settle(&mut self, cx: &mut Context<impl CryptoRng>, group: Option<&Group>, outcomes: &[Outcome]) {
         for (id, outcome) in outcomes {
             let Some(place) = cx.archive.intents.iter().position(|intent| intent.id == *id) else { continue };
             match (outcome, cx.archive.intents.remove(place).wish) {
