@@ -58,6 +58,14 @@ impl Tombstone {
         disk.replace(&path(self.identity.group), &with_checksum(codec::encode_versioned(VERSION, self)))
     }
 
+    /// Blocks.
+    pub fn remove(&self, disk: &Arc<dyn Disk>) -> io::Result<()> {
+        match disk.remove(&path(self.identity.group)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => disk.sync_folder(FOLDER),
+        }
+    }
+
     /// Whether the group was given up under that configuration of `history`, or a later one.
     pub fn buries(&self, history: History, config_index: u64) -> bool {
         self.identity.history.number > history.number

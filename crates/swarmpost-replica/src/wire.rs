@@ -106,10 +106,10 @@ pub enum Body {
         index: u64,
         bytes: u64,
     },
-    /// The sender has no leader, or may have been removed. It has committed this entry.
-    AskWhere(Position),
+    /// The sender has no leader, or may have been removed, or may have diverged.
+    AskWhere(Committed),
     Where(Whereabouts),
-    /// The sender has committed another entry in that one's place.
+    /// The sender has committed something else.
     Diverged,
     /// Asks for an entry that is damaged at the sender.
     Fetch(Position),
@@ -189,6 +189,14 @@ pub struct SnapshotPart {
     pub total_bytes: u64,
     pub offset: u64,
     pub bytes: Bytes,
+}
+
+/// What a copy takes to be committed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Committed {
+    pub last: Position,
+    /// Its log may not reach this yet.
+    pub config_index: u64,
 }
 
 /// What a copy or a tombstone has fsynced about where the group is.

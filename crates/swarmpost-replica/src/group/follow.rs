@@ -48,9 +48,14 @@ impl Group {
     }
 
     pub(super) fn on_heartbeat(&mut self, node: &mut Node, from: NodeId, heartbeat: Heartbeat) {
-        let Heartbeat { term, commit, leader_commit, read_round, cleared, unseated, .. } = heartbeat;
+        let Heartbeat { term, commit, leader_commit, config_index, read_round, cleared, unseated } =
+            heartbeat;
         if term >= self.raft.term && (self.contradicts(commit) || self.contradicts(leader_commit)) {
             return self.set_aside_as_diverged();
+        }
+        // The leader may only be an fsync behind, but the others can tell.
+        if config_index < self.membership.index && self.membership.index <= leader_commit.index {
+            self.ask_where_now_and_then(node);
         }
         // The library is given no commit index: it would take one on trust, and panic if the log were shorter.
         self.learn_commit(commit);

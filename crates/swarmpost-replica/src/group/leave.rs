@@ -10,7 +10,7 @@ use crate::membership::Membership;
 use crate::node::Node;
 use crate::rule;
 use crate::tombstone::Tombstone;
-use crate::wire::{Body, Position, Whereabouts};
+use crate::wire::{Body, Committed, Position, Whereabouts};
 
 /// How often a copy that has no leader, or has been left out, asks where the group is.
 const ASK_PERIOD: Duration = Duration::from_millis(900);
@@ -30,26 +30,27 @@ pub struct Departure {
 impl Group {
     pub(super) fn ask_where(&mut self, node: &mut Node) {
         self.departure.asked_at = node.now;
+        let committed = Committed { last: self.commit_position(), config_index: self.membership.index };
         let known = self.newest_membership().members().chain(self.plan.holders.iter().copied());
         for id in known.filter(|id| *id != self.me).collect::<BTreeSet<_>>() {
-            self.send(node, id, Body::AskWhere(self.commit_position()));
+            self.send(node, id, Body::AskWhere(committed));
         }
     }
 
-    pub(super) fn on_ask_where(&mut self, node: &mut Node, from: NodeId, commit: Position) {
-        if self.contradicts(commit) {
+    pub(super) fn on_ask_where(&mut self, node: &mut Node, from: NodeId, theirs: Committed) {
+        if self.contradicts(theirs.last) || self.never_had_configuration(theirs.config_index) {
             self.send(node, from, Body::Diverged);
         }
         self.tell_whereabouts(from);
         self.send_heartbeat(node, from);
     }
 
-    /// No leader ever speaks to a copy that is a member only by its own log, as after a restore of all the others.
+    /// A later backup, after a restore of everything, can hold members that the others never had. No append shows that.
     pub(super) fn on_diverged(&mut self, from: NodeId) {
         self.departure.diverged.insert(from);
         let holders = &self.plan.holders;
         let against = holders.iter().filter(|id| self.departure.diverged.contains(id)).count();
-        if !holders.contains(&self.me) && against > holders.len() / 2 {
+        if against > holders.len() / 2 {
             self.set_aside_as_diverged();
         }
     }
@@ -78,6 +79,9 @@ impl Group {
         from: NodeId,
         Whereabouts { membership, commit, holds, last }: Whereabouts,
     ) {
+        if self.never_had_configuration(membership.index) {
+            return self.send(node, from, Body::Diverged);
+        }
         self.learn_commit(commit);
         if let (Some(survey), Some(last)) = (&mut self.survey, last) {
             survey.logs.insert(from, last);
@@ -95,6 +99,16 @@ impl Group {
         self.leave_if_safe();
     }
 
+    /// Whether the log is committed up to `index`, and has had no change of members from there on.
+    fn never_had_configuration(&self, index: u64) -> bool {
+        self.last_config_index() < index && index <= self.raft.raft_log.committed.min(self.disk.scanned)
+    }
+
+    /// Of the last configuration in the log, committed or not.
+    fn last_config_index(&self) -> u64 {
+        self.disk.changes.back().unwrap_or(&self.disk.recorded.membership).index
+    }
+
     fn newest_membership(&self) -> &Membership {
         let heard = self.departure.newest.as_ref().map(|(membership, _)| membership);
         heard.filter(|heard| heard.index > self.membership.index).unwrap_or(&self.membership)
@@ -102,9 +116,8 @@ impl Group {
 
     fn leave_if_safe(&mut self) {
         let newest = self.newest_membership();
-        let may_be_rejoining = self.disk.changes.back().unwrap_or(&self.disk.recorded.membership).index
-            > newest.index
-            || !self.raft.raft_log.unstable_entries().is_empty();
+        let may_be_rejoining =
+            self.last_config_index() > newest.index || !self.raft.raft_log.unstable_entries().is_empty();
         let is_left_out = !newest.contains(self.me) && !newest.is_joint();
         if is_left_out
             && !self.is_superseded()
@@ -133,7 +146,13 @@ impl Group {
         let is_off_the_map =
             self.map_config_index() > self.membership.index && !self.plan.holders.contains(&self.me);
         let is_left_out = !self.newest_membership().contains(self.me);
-        if (is_adrift || is_off_the_map || is_left_out) && node.now - self.departure.asked_at >= ASK_PERIOD {
+        if is_adrift || is_off_the_map || is_left_out {
+            self.ask_where_now_and_then(node);
+        }
+    }
+
+    pub(super) fn ask_where_now_and_then(&mut self, node: &mut Node) {
+        if node.now - self.departure.asked_at >= ASK_PERIOD {
             self.ask_where(node);
         }
     }

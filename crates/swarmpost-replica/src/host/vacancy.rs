@@ -61,6 +61,7 @@ impl Replicas {
                 config_index
             }
             Body::Append(_) | Body::AskWhere(_) | Body::AskRead { .. } => 0,
+            Body::Diverged => return self.remove_false_tombstone(from, id),
             _ => return,
         };
         let answer = match body {
@@ -90,6 +91,18 @@ impl Replicas {
             _ => return,
         };
         self.send_without_copy(from, (id, history), answer);
+    }
+
+    /// One that a fellow holder contradicts is from a future that a restore of everything gave up.
+    fn remove_false_tombstone(&mut self, from: NodeId, id: GroupId) {
+        let holders = self.plans.get(&id).map_or(&[][..], |plan| &plan.holders);
+        if [self.node.settings.me, from].iter().all(|node| holders.contains(node))
+            && !self.parked.contains_key(&id)
+            && self.tombstones.get(&id).is_some_and(|tombstone| tombstone.remove(&self.data).is_ok())
+        {
+            tracing::warn!(group = %id, "this node never left the group, and will be refilled");
+            self.tombstones.remove(&id);
+        }
     }
 
     fn send_without_copy(&mut self, to: NodeId, (group, history): (GroupId, History), body: Body) {

@@ -4,6 +4,7 @@ use swarmpost_base::codec;
 use swarmpost_client::Message;
 use swarmpost_directory::admin::Request;
 use swarmpost_map::NodeRole;
+use swarmpost_sim::Backup;
 use swarmpost_wire::{peer::PeerFrame, report::Control};
 
 use crate::*;
@@ -67,6 +68,33 @@ fn a_directory_node_forgets_what_it_read_from_a_log_that_is_set_aside() {
 
 #[test]
 fn a_node_that_was_a_member_only_in_a_lost_future_sets_that_copy_aside() {
+    give_a_node_its_lost_future(|world, spare, backup| world.roll_back(spare, backup));
+}
+
+#[test]
+fn a_node_that_has_the_members_of_a_lost_future_and_none_of_its_entries_sets_that_copy_aside() {
+    give_a_node_its_lost_future(|world, spare, backup| world.copy_files(spare, backup, "groups/0/base"));
+}
+
+#[test]
+fn a_member_that_left_only_in_a_lost_future_is_refilled_in_spite_of_its_tombstone() {
+    let (mut world, mailbox, [.., leaver]) = swarm::<6>();
+    let backup = world.backup_everything();
+    world.retire(leaver);
+    world.wait_for("its exit", seconds(60), |world| !world.is_running(leaver));
+    let lost_future = world.backup(leaver);
+    world.restore_everything(&backup);
+    world.start_new_history();
+    world.save_many(&mailbox, 40);
+
+    world.roll_back(leaver, &lost_future);
+    world.heal();
+    world.kill(leaver);
+    world.start(leaver);
+    world.wait_for("its copy to count again", seconds(1), |world| is_current(world, leaver));
+}
+
+fn give_a_node_its_lost_future(restore: fn(&mut World, NodeId, &Backup)) {
     let mut world = World::new(1, Layout { storage: 8, ..Layout::default() });
     let mailbox = world.mailbox();
     let (members, backup) = (world.members(&mailbox), world.backup_everything());
@@ -82,7 +110,7 @@ fn a_node_that_was_a_member_only_in_a_lost_future_sets_that_copy_aside() {
     world.save_many(&mailbox, 40);
 
     world.power_cut(spare);
-    world.roll_back(spare, &lost_future);
+    restore(&mut world, spare, &lost_future);
     world.heal();
     assert!(!world.members(&mailbox).contains(&spare));
 }
