@@ -7,8 +7,9 @@ use swarmpost_base::{Moment, NodeId, Now, ShardId};
 use swarmpost_map::{Network, NodeState, Roster, ShardPlan};
 use swarmpost_wire::report::{NodeReport, ShardReport, report_interval};
 
-/// Long enough that a passing storm moves nothing.
 const LOAD_MEMORY: Duration = Duration::from_secs(60);
+/// A load is lasting once it has held for a whole one of these, and since. No storm is that long.
+const LOAD_PERIOD: Duration = Duration::from_mins(5);
 /// How long a running node may take to learn that it has been admitted.
 const ENROLMENT_WAIT: Duration = Duration::from_secs(5);
 /// So few silent nodes are never a reason for the directory to doubt itself.
@@ -28,6 +29,9 @@ pub(crate) struct Fleet {
     lost_in: BTreeMap<NodeId, u64>,
     /// Requests a second, for each shard.
     loads: Vec<f64>,
+    /// The least that each has been in the last period, and in this one.
+    least_loads: Vec<[f64; 2]>,
+    load_period_began: Moment,
 }
 
 pub(crate) struct Sighting {
@@ -57,6 +61,8 @@ impl Fleet {
             listed_since: roster.nodes.keys().map(|&node| (node, now)).collect(),
             lost_in: BTreeMap::new(),
             loads: vec![0.0; shard_count as usize],
+            least_loads: vec![[0.0; 2]; shard_count as usize],
+            load_period_began: now,
         }
     }
 
@@ -118,6 +124,13 @@ impl Fleet {
         let roster = &network.roster;
         let decay = (-(now - self.now).as_secs_f64() / LOAD_MEMORY.as_secs_f64()).exp();
         self.loads.iter_mut().for_each(|load| *load *= decay);
+        let is_new_period = now - self.load_period_began >= LOAD_PERIOD;
+        if is_new_period {
+            self.load_period_began = now;
+        }
+        for (least, &load) in self.least_loads.iter_mut().zip(&self.loads) {
+            *least = if is_new_period { [least[1], load] } else { [least[0], least[1].min(load)] };
+        }
         self.now = now;
         self.patience = patience(roster);
         self.sightings.retain(|node, _| roster.nodes.contains_key(node));
@@ -232,6 +245,12 @@ impl Fleet {
 
     pub fn load(&self, shard: ShardId) -> f64 {
         self.loads[shard.0 as usize]
+    }
+
+    /// The part of the shard's load that is too new to be lasting.
+    pub fn surge(&self, shard: ShardId) -> f64 {
+        let [before, lately] = self.least_loads[shard.0 as usize];
+        self.load(shard) - before.min(lately)
     }
 
     /// The median of the clocks, less the leader's.

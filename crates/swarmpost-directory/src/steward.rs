@@ -161,6 +161,7 @@ impl Draft {
         let weigh = |(shard, plan): (ShardId, _)| Weight {
             bytes: fleet.view(shard, plan).bytes,
             requests_per_second: fleet.load(shard),
+            surge_per_second: fleet.surge(shard),
             in_transit: self.map.placement(shard).swarm != self.ledger.layout.shards[shard.0 as usize],
         };
         (0..).map(ShardId).zip(&self.roster.shards).map(weigh).collect()

@@ -301,9 +301,10 @@ fn a_passing_storm_moves_nothing_and_a_lasting_one_moves_the_neighbours() {
             bench.run(1);
         }
     };
-    storm(&mut bench, 10);
+    bench.run(280);
+    storm(&mut bench, 300);
     assert_eq!(bench.moving(), []);
-    storm(&mut bench, 60);
+    storm(&mut bench, 340);
     let status = survey::status(NodeId(1), &bench.state.network, &bench.state.ledger, &bench.fleet, false);
     let moving: Vec<_> = status.shards.iter().filter(|shard| shard.moving.is_some()).collect();
     assert!(status.shards[0].hot && moving.len() == 9);

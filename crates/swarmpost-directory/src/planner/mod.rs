@@ -56,6 +56,8 @@ pub struct Weight {
     pub bytes: u64,
     /// Over all members.
     pub requests_per_second: f64,
+    /// The part of that which is only minutes old.
+    pub surge_per_second: f64,
     /// Whether it has yet to reach its planned swarm, so that sending it elsewhere wastes little.
     pub in_transit: bool,
 }

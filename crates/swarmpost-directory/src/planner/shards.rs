@@ -158,10 +158,12 @@ impl<'a> Table<'a> {
         }
     }
 
-    /// A hot shard stays where it is, since copying it would add to the load. Its neighbours leave.
+    /// A hot shard stays where it is, since copying it would add to the load. Its neighbours leave, but not
+    /// for a storm, which would be over by the time that their copying had made it worse.
     fn clear_around_hot_shards(&mut self) {
         let load = |shard: usize| self.weights[shard].requests_per_second;
-        let mut hot: Vec<_> = (0..self.weights.len()).filter(|&shard| load(shard) > self.hot_load).collect();
+        let is_hot = |&shard: &usize| load(shard) - self.weights[shard].surge_per_second > self.hot_load;
+        let mut hot: Vec<_> = (0..self.weights.len()).filter(is_hot).collect();
         hot.sort_by(|&a, &b| load(b).total_cmp(&load(a)));
         for shard in hot {
             let swarm = self.homes[shard];
