@@ -10,6 +10,7 @@ use swarmpost_base::{MailboxId, MessageId, Moment, NodeId};
 use swarmpost_onion::{MiddleFailure, ReadError, ReplyReader};
 use swarmpost_wire::link::{Breakage, Down, StreamId};
 use swarmpost_wire::mail::Reply;
+use swarmpost_wire::peer::QUEUE_WAIT_MAX;
 
 use crate::Output;
 use crate::link::{Link, Owed};
@@ -120,6 +121,8 @@ enum Stage {
     Unsent,
     Asked,
     Late,
+    /// The member has it, and is busy. Asking again would only go to the back of a queue.
+    Queued,
     Flowing,
     /// A subscription with nothing more to say for now.
     Resting,
@@ -204,7 +207,10 @@ impl Requests {
                 .reduce(|(at, bytes), (other_at, other_bytes)| (at.min(other_at), bytes + other_bytes)),
             anything: !self.flights.is_empty() || !self.reports.is_empty(),
             mid_stream: self.flights.values().any(|flight| flight.stage == Stage::Flowing),
-            following: self.flights.values().any(|flight| flight.stage == Stage::Resting),
+            following: self
+                .flights
+                .values()
+                .any(|flight| matches!(flight.stage, Stage::Resting | Stage::Queued)),
         }
     }
 
@@ -307,6 +313,13 @@ impl Requests {
                 return None;
             }
         };
+        if flight.request.reader.is_queued() && !last {
+            // No middle gets to hold up a write.
+            if flight.request.class != Class::Write {
+                (flight.stage, flight.clock) = (Stage::Queued, now);
+            }
+            return None;
+        }
         let (Request { class, bytes, mailbox, started, .. }, alone) = (&flight.request, flight.spares == 0);
         let (class, answered) = (
             *class,
@@ -406,6 +419,7 @@ impl Flight {
         let queued = if link.busy_at > self.request.started { link.rtt } else { Duration::ZERO };
         match self.stage {
             Stage::Unsent | Stage::Resting => None,
+            Stage::Queued => Some((self.clock + QUEUE_WAIT_MAX).max(self.excuse.until) + wait + 2 * link.rtt),
             Stage::Late => Some(
                 self.clock.max(link.busy_at.min(self.clock + LATE_GRACE)) + wait + 3 * link.rtt + LATE_GRACE,
             ),

@@ -30,6 +30,11 @@ impl Circuit {
     }
 }
 
+/// Has the middle tell a reader to wait. The middle passes on only the first, and none after a reply.
+pub fn queued(cx: &mut Context<'_>, (middle, circuit): CircuitKey) {
+    cx.send(middle, PeerFrame::Back(circuit, Back::Queued));
+}
+
 /// Tells the middle that this member has no such circuit.
 pub fn reset(cx: &mut Context<'_>, (middle, circuit): CircuitKey) {
     cx.send(middle, PeerFrame::Back(circuit, Back::Reset));

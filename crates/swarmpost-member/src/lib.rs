@@ -7,7 +7,8 @@
 //! socket and reads no clock.
 //!
 //! ```text
-//! member ─┬─ errands ── shards ── leader     sends, probes and drops: reach the leader, be judged, await the commit
+//! member ─┬─ queue                           onions that wait their turn
+//!         ├─ errands ── shards ── leader     sends, probes and drops: reach the leader, be judged, await the commit
 //!         ├─ reads                           pages, parts and push, under credit
 //!         └─ shards ── shard ── ledger       committed commands become counters, slots and IDs
 //!                   └─ keeper ── index       which are saved in batches, and rebuilt if in doubt
@@ -26,6 +27,7 @@ mod member;
 mod metrics;
 mod peer;
 mod placement;
+mod queue;
 mod reads;
 mod shard;
 mod shards;

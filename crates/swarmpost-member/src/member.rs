@@ -7,19 +7,20 @@ use rand::{RngExt, SeedableRng};
 use swarmpost_base::{Moment, NodeId, Now, Random};
 use swarmpost_map::Founder;
 use swarmpost_map::NodeRole;
-use swarmpost_onion::Opened;
+use swarmpost_onion::{Opened, UncheckedRequest};
 use swarmpost_replica::{Io, Replicas, Settings};
 use swarmpost_service::{Action, Context, Disks, Event, Exit, Role};
 use swarmpost_wire::mail::{Reply, Request};
 use swarmpost_wire::peer::{Forward, PeerFrame};
 use swarmpost_wire::report::{CopyHealth, Order, RoleReport, ShardReport};
 
-use crate::circuit::{self, Circuit, CircuitKey};
+use crate::circuit::{self, Circuit};
 use crate::errands::Errands;
 use crate::index::Index;
 use crate::metrics::Totals;
 use crate::peer::Message;
 use crate::placement;
+use crate::queue::{Line, Onion, Place, Queue};
 use crate::reads::Reads;
 use crate::shard::Standing;
 use crate::shards::Shards;
@@ -30,10 +31,21 @@ const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
 /// No leader's answer is longer. It goes to the worker whole, with no wait for credit.
 const OUTCOME_BYTES_MAX: usize = 1024;
 
+// One turn's work on new onions, which takes a few milliseconds. Replication and pings are heard between turns.
+const SENDS_PEELED_PER_TURN: usize = 64;
+/// More than are started, so that a crowd is soon in its own line.
+const READS_PEELED_PER_TURN: usize = 48;
+const READS_STARTED_PER_TURN: usize = 16;
+/// While streams are left over from the last turn, new reads are better off in the queue, where they are told to wait.
+const READS_STARTED_PER_FULL_TURN: usize = 2;
+
 /// A storage node's logic.
 pub struct Member {
     me: NodeId,
     shards: Shards,
+    queue: Queue,
+    /// In this turn.
+    sends_peeled: usize,
     errands: Errands,
     reads: Reads,
     totals: Totals,
@@ -79,6 +91,8 @@ impl Member {
         Ok(Self {
             me,
             shards: Shards::new(replicas, index, network, now, Random::from_rng(random)),
+            queue: Queue::default(),
+            sends_peeled: 0,
             errands: Errands::new(random.random::<u64>() / 2),
             reads: Reads::default(),
             totals: Totals::default(),
@@ -86,7 +100,40 @@ impl Member {
         })
     }
 
-    fn open_circuit(&mut self, cx: &mut Context<'_>, key: CircuitKey, header: &[u8], payload: Bytes) {
+    /// Sends are taken as they come, for as long as the turn's share lasts.
+    fn peel_sends(&mut self, cx: &mut Context<'_>) {
+        while self.sends_peeled < SENDS_PEELED_PER_TURN
+            && let Some(next) = self.queue.next_in(Line::Sends)
+        {
+            self.sends_peeled += 1;
+            self.advance(cx, next);
+        }
+    }
+
+    fn serve_queue(&mut self, cx: &mut Context<'_>) {
+        self.peel_sends(cx);
+        self.sends_peeled = 0;
+        for _ in 0..READS_PEELED_PER_TURN {
+            let Some(next) = self.queue.next_in(Line::Reads) else { break };
+            self.advance(cx, next);
+        }
+        let is_full = self.reads.wake_at(cx.now.moment) == Some(cx.now.moment);
+        for _ in 0..if is_full { READS_STARTED_PER_FULL_TURN } else { READS_STARTED_PER_TURN } {
+            let Some(next) = self.queue.next_read() else { break };
+            self.advance(cx, next);
+        }
+        self.queue.review(cx, &mut self.totals);
+    }
+
+    fn advance(&mut self, cx: &mut Context<'_>, (place, onion): (Place, Onion)) {
+        match onion {
+            Onion::Sealed { header, payload } => self.peel(cx, place, &header, payload),
+            Onion::Read(read) => self.start(cx, read.0, read.1),
+        }
+    }
+
+    fn peel(&mut self, cx: &mut Context<'_>, place: Place, header: &[u8], payload: Bytes) {
+        let key = place.key;
         self.totals.onions += 1;
         let Opened { request, writer } = match cx.keyring.peel_member(header, payload, cx.random) {
             Ok(opened) => opened,
@@ -101,9 +148,19 @@ impl Member {
             Ok(unchecked) => unchecked,
             Err(refusal) => return self.decline(cx, circuit, &Reply::Declined(refusal)),
         };
+        let mailbox = unchecked.request.mailbox;
+        self.shards.count_request(cx.network.map.shard_of(&mailbox));
+        if unchecked.request.op.is_read() {
+            let read = Onion::Read(Box::new((circuit, unchecked)));
+            self.queue.join(cx, &mut self.totals, place, Line::Mailbox(mailbox), read);
+        } else {
+            self.start(cx, circuit, unchecked);
+        }
+    }
+
+    fn start(&mut self, cx: &mut Context<'_>, circuit: Circuit, unchecked: UncheckedRequest) {
         let request = &unchecked.request;
         let shard = cx.network.map.shard_of(&request.mailbox);
-        self.shards.count_request(shard);
         if !self.takes(request) {
             self.decline(cx, circuit, &Reply::Declined(placement::elsewhere(cx, shard)));
         } else if request.op.is_read() {
@@ -159,7 +216,7 @@ impl Member {
             self.life = Life::Draining(cx.now.moment + DRAIN_TIME_MAX);
         }
         if let Life::Draining(until) = self.life
-            && (self.errands.len() == 0 || cx.now.moment >= until)
+            && (self.queue.len() + self.errands.len() == 0 || cx.now.moment >= until)
         {
             self.errands.abandon(cx, &mut self.totals);
             if !self.shards.keeper.is_busy() {
@@ -187,13 +244,21 @@ impl Role for Member {
         match self.shards.replicas.handle(cx.now, event) {
             Some(Event::Peer(from, PeerFrame::Forward(circuit, forward))) => match forward {
                 Forward::Open { header, payload, .. } => {
-                    self.open_circuit(cx, (from, circuit), &header, payload)
+                    self.queue.arrive(cx, &mut self.totals, ((from, circuit), Line::Reads), header, payload)
+                }
+                Forward::OpenSend { header, payload } => {
+                    self.queue.arrive(cx, &mut self.totals, ((from, circuit), Line::Sends), header, payload);
+                    self.peel_sends(cx);
                 }
                 Forward::Credit(bytes) => self.reads.credit((from, circuit), bytes),
-                Forward::Close => self.reads.remove((from, circuit)),
+                Forward::Close => {
+                    self.queue.cancel((from, circuit));
+                    self.reads.remove((from, circuit));
+                }
             },
             Some(Event::Peer(from, PeerFrame::Member(bytes))) => self.hear(cx, from, &bytes),
             Some(Event::PeerDown(peer)) => {
+                self.queue.peer_down(peer);
                 self.errands.peer_down(peer);
                 self.reads.peer_down(peer);
             }
@@ -210,6 +275,7 @@ impl Role for Member {
 
     fn flush(&mut self, cx: &mut Context<'_>) -> Moment {
         let now = cx.now.moment;
+        self.serve_queue(cx);
         for (shard, recipients) in self.shards.advance(cx) {
             self.reads.shard_changed(&self.shards, shard, &recipients);
         }
@@ -226,7 +292,7 @@ impl Role for Member {
             self.shards.replicas.flush(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
         self.wind_down(cx);
         let index = self.shards.keeper.wake_at().filter(|_| self.life == Life::Serving);
-        [self.errands.wake_at(), self.reads.wake_at(now), index]
+        [(self.queue.len() > 0).then_some(now), self.errands.wake_at(), self.reads.wake_at(now), index]
             .into_iter()
             .flatten()
             .fold(replicas.min(self.shards.wake_at(now)), Moment::min)
@@ -270,6 +336,7 @@ impl Role for Member {
         let levels = [
             ("member_index_rebuilds_total", self.shards.rebuilds_total),
             ("member_mailboxes", ledgers.map(|ledger| ledger.mailbox_count() as u64).sum()),
+            ("member_onions_queued", self.queue.len() as u64),
             ("member_requests_waiting", self.errands.len() as u64),
             ("member_streams", self.reads.len() as u64),
             ("member_subscriptions", self.reads.subscriptions() as u64),

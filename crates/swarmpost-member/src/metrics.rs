@@ -7,6 +7,7 @@ use swarmpost_wire::mail::{NotSaved, Refusal, Reply};
 #[derive(Default)]
 pub struct Totals {
     pub onions: u64,
+    pub receipts: u64,
     pub forwarded: u64,
     pub slow_readers_reset: u64,
     onions_unreadable: u64,
@@ -55,11 +56,12 @@ impl Totals {
         } += 1;
     }
 
-    pub fn named(&self) -> [(&'static str, u64); 14] {
+    pub fn named(&self) -> [(&'static str, u64); 15] {
         [
             ("member_onions_total", self.onions),
             ("member_onions_unreadable_total", self.onions_unreadable),
             ("member_onions_replayed_total", self.onions_replayed),
+            ("member_receipts_total", self.receipts),
             ("member_forwarded_total", self.forwarded),
             ("member_slow_readers_reset_total", self.slow_readers_reset),
             ("member_sends_saved_total", self.sends_saved),

@@ -124,6 +124,11 @@ impl LayerOpener {
         Self { layer, cipher: None }
     }
 
+    /// Expects a salt again.
+    pub fn restart(&mut self) {
+        self.cipher = None;
+    }
+
     pub fn open<'a>(&mut self, frame: &'a mut [u8]) -> Option<&'a mut [u8]> {
         match &mut self.cipher {
             Some(cipher) => cipher.open(frame),

@@ -4,12 +4,13 @@ use bytes::Bytes;
 use rand::CryptoRng;
 use swarmpost_base::{NodeId, padding::padded_len};
 
-use crate::layer::{LayerSealer, MIDDLE_INFO, reply_overhead};
+use crate::layer::{Layer, LayerSealer, MIDDLE_INFO, reply_overhead};
 #[cfg(feature = "keyring")]
 use crate::{Keyring, PeelError};
 
-/// The first plaintext byte of a frame that the member wrote. Other values are a [`MiddleFailure`].
+/// The first plaintext byte of a frame that the member wrote. Other values are a receipt or a [`MiddleFailure`].
 pub(crate) const FROM_MEMBER: u8 = 0;
+pub(crate) const RECEIPT: u8 = 5;
 
 /// What the middle adds to a member's frame.
 pub(crate) const fn middle_overhead(first: bool) -> usize {
@@ -43,23 +44,37 @@ impl Keyring {
             member: NodeId(u32::from_le_bytes(*member)),
             header: Bytes::copy_from_slice(inner),
             payload,
-            circuit: MiddleCircuit(LayerSealer::new(&layer, random)),
+            circuit: MiddleCircuit { sealer: LayerSealer::new(&layer, random), unanswered: Some(layer) },
         })
     }
 }
 
 /// The middle's end of one reply stream.
-pub struct MiddleCircuit(LayerSealer);
+pub struct MiddleCircuit {
+    sealer: LayerSealer,
+    /// Kept until the first frame, in case that is a receipt.
+    unanswered: Option<Layer>,
+}
 
 impl MiddleCircuit {
     /// Adds the middle's layer to a member's frame.
     pub fn wrap(&mut self, frame: &[u8]) -> Bytes {
-        self.0.seal([&[FROM_MEMBER], frame], frame.len() + middle_overhead(self.0.is_first())).into()
+        self.unanswered = None;
+        self.sealer
+            .seal([&[FROM_MEMBER], frame], frame.len() + middle_overhead(self.sealer.is_first()))
+            .into()
+    }
+
+    /// A frame that tells the worker to wait, unless something has been said already. To the guard it looks like the empty
+    /// page that opens a subscription. The stream then starts afresh, so that the member's frames keep their padded lengths.
+    pub fn receipt(&mut self, random: &mut impl CryptoRng) -> Option<Bytes> {
+        let next = LayerSealer::new(&self.unanswered.take()?, random);
+        Some(std::mem::replace(&mut self.sealer, next).seal([&[RECEIPT], &[]], padded_len(0)).into())
     }
 
     /// A last frame that tells the worker what went wrong. To the guard it looks like an acknowledgment.
     pub fn fail(mut self, failure: MiddleFailure) -> Bytes {
-        self.0.seal([&[failure as u8], &[]], padded_len(0)).into()
+        self.sealer.seal([&[failure as u8], &[]], padded_len(0)).into()
     }
 }
 
@@ -75,7 +90,7 @@ pub enum MiddleFailure {
     /// The member could not open the onion, or dropped the circuit.
     #[error("the swarm member reset the circuit")]
     Reset = 3,
-    /// The middle is at its limit. The request went no further.
+    /// The middle or the member is at its limit. The request went no further.
     #[error("the middle relay is busy")]
     Busy = 4,
 }

@@ -15,7 +15,7 @@ use crate::layer::{
     Cipher, Layer, LayerOpener, MEMBER_INFO, MIDDLE_INFO, OWNER_PURPOSE, Seed, TAG_BYTES, header_name,
 };
 use crate::member::{LAST_FLAG, OwnerProof, REPLY_BYTES_MAX, signed_bytes};
-use crate::middle::FROM_MEMBER;
+use crate::middle::{FROM_MEMBER, RECEIPT};
 
 /// A node, and the key to seal its layer to.
 #[derive(Clone, Copy, Debug)]
@@ -103,7 +103,8 @@ pub fn seal(
     Cipher::for_payload(member_seed).seal(&mut payload, 0);
     Cipher::for_payload(middle_seed).seal(&mut payload, 0);
 
-    let reader = ReplyReader { layers, chosen: None, pending: BytesMut::new(), ended: false };
+    let reader =
+        ReplyReader { layers, chosen: None, pending: BytesMut::new(), ended: false, is_queued: false };
     Ok((Onion { bulk, twice: false, routes, payload: payload.into() }, reader))
 }
 
@@ -114,6 +115,7 @@ pub struct ReplyReader {
     chosen: Option<Box<(LayerOpener, LayerOpener)>>,
     pending: BytesMut,
     ended: bool,
+    is_queued: bool,
 }
 
 /// Why a reply stream is of no more use.
@@ -130,7 +132,8 @@ pub enum ReadError {
 impl ReplyReader {
     /// Opens the next frame, which came by `route`, and returns the replies that it completes.
     pub fn read(&mut self, route: u8, sealed: &[u8]) -> Result<Vec<Reply>, ReadError> {
-        if self.chosen.is_none() {
+        let is_first = self.chosen.is_none();
+        if is_first {
             let (middle, member) =
                 self.layers.get_mut(usize::from(route)).and_then(Option::take).ok_or(ReadError::Damaged)?;
             self.chosen = Some(Box::new((LayerOpener::new(middle), LayerOpener::new(member))));
@@ -140,6 +143,11 @@ impl ReplyReader {
         let mut frame = sealed.to_vec();
         let (&mut kind, inner) =
             middle.open(&mut frame).and_then(<[u8]>::split_first_mut).ok_or(ReadError::Damaged)?;
+        self.is_queued = is_first && kind == RECEIPT;
+        if self.is_queued {
+            middle.restart();
+            return Ok(Vec::new());
+        }
         if kind != FROM_MEMBER {
             return Err(MiddleFailure::from_kind(kind).map_or(ReadError::Damaged, ReadError::Middle));
         }
@@ -155,6 +163,11 @@ impl ReplyReader {
     /// The start of the reply that the next frames will complete.
     pub fn unfinished(&self) -> &[u8] {
         codec::decode_prefix::<usize>(&self.pending).map_or(&[], |(_, rest)| rest)
+    }
+
+    /// Whether the only frame so far is a receipt: the request is waiting its turn at the member.
+    pub fn is_queued(&self) -> bool {
+        self.is_queued
     }
 
     /// Whether the member itself ended the stream.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId};
-use swarmpost_map::NodeRole;
+use swarmpost_map::{Duty, NodeRole};
 use swarmpost_onion::{MiddleCircuit, MiddleFailure, PeelError};
 use swarmpost_service::Context;
 use swarmpost_wire::peer::{Back, CircuitId, Forward};
@@ -14,7 +14,7 @@ use crate::circuits::{Leg, back, forward, legs_with};
 use crate::{peers::Peers, role_of};
 
 const CIRCUITS_MAX: usize = 200_000;
-/// A member with this many onions unanswered for this long is behind. It cannot see that queue itself, so the middle pushes back.
+/// A member with this many onions unanswered for this long is behind. It has not even sent receipts, so the middle pushes back.
 const OVERDUE_MAX: usize = 32;
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 
@@ -34,6 +34,8 @@ pub struct Middle {
 struct Circuit {
     guard: Leg,
     layer: Box<MiddleCircuit>,
+    /// Whether the guard may still be waiting for another route.
+    is_hedge: bool,
 }
 
 impl Middle {
@@ -52,13 +54,26 @@ impl Middle {
                 }
             }
             Forward::Close => self.close(cx, guard),
+            Forward::OpenSend { .. } => back(cx, guard, Back::Reset),
         }
     }
 
     pub fn on_back(&mut self, cx: &mut Context<'_>, member: Leg, frame: Back) {
-        let Back::Reply { sealed, last } = frame else { return self.fail(cx, member, MiddleFailure::Reset) };
         let Some(circuit) = self.by_member.get_mut(&member) else { return };
-        back(cx, circuit.guard, Back::Reply { sealed: circuit.layer.wrap(&sealed), last });
+        let (sealed, last) = match frame {
+            Back::Reply { sealed, last } => (circuit.layer.wrap(&sealed), last),
+            // A send guard knows the sender, and sees one frame whatever the swarm.
+            Back::Queued if is_send_guard(cx, circuit.guard) => return,
+            Back::Queued => match circuit.layer.receipt(cx.random) {
+                Some(receipt) => (receipt, false),
+                None => return,
+            },
+            Back::Busy if circuit.is_hedge => return drop(self.remove(member)),
+            Back::Busy => return self.fail(cx, member, MiddleFailure::Busy),
+            Back::Reset => return self.fail(cx, member, MiddleFailure::Reset),
+        };
+        back(cx, circuit.guard, Back::Reply { sealed, last });
+        circuit.is_hedge = false;
         self.unanswered.remove(&member);
         if last {
             self.remove(member);
@@ -127,15 +142,16 @@ impl Middle {
         self.opened_total += 1;
         let member = (peeled.member, CircuitId(self.circuit_base + self.opened_total));
         self.by_guard.insert(guard, member);
-        self.by_member.insert(member, Circuit { guard, layer: Box::new(peeled.circuit) });
+        self.by_member.insert(member, Circuit { guard, layer: Box::new(peeled.circuit), is_hedge });
         self.unanswered.insert(member, cx.now.moment);
         peers.watch(guard.0, cx.now.moment);
         peers.expect(member.0, cx.now.moment);
-        forward(
-            cx,
-            member,
-            Forward::Open { header: peeled.header, payload: peeled.payload, is_hedge: false },
-        );
+        let (header, payload) = (peeled.header, peeled.payload);
+        let open = match is_send_guard(cx, guard) {
+            true => Forward::OpenSend { header, payload },
+            false => Forward::Open { header, payload, is_hedge: false },
+        };
+        forward(cx, member, open);
     }
 
     fn is_behind(&self, member: NodeId, now: Moment) -> bool {
@@ -168,4 +184,8 @@ impl Middle {
         self.unanswered.remove(&member);
         Some(circuit)
     }
+}
+
+fn is_send_guard(cx: &Context<'_>, (guard, _): Leg) -> bool {
+    cx.network.roster.duty(guard) == Some(Duty::Send)
 }

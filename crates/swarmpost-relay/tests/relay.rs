@@ -38,7 +38,9 @@ struct Output {
 impl Output {
     fn opened(&self) -> Vec<(u32, CircuitId)> {
         let open = |(node, frame): &(u32, PeerFrame)| match frame {
-            PeerFrame::Forward(circuit, Forward::Open { .. }) => Some((*node, *circuit)),
+            PeerFrame::Forward(circuit, Forward::Open { .. } | Forward::OpenSend { .. }) => {
+                Some((*node, *circuit))
+            }
             _ => None,
         };
         self.sent.iter().filter_map(open).collect()
@@ -429,6 +431,59 @@ fn a_middle_pushes_back_for_a_member_that_is_behind_and_for_no_other() {
     assert_eq!(bench.pass_on(7, 2).0.opened().len(), 1);
     bench.reply(legs[0], 128, false);
     assert_eq!(bench.pass_on(7, 1).0.opened().len(), 1);
+}
+
+/// A middle between node 7, a guard with this duty, and member 1.
+fn middle_for(duty: Duty) -> Bench {
+    let mut bench = Bench::new();
+    bench.set_duties([Duty::Middle, duty, duty, duty]);
+    bench
+}
+
+fn tell(bench: &mut Bench, (member, circuit): (u32, CircuitId), word: Back) -> Output {
+    bench.event(Event::Peer(NodeId(member), PeerFrame::Back(circuit, word)))
+}
+
+#[test]
+fn a_middle_seals_one_receipt_in_the_smallest_frame_and_later_frames_keep_their_lengths() {
+    let mut bench = middle_for(Duty::Read);
+    let [(queued, mut reader), (prompt, _)] =
+        [(); 2].map(|()| bench.offer_onion(7, 1, false)).map(|(output, reader)| (output.opened()[0], reader));
+    let [(7, PeerFrame::Back(_, Back::Reply { sealed, last: false }))] =
+        &tell(&mut bench, queued, Back::Queued).sent[..]
+    else {
+        panic!("no receipt was passed on")
+    };
+    assert_eq!((sealed.len(), reader.read(0, sealed), reader.is_queued()), (128, Ok(Vec::new()), true));
+    assert_eq!(reader.read(0, sealed), Err(ReadError::Damaged), "a guard may repeat it");
+    let lengths = [queued, prompt].map(|leg| match &bench.reply(leg, 95, false).sent[..] {
+        [(7, PeerFrame::Back(_, Back::Reply { sealed, .. }))] => sealed.len(),
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(lengths, [128, 128]);
+    assert!([queued, prompt].iter().all(|&leg| tell(&mut bench, leg, Back::Queued).sent.is_empty()));
+}
+
+#[test]
+fn a_send_guard_never_sees_a_receipt() {
+    let mut bench = middle_for(Duty::Send);
+    let (output, _) = bench.offer_onion(7, 1, false);
+    assert!(matches!(output.sent[..], [(1, PeerFrame::Forward(_, Forward::OpenSend { .. }))]));
+    assert!(tell(&mut bench, output.opened()[0], Back::Queued).sent.is_empty());
+}
+
+#[test]
+fn a_middle_leaves_push_back_to_a_member_that_sends_receipts() {
+    let mut bench = middle_for(Duty::Read);
+    for _ in 0..100 {
+        let leg = bench.offer_onion(7, 1, false).0.opened()[0];
+        tell(&mut bench, leg, Back::Queued);
+    }
+    bench.wait(1000);
+    let ((alone, mut reader), (hedge, _)) = (bench.offer_onion(7, 1, false), bench.offer_onion(7, 1, true));
+    let refused = tell(&mut bench, alone.opened()[0], Back::Busy);
+    assert_eq!(failure_in(&refused, &mut reader), ReadError::Middle(MiddleFailure::Busy));
+    assert!(tell(&mut bench, hedge.opened()[0], Back::Busy).sent.is_empty());
 }
 
 #[test]

@@ -1,7 +1,12 @@
 //! What nodes say to each other.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+/// How long a member keeps a read waiting after [`Back::Queued`], before it refuses it.
+pub const QUEUE_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// Which of two connections to a peer carries a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -51,6 +56,13 @@ pub enum Forward {
     Credit(u32),
     /// The worker is no longer listening.
     Close,
+    /// What a middle passes on in place of `Open` if the onion came by a send guard, so that it waits behind no reads.
+    OpenSend {
+        /// Sealed to the member.
+        header: Bytes,
+        /// The request, under the member's layer.
+        payload: Bytes,
+    },
 }
 
 /// Towards the worker.
@@ -65,4 +77,8 @@ pub enum Back {
     },
     /// The sender could not open the onion, has seen it before, or has dropped the circuit.
     Reset,
+    /// From a member: the onion is waiting its turn. The middle seals that for the worker.
+    Queued,
+    /// From a member: it has dropped the onion unopened, for want of room or time.
+    Busy,
 }

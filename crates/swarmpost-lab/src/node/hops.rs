@@ -9,7 +9,7 @@ use swarmpost_base::{NodeId, Random};
 use swarmpost_service::{Action, Event, LinkAction, LinkEvent};
 use swarmpost_wire::{
     link::{Down, LinkId, StreamId},
-    peer::{Back, CircuitId, Forward, PeerFrame},
+    peer::{CircuitId, Forward, PeerFrame},
 };
 
 pub struct Hops {
@@ -43,7 +43,7 @@ impl Hops {
                 None
             }
             Event::Peer(peer, PeerFrame::Forward(circuit, ref forward)) => match forward {
-                Forward::Open { .. } => self.draw().inspect(|&loss| {
+                Forward::Open { .. } | Forward::OpenSend { .. } => self.draw().inspect(|&loss| {
                     self.circuits.insert((peer, circuit), loss);
                 }),
                 Forward::Credit(_) => self.circuits.get(&(peer, circuit)).copied(),
@@ -64,7 +64,7 @@ impl Hops {
             Action::Link(link, LinkAction::Down(stream, Down::Reply { .. } | Down::Broken(_))) => {
                 !self.streams.contains_key(&(*link, *stream))
             }
-            Action::Send(peer, _, PeerFrame::Back(circuit, Back::Reply { .. } | Back::Reset)) => {
+            Action::Send(peer, _, PeerFrame::Back(circuit, _)) => {
                 !self.circuits.contains_key(&(*peer, *circuit))
             }
             _ => true,
@@ -80,7 +80,7 @@ impl Hops {
 
 #[cfg(test)]
 mod tests {
-    use swarmpost_wire::peer::Channel;
+    use swarmpost_wire::peer::{Back, Channel};
 
     use super::*;
     use crate::plan::Seed;

@@ -53,6 +53,8 @@ pub struct Node {
     pub keyring: Keyring,
     pub wall_at_start: WallTime,
     pub exit: Option<Exit>,
+    /// How long a turn takes if it leaves work undone, as on a machine that is short of CPU.
+    pub full_turn: Duration,
     network: Arc<swarmpost_map::Network>,
     runtime: MemoryDisk,
     member: Option<Member>,
@@ -60,6 +62,7 @@ pub struct Node {
     last_job: JobId,
     wake_at: Moment,
     paused_until: Moment,
+    turn_ends: Moment,
 }
 
 pub fn nodes<const N: usize>(numbers: [u32; N]) -> [NodeId; N] {
@@ -84,6 +87,7 @@ impl Fleet {
                 keyring: keyring(),
                 wall_at_start: WallTime(1_800_000_000_000),
                 exit: None,
+                full_turn: Duration::ZERO,
                 network: signed.network.clone(),
                 runtime: MemoryDisk::new(),
                 member: None,
@@ -91,6 +95,7 @@ impl Fleet {
                 last_job: JobId(0),
                 wake_at: Moment(0),
                 paused_until: Moment(0),
+                turn_ends: Moment(0),
             };
             (NodeId(id), node)
         };
@@ -271,7 +276,7 @@ impl Fleet {
         let (now, mut out) = (self.now_at(id), Vec::new());
         let node = self.nodes.get_mut(&id).unwrap();
         let Some(member) = &mut node.member else { return };
-        node.wake_at = self.now;
+        node.wake_at = self.now.max(node.turn_ends);
         let (network, keyring, last_job) = (&node.network, &mut node.keyring, &mut node.last_job);
         work(
             member,
@@ -319,6 +324,10 @@ impl Fleet {
             if self.nodes[&id].wake_at <= self.now {
                 let mut wake_at = self.now;
                 self.call(id, |member, cx| wake_at = member.flush(cx));
+                if wake_at <= self.now {
+                    wake_at = self.now + self.nodes[&id].full_turn;
+                    self.node(id).turn_ends = wake_at;
+                }
                 self.node(id).wake_at = wake_at;
             }
         }

@@ -11,5 +11,6 @@ mod index;
 mod reads;
 mod records;
 mod sends;
+mod storms;
 mod uploads;
 mod worker;

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use swarmpost_base::{MailboxId, MessageId, NodeId, SigningKey};
+use swarmpost_map::Duty;
 use swarmpost_onion::{Hop, Keyring, MiddleCircuit, Path, PeelError, ReplyReader};
 use swarmpost_service::Event;
+use swarmpost_wire::link::duty_of;
 use swarmpost_wire::mail::{
     Cursor, Fetch, Item, ItemKind, NotSaved, Op, Page, PartRange, Refusal, Reply, Request,
 };
@@ -24,6 +26,9 @@ pub struct Stream {
     pub replies: Vec<Reply>,
     pub frame_bytes: Vec<usize>,
     pub ended: bool,
+    /// Whether the member has told it to wait, and whether it has turned it away unopened.
+    pub is_queued: bool,
+    pub is_turned_away: bool,
     /// The onion, as the member got it.
     pub opening: Forward,
     member: NodeId,
@@ -40,7 +45,9 @@ impl Streams {
     pub fn receive(&mut self, circuit: CircuitId, back: Back) -> Option<Forward> {
         let stream = self.open.get_mut(&circuit).unwrap();
         let Back::Reply { sealed, last } = back else {
-            stream.ended = true;
+            stream.is_queued |= back == Back::Queued;
+            stream.is_turned_away = back == Back::Busy;
+            stream.ended = back != Back::Queued;
             return None;
         };
         let frame = stream.middle.wrap(&sealed);
@@ -147,6 +154,7 @@ impl Fleet {
         };
         let is_signed = op.is_owner_only() || matches!(op, Op::Post { .. } | Op::PutRecord(_));
         let signer = is_signed.then_some(&signer.0);
+        let duty = duty_of(&op);
         let request = Request { mailbox, op };
         let (peeled, reader) = loop {
             let (onion, reader) =
@@ -158,10 +166,22 @@ impl Fleet {
             }
         };
         let circuit = CircuitId(self.streams.open.len() as u64);
-        let (replies, frame_bytes) = Default::default();
-        let opening = Forward::Open { header: peeled.header, payload: peeled.payload, is_hedge: false };
-        let stream =
-            Stream { replies, frame_bytes, ended: false, opening, member, middle: peeled.circuit, reader };
+        let (replies, frame_bytes, is_queued, is_turned_away) = Default::default();
+        let opening = match duty {
+            Duty::Send => Forward::OpenSend { header: peeled.header, payload: peeled.payload },
+            _ => Forward::Open { header: peeled.header, payload: peeled.payload, is_hedge: false },
+        };
+        let stream = Stream {
+            replies,
+            frame_bytes,
+            is_queued,
+            is_turned_away,
+            ended: false,
+            opening,
+            member,
+            middle: peeled.circuit,
+            reader,
+        };
         self.streams.open.insert(circuit, stream);
         self.forward(circuit, self.stream(circuit).opening.clone());
         circuit

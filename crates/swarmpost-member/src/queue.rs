@@ -1,0 +1,195 @@
+//! The onions that wait for this member's CPU: whose turn it is, who is told to wait, and who is turned away.
+//!
+//! An onion first waits unpeeled, in the line for its guard's duty. Only peeling shows the mailbox, so a read then waits
+//! again, in its mailbox's line. Those lines take turns, which leaves a crowd waiting mostly for itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::time::Duration;
+
+use bytes::Bytes;
+use swarmpost_base::{MailboxId, Moment, NodeId};
+use swarmpost_onion::UncheckedRequest;
+use swarmpost_service::Context;
+use swarmpost_wire::mail::{Refusal, Reply};
+use swarmpost_wire::peer::{Back, CircuitId, PeerFrame, QUEUE_WAIT_MAX};
+
+use crate::circuit::{self, Circuit, CircuitKey};
+use crate::metrics::Totals;
+
+/// A line may hold only as much as is left free. So one takes at most half of this, and a short one always has room.
+const BYTES_MAX: usize = 64 << 20;
+/// About what an onion holds beside its payload, once it has its ciphers.
+const OVERHEAD_BYTES: usize = 2048;
+/// Before most spare routes leave, and after all but an overloaded member have answered.
+const RECEIPT_AFTER: Duration = Duration::from_millis(50);
+/// A send gets no receipt, which would show its guard that it is for a busy swarm. So it cannot wait long.
+const SEND_WAIT_MAX: Duration = Duration::from_millis(500);
+const RETRY_AFTER_MS: u32 = 2000;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Line {
+    /// Unpeeled, from send guards.
+    Sends,
+    /// Unpeeled, from read guards.
+    Reads,
+    Mailbox(MailboxId),
+}
+
+/// What an onion keeps as it goes from line to line.
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub key: CircuitKey,
+    /// In the order of arrival.
+    number: u64,
+    arrived: Moment,
+    bytes: usize,
+}
+
+struct Waiter {
+    place: Place,
+    line: Line,
+    onion: Onion,
+}
+
+pub enum Onion {
+    Sealed { header: Bytes, payload: Bytes },
+    Read(Box<(Circuit, UncheckedRequest)>),
+}
+
+#[derive(Default)]
+pub struct Queue {
+    waiters: BTreeMap<u64, Waiter>,
+    numbers: BTreeMap<CircuitKey, u64>,
+    /// None is empty.
+    lines: BTreeMap<Line, Members>,
+    bytes: usize,
+    arrivals: u64,
+    /// Every reader before this number has had its receipt.
+    first_untold: u64,
+    last_served: Option<Line>,
+}
+
+#[derive(Default)]
+struct Members {
+    numbers: BTreeSet<u64>,
+    bytes: usize,
+}
+
+impl Queue {
+    pub fn len(&self) -> usize {
+        self.waiters.len()
+    }
+
+    pub fn arrive(
+        &mut self,
+        cx: &mut Context<'_>,
+        totals: &mut Totals,
+        (key, line): (CircuitKey, Line),
+        header: Bytes,
+        payload: Bytes,
+    ) {
+        self.cancel(key);
+        self.arrivals += 1;
+        let bytes = OVERHEAD_BYTES + header.len() + payload.len();
+        let place = Place { key, number: self.arrivals, arrived: cx.now.moment, bytes };
+        self.join(cx, totals, place, line, Onion::Sealed { header, payload });
+    }
+
+    pub fn join(
+        &mut self,
+        cx: &mut Context<'_>,
+        totals: &mut Totals,
+        place: Place,
+        line: Line,
+        onion: Onion,
+    ) {
+        let waiter = Waiter { place, line, onion };
+        let ahead = self.lines.get(&waiter.line).map_or(0, |line| line.bytes);
+        if ahead + waiter.place.bytes > BYTES_MAX - self.bytes {
+            return waiter.turn_away(cx, totals);
+        }
+        let line = self.lines.entry(waiter.line).or_default();
+        line.numbers.insert(waiter.place.number);
+        line.bytes += waiter.place.bytes;
+        self.bytes += waiter.place.bytes;
+        self.numbers.insert(waiter.place.key, waiter.place.number);
+        self.waiters.insert(waiter.place.number, waiter);
+    }
+
+    pub fn next_in(&mut self, line: Line) -> Option<(Place, Onion)> {
+        self.remove(self.first_in(line)?.place.number).map(|waiter| (waiter.place, waiter.onion))
+    }
+
+    /// The first read of the next mailbox in turn.
+    pub fn next_read(&mut self) -> Option<(Place, Onion)> {
+        let after = |line| self.lines.range((Bound::Excluded(line), Bound::Unbounded)).next();
+        let (&line, _) = self.last_served.and_then(after).or_else(|| after(Line::Reads))?;
+        self.last_served = Some(line);
+        self.next_in(line)
+    }
+
+    pub fn cancel(&mut self, key: CircuitKey) {
+        if let Some(&number) = self.numbers.get(&key) {
+            self.remove(number);
+        }
+    }
+
+    pub fn peer_down(&mut self, middle: NodeId) {
+        let through = (middle, CircuitId(0))..=(middle, CircuitId(u64::MAX));
+        while let Some((_, &number)) = self.numbers.range(through.clone()).next() {
+            self.remove(number);
+        }
+    }
+
+    /// Ends a turn: turns away whoever has waited too long, and tells readers who have begun to wait.
+    pub fn review(&mut self, cx: &mut Context<'_>, totals: &mut Totals) {
+        let now = cx.now.moment;
+        while let Some(waiter) = self.overdue(now).and_then(|number| self.remove(number)) {
+            waiter.turn_away(cx, totals);
+        }
+        let untold = self.waiters.range(self.first_untold..).map(|(_, waiter)| waiter);
+        for waiter in untold.take_while(|waiter| now - waiter.place.arrived >= RECEIPT_AFTER) {
+            self.first_untold = waiter.place.number + 1;
+            if waiter.line != Line::Sends {
+                totals.receipts += 1;
+                circuit::queued(cx, waiter.place.key);
+            }
+        }
+    }
+
+    fn overdue(&self, now: Moment) -> Option<u64> {
+        let send = self.first_in(Line::Sends).filter(|send| now - send.place.arrived >= SEND_WAIT_MAX);
+        let oldest =
+            self.waiters.values().next().filter(|oldest| now - oldest.place.arrived >= QUEUE_WAIT_MAX);
+        send.or(oldest).map(|waiter| waiter.place.number)
+    }
+
+    fn first_in(&self, line: Line) -> Option<&Waiter> {
+        self.waiters.get(self.lines.get(&line)?.numbers.first()?)
+    }
+
+    fn remove(&mut self, number: u64) -> Option<Waiter> {
+        let waiter = self.waiters.remove(&number)?;
+        self.numbers.remove(&waiter.place.key);
+        self.bytes -= waiter.place.bytes;
+        let line = self.lines.get_mut(&waiter.line).expect("every waiter is in a line");
+        line.numbers.remove(&number);
+        line.bytes -= waiter.place.bytes;
+        if line.numbers.is_empty() {
+            self.lines.remove(&waiter.line);
+        }
+        Some(waiter)
+    }
+}
+
+impl Waiter {
+    fn turn_away(self, cx: &mut Context<'_>, totals: &mut Totals) {
+        let reply = Reply::Declined(Refusal::Busy { retry_after_ms: RETRY_AFTER_MS });
+        totals.count_reply(&reply);
+        match self.onion {
+            Onion::Sealed { .. } => cx.send(self.place.key.0, PeerFrame::Back(self.place.key.1, Back::Busy)),
+            Onion::Read(read) => read.0.answer(cx, &reply),
+        }
+    }
+}

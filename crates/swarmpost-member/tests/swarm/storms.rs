@@ -1,0 +1,117 @@
+//! A crowd of readers at a member that is short of CPU.
+
+use std::time::Duration;
+
+use swarmpost_base::NodeId;
+use swarmpost_service::Event;
+use swarmpost_wire::mail::{Fetch, Op, Refusal, Reply};
+use swarmpost_wire::peer::{CircuitId, Forward, QUEUE_WAIT_MAX};
+
+use crate::fleet::{Fleet, MIDDLE, SECOND};
+use crate::worker::{Mail, Owner, pages, saved, text, texts};
+
+const LEADER: NodeId = NodeId(1);
+/// About 320 reads a second.
+const TURN: Duration = Duration::from_millis(50);
+
+fn starved() -> (Fleet, Owner) {
+    let (mut fleet, group) = (Fleet::new(5), Owner::new(1));
+    fleet.store(LEADER, &group, &texts(1..=3));
+    fleet.node(LEADER).full_turn = TURN;
+    (fleet, group)
+}
+
+fn crowd(fleet: &mut Fleet, group: &Owner, readers: usize) -> Vec<CircuitId> {
+    (0..readers)
+        .map(|_| fleet.begin(LEADER, group, Op::Fetch(Fetch { limit: Some(3), ..group.fetch() })))
+        .collect()
+}
+
+fn is_served(fleet: &Fleet, reader: CircuitId) -> bool {
+    pages(&fleet.stream(reader).replies, 0)
+        .is_ok_and(|pages| pages.iter().any(|page| page.items == texts(1..=3)))
+}
+
+#[test]
+fn a_crowd_is_told_to_wait_and_all_are_served_in_order_with_no_election() {
+    let (mut fleet, group) = starved();
+    let term = fleet.copy(LEADER).unwrap().leads_in_term;
+    let readers = crowd(&mut fleet, &group, 2000);
+    fleet.run_for(4 * TURN);
+    assert!(readers.iter().all(|&reader| fleet.stream(reader).is_queued || fleet.stream(reader).ended));
+    fleet.run_for(3 * SECOND);
+    let served: Vec<_> = readers.iter().map(|&reader| is_served(&fleet, reader)).collect();
+    assert!(served[0] && !served[1999] && served.is_sorted_by(|earlier, later| earlier >= later));
+    fleet.run_for(5 * SECOND);
+    assert!(readers.iter().all(|&reader| is_served(&fleet, reader)));
+    assert_eq!(fleet.metric(LEADER, "member_onions_queued"), 0);
+    assert_eq!(fleet.copy(LEADER).unwrap().leads_in_term, term);
+}
+
+#[test]
+fn a_reader_that_is_served_at_once_gets_no_receipt() {
+    let (mut fleet, group) = starved();
+    let readers = crowd(&mut fleet, &group, 10);
+    fleet.run_for(SECOND);
+    assert!(readers.iter().all(|&reader| is_served(&fleet, reader) && !fleet.stream(reader).is_queued));
+}
+
+#[test]
+fn sends_pass_a_crowd_and_so_do_its_neighbours_reads() {
+    let (mut fleet, group) = starved();
+    let (ada, began) = (Owner::new(2), fleet.now);
+    crowd(&mut fleet, &group, 2000);
+    let send = fleet.begin(LEADER, &ada, Op::Send(vec![text(1)]));
+    assert_eq!(fleet.replies(send), [saved(1)]);
+    assert!(fleet.now - began < 6 * TURN && !fleet.stream(send).is_queued);
+
+    fleet.run_until("the crowd is peeled", |fleet| fleet.metric(LEADER, "member_onions_total") > 2000);
+    let began = fleet.now;
+    assert_eq!(fleet.read(LEADER, &ada, 0), Mail::of(vec![text(1)]));
+    assert!(fleet.now - began < 6 * TURN && fleet.metric(LEADER, "member_onions_queued") > 1000);
+}
+
+#[test]
+fn reads_keep_a_share_in_a_flood_of_sends_and_each_send_hears_within_a_second() {
+    let (mut fleet, group) = starved();
+    let (ada, began) = (Owner::new(2), fleet.now);
+    let sends: Vec<_> =
+        (0..3000).map(|number| fleet.begin(LEADER, &ada, Op::Send(vec![text(number)]))).collect();
+    let reader = crowd(&mut fleet, &group, 1)[0];
+    fleet.replies(reader);
+    assert!(is_served(&fleet, reader) && fleet.now - began < 6 * TURN);
+
+    fleet.run_for(SECOND - (fleet.now - began));
+    let streams = || sends.iter().map(|&send| fleet.stream(send));
+    assert!(streams().all(|send| send.ended && !send.is_queued));
+    let taken = streams().filter(|send| send.replies == [saved(1)]).count();
+    assert!(taken > 500 && streams().any(|send| send.is_turned_away), "{taken}");
+    assert_eq!(fleet.read(LEADER, &ada, 0).unwrap().items.len(), taken);
+}
+
+#[test]
+fn readers_who_have_left_cost_no_peeling() {
+    let (mut fleet, group) = starved();
+    let peeled = fleet.metric(LEADER, "member_onions_total");
+    crowd(&mut fleet, &group, 500).into_iter().for_each(|reader| fleet.forward(reader, Forward::Close));
+    fleet.run_for(SECOND);
+    crowd(&mut fleet, &group, 500);
+    fleet.post(LEADER, Event::PeerDown(MIDDLE));
+    fleet.run_for(SECOND);
+    assert_eq!(fleet.metric(LEADER, "member_onions_total"), peeled);
+    assert_eq!(fleet.metric(LEADER, "member_onions_queued"), 0);
+}
+
+#[test]
+fn the_queue_is_bounded_in_length_and_in_time_and_a_full_one_still_takes_others() {
+    let (mut fleet, group) = starved();
+    let readers = crowd(&mut fleet, &group, 15_000);
+    fleet.run_for(TURN / 2);
+    assert!(fleet.stream(readers[14_999]).is_turned_away && !fleet.stream(readers[10_000]).ended);
+    assert!(fleet.metric(LEADER, "member_onions_total") < 100);
+    assert_eq!(fleet.send(LEADER, &Owner::new(2), vec![text(1)]), saved(1));
+
+    fleet.run_for(QUEUE_WAIT_MAX + SECOND);
+    assert!(readers.iter().all(|&reader| fleet.stream(reader).ended) && is_served(&fleet, readers[5000]));
+    assert!(matches!(fleet.stream(readers[10_000]).replies[..], [Reply::Declined(Refusal::Busy { .. })]));
+}
