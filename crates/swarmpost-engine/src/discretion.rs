@@ -13,20 +13,25 @@ use swarmpost_map::{Duty, Map};
 
 /// A longer delay would hide more, and a person is waiting for it.
 const DELAY: Range<Duration> = Duration::from_millis(300)..Duration::from_millis(2500);
-/// Reads that follow each other this closely are a download, beside which a send does not stand out.
-const DOWNLOAD_GAP: Duration = Duration::from_secs(10);
 
 pub(crate) struct Discretion {
     own_mailbox: MailboxId,
-    /// The last read of it, and the member that got that.
-    last_read: Option<(Moment, NodeId)>,
+    /// The member that got the last read of it.
+    own_member: Option<NodeId>,
+    is_read_telling: bool,
     is_read_near: bool,
     held_until: Moment,
 }
 
 impl Discretion {
     pub(crate) fn new(own_mailbox: MailboxId) -> Self {
-        Self { own_mailbox, last_read: None, is_read_near: false, held_until: Moment::default() }
+        Self {
+            own_mailbox,
+            own_member: None,
+            is_read_telling: false,
+            is_read_near: false,
+            held_until: Moment::default(),
+        }
     }
 
     /// Says whether a read is about to leave, so that a write would only just precede it.
@@ -34,19 +39,24 @@ impl Discretion {
         self.is_read_near = is_near;
     }
 
-    pub(crate) fn note_request(
+    /// The next read is one that a person's waking or command causes, as it does their sends. A routine poll is no
+    /// likelier to come with a send than at any other time, so it holds nothing up.
+    pub(crate) fn expect_read(&mut self) {
+        self.is_read_telling = true;
+    }
+
+    pub(crate) fn note_read(
         &mut self,
         now: Moment,
-        duty: Duty,
         mailbox: &MailboxId,
         member: NodeId,
         random: &mut Random,
     ) {
-        if duty == Duty::Read
-            && *mailbox == self.own_mailbox
-            && self.last_read.replace((now, member)).is_none_or(|(at, _)| now > at + DOWNLOAD_GAP)
-        {
-            self.held_until = now + random.random_range(DELAY);
+        if *mailbox == self.own_mailbox {
+            self.own_member = Some(member);
+            if std::mem::take(&mut self.is_read_telling) {
+                self.held_until = now + random.random_range(DELAY);
+            }
         }
     }
 
@@ -69,6 +79,6 @@ impl Discretion {
 
     /// The member that reads the worker's own mailbox should not also see it read a group's.
     pub(crate) fn avoided_member(&self, mailbox: &MailboxId) -> Option<NodeId> {
-        self.last_read.filter(|_| *mailbox != self.own_mailbox).map(|(_, member)| member)
+        self.own_member.filter(|_| *mailbox != self.own_mailbox)
     }
 }

@@ -100,6 +100,9 @@ impl Network {
                     self.batch_bytes = (self.batch_bytes / 2).max(BATCH_BYTES_MIN);
                 }
                 requests.on_link_lost();
+                if duty == Duty::Read {
+                    self.discretion.expect_read();
+                }
                 self.revision += 1;
             }
         }
@@ -118,6 +121,7 @@ impl Network {
     /// A person is waiting for a read.
     pub(crate) fn hurry(&mut self) {
         self.links.is_reading = true;
+        self.discretion.expect_read();
         self.links.hurry();
     }
 
@@ -292,7 +296,9 @@ impl Network {
             self.budget.fail(now, retry, &Failure::Busy(Duration::from_secs(1)), &mut self.random);
             return None;
         };
-        self.discretion.note_request(now, duty, mailbox, paths[0].member.node, &mut self.random);
+        if duty == Duty::Read {
+            self.discretion.note_read(now, mailbox, paths[0].member.node, &mut self.random);
+        }
         let requests = &mut self.requests[place(duty)];
         // A copy of a routine poll would double its cost, and one behind other requests would hold them up.
         let is_awaited = ask.class == Class::Write || !link.has_answered;
