@@ -28,6 +28,7 @@ struct Device {
     changes_left: Option<u64>,
     /// Whether every read, change and sync fails.
     is_failing: bool,
+    reads: u64,
 }
 
 #[derive(Clone, Default)]
@@ -66,6 +67,11 @@ impl MemoryDisk {
     /// An empty disk.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// How many reads it has been asked for.
+    pub fn read_count(&self) -> u64 {
+        self.lock().reads
     }
 
     /// This disk, as logic takes it.
@@ -438,6 +444,7 @@ impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let mut device = self.device()?;
         device.check_working()?;
+        device.reads += 1;
         let contents = self.contents(&mut device);
         contents.check_readable(offset as usize, buffer.len())?;
         let rest = contents.cached.get(offset as usize..);

@@ -16,7 +16,7 @@ use std::{io, ops::Range};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use log::{Log, Scrubbed};
+pub use log::{Log, Reading, Scrubbed};
 pub use record::{with_checksum, without_checksum};
 
 /// The most entry data in one append.

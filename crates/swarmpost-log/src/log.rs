@@ -2,6 +2,7 @@
 
 mod presence;
 mod read;
+mod reading;
 mod scrub;
 mod sync;
 mod write;
@@ -20,6 +21,7 @@ use crate::recovery::{self, Recovered, Replay};
 use crate::segment::{Segment, Span};
 use crate::{Config, Error, HardState, Job, Result, Snapshot, Ticket, terms::Terms};
 
+pub use reading::Reading;
 pub use scrub::Scrubbed;
 
 /// One Raft group's snapshot, entries and hard state, in a folder of its own.
@@ -43,6 +45,7 @@ pub struct Log {
     damaged: RefCell<BTreeSet<u64>>,
     /// Closed segments that were read lately, the latest first.
     readers: RefCell<VecDeque<read::Reader>>,
+    tables: reading::Tables,
     syncs: sync::Syncs,
     /// What the scrub has yet to read in this pass.
     unscrubbed: Option<std::ops::Range<u64>>,
@@ -192,6 +195,7 @@ impl Log {
             patched: found.patched,
             damaged: RefCell::new(found.damaged),
             readers: RefCell::default(),
+            tables: Arc::default(),
             unscrubbed: None,
             damage_ahead: Cell::default(),
             read_failure: RefCell::default(),

@@ -75,14 +75,18 @@ pub fn encode_table(segment: &Segment, spans: &[Span]) -> Vec<u8> {
     record::with_checksum(bytes)
 }
 
+/// A closed segment's spans, if its table is intact.
+pub fn read_table(folder: &Folder, segment: &Segment) -> Option<Vec<Span>> {
+    let table = folder.read(&segment.table_name()).ok()??;
+    let words = record::without_checksum(&table)?.strip_prefix(&segment.size_bytes.to_le_bytes())?;
+    let span = |mut pair: &[u8]| Span { offset: pair.get_u32_le(), bytes: pair.get_u32_le() };
+    Some(words.chunks_exact(8).map(span).collect())
+}
+
 /// A closed segment's spans, from its table if that is intact and otherwise by a scan.
 pub fn load_spans(folder: &Folder, salt: u32, segment: &Segment) -> io::Result<Vec<Span>> {
-    let table = folder.read(&segment.table_name()).ok().flatten().unwrap_or_default();
-    let words = record::without_checksum(&table)
-        .and_then(|table| table.strip_prefix(&segment.size_bytes.to_le_bytes()));
-    if let Some(words) = words {
-        let span = |mut pair: &[u8]| Span { offset: pair.get_u32_le(), bytes: pair.get_u32_le() };
-        return Ok(words.chunks_exact(8).map(span).collect());
+    if let Some(spans) = read_table(folder, segment) {
+        return Ok(spans);
     }
     let spans = Scan::read(folder, salt, *segment)?.spans();
     // The table only saves time, so a full disk must not stop the read.

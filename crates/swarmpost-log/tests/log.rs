@@ -319,3 +319,33 @@ fn a_log_that_is_copied_over_another_is_refused_and_left_as_it_is() {
     assert!(matches!(Log::open(new.shared(), "log", CONFIG), Err(Error::Unreadable(_))));
     assert_eq!(new.files(), files);
 }
+
+#[test]
+fn a_reading_joins_neighbours_and_leaves_out_what_is_damaged_until_it_is_patched() {
+    let (disk, peer) = (MemoryDisk::new(), filled(&MemoryDisk::new()));
+    let mut log = filled(&disk);
+    let before = disk.read_count();
+    assert_eq!(log.reading(0..100).run(), all_entries(&peer));
+    let segments = disk.files().into_iter().filter(|(name, _)| name.ends_with(".segment"));
+    assert!(disk.read_count() - before <= 2 * segments.clone().count() as u64);
+    assert_eq!(log.reading(4..100).run_within(1), [peer.entry(4).unwrap()]);
+
+    let (name, bytes) = segments.clone().nth(1).unwrap();
+    disk.flip_bit(&name, bytes / 2);
+    let intact = log.reading(0..100).run();
+    assert_eq!(scrub_and_repair(&mut log, &peer), 1);
+    assert_eq!(intact.len() + 1, all_entries(&peer).len());
+    assert!(intact.iter().all(|entry| *entry == peer.entry(entry.index).unwrap()));
+    assert_eq!(log.reading(0..100).run(), all_entries(&peer));
+}
+
+#[test]
+fn a_reading_that_a_cut_or_a_compaction_overtakes_gives_only_what_was_asked_for() {
+    let mut log = filled(&MemoryDisk::new());
+    let (asked, reading) = (all_entries(&log), log.reading(0..100));
+    log.append(&[entry(19, 8, 100), entry(20, 8, 100)], state(8, 18)).unwrap();
+    log.compact(snapshot(14, 3)).unwrap();
+    sync(&mut log).unwrap();
+    let read = reading.run();
+    assert!((1..asked.len()).contains(&read.len()) && read.iter().all(|entry| asked.contains(entry)));
+}

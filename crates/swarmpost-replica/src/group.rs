@@ -33,7 +33,7 @@ use crate::tombstone::Tombstone;
 use crate::wire::{Body, Note, Position};
 use crate::{GroupId, Lead, Plan};
 
-pub use copy::Allowance;
+pub use copy::{Allowance, Turn};
 
 /// One node's copy of one group.
 pub struct Group {

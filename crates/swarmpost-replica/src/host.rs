@@ -58,6 +58,7 @@ pub struct Replicas {
     closing: Option<closing::Closing>,
     copier: background::Copier,
     scrub: background::Scrub,
+    readers_wait: bool,
 }
 
 impl Replicas {
@@ -104,6 +105,7 @@ impl Replicas {
             failures: BTreeMap::new(),
             copier: background::Copier::default(),
             scrub: background::Scrub::default(),
+            readers_wait: false,
         })
     }
 
@@ -121,6 +123,7 @@ impl Replicas {
                 result.inspect_err(|error| tracing::warn!(%error, "could not note a clean stop")).ok();
                 return None;
             }
+            Event::JobDone(job, _) if self.copier.job_done(job) => return None,
             Event::Peer(_, PeerFrame::Replica(_)) if self.closing.is_some() => return None,
             Event::JobDone(job, _) if self.closing.is_some() && self.jobs.remove(&job).is_some() => {
                 return None;
@@ -168,7 +171,7 @@ impl Replicas {
             self.flush_group(id, io);
         }
         self.start_parked_jobs(io);
-        let copies_due = self.copier.pump(&mut self.node, &mut self.groups);
+        let copies_due = self.copier.pump(&mut self.node, &mut self.groups, io, self.readers_wait);
         self.node.totals.frames_sent += self.node.peers.send(io.now, io.out);
         if self.changed.is_empty() {
             self.tick_due.min(self.campaign_due).min(self.node.peers.due()).min(copies_due)
@@ -227,6 +230,11 @@ impl Replicas {
     /// Sets the pace of all copies to new members, together.
     pub fn set_copy_pace(&mut self, bytes_per_second: u64) {
         self.copier.bytes_per_second = bytes_per_second.max(1);
+    }
+
+    /// Says whether the owner's readers are waiting for the disk. Copies to new members and the scrub then give way.
+    pub fn set_readers_wait(&mut self, readers_wait: bool) {
+        self.readers_wait = readers_wait;
     }
 
     /// The operator accepts a loss: the best log that is left goes on, as the history with this number.
@@ -316,7 +324,8 @@ impl Replicas {
             wanted.extend(group.membership.members());
         }
         self.node.peers.tick(self.node.now, &wanted);
-        self.dirty.extend(self.scrub.step(&mut self.node, &mut self.groups));
+        let disk_is_wanted = self.readers_wait || self.copier.is_reading();
+        self.dirty.extend(self.scrub.step(&mut self.node, &mut self.groups, disk_is_wanted));
         self.forget_stalled_snapshots();
         self.discard_unwanted_wrecks();
     }

@@ -4,9 +4,12 @@
 //! whichever of the two restarts.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
 
+use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId};
+use swarmpost_log::{Entry, Job};
 use swarmpost_wire::peer::Channel;
 
 use super::Group;
@@ -18,6 +21,8 @@ use crate::wire::{Append, Body, Position, SnapshotPart};
 /// The most unacknowledged bytes in all copies to one node.
 const WINDOW_BYTES: usize = 4 * 1024 * 1024;
 const SNAPSHOT_PART_BYTES: usize = 1024 * 1024;
+/// The most entries that one job reads.
+const READ_ENTRIES_MAX: usize = 4096;
 /// Frames of a copy may be lost without notice, so one that makes no progress for this long looks for its place again.
 const STALL: Duration = Duration::from_secs(3);
 /// A snapshot that keeps stalling may not fit on the member's disk. The rest between offers doubles up to this.
@@ -36,6 +41,8 @@ pub struct Copying {
     rests_until: Moment,
     /// Whether anything has gone on the connection for copies, which the rest must not overtake.
     has_begun: bool,
+    /// The first index that a job is reading, and where its entries will come.
+    reading: Option<(u64, mpsc::Receiver<Vec<Entry>>)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,6 +62,17 @@ pub struct Allowance {
     /// For new members. It may be overdrawn by one frame.
     pub paced_bytes: i64,
     pub in_flight: BTreeMap<NodeId, usize>,
+    /// Turns at the disk: for voters that were only away, and for new members.
+    pub turns: [Turn; 2],
+}
+
+/// Leave to start one job.
+#[derive(Default)]
+pub enum Turn {
+    #[default]
+    Withheld,
+    Offered,
+    Taken(Job),
 }
 
 impl Copying {
@@ -132,6 +150,7 @@ impl Group {
                 rest: Duration::ZERO,
                 rests_until: Moment::default(),
                 has_begun: false,
+                reading: None,
             });
         }
     }
@@ -201,7 +220,11 @@ impl Group {
                     is_held_back = true;
                     break;
                 }
-                let Some(bytes) = self.send_copy_frame(node, id, is_paced) else { break };
+                let Some(bytes) =
+                    self.send_copy_frame(node, id, is_paced, &mut allowance.turns[usize::from(is_paced)])
+                else {
+                    break;
+                };
                 *allowance.in_flight.entry(id).or_default() += bytes;
                 allowance.paced_bytes -= if is_paced { bytes as i64 } else { 0 };
                 node.totals.copied_bytes += bytes as u64;
@@ -230,8 +253,51 @@ impl Group {
         }
     }
 
+    /// The entries that a streaming copy needs next, once a job has read them.
+    fn read_for_copy(&mut self, id: NodeId, turn: &mut Turn) -> Option<Vec<Entry>> {
+        let first_recent = self.raft.store().first_recent();
+        let copy =
+            self.copy_mut(id).filter(|copy| copy.stage == Stage::Streaming && copy.next < first_recent)?;
+        let next = copy.next;
+        if let Some((_, read)) = copy.reading.as_ref().filter(|(first, _)| *first == next) {
+            let read = match read.try_recv() {
+                Err(TryRecvError::Empty) => return None,
+                read => read.unwrap_or_default(),
+            };
+            copy.reading = None;
+            let unbroken = read
+                .into_iter()
+                .zip(next..)
+                .map_while(|(entry, index)| (entry.index == index).then_some(entry));
+            let entries = Vec::from_iter(unbroken);
+            // Only the log itself can tell damage from the rest.
+            return if entries.is_empty() {
+                self.raft.store().read(next, next, 0).ok()
+            } else {
+                Some(entries)
+            };
+        }
+        if matches!(turn, Turn::Offered) && !self.log().is_damaged(next) {
+            let reading = self.log().reading((next..first_recent).take(READ_ENTRIES_MAX));
+            let (sender, read) = mpsc::sync_channel(1);
+            self.copy_mut(id)?.reading = Some((next, read));
+            *turn = Turn::Taken(Box::new(move || {
+                sender.send(reading.run_within(APPEND_BYTES_MAX as u64)).ok();
+                Ok(Bytes::new())
+            }));
+        }
+        None
+    }
+
     /// Sends the next frame, if one is due, and returns its size.
-    fn send_copy_frame(&mut self, node: &mut Node, id: NodeId, is_paced: bool) -> Option<usize> {
+    fn send_copy_frame(
+        &mut self,
+        node: &mut Node,
+        id: NodeId,
+        is_paced: bool,
+        turn: &mut Turn,
+    ) -> Option<usize> {
+        let read = self.read_for_copy(id, turn);
         let copy = self.member(id)?.copy.as_ref()?;
         if node.now < copy.rests_until && matches!(copy.stage, Stage::Snapshot { .. }) {
             return None;
@@ -242,7 +308,7 @@ impl Group {
             |entries| Body::Append(Append { term, previous: self.position(copy.next - 1), commit, entries });
         let (body, last, is_short) = match copy.stage {
             Stage::Streaming if copy.next < first_recent => {
-                let entries = self.raft.store().read(copy.next, first_recent - 1, APPEND_BYTES_MAX).ok()?;
+                let entries = read?;
                 let last = entries.last()?.index;
                 (
                     append(entries.into_iter().map(Into::into).collect()),

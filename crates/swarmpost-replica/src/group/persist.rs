@@ -370,6 +370,10 @@ impl Group {
         }
     }
 
+    pub fn is_in_memory(&self, index: u64) -> bool {
+        index >= self.raft.store().first_recent()
+    }
+
     pub fn entries(&self, first: u64, last: u64, bytes_max: usize) -> Result<Vec<Entry>, ReadError> {
         let unstable = &self.raft.raft_log.unstable;
         if first > last.min(self.last_index()) {

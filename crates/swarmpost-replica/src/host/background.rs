@@ -4,13 +4,18 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use swarmpost_base::Moment;
+use swarmpost_service::{Action, JobId};
 
-use crate::GroupId;
-use crate::group::{Allowance, Group};
+use crate::group::{Allowance, Group, Turn};
 use crate::node::Node;
+use crate::{GroupId, Io};
 
 /// Unused pace is saved up for no longer than this.
 const BURST: Duration = Duration::from_millis(100);
+/// While readers want the disk, a new member's copy reads one frame in this time.
+const COPY_REST: Duration = Duration::from_millis(500);
+/// While readers or copies want the disk, the scrub takes one step in this time.
+const SCRUB_REST: Duration = Duration::from_secs(4);
 /// The scrub reads this much at each tick: 1 MiB a second.
 const SCRUB_STEP_BYTES: u64 = 256 * 1024;
 /// The most logs that it looks at in one tick.
@@ -27,6 +32,9 @@ pub struct Copier {
     pub groups: BTreeSet<GroupId>,
     allowance: Allowance,
     refilled_at: Moment,
+    /// The job that has each of [`Allowance::turns`].
+    jobs: [Option<JobId>; 2],
+    paced_read_at: Moment,
 }
 
 impl Default for Copier {
@@ -36,13 +44,30 @@ impl Default for Copier {
             groups: BTreeSet::new(),
             allowance: Allowance::default(),
             refilled_at: Moment::default(),
+            jobs: [None; 2],
+            paced_read_at: Moment::default(),
         }
     }
 }
 
 impl Copier {
+    /// Says whether the job was a copy's.
+    pub fn job_done(&mut self, job: JobId) -> bool {
+        self.jobs.iter_mut().any(|own| own.take_if(|own| *own == job).is_some())
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.jobs.iter().any(Option::is_some)
+    }
+
     /// Sends what may be sent, lowest group first so that groups finish one by one. Returns when the pace allows more.
-    pub fn pump(&mut self, node: &mut Node, groups: &mut BTreeMap<GroupId, Group>) -> Moment {
+    pub fn pump(
+        &mut self,
+        node: &mut Node,
+        groups: &mut BTreeMap<GroupId, Group>,
+        io: &mut Io<'_>,
+        readers_wait: bool,
+    ) -> Moment {
         self.groups.retain(|id| groups.get(id).is_some_and(Group::is_copying));
         if self.groups.is_empty() {
             return Moment(u64::MAX);
@@ -56,10 +81,24 @@ impl Copier {
         }
         self.allowance.in_flight.clear();
         self.groups.iter().for_each(|id| groups[id].count_in_flight(&mut self.allowance));
+        self.allowance.turns =
+            self.jobs.map(|job| if job.is_none() { Turn::Offered } else { Turn::Withheld });
+        if readers_wait && node.now - self.paced_read_at < COPY_REST {
+            self.allowance.turns[1] = Turn::Withheld;
+        }
         let mut is_held_back = false;
         for id in &self.groups {
             is_held_back |=
                 groups.get_mut(id).is_some_and(|group| group.pump_copies(node, &mut self.allowance));
+        }
+        if matches!(self.allowance.turns[1], Turn::Taken(_)) {
+            self.paced_read_at = node.now;
+        }
+        for (turn, job) in std::mem::take(&mut self.allowance.turns).into_iter().zip(&mut self.jobs) {
+            if let Turn::Taken(read) = turn {
+                io.last_job.0 += 1;
+                io.out.push(Action::Job(*job.insert(*io.last_job), read));
+            }
         }
         let debt = Duration::from_secs_f64(
             self.allowance.paced_bytes.min(0).unsigned_abs() as f64 / self.bytes_per_second as f64,
@@ -74,11 +113,21 @@ pub struct Scrub {
     next_pass_at: Option<Moment>,
     /// The groups that the pass has yet to finish. They take turns.
     unfinished: VecDeque<GroupId>,
+    stepped_at: Moment,
 }
 
 impl Scrub {
     /// Does one tick's reading, and returns the groups that it read.
-    pub fn step(&mut self, node: &mut Node, groups: &mut BTreeMap<GroupId, Group>) -> Vec<GroupId> {
+    pub fn step(
+        &mut self,
+        node: &mut Node,
+        groups: &mut BTreeMap<GroupId, Group>,
+        disk_is_wanted: bool,
+    ) -> Vec<GroupId> {
+        if disk_is_wanted && node.now - self.stepped_at < SCRUB_REST {
+            return Vec::new();
+        }
+        self.stepped_at = node.now;
         if self.unfinished.is_empty() && node.now >= *self.next_pass_at.get_or_insert(node.now + FIRST_SCRUB)
         {
             (self.unfinished, self.next_pass_at) =

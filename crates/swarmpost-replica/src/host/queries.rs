@@ -48,6 +48,16 @@ impl Replicas {
         self.working(group).ok_or(ReadError::Absent)?.entries(first, last, bytes_max)
     }
 
+    /// Whether [`Replicas::entries`] would find the entry at `index` without the disk.
+    pub fn is_in_memory(&self, group: GroupId, index: u64) -> bool {
+        self.working(group).is_some_and(|group| group.is_in_memory(index))
+    }
+
+    /// Whether an fsync, or other work on a copy's files, is under way.
+    pub fn is_syncing(&self) -> bool {
+        !self.jobs.is_empty()
+    }
+
     /// What stands for the log up to its index. An owner that has applied less starts again from it.
     pub fn snapshot(&self, group: GroupId) -> Option<&Snapshot> {
         self.log(group).map(Log::snapshot)
