@@ -46,6 +46,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         node.turn();
     }
     println!("serving after {:.2?}, with {}", node.started.elapsed(), memory()?);
+    println!("that took {} reads of {} bytes", reads()?.0, reads()?.1);
 
     let (sealed, onions) = mpsc::sync_channel(SENDS_IN_FLIGHT);
     for _ in 0..SEALING_THREADS {
@@ -63,6 +64,19 @@ fn main() -> Result<(), Box<dyn Error>> {
     node.drain_to(0);
     println!("added {messages} messages in {:.1?}, with {}", start.elapsed(), memory()?);
 
+    for (owners, count) in [(0..20, 50), (20..40, 2500)] {
+        let before = reads()?;
+        for owner in owners.clone() {
+            node.start(worker.catch_up(owner, count));
+            node.drain_to(0);
+        }
+        let (after, each) = (reads()?, owners.len() as u64);
+        println!(
+            "the oldest {count} heads: {} reads of {} bytes",
+            (after.0 - before.0) / each,
+            (after.1 - before.1) / each
+        );
+    }
     time("send", &mut node, || worker.send(0));
     time("fetch of ten", &mut node, || worker.fetch());
     println!("at the end, {}", memory()?);
@@ -79,6 +93,14 @@ fn time(what: &str, node: &mut Node, mut onion: impl FnMut() -> Sealed) {
     let mut waits: Vec<_> = (0..SAMPLES).map(|_| sample()).collect();
     waits.sort_unstable();
     println!("{what}: p50 {:.0?}, p99 {:.0?}", waits[SAMPLES / 2], waits[SAMPLES * 99 / 100]);
+}
+
+/// How many reads the process has made, and of how many bytes.
+fn reads() -> Result<(u64, u64), Box<dyn Error>> {
+    let counts = fs::read_to_string("/proc/self/io")?;
+    let count =
+        |name| counts.lines().find_map(|line| line.strip_prefix(name)?.parse().ok()).ok_or("no such count");
+    Ok((count("syscr: ")?, count("rchar: ")?))
 }
 
 fn memory() -> Result<String, Box<dyn Error>> {
@@ -113,19 +135,24 @@ impl Worker {
         let parts = if self.random.random_range(0..3 * PART_BYTES_MAX) + 512 < mean_bytes { 3 } else { 0 };
         let items = (0..parts).map(|index| item(ItemKind::Part { index }, PART_BYTES_MAX));
         let items = items.chain([item(ItemKind::Head { parts }, 512)]).collect();
-        self.seal(|_| Op::Send(items))
+        let owner = self.random.random_range(0..self.owners.len());
+        self.seal(owner, Op::Send(items))
     }
 
     /// Reads the oldest mail, which is never in memory once the store is deep.
     fn fetch(&mut self) -> Sealed {
-        let lane = Lane::Main;
-        self.seal(|_| Op::Fetch(Fetch { lane, limit: Some(10), ..Fetch::default() }))
+        let owner = self.random.random_range(0..self.owners.len());
+        self.catch_up(owner, 10)
     }
 
-    fn seal(&mut self, op: impl FnOnce(&MailboxId) -> Op) -> Sealed {
-        let owner = &self.owners[self.random.random_range(0..self.owners.len())];
+    fn catch_up(&mut self, owner: usize, count: u32) -> Sealed {
+        self.seal(owner, Op::Fetch(Fetch { lane: Lane::Main, limit: Some(count), ..Fetch::default() }))
+    }
+
+    fn seal(&mut self, owner: usize, op: Op) -> Sealed {
+        let owner = &self.owners[owner];
         let mailbox = MailboxId(owner.public());
-        let request = Request { mailbox, op: op(&mailbox) };
+        let request = Request { mailbox, op };
         // A middle that has seen few onions mistakes none for a replay.
         if self.random.random_ratio(1, 1000) {
             self.middle = new_middle(&mut self.random);
@@ -241,7 +268,12 @@ impl Node {
                 }
                 Action::Send(MIDDLE, _, PeerFrame::Back(circuit, Back::Reply { sealed, last })) => {
                     let (middle, reader) = self.circuits.get_mut(&circuit).expect("the circuit is open");
-                    for reply in reader.read(0, &middle.wrap(&sealed)).expect("the reply is sound") {
+                    let frame = middle.wrap(&sealed);
+                    let credit = PeerFrame::Forward(circuit, Forward::Credit(frame.len() as u32));
+                    if !last {
+                        self.jobs_done.0.send(Event::Peer(MIDDLE, credit)).expect("the node holds both ends");
+                    }
+                    for reply in reader.read(0, &frame).expect("the reply is sound") {
                         assert!(
                             matches!(reply, Reply::Sent { rest: None, .. } | Reply::Page(_)),
                             "{reply:?}"

@@ -157,6 +157,17 @@ impl ReplyWriter {
         self.allowed_bytes = self.allowed_bytes.saturating_add(bytes.into());
     }
 
+    /// As [`next_frame`](Self::next_frame), for a stream that has more coming: it keeps back what would need padding.
+    pub fn next_full_frame(&mut self) -> Option<Back> {
+        (self.pending.len() > self.frame_room()).then(|| self.next_frame())?
+    }
+
+    fn frame_room(&self) -> usize {
+        let frame_max =
+            if self.sent_bytes < OPENING_BYTES { OPENING_FRAME_BYTES } else { REPLY_FRAME_BYTES_MAX };
+        frame_max - frame_overhead(self.sealer.is_first())
+    }
+
     /// The next frame to send, if there is one and credit for it.
     pub fn next_frame(&mut self) -> Option<Back> {
         let due = !self.pending.is_empty() || self.state == WriterState::Finishing;
@@ -164,9 +175,7 @@ impl ReplyWriter {
             return None;
         }
         let first = self.sealer.is_first();
-        let frame_max =
-            if self.sent_bytes < OPENING_BYTES { OPENING_FRAME_BYTES } else { REPLY_FRAME_BYTES_MAX };
-        let used = self.pending.len().min(frame_max - frame_overhead(first));
+        let used = self.pending.len().min(self.frame_room());
         let last = used == self.pending.len() && self.state == WriterState::Finishing;
         let prefix = used as u16 | if last { LAST_FLAG } else { 0 };
         // Padding and credit are reckoned on the frame as the guard sees it.

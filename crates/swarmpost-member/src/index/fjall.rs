@@ -10,12 +10,14 @@ use fjall::compaction::Leveled;
 use fjall::compaction::filter::{
     CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
 };
-use fjall::config::{CompressionPolicy, PartitioningPolicy};
+use fjall::config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 
 use super::{Index, Obsolete, Row};
 
 const CACHE_BYTES: u64 = 16 << 20;
+/// A cheap disk reads this as quickly as one page, and it holds about 600 slots.
+const BLOCK_BYTES: u32 = 16 << 10;
 const OPEN_FILES_MAX: usize = 64;
 /// Writes that gather before they are merged into the older tables, which rewrites most of those.
 const WRITES_PER_MERGE: u8 = 8;
@@ -60,6 +62,7 @@ impl FjallIndex {
             KeyspaceCreateOptions::default()
                 .filter_block_partitioning_policy(PartitioningPolicy::all(true))
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
+                .data_block_size_policy(BlockSizePolicy::all(BLOCK_BYTES))
                 .data_block_compression_policy(CompressionPolicy::disabled())
                 .compaction_strategy(Arc::new(Leveled::default().with_l0_threshold(WRITES_PER_MERGE)))
         })?;

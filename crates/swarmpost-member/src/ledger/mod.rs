@@ -3,6 +3,7 @@
 //! Counters are in memory. Slots and IDs gather in memory too, and go to the index in large sorted batches.
 
 mod calendar;
+mod filed;
 pub mod keys;
 mod mailbox;
 mod records;
@@ -16,12 +17,13 @@ mod tests;
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::codec::{self, DecodeError};
+use swarmpost_base::codec::DecodeError;
 use swarmpost_base::{MailboxId, MessageId};
 use swarmpost_wire::mail::{Cursor, ItemId, Lane, Tag};
 use swarmpost_wire::report::FEATURE_LEVEL;
 
 pub use self::calendar::{Calendar, stamp_gap};
+pub use self::filed::Filed;
 use self::keys::Generation;
 pub use self::mailbox::{Mailbox, Place, Sequence, Slot};
 pub use self::records::Lease;
@@ -84,7 +86,7 @@ struct Header {
 }
 
 /// The log index that a batch reached.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Saved(u64);
 
 impl Ledger {
@@ -174,19 +176,47 @@ impl Ledger {
         self.mailboxes.len()
     }
 
+    /// How many of a lane's items have expired or been dropped.
+    pub fn gone(&self, mailbox: &MailboxId, lane: Lane) -> u64 {
+        self.mailbox(mailbox).map_or(0, |mailbox| mailbox.lanes[lane].gone)
+    }
+
+    /// The number of a lane's last item.
+    pub fn last(&self, mailbox: &MailboxId, lane: Lane) -> u64 {
+        self.mailbox(mailbox).map_or(0, |mailbox| mailbox.lanes[lane].last)
+    }
+
+    /// An item's slot, if it is not yet in the index.
+    pub fn recent_slot(&self, mailbox: &MailboxId, lane: Lane, number: u64) -> Option<Slot> {
+        let sequence = &self.mailbox(mailbox)?.lanes[lane];
+        sequence.recent.get(number.checked_sub(sequence.last_indexed() + 1)? as usize).copied()
+    }
+
+    /// Where an item is, if that is not yet in the index.
+    pub fn recent_place(&self, mailbox: &MailboxId, item: ItemId) -> Option<Place> {
+        let key = (*self.places.get(mailbox)?, item);
+        self.recent_ids.get(&key).or_else(|| self.saving_ids.get(&key)).copied()
+    }
+
+    /// The rest of what is known of a mailbox.
+    pub fn filed(&self, mailbox: &MailboxId) -> Option<Filed> {
+        self.places.get(mailbox).map(|&place| self.filed_at(place))
+    }
+
+    fn filed_at(&self, place: u32) -> Filed {
+        let last = Lanes::from_fn(|lane| self.mailboxes[place as usize].lanes[lane].last_indexed());
+        Filed { index: self.index.clone(), generation: self.generation, place, last }
+    }
+
     /// Where an item is, or was until it was dropped or lately expired.
     pub fn find(&self, mailbox: &MailboxId, item: ItemId) -> Result<Option<Place>, Fault> {
-        let Some(&mailbox) = self.places.get(mailbox) else { return Ok(None) };
-        let key = (mailbox, item);
-        let place = match self.recent_ids.get(&key).or_else(|| self.saving_ids.get(&key)) {
-            Some(&place) => Some(place),
-            None if self.saved.is_none() => None,
-            None => {
-                let row = self.index.get(&self.generation.id_key(mailbox, item))?;
-                row.map(|value| codec::decode(&value)).transpose()?
-            }
-        };
-        Ok(place.filter(|place: &Place| place.index > self.forgotten()))
+        let mut place = self.recent_place(mailbox, item);
+        if place.is_none()
+            && let Some(filed) = self.saved.and_then(|_| self.filed(mailbox))
+        {
+            place = filed.find(item)?;
+        }
+        Ok(place.filter(|place| place.index > self.forgotten()))
     }
 
     /// The tag of an item that a lane still holds.
@@ -201,8 +231,8 @@ impl Ledger {
 
     /// Whether a reader who goes on from `cursor` misses nothing: its item is this history's, or all before it is gone.
     pub fn accepts(&self, mailbox: &MailboxId, lane: Lane, cursor: Cursor) -> Result<bool, Fault> {
-        let gone = self.mailbox(mailbox).map_or(0, |mailbox| mailbox.lanes[lane].gone);
-        Ok(cursor.number <= gone || self.tag(mailbox, lane, cursor.number)? == Some(cursor.tag))
+        Ok(cursor.number <= self.gone(mailbox, lane)
+            || self.tag(mailbox, lane, cursor.number)? == Some(cursor.tag))
     }
 
     /// Shows `visit` the slots after number `after` that a lane still holds, until it returns `false`.
@@ -225,29 +255,9 @@ impl Ledger {
     ) -> Result<(), Fault> {
         let sequence = &self.mailboxes[mailbox as usize].lanes[lane];
         let last_indexed = sequence.last_indexed();
-        let mut passed = after.max(sequence.gone);
-        let mut wanted = true;
-        if passed < last_indexed {
-            let [from, through] =
-                [passed + 1, u64::MAX].map(|end| self.generation.slots_key(mailbox, lane, end));
-            self.index.scan(&from[..]..=&through[..], &mut |key, value| {
-                let Some(run) = saving::slots_after(key, value, passed) else { return false };
-                for slot in run {
-                    passed += 1;
-                    wanted = visit(passed, slot);
-                    if !wanted || passed == last_indexed {
-                        return false;
-                    }
-                }
-                true
-            })?;
-            // A row that is missing must never look like mail that is not there.
-            if wanted && passed < last_indexed {
-                return Err(Fault::Mismatch);
-            }
-        }
-        if wanted {
-            let skipped = usize::try_from(passed - last_indexed).unwrap_or(usize::MAX);
+        let after = after.max(sequence.gone);
+        if self.filed_at(mailbox).walk(lane, after, &mut visit)? {
+            let skipped = usize::try_from(after.saturating_sub(last_indexed)).unwrap_or(usize::MAX);
             let mut numbered = (last_indexed + 1..).zip(&sequence.recent).skip(skipped);
             numbered.all(|(number, &slot)| visit(number, slot));
         }

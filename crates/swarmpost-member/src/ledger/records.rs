@@ -5,10 +5,9 @@ use std::sync::LazyLock;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_wire::held::Held;
-use swarmpost_wire::mail::Lane;
 use swarmpost_wire::record::Put;
 
-use super::{Fault, Ledger};
+use super::Ledger;
 use crate::clock::ShardTime;
 
 /// A mailbox's record, and its terms.
@@ -38,16 +37,6 @@ impl Ledger {
     /// The room that all records have reserved.
     pub fn reserved(&self) -> u64 {
         self.header.reserved
-    }
-
-    /// The number of the record under which the oldest head was stored, or of the one in force.
-    pub fn oldest_record(&self, mailbox: &MailboxId) -> Result<u32, Fault> {
-        let mut oldest = self.held(mailbox).id().number;
-        self.walk(mailbox, Lane::Main, 0, |_, slot| {
-            oldest = oldest.min(slot.record);
-            false
-        })?;
-        Ok(oldest)
     }
 
     pub(super) fn put(&mut self, mailbox: MailboxId, put: &Put, reserved: u64) {

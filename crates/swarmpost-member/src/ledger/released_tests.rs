@@ -62,7 +62,8 @@ fn a_released_log_keeps_its_mail_and_cursors_and_gives_it_a_whole_life() {
 #[test]
 fn an_oversized_item_in_a_released_log_keeps_its_place_without_its_body() {
     let head = bytes(ENTRIES[1]);
-    let entry = Bytes::from([&head[..head.len() - 5], &codec::encode(&vec![7u8; 300_000])].concat());
+    let entry =
+        Bytes::from([&head[..head.len() - 5], &swarmpost_base::codec::encode(&vec![7u8; 300_000])].concat());
     let Ok(Command::Mail(mail)) = Command::decode(&entry) else { panic!("it is mail") };
     assert_eq!((mail.number, mail.body.len(), mail.item(&entry).body.len()), (1, 300_000, 0));
 }

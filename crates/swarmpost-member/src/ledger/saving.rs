@@ -83,6 +83,11 @@ impl Ledger {
         Ok(ledger)
     }
 
+    /// How far the index is known to go.
+    pub fn saved(&self) -> Option<Saved> {
+        self.saved
+    }
+
     pub fn was_ever_saved(&self) -> bool {
         self.saved.is_some()
     }

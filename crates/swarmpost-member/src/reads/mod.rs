@@ -1,8 +1,11 @@
 //! Readers' streams: who is served next, who waits for what, and who is sent away.
 
 mod cache;
+mod disk;
+mod jobs;
 mod pages;
 mod reader;
+mod source;
 mod stream;
 mod task;
 
@@ -17,6 +20,7 @@ use swarmpost_wire::mail::{Refusal, Reply};
 use swarmpost_wire::peer::CircuitId;
 
 use self::cache::Cache;
+use self::disk::DiskQueue;
 use self::reader::Reader;
 use self::stream::{Stream, unavailable};
 use self::task::Next;
@@ -47,6 +51,9 @@ pub struct Reads {
     ready: VecDeque<CircuitKey>,
     blocked: BTreeSet<(Moment, CircuitKey)>,
     cache: Cache,
+    disk: DiskQueue,
+    /// Whether the last flush ran out before it had given out every turn at the disk.
+    has_disk_turns: bool,
     next_review: Moment,
 }
 
@@ -97,6 +104,7 @@ impl Reads {
             ready: false,
             awaiting_freshness_since: None,
             blocked_since: None,
+            awaits_disk: false,
         };
         self.streams.insert(key, stream);
         self.wake(key);
@@ -144,10 +152,26 @@ impl Reads {
 
     fn wake(&mut self, key: CircuitKey) {
         if let Some(stream) = self.streams.get_mut(&key)
+            && !stream.awaits_disk
             && !mem::replace(&mut stream.ready, true)
         {
             self.ready.push_back(key);
         }
+    }
+
+    /// Returns how many bytes were written. A stream keeps its turn at the disk until it has a reply, or others could
+    /// push what was read for it out of the cache each time.
+    fn collect_jobs(&mut self, cx: &mut Context<'_>, shards: &mut Shards, totals: &mut Totals) -> usize {
+        let (now, mut bytes) = (cx.now.moment, 0);
+        for (key, shard, found) in self.disk.take_finished() {
+            let is_sound = found.is_some_and(|found| found.keep(now, shard, shards, &mut self.cache));
+            let Some(stream) = self.streams.get_mut(&key) else { continue };
+            if !is_sound && stream.reader.is_some() {
+                stream.write_last(totals, &Reply::Declined(Refusal::Damaged));
+            }
+            bytes += self.take_turn(cx, shards, totals, key, true);
+        }
+        bytes
     }
 
     /// Gives streams their turns, until the flush's share is spent.
@@ -155,12 +179,21 @@ impl Reads {
         if cx.now.moment >= self.next_review {
             self.review(cx, shards, totals);
         }
-        let mut spent = 0;
+        let mut spent = self.collect_jobs(cx, shards, totals).min(FLUSH_BYTES / 2);
         while spent < FLUSH_BYTES
             && let Some(key) = self.ready.pop_front()
         {
-            spent += TURN_BYTES + self.take_turn(cx, shards, totals, key);
+            spent += TURN_BYTES + self.take_turn(cx, shards, totals, key, false);
         }
+        // These have a share of their own, or streams that memory can serve would keep them from the disk.
+        let (is_syncing, mut spent) = (shards.replicas.is_syncing(), 0);
+        while spent < FLUSH_BYTES
+            && let Some(key) = self.disk.next(is_syncing)
+        {
+            spent += TURN_BYTES + self.take_turn(cx, shards, totals, key, true);
+        }
+        shards.replicas.set_readers_wait(self.disk.is_in_use());
+        self.has_disk_turns = self.disk.is_wanted() && self.disk.has_room(is_syncing);
         while self.blocked.len() > BLOCKED_MAX
             && let Some((_, key)) = self.blocked.pop_first()
         {
@@ -177,15 +210,26 @@ impl Reads {
         shards: &mut Shards,
         totals: &mut Totals,
         key: CircuitKey,
+        may_read: bool,
     ) -> usize {
         let Some(stream) = self.streams.get_mut(&key) else { return 0 };
-        stream.ready = false;
+        (stream.ready, stream.awaits_disk) = (false, false);
         let mut bytes = 0;
         while stream.reader.is_some() && stream.circuit.writer.has_room() {
-            match stream.next(cx, shards, &mut self.cache) {
+            match stream.next(cx, shards, &mut self.cache, may_read && bytes == 0) {
                 Next::More(reply) => bytes += stream.write(totals, &reply),
                 Next::Last(reply) => bytes += stream.write_last(totals, &reply),
                 Next::AwaitMail => break,
+                Next::AwaitDisk(lane) => {
+                    self.disk.wait(lane, stream.mailbox, key);
+                    stream.await_disk();
+                    break;
+                }
+                Next::Read(read) => {
+                    self.disk.start(cx, key, stream.shard, read);
+                    stream.await_disk();
+                    break;
+                }
                 Next::AwaitFreshness => {
                     stream.awaiting_freshness_since.get_or_insert(cx.now.moment);
                     let audience = self.audiences.entry(stream.shard).or_default();
@@ -201,7 +245,7 @@ impl Reads {
 
     fn transmit(&mut self, cx: &mut Context<'_>, key: CircuitKey) {
         let Some(stream) = self.streams.get_mut(&key) else { return };
-        stream.circuit.transmit(cx);
+        stream.transmit(cx);
         if stream.circuit.writer.is_done() {
             self.remove(key);
         } else if !stream.circuit.writer.has_room() && stream.blocked_since.is_none() {
@@ -250,7 +294,7 @@ impl Reads {
     }
 
     pub fn wake_at(&self, now: Moment) -> Option<Moment> {
-        if self.ready.is_empty() {
+        if self.ready.is_empty() && !self.has_disk_turns {
             (!self.audiences.is_empty()).then_some(self.next_review)
         } else {
             Some(now)

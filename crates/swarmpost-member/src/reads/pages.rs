@@ -5,9 +5,11 @@ use std::time::Duration;
 use swarmpost_replica::Freshness;
 use swarmpost_wire::mail::{Cursor, Fetch, Page, Refusal, Reply, Span, Tag};
 
-use super::task::{Failure, Next, Source};
+use super::jobs::Want;
+use super::source::{Source, Stored};
+use super::task::{Failure, Next};
+use crate::ledger::Slot;
 use crate::ledger::keys::Generation;
-use crate::ledger::{Fault, Slot};
 
 /// A reader keeps only whole pages, so a cut link repeats less than this.
 const PAGE_BYTES: u32 = 8 * 1024;
@@ -52,8 +54,14 @@ impl Pages {
         if after == last && self.at_end {
             return Ok(Next::AwaitMail);
         }
-        let slots = self.slots(source, after, through)?;
         let gone_through = gone.clamp(after, through);
+        let wanted_through = through.min(gone_through + u64::from(self.left));
+        let slots = self.slots(source, gone_through, wanted_through)?;
+        let stored = Vec::from_iter(slots.iter().map(|&(number, slot)| Stored::in_slot(lane, number, slot)));
+        let items = stored.iter().map(|item| {
+            source.item(item)?.ok_or(Failure::Cold(Want::Items(lane, item.number, wanted_through)))
+        });
+        let items = items.collect::<Result<_, _>>()?;
         let next = gone_through + slots.len() as u64;
 
         let mut end = false;
@@ -71,12 +79,12 @@ impl Pages {
         let seconds = |time: Duration| time.as_secs().try_into().unwrap_or(u32::MAX);
         let passed = if next == cursor.number { cursor.tag } else { Tag::default() };
         let dropped_through = dropped.clamp(after, gone_through);
-        let items = slots.iter().map(|&(number, slot)| source.slot_item(lane, number, slot));
+        stored.iter().for_each(|item| source.note_sent(item));
         let page = Page {
             after,
             dropped: dropped_through - after,
             expired: gone_through - dropped_through,
-            items: items.collect::<Result<_, _>>()?,
+            items,
             tag: slots.last().map_or(passed, |(_, slot)| slot.tag),
             remaining: through - next,
             end,
@@ -92,8 +100,8 @@ impl Pages {
         Ok(if is_last { Next::Last } else { Next::More }(Reply::Page(page)))
     }
 
-    fn is_of_this_history(&self, source: &Source<'_>) -> Result<bool, Fault> {
-        let accepts = |cursor| source.ledger.accepts(source.mailbox, self.fetch.lane, cursor);
+    fn is_of_this_history(&self, source: &Source<'_>) -> Result<bool, Failure> {
+        let accepts = |cursor| source.accepts(self.fetch.lane, cursor);
         let held = if let Span::Before(held) = self.fetch.span { accepts(held.through)? } else { true };
         Ok(held && accepts(self.fetch.cursor)?)
     }
@@ -108,16 +116,16 @@ impl Pages {
     }
 
     /// As many of the next items as fit in a page.
-    fn slots(&self, source: &Source<'_>, after: u64, through: u64) -> Result<Vec<(u64, Slot)>, Fault> {
+    fn slots(&self, source: &Source<'_>, after: u64, through: u64) -> Result<Vec<(u64, Slot)>, Failure> {
         let (mut slots, mut bytes) = (Vec::new(), 0);
-        source.ledger.walk(source.mailbox, self.fetch.lane, after, |number, slot| {
+        for number in after + 1..=through {
+            let slot = source.slot(self.fetch.lane, number, through)?;
             bytes += slot.bytes.max(ITEM_BYTES_MIN);
-            let fits = number <= through
-                && slots.len() < self.left as usize
-                && (slots.is_empty() || bytes <= PAGE_BYTES);
-            slots.extend(fits.then_some((number, slot)));
-            fits
-        })?;
+            if bytes > PAGE_BYTES && !slots.is_empty() {
+                break;
+            }
+            slots.push((number, slot));
+        }
         Ok(slots)
     }
 }

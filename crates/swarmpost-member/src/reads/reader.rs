@@ -5,7 +5,8 @@ use swarmpost_onion::UncheckedRequest;
 use swarmpost_wire::held::RecordPages;
 use swarmpost_wire::mail::{Op, Reply};
 
-use super::task::{Failure, Next, Source, Task};
+use super::source::Source;
+use super::task::{Failure, Next, Task};
 use crate::checked::CheckedRequest;
 
 pub struct Reader {
@@ -51,8 +52,7 @@ impl Reader {
             if !source.is_certain()? {
                 return Ok(Next::AwaitFreshness);
             }
-            self.state =
-                State::Learning(held.pages(&known, source.ledger.oldest_record(source.mailbox)?).into());
+            self.state = State::Learning(held.pages(&known, source.oldest_record()?).into());
             return self.next(source);
         }
         let key = held.reader(source.mailbox);

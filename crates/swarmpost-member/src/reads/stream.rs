@@ -6,10 +6,12 @@ use swarmpost_base::{MailboxId, Moment, ShardId, codec};
 use swarmpost_replica::Lead;
 use swarmpost_service::Context;
 use swarmpost_wire::mail::{Refusal, Reply};
+use swarmpost_wire::peer::PeerFrame;
 
 use super::cache::Cache;
 use super::reader::Reader;
-use super::task::{Failure, Next, Source};
+use super::source::Source;
+use super::task::{Failure, Next};
 use crate::circuit::Circuit;
 use crate::metrics::Totals;
 use crate::placement;
@@ -29,10 +31,13 @@ pub struct Stream {
     pub ready: bool,
     pub awaiting_freshness_since: Option<Moment>,
     pub blocked_since: Option<Moment>,
+    /// Whether it waits for a job, or for its turn to start one. Nothing else wakes it then.
+    pub awaits_disk: bool,
 }
 
 impl Stream {
-    pub fn next(&mut self, cx: &Context<'_>, shards: &mut Shards, cache: &mut Cache) -> Next {
+    /// `may_read` is whether it has its turn at the disk.
+    pub fn next(&mut self, cx: &Context<'_>, shards: &mut Shards, cache: &mut Cache, may_read: bool) -> Next {
         let shard = self.shard;
         // A member answers no reader until it is known to be current.
         let ledger =
@@ -56,12 +61,33 @@ impl Stream {
         let refusal = match reader.next(&mut source) {
             Ok(next) => return next,
             Err(Failure::Refused(refusal)) => refusal,
+            Err(Failure::Cold(want)) if !may_read => return Next::AwaitDisk(want.lane()),
+            Err(Failure::Cold(want)) => match source.job(want) {
+                Some(read) => return Next::Read(read),
+                None => Refusal::NoQuorum,
+            },
             Err(Failure::Fault(fault)) => {
                 shards.recover(cx.now.moment, shard, &fault);
                 Refusal::Damaged
             }
         };
         Next::Last(Reply::Declined(refusal))
+    }
+
+    /// The time that the disk takes does not count against the wait for a read index.
+    pub fn await_disk(&mut self) {
+        (self.awaits_disk, self.awaiting_freshness_since) = (true, None);
+    }
+
+    /// Frames are cut as if there were no disk, so that its pauses cost no padding and show in no frame's size.
+    pub fn transmit(&mut self, cx: &mut Context<'_>) {
+        if !self.awaits_disk || self.reader.is_none() {
+            return self.circuit.transmit(cx);
+        }
+        let (middle, circuit) = self.circuit.key;
+        while let Some(frame) = self.circuit.writer.next_full_frame() {
+            cx.send(middle, PeerFrame::Back(circuit, frame));
+        }
     }
 
     pub fn write(&mut self, totals: &mut Totals, reply: &Reply) -> usize {

@@ -1,0 +1,57 @@
+//! What the index holds of one mailbox. Every call here may wait for the disk, and may be made from a job.
+
+use std::sync::Arc;
+
+use swarmpost_base::codec;
+use swarmpost_wire::mail::{ItemId, Lane};
+
+use super::keys::Generation;
+use super::{Fault, Place, Slot, saving};
+use crate::command::Lanes;
+use crate::index::Index;
+
+pub struct Filed {
+    pub(super) index: Arc<dyn Index>,
+    pub(super) generation: Generation,
+    /// The mailbox's place in the ledger's table.
+    pub(super) place: u32,
+    /// The number of each lane's last slot in the index.
+    pub(super) last: Lanes<u64>,
+}
+
+impl Filed {
+    pub fn find(&self, item: ItemId) -> Result<Option<Place>, Fault> {
+        let row = self.index.get(&self.generation.id_key(self.place, item))?;
+        Ok(row.map(|value| codec::decode(&value)).transpose()?)
+    }
+
+    /// Shows `visit` the slots after number `after`, until it returns `false`. Says whether it wants more.
+    ///
+    /// Rows go once their items have expired, so a fault says nothing if the first item has gone since.
+    pub fn walk(
+        &self,
+        lane: Lane,
+        after: u64,
+        mut visit: impl FnMut(u64, Slot) -> bool,
+    ) -> Result<bool, Fault> {
+        let (last, mut passed, mut wanted) = (self.last[lane], after, true);
+        if passed >= last {
+            return Ok(true);
+        }
+        let [from, through] =
+            [passed + 1, u64::MAX].map(|end| self.generation.slots_key(self.place, lane, end));
+        self.index.scan(&from[..]..=&through[..], &mut |key, value| {
+            let Some(run) = saving::slots_after(key, value, passed) else { return false };
+            for slot in run {
+                passed += 1;
+                wanted = visit(passed, slot);
+                if !wanted || passed == last {
+                    return false;
+                }
+            }
+            true
+        })?;
+        // A row that is missing must never look like mail that is not there.
+        if wanted && passed < last { Err(Fault::Mismatch) } else { Ok(wanted) }
+    }
+}

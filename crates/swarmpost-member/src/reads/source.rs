@@ -1,0 +1,173 @@
+//! One mailbox as a reader's stream sees it. What is not in memory is a [`Want`], and the stream waits for a job.
+
+use std::time::Duration;
+
+use swarmpost_base::{MailboxId, Moment, Now, ShardId};
+use swarmpost_replica::{Freshness, ReadError, Replicas};
+use swarmpost_wire::mail::{Cursor, Item, ItemId, Lane, LossMark, Refusal};
+
+use super::cache::{Body, Cache, Key};
+use super::jobs::{Want, item_in};
+use super::task::{Failure, Next};
+use crate::clock::ShardTime;
+use crate::ledger::{Fault, Ledger, Place, Slot};
+
+/// One mailbox, at a member that is current.
+pub struct Source<'a> {
+    pub now: Now,
+    pub time: ShardTime,
+    /// When the request came.
+    pub asked_at: Moment,
+    /// Whether the reader has waited as long as it should for a read index.
+    pub overdue: bool,
+    pub shard: ShardId,
+    pub mailbox: &'a MailboxId,
+    pub ledger: &'a Ledger,
+    pub replicas: &'a mut Replicas,
+    pub cache: &'a mut Cache,
+}
+
+/// Where an item is.
+#[derive(Clone, Copy)]
+pub struct Stored {
+    pub lane: Lane,
+    pub number: u64,
+    /// Its log index.
+    pub index: u64,
+    /// The size of its body.
+    pub bytes: u32,
+}
+
+impl Stored {
+    pub fn in_slot(lane: Lane, number: u64, Slot { index, bytes, .. }: Slot) -> Self {
+        Self { lane, number, index, bytes }
+    }
+
+    pub fn part(Place { index, number, bytes }: Place) -> Self {
+        Self { lane: Lane::Bulk, number, index, bytes }
+    }
+}
+
+/// That memory cannot tell.
+pub struct Cold;
+
+impl Source<'_> {
+    /// The freshness rule: only `Fresh` lets a page say "that is the end".
+    pub fn freshness(&mut self) -> Freshness {
+        self.replicas.freshness(self.now, self.shard, self.ledger.applied())
+    }
+
+    /// Whether this copy holds all that had been saved when the reader asked. If not yet, the reader should wait.
+    pub fn is_certain(&mut self) -> Result<bool, Failure> {
+        match self.replicas.freshness_since(self.now, self.shard, self.ledger.applied(), self.asked_at) {
+            Freshness::Fresh => Ok(true),
+            freshness => self.await_freshness(freshness).map(|_| false),
+        }
+    }
+
+    pub fn once_certain(&mut self, next: Next) -> Result<Next, Failure> {
+        Ok(if self.is_certain()? { next } else { Next::AwaitFreshness })
+    }
+
+    pub fn loss(&self) -> Option<LossMark> {
+        let history = self.replicas.history(self.shard).filter(|history| history.number > 0)?;
+        Some(LossMark(history.mark.to_le_bytes()))
+    }
+
+    pub fn is_hopeless(&self, freshness: Freshness) -> bool {
+        self.overdue || freshness == Freshness::Unavailable
+    }
+
+    pub fn await_freshness(&self, freshness: Freshness) -> Result<Next, Failure> {
+        if self.is_hopeless(freshness) {
+            Err(Failure::Refused(Refusal::NoQuorum))
+        } else {
+            Ok(Next::AwaitFreshness)
+        }
+    }
+
+    /// How long an item has waited at least, and how long its lane keeps one.
+    pub fn age_and_life(&self, lane: Lane, slot: &Slot) -> (Duration, Duration) {
+        let age = self.ledger.calendar().stored_by(slot.index).map(|stored| self.time - stored);
+        (age.unwrap_or_default(), self.ledger.rules().map(|rules| rules.lifetime(lane)).unwrap_or_default())
+    }
+
+    pub fn known_slot(&self, lane: Lane, number: u64) -> Option<Slot> {
+        let cached = || self.cache.slots.get(&Key::new(self.ledger.generation(), self.mailbox, lane, number));
+        self.ledger.recent_slot(self.mailbox, lane, number).or_else(|| cached().copied())
+    }
+
+    /// The slot of an item that the lane holds. Those up to `through` will be needed next.
+    pub fn slot(&self, lane: Lane, number: u64, through: u64) -> Result<Slot, Failure> {
+        self.known_slot(lane, number).ok_or(Failure::Cold(Want::Slots(lane, number, through)))
+    }
+
+    /// As [`Ledger::accepts`].
+    pub fn accepts(&self, lane: Lane, cursor: Cursor) -> Result<bool, Failure> {
+        let Cursor { number, tag } = cursor;
+        Ok(number <= self.ledger.gone(self.mailbox, lane)
+            || (number <= self.ledger.last(self.mailbox, lane)
+                && self.slot(lane, number, number)?.tag == tag))
+    }
+
+    /// The number of the record under which the oldest head was stored, or of the one in force.
+    pub fn oldest_record(&self) -> Result<u32, Failure> {
+        let in_force = self.ledger.held(self.mailbox).id().number;
+        let oldest = self.ledger.gone(self.mailbox, Lane::Main) + 1;
+        if oldest > self.ledger.last(self.mailbox, Lane::Main) {
+            return Ok(in_force);
+        }
+        Ok(in_force.min(self.slot(Lane::Main, oldest, oldest)?.record))
+    }
+
+    /// Where a part is, if the mailbox holds it.
+    pub fn find_part(&self, part: ItemId) -> Result<Option<Stored>, Cold> {
+        let place = match (self.ledger.recent_place(self.mailbox, part), self.ledger.saved()) {
+            (None, Some(saved)) if self.ledger.mailbox(self.mailbox).is_some() => {
+                *self.cache.places.get(&(self.ledger.generation(), saved, *self.mailbox, part)).ok_or(Cold)?
+            }
+            (place, _) => place,
+        };
+        let gone = self.ledger.gone(self.mailbox, Lane::Bulk);
+        Ok(place.filter(|place| place.number > gone).map(Stored::part))
+    }
+
+    pub fn key(&self, item: &Stored) -> Key {
+        Key::new(self.ledger.generation(), self.mailbox, item.lane, item.number)
+    }
+
+    pub fn has_read(&self, item: &Stored) -> bool {
+        matches!(self.cache.bodies.get(&self.key(item)), Some(Body::Read(_)))
+    }
+
+    /// An item, unless it has to be read.
+    pub fn item(&mut self, stored: &Stored) -> Result<Option<Item>, Failure> {
+        let key = self.key(stored);
+        let is_in_doubt = match self.cache.bodies.get(&key) {
+            Some(Body::Read(item)) => return Ok(Some(item.clone())),
+            Some(Body::InDoubt) => true,
+            None if self.replicas.is_in_memory(self.shard, stored.index) => false,
+            None => return Ok(None),
+        };
+        // Only the log itself can tell damage from the rest, so that one read is made on this thread.
+        self.cache.bodies.remove(&key);
+        let entries = self.replicas.entries(self.shard, stored.index, stored.index, 0);
+        let entries = entries.map_err(|error| match error {
+            ReadError::Damaged => Failure::Refused(Refusal::Damaged),
+            // The ledger has yet to replay the expiry, or the copy has just gone.
+            ReadError::Compacted | ReadError::Absent => Failure::Refused(Refusal::NoQuorum),
+        })?;
+        let item = entries.first().and_then(|entry| item_in(&entry.data, self.mailbox, stored));
+        let item = item.ok_or(Fault::Mismatch)?;
+        if is_in_doubt {
+            self.cache.bodies.insert(key, Body::Read(item.clone()));
+        }
+        Ok(Some(item))
+    }
+
+    pub fn note_sent(&mut self, item: &Stored) {
+        let key = self.key(item);
+        self.cache.slots.note_sent(&key);
+        self.cache.bodies.note_sent(&key);
+    }
+}
