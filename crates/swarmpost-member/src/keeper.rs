@@ -9,12 +9,14 @@ use swarmpost_service::{Context, JobId};
 
 use crate::index::Index;
 use crate::ledger::keys::{self, Generation};
-use crate::ledger::{Batch, Fault, Ledger, Saved};
+use crate::ledger::{Batch, Fault, Ledger, Saved, heads};
 
 /// Covers every row. An index of another version is cleared and rebuilt.
 const VERSION: u8 = 2;
 /// The most log that a restart reads again.
 const UNSAVED_BYTES_MAX: u64 = 256 << 20;
+/// The heads that gather in memory for one batch. With fewer, a catch-up takes more reads.
+const UNSAVED_HEAD_BYTES_MAX: u64 = 24 << 20;
 /// A rebuild pauses this many batches ahead of the index.
 const BATCHES_AHEAD_MAX: usize = 2;
 /// With this many batches in memory and an index that takes none, the node gives up.
@@ -36,8 +38,11 @@ pub struct Keeper {
     last_generation: u32,
     unsaved_items: usize,
     unsaved_bytes: u64,
+    unsaved_head_bytes: u64,
     job: Option<(JobId, Task)>,
     must_clear: bool,
+    /// Whether some file of heads may be needed no more.
+    must_sweep: bool,
     shrink_at: Option<Moment>,
     retry_at: Option<Moment>,
 }
@@ -45,6 +50,7 @@ pub struct Keeper {
 enum Task {
     Write { reached: BTreeMap<Generation, Saved>, items: usize },
     Clear,
+    Sweep,
 }
 
 impl Keeper {
@@ -60,7 +66,9 @@ impl Keeper {
             last_generation,
             unsaved_items: 0,
             unsaved_bytes: 0,
+            unsaved_head_bytes: 0,
             job: None,
+            must_sweep: !ledgers.is_empty(),
             must_clear,
             shrink_at: None,
             retry_at: None,
@@ -74,9 +82,14 @@ impl Keeper {
         Ledger::from_snapshot(self.index.clone(), Generation(self.last_generation), position, snapshot)
     }
 
-    pub fn note_applied(&mut self, items: usize, bytes: u64) {
+    pub fn note_applied(&mut self, items: usize, bytes: u64, head_bytes: u64) {
         self.unsaved_items += items;
         self.unsaved_bytes += bytes;
+        self.unsaved_head_bytes += head_bytes;
+    }
+
+    pub fn note_expired(&mut self) {
+        self.must_sweep = true;
     }
 
     /// A ledger has been thrown away, and its rows can go.
@@ -92,7 +105,8 @@ impl Keeper {
     /// Whether a long replay should wait for the index.
     pub fn is_behind(&self) -> bool {
         (self.is_busy() || self.retry_at.is_some())
-            && self.unsaved_items >= BATCHES_AHEAD_MAX * self.index.batch_items()
+            && (self.unsaved_items >= BATCHES_AHEAD_MAX * self.index.batch_items()
+                || self.unsaved_head_bytes >= UNSAVED_HEAD_BYTES_MAX)
     }
 
     /// Whether memory is filling with what the index will not take.
@@ -117,6 +131,7 @@ impl Keeper {
                     self.must_clear
                         || self.unsaved_items >= self.index.batch_items()
                         || self.unsaved_bytes >= UNSAVED_BYTES_MAX
+                        || self.unsaved_head_bytes >= UNSAVED_HEAD_BYTES_MAX
                         || self.shrink_at.is_some_and(|shrink_at| shrink_at <= now)
                 }
             }
@@ -150,6 +165,7 @@ impl Keeper {
         batches.sort_unstable_by_key(|&(generation, _)| generation);
         let shrink = self.shrink_at.take_if(|shrink_at| *shrink_at <= cx.now.moment).is_some();
         let job = cx.start_job(Box::new(move || {
+            batches.iter_mut().for_each(|(_, batch)| batch.write_heads(&*index));
             let catalog_row = (keys::CATALOG.to_vec(), codec::encode_versioned(VERSION, &catalog));
             let rows = batches.iter().map(|(_, batch)| batch).flat_map(Batch::rows);
             index.write(&mut [catalog_row].into_iter().chain(rows))?;
@@ -161,7 +177,23 @@ impl Keeper {
             Ok(Bytes::new())
         }));
         self.job = Some((job, Task::Write { reached, items: self.unsaved_items }));
-        self.unsaved_bytes = 0;
+        (self.unsaved_bytes, self.unsaved_head_bytes, self.must_sweep) = (0, 0, true);
+    }
+
+    /// If it is due, starts a job that deletes the files of heads that none of the node's `ledgers` needs.
+    pub fn sweep<'a>(&mut self, cx: &mut Context<'_>, ledgers: impl Iterator<Item = &'a Ledger>) {
+        // Batches go first, and a sweep follows each.
+        if !self.must_sweep || self.is_busy() || self.wants_to_save(cx.now.moment) {
+            return;
+        }
+        let expired = BTreeMap::from_iter(ledgers.map(|ledger| (ledger.generation(), ledger.expired().main)));
+        let wanted = move |name: &str| {
+            heads::parse_file_name(name)
+                .is_some_and(|(of, newest)| expired.get(&of).is_some_and(|&expired| newest > expired))
+        };
+        let index = self.index.clone();
+        let job = cx.start_job(Box::new(move || index.retain_files(&wanted).map(|()| Bytes::new())));
+        (self.job, self.must_sweep) = (Some((job, Task::Sweep)), false);
     }
 
     pub fn owns(&self, job: JobId) -> bool {
@@ -180,7 +212,7 @@ impl Keeper {
             self.retry_at = Some(now + RETRY_WAIT);
         }
         let Task::Write { reached, items } = task else {
-            self.must_clear |= result.is_err();
+            self.must_clear |= result.is_err() && matches!(task, Task::Clear);
             return;
         };
         if result.is_ok() {

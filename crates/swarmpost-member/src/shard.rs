@@ -149,6 +149,7 @@ impl Shard {
 
 fn apply(ledger: &mut Ledger, entries: &[Entry], keeper: &mut Keeper) -> Result<Step, Fault> {
     let (mut step, mut items) = (Step::default(), 0);
+    let (head_bytes, expired) = (ledger.head_bytes_total(), ledger.expired().main);
     for entry in entries {
         let command = if entry.kind == KIND_DATA { &entry.data[..] } else { &[] };
         if let Some(recipient) = ledger.apply(entry.index, entry.term, command)? {
@@ -157,7 +158,10 @@ fn apply(ledger: &mut Ledger, entries: &[Entry], keeper: &mut Keeper) -> Result<
         }
         step.bytes += entry.data.len();
     }
-    keeper.note_applied(items, step.bytes as u64);
+    keeper.note_applied(items, step.bytes as u64, ledger.head_bytes_total() - head_bytes);
+    if ledger.expired().main != expired {
+        keeper.note_expired();
+    }
     Ok(step)
 }
 

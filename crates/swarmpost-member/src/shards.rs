@@ -74,7 +74,7 @@ impl Shards {
     }
 
     /// Brings the shards that have changed up to date. Returns them, each with the mailboxes that got mail.
-    pub fn advance(&mut self, cx: &Context<'_>) -> Vec<(ShardId, BTreeSet<MailboxId>)> {
+    pub fn advance(&mut self, cx: &mut Context<'_>) -> Vec<(ShardId, BTreeSet<MailboxId>)> {
         if cx.now.moment >= self.next_round {
             self.start_round(cx);
         }
@@ -101,6 +101,7 @@ impl Shards {
             self.settle_lead(cx, id);
             changed.push((id, step.recipients));
         }
+        self.keeper.sweep(cx, self.held.values().filter_map(|shard| shard.ledger.as_ref()));
         changed
     }
 

@@ -1,6 +1,6 @@
 //! The index on a real disk.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock};
 use std::{fs, io};
@@ -12,6 +12,7 @@ use fjall::compaction::filter::{
 };
 use fjall::config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use swarmpost_disk::{Disk, RealDisk};
 
 use super::{Index, Obsolete, Row};
 
@@ -22,11 +23,15 @@ const OPEN_FILES_MAX: usize = 64;
 /// Writes that gather before they are merged into the older tables, which rewrites most of those.
 const WRITES_PER_MERGE: u8 = 8;
 const BATCH_ITEMS: usize = 65_536;
+const FILES_FOLDER: &str = "heads";
+/// An fsync waits behind no larger a write.
+const WRITE_BYTES_MAX: usize = 128 << 10;
 const LOCK_IS_SOUND: &str = "no holder of the lock panics";
 
 /// An index in a folder of its own. Each write becomes a sorted table directly, so there is no journal to replay.
 pub struct FjallIndex {
     folder: PathBuf,
+    files: RealDisk,
     /// `None` while it is being cleared, or if that failed.
     open: RwLock<Option<(Keyspace, Database)>>,
     sweeper: Arc<Sweeper>,
@@ -35,7 +40,9 @@ pub struct FjallIndex {
 impl FjallIndex {
     /// Opens the index in `folder`, and starts an empty one if that is missing or unreadable.
     pub fn open(folder: &Path) -> io::Result<Self> {
-        let index = Self { folder: folder.to_owned(), open: RwLock::default(), sweeper: Arc::default() };
+        let files = RealDisk::new(folder)?;
+        let index =
+            Self { folder: folder.to_owned(), files, open: RwLock::default(), sweeper: Arc::default() };
         match index.open_database() {
             Ok(open) => *index.open.write().expect(LOCK_IS_SOUND) = Some(open),
             Err(fjall::Error::Locked) => return Err(io::Error::other("another process has the index open")),
@@ -127,6 +134,37 @@ impl Index for FjallIndex {
 
     fn shrink(&self) -> io::Result<()> {
         self.with(Keyspace::major_compact)
+    }
+
+    fn write_file(&self, name: &str, pieces: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()> {
+        let name = &format!("{FILES_FOLDER}/{name}");
+        let file = self.files.create(name)?;
+        let (mut buffer, mut offset) = (Vec::new(), 0);
+        let mut write = || {
+            for piece in &mut *pieces {
+                if buffer.len() + piece.len() > WRITE_BYTES_MAX {
+                    file.write_at(&buffer, offset)?;
+                    offset += buffer.len() as u64;
+                    buffer.clear();
+                }
+                buffer.extend(piece);
+            }
+            file.write_at(&buffer, offset)
+        };
+        write().or_else(|error| self.files.remove(name).and(Err(error)))
+    }
+
+    fn read_file(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.files.open(&format!("{FILES_FOLDER}/{name}"))?.read_at(&mut bytes, range.start).map(|()| bytes)
+    }
+
+    fn retain_files(&self, wanted: &dyn Fn(&str) -> bool) -> io::Result<()> {
+        self.files
+            .list(FILES_FOLDER)?
+            .iter()
+            .filter(|name| !wanted(name))
+            .try_for_each(|name| self.files.remove(&format!("{FILES_FOLDER}/{name}")))
     }
 
     fn clear(&self) -> io::Result<()> {

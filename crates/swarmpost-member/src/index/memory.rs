@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::{Bound, RangeInclusive};
+use std::ops::{Bound, Range, RangeInclusive};
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -16,6 +16,7 @@ pub struct MemoryIndex(Mutex<Table>);
 #[derive(Clone, Default)]
 struct Table {
     rows: BTreeMap<Vec<u8>, Bytes>,
+    files: BTreeMap<String, Bytes>,
     damaged: bool,
 }
 
@@ -28,6 +29,11 @@ impl MemoryIndex {
     /// How many rows it holds.
     pub fn row_count(&self) -> usize {
         self.table().rows.len()
+    }
+
+    /// The names and sizes of its files.
+    pub fn files(&self) -> Vec<(String, u64)> {
+        self.table().files.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64)).collect()
     }
 
     fn table(&self) -> MutexGuard<'_, Table> {
@@ -73,6 +79,23 @@ impl Index for MemoryIndex {
     }
 
     fn shrink(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn write_file(&self, name: &str, pieces: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()> {
+        let bytes = Vec::from_iter(pieces).concat();
+        self.table().files.insert(name.to_owned(), bytes.into());
+        Ok(())
+    }
+
+    fn read_file(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let table = self.readable()?;
+        let file = table.files.get(name).ok_or(io::ErrorKind::NotFound)?;
+        Ok(file.get(range.start as usize..range.end as usize).ok_or(io::ErrorKind::UnexpectedEof)?.to_vec())
+    }
+
+    fn retain_files(&self, wanted: &dyn Fn(&str) -> bool) -> io::Result<()> {
+        self.table().files.retain(|name, _| wanted(name));
         Ok(())
     }
 

@@ -3,7 +3,12 @@
 mod fjall;
 mod memory;
 
-use std::{io, ops::RangeInclusive, panic::RefUnwindSafe, sync::Arc};
+use std::{
+    io,
+    ops::{Range, RangeInclusive},
+    panic::RefUnwindSafe,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 
@@ -15,9 +20,9 @@ pub type Row = (Vec<u8>, Vec<u8>);
 /// Says from a key and its value that nobody will read the row again.
 pub type Obsolete = Arc<dyn Fn(&[u8], &[u8]) -> bool + Send + Sync + RefUnwindSafe>;
 
-/// A sorted table of bytes. It is damaged if a read fails, or anything fails with `InvalidData`.
+/// A sorted table of bytes, and some files beside it. It is damaged if a read of the table fails, or anything fails with `InvalidData`.
 ///
-/// Reads are called inline. The calls that block run as jobs, one at a time.
+/// Reads may be made from any thread at any time. The calls that change it run as jobs, one at a time.
 pub trait Index: Send + Sync {
     /// The value under `key`.
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>>;
@@ -33,7 +38,13 @@ pub trait Index: Send + Sync {
     fn forget(&self, obsolete: Obsolete);
     /// Drops the obsolete rows now. Blocks.
     fn shrink(&self) -> io::Result<()>;
-    /// Drops every row, even if the index is damaged. Blocks.
+    /// Writes a file, or leaves none. It is not synced, so whoever reads it must check it. Blocks.
+    fn write_file(&self, name: &str, pieces: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()>;
+    /// Part of a file. Blocks.
+    fn read_file(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>>;
+    /// Deletes the files whose names are not `wanted`. Blocks.
+    fn retain_files(&self, wanted: &dyn Fn(&str) -> bool) -> io::Result<()>;
+    /// Drops every row and file, even if the index is damaged. Blocks.
     fn clear(&self) -> io::Result<()>;
     /// How many items are worth one write.
     fn batch_items(&self) -> usize;

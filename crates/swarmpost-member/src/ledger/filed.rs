@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use swarmpost_base::codec;
-use swarmpost_wire::mail::{ItemId, Lane};
+use swarmpost_base::{MailboxId, codec};
+use swarmpost_wire::mail::{Item, ItemId, Lane};
 
 use super::keys::Generation;
-use super::{Fault, Place, Slot, saving};
+use super::{Fault, Place, Slot, heads, saving};
 use crate::command::Lanes;
 use crate::index::Index;
 
@@ -23,6 +23,21 @@ impl Filed {
     pub fn find(&self, item: ItemId) -> Result<Option<Place>, Fault> {
         let row = self.index.get(&self.generation.id_key(self.place, item))?;
         Ok(row.map(|value| codec::decode(&value)).transpose()?)
+    }
+
+    /// The heads in `slots`, with their numbers, whose copies must lie side by side. They take one read.
+    pub fn heads(&self, mailbox: &MailboxId, slots: &[(u64, Slot)]) -> Vec<Option<Item>> {
+        let read = || {
+            let ((_, first), (_, last)) = (slots.first()?, slots.last()?);
+            let (start, end) = (first.copy?, last.copy?.after(last));
+            let name = heads::file_name(self.generation, start.file);
+            Some((start.offset, self.index.read_file(&name, start.offset..end.offset).ok()?))
+        };
+        let (start, bytes) = read().unwrap_or_default();
+        let head = |(number, slot): &(u64, Slot)| {
+            heads::decode(mailbox, *number, slot, bytes.get((slot.copy?.offset - start) as usize..)?)
+        };
+        slots.iter().map(head).collect()
     }
 
     /// Shows `visit` the slots after number `after`, until it returns `false`. Says whether it wants more.

@@ -1,12 +1,13 @@
 //! What a member keeps in memory for each mailbox.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::MailboxId;
-use swarmpost_wire::mail::Tag;
+use swarmpost_wire::mail::{Item, Tag};
 
 use super::Lease;
+use super::heads::HeadCopy;
 use crate::clock::ShardTime;
 use crate::command::Lanes;
 
@@ -88,12 +89,22 @@ pub struct Sequence {
     /// The slots that end at `last` and are not yet in the index.
     #[serde(skip)]
     pub recent: Vec<Slot>,
+    /// The heads of the last of those, for the next file of heads.
+    #[serde(skip)]
+    pub heads: VecDeque<Item>,
 }
 
 impl Sequence {
     /// The number of the last slot that is in the index.
     pub fn last_indexed(&self) -> u64 {
         self.last - self.recent.len() as u64
+    }
+
+    /// Frees all but the last `count` heads.
+    pub fn keep_heads(&mut self, count: usize) {
+        if count < self.heads.len() {
+            self.heads = self.heads.split_off(self.heads.len() - count);
+        }
     }
 
     pub fn push(&mut self, slot: Slot) {
@@ -122,6 +133,9 @@ pub struct Slot {
     pub tag: Tag,
     /// The number of the mailbox's record when it was stored.
     pub record: u32,
+    /// The index notes this once for each run of slots.
+    #[serde(skip)]
+    pub copy: Option<HeadCopy>,
 }
 
 impl Slot {

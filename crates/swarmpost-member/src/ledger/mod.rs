@@ -4,6 +4,7 @@
 
 mod calendar;
 mod filed;
+pub mod heads;
 pub mod keys;
 mod mailbox;
 mod records;
@@ -16,10 +17,11 @@ mod tests;
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::DecodeError;
-use swarmpost_base::{MailboxId, MessageId};
-use swarmpost_wire::mail::{Cursor, ItemId, Lane, Tag};
+use swarmpost_base::{MailboxId, MessageId, limits::HEAD_BYTES_MAX};
+use swarmpost_wire::mail::{Cursor, Item, ItemId, Lane, Tag};
 use swarmpost_wire::report::FEATURE_LEVEL;
 
 pub use self::calendar::{Calendar, stamp_gap};
@@ -31,6 +33,9 @@ pub use self::saving::Batch;
 use self::snapshot::{Remains, Snapshot};
 use crate::command::{Command, LANES, Lanes, Mail, Rules};
 use crate::index::Index;
+
+/// About what memory spends on a head, beside its body.
+const HEAD_OVERHEAD_BYTES: u64 = 96;
 
 /// Why a ledger cannot be trusted any longer.
 #[derive(Debug, thiserror::Error)]
@@ -63,6 +68,8 @@ pub struct Ledger {
     saving_ids: Arc<Ids>,
     /// `None` while the index holds nothing of this generation.
     saved: Option<Saved>,
+    /// The memory that heads have taken since the ledger was started or loaded, freed or not.
+    head_bytes_total: u64,
 }
 
 type Ids = BTreeMap<(u32, ItemId), Place>;
@@ -119,6 +126,7 @@ impl Ledger {
             recent_ids: Ids::new(),
             saving_ids: Arc::default(),
             saved: None,
+            head_bytes_total: 0,
         }
     }
 
@@ -190,6 +198,16 @@ impl Ledger {
     pub fn recent_slot(&self, mailbox: &MailboxId, lane: Lane, number: u64) -> Option<Slot> {
         let sequence = &self.mailbox(mailbox)?.lanes[lane];
         sequence.recent.get(number.checked_sub(sequence.last_indexed() + 1)? as usize).copied()
+    }
+
+    /// A head that is not yet in a file of heads.
+    pub fn recent_head(&self, mailbox: &MailboxId, number: u64) -> Option<&Item> {
+        let Sequence { last, heads, .. } = &self.mailbox(mailbox)?.lanes.main;
+        heads.get(heads.len().checked_sub(1 + last.checked_sub(number)? as usize)?)
+    }
+
+    pub fn head_bytes_total(&self) -> u64 {
+        self.head_bytes_total
     }
 
     /// Where an item is, if that is not yet in the index.
@@ -321,7 +339,25 @@ impl Ledger {
         let bytes = mail.body.len() as u32;
         let (first_part, part_bytes) = mail.parts.map_or((0, 0), |parts| (parts.first_number, parts.bytes));
         if mail.number == sequence.last + 1 {
-            sequence.push(Slot { index, bytes, first_part, part_bytes, tag: mail.tag, record: mail.record });
+            sequence.push(Slot {
+                index,
+                bytes,
+                first_part,
+                part_bytes,
+                tag: mail.tag,
+                record: mail.record,
+                copy: None,
+            });
+            if mail.kind.lane() == Lane::Main && mail.body.len() <= HEAD_BYTES_MAX {
+                sequence.heads.push_back(Item {
+                    id: mail.id,
+                    kind: mail.kind,
+                    body: Bytes::copy_from_slice(mail.body),
+                });
+                self.head_bytes_total += u64::from(bytes) + HEAD_OVERHEAD_BYTES;
+            } else {
+                sequence.keep_heads(0);
+            }
         } else if mail.number > sequence.gone || sequence.last > sequence.gone {
             // Only a snapshot can have counted an item already, and then as gone.
             return Err(Fault::OutOfSequence);
@@ -387,6 +423,7 @@ impl Ledger {
         let mailbox = &mut self.mailboxes[mailbox as usize];
         let sequence = &mut mailbox.lanes[lane];
         sequence.gone += count;
+        sequence.keep_heads((sequence.last - sequence.gone) as usize);
         sequence.bytes = sequence.bytes.checked_sub(bytes).ok_or(Fault::Mismatch)?;
         sequence.oldest_index = oldest_index;
         mailbox.changed = true;

@@ -5,6 +5,7 @@ use std::{mem, sync::Arc};
 use swarmpost_base::codec;
 use swarmpost_wire::mail::Lane;
 
+use super::heads::{self, HeadCopy};
 use super::keys::{self, Generation};
 use super::{Fault, Header, Ids, Ledger, Mailbox, Saved, Slot};
 use crate::command::LANES;
@@ -22,6 +23,37 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// Writes the batch's file of heads. Without one, they are read from the log.
+    pub fn write_heads(&mut self, index: &dyn Index) {
+        let lanes = self
+            .mailboxes
+            .iter()
+            .map(|(_, mailbox)| &mailbox.lanes.main)
+            .filter(|lane| !lane.heads.is_empty());
+        let Some(file) = lanes.filter_map(|lane| Some(lane.recent.last()?.index)).max() else { return };
+        let mut records = self.mailboxes.iter().flat_map(|(_, mailbox)| {
+            let lane = &mailbox.lanes.main;
+            let slots =
+                (lane.last_indexed() + 1..).zip(&lane.recent).skip(lane.recent.len() - lane.heads.len());
+            slots
+                .zip(&lane.heads)
+                .map(|((number, slot), head)| heads::encode(&mailbox.id, number, slot, head))
+        });
+        let written = index.write_file(&heads::file_name(self.generation, file), &mut records);
+        drop(records);
+        if let Err(error) = written {
+            return tracing::warn!(%error, "could not write a file of heads, so they will be read from the log");
+        }
+        let mut next = HeadCopy { file, offset: 0 };
+        for (_, Mailbox { lanes, .. }) in &mut self.mailboxes {
+            let uncopied = lanes.main.recent.len() - lanes.main.heads.len();
+            for slot in &mut lanes.main.recent[uncopied..] {
+                slot.copy = Some(next);
+                next = next.after(slot);
+            }
+        }
+    }
+
     /// The batch's rows, sorted.
     pub fn rows(&self) -> impl Iterator<Item = Row> {
         let generation = self.generation;
@@ -43,15 +75,23 @@ impl Batch {
 
 fn slot_rows(generation: Generation, place: u32, mailbox: &Mailbox, lane: Lane) -> impl Iterator<Item = Row> {
     let mut last = mailbox.lanes[lane].last_indexed();
-    mailbox.lanes[lane].recent.chunks(RUN_SLOTS_MAX).map(move |run| {
+    let alike = mailbox.lanes[lane].recent.chunk_by(|one, next| one.copy.is_some() == next.copy.is_some());
+    alike.flat_map(|slots| slots.chunks(RUN_SLOTS_MAX)).map(move |run| {
         last += run.len() as u64;
-        (generation.slots_key(place, lane, last), codec::encode(&(run[run.len() - 1].index, run)))
+        (
+            generation.slots_key(place, lane, last),
+            codec::encode(&(run[run.len() - 1].index, run[0].copy, run)),
+        )
     })
 }
 
 /// The slots in a row from number `after + 1` on, or `None` if the row does not hold that one.
 pub fn slots_after(key: &[u8], value: &[u8], after: u64) -> Option<impl Iterator<Item = Slot> + use<>> {
-    let (_, run): (u64, Vec<Slot>) = codec::decode(value).ok()?;
+    let (_, mut next, mut run): (u64, Option<HeadCopy>, Vec<Slot>) = codec::decode(value).ok()?;
+    for slot in &mut run {
+        slot.copy = next;
+        next = next.map(|copy| copy.after(slot));
+    }
     let wanted = usize::try_from(keys::last_number(key)?.checked_sub(after)?).ok()?;
     let skipped = run.len().checked_sub(wanted)?;
     Some(run.into_iter().skip(skipped))
@@ -114,14 +154,19 @@ impl Ledger {
             for lane in LANES {
                 let recent = &mut mailbox.lanes[lane].recent;
                 *recent = recent.split_off(recent.partition_point(|slot| slot.index <= saved.0));
+                let unsaved = recent.len();
+                mailbox.lanes[lane].keep_heads(unsaved);
             }
         }
         self.saving_ids = Arc::default();
         self.saved = Some(saved);
     }
 
-    /// Has the next batch cover for one that could not be written.
+    /// Has the next batch cover for one that could not be written. Heads would soon fill memory, and the log has them.
     pub fn batch_failed(&mut self) {
-        self.mailboxes.iter_mut().for_each(|mailbox| mailbox.changed = true);
+        for mailbox in &mut self.mailboxes {
+            mailbox.changed = true;
+            mailbox.lanes.main.keep_heads(0);
+        }
     }
 }

@@ -170,3 +170,31 @@ fn an_entry_that_skips_or_repeats_a_number_is_not_applied() {
         assert!(matches!(append(&mut ledger, &mail(number)), Err(Fault::OutOfSequence)));
     }
 }
+
+#[test]
+fn a_file_of_heads_gives_back_those_that_were_not_dropped_and_none_that_is_spoiled() {
+    let folder = tempfile::tempdir().unwrap();
+    let index = Arc::new(FjallIndex::open(folder.path()).unwrap());
+    let mut ledger = Ledger::from_snapshot(index.clone(), GENERATION, (1, 1), &[]).unwrap();
+    (1..=2000).for_each(|number| append(&mut ledger, &mail(number)).unwrap());
+    append(&mut ledger, &Command::Drop { mailbox: MAILBOX, through: Lanes { main: 10, bulk: 0 } }).unwrap();
+    let (mut batch, saved) = ledger.batch();
+    batch.write_heads(&*index);
+    index.write(&mut batch.rows()).unwrap();
+    ledger.batch_written(saved);
+    assert_eq!(ledger.recent_head(&MAILBOX, 2000), None);
+
+    let path = folder.path().join("heads").join(heads::file_name(GENERATION, 2001));
+    let mut bytes = fs::read(&path).unwrap();
+    assert_eq!(bytes.len(), 1990 * (128 + 26));
+    bytes[1000 * (128 + 26) + 50] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    let mut slots = Vec::new();
+    ledger.walk(&MAILBOX, Lane::Main, 0, |number, slot| (slots.push((number, slot)), true).1).unwrap();
+    let heads = ledger.filed(&MAILBOX).unwrap().heads(&MAILBOX, &slots);
+    let ids = heads.into_iter().map(|head| head.map(|head| head.item_id()));
+    assert!(ids.eq((11..=2000).map(|number| (number != 1011).then(|| name(number)))));
+
+    index.retain_files(&|_| false).unwrap();
+    assert!(!path.exists());
+}

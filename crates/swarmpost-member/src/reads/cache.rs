@@ -29,6 +29,8 @@ pub type IdKey = (Generation, Saved, MailboxId, ItemId);
 
 pub enum Body {
     Read(Item),
+    /// A job did not find it intact in its file of heads.
+    OnlyInLog,
     /// A job did not find it intact in the log.
     InDoubt,
 }

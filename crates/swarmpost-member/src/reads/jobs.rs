@@ -87,7 +87,8 @@ impl Source<'_> {
                     (from..=through).map_while(|number| Some((number, self.known_slot(lane, number)?)));
                 let items =
                     self.worth_reading(slots.map(|(number, slot)| Stored::in_slot(lane, number, slot)));
-                self.read_entries(&items)
+                let copied = self.side_by_side(&items);
+                if copied.is_empty() { self.read_entries(&items) } else { self.read_heads(copied) }
             }
         }
     }
@@ -132,6 +133,30 @@ impl Source<'_> {
                 Ok(places) => Found::Places(places),
                 Err(fault) => Found::Fault(generation, fault, None),
             }
+        }))
+    }
+
+    /// The first of `items` that one read of a file of heads would yield.
+    fn side_by_side(&self, items: &[Stored]) -> Vec<(u64, Slot)> {
+        let mut next = None;
+        let follows = |item: &Stored| {
+            let slot = self.known_slot(item.lane, item.number)?;
+            let copy = slot.copy.filter(|_| self.cache.bodies.get(&self.key(item)).is_none())?;
+            next.replace(copy.after(&slot)).is_none_or(|next| next == copy).then_some((item.number, slot))
+        };
+        items.iter().map_while(follows).collect()
+    }
+
+    fn read_heads(&self, slots: Vec<(u64, Slot)>) -> Option<Read> {
+        let (filed, generation, mailbox) =
+            (self.ledger.filed(self.mailbox)?, self.ledger.generation(), *self.mailbox);
+        Some(Box::new(move || {
+            let keys = slots.iter().map(|&(number, _)| Key::new(generation, &mailbox, Lane::Main, number));
+            let heads = filed
+                .heads(&mailbox, &slots)
+                .into_iter()
+                .map(|head| head.map_or(Body::OnlyInLog, Body::Read));
+            Found::Bodies(keys.zip(heads).collect())
         }))
     }
 

@@ -137,17 +137,25 @@ impl Source<'_> {
     }
 
     pub fn has_read(&self, item: &Stored) -> bool {
-        matches!(self.cache.bodies.get(&self.key(item)), Some(Body::Read(_)))
+        self.recent_head(item).is_some()
+            || matches!(self.cache.bodies.get(&self.key(item)), Some(Body::Read(_)))
+    }
+
+    fn recent_head(&self, item: &Stored) -> Option<&Item> {
+        self.ledger.recent_head(self.mailbox, item.number).filter(|_| item.lane == Lane::Main)
     }
 
     /// An item, unless it has to be read.
     pub fn item(&mut self, stored: &Stored) -> Result<Option<Item>, Failure> {
+        if let Some(head) = self.recent_head(stored) {
+            return Ok(Some(head.clone()));
+        }
         let key = self.key(stored);
         let is_in_doubt = match self.cache.bodies.get(&key) {
             Some(Body::Read(item)) => return Ok(Some(item.clone())),
             Some(Body::InDoubt) => true,
-            None if self.replicas.is_in_memory(self.shard, stored.index) => false,
-            None => return Ok(None),
+            _ if self.replicas.is_in_memory(self.shard, stored.index) => false,
+            _ => return Ok(None),
         };
         // Only the log itself can tell damage from the rest, so that one read is made on this thread.
         self.cache.bodies.remove(&key);

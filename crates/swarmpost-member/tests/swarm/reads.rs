@@ -2,6 +2,7 @@
 
 use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, REPLY_FRAME_BYTES_MAX};
 use swarmpost_base::{NodeId, padding::padded_len};
+use swarmpost_member::Index;
 use swarmpost_service::Event;
 use swarmpost_wire::mail::{Fetch, Item, Lane, Op, PartRange, Refusal, Reply};
 use swarmpost_wire::peer::{CircuitId, Forward};
@@ -196,6 +197,8 @@ fn a_damaged_record_is_not_served_and_comes_back_from_a_peer() {
     });
     let (path, offset) = found.unwrap();
     fleet.node(FOLLOWER).data.flip_bit(&path, offset as u64 + 9);
+    // Its sound copy would be served otherwise.
+    fleet.node(FOLLOWER).index.retain_files(&|_| false).unwrap();
 
     assert_eq!(fleet.read(FOLLOWER, &ada, 0), Err(Refusal::Damaged));
     fleet.run_for(5 * SECOND);
