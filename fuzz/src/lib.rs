@@ -7,6 +7,8 @@ use std::{fs, path::Path};
 
 /// Adds a target's samples to its corpus, before libFuzzer reads that.
 pub fn seed_corpus<T: targets::Target>(name: &str) {
+    // As in the product, a panic in a codec is caught.
+    swarmpost_pack::abort_on_other_panics();
     let corpus = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(name);
     fs::create_dir_all(&corpus).expect("the corpus is writable");
     for (number, sample) in T::samples().into_iter().enumerate() {

@@ -9,6 +9,7 @@ mod ids;
 mod keys;
 pub mod limits;
 pub mod padding;
+pub mod testing;
 mod time;
 
 pub use ids::{HostId, MailboxId, MessageId, NetworkId, NodeId, ShardId, SwarmId};

@@ -15,6 +15,13 @@ pub const fn padded_len(len: usize) -> usize {
     }
 }
 
+/// The least size of a stored item that holds `len` bytes: as [`padded_len`], but with steps of 64 from 256 to 1,024.
+///
+/// Compression halves a text, so these steps show about as much of it as those of 128 would without.
+pub const fn stored_len(len: usize) -> usize {
+    if matches!(len, 257..=1024) { len.next_multiple_of(64) } else { padded_len(len) }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -25,6 +32,9 @@ mod tests {
         for (len, padded) in cases {
             assert_eq!(padded_len(len), padded);
         }
+        assert_eq!([129, 257, 321, 961, 1025].map(stored_len), [256, 320, 384, 1024, 1152]);
+        // So mail that an earlier release sealed is still taken.
+        assert!((0..=32_768).map(padded_len).all(|len| stored_len(len) == len));
         let sizes: std::collections::BTreeSet<_> = (16_385..=32_768).map(padded_len).collect();
         assert_eq!(sizes.len(), 16);
     }

@@ -33,7 +33,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     report("an empty poll");
 
     client.set_receive(Receive::Manual);
-    let draft = Draft::to(Identity::generate(&mut rand::rng()).address(), Message::text("x".repeat(200)));
+    let draft = Draft::to(Identity::generate(&mut rand::rng()).address(), Message::text("x".repeat(200)))
+        .uncompressed();
     for _ in 0..ROUNDS {
         client.wait_saved(client.send(&draft)?, Duration::from_secs(30)).await?;
         tokio::time::sleep(GAP).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use swarmpost_base::{Random, system_random};
-use swarmpost_envelope::{Address, Identity};
+use swarmpost_envelope::{Address, Identity, Message};
 use swarmpost_map::{Duty, Invite, WorkerMap};
 use swarmpost_wire::link::Obstacle;
 use tokio::sync::{Notify, broadcast, watch};
@@ -73,7 +73,13 @@ impl Client {
 
     /// Puts a message in the outbox, durably. It goes whenever the client is online.
     pub fn send(&self, draft: &Draft) -> Result<Row> {
-        self.write(|tx| tx.queue(draft))
+        let packed = draft.pack()?;
+        self.write(|tx| tx.queue_packed(draft, &packed))
+    }
+
+    /// [`Tx::content`], but the link and the store go on while a file is unpacked.
+    pub fn content(&self, row: Row) -> Result<Message> {
+        self.read(|tx| tx.packed_content(row))?.unpack()
     }
 
     /// Waits until a message has left the outbox, or for `limit`, and returns its state then.

@@ -33,10 +33,13 @@ pub use engine::{LinkReport, MapMemo, Receive};
 pub use home::Home;
 pub use options::{Observer, Options, WallClock};
 pub use swarmpost_engine as engine;
-pub use swarmpost_envelope::{Address, Destination, GroupKeys, Identity, MailboxKeys, Message};
+pub use swarmpost_envelope::{
+    Address, Destination, GroupKeys, Identity, MailboxKeys, Message, PHOTO_FILE_BYTES_MAX, Packed,
+    PhotoError, abort_on_other_panics, holds_location,
+};
 pub use swarmpost_mail::{
     DiskBudget, Draft, Entry, Error, Event, FREE_BYTES_MIN, OUTBOX_MESSAGES_MAX, PageSeen, Result, Row,
-    Salvage, State, Store, Summary, Tx, UNOPENED_HEADS_MAX, Usage, social,
+    Salvage, State, StillPacked, Store, Summary, Tx, UNOPENED_HEADS_MAX, Usage, social,
 };
 pub use swarmpost_map::Invite;
 pub use swarmpost_wire::mail::Refusal;

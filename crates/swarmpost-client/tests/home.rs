@@ -31,7 +31,7 @@ fn open(home: &Home) -> Result<Client> {
 fn message(number: usize) -> Message {
     let text = Message::text(format!("meet at the north gate {number}"));
     if number % 5 == 4 {
-        Message { text: text.text, ..Message::file("map.png", vec![9; 20_000]) }
+        Message { text: text.text, ..Message::file("map.png", swarmpost_base::testing::noise(9, 20_000)) }
     } else {
         text
     }

@@ -1,7 +1,7 @@
 //! The envelope: a small message, or the head of a large one.
 
 use swarmpost_base::crypto::{Nonce, TAG_BYTES};
-use swarmpost_base::padding::padded_len;
+use swarmpost_base::padding::stored_len;
 use swarmpost_base::{MailboxId, MessageId, PublicKey, Signature, SigningKey, codec, hpke};
 use swarmpost_wire::mail::{Item, ItemKind};
 
@@ -15,7 +15,7 @@ const SIGNATURE_PURPOSE: &str = "swarmpost 1 envelope";
 const SIGNATURE_BYTES: usize = 64;
 
 /// Differs between two releases if one can open what the other calls [`OpenError::Unsupported`].
-pub const KNOWN_FORMATS: [u8; 2] = [FIRST_BYTE, letter::KINDS];
+pub const KNOWN_FORMATS: [u8; 2] = [FIRST_BYTE, letter::FORMS];
 
 /// Whom a message is sealed for.
 #[derive(Clone, Debug)]
@@ -48,7 +48,7 @@ pub struct Opened {
     pub content: Content,
 }
 
-/// Packs and seals `message` in one go. Returns the items to send: any parts, then the head.
+/// Seals `message` in one go, and uncompressed, so that its size is known. Returns the items to send: any parts, then the head.
 pub fn seal(
     sender: &Identity,
     to: &Destination,
@@ -56,7 +56,7 @@ pub fn seal(
     stamp: Stamp,
     message: &Message,
 ) -> Result<Vec<Item>, SealError> {
-    let (content, parts) = Packed::new(message)?.seal_parts(sender, &to.mailbox().0, id);
+    let (content, parts) = Packed::with_compression(message, false)?.seal_parts(sender, &to.mailbox().0, id);
     let head = seal_head(sender, to, id, stamp, &content)?;
     Ok((0..)
         .zip(parts)
@@ -81,7 +81,7 @@ pub fn seal_head(
     };
     let overhead = clear.len() + overhead + SIGNATURE_BYTES;
     let mut letter = letter::encode(&sender.address(), stamp, content);
-    letter.resize(padded_len(letter.len() + overhead) - overhead, 0);
+    letter.resize(stored_len(letter.len() + overhead) - overhead, 0);
     let context = context(&clear, &to.mailbox(), id);
     let mut plaintext =
         codec::encode(&sender.signing_key().sign(SIGNATURE_PURPOSE, &[&context[..], &letter].concat()));

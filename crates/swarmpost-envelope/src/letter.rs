@@ -2,12 +2,15 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{PublicKey, WallTime, codec};
+use swarmpost_base::{PublicKey, WallTime, codec, limits::HEAD_BYTES_MAX};
+use swarmpost_pack::{Codec, Dictionary, is_preview};
 
-use crate::{Address, Content, Manifest, Message, OpenError, Opened, Stamp};
+use crate::{Address, Content, Manifest, Message, OpenError, Opened, Packing, Stamp};
 
-/// How many variants [`Said`] has. A head of a later kind is kept for a release that knows it.
-pub(crate) const KINDS: u8 = 4;
+/// How many variants [`Said`] has.
+const KINDS: u8 = 6;
+/// The kinds, dictionaries and codecs that this release knows. A head with a later one is kept for a release that does.
+pub(crate) const FORMS: u8 = KINDS + Dictionary::COUNT + Codec::ALL.len() as u8;
 
 /// What starts every letter.
 #[derive(Serialize, Deserialize)]
@@ -18,16 +21,42 @@ struct Heading {
     written_at_seconds: u64,
 }
 
-/// A flag in the byte that gives a letter's kind.
+/// Flags in the byte that gives a letter's kind.
 const HAS_CHECKED_ADDRESS: u8 = 0x80;
+const IS_URGENT: u8 = 0x40;
 
 /// New variants go at the end.
 #[derive(Serialize, Deserialize)]
 enum Said {
-    Text { label: Option<String>, text: String },
-    Data { label: Option<String>, text: String, file_name: Option<String>, data: Bytes },
-    InParts { label: Option<String>, text: String, file_name: Option<String>, parts: Parts },
+    Text {
+        label: Option<String>,
+        text: String,
+    },
+    Data {
+        label: Option<String>,
+        text: String,
+        file_name: Option<String>,
+        data: Bytes,
+    },
+    InParts {
+        label: Option<String>,
+        text: String,
+        file_name: Option<String>,
+        parts: Parts,
+        packing: Option<(u8, u32, [u8; 32])>,
+        preview: Option<Bytes>,
+    },
     Group(Bytes),
+    /// A text with no label, which is most mail.
+    CompressedText(Compressed),
+    /// One of the first three kinds.
+    Compressed(Compressed),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Compressed {
+    dictionary: u8,
+    block: Bytes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,18 +86,28 @@ pub(crate) fn encode(from: &Address, stamp: Stamp, content: &Content) -> Vec<u8>
         sequence: stamp.sequence,
         written_at_seconds: stamp.written_at.0 / 1000,
     };
-    let said = match content.clone() {
-        Content::Chat { message: Message { label, text, file_name, data }, manifest } => match manifest {
-            Some(Manifest { bytes, text_bytes, digest, key }) => {
-                Said::InParts { label, text, file_name, parts: Parts { bytes, text_bytes, digest, key } }
-            }
-            None if file_name.is_none() && data.is_empty() => Said::Text { label, text },
-            None => Said::Data { label, text, file_name, data },
-        },
-        Content::Group(event) => Said::Group(event),
+    let (mut said, urgent) = match content.clone() {
+        Content::Chat {
+            message: Message { label, text, file_name, data, urgent },
+            manifest,
+            preview,
+            compress,
+        } => {
+            let said = match manifest {
+                Some(Manifest { bytes, text_bytes, digest, key, packing }) => {
+                    let packing = packing.map(|Packing { codec, bytes, digest }| (codec, bytes, digest));
+                    let parts = Parts { bytes, text_bytes, digest, key };
+                    Said::InParts { label, text, file_name, parts, packing, preview }
+                }
+                None if file_name.is_none() && data.is_empty() => Said::Text { label, text },
+                None => Said::Data { label, text, file_name, data },
+            };
+            (if compress { said.shortest() } else { codec::encode(&said) }, urgent)
+        }
+        Content::Group(event) => (codec::encode(&Said::Group(event)), false),
     };
-    let mut said = codec::encode(&said);
     said[0] |= if stamp.has_checked_address { HAS_CHECKED_ADDRESS } else { 0 };
+    said[0] |= if urgent { IS_URGENT } else { 0 };
     [codec::encode(&heading), said].concat()
 }
 
@@ -80,18 +119,11 @@ pub(crate) fn sender(bytes: &[u8]) -> Result<PublicKey, OpenError> {
 /// Reads a letter, and ignores what follows it.
 pub(crate) fn decode(bytes: &[u8]) -> Result<Opened, OpenError> {
     let ((heading, flagged_kind), fields) = decode_prefix::<(Heading, u8)>(bytes)?;
-    let kind = flagged_kind & !HAS_CHECKED_ADDRESS;
-    if kind >= KINDS {
-        return Err(OpenError::Unsupported);
+    let kind = flagged_kind & !(HAS_CHECKED_ADDRESS | IS_URGENT);
+    let mut content = Said::decode(&[&[kind], fields].concat())?.content(false)?;
+    if let Content::Chat { message, .. } = &mut content {
+        message.urgent = flagged_kind & IS_URGENT != 0;
     }
-    let content = match decode_prefix(&[&[kind], fields].concat())?.0 {
-        Said::Text { label, text } => chat(Message { label, ..Message::text(text) }, None),
-        Said::Data { label, text, file_name, data } => chat(Message { label, text, file_name, data }, None),
-        Said::InParts { label, text, file_name, parts } => {
-            chat(Message { label, text, file_name, data: Bytes::new() }, Some(parts))
-        }
-        Said::Group(event) => Content::Group(event),
-    };
     Ok(heading.opened(flagged_kind & HAS_CHECKED_ADDRESS != 0, content))
 }
 
@@ -101,7 +133,12 @@ pub(crate) fn decode_first_version(bytes: &[u8], key_epoch: u32) -> Result<(Open
     let FirstVersion { label, text, file_name, data, parts, .. } = letter;
     let content = match letter.kind {
         _ if letter.key_epoch != key_epoch => return Err(OpenError::Malformed),
-        0 if parts.is_none() || data.is_empty() => chat(Message { label, text, file_name, data }, parts),
+        0 if parts.is_none() || data.is_empty() => Content::Chat {
+            message: Message { label, text, file_name, data, urgent: false },
+            manifest: parts.map(|parts| parts.manifest(None)),
+            preview: None,
+            compress: false,
+        },
         1 => Content::Group(data),
         _ => return Err(OpenError::Malformed),
     };
@@ -112,10 +149,70 @@ pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(
     codec::decode_prefix(bytes).map_err(|_| OpenError::Malformed)
 }
 
-fn chat(message: Message, parts: Option<Parts>) -> Content {
-    let manifest =
-        parts.map(|Parts { bytes, text_bytes, digest, key }| Manifest { bytes, text_bytes, digest, key });
-    Content::Chat { message, manifest }
+impl Said {
+    /// Its encoding, compressed if that is shorter.
+    fn shortest(&self) -> Vec<u8> {
+        let plain = codec::encode(self);
+        let compressed = match self {
+            Self::Text { label: None, text } => Compressed::of(text.as_bytes()).map(Self::CompressedText),
+            _ => Compressed::of(&plain).map(Self::Compressed),
+        };
+        compressed.map(|said| codec::encode(&said)).filter(|said| said.len() < plain.len()).unwrap_or(plain)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, OpenError> {
+        match bytes.first() {
+            Some(KINDS..) => Err(OpenError::Unsupported),
+            _ => Ok(decode_prefix(bytes)?.0),
+        }
+    }
+
+    /// `compress` says whether this was found inside a compressed letter, which cannot hold another.
+    fn content(self, compress: bool) -> Result<Content, OpenError> {
+        let chat = |message, manifest, preview| Content::Chat { message, manifest, preview, compress };
+        Ok(match self {
+            Self::Text { label, text } => chat(Message { label, ..Message::text(text) }, None, None),
+            Self::Data { label, text, file_name, data } => {
+                chat(Message { label, file_name, data, ..Message::text(text) }, None, None)
+            }
+            Self::InParts { packing: Some((codec, ..)), .. } if Codec::numbered(codec).is_none() => {
+                return Err(OpenError::Unsupported);
+            }
+            Self::InParts { label, text, file_name, parts, packing, preview } => chat(
+                Message { label, file_name, ..Message::text(text) },
+                Some(parts.manifest(packing.map(|(codec, bytes, digest)| Packing { codec, bytes, digest }))),
+                preview.filter(|preview| is_preview(preview)),
+            ),
+            _ if compress => return Err(OpenError::Malformed),
+            Self::Group(event) => Content::Group(event),
+            Self::CompressedText(text) => {
+                let text = String::from_utf8(text.unpack()?).or(Err(OpenError::Malformed))?;
+                Self::Text { label: None, text }.content(true)?
+            }
+            Self::Compressed(said) => Self::decode(&said.unpack()?)?.content(true)?,
+        })
+    }
+}
+
+impl Compressed {
+    fn of(plain: &[u8]) -> Option<Self> {
+        let (dictionary, block) = Dictionary::pack(plain)?;
+        Some(Self { dictionary: dictionary.number(), block: block.into() })
+    }
+
+    fn unpack(&self) -> Result<Vec<u8>, OpenError> {
+        let dictionary = Dictionary::numbered(self.dictionary).ok_or(OpenError::Unsupported)?;
+        let mut plain = dictionary.unpack(&self.block, HEAD_BYTES_MAX).ok_or(OpenError::Malformed)?;
+        plain.shrink_to_fit();
+        Ok(plain)
+    }
+}
+
+impl Parts {
+    fn manifest(self, packing: Option<Packing>) -> Manifest {
+        let Self { bytes, text_bytes, digest, key } = self;
+        Manifest { bytes, text_bytes, digest, key, packing }
+    }
 }
 
 impl Heading {

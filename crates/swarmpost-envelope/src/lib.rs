@@ -11,13 +11,16 @@ mod identity;
 mod key_file;
 mod letter;
 mod message;
+mod packed;
 mod parts;
 
 pub use address::{Address, AddressError, WrittenAddress};
-pub use content::{Content, HEAD_CONTENT_BYTES_MAX, Packed};
+pub use content::{Content, HEAD_CONTENT_BYTES_MAX};
 pub use group::{GroupId, GroupKeys};
 pub use head::{Destination, KNOWN_FORMATS, MailboxKeys, Opened, open, seal, seal_head};
 pub use identity::{Identity, PhraseError};
 pub use key_file::KeyFileError;
 pub use message::{FILE_NAME_BYTES_MAX, LABEL_BYTES_MAX, Message, OpenError, SealError, Stamp};
-pub use parts::{Manifest, PART_PLAIN_BYTES};
+pub use packed::Packed;
+pub use parts::{Manifest, PART_PLAIN_BYTES, Packing};
+pub use swarmpost_pack::{PHOTO_FILE_BYTES_MAX, PhotoError, abort_on_other_panics, holds_location};

@@ -1,7 +1,10 @@
 //! What a sender writes and a recipient reads.
 
+use std::path::Path;
+
 use bytes::Bytes;
 use swarmpost_base::{WallTime, limits::MESSAGE_BYTES_MAX};
+use swarmpost_pack::PhotoError;
 
 /// The longest label that travels with a message.
 pub const LABEL_BYTES_MAX: usize = 128;
@@ -19,6 +22,8 @@ pub struct Message {
     pub file_name: Option<String>,
     /// The file's contents.
     pub data: Bytes,
+    /// Whether it leaves the outbox first, and stands out on arrival.
+    pub urgent: bool,
 }
 
 impl Message {
@@ -30,6 +35,18 @@ impl Message {
     /// A file, without a caption.
     pub fn file(name: impl Into<String>, data: impl Into<Bytes>) -> Self {
         Self { file_name: Some(name.into()), data: data.into(), ..Self::default() }
+    }
+
+    /// A JPEG, PNG or WebP picture, made into a JPEG for the field: scaled, upright, and with no metadata.
+    pub fn photo(name: &str, picture: &[u8]) -> Result<Self, PhotoError> {
+        let stem = Path::new(name).file_stem().and_then(|stem| stem.to_str()).unwrap_or("photo");
+        let stem = &stem[..stem.floor_char_boundary(FILE_NAME_BYTES_MAX - ".jpg".len())];
+        Ok(Self::file(format!("{stem}.jpg"), swarmpost_pack::photo(picture)?))
+    }
+
+    /// What its parts hold before they are packed.
+    pub(crate) fn for_parts(&self, with_text: bool) -> Bytes {
+        if with_text { [self.text.as_bytes(), &self.data].concat().into() } else { self.data.clone() }
     }
 
     /// Shows `label` to the recipient, unless it is longer than [`LABEL_BYTES_MAX`].

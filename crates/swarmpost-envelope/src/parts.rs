@@ -5,23 +5,38 @@ use std::fmt;
 use bytes::Bytes;
 use swarmpost_base::crypto::{Cipher, TAG_BYTES};
 use swarmpost_base::limits::{MESSAGE_BYTES_MAX, PART_BYTES_MAX};
+use swarmpost_pack::{Codec, RATIO_MAX};
 
 use crate::{Message, OpenError};
 
 /// The plaintext in every part but the last.
 pub const PART_PLAIN_BYTES: usize = PART_BYTES_MAX - TAG_BYTES;
 
-/// What a head says of its parts. Their plaintext is the text, if the head had no room for it, then the data.
+/// What a head says of its parts. Their plaintext is the text, if the head had no room for it, then the data,
+/// and may be packed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Manifest {
     /// The plaintext's length.
     pub bytes: u32,
-    /// How much of it is text.
+    /// How much of it is text, once it is unpacked.
     pub text_bytes: u32,
     /// The plaintext's BLAKE3 hash.
     pub digest: [u8; 32],
     /// The key that seals them.
     pub key: [u8; 16],
+    /// Present if the plaintext is packed.
+    pub packing: Option<Packing>,
+}
+
+/// How a message's parts are packed, and what they unpack to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Packing {
+    /// The codec's number.
+    pub codec: u8,
+    /// The length.
+    pub bytes: u32,
+    /// The BLAKE3 hash.
+    pub digest: [u8; 32],
 }
 
 impl Manifest {
@@ -36,6 +51,26 @@ impl Manifest {
             cipher.seal(nonce(index), &[], padded).into()
         });
         parts.collect()
+    }
+
+    /// The same parts again, from the message that they were made of, unless this release would pack it otherwise.
+    pub fn seal_again(&self, message: &Message) -> Option<Vec<Bytes>> {
+        let mut plaintext = message.for_parts(self.text_bytes > 0);
+        if let Some(packing) = self.packing {
+            plaintext = Codec::numbered(packing.codec)?.pack(&plaintext)?.into();
+        }
+        // The key must never seal other bytes.
+        (blake3::hash(&plaintext) == self.digest).then(|| self.seal(&plaintext))
+    }
+
+    /// The length of the text and data that the parts give.
+    pub fn unpacked_bytes(&self) -> u32 {
+        self.packing.map_or(self.bytes, |packing| packing.bytes)
+    }
+
+    /// Their hash.
+    pub fn unpacked_digest(&self) -> [u8; 32] {
+        self.packing.map_or(self.digest, |packing| packing.digest)
     }
 
     /// How many parts there are.
@@ -65,13 +100,20 @@ impl Manifest {
         Ok(plaintext.into())
     }
 
-    /// Checks `plaintext`, which is every opened part in order, and puts it into the `message` from the head.
+    /// Checks `plaintext`, which is every opened part in order, and unpacks it into the `message` from the head.
+    ///
+    /// Fails with [`OpenError::Malformed`] if it is what its sender sealed, and they sealed nonsense.
     pub fn complete(&self, message: &mut Message, mut plaintext: Bytes) -> Result<(), OpenError> {
         if !self.is_valid()
             || plaintext.len() != self.bytes as usize
             || blake3::hash(&plaintext) != self.digest
         {
             return Err(OpenError::Unreadable);
+        }
+        if let Some(Packing { codec, bytes, digest }) = self.packing {
+            let unpacked = Codec::numbered(codec).and_then(|codec| codec.unpack(&plaintext, bytes as usize));
+            plaintext =
+                unpacked.filter(|plain| blake3::hash(plain) == digest).ok_or(OpenError::Malformed)?.into();
         }
         if self.text_bytes > 0 {
             let text = plaintext.split_to(self.text_bytes as usize);
@@ -82,7 +124,12 @@ impl Manifest {
     }
 
     pub(crate) fn is_valid(&self) -> bool {
-        (1..=MESSAGE_BYTES_MAX).contains(&(self.bytes as usize)) && self.text_bytes <= self.bytes
+        let (bytes, unpacked) = (self.bytes as usize, self.unpacked_bytes() as usize);
+        // A text is unpacked whenever it is listed, so only the quick codec may hold one.
+        let is_quick = self.packing.is_none_or(|packing| packing.codec == Codec::Zstd as u8);
+        (1..=unpacked).contains(&bytes)
+            && unpacked <= MESSAGE_BYTES_MAX.min(bytes * RATIO_MAX)
+            && self.text_bytes as usize <= if is_quick { unpacked } else { 0 }
     }
 
     fn plain_part_bytes(&self, index: u16) -> usize {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use proptest::prelude::*;
 use rand::SeedableRng;
 use swarmpost_base::limits::{HEAD_BYTES_MAX, MESSAGE_BYTES_MAX, PART_BYTES_MAX};
-use swarmpost_base::{MessageId, Random, WallTime, padding::padded_len};
+use swarmpost_base::{MessageId, Random, WallTime, padding::stored_len};
 use swarmpost_envelope::*;
 use swarmpost_wire::mail::{Item, ItemKind};
 
@@ -36,7 +36,8 @@ fn items(to: &Destination, message: &Message) -> Vec<Item> {
 
 fn read(keys: &MailboxKeys, items: &[Item]) -> Result<Message, OpenError> {
     let (head, parts) = items.split_last().unwrap();
-    let Opened { from, stamp, content: Content::Chat { mut message, manifest } } = open(keys, head)? else {
+    let Opened { from, stamp, content: Content::Chat { mut message, manifest, .. } } = open(keys, head)?
+    else {
         panic!()
     };
     assert_eq!((from, stamp), (alice().address(), STAMP));
@@ -127,7 +128,7 @@ proptest! {
         let (to, keys) = if to_group { group(1) } else { bob() };
         let message = Message { text: "é".repeat(text), ..Message::file("f", vec![1; data]) };
         let items = items(&to, &message);
-        prop_assert!(items.iter().all(|item| item.body.len() == padded_len(item.body.len())));
+        prop_assert!(items.iter().all(|item| item.body.len() == stored_len(item.body.len())));
         prop_assert!(items.iter().rev().skip(2).all(|part| part.body.len() == PART_BYTES_MAX));
         prop_assert_eq!(read(&keys, &items), Ok(message));
     }

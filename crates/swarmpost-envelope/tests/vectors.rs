@@ -26,7 +26,7 @@ fn the_published_vectors_hold() {
     let stamp =
         Stamp { device: 7, sequence: 1, written_at: WallTime(1_800_000_000_000), has_checked_address: false };
     let message = Message::text("hello");
-    let content = Content::Chat { message: message.clone(), manifest: None };
+    let content = Content::Chat { message: message.clone(), manifest: None, preview: None, compress: false };
     let keys: GroupKeys = codec::decode(&codec::encode(&(2u32, [3u8; 32], [4u8; 32]))).unwrap();
     let (person, group) = (MailboxKeys::Person(recipient.clone()), MailboxKeys::Group(keys.clone()));
     for (name, reader) in [("head", &person), ("post", &group), ("head 1", &person), ("post 1", &group)] {
@@ -56,6 +56,6 @@ fn the_published_text_lengths_are_the_most_that_fit() {
         |to, len| seal(&sender, to, id, stamp, &Message::text("x".repeat(len))).unwrap()[0].body.len();
     for (to, len, bytes) in [(&person, 98, 256), (&person, 225, 384), (&group, 128, 256), (&group, 256, 384)]
     {
-        assert_eq!((sealed(to, len), sealed(to, len + 1)), (bytes, bytes + 128));
+        assert_eq!((sealed(to, len), sealed(to, len + 1)), (bytes, bytes + 64));
     }
 }

@@ -1,6 +1,7 @@
 //! Message bodies: random bytes, or real texts, reports and photos from a folder.
 
 use std::{
+    collections::HashMap,
     fs,
     path::{Path, PathBuf},
 };
@@ -8,7 +9,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
-use swarmpost_base::Random;
+use swarmpost_base::{MessageId, Random};
+use swarmpost_envelope::{Content as Said, Identity, Message, Packed};
 use swarmpost_node::files::read_text;
 
 use crate::{
@@ -23,6 +25,8 @@ pub struct Corpus {
     texts: Vec<Vec<String>>,
     reports: Vec<CorpusFile>,
     photos: Vec<CorpusFile>,
+    /// By whether it goes as a photo, and its name.
+    prepared: HashMap<(bool, String), Packed>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -33,7 +37,7 @@ pub struct CorpusFile {
 
 /// What a worker hands to its client.
 #[derive(Debug, PartialEq)]
-pub enum Content<'a> {
+enum Content<'a> {
     Random(Vec<u8>),
     Text(String),
     File(&'a CorpusFile),
@@ -69,8 +73,43 @@ impl Corpus {
         Ok(corpus)
     }
 
+    /// Packs each file that `scenario` may send, and checks that it unpacks. A device does that for every message, but
+    /// here thousands share a few cores.
+    pub fn prepare(mut self, scenario: &Scenario) -> Result<Self> {
+        let mut prepared = HashMap::new();
+        for (body, size) in scenario.contents().filter(|(body, _)| !matches!(body, Body::Random | Body::Text))
+        {
+            for CorpusFile { name, data } in self.files(body, size) {
+                let message = match body {
+                    Body::Photo => {
+                        Message::photo(name, data).with_context(|| format!("cannot scale {name}"))?
+                    }
+                    _ => Message::file(name, data.clone()),
+                };
+                let packed = Packed::new(&message)?;
+                ensure!(as_received(&packed)? == message, "{name} does not unpack to what was sent");
+                prepared.insert((body == Body::Photo, name.clone()), packed);
+            }
+        }
+        self.prepared = prepared;
+        Ok(self)
+    }
+
+    /// The size of what a worker hands over, and the message that its client makes of it.
+    pub fn message(&self, send: &PlannedSend, writer: &str) -> Result<(usize, Packed)> {
+        Ok(match self.content(send, writer) {
+            Content::Random(bytes) => {
+                (bytes.len(), Packed::new(&Message { data: bytes.into(), ..Message::default() })?)
+            }
+            Content::Text(text) => (text.len(), Packed::new(&Message::text(text))?),
+            Content::File(file) | Content::Photo(file) => {
+                (file.data.len(), self.prepared[&(send.body == Body::Photo, file.name.clone())].clone())
+            }
+        })
+    }
+
     /// What `send` holds. `writer` names its sender, who keeps to one language.
-    pub fn content(&self, send: &PlannedSend, writer: &str) -> Content<'_> {
+    fn content(&self, send: &PlannedSend, writer: &str) -> Content<'_> {
         let seeded = |bytes: &[u8]| Random::from_seed(blake3::hash(bytes).into());
         let random = &mut seeded(&send.tag);
         let mut file =
@@ -99,6 +138,17 @@ impl Corpus {
         let all = if body == Body::Report { &self.reports } else { &self.photos };
         all.iter().filter(|file| (size.low..=size.high).contains(&file.data.len())).collect()
     }
+}
+
+fn as_received(packed: &Packed) -> Result<Message> {
+    let sender = Identity::from_seed([1; 32]);
+    let (said, parts) = packed.seal_parts(&sender, &sender.address().0, MessageId([0; 16]));
+    let Said::Chat { mut message, manifest, .. } = said else { unreachable!("a message is a chat") };
+    if let Some(manifest) = manifest {
+        let opened = (0..).zip(&parts).map(|(index, part)| manifest.open_part(index, part));
+        manifest.complete(&mut message, opened.collect::<Result<Vec<_>, _>>()?.concat().into())?;
+    }
+    Ok(message)
 }
 
 fn read_texts(folder: &Path) -> Result<Vec<Vec<String>>> {

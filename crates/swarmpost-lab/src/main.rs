@@ -79,6 +79,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    swarmpost_client::abort_on_other_panics();
     let passed = match Command::parse() {
         Command::Node { folder } => return node::main(&folder),
         Command::Workers => block_on(async { workers::main().await.map(|()| true) }),

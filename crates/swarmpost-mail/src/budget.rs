@@ -1,6 +1,7 @@
 //! Which files are fetched unasked. The rest wait in the swarm, so that the disk always has room for text.
 
 use swarmpost_base::PublicKey;
+use swarmpost_envelope::Manifest;
 
 use crate::{Error, Result, Row, Tx, social, stored};
 
@@ -23,6 +24,11 @@ impl Default for DiskBudget {
     fn default() -> Self {
         Self { bytes: 4_000_000_000, stranger_bytes: 250_000_000 }
     }
+}
+
+/// A packed file counts as what it unpacks to, since that is what gets written out.
+fn cost(manifest: Manifest) -> u64 {
+    (manifest.sealed_bytes() as u64).max(manifest.unpacked_bytes().into())
 }
 
 impl Tx<'_> {
@@ -66,12 +72,12 @@ impl Tx<'_> {
             return Ok(());
         };
         self.check_room(download.bytes_left)?;
-        self.want(row, &listed.conversation, manifest.sealed_bytes() as u64)
+        self.want(row, &listed.conversation, cost(manifest))
     }
 
     pub(crate) fn want_if_it_fits(&self, row: Row) -> Result<()> {
         let listed = self.listed(row)?;
-        let bytes = stored::manifest(&listed.record).map_or(0, |manifest| manifest.sealed_bytes() as u64);
+        let bytes = stored::manifest(&listed.record).map_or(0, cost);
         let (budget, (used, by_strangers)) = (self.disk_budget()?, self.db.files().budget_used()?);
         let fits = used + bytes <= budget.bytes
             && (by_strangers + bytes <= budget.stranger_bytes

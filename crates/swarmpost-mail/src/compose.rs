@@ -27,12 +27,14 @@ pub struct Draft {
     /// Random if `None`. Queueing an ID that the conversation already has changes nothing, and fails if the message
     /// differs. No two devices may use one ID for different content; [`Tx::labelled_id`] sees to that.
     pub id: Option<MessageId>,
+    /// See [`Draft::uncompressed`].
+    pub compress: bool,
 }
 
 impl Draft {
     /// A message for one person or group, in the conversation named by its mailbox.
     pub fn new(to: Destination, message: Message) -> Self {
-        Self { conversation: to.mailbox().0, to, message, id: None }
+        Self { conversation: to.mailbox().0, to, message, id: None, compress: true }
     }
 
     /// A message for one person.
@@ -43,6 +45,17 @@ impl Draft {
     /// Sets the ID.
     pub fn with_id(self, id: MessageId) -> Self {
         Self { id: Some(id), ..self }
+    }
+
+    /// Turns compression off. Otherwise a stranger whose words share a message with a secret, and who sees its size,
+    /// can test guesses at the secret.
+    pub fn uncompressed(self) -> Self {
+        Self { compress: false, ..self }
+    }
+
+    /// The slow half of queueing, for [`Tx::queue_packed`].
+    pub fn pack(&self) -> Result<Packed> {
+        Ok(Packed::with_compression(&self.message, self.compress)?)
     }
 }
 
@@ -75,11 +88,11 @@ impl Tx<'_> {
 
     /// Puts a message in the outbox.
     pub fn queue(&self, draft: &Draft) -> Result<Row> {
-        self.queue_packed(draft, &Packed::new(&draft.message)?)
+        self.queue_packed(draft, &draft.pack()?)
     }
 
     /// [`Tx::queue`], where the draft's message has been packed already.
-    pub(crate) fn queue_packed(&self, draft: &Draft, packed: &Packed) -> Result<Row> {
+    pub fn queue_packed(&self, draft: &Draft, packed: &Packed) -> Result<Row> {
         let id = draft.id.unwrap_or_else(|| self.random_id());
         let Some(row) = self.find(&draft.conversation, id, true)? else {
             let (content, parts) = packed.seal_parts(self.identity(), &draft.conversation, id);
@@ -89,10 +102,10 @@ impl Tx<'_> {
         };
         let Listed { phase, record, .. } = self.listed(row)?;
         let is_same = match (stored::content(&record), &record.body) {
-            (Some(content), _) => packed.is(&content),
+            (Some(content), _) => content.is(packed.message()),
             (None, Body::FileDeleted { file_name, bytes, text, .. }) => {
-                let Message { text: new_text, data, .. } = &draft.message;
-                *file_name == draft.message.file_name
+                let Message { text: new_text, data, .. } = packed.message();
+                *file_name == packed.message().file_name
                     && bytes + text.len() as u64 == (new_text.len() + data.len()) as u64
             }
             (None, _) => true,
@@ -101,15 +114,30 @@ impl Tx<'_> {
             return Err(InputError::IdReused(row).into());
         }
         if matches!(phase, Phase::Cancelled | Phase::Abandoned | Phase::Failed) {
-            // Its parts may be what was damaged, or deleted.
-            let (content, parts) = packed.seal_parts(self.identity(), &draft.conversation, id);
-            self.drop_parts(row)?;
-            self.add_parts(row, &parts)?;
-            self.db.messages().put(row, &Record { body: stored::body(content), ..record })?;
+            self.restore(row, record, &draft.conversation, packed.message())?;
             self.redirect(row, &draft.to)?;
             self.outgoing().doubt(row)?;
         }
         Ok(row)
+    }
+
+    /// Makes a message's parts anew, since they may be what was damaged, or deleted. The swarm may hold some of them,
+    /// so they are packed as they were then, or not at all.
+    fn restore(&self, row: Row, record: Record, conversation: &PublicKey, message: &Message) -> Result<()> {
+        let parts = match (stored::manifest(&record), &record.body) {
+            (Some(manifest), _) => manifest.seal_again(message),
+            (None, Body::Chat { .. }) => None,
+            (None, body) => {
+                let packed = Packed::with_compression(
+                    message,
+                    matches!(body, Body::FileDeleted { packed: true, .. }),
+                )?;
+                let (content, parts) = packed.seal_parts(self.identity(), conversation, record.id);
+                self.db.messages().put(row, &Record { body: stored::body(content), ..record })?;
+                Some(parts)
+            }
+        };
+        parts.map_or(Ok(()), |parts| self.drop_parts(row).and_then(|()| self.add_parts(row, &parts)))
     }
 
     /// Takes a message out of the outbox. Returns whether it was there.

@@ -4,7 +4,7 @@ use swarmpost_base::PublicKey;
 use swarmpost_store::{Body, Phase, Record};
 
 use crate::social::{self, InputError};
-use crate::{Error, Result, Row, Tx};
+use crate::{Error, Result, Row, Tx, stored};
 
 impl Tx<'_> {
     /// Removes a message from the device, and from the outbox. One that was delivered is not delivered again.
@@ -54,7 +54,9 @@ impl Tx<'_> {
             _ => entry.message.text,
         };
         let (label, file_name) = (entry.message.label, entry.message.file_name);
-        let body = Body::FileDeleted { bytes: entry.bytes - text.len() as u64, label, text, file_name };
+        let packed = stored::manifest(&record).is_some_and(|manifest| manifest.packing.is_some());
+        let body =
+            Body::FileDeleted { bytes: entry.bytes - text.len() as u64, label, text, file_name, packed };
         self.changes.borrow_mut().deleted = true;
         self.drop_parts(row)?;
         if !entry.outgoing {

@@ -1,7 +1,7 @@
 //! Parts on their way in. Each is stored as it arrives, so a cut link repeats only the frame that was in flight.
 
 use swarmpost_base::{MailboxId, MessageId, WallTime};
-use swarmpost_envelope::Manifest;
+use swarmpost_envelope::{Manifest, Message};
 use swarmpost_store::{Phase, Record};
 
 use crate::{Error, Result, Row, Tx, stored};
@@ -94,8 +94,9 @@ impl Downloading<'_> {
 
     fn finish(&self, row: Row, record: &Record, manifest: &Manifest) -> Result<()> {
         let (tx, files) = (self.0, self.0.db.files());
-        // One part at a time, so that memory does not grow with the attachment. Only long text is kept, to check it.
-        let (mut hasher, mut text) = (blake3::Hasher::new(), Vec::new());
+        // One part at a time, so that memory does not grow with the attachment, which is unpacked only when it is read.
+        // A long text is listed with its conversation, so it must be known to unpack.
+        let (mut hasher, mut with_text) = (blake3::Hasher::new(), (manifest.text_bytes > 0).then(Vec::new));
         for index in 0..manifest.parts() {
             let Ok(plaintext) = manifest.open_part(index, &files.part(row, index)?) else {
                 // It was right when it arrived, so the device damaged it: fetch it again.
@@ -103,15 +104,16 @@ impl Downloading<'_> {
                 return Ok(files.remove_part(row, index)?);
             };
             hasher.update(&plaintext);
-            text.extend_from_slice(
-                &plaintext[..plaintext.len().min(manifest.text_bytes as usize - text.len())],
-            );
+            if let Some(kept) = &mut with_text {
+                kept.extend_from_slice(&plaintext);
+            }
         }
-        if hasher.finalize() != manifest.digest || str::from_utf8(&text).is_err() {
+        let is_nonsense = |kept: Vec<u8>| manifest.complete(&mut Message::default(), kept.into()).is_err();
+        if hasher.finalize() != manifest.digest || with_text.is_some_and(is_nonsense) {
             return tx.lose(row);
         }
         files.remove_download(row)?;
-        tx.deliver(row, record, manifest.digest)
+        tx.deliver(row, record, manifest.unpacked_digest())
     }
 }
 

@@ -1,7 +1,8 @@
 //! Messages as programs see them, and the ways to list them.
 
+use bytes::Bytes;
 use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime, codec};
-use swarmpost_envelope::{Address, Message, Stamp};
+use swarmpost_envelope::{Address, Manifest, Message, OpenError, Stamp};
 use swarmpost_store::{Body, Listed, Phase};
 use swarmpost_wire::mail::Refusal;
 
@@ -61,6 +62,8 @@ pub struct Entry {
     pub stamp: Stamp,
     /// All of it if `parts` is 0. Otherwise [`Tx::content`] supplies the data, and a text too long for a head.
     pub message: Message,
+    /// A JPEG of about 1 kB, if its parts hold a picture. It comes with the head.
+    pub preview: Option<Bytes>,
     /// Whether it is an event of a group, in `message.data`, and not for a person to read.
     pub notice: bool,
     /// Whether [`Tx::delete_file`] has removed its file.
@@ -81,6 +84,24 @@ pub struct Entry {
     pub unread: bool,
     /// When it was queued or its head arrived, by the device's clock.
     pub stored_at: WallTime,
+}
+
+/// A whole message, with its file as it travelled.
+pub struct StillPacked {
+    head: Message,
+    parts: Option<(Manifest, Bytes)>,
+}
+
+impl StillPacked {
+    /// Unpacks it, which takes about 0.2 s for each megabyte of a JPEG.
+    pub fn unpack(mut self) -> Result<Message> {
+        match self.parts.map_or(Ok(()), |(manifest, plaintext)| manifest.complete(&mut self.head, plaintext))
+        {
+            Ok(()) => Ok(self.head),
+            Err(OpenError::Malformed) => Err(Error::Unpack),
+            Err(error) => Err(damaged(error)),
+        }
+    }
 }
 
 impl Tx<'_> {
@@ -149,24 +170,27 @@ impl Tx<'_> {
 
     /// A whole message, with what its parts hold. If its file has been deleted, that is its text alone.
     pub fn content(&self, row: Row) -> Result<Message> {
+        self.packed_content(row)?.unpack()
+    }
+
+    /// The quick half of [`Tx::content`], so that the slow half can be done outside the transaction.
+    pub fn packed_content(&self, row: Row) -> Result<StillPacked> {
         let record = self.listed(row)?.record;
         let (manifest, is_whole) = (stored::manifest(&record), !self.lacks_parts(row, &record)?);
         let deleted = matches!(record.body, Body::FileDeleted { .. });
-        let mut message = head_of(record.body);
-        message.file_name.take_if(|_| deleted);
-        let Some(manifest) = manifest else { return Ok(message) };
+        let mut head = head_of(record.body);
+        head.file_name.take_if(|_| deleted);
+        let Some(manifest) = manifest else { return Ok(StillPacked { head, parts: None }) };
         if !is_whole {
             return Err(Error::Incomplete);
         }
-        let damaged = |_| Error::Damaged("an attachment fails its check".into());
         let mut plaintext = Vec::with_capacity(manifest.bytes as usize);
         for index in 0..manifest.parts() {
             plaintext.extend_from_slice(
                 &manifest.open_part(index, &self.db.files().part(row, index)?).map_err(damaged)?,
             );
         }
-        manifest.complete(&mut message, plaintext.into()).map_err(damaged)?;
-        Ok(message)
+        Ok(StillPacked { head, parts: Some((manifest, plaintext.into())) })
     }
 
     pub(crate) fn listed(&self, row: Row) -> Result<Listed> {
@@ -223,8 +247,9 @@ impl Tx<'_> {
         let notice = matches!(record.body, Body::Group(_));
         let (file_deleted, other_bytes) = match record.body {
             Body::FileDeleted { bytes, .. } => (true, bytes),
-            _ => (false, manifest.map_or(0, |manifest| manifest.bytes.into())),
+            _ => (false, manifest.map_or(0, |manifest| manifest.unpacked_bytes().into())),
         };
+        let preview = if let Body::Chat { preview, .. } = &record.body { preview.clone() } else { None };
         let message = head_of(record.body);
         Ok(Entry {
             row,
@@ -236,6 +261,7 @@ impl Tx<'_> {
             stamp,
             bytes: (message.text.len() + message.data.len()) as u64 + other_bytes,
             message,
+            preview,
             notice,
             file_deleted,
             text_bytes: manifest.map_or(0, |manifest| manifest.text_bytes),
@@ -249,9 +275,15 @@ impl Tx<'_> {
     }
 }
 
+fn damaged(_: OpenError) -> Error {
+    Error::Damaged("an attachment fails its check".into())
+}
+
 fn head_of(body: Body) -> Message {
     match body {
-        Body::Chat { label, text, file_name, data, .. } => Message { label, text, file_name, data },
+        Body::Chat { label, text, file_name, data, urgent, .. } => {
+            Message { label, text, file_name, data, urgent }
+        }
         Body::Group(data) => Message { data, ..Message::default() },
         Body::FileDeleted { label, text, file_name, .. } => {
             Message { label, file_name, ..Message::text(text) }

@@ -60,6 +60,9 @@ pub enum Error {
     /// Not all of the message's parts are on the device.
     #[error("the attachment has not been downloaded")]
     Incomplete,
+    /// The parts are what their sender sealed, and are not what the head says that they unpack to.
+    #[error("the file cannot be unpacked; ask its sender for it again")]
+    Unpack,
     /// Guards do not accept the invite's pass.
     #[error("the network no longer accepts this invite; ask the operator for a new one")]
     BadPass,

@@ -27,7 +27,7 @@ pub use ahead::Ahead;
 pub use budget::{DiskBudget, FREE_BYTES_MIN};
 pub use compose::{Draft, OUTBOX_MESSAGES_MAX};
 pub use downloading::{Downloading, MissingParts};
-pub use entry::{Entry, State};
+pub use entry::{Entry, State, StillPacked};
 pub use error::{Error, Result};
 pub use event::{Event, PageSeen};
 pub use incoming::{Digests, DropPoint, Followed, Incoming, UNOPENED_HEADS_MAX};

@@ -1,18 +1,26 @@
 //! Between the envelope's types and the store's. Either can change without the other.
 
-use swarmpost_envelope::{Address, Content, Destination, GroupKeys, MailboxKeys, Manifest, Message, Stamp};
+use swarmpost_envelope::{
+    Address, Content, Destination, GroupKeys, MailboxKeys, Manifest, Message, Packing, Stamp,
+};
 use swarmpost_store::{Body, Keys, Parts, Record, SharedKeys, To};
 
 pub(crate) fn body(content: Content) -> Body {
     match content {
-        Content::Chat { message: Message { label, text, file_name, data }, manifest } => {
-            let parts = manifest.map(|Manifest { bytes, text_bytes, digest, key }| Parts {
+        Content::Chat {
+            message: Message { label, text, file_name, data, urgent },
+            manifest,
+            preview,
+            compress,
+        } => {
+            let parts = manifest.map(|Manifest { bytes, text_bytes, digest, key, packing }| Parts {
                 bytes,
                 text_bytes,
                 digest,
                 key,
+                packing: packing.map(|Packing { codec, bytes, digest }| (codec, bytes, digest)),
             });
-            Body::Chat { label, text, file_name, data, parts }
+            Body::Chat { label, text, file_name, data, parts, preview, compress, urgent }
         }
         Content::Group(event) => Body::Group(event),
     }
@@ -21,9 +29,11 @@ pub(crate) fn body(content: Content) -> Body {
 /// What a message's head said, unless some of that is no longer on the device.
 pub(crate) fn content(record: &Record) -> Option<Content> {
     match record.body.clone() {
-        Body::Chat { label, text, file_name, data, .. } => Some(Content::Chat {
-            message: Message { label, text, file_name, data },
+        Body::Chat { label, text, file_name, data, preview, compress, urgent, .. } => Some(Content::Chat {
+            message: Message { label, text, file_name, data, urgent },
             manifest: manifest(record),
+            preview,
+            compress,
         }),
         Body::Group(event) => Some(Content::Group(event)),
         Body::FileDeleted { .. } | Body::Sealed { .. } => None,
@@ -31,10 +41,12 @@ pub(crate) fn content(record: &Record) -> Option<Content> {
 }
 
 pub(crate) fn manifest(record: &Record) -> Option<Manifest> {
-    let Body::Chat { parts: Some(Parts { bytes, text_bytes, digest, key }), .. } = record.body else {
+    let Body::Chat { parts: Some(Parts { bytes, text_bytes, digest, key, packing }), .. } = record.body
+    else {
         return None;
     };
-    Some(Manifest { bytes, text_bytes, digest, key })
+    let packing = packing.map(|(codec, bytes, digest)| Packing { codec, bytes, digest });
+    Some(Manifest { bytes, text_bytes, digest, key, packing })
 }
 
 /// How many parts a message should have.
@@ -47,10 +59,11 @@ pub(crate) fn parts(record: &Record) -> u16 {
 
 /// Whether a message's head holds all of its text, and what a person needs to recognise a picture.
 pub(crate) fn head_shows_it(record: &Record) -> bool {
-    let Body::Chat { file_name, parts: Some(parts), .. } = &record.body else { return true };
+    let Body::Chat { file_name, parts: Some(parts), preview, .. } = &record.body else { return true };
     let ending =
         file_name.as_deref().and_then(|name| name.rsplit_once('.')).map(|(_, end)| end.to_lowercase());
-    parts.text_bytes == 0 && !matches!(ending.as_deref(), Some("jpg" | "jpeg" | "png" | "gif" | "webp"))
+    let is_picture = matches!(ending.as_deref(), Some("jpg" | "jpeg" | "png" | "gif" | "webp"));
+    parts.text_bytes == 0 && (preview.is_some() || !is_picture)
 }
 
 pub(crate) fn stamp(record: &Record, has_checked_address: bool) -> Stamp {

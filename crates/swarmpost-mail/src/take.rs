@@ -159,7 +159,8 @@ impl Tx<'_> {
         for row in self.db.messages().received_as(arrival.id)? {
             let Ok(listed) = self.listed(row) else { continue };
             let is_same = listed.record.mailbox == arrival.mailbox
-                && stored::manifest(&listed.record).is_some_and(|manifest| manifest.digest == digest);
+                && stored::manifest(&listed.record)
+                    .is_some_and(|manifest| manifest.unpacked_digest() == digest);
             if is_same && self.lacks_parts(row, &listed.record)? {
                 if listed.phase == Phase::Failed {
                     self.db.messages().set_phase(row, Phase::UnderWay)?;

@@ -129,7 +129,8 @@ impl World {
                 is_given_up: false,
             },
         );
-        let draft = Draft::to(to, message).with_id(id);
+        // Tests make their messages of one repeated byte, and count on their sizes.
+        let draft = Draft::to(to, message).with_id(id).uncompressed();
         self.with_engine(worker, |engine, now| engine.write(now.wall, |tx| tx.queue(&draft)))
             .expect("the outbox takes it");
         id

@@ -42,6 +42,12 @@ pub enum Body {
         data: Bytes,
         /// Present if it has parts.
         parts: Option<Parts>,
+        /// A small JPEG, if its parts hold a picture.
+        preview: Option<Bytes>,
+        /// Whether its head travels compressed.
+        compress: bool,
+        /// Whether its sender marked it urgent.
+        urgent: bool,
     },
     /// An event of a group.
     Group(Bytes),
@@ -55,6 +61,8 @@ pub enum Body {
         file_name: Option<String>,
         /// The file's size.
         bytes: u64,
+        /// Whether its parts were packed, so that sending it again makes the same ones.
+        packed: bool,
     },
     /// A message that version 2 had sealed for its recipient, and of which damage left nothing else.
     Sealed {
@@ -76,6 +84,8 @@ pub struct Parts {
     pub digest: [u8; 32],
     /// Their key.
     pub key: [u8; 16],
+    /// If the plaintext is packed: the codec, and the length and hash of what it unpacks to.
+    pub packing: Option<(u8, u32, [u8; 32])>,
 }
 
 /// Whom an outgoing message is sealed for, each time that it is sent.

@@ -2,6 +2,7 @@
 // With SCREENSHOTS set to a folder, it also saves pictures there.
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
@@ -57,7 +58,7 @@ async function drawPhoto() {
     fill=none stroke=#35504a stroke-width=8 stroke-linecap=round /><path d="M148 110V142" stroke=#4aa3df stroke-width=5 /></svg>`);
   const path = join(world.folder, "pump.png");
   // Bytes after a PNG's end are ignored, and make it large enough to travel in parts.
-  writeFileSync(path, Buffer.concat([await canvas.screenshot(), Buffer.alloc(120_000)]));
+  writeFileSync(path, Buffer.concat([await canvas.screenshot(), randomBytes(120_000)]));
   await canvas.close();
   return path;
 }
@@ -202,6 +203,8 @@ test("adding a known address asks before it renames that contact", async () => {
 test("Escape and a failed send keep an attached file with its caption", async () => {
   await open("Amina");
   await page.locator("#file").setInputFiles(photo);
+  await page.getByLabel("Original").check();
+  await page.locator("#text").focus();
   await page.keyboard.type("The new pump");
   await page.keyboard.press("Escape");
   await open("Jonas");
@@ -223,6 +226,7 @@ test("Escape and a failed send keep an attached file with its caption", async ()
 test("a file goes out whole, and in low-data mode comes in only on request", async () => {
   await open("Jonas");
   await page.locator("#file").setInputFiles(photo);
+  await page.getByLabel("Original").check();
   await write("For your report");
   await message("For your report").getByText("Saved").waitFor();
   assert.deepEqual(readFileSync(jonas.run("fetch").at(-1).path), readFileSync(photo));
@@ -242,6 +246,37 @@ test("a file goes out whole, and in low-data mode comes in only on request", asy
   const [download] = await Promise.all([page.waitForEvent("download"), message("readings").getByRole("link").click()]);
   assert.equal(download.suggestedFilename(), "survey.csv");
   assert.deepEqual(readFileSync(await download.path()), readFileSync(survey));
+});
+
+test("in low-data mode a picture shows as its preview", async () => {
+  jonas.run("send", me.address, "The same again.", "--file", photo, "--wait");
+  const preview = message("The same again").getByAltText("Preview of pump.png");
+  const width = await preview.evaluate(async (/** @type {HTMLImageElement} */ image) => {
+    await image.decode();
+    return image.naturalWidth;
+  });
+  assert.ok(width >= 96);
+  await screenshot("preview");
+  await button("Fetch").click();
+  await message("The same again").getByAltText("pump.png", { exact: true }).waitFor();
+});
+
+test("a picture goes as a photo by default, and its original keeps a location only when told to", async () => {
+  const located = join(world.folder, "well.png");
+  writeFileSync(located, Buffer.concat([readFileSync(photo), Buffer.from('exif:GPSLatitude="4,51N"')]));
+  await page.locator("#file").setInputFiles(located);
+  await write("Scaled");
+  await message("Scaled").getByText("Saved").waitFor();
+  const { path } = jonas.run("fetch").at(-1);
+  assert.ok(path.endsWith("well.jpg") && !readFileSync(path).includes("GPS"));
+
+  await page.locator("#file").setInputFiles(located);
+  await page.getByLabel("Original").check();
+  await screenshot("original");
+  await write("As it is");
+  await answer("Send with location");
+  await message("As it is").getByText("Saved").waitFor();
+  assert.deepEqual(readFileSync(jonas.run("fetch").at(-1).path), readFileSync(located));
 });
 
 test("offline, the page still opens, and a message waits and then goes by itself", async () => {
@@ -302,7 +337,7 @@ test("earlier messages come a page at a time, and back again", async () => {
 test("a catch-up shows its progress", async () => {
   const returning = world.worker("returning");
   const large = join(world.folder, "large.bin");
-  writeFileSync(large, Buffer.alloc(25_000_000));
+  writeFileSync(large, randomBytes(25_000_000));
   for (let count = 0; count < 4; count++) amina.run("send", returning.address, "--file", large, "--wait");
   const other = await browser.newPage();
   await other.goto(await world.serve(returning.home));

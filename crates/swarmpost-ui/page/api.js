@@ -7,6 +7,7 @@
  * @property {number} done_bytes
  * @property {"here" | "fetching" | "waiting" | "lost" | "deleted"} state
  * @property {number | null} expires_at In milliseconds since 1970, like every time here.
+ * @property {boolean} preview
  *
  * @typedef {object} Entry One message.
  * @property {number} row
@@ -78,7 +79,7 @@ async function ask(path, options) {
   const response = await fetch(`api/${path}`, options).catch(() => {
     throw new Error("Swarmpost has stopped. Run “swarmpost ui” again, and open the link that it prints.");
   });
-  if (!response.ok) throw new Error(await response.text());
+  if (!response.ok) throw new Error(await response.text(), { cause: response.status });
   return response.json();
 }
 
@@ -120,12 +121,14 @@ export function contactName(address) {
  * @param {string} key
  * @param {string} text
  * @param {File | undefined} file
+ * @param {{asPhoto?: boolean, keepLocation?: boolean}} how It fails with 409 if only `keepLocation` is lacking.
  */
-export function post(key, text, file) {
+export function post(key, text, file, { asPhoto, keepLocation }) {
   const body = new FormData();
   // As a blob, because a form's strings have their line breaks rewritten.
   body.set("text", new Blob([text]));
-  if (file) body.set("file", file);
+  if (file) body.set(asPhoto ? "photo" : "file", file);
+  if (keepLocation) body.set("keep_location", "");
   return ask(`conversations/${key}`, { method: "POST", body });
 }
 

@@ -53,10 +53,13 @@ export function drawMessage({ row, from, from_name, text, written_at, state, rea
  * @param {number} row
  * @param {Attachment} file
  */
-function drawFile(row, { name, bytes, done_bytes, state, expires_at }) {
+function drawFile(row, { name, bytes, done_bytes, state, expires_at, preview }) {
   const title = [make("bdi", {}, name), ` (${size(bytes)})`];
   const box = make("div", { className: "file" });
   const href = `api/files/${row}`;
+  if (preview && state !== "here") {
+    box.append(make("img", { className: "preview", src: `${href}/preview`, alt: `Preview of ${name}` }));
+  }
   if (state === "here") {
     const photo = PHOTO.test(name) && make("img", { src: href, alt: name, loading: "lazy" });
     if (photo) photo.onerror = () => photo.remove();

@@ -1,7 +1,7 @@
 // The open conversation: its messages, and the box to write in.
 
 import { act, groupEvents, history, post } from "./api.js";
-import { attempt, find, make, showAll } from "./dom.js";
+import { ask, attempt, find, make, showAll } from "./dom.js";
 import { count, nameOr, size } from "./format.js";
 import { drawMessage } from "./message.js";
 
@@ -11,6 +11,8 @@ const PAGE_MESSAGES = 50;
 /** Past this many, showing earlier messages takes later ones off the page. */
 const SHOWN_MESSAGES_MAX = 200;
 const FILE_BYTES_MAX = 25 * 1024 * 1024;
+const PHOTO_BYTES_MAX = 100 * 1024 * 1024;
+const PHOTO_TYPES = ["image/jpeg", "image/png", "image/webp"];
 const ENDINGS = {
   active: "",
   left: "You left this group.",
@@ -21,6 +23,7 @@ const ENDINGS = {
 
 const text = find("textarea", "text");
 const file = find("input", "file");
+const original = find("input", "original");
 const send = find("button", "send");
 const composer = find("form", "composer");
 const scroller = find("div", "scroller");
@@ -44,6 +47,11 @@ const drafts = new Map();
  * @type {File | undefined}
  */
 let chosen;
+/**
+ * The pictures that are to go as they are.
+ * @type {WeakSet<File>}
+ */
+const originals = new WeakSet();
 
 /** @param {Conversation | undefined} conversation */
 export async function showThread(conversation) {
@@ -136,6 +144,27 @@ function choose(attachment) {
   chosen = attachment;
   find("p", "chosen").hidden = !chosen;
   if (chosen) find("bdi", "chosen-name").textContent = `${chosen.name} (${size(chosen.size)})`;
+  find("label", "original-choice").hidden = !PHOTO_TYPES.includes(chosen?.type ?? "");
+  original.checked = !!chosen && originals.has(chosen);
+}
+
+/**
+ * @param {string} key
+ * @param {string} written
+ * @param {File} [attached]
+ * @returns {Promise<void>}
+ */
+async function queue(key, written, attached) {
+  const asPhoto = !!attached && PHOTO_TYPES.includes(attached.type) && !originals.has(attached);
+  try {
+    await post(key, written, attached, { asPhoto });
+  } catch (error) {
+    if (!(error instanceof Error) || error.cause !== 409) throw error;
+    if (!(await ask(`${error.message} Send it with that location?`, "Send with location"))) {
+      throw new Error("Not sent.", { cause: error });
+    }
+    await post(key, written, attached, { keepLocation: true });
+  }
 }
 
 find("button", "earlier").onclick = attempt(async () => {
@@ -149,13 +178,15 @@ find("button", "latest").onclick = attempt(showLatest);
 find("button", "join").onclick = attempt(() => act("join_group", { key: open?.key }));
 find("button", "attach").onclick = () => file.click();
 find("button", "unchoose").onclick = () => choose();
+original.onchange = () => chosen && (original.checked ? originals.add(chosen) : originals.delete(chosen));
 
 file.onchange = attempt(() => {
   const picked = file.files?.[0];
   // So that picking the same file again is a change too.
   file.value = "";
   if (!picked) return;
-  if (picked.size > FILE_BYTES_MAX) throw new Error(`That file has ${size(picked.size)}, and the limit is 25 MiB.`);
+  const limit = PHOTO_TYPES.includes(picked.type) ? PHOTO_BYTES_MAX : FILE_BYTES_MAX;
+  if (picked.size > limit) throw new Error(`That file has ${size(picked.size)}, and the limit is ${limit >> 20} MiB.`);
   choose(picked);
   text.focus();
 });
@@ -173,7 +204,7 @@ composer.onsubmit = attempt(async () => {
   const [key, written, attached] = [open?.key, text.value, chosen];
   if (!key || (!written.trim() && !attached)) return;
   showDraft();
-  const posted = posting.then(() => post(key, written, attached));
+  const posted = posting.then(() => queue(key, written, attached));
   posting = posted.catch(() => {
     // Nothing was queued, so the words and the file go back where they were written.
     const since = key === open?.key ? { text: text.value, file: chosen } : drafts.get(key);

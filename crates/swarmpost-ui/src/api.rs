@@ -9,9 +9,8 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use qrcode::{QrCode, render::svg};
 use serde::{Deserialize, Serialize};
-use swarmpost_base::limits::MESSAGE_BYTES_MAX;
 use swarmpost_client::social::{Conversation, GroupEvent, Line, Progress, parse_key};
-use swarmpost_client::{Client, Error, Message, Row, Tx};
+use swarmpost_client::{Client, Error, Message, PHOTO_FILE_BYTES_MAX, Packed, Row, Tx, holds_location};
 use tokio::sync::watch;
 
 /// How long a request for the state waits for a change.
@@ -48,7 +47,8 @@ pub(crate) fn routes(client: Client) -> (Router, impl Future<Output = ()>) {
         .route("/api/contact-name", get(contact_name))
         .route("/api/actions", post(act))
         .route("/api/files/{row}", get(file))
-        .layer(DefaultBodyLimit::max(MESSAGE_BYTES_MAX + FORM_OVERHEAD_BYTES))
+        .route("/api/files/{row}/preview", get(preview))
+        .layer(DefaultBodyLimit::max(PHOTO_FILE_BYTES_MAX + FORM_OVERHEAD_BYTES))
         .with_state(Arc::new(App { client, change }));
     (router, counting)
 }
@@ -129,16 +129,35 @@ async fn send(
     Path(key): Path<String>,
     mut form: Multipart,
 ) -> Result<Json<Row>, Failure> {
-    let mut message = Message::default();
+    let (mut message, mut is_photo, mut keep_location) = (Message::default(), false, false);
     while let Some(field) = form.next_field().await? {
-        if field.name() == Some("file") {
-            message.file_name = Some(field.file_name().unwrap_or("file").to_owned());
-            message.data = field.bytes().await?;
-        } else {
-            message.text = field.text().await?;
+        match field.name() {
+            Some(name @ ("file" | "photo")) => {
+                is_photo = name == "photo";
+                message.file_name = Some(field.file_name().unwrap_or("file").to_owned());
+                message.data = field.bytes().await?;
+            }
+            Some("keep_location") => keep_location = true,
+            _ => message.text = field.text().await?,
         }
     }
-    Ok(Json(app.client.write(|tx| tx.post(&parse_key(&key)?, message, None))?))
+    let packed = blocking(move || {
+        if is_photo {
+            let photo =
+                Message::photo(&message.file_name.unwrap_or_default(), &message.data).map_err(|error| {
+                    Failure(
+                        StatusCode::BAD_REQUEST,
+                        format!("Not sent: {error}. “Original” sends it as it is."),
+                    )
+                })?;
+            message = Message { text: message.text, ..photo };
+        } else if !keep_location && holds_location(&message.data) {
+            return Err(Failure(StatusCode::CONFLICT, "This picture says where it was taken.".to_owned()));
+        }
+        Ok(Packed::new(&message).map_err(Error::from)?)
+    });
+    let packed = packed.await?;
+    Ok(Json(app.client.write(|tx| tx.post_packed(&parse_key(&key)?, packed, None))?))
 }
 
 #[derive(Deserialize)]
@@ -244,10 +263,24 @@ fn perform(tx: &Tx, action: Action) -> Result<Option<swarmpost_base::PublicKey>,
 
 /// A file's type is judged by its bytes, and opening its link always saves it, so it can never become a page here.
 async fn file(State(app): Shared, Path(row): Path<Row>) -> Result<Response, Failure> {
-    let data = app.client.read(|tx| tx.content(row))?.data;
+    let data = blocking(move || Ok(app.client.content(row)?)).await?.data;
     let photo = infer::get(&data).map(|kind| kind.mime_type()).filter(|kind| PHOTO_TYPES.contains(kind));
     let kind = photo.unwrap_or("application/octet-stream");
     Ok(([(header::CONTENT_TYPE, kind), (header::CONTENT_DISPOSITION, "attachment")], data).into_response())
+}
+
+async fn preview(State(app): Shared, Path(row): Path<Row>) -> Result<Response, Failure> {
+    let preview = app.client.read(|tx| tx.entry(row))?.preview.ok_or(Error::NoMessage)?;
+    Ok(([(header::CONTENT_TYPE, "image/jpeg"), (header::CONTENT_DISPOSITION, "attachment")], preview)
+        .into_response())
+}
+
+/// Packing and unpacking can take seconds, which the link's threads cannot spare.
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
+) -> Result<T, Failure> {
+    let done = tokio::task::spawn_blocking(work).await;
+    done.map_err(|error| Failure(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?
 }
 
 async fn address_code(State(app): Shared) -> Result<Response, Failure> {

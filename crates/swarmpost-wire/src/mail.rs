@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, HEAD_BYTES_MAX, PART_BYTES_MAX, PARTS_MAX};
-use swarmpost_base::padding::padded_len;
+use swarmpost_base::padding::stored_len;
 use swarmpost_base::{MailboxId, MessageId, NodeId, codec};
 
 use crate::held::RecordError;
@@ -112,7 +112,7 @@ impl Item {
 
     fn is_valid(&self) -> bool {
         let len = self.body.len();
-        len == padded_len(len)
+        len == stored_len(len)
             && match self.kind {
                 ItemKind::Head { parts } => parts <= PARTS_MAX && len <= HEAD_BYTES_MAX,
                 ItemKind::Part { index } => index < PARTS_MAX && len <= PART_BYTES_MAX,

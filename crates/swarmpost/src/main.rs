@@ -64,6 +64,7 @@ enum NodeCommand {
 }
 
 fn main() -> ExitCode {
+    swarmpost_client::abort_on_other_panics();
     let cli = Cli::parse();
     let output = Output::new(cli.json);
     let result = match cli.command {

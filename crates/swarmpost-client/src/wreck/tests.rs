@@ -56,7 +56,7 @@ fn key(seed: u8) -> PublicKey {
 fn message(name: &str, number: u8) -> Message {
     let text = format!("{name} {number} {}", "x".repeat(usize::from(number) * 97 % 1500));
     if number % 10 == 9 {
-        Message { text, ..Message::file("photo", vec![number; 34_000]) }
+        Message { text, ..Message::file("photo", swarmpost_base::testing::noise(number, 34_000)) }
     } else {
         Message::text(text)
     }

@@ -90,7 +90,8 @@ async fn come_online(
     match first {
         First::Fetch => client.fetch().await?,
         First::Send => {
-            let row = client.send(&Draft::to(client.address(), Message::text("x".repeat(200))))?;
+            let row =
+                client.send(&Draft::to(client.address(), Message::text("x".repeat(200))).uncompressed())?;
             ensure!(client.wait_saved(row, WORKER_LIMIT).await? == State::Saved, "a send was not saved");
         }
     }

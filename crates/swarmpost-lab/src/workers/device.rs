@@ -6,7 +6,7 @@ use anyhow::Result;
 use data_encoding::HEXLOWER;
 use swarmpost_base::{MessageId, WallTime};
 use swarmpost_client::{Client, DiskBudget, Draft, Home, Options, Receive, StoreMode};
-use swarmpost_envelope::{Identity, MailboxKeys, Message};
+use swarmpost_envelope::{Identity, MailboxKeys};
 use swarmpost_history::record;
 use swarmpost_link::Dialer;
 
@@ -14,10 +14,7 @@ use super::{
     Site,
     witness::{Pending, STALL_SECONDS, Witness, hex, short},
 };
-use crate::{
-    corpus::Content,
-    plan::{Mailbox, PlannedSend},
-};
+use crate::plan::{Mailbox, PlannedSend};
 
 pub struct Device {
     pub client: Client,
@@ -116,11 +113,8 @@ impl Device {
         let context = &self.site.context;
         let (to, id, now) =
             (context.plan.population.destination(send.to), MessageId(send.tag), context.clock.now());
-        let message = match self.site.corpus.content(send, self.witness.name()) {
-            Content::Random(bytes) => Message { data: bytes.into(), ..Message::default() },
-            Content::Text(text) => Message::text(text),
-            Content::File(file) | Content::Photo(file) => Message::file(&file.name, file.data.clone()),
-        };
+        let (bytes, packed) = self.site.corpus.message(send, self.witness.name())?;
+        let message = packed.message();
         let body = if message.data.is_empty() { message.text.as_bytes() } else { &message.data };
         self.written += 1;
         let line = record::Send {
@@ -128,7 +122,7 @@ impl Device {
             mailbox: hex(&to.mailbox()),
             id: HEXLOWER.encode(&id.0),
             digest: short(blake3::hash(body).as_bytes()),
-            bytes: body.len() as u64,
+            bytes: bytes as u64,
             body: Some(send.body.to_string()),
             sent_bytes: Some(body.len() as u64),
             due: due.unwrap_or(now),
@@ -138,7 +132,7 @@ impl Device {
             ..Default::default()
         };
         self.witness.expect(Pending { id, line, deferred: due.is_none(), resend_after: send.resend_after });
-        self.client.send(&Draft::new(to, message).with_id(id))?;
+        self.client.write(|tx| tx.queue_packed(&Draft::new(to, message.clone()).with_id(id), &packed))?;
         Ok(())
     }
 

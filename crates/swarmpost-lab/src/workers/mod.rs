@@ -76,7 +76,8 @@ pub async fn main() -> Result<()> {
     let context = Context::new(share.brief)?;
     let (feed, invite) = (Feed::start(&context, share.process), context.genesis.invite(&context.operator));
     let owns = |worker: usize| share.workers.binary_search(&worker).is_ok();
-    let corpus = Corpus::load(context.brief.corpus.as_deref(), &context.plan.scenario)?;
+    let corpus = Corpus::load(context.brief.corpus.as_deref(), &context.plan.scenario)?
+        .prepare(&context.plan.scenario)?;
     let mut correspondence = Correspondence::new(&context.plan, owns);
     let mut sends = std::mem::take(&mut correspondence.sends);
     feed.pass(Stage::Serving).await?;

@@ -85,6 +85,8 @@ pub struct Line {
     pub request: bool,
     /// As the sender wrote it: escape it before showing it.
     pub text: String,
+    /// Whether its sender marked it urgent.
+    pub urgent: bool,
     /// By the sender's clock.
     pub written_at: WallTime,
     /// How far it has come.
@@ -128,6 +130,8 @@ pub struct File {
     pub state: FileState,
     /// When the swarm drops it, if it is waiting.
     pub expires_at: Option<WallTime>,
+    /// Whether there is an [`Entry::preview`] of it.
+    pub preview: bool,
 }
 
 /// Where an attachment is.
@@ -241,6 +245,7 @@ impl Tx<'_> {
             group: about.group.and(about.name),
             request,
             text: entry.message.text,
+            urgent: entry.message.urgent,
             written_at: entry.stamp.written_at,
             state: LineState::of(&entry.state),
             reason: match entry.state {
@@ -278,7 +283,14 @@ impl File {
             State::Saved | State::Delivered => bytes,
             _ => bytes * u64::from(entry.parts_done) / u64::from(entry.parts.max(1)),
         };
-        Some(Self { name: safe_file_name(name), bytes, done_bytes, state, expires_at })
+        Some(Self {
+            name: safe_file_name(name),
+            bytes,
+            done_bytes,
+            state,
+            expires_at,
+            preview: entry.preview.is_some(),
+        })
     }
 }
 

@@ -32,15 +32,20 @@ impl Tx<'_> {
     ///
     /// A `label` fixes the message's ID, so that posting under it again changes nothing.
     pub fn post(&self, conversation: &PublicKey, message: Message, label: Option<&str>) -> Result<Row> {
-        let message = match label {
+        self.post_packed(conversation, Packed::new(&message)?, label)
+    }
+
+    /// [`Tx::post`], for a message that was packed outside the transaction.
+    pub fn post_packed(&self, conversation: &PublicKey, packed: Packed, label: Option<&str>) -> Result<Row> {
+        let packed = match label {
             // The recipient tells a repeat by its label, so one that is too long to travel is stood in for.
             Some(label) if label.len() > swarmpost_envelope::LABEL_BYTES_MAX => {
-                message.with_label(&blake3::hash(label.as_bytes()).to_hex())
+                packed.with_label(&blake3::hash(label.as_bytes()).to_hex())
             }
-            Some(label) => message.with_label(label),
-            None => message,
+            Some(label) => packed.with_label(label),
+            None => packed,
         };
-        let packed = Packed::new(&message)?;
+        let message = packed.message().clone();
         let id = label.map(|label| self.id_for(conversation, label, &packed)).transpose()?;
         let mut about = self.about(conversation)?.unwrap_or_default();
         if !about.written_to {

@@ -1,6 +1,7 @@
 mod ahead;
 mod histories;
 mod keeping;
+mod packing;
 mod social;
 
 use std::cell::RefCell;
@@ -115,7 +116,7 @@ fn peer() -> Identity {
 }
 
 fn photo() -> Message {
-    Message { text: "photo".into(), ..Message::file("photo.jpg", vec![7; 70_000]) }
+    Message { text: "photo".into(), ..Message::file("photo.jpg", swarmpost_base::testing::noise(7, 70_000)) }
 }
 
 #[test]
@@ -283,7 +284,7 @@ fn low_data_mode_holds_an_attachment_until_it_is_asked_for() {
 #[test]
 fn queueing_an_id_again_changes_nothing_and_is_refused_if_the_message_differs() {
     let renamed = Message { file_name: Some("other.jpg".into()), ..photo() };
-    let other_data = Message { data: vec![8; 70_000].into(), ..photo() };
+    let other_data = Message { data: swarmpost_base::testing::noise(8, 70_000).into(), ..photo() };
     for (first, second) in
         [(Message::text("first"), Message::text("second")), (photo(), renamed), (photo(), other_data)]
     {
@@ -312,7 +313,8 @@ fn a_cancelled_message_comes_back_only_if_it_is_queued_again_unchanged() {
 fn two_devices_never_give_different_parts_one_id_and_one_device_keeps_its_first() {
     let id =
         |device: &Device, message| device.with(|tx| tx.labelled_id(&peer().address().0, "report", &message));
-    let (lost, other) = (Device::new(), || Message::file("photo.jpg", vec![8; 70_000]));
+    let (lost, other) =
+        (Device::new(), || Message::file("photo.jpg", swarmpost_base::testing::noise(8, 70_000)));
     let first = id(&lost, photo());
     assert_eq!([id(&lost, other()), id(&lost, Message::text("a")), id(&Device::new(), photo())], [first; 3]);
     assert_ne!(id(&Device::new(), other()), first);

@@ -262,7 +262,7 @@ impl Story {
 
     fn post(&mut self, device: Worker) {
         let message = match self.world.random.random_bool(0.1) {
-            true => Message::file("photo", vec![7; 40_000]),
+            true => Message::file("photo", swarmpost_base::testing::noise(7, 40_000)),
             false => Message::text("hello"),
         };
         let group = self.group;

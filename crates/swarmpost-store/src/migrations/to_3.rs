@@ -157,12 +157,17 @@ impl From<OldRecord> for Record {
             stored_at,
             ..
         } = old;
-        let parts =
-            old.manifest.map(|(bytes, text_bytes, digest, key)| Parts { bytes, text_bytes, digest, key });
+        let parts = old.manifest.map(|(bytes, text_bytes, digest, key)| Parts {
+            bytes,
+            text_bytes,
+            digest,
+            key,
+            packing: None,
+        });
         let body = if old.kind == 1 {
             Body::Group(data)
         } else {
-            Body::Chat { label, text, file_name, data, parts }
+            Body::Chat { label, text, file_name, data, parts, preview: None, compress: false, urgent: false }
         };
         let to = old.to.map(|(to, _)| match to {
             OldKeys::Person(_) => To::Person,

@@ -76,7 +76,7 @@ fn delete_copies(session: &Session, client: &Client, row: Row) -> anyhow::Result
     match found {
         Ok(Some((name, data))) => files::remove_copies(&files::default_folder(session), &name, &data),
         // A damaged message can still be deleted.
-        Ok(None) | Err(Error::Damaged(_)) => Ok(()),
+        Ok(None) | Err(Error::Damaged(_) | Error::Unpack) => Ok(()),
         Err(error) => Err(error.into()),
     }
 }

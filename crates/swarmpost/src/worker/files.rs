@@ -56,7 +56,7 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
         }
         Some(file) => {
             let folder = save.downloads.unwrap_or_else(|| default_folder(session));
-            let path = write_new(&folder, &file.name, &client.read(|tx| tx.content(row))?.data)?;
+            let path = write_new(&folder, &file.name, &client.content(row)?.data)?;
             session.output.result(
                 "file",
                 &json!({ "row": row, "path": path.to_string_lossy() }),

@@ -2,7 +2,7 @@
 
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::{os::unix::fs::OpenOptionsExt, path::PathBuf, sync::Arc, time::Duration};
+use std::{os::unix::fs::OpenOptionsExt, path::Path, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
 use serde::Serialize;
@@ -144,32 +144,38 @@ impl Writer {
         Ok(lines.len())
     }
 
+    /// Returns the file's path. A file that cannot be had now must not hold up the mail behind it.
+    fn write_file(&self, entry: &Entry, folder: &Path, name: &str) -> anyhow::Result<Option<String>> {
+        let data = match self.client.content(entry.row) {
+            Err(error @ Error::Unpack) => {
+                self.output.note(format!("#{}: {error}.", entry.row));
+                return Ok(None);
+            }
+            message => message?.data,
+        };
+        let is_full = |error: &io::Error| error.kind() == ErrorKind::StorageFull;
+        match files::write_new(folder, name, &data) {
+            // The store keeps it for `save`.
+            Err(error) if error.downcast_ref().is_some_and(is_full) => {
+                self.output.note(format!(
+                    "There is no room in {} for the file of #{}.",
+                    folder.display(),
+                    entry.row
+                ));
+                Ok(None)
+            }
+            path => Ok(Some(
+                path.context("choose another folder with --downloads")?.to_string_lossy().into_owned(),
+            )),
+        }
+    }
+
     fn render(&self, entry: &Entry) -> anyhow::Result<String> {
         let line = self.client.read(|tx| tx.line(entry.clone()))?;
         let whole = entry.state == State::Delivered;
         let path = match (&self.downloads, &line.file) {
             (Some(folder), Some(file)) if whole && !entry.file_deleted => {
-                let data = self.client.read(|tx| tx.content(entry.row))?.data;
-                match files::write_new(folder, &file.name, &data) {
-                    // The store keeps it for `save`, and the text behind it must not wait.
-                    Err(error)
-                        if error
-                            .downcast_ref()
-                            .is_some_and(|error: &io::Error| error.kind() == ErrorKind::StorageFull) =>
-                    {
-                        self.output.note(format!(
-                            "There is no room in {} for the file of #{}.",
-                            folder.display(),
-                            entry.row
-                        ));
-                        None
-                    }
-                    path => Some(
-                        path.context("choose another folder with --downloads")?
-                            .to_string_lossy()
-                            .into_owned(),
-                    ),
-                }
+                self.write_file(entry, folder, &file.name)?
             }
             _ => None,
         };

@@ -6,7 +6,9 @@ use std::{fs::File, path::Path, path::PathBuf, time::Duration};
 use clap::Args;
 use swarmpost_base::limits::MESSAGE_BYTES_MAX;
 use swarmpost_client::social::{Line, LineState};
-use swarmpost_client::{Client, Error, Message, OUTBOX_MESSAGES_MAX, Row, Tx};
+use swarmpost_client::{
+    Client, Error, Message, OUTBOX_MESSAGES_MAX, PHOTO_FILE_BYTES_MAX, Packed, Row, Tx, holds_location,
+};
 
 use super::{link, session::Session, words};
 use crate::exit::Exit;
@@ -14,10 +16,13 @@ use crate::exit::Exit;
 /// Enough for a handshake, a first map and a send on a satellite link.
 pub const BRIEF_WAIT: Duration = Duration::from_secs(4);
 const FULL_WAIT: Duration = Duration::from_secs(60);
+const MESSAGE_LIMIT: (usize, &str) = (MESSAGE_BYTES_MAX, "a message holds at most 25 MiB");
+const PHOTO_LIMIT: (usize, &str) = (PHOTO_FILE_BYTES_MAX, "a photo is made from at most 100 MiB");
 
 pub const EXAMPLES: &str = "Examples:
   swarmpost send Amina \"Back on Tuesday\"
-  swarmpost send \"Well team\" \"The pump\" --file pump.jpg
+  swarmpost send \"Well team\" \"The pump\" --photo pump.jpg
+  swarmpost send Amina --file survey.csv
   swarmpost send Amina - --id report-17 --wait < report.txt";
 
 #[derive(Args)]
@@ -26,11 +31,23 @@ pub struct Send {
     #[arg(value_name = "ADDRESS")]
     to: String,
     /// The message, or - to read it from standard input
-    #[arg(required_unless_present = "file", allow_negative_numbers = true)]
+    #[arg(required_unless_present_any = ["file", "photo"], allow_negative_numbers = true)]
     text: Option<String>,
-    /// Attach a file of up to 25 MiB
+    /// Attach a file of up to 25 MiB. Every byte arrives
     #[arg(long, value_name = "PATH")]
     file: Option<PathBuf>,
+    /// Attach a JPEG, PNG or WebP picture, scaled to 1,280 pixels, upright, and without its metadata
+    #[arg(long, value_name = "PATH", conflicts_with = "file")]
+    photo: Option<PathBuf>,
+    /// Let --file send a picture that says where it was taken
+    #[arg(long, requires = "file", conflicts_with = "photo")]
+    keep_location: bool,
+    /// Send it before other mail, and have it stand out on arrival
+    #[arg(long)]
+    urgent: bool,
+    /// For a message that mixes a secret with a stranger's words, since its compressed size would hint at the secret
+    #[arg(long)]
+    no_compress: bool,
     /// Any name for this message. Sending under the same one again changes nothing
     #[arg(long, allow_hyphen_values = true)]
     id: Option<String>,
@@ -64,9 +81,10 @@ impl Delivery {
 }
 
 pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
-    let message = compose(send.text, send.file.as_deref()).map_err(|error| Exit::BadInput.because(error))?;
+    let message = compose(&send).map_err(|error| Exit::BadInput.because(error))?;
+    let packed = Packed::with_compression(&message, !send.no_compress).map_err(Error::from)?;
     let client = session.offline()?;
-    let row = client.write(|tx| tx.post(&tx.resolve(&send.to)?, message, send.id.as_deref()))?;
+    let row = client.write(|tx| tx.post_packed(&tx.resolve(&send.to)?, packed, send.id.as_deref()))?;
     let look = || client.read(|tx| tx.line(tx.entry(row)?));
     let mut is_turned_away = false;
     if look()?.state.is_unsent() {
@@ -111,25 +129,38 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
     }
 }
 
-fn compose(text: Option<String>, file: Option<&Path>) -> anyhow::Result<Message> {
-    let text = match text.as_deref() {
-        Some("-") => String::from_utf8(read_bounded(Ok(io::stdin()), "standard input")?)
+fn compose(send: &Send) -> anyhow::Result<Message> {
+    let text = match send.text.as_deref() {
+        Some("-") => String::from_utf8(read_bounded(Ok(io::stdin()), "standard input", MESSAGE_LIMIT)?)
             .map_err(|_| anyhow::anyhow!("standard input is not UTF-8 text; send it with --file"))?,
-        _ => text.unwrap_or_default(),
+        text => text.unwrap_or_default().to_owned(),
     };
-    let Some(path) = file else { return Ok(Message::text(text)) };
-    let name = path.file_name().unwrap_or_default().to_string_lossy();
-    Ok(Message { text, ..Message::file(name, read_bounded(File::open(path), &path.to_string_lossy())?) })
+    let name = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    let read = |path: &Path, limit| read_bounded(File::open(path), &path.to_string_lossy(), limit);
+    let attached = match (&send.photo, &send.file) {
+        (Some(path), _) => Message::photo(&name(path), &read(path, PHOTO_LIMIT)?).map_err(|error| {
+            anyhow::anyhow!("cannot send {} as a photo: {error}. --file sends it as it is", path.display())
+        })?,
+        (None, Some(path)) => Message::file(name(path), read(path, MESSAGE_LIMIT)?),
+        (None, None) => Message::default(),
+    };
+    anyhow::ensure!(
+        send.keep_location || !holds_location(&attached.data),
+        "this picture says where it was taken, and its recipient would learn that. \
+         --photo sends it without the location, and --file with --keep-location sends it as it is"
+    );
+    Ok(Message { text, urgent: send.urgent, ..attached })
 }
 
-fn read_bounded(source: io::Result<impl Read>, name: &str) -> anyhow::Result<Vec<u8>> {
+fn read_bounded(
+    source: io::Result<impl Read>,
+    name: &str,
+    (max, rule): (usize, &str),
+) -> anyhow::Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    let read = source.and_then(|source| source.take(MESSAGE_BYTES_MAX as u64 + 1).read_to_end(&mut bytes));
-    match read {
+    match source.and_then(|source| source.take(max as u64 + 1).read_to_end(&mut bytes)) {
         Err(error) => anyhow::bail!("cannot read {name}: {error}"),
-        Ok(len) if len > MESSAGE_BYTES_MAX => {
-            anyhow::bail!("{name} is too large: a message holds at most 25 MiB")
-        }
+        Ok(len) if len > max => anyhow::bail!("{name} is too large: {rule}"),
         Ok(_) => Ok(bytes),
     }
 }

@@ -173,7 +173,7 @@ async fn a_storage_node_speaks_to_no_worker_and_tells_a_stranger_nothing() {
 async fn readers_that_take_nothing_are_shed_and_exhaust_neither_their_guard_nor_their_member() {
     const LINKS: usize = 32;
     let (mut rig, bob, eve) = (Rig::start().await, person(2), person(3));
-    let file = Draft::to(eve.address(), Message::file("large", vec![7; 4 << 20]));
+    let file = Draft::to(eve.address(), Message::file("large", swarmpost_base::testing::noise(7, 4 << 20)));
     save(&rig.fleet.client(&eve), &file).await;
 
     // Together they ask for 16 GiB.

@@ -20,7 +20,7 @@ async fn saved_mail_survives_two_lost_disks_and_then_two_more_crashes() {
     let (mut fleet, bob) = (Fleet::start().await, person(2));
     let members = fleet.members(&bob).await;
     let alice = fleet.client(&person(1));
-    let photo: Vec<u8> = (0..200_000u32).map(|at| (at % 251) as u8).collect();
+    let photo = swarmpost_base::testing::noise(0, 200_000);
     save(&alice, &Draft::to(bob.address(), Message::file("photo", photo.clone())).with_id(id(0))).await;
     for number in 1..20 {
         save(&alice, &letter(&bob, number)).await;

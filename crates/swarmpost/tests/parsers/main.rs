@@ -59,5 +59,7 @@ checks! {
     a_network_file_is_refused_or_reads_back: NetworkFiles, 500;
     an_address_phrase_or_key_file_is_refused_or_reads_back: Identities, 2000;
     a_signed_envelope_with_any_content_is_refused_or_within_the_limits: Envelopes, 2000;
+    packed_bytes_are_refused_or_unpack_within_their_length: PackedBytes, 2000;
+    any_picture_is_refused_or_gets_a_preview: Pictures, 500;
     no_group_notice_stops_a_mailbox: GroupNotices, 500;
 }

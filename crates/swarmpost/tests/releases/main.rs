@@ -64,7 +64,7 @@ fn every_storage_node_serves_its_mail_with_its_old_onion_key() {
             let parts = nodes.fetch(member, &bob, Lane::Bulk);
             let open = |head: &Item| {
                 let opened = swarmpost_envelope::open(&MailboxKeys::Person(bob.clone()), head).unwrap();
-                let Content::Chat { mut message, manifest } = opened.content else { return None };
+                let Content::Chat { mut message, manifest, .. } = opened.content else { return None };
                 if let Some(manifest) = manifest {
                     let plain = (0..)
                         .zip(&parts)

@@ -10,6 +10,7 @@ mod mail;
 mod names;
 mod oversized;
 mod people;
+mod pictures;
 mod printing;
 mod routes;
 mod upgrade;

@@ -110,9 +110,11 @@ impl Tx<'_> {
         self.group(from)?.ok_or(InputError::NotAGroup)?;
         self.check_may_post(to)?;
         let move_one = |row| {
-            let message = self.content(row)?;
+            let compress =
+                matches!(self.listed(row)?.record.body, swarmpost_store::Body::Chat { compress: true, .. });
+            let packed = swarmpost_envelope::Packed::with_compression(&self.content(row)?, compress)?;
             self.cancel(row)?;
-            self.post(to, message, None)
+            self.post_packed(to, packed, None)
         };
         self.db.outbox().rows_for(&MailboxId(*from))?.into_iter().map(move_one).collect()
     }

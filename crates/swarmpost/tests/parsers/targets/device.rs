@@ -40,12 +40,29 @@ impl Target for Envelopes {
     fn samples() -> Vec<Vec<u8>> {
         let (stamp, manifest) = (([0u8; 4], 1u64, 2u64), (40_000u32, 10u32, [1u8; 32], [2u8; 16]));
         let (none, label, name) = (None::<()>, Some("label"), Some("name"));
+        let text = "Thank you very much for your help with the water.";
+        let compressed = |plain: &[u8]| {
+            swarmpost_pack::Dictionary::pack(plain).map(|(one, block)| (one.number(), block)).unwrap()
+        };
         vec![
             codec::encode(&(1u8, stamp, 0u8, none, "text", none, "", none)),
             codec::encode(&(1u8, stamp, 0u8, label, "", name, "", Some(manifest))),
             codec::encode(&(2u8, stamp, 0u8, none, "text")),
             codec::encode(&(2u8, stamp, 1u8, label, "text", name, "data")),
-            codec::encode(&(2u8, stamp, 2u8, label, "", name, manifest)),
+            codec::encode(&(2u8, stamp, 2u8, label, "", name, manifest, none, none)),
+            codec::encode(&(
+                2u8,
+                stamp,
+                2u8,
+                label,
+                "",
+                name,
+                manifest,
+                Some((0u8, 90_000u32, [3u8; 32])),
+                Some("jpeg"),
+            )),
+            codec::encode(&(2u8, stamp, 4u8, compressed(text.as_bytes()))),
+            codec::encode(&(2u8, stamp, 5u8, compressed(&codec::encode(&(1u8, label, text, name, "data"))))),
             codec::encode(&(2u8, stamp, 3u8, "event")),
         ]
     }
@@ -72,7 +89,7 @@ impl Target for Envelopes {
         assert!(open_from(READER.address()).is_none(), "a sender passed as another");
         let Some(Opened { content, .. }) = open_from(SENDER.address()) else { return false };
         assert_eq!(content.check(), Ok(()));
-        if let Content::Chat { mut message, manifest: Some(manifest) } = content {
+        if let Content::Chat { mut message, manifest: Some(manifest), .. } = content {
             assert!(manifest.bytes as usize <= MESSAGE_BYTES_MAX && manifest.sealed_bytes() > 0);
             assert!(manifest.open_part(0, input).is_err());
             manifest.complete(&mut message, Bytes::copy_from_slice(input)).ok();

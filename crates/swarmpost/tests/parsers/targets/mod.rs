@@ -7,6 +7,7 @@ mod links;
 mod maps;
 mod network;
 mod onions;
+mod packing;
 mod relay;
 mod segments;
 
@@ -18,6 +19,7 @@ pub use links::LinkFrames;
 pub use maps::{Invites, MapUpdates, NetworkFiles};
 pub use network::{DirectoryCalls, MemberMessages, PeerFrames, Requests};
 pub use onions::{OnionLayers, ReplyStreams};
+pub use packing::{PackedBytes, Pictures};
 pub use relay::RelayEvents;
 pub use segments::Segments;
 

@@ -1,0 +1,103 @@
+//! How a message is divided between its head and its parts, and made smaller for the journey.
+
+use bytes::Bytes;
+use swarmpost_base::{MessageId, PublicKey};
+use swarmpost_pack::Codec;
+
+use crate::content::PACKING_BYTES_MAX;
+use crate::{Content, HEAD_CONTENT_BYTES_MAX, Identity, Manifest, Message, Packing, SealError};
+
+/// A message that is ready to be queued. Making one can take seconds for a large picture, so do it outside any lock.
+///
+/// A message is packed once, and its parts' key and ID follow from the result.
+#[derive(Clone)]
+pub struct Packed {
+    message: Message,
+    compress: bool,
+    rest: Option<Rest>,
+}
+
+/// What goes with a message that is too large for a head.
+#[derive(Clone)]
+struct Rest {
+    plaintext: Bytes,
+    text_bytes: u32,
+    digest: [u8; 32],
+    packing: Option<Packing>,
+    preview: Option<Bytes>,
+}
+
+impl Packed {
+    /// Packs a message, if it keeps to the limits.
+    pub fn new(message: &Message) -> Result<Self, SealError> {
+        Self::with_compression(message, true)
+    }
+
+    /// Without compression, a message's size says nothing of its words. See [`Packed::new`].
+    pub fn with_compression(message: &Message, compress: bool) -> Result<Self, SealError> {
+        message.check()?;
+        let has_parts = message.text.len() + message.data.len() > HEAD_CONTENT_BYTES_MAX;
+        Ok(Self { message: message.clone(), compress, rest: has_parts.then(|| Rest::of(message, compress)) })
+    }
+
+    /// The message as it was written.
+    pub fn message(&self) -> &Message {
+        &self.message
+    }
+
+    /// See [`Message::with_label`].
+    pub fn with_label(self, label: &str) -> Self {
+        Self { message: self.message.with_label(label), ..self }
+    }
+
+    /// The hash of the very bytes that go in parts, if any do.
+    pub fn parts_digest(&self) -> Option<[u8; 32]> {
+        self.rest.as_ref().map(|rest| rest.digest)
+    }
+
+    /// Returns what the head will say, and the sealed parts. They hold for any mailbox and keys of the `conversation`.
+    pub fn seal_parts(
+        &self,
+        sender: &Identity,
+        conversation: &PublicKey,
+        id: MessageId,
+    ) -> (Content, Vec<Bytes>) {
+        let (mut message, compress) = (self.message.clone(), self.compress);
+        let Some(Rest { plaintext, text_bytes, digest, packing, preview }) = self.rest.clone() else {
+            return (Content::Chat { message, manifest: None, preview: None, compress }, Vec::new());
+        };
+        message.data = Bytes::new();
+        if text_bytes > 0 {
+            message.text = String::new();
+        }
+        // The key follows from the bytes that it seals, so the same message sealed again, even on a restored device,
+        // matches the parts that the swarm already holds. Other bytes get another key, so the index is a safe nonce.
+        let secret =
+            sender.derive_secret("swarmpost 1 part key", &[&conversation.0[..], &id.0, &digest].concat());
+        let key = *secret.first_chunk().expect("a secret has 32 bytes");
+        let manifest = Manifest { bytes: plaintext.len() as u32, text_bytes, digest, key, packing };
+        (Content::Chat { message, manifest: Some(manifest), preview, compress }, manifest.seal(&plaintext))
+    }
+}
+
+impl Rest {
+    fn of(message: &Message, compress: bool) -> Self {
+        let preview = swarmpost_pack::preview(&message.data).map(Bytes::from);
+        let room = HEAD_CONTENT_BYTES_MAX - PACKING_BYTES_MAX - preview.as_ref().map_or(0, Bytes::len);
+        let text_bytes = if message.text.len() > room { message.text.len() as u32 } else { 0 };
+        let plain = message.for_parts(text_bytes > 0);
+        let codecs = match (compress, text_bytes) {
+            (false, _) => &[][..],
+            (true, 0) => &[Codec::Lepton, Codec::Zstd],
+            (true, _) => &[Codec::Zstd],
+        };
+        let (plaintext, packing) = match codecs.iter().find_map(|&codec| Some((codec, codec.pack(&plain)?))) {
+            Some((codec, packed)) => {
+                let (bytes, digest) = (plain.len() as u32, blake3::hash(&plain).into());
+                (packed.into(), Some(Packing { codec: codec as u8, bytes, digest }))
+            }
+            None => (plain, None),
+        };
+        Self { digest: blake3::hash(&plaintext).into(), plaintext, text_bytes, packing, preview }
+    }
+}

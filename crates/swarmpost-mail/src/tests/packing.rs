@@ -1,0 +1,41 @@
+//! A queued message keeps the packing that it was given.
+
+use super::*;
+
+fn report() -> Message {
+    Message::file("wells.csv", (0..20_000).map(|row| format!("well {row},working\n")).collect::<String>())
+}
+
+#[test]
+fn a_message_that_is_queued_again_keeps_the_parts_that_the_swarm_may_hold() {
+    for (compress, is_deleted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let device = Device::new();
+        let draft = |compress| Draft {
+            compress,
+            ..Draft::to(peer().address(), report()).with_id(MessageId([1; 16]))
+        };
+        let row = device.with(|tx| tx.queue(&draft(compress)));
+        let first_part = || device.with(|tx| Ok(tx.db.files().part(row, 0)?));
+        let before = first_part();
+        device.with(|tx| tx.cancel(row));
+        if is_deleted {
+            device.with(|tx| tx.delete_file(row));
+        }
+        assert_eq!(device.with(|tx| tx.queue(&draft(!compress))), row);
+        assert!(first_part() == before && device.with(|tx| tx.content(row)) == report());
+        assert_eq!(device.state(row), State::Unknown);
+    }
+}
+
+#[test]
+fn a_packed_file_counts_in_the_budget_as_what_it_unpacks_to() {
+    let (device, id) = (Device::new(), MessageId([1; 16]));
+    let to = Destination::Person(device.store.identity().address());
+    let packed = Draft::new(to.clone(), report()).pack().unwrap();
+    let (content, parts) = packed.seal_parts(&peer(), &device.mailbox().0, id);
+    assert!(parts.concat().len() < 100_000);
+    device.with(|tx| tx.set_disk_budget(crate::DiskBudget { bytes: 100_000, stranger_bytes: 100_000 }));
+    device
+        .receive(0, &[swarmpost_envelope::seal_head(&peer(), &to, id, Stamp::default(), &content).unwrap()]);
+    assert!(matches!(device.state(Row(1)), State::Held { .. }));
+}

@@ -1,0 +1,27 @@
+//! The segments of a JPEG file, as far as the limits need them.
+
+pub(crate) const START: [u8; 2] = [0xff, 0xd8];
+pub(crate) const END: [u8; 2] = [0xff, 0xd9];
+pub(crate) const SCAN: u8 = 0xda;
+
+/// Takes one segment off the front of `bytes`, and returns its marker and contents.
+pub(crate) fn take_segment<'a>(bytes: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
+    let (&[0xff, marker, high, low], rest) = bytes.split_first_chunk()? else { return None };
+    let length = usize::from(u16::from_be_bytes([high, low])).checked_sub(2)?;
+    let (contents, rest) = rest.split_at_checked(length)?;
+    *bytes = rest;
+    Some((marker, contents))
+}
+
+/// The width and height that a segment gives, if it starts a frame.
+pub(crate) fn frame_size(marker: u8, contents: &[u8]) -> Option<[usize; 2]> {
+    let &[_, h1, h0, w1, w0] = contents.first_chunk().filter(|_| (0xc0..=0xc2).contains(&marker))?;
+    Some([[w1, w0], [h1, h0]].map(|side| u16::from_be_bytes(side).into()))
+}
+
+/// Whether a file stops inside its picture. Decoders fill the rest with grey, and say nothing.
+pub(crate) fn is_cut_short(file: &[u8]) -> bool {
+    let Some(mut rest) = file.strip_prefix(&START) else { return false };
+    while take_segment(&mut rest).is_some_and(|(marker, _)| marker != SCAN) {}
+    memchr::memmem::find(rest, &END).is_none()
+}

@@ -1,0 +1,21 @@
+//! Fewer bytes: compression, photos and previews.
+//!
+//! Every call stands alone, so no message's size depends on another's. Whatever unpacks takes a stranger's bytes,
+//! and bounds its time and memory. Nothing here touches a socket or a disk.
+
+mod codec;
+mod dictionary;
+mod guard;
+mod jpeg;
+mod lepton;
+mod location;
+mod picture;
+pub mod testing;
+
+pub use codec::{Codec, RATIO_MAX};
+pub use dictionary::Dictionary;
+pub use guard::abort_on_other_panics;
+pub use location::holds_location;
+pub use picture::{
+    PHOTO_FILE_BYTES_MAX, PHOTO_PIXELS, PREVIEW_BYTES_MAX, PhotoError, is_preview, photo, preview,
+};

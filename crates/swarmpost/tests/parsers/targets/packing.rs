@@ -1,0 +1,55 @@
+//! What a stranger packed, and pictures that a worker passes on.
+
+use swarmpost_base::codec;
+use swarmpost_pack::testing::{from_phone, lepton_from, lepton_pieces, picture};
+use swarmpost_pack::{Codec, Dictionary, holds_location, is_preview, preview};
+
+use super::Target;
+
+/// The input is a codec, a length, and the pieces of what is to be unpacked.
+pub struct PackedBytes;
+
+impl Target for PackedBytes {
+    fn samples() -> Vec<Vec<u8>> {
+        let (text, picture) = ("the pump is working again, ".repeat(9), from_phone(&picture(48, 32), 4));
+        let (dictionary, block) = Dictionary::pack(text.as_bytes()).unwrap();
+        let frame = Codec::Zstd.pack(text.as_bytes()).unwrap();
+        vec![
+            codec::encode(&(0u8, text.len(), [frame, vec![], vec![]])),
+            codec::encode(&(1u8, picture.len(), lepton_pieces(&picture))),
+            codec::encode(&(2 + dictionary.number(), text.len(), [block, vec![], vec![]])),
+        ]
+    }
+
+    fn run(input: &[u8]) -> bool {
+        let Ok(((number, bytes, pieces), _)) = codec::decode_prefix::<(u8, u16, [Vec<u8>; 3])>(input) else {
+            return false;
+        };
+        let bytes = usize::from(bytes);
+        let unpacked = match Codec::numbered(number) {
+            Some(Codec::Zstd) => Codec::Zstd.unpack(&pieces[0], bytes),
+            Some(Codec::Lepton) => Codec::Lepton.unpack(&lepton_from(&pieces), bytes),
+            None => {
+                Dictionary::numbered(number - 2).and_then(|dictionary| dictionary.unpack(&pieces[0], bytes))
+            }
+        };
+        unpacked.inspect(|unpacked| assert!(unpacked.len() <= bytes)).is_some()
+    }
+}
+
+/// Any file, as `send --file` treats it.
+pub struct Pictures;
+
+impl Target for Pictures {
+    fn samples() -> Vec<Vec<u8>> {
+        let picture = from_phone(&picture(48, 32), 4);
+        vec![preview(&picture).unwrap(), picture]
+    }
+
+    fn run(input: &[u8]) -> bool {
+        is_preview(input);
+        holds_location(input);
+        Codec::Lepton.pack(input);
+        preview(input).inspect(|preview| assert!(!holds_location(preview))).is_some()
+    }
+}

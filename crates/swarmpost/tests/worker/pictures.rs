@@ -1,0 +1,84 @@
+//! Photos, previews, and files that are packed on the way.
+
+use std::fs;
+
+use swarmpost_base::WallTime;
+use swarmpost_client::{Draft, Home, Message, StoreMode, holds_location};
+use swarmpost_pack::testing::{from_phone, picture};
+use swarmpost_store::Body;
+
+use crate::harness::{Worker, World, contents, texts};
+
+fn received_bytes(worker: &Worker) -> u64 {
+    worker.status()["bytes_received"].as_u64().unwrap()
+}
+
+#[test]
+fn a_photo_loses_its_location_and_an_original_keeps_it_only_when_told_to() {
+    let world = World::running();
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    let (path, original) = (world.path("IMG 1.JPEG"), from_phone(&picture(2400, 1800), 4));
+    fs::write(&path, &original).unwrap();
+    alice.fails(&["send", &bob.address, "--file", &path], 2, "--keep-location");
+    alice.fails(&["send", &bob.address, "--photo", &world.file("a.heic", 9000).0], 2, "JPEG, PNG and WebP");
+    assert!(alice.json(&["outbox"]).is_empty());
+
+    alice.ok(&["send", &bob.address, "The well", "--photo", &path, "--wait"]);
+    let line = bob.json(&["fetch"]).remove(0);
+    assert_eq!((&line["text"], &line["file"]["name"]), (&"The well".into(), &"IMG 1.jpg".into()));
+    assert!(!holds_location(&contents(&line)) && contents(&line).len() < original.len() / 5);
+
+    let before = received_bytes(&bob);
+    alice.ok(&["send", &bob.address, "--file", &path, "--keep-location", "--wait"]);
+    let line = bob.json(&["fetch"]).remove(0);
+    assert!(contents(&line) == original && line["file"]["preview"] == true);
+    assert!(received_bytes(&bob) - before < original.len() as u64 * 9 / 10);
+}
+
+#[test]
+fn a_report_crosses_the_link_compressed_unless_that_is_turned_off() {
+    let world = World::running();
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    let report: String = (0..40_000).map(|row| format!("well {row},working,{}\n", row % 17)).collect();
+    let path = world.path("wells.csv");
+    fs::write(&path, &report).unwrap();
+    let [packed, plain] = [&[][..], &["--no-compress"]].map(|flags| {
+        let before = received_bytes(&bob);
+        alice.ok(&[&["send", &bob.address, "--file", &path, "--wait"], flags].concat());
+        assert!(contents(&bob.json(&["fetch"])[0]) == report.as_bytes());
+        received_bytes(&bob) - before
+    });
+    assert!(plain > report.len() as u64 && packed < plain / 5, "{packed} and {plain}");
+}
+
+#[test]
+fn a_file_that_cannot_be_unpacked_costs_only_itself() {
+    let world = World::running();
+    let (mallory, bob) = (world.worker("mallory"), world.worker("bob"));
+    let store = Home::unlock(&mallory.home, None).unwrap().store(StoreMode::Shared).unwrap();
+    // Each head claims that its parts, which are no such thing, unpack with one of the codecs.
+    for (codec, text_bytes) in [(0, 0), (1, 0), (0, 9000)] {
+        let draft = Draft::to(bob.address.parse().unwrap(), Message::file("bomb", vec![0; 20_000]));
+        let lie = store.write(WallTime(0), |tx| {
+            let row = tx.queue(&draft.uncompressed())?;
+            tx.cancel(row)?;
+            let mut record = tx.tables().messages().get(row)?.unwrap().record;
+            let Body::Chat { parts: Some(parts), .. } = &mut record.body else { panic!("it has no parts") };
+            (parts.packing, parts.text_bytes) = (Some((codec, 1_000_000, [0; 32])), text_bytes);
+            tx.tables().messages().put(row, &record)?;
+            tx.resend(row)
+        });
+        lie.unwrap();
+    }
+    drop(store);
+    mallory.ok(&["sync"]);
+    mallory.send(&bob.address, "after");
+    let fetched = bob.run(&["--json", "fetch"]);
+    assert_eq!(fetched.code, 0, "{}", fetched.stderr);
+    assert!(texts(&fetched.lines()).contains(&"after".to_owned()));
+    assert!(fetched.lines().iter().all(|line| line["path"].is_null()));
+    assert!(bob.fetch().is_empty());
+    assert_eq!(bob.json(&["history", &mallory.address]).len(), 4);
+    bob.fails(&["save", "1"], 1, "cannot be unpacked");
+    bob.ok(&["delete", "1"]);
+}
