@@ -2,7 +2,7 @@
 
 use swarmpost_base::{NodeId, ShardId, WallTime};
 use swarmpost_map::{Founder, Roster, ShardPlan};
-use swarmpost_wire::report::Order;
+use swarmpost_wire::report::{CopyHealth, Order, ShardReport};
 
 use crate::{fleet::Fleet, state::Draft};
 
@@ -19,6 +19,12 @@ impl Draft {
         };
         if is_under_way {
             return Ok(());
+        }
+        // It may be the best, or a founder's in the instant after it has begun.
+        let is_opening =
+            |copy: &ShardReport| copy.last_usable.is_none() && copy.health == CopyHealth::CatchingUp;
+        if plan.members().filter_map(|node| fleet.copy(node, shard)).any(is_opening) {
+            return Err(format!("a copy of {shard} is being opened; ask again soon"));
         }
         let best = plan.members().filter_map(|node| Some((log(node)?, node))).max();
         let has_no_copy = plan.members().all(|node| fleet.copy(node, shard).is_none());

@@ -1,5 +1,7 @@
 //! Who begins a shard again.
 
+use swarmpost_wire::report::CopyHealth;
+
 use swarmpost_base::{NodeId, Now, ShardId, WallTime};
 use swarmpost_map::Founder;
 
@@ -29,6 +31,10 @@ fn only_the_best_copy_is_told_to_go_on_and_a_repeat_changes_nothing_while_it_can
         assert_eq!(accept(&mut bench), (1, Some(Founder::FromCopy(members[1]))));
         assert_eq!(told(&bench), [members[1]]);
     }
+    let mut reopening = bench.fleet.report(members[1]).unwrap().clone();
+    (reopening.shards[0].last_usable, reopening.shards[0].health) = (None, CopyHealth::CatchingUp);
+    bench.fleet.hear(Now::new(bench.now, WallTime(0)), members[1], reopening);
+    assert!(bench.decide(Some(Request::AcceptLoss(vec![ShardId(0)]))).is_err());
     bench.fleet.disconnect(members[1]);
     assert_eq!(accept(&mut bench), (2, Some(Founder::FromCopy(members[3]))));
 

@@ -24,6 +24,8 @@ pub struct Departure {
     holders: BTreeMap<NodeId, u64>,
     /// Those that have committed other entries than this copy.
     diverged: BTreeSet<NodeId>,
+    /// A term and the index of a configuration that was claimed in it, with the entry that was appended on hearing that.
+    trial: Option<((u64, u64), u64)>,
     asked_at: Moment,
 }
 
@@ -79,7 +81,14 @@ impl Group {
         from: NodeId,
         Whereabouts { membership, commit, holds, last }: Whereabouts,
     ) {
-        if self.never_had_configuration(membership.index) {
+        let has_diverged = self.contradicts(commit);
+        if has_diverged {
+            self.on_diverged(from);
+        }
+        if has_diverged
+            || self.never_had_configuration(membership.index)
+            || self.has_disproved(membership.index)
+        {
             return self.send(node, from, Body::Diverged);
         }
         self.learn_commit(commit);
@@ -102,6 +111,21 @@ impl Group {
     /// Whether the log is committed up to `index`, and has had no change of members from there on.
     fn never_had_configuration(&self, index: u64) -> bool {
         self.last_config_index() < index && index <= self.raft.raft_log.committed.min(self.disk.scanned)
+    }
+
+    /// The same for an index past a leader's log. It is shown by committing an entry, which a deposed leader could not.
+    fn has_disproved(&mut self, index: u64) -> bool {
+        if !self.is_leader() || !self.is_current() || index <= self.last_index() {
+            return false;
+        }
+        let claim = (self.raft.term, index);
+        match self.departure.trial {
+            Some((tried, barrier)) if tried == claim => self.raft.raft_log.committed >= barrier,
+            _ => {
+                self.departure.trial = Some((claim, self.seat(self.me, self.standing.nonce())));
+                false
+            }
+        }
     }
 
     /// Of the last configuration in the log, committed or not.

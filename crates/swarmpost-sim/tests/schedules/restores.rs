@@ -68,24 +68,31 @@ fn a_directory_node_forgets_what_it_read_from_a_log_that_is_set_aside() {
 
 #[test]
 fn a_node_that_was_a_member_only_in_a_lost_future_sets_that_copy_aside() {
-    give_a_node_its_lost_future(|world, spare, backup| world.roll_back(spare, backup));
+    for later_messages in [0, 40] {
+        give_a_node_its_lost_future(later_messages, World::roll_back);
+    }
 }
 
 #[test]
 fn a_node_that_has_the_members_of_a_lost_future_and_none_of_its_entries_sets_that_copy_aside() {
-    give_a_node_its_lost_future(|world, spare, backup| world.copy_files(spare, backup, "groups/0/base"));
+    give_a_node_its_lost_future(40, |world, spare, backup| world.copy_files(spare, backup, "groups/0/base"));
 }
 
 #[test]
 fn a_member_that_left_only_in_a_lost_future_is_refilled_in_spite_of_its_tombstone() {
+    [0, 40].into_iter().for_each(give_a_member_its_lost_tombstone);
+}
+
+fn give_a_member_its_lost_tombstone(later_messages: usize) {
     let (mut world, mailbox, [.., leaver]) = swarm::<6>();
     let backup = world.backup_everything();
+    world.save_many(&mailbox, 20);
     world.retire(leaver);
     world.wait_for("its exit", seconds(60), |world| !world.is_running(leaver));
     let lost_future = world.backup(leaver);
     world.restore_everything(&backup);
     world.start_new_history();
-    world.save_many(&mailbox, 40);
+    world.save_many(&mailbox, later_messages);
 
     world.roll_back(leaver, &lost_future);
     world.heal();
@@ -94,11 +101,12 @@ fn a_member_that_left_only_in_a_lost_future_is_refilled_in_spite_of_its_tombston
     world.wait_for("its copy to count again", seconds(1), |world| is_current(world, leaver));
 }
 
-fn give_a_node_its_lost_future(restore: fn(&mut World, NodeId, &Backup)) {
+fn give_a_node_its_lost_future(later_messages: usize, restore: fn(&mut World, NodeId, &Backup)) {
     let mut world = World::new(1, Layout { storage: 8, ..Layout::default() });
     let mailbox = world.mailbox();
     let (members, backup) = (world.members(&mailbox), world.backup_everything());
     let spare = world.nodes(NodeRole::Storage).into_iter().find(|node| !members.contains(node)).unwrap();
+    world.save_many(&mailbox, 20);
     members[..3].iter().for_each(|node| world.retire(*node));
     world.wait_for("the move", seconds(60), |world| {
         world.copy(spare, SHARD).is_some_and(|copy| copy.voters.contains(&spare))
@@ -107,7 +115,7 @@ fn give_a_node_its_lost_future(restore: fn(&mut World, NodeId, &Backup)) {
     let lost_future = world.backup(spare);
     world.restore_everything(&backup);
     world.start_new_history();
-    world.save_many(&mailbox, 40);
+    world.save_many(&mailbox, later_messages);
 
     world.power_cut(spare);
     restore(&mut world, spare, &lost_future);
