@@ -53,6 +53,11 @@ pub struct Node {
     pub keyring: Keyring,
     pub wall_at_start: WallTime,
     pub exit: Option<Exit>,
+    /// Reads of the logs that were made on the node's thread, not in jobs.
+    pub inline_reads: u64,
+    /// After this many more jobs, one is held until [`Fleet::release_job`].
+    pub holds_job_after: Option<u32>,
+    pub held_job: Option<(JobId, Job)>,
     /// How long a turn takes if it leaves work undone, as on a machine that is short of CPU.
     pub full_turn: Duration,
     network: Arc<swarmpost_map::Network>,
@@ -87,6 +92,9 @@ impl Fleet {
                 keyring: keyring(),
                 wall_at_start: WallTime(1_800_000_000_000),
                 exit: None,
+                inline_reads: 0,
+                holds_job_after: None,
+                held_job: None,
                 full_turn: Duration::ZERO,
                 network: signed.network.clone(),
                 runtime: MemoryDisk::new(),
@@ -262,6 +270,11 @@ impl Fleet {
         self.run_for(122 * SECOND);
     }
 
+    pub fn release_job(&mut self, id: NodeId) {
+        let (job, work) = self.node(id).held_job.take().unwrap();
+        self.enqueue(id, Work::Job(job, work));
+    }
+
     pub fn post(&mut self, to: NodeId, event: Event) {
         self.enqueue(to, Work::Event(event));
     }
@@ -277,11 +290,13 @@ impl Fleet {
         let node = self.nodes.get_mut(&id).unwrap();
         let Some(member) = &mut node.member else { return };
         node.wake_at = self.now.max(node.turn_ends);
+        let reads = node.data.read_count();
         let (network, keyring, last_job) = (&node.network, &mut node.keyring, &mut node.last_job);
         work(
             member,
             &mut Context { now, me: id, network, keyring, random: &mut self.random, last_job, out: &mut out },
         );
+        node.inline_reads += node.data.read_count() - reads;
         out.into_iter().for_each(|action| self.act(id, action));
     }
 
@@ -296,7 +311,13 @@ impl Fleet {
             Action::Send(to, ..) if self.cut.contains(&(from, to)) => {}
             Action::Send(to, ..) if self.nodes[&to].member.is_none() => self.post(from, Event::PeerDown(to)),
             Action::Send(to, _, frame) => self.post(to, Event::Peer(from, frame)),
-            Action::Job(id, job) => self.enqueue(from, Work::Job(id, job)),
+            Action::Job(id, job) => match self.node(from).holds_job_after.take() {
+                Some(0) => self.node(from).held_job = Some((id, job)),
+                after => {
+                    self.node(from).holds_job_after = after.map(|jobs| jobs - 1);
+                    self.enqueue(from, Work::Job(id, job));
+                }
+            },
             Action::Exit(exit) => {
                 self.kill(from);
                 self.node(from).exit = Some(exit);

@@ -301,3 +301,22 @@ fn a_shard_that_is_full_of_records_refuses_new_ones_and_still_changes_those_it_h
     assert_eq!(group.changed(11, 8).put(&mut fleet), Err(Refusal::RecordFull));
     assert_eq!(group.changed(12, 2).put(&mut fleet), Ok(()));
 }
+
+#[test]
+fn a_reader_that_is_removed_while_its_mail_is_read_from_the_disk_gets_none() {
+    for jobs in 0..2 {
+        let (mut fleet, group) = (Fleet::new(5), Group::new(1).changed(2, 1));
+        group.put(&mut fleet).unwrap();
+        assert_eq!(group.post(&mut fleet, texts(1..=64)), saved(64));
+        fleet.run_for(SECOND);
+        fleet.node(FOLLOWER).holds_job_after = Some(jobs);
+        let circuit = group.fetch(&mut fleet, FOLLOWER, false);
+        fleet.run_until("a job is held", |fleet| fleet.nodes[&FOLLOWER].held_job.is_some());
+        let next = group.changed(3, 1);
+        next.put(&mut fleet).unwrap();
+        fleet.run_for(SECOND);
+        fleet.release_job(FOLLOWER);
+        let (items, held) = group.learn(fleet.replies(circuit));
+        assert_eq!((items, held.id()), (vec![], next.held.id()));
+    }
+}
