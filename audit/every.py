@@ -1,15 +1,12 @@
 """Runs episodes and clumsy seeds, each on a network of its own. The exit codes are run.py's."""
 
 import argparse
-import os
-import subprocess
 import sys
-import time
-from concurrent.futures import ThreadPoolExecutor
 
 import clumsy
 import run as audit
 from episodes import NAMES
+from sandbox import side_by_side
 
 # None of these times a follower through a fault, so they can share a busy machine.
 QUICK = [
@@ -50,19 +47,7 @@ def main() -> int:
         runs[name] = [audit.__file__, options.binary, "--seed", options.seed, "--once"]
         runs[name] += ["--only", name]
 
-    def run(name: str) -> int:
-        began, line = time.monotonic(), [sys.executable, *runs[name]]
-        done = subprocess.run(line, capture_output=True, text=True, check=False)
-        took, load = time.monotonic() - began, os.getloadavg()[0]
-        title = f"== {name}: exit code {done.returncode}, {took:.0f} s, load average {load:.0f}"
-        print(f"{title}\n{done.stdout}{done.stderr}", flush=True)
-        return done.returncode
-
-    with ThreadPoolExecutor(options.jobs) as pool:
-        codes = dict(zip(runs, pool.map(run, runs), strict=True))
-    failed = [name for name, code in codes.items() if code]
-    print(f"{len(codes) - len(failed)} of {len(codes)} passed; failed: {failed or 'none'}")
-    return 1 if 1 in codes.values() else 2 if failed else 0
+    return side_by_side(runs, options.jobs)
 
 
 if __name__ == "__main__":

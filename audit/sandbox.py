@@ -5,9 +5,11 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 import traceback
 from collections import Counter
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -54,6 +56,24 @@ def conclude(verdict: int, root: Path) -> int:
         shutil.rmtree(root, ignore_errors=True)
         print("PASSED")
     return verdict
+
+
+def side_by_side(runs: dict[str, list[str]], jobs: int) -> int:
+    """Runs these scripts with their arguments, and gives the worst verdict."""
+
+    def run(name: str) -> int:
+        began, line = time.monotonic(), [sys.executable, *runs[name]]
+        done = subprocess.run(line, capture_output=True, text=True, check=False)
+        took, load = time.monotonic() - began, os.getloadavg()[0]
+        title = f"== {name}: exit code {done.returncode}, {took:.0f} s, load average {load:.0f}"
+        print(f"{title}\n{done.stdout}{done.stderr}", flush=True)
+        return done.returncode
+
+    with ThreadPoolExecutor(jobs) as pool:
+        codes = dict(zip(runs, pool.map(run, runs), strict=True))
+    failed = [name for name, code in codes.items() if code]
+    print(f"{len(codes) - len(failed)} of {len(codes)} passed; failed: {failed or 'none'}")
+    return 1 if 1 in codes.values() else 2 if failed else 0
 
 
 def exit_with(main: Callable[[], int]) -> None:

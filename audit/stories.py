@@ -4,12 +4,8 @@ The exit codes are those of run.py.
 """
 
 import argparse
-import os
 import random
-import subprocess
 import sys
-import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import story_devices
@@ -20,7 +16,7 @@ import story_upgrade
 from fleet import Fleet
 from ledger import Town
 from record import Record
-from sandbox import MEMORY, conclude, enter_sandbox, exit_with, noting_stuck, report
+from sandbox import MEMORY, conclude, enter_sandbox, exit_with, noting_stuck, report, side_by_side
 
 STORIES = {
     story.__name__: story
@@ -70,20 +66,7 @@ def main() -> int:
     if len(names) == 1:
         released = options.released and options.released.resolve()
         return play(options.binary.resolve(), released, names[0], options.seed)
-
-    def run(name: str) -> int:
-        began, line = time.monotonic(), [sys.executable, *sys.argv, "--only", name]
-        done = subprocess.run(line, capture_output=True, text=True, check=False)
-        took, load = time.monotonic() - began, os.getloadavg()[0]
-        title = f"== {name}: exit code {done.returncode}, {took:.0f} s, load average {load:.0f}"
-        print(f"{title}\n{done.stdout}{done.stderr}", flush=True)
-        return done.returncode
-
-    with ThreadPoolExecutor(options.jobs) as pool:
-        codes = dict(zip(names, pool.map(run, names), strict=True))
-    failed = [name for name, code in codes.items() if code]
-    print(f"{len(codes) - len(failed)} of {len(codes)} passed; failed: {failed or 'none'}")
-    return 1 if 1 in codes.values() else 2 if failed else 0
+    return side_by_side({name: [*sys.argv, "--only", name] for name in names}, options.jobs)
 
 
 if __name__ == "__main__":
