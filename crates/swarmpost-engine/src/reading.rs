@@ -22,6 +22,8 @@ use crate::retry::{Failure, Retry, is_final};
 /// Each hop watches the next, but a subscription is still opened again after this much silence, in case one has only dropped it.
 const RESUBSCRIBE_AFTER: Duration = Duration::from_mins(30);
 const POLL_INTERVAL_MIN: Duration = Duration::from_millis(10);
+/// How long the cursor must stand still before a process stops leaving a backlog to the one that reads ahead.
+const OTHER_PROCESS_WAIT: Duration = Duration::from_secs(4);
 
 pub(crate) struct Reading {
     mailbox: MailboxId,
@@ -31,6 +33,8 @@ pub(crate) struct Reading {
     backlog: Stream,
     /// Whether the front stream is past a gap, which the other is to fill.
     is_ahead: bool,
+    /// Where the cursor was when this process last left the backlog to another.
+    left_at: Option<Cursor>,
     /// It is to be read to its end by a request made at this moment or later.
     wanted_since: Option<Moment>,
     /// The link on which the front stream last reached the end, and when that request was made.
@@ -66,6 +70,7 @@ impl Reading {
             front: Stream::default(),
             backlog: Stream::default(),
             is_ahead: false,
+            left_at: None,
             wanted_since,
             finished: None,
             stuck: None,
@@ -163,13 +168,16 @@ impl Reading {
     ) -> Result<()> {
         let Some(stored) = tx.incoming().mailbox(&self.mailbox)? else { return Ok(()) };
         let mut fetch = Fetch { cursor: stored.cursor, follow, record: stored.record, ..Fetch::default() };
-        let mut ahead = None;
+        let ahead = tx.incoming().ahead(&self.mailbox)?;
         if let Some(count) = newest.filter(|_| !stored.in_order) {
-            ahead = tx.incoming().ahead(&self.mailbox)?;
             fetch.cursor = ahead.map_or(stored.cursor, |ahead| ahead.last);
             fetch.span = Span::Newest(count);
+            self.is_ahead = ahead.is_some();
+        } else if ahead.is_some() && self.left_at.replace(stored.cursor) != Some(stored.cursor) {
+            self.front.close(network);
+            self.front.exchange.retry.put_off(now + OTHER_PROCESS_WAIT);
+            return Ok(());
         }
-        self.is_ahead = ahead.is_some();
         if !self.is_ahead {
             self.backlog.close(network);
         }
