@@ -2,6 +2,7 @@
 //!
 //! Each mailbox has one job at a time for its heads, which always starts with the oldest, so that no retry can change
 //! their order. Parts go in jobs of their own, on bulk streams, enough at once to keep the link full.
+//! A mailbox with urgent mail goes before all others.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -119,27 +120,33 @@ impl Sender {
                 }
             }
         }
+        let urgent = self.put_urgent_first(tx)?;
         let is_due = |job: &Job| !job.is_in_flight() && job.retry.due_at() <= now;
-        let due: Vec<_> = self
+        let mut due: Vec<_> = self
             .jobs
             .iter()
             .filter(|(_, job)| is_due(job))
-            .map(|(&id, job)| (id, job.parts.is_some()))
+            .map(|(&id, job)| (id, job.mailbox, job.parts.is_some()))
             .collect();
-        for (id, bulk) in due {
-            if self.has_room(network, bulk) {
+        due.sort_by_key(|(_, mailbox, _)| !urgent.contains(mailbox));
+        for (id, mailbox, bulk) in due {
+            if self.has_room(network, &urgent, &mailbox, bulk) {
                 self.try_job(tx, network, now, id)?;
             }
         }
-        while !self.heads.is_empty() && self.jobs.len() < JOBS_MAX && self.has_room(network, false) {
-            let mailbox = self.heads.leave().expect("it is not empty");
+        while let Some(mailbox) = self.heads.first()
+            && self.jobs.len() < JOBS_MAX
+            && self.has_room(network, &urgent, &mailbox, false)
+        {
+            self.heads.leave();
             if !self.jobs.values().any(|job| job.mailbox == mailbox && job.parts.is_none()) {
                 let id = self.add_job(mailbox, None);
                 self.try_job(tx, network, now, id)?;
             }
         }
-        while let Some(mailbox) =
-            self.parts.first().filter(|_| self.jobs.len() < JOBS_MAX && self.has_room(network, true))
+        while let Some(mailbox) = self.parts.first()
+            && self.jobs.len() < JOBS_MAX
+            && self.has_room(network, &urgent, &mailbox, true)
         {
             match self.untaken_parts(tx, network, now, &mailbox)? {
                 Some(parts) => {
@@ -159,9 +166,36 @@ impl Sender {
         Ok(())
     }
 
-    fn has_room(&self, network: &Network, bulk: bool) -> bool {
-        let in_flight =
-            self.jobs.values().filter(|job| job.parts.is_some() == bulk && job.is_in_flight()).count();
+    /// Returns the mailboxes with urgent mail.
+    fn put_urgent_first(&mut self, tx: &Tx) -> Result<BTreeSet<MailboxId>> {
+        let is_idle = self.jobs.is_empty() && self.heads.is_empty() && self.parts.is_empty();
+        let urgent = if is_idle { Vec::new() } else { tx.outgoing().urgent()? };
+        for &(mailbox, has_parts) in &urgent {
+            self.heads.promote(mailbox);
+            if has_parts {
+                self.parts.promote(mailbox);
+            }
+        }
+        Ok(urgent.into_iter().map(|(mailbox, _)| mailbox).collect())
+    }
+
+    fn has_room(
+        &self,
+        network: &Network,
+        urgent: &BTreeSet<MailboxId>,
+        mailbox: &MailboxId,
+        bulk: bool,
+    ) -> bool {
+        let flying = || self.jobs.values().filter(|job| job.parts.is_some() == bulk && job.is_in_flight());
+        let is_urgent = |job: &&Job| urgent.contains(&job.mailbox);
+        let in_flight = match urgent.contains(mailbox) {
+            true if !bulk => flying().filter(is_urgent).count(),
+            // The link takes small onions before larger ones, so they would pass an urgent one that takes texts with it.
+            false if !bulk && flying().filter(is_urgent).any(|job| job.retry.failures() == 0) => {
+                return false;
+            }
+            _ => flying().count(),
+        };
         match bulk {
             true => {
                 network.takes_uploads()
@@ -436,6 +470,14 @@ impl Line {
     fn join(&mut self, mailbox: MailboxId) {
         if self.members.insert(mailbox) {
             self.order.push_back(mailbox);
+        }
+    }
+
+    /// Moves a mailbox to the front, if it is waiting.
+    fn promote(&mut self, mailbox: MailboxId) {
+        if self.members.contains(&mailbox) {
+            self.order.retain(|other| *other != mailbox);
+            self.order.push_front(mailbox);
         }
     }
 

@@ -65,6 +65,11 @@ impl Outgoing<'_> {
         Ok(self.0.db.outbox().mailboxes()?)
     }
 
+    /// The mailbox of each urgent message that has not been turned down, and whether its parts wait. The latest is first.
+    pub fn urgent(&self) -> Result<Vec<(MailboxId, bool)>> {
+        Ok(self.0.db.outbox().urgent()?)
+    }
+
     /// Whether someone waits for another try of this mailbox's refused mail.
     pub fn is_retry_wanted(&self, mailbox: &MailboxId) -> Result<bool> {
         Ok(self.0.db.outbox().is_retry_wanted(mailbox)?)
@@ -121,7 +126,7 @@ impl Outgoing<'_> {
 
     /// The places of the heads that may go next, in order.
     ///
-    /// Text overtakes a message whose parts are still on their way. Nothing else changes places.
+    /// Text overtakes a message whose parts are still on their way, and an urgent file overtakes other files. Nothing else changes places.
     pub fn ready_heads(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<i64>> {
         let mut heads = Vec::new();
         for with_parts in [false, true] {

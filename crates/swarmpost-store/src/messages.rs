@@ -146,6 +146,12 @@ impl Messages<'_> {
         self.0.value(sql, (conversation.0, limit))
     }
 
+    /// Whether one of them is urgent.
+    pub fn has_unread_urgent(&self, conversation: &PublicKey) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM messages INDEXED BY messages_urgent WHERE conversation = ? AND unread AND urgent)";
+        self.0.value(sql, [conversation.0])
+    }
+
     /// Stores a message under a new row, at the end of its conversation.
     pub fn add(&self, conversation: &PublicKey, record: &Record) -> Result<Row> {
         self.add_at(None, conversation, record)
@@ -189,8 +195,8 @@ impl Messages<'_> {
 
     pub(crate) fn insert(&self, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
         self.0.run(
-            "INSERT INTO messages (row, conversation, outgoing, id, phase, display, unread, sealed)
-             VALUES (?1, ?2, ?3, ?4, 0, ?5, NOT ?3, ?6)",
+            "INSERT INTO messages (row, conversation, outgoing, id, phase, display, unread, sealed, urgent)
+             VALUES (?1, ?2, ?3, ?4, 0, ?5, NOT ?3, ?6, ?7)",
             (
                 row,
                 conversation.0,
@@ -198,6 +204,7 @@ impl Messages<'_> {
                 record.id.0,
                 row.0 * DISPLAY_STEP,
                 self.0.seal(record),
+                record.is_urgent(),
             ),
         )
     }

@@ -45,9 +45,16 @@ impl Outbox<'_> {
     /// Puts a message at the back, with all of its parts.
     pub fn add(&self, row: Row, conversation: &PublicKey, record: &Record, doubted: bool) -> Result<()> {
         self.0.run(
-            "INSERT INTO outbox (row, mailbox, parts, doubted, conversation, sealed)
-             VALUES (?1, ?2, (SELECT count(*) FROM parts WHERE row = ?1), ?3, ?4, ?5)",
-            (row, record.mailbox.as_bytes(), doubted, conversation.0, self.0.seal(record)),
+            "INSERT INTO outbox (row, mailbox, parts, doubted, conversation, sealed, urgent)
+             VALUES (?1, ?2, (SELECT count(*) FROM parts WHERE row = ?1), ?3, ?4, ?5, ?6)",
+            (
+                row,
+                record.mailbox.as_bytes(),
+                doubted,
+                conversation.0,
+                self.0.seal(record),
+                record.is_urgent(),
+            ),
         )?;
         self.upload_all(row)
     }
@@ -106,17 +113,25 @@ impl Outbox<'_> {
         Ok(keys.into_iter().map(mailbox_id).collect())
     }
 
-    /// A mailbox's first messages with parts, or without: each one's place, and whether parts wait.
+    /// The mailbox of each urgent message that has not been turned down, and whether its parts wait. The latest is first.
+    pub fn urgent(&self) -> Result<Vec<(MailboxId, bool)>> {
+        let sql = "SELECT mailbox, EXISTS (SELECT 1 FROM uploads WHERE row = outbox.row) FROM outbox
+                   WHERE urgent AND refusal IS NULL ORDER BY place DESC LIMIT 256";
+        self.0.rows(sql, [], |found| Ok((mailbox_id(found.get(0)?), found.get(1)?)))
+    }
+
+    /// A mailbox's first messages with parts, or without: each one's place, and whether parts wait. Urgent files go
+    /// before other files.
     pub fn heads(&self, mailbox: &MailboxId, with_parts: bool, limit: usize) -> Result<Vec<(i64, bool)>> {
         let sql = "SELECT place, EXISTS (SELECT 1 FROM uploads WHERE row = outbox.row) FROM outbox
-                   WHERE mailbox = ? AND (parts > 0) = ? ORDER BY place LIMIT ?";
+                   WHERE mailbox = ? AND (parts > 0) = ? ORDER BY parts > 0 AND NOT urgent, place LIMIT ?";
         self.0.rows(sql, (mailbox.as_bytes(), with_parts, limit as u32), |found| Ok(found.try_into()?))
     }
 
     /// A mailbox's first parts that are not yet saved, in order.
     pub fn uploads(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<Upload>> {
         let sql = "SELECT place, part, refusal NOT NULL FROM outbox JOIN uploads USING (row)
-                   WHERE mailbox = ? AND (parts > 0) = 1 ORDER BY place, part LIMIT ?";
+                   WHERE mailbox = ? AND (parts > 0) = 1 ORDER BY parts > 0 AND NOT urgent, place, part LIMIT ?";
         self.0.rows(sql, (mailbox.as_bytes(), limit as u32), |found| {
             let (place, index, refused) = found.try_into()?;
             Ok(Upload { place, index, refused })

@@ -27,6 +27,12 @@ pub struct Record {
     pub to: Option<To>,
 }
 
+impl Record {
+    pub(crate) fn is_urgent(&self) -> bool {
+        matches!(self.body, Body::Chat { urgent: true, .. })
+    }
+}
+
 /// What a message says.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Body {

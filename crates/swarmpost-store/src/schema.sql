@@ -94,11 +94,15 @@ CREATE TABLE messages (
     -- Received, and not yet seen by a person.
     unread INTEGER NOT NULL,
     sealed BLOB NOT NULL,
-    sum AS (checksum('messages', row, conversation, outgoing, id, phase, delivery, display, new, unread, sealed)) STORED
+    urgent INTEGER NOT NULL DEFAULT 0,
+    sum AS (checksum(
+        'messages', row, conversation, outgoing, id, phase, delivery, display, new, unread, sealed, urgent
+    )) STORED
 );
 CREATE INDEX messages_by_conversation ON messages (conversation, display);
 CREATE INDEX messages_by_delivery ON messages (delivery) WHERE delivery NOT NULL;
 CREATE INDEX messages_unread ON messages (conversation, display) WHERE unread;
+CREATE INDEX messages_urgent ON messages (conversation) WHERE unread AND urgent;
 CREATE INDEX messages_by_id ON messages (id);
 CREATE INDEX messages_new ON messages (row) WHERE new;
 CREATE INDEX messages_failed ON messages (row) WHERE phase = 3 AND outgoing;
@@ -144,16 +148,17 @@ CREATE TABLE outbox (
     settled INTEGER NOT NULL DEFAULT 0,
     head_routes INTEGER NOT NULL DEFAULT 0,
     part_routes INTEGER NOT NULL DEFAULT 0,
-    -- A second copy of the message's record, so that no one page holds the only copy of unsent text. Version 2 had as
-    -- many columns, with this one last, and that is how a repair tells their rows apart.
+    -- A second copy of the message's record, so that no one page holds the only copy of unsent text.
     sealed BLOB NOT NULL,
     conversation BLOB NOT NULL,
+    urgent INTEGER NOT NULL,
     sum AS (checksum(
         'outbox', place, row, mailbox, parts, attempts_open, doubted, refusal, settled, head_routes, part_routes,
-        sealed, conversation
+        sealed, conversation, urgent
     )) STORED
 );
-CREATE INDEX outbox_by_mailbox ON outbox (mailbox, parts > 0, place);
+CREATE INDEX outbox_by_mailbox ON outbox (mailbox, parts > 0, parts > 0 AND NOT urgent, place);
+CREATE INDEX outbox_urgent ON outbox (place) WHERE urgent;
 
 -- Parts that the swarm has not acknowledged.
 CREATE TABLE uploads (

@@ -133,6 +133,27 @@ test("a group is made, and shows photos and right-to-left text", async () => {
   );
 });
 
+test("an urgent message stands out in the list until it is read, and in its conversation", async () => {
+  amina.run("send", me.address, "The bridge is down.", "--urgent", "--wait");
+  amina.run("send", me.address, "Call me.", "--wait");
+  const tag = page.locator("#conversations li", { hasText: "Call me." }).getByText("urgent", { exact: true });
+  await tag.waitFor();
+  await open("Amina");
+  await message("The bridge is down.").getByText("Urgent").waitFor();
+  await tag.waitFor({ state: "detached" });
+  await page.getByLabel("Urgent").check();
+  await write("Stay there.");
+  await write("More later.");
+  await message("More later.").getByText("Saved").waitFor();
+  await screenshot("urgent");
+  const marks = amina.run("fetch").filter((line) => !line.group);
+  assert.deepEqual(
+    marks.map((line) => line.urgent),
+    [true, false],
+  );
+  await open("Well team");
+});
+
 test("a stray click or Enter removes and blocks nobody", async () => {
   const members = () => me.run("group", "members", "Well team").length;
   await button("Details").click();

@@ -11,6 +11,7 @@
  *
  * @typedef {object} Entry One message.
  * @property {number} row
+ * @property {boolean} urgent
  * @property {string} from
  * @property {string | null} from_name
  * @property {string} text
@@ -43,6 +44,7 @@
  * @property {boolean} request
  * @property {boolean} blocked
  * @property {number} unread
+ * @property {boolean} urgent
  * @property {Entry | null} last
  * @property {Group | null} group
  *
@@ -121,13 +123,14 @@ export function contactName(address) {
  * @param {string} key
  * @param {string} text
  * @param {File | undefined} file
- * @param {{asPhoto?: boolean, keepLocation?: boolean}} how It fails with 409 if only `keepLocation` is lacking.
+ * @param {{asPhoto?: boolean, keepLocation?: boolean, urgent: boolean}} how It fails with 409 if only `keepLocation` is lacking.
  */
-export function post(key, text, file, { asPhoto, keepLocation }) {
+export function post(key, text, file, { asPhoto, keepLocation, urgent }) {
   const body = new FormData();
   // As a blob, because a form's strings have their line breaks rewritten.
   body.set("text", new Blob([text]));
   if (file) body.set(asPhoto ? "photo" : "file", file);
+  if (urgent) body.set("urgent", "");
   if (keepLocation) body.set("keep_location", "");
   return ask(`conversations/${key}`, { method: "POST", body });
 }

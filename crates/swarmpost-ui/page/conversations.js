@@ -31,8 +31,8 @@ export function showConversations(conversations, openKey) {
 }
 
 /** @param {Conversation & {open: boolean}} conversation */
-function draw({ key, name, address, request, blocked, unread, last, group, open }) {
-  const tags = [group && "group", blocked ? "blocked" : request && "request"];
+function draw({ key, name, address, request, blocked, unread, urgent, last, group, open }) {
+  const tags = [group && "group", blocked ? "blocked" : request && "request", urgent && "urgent"];
   const link = make(
     "a",
     { href: `#${key}`, ariaCurrent: String(open) },

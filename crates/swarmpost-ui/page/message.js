@@ -21,7 +21,7 @@ const STATES = {
  * @param {Entry} entry
  * @param {boolean} inGroup
  */
-export function drawMessage({ row, from, from_name, text, written_at, state, reason, file }, inGroup) {
+export function drawMessage({ row, from, from_name, text, written_at, state, reason, file, urgent }, inGroup) {
   const mine = state !== "received";
   let label = STATES[state];
   if (state === "refused") label = `Refused: ${reason}. Trying again`;
@@ -32,7 +32,8 @@ export function drawMessage({ row, from, from_name, text, written_at, state, rea
   const unsent = state === "queued" || state === "unknown" || state === "refused";
   return make(
     "li",
-    { className: `message ${state}${mine ? " mine" : ""}` },
+    { className: `message ${state}${mine ? " mine" : ""}${urgent ? " urgent" : ""}` },
+    urgent && make("p", { className: "alarm" }, "Urgent"),
     inGroup && !mine && make("p", { className: "sender", title: from }, make("bdi", {}, nameOr(from_name, from))),
     file && drawFile(row, file),
     unsent && !!file?.done_bytes && make("progress", { value: file.done_bytes / file.bytes, ariaLabel: "Sending" }),

@@ -24,6 +24,7 @@ const ENDINGS = {
 const text = find("textarea", "text");
 const file = find("input", "file");
 const original = find("input", "original");
+const urgent = find("input", "urgent");
 const send = find("button", "send");
 const composer = find("form", "composer");
 const scroller = find("div", "scroller");
@@ -39,7 +40,7 @@ let shown = [];
 let loads = 0;
 /**
  * What is written and attached in each conversation, and not yet queued.
- * @type {Map<string, {text: string, file?: File}>}
+ * @type {Map<string, {text: string, file?: File, urgent: boolean}>}
  */
 const drafts = new Map();
 /**
@@ -57,7 +58,7 @@ const originals = new WeakSet();
 export async function showThread(conversation) {
   const switched = conversation?.key !== open?.key;
   if (switched) {
-    if (open) drafts.set(open.key, { text: text.value, file: chosen });
+    if (open) drafts.set(open.key, { text: text.value, file: chosen, urgent: urgent.checked });
     showDraft(drafts.get(conversation?.key ?? ""));
     view = { limit: PAGE_MESSAGES };
     messages.replaceChildren();
@@ -133,9 +134,10 @@ async function showLatest() {
   scroller.scrollTop = 0;
 }
 
-/** @param {{text: string, file?: File}} [draft] */
+/** @param {{text: string, file?: File, urgent: boolean}} [draft] */
 function showDraft(draft) {
   text.value = draft?.text ?? "";
+  urgent.checked = !!draft?.urgent;
   choose(draft?.file);
 }
 
@@ -151,19 +153,20 @@ function choose(attachment) {
 /**
  * @param {string} key
  * @param {string} written
- * @param {File} [attached]
+ * @param {File | undefined} attached
+ * @param {boolean} isUrgent
  * @returns {Promise<void>}
  */
-async function queue(key, written, attached) {
+async function queue(key, written, attached, isUrgent) {
   const asPhoto = !!attached && PHOTO_TYPES.includes(attached.type) && !originals.has(attached);
   try {
-    await post(key, written, attached, { asPhoto });
+    await post(key, written, attached, { asPhoto, urgent: isUrgent });
   } catch (error) {
     if (!(error instanceof Error) || error.cause !== 409) throw error;
     if (!(await ask(`${error.message} Send it with that location?`, "Send with location"))) {
       throw new Error("Not sent.", { cause: error });
     }
-    await post(key, written, attached, { keepLocation: true });
+    await post(key, written, attached, { keepLocation: true, urgent: isUrgent });
   }
 }
 
@@ -201,14 +204,15 @@ text.addEventListener("keydown", (event) => {
 let posting = Promise.resolve();
 
 composer.onsubmit = attempt(async () => {
-  const [key, written, attached] = [open?.key, text.value, chosen];
+  const [key, written, attached, isUrgent] = [open?.key, text.value, chosen, urgent.checked];
   if (!key || (!written.trim() && !attached)) return;
   showDraft();
-  const posted = posting.then(() => queue(key, written, attached));
+  const posted = posting.then(() => queue(key, written, attached, isUrgent));
   posting = posted.catch(() => {
     // Nothing was queued, so the words and the file go back where they were written.
     const since = key === open?.key ? { text: text.value, file: chosen } : drafts.get(key);
-    const draft = { text: [written, since?.text].filter(Boolean).join("\n"), file: attached ?? since?.file };
+    const words = [written, since?.text].filter(Boolean).join("\n");
+    const draft = { text: words, file: attached ?? since?.file, urgent: isUrgent };
     if (key === open?.key) showDraft(draft);
     else drafts.set(key, draft);
   });

@@ -137,6 +137,7 @@ async fn send(
                 message.file_name = Some(field.file_name().unwrap_or("file").to_owned());
                 message.data = field.bytes().await?;
             }
+            Some("urgent") => message.urgent = true,
             Some("keep_location") => keep_location = true,
             _ => message.text = field.text().await?,
         }
@@ -150,7 +151,7 @@ async fn send(
                         format!("Not sent: {error}. “Original” sends it as it is."),
                     )
                 })?;
-            message = Message { text: message.text, ..photo };
+            message = Message { text: message.text, urgent: message.urgent, ..photo };
         } else if !keep_location && holds_location(&message.data) {
             return Err(Failure(StatusCode::CONFLICT, "This picture says where it was taken.".to_owned()));
         }

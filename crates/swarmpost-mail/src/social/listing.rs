@@ -33,6 +33,8 @@ pub struct Conversation {
     pub blocked: bool,
     /// Messages after [`Tx::mark_read`], up to 100.
     pub unread: u32,
+    /// Whether an unread message is urgent. A request never is.
+    pub urgent: bool,
     /// The latest message, with only the start of its text.
     pub last: Option<Line>,
     /// Present for a group.
@@ -200,10 +202,12 @@ impl Tx<'_> {
             self.line_of_head(entry)
         });
         let group = about.group.map(|group| self.group_summary(&key, group)).transpose()?;
+        let request = self.is_request(&key, &about)?;
         Ok(Conversation {
             key: HEXLOWER.encode(&key.0),
             address: group.is_none().then(|| self.address_text(&Address(key))).transpose()?,
-            request: self.is_request(&key, &about)?,
+            request,
+            urgent: !request && self.db.messages().has_unread_urgent(&key)?,
             name: about.name,
             blocked: about.blocked,
             unread,

@@ -182,3 +182,36 @@ fn a_swarm_that_is_down_holds_up_no_mail_for_the_others() {
     let ids = [text(&mut world, alice, reachable[0]), file(&mut world, alice, reachable[1], 50_000).0];
     wait(&mut world, "both", 5 * SECOND, |world| ids.iter().all(|&id| is_saved(world, alice, id)));
 }
+
+#[test]
+fn urgent_mail_leaves_a_long_outbox_first_with_the_earlier_texts_and_all_text_goes_before_files() {
+    let mut world = world(90, 6, 5);
+    let alice = worker_on(&mut world, Profile { loss: 0.0, ..Profile::EDGE });
+    let (bob, carol) = (writer(&mut world), writer(&mut world));
+    world.set_online(alice, false);
+    let files = [file(&mut world, alice, bob, 100_000).0, file(&mut world, alice, carol, 100_000).0];
+    let others: Vec<_> =
+        (0..150).map(|_| swarmpost_client::Identity::generate(world.random()).address()).collect();
+    let chat: Vec<_> =
+        others.into_iter().map(|to| world.queue(alice, to, Message::text("On my way."))).collect();
+    let mut first: Vec<_> = (0..20).map(|_| text(&mut world, alice, bob)).collect();
+    let urgent = |world: &mut World, to, message| {
+        world.queue(alice, world.address(to), Message { urgent: true, ..message })
+    };
+    first.push(urgent(&mut world, bob, Message::text("The bridge is down.")));
+    let photo = urgent(&mut world, carol, Message::file("bridge", swarmpost_base::testing::noise(1, 10_000)));
+    world.set_online(alice, true);
+    wait(&mut world, "some of the chat", MINUTE, |world| is_saved(world, alice, chat[10]));
+    let late = urgent(&mut world, bob, Message::text("Use the ford."));
+    wait(&mut world, "a later urgent text", 5 * SECOND, |world| is_saved(world, alice, late));
+    await_outbox(&mut world, alice, 2 * MINUTE);
+
+    let id = |event: &Event| {
+        if let Event::Outcome { id, state: State::Saved, .. } = event { Some(*id) } else { None }
+    };
+    let saved: Vec<_> = world.events(alice).iter().filter_map(id).collect();
+    let place = |id| saved.iter().position(|other| *other == id).unwrap();
+    assert_eq!(saved[..first.len()], first);
+    assert!(place(late) < place(chat[100]));
+    assert!(chat.iter().chain([&photo]).all(|id| files.iter().all(|file| place(*id) < place(*file))));
+}

@@ -108,7 +108,7 @@ fn messages(tx: &Transaction) -> Result<()> {
         tx.run(
             "INSERT INTO messages
              SELECT row, conversation, outgoing, id, phase, iif(phase = 1 AND NOT outgoing, row, NULL), row * ?, new,
-                 NOT outgoing AND row > coalesce((SELECT read_up_to FROM old_conversations WHERE key = conversation), 0), ?
+                 NOT outgoing AND row > coalesce((SELECT read_up_to FROM old_conversations WHERE key = conversation), 0), ?, 0
              FROM old_messages WHERE row = ?",
             (DISPLAY_STEP, tx.seal(&record), row),
         )?;
@@ -129,7 +129,7 @@ fn outbox(tx: &Transaction) -> Result<()> {
         // Refusals were stored as the old protocol encoded them, and the next try brings them back.
         tx.run(
             "INSERT INTO outbox
-             SELECT place, row, mailbox, parts, attempts_open, doubted, NULL, 0, head_routes, part_routes, ?, ?
+             SELECT place, row, mailbox, parts, attempts_open, doubted, NULL, 0, head_routes, part_routes, ?, ?, 0
              FROM old_outbox WHERE row = ?",
             (tx.seal(&record), conversation.0, row),
         )?;

@@ -17,6 +17,7 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
         let to = line.group.as_ref().or(line.to_name.as_ref()).or(line.to.as_ref());
         heading += &format!("you to {}  ({})", to.map_or("a group", String::as_str), state(line));
     }
+    heading += if line.urgent { "  URGENT" } else { "" };
     let file = line.file.as_ref().map(|file| {
         let place = match (file.state, path, file.expires_at) {
             (_, Some(path), _) => path.to_owned(),

@@ -1,5 +1,6 @@
 //! A worker's flows, through the shipped binary and a real local network.
 
+mod catching_up;
 mod disk;
 mod field;
 mod groups;

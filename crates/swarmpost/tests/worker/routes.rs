@@ -14,25 +14,31 @@ use crate::harness::{Worker, World};
 const NAME: &str = "relays.invalid";
 
 /// A SOCKS5 or HTTP proxy, which notes whom it is asked for.
-struct Proxy {
-    address: SocketAddr,
+pub struct Proxy {
+    pub address: SocketAddr,
     asked: Arc<Mutex<Vec<String>>>,
 }
 
 impl Proxy {
     /// It takes [`NAME`] to mean `named`.
     fn start(named: SocketAddr) -> Self {
+        Self::with_allowance(named, usize::MAX)
+    }
+
+    /// The same, but it passes no more than `bytes` down, over all links.
+    pub fn with_allowance(named: SocketAddr, bytes: usize) -> Self {
+        let allowance = Arc::new(Mutex::new(bytes));
         let (listener, asked) = (TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap(), Arc::default());
         let proxy = Self { address: listener.local_addr().unwrap(), asked: Arc::clone(&asked) };
         thread::spawn(move || {
             for worker in listener.incoming().flatten() {
-                let asked = asked.clone();
+                let (asked, allowance) = (asked.clone(), allowance.clone());
                 thread::spawn(move || {
                     let (wanted, success) = read_request(&worker)?;
                     asked.lock().unwrap().push(wanted.clone());
                     let guard = TcpStream::connect(wanted.parse().unwrap_or(named))?;
                     (&worker).write_all(success)?;
-                    splice(worker, guard)
+                    splice(worker, guard, allowance)
                 });
             }
         });
@@ -66,14 +72,24 @@ fn read_request(mut worker: &TcpStream) -> io::Result<(String, &'static [u8])> {
     Ok((format!("{host}:{port}"), &[5, 0, 0, 1, 0, 0, 0, 0, 0, 0]))
 }
 
-fn splice(mut one: TcpStream, mut other: TcpStream) -> io::Result<u64> {
+fn splice(mut one: TcpStream, mut other: TcpStream, allowance: Arc<Mutex<usize>>) -> io::Result<u64> {
     let (mut back_from, mut back_to) = (other.try_clone()?, one.try_clone()?);
-    thread::spawn(move || io::copy(&mut back_from, &mut back_to));
+    thread::spawn(move || -> io::Result<()> {
+        let mut bytes = [0; 4096];
+        while let count @ 1.. = back_from.read(&mut bytes)? {
+            let mut left = allowance.lock().unwrap();
+            let count = count.min(*left);
+            *left -= count;
+            drop(left);
+            back_to.write_all(&bytes[..count])?;
+        }
+        Ok(())
+    });
     io::copy(&mut one, &mut other)
 }
 
 /// An address at which nothing listens for as long as the socket is kept.
-fn closed_address() -> (SocketAddr, tokio::net::TcpSocket) {
+pub fn closed_address() -> (SocketAddr, tokio::net::TcpSocket) {
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
     (socket.local_addr().unwrap(), socket)
@@ -90,7 +106,7 @@ fn joined(world: &World, name: &str, invite: &Invite) -> Worker {
     worker
 }
 
-fn use_proxy(worker: &mut Worker, variable: &'static str, value: String) {
+pub fn use_proxy(worker: &mut Worker, variable: &'static str, value: String) {
     let others = ["https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY", "no_proxy", "NO_PROXY"];
     worker.environment = others.map(|name| (name, String::new())).into();
     worker.environment.push((variable, value));

@@ -1,0 +1,68 @@
+//! Coming back to a backlog on a link that stops halfway, and mail that must not wait.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use rand::distr::{Alphanumeric, SampleString};
+use serde_json::Value;
+
+use crate::harness::{World, eventually, texts};
+use crate::routes::{Proxy, closed_address, use_proxy};
+
+/// What the page's server answers.
+fn page_gets(url: &str, path: &str) -> Value {
+    let (host, secret) = url.trim_start_matches("http://").split_once('/').unwrap();
+    let (mut server, mut answer) = (TcpStream::connect(host).unwrap(), String::new());
+    write!(server, "GET /{secret}{path} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\r\n").unwrap();
+    server.read_to_string(&mut answer).unwrap();
+    serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap()
+}
+
+#[test]
+fn history_and_the_page_show_the_newest_first_and_fetch_prints_all_in_order() {
+    let (world, (nowhere, _kept)) = (World::running(), closed_address());
+    let (alice, mut bob) = (world.worker("alice"), world.worker("bob"));
+    let sent: Vec<_> = (0..160).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 2000)).collect();
+    sent.iter().for_each(|text| drop(alice.ok(&["send", &bob.address, text, "--timeout", "0"])));
+    alice.ok(&["sync"]);
+
+    // The link stops for good with the newest across, and not the oldest.
+    let proxy = Proxy::with_allowance(nowhere, 200_000);
+    use_proxy(&mut bob, "ALL_PROXY", format!("socks5h://{}", proxy.address));
+    let ui = bob.start(&["ui"]);
+    let url = ui.next_line()["url"].as_str().unwrap().to_owned();
+    let newest = || bob.json(&["history", &alice.address, "--limit", "50"]);
+    eventually(|| texts(&newest()) == sent[110..]);
+    let (early, state) = (newest(), page_gets(&url, "api/state"));
+    let key = state["conversations"][0]["key"].as_str().unwrap();
+    let on_page = page_gets(&url, &format!("api/conversations/{key}?limit=50"));
+    assert_eq!(texts(on_page.as_array().unwrap()), sent[110..]);
+    let count = |name: &str| state["progress"][name].as_u64().unwrap();
+    assert!(count("new") < 96 && count("messages_left") > 0, "{}", state["progress"]);
+
+    drop(ui);
+    bob.environment.clear();
+    let printed = bob.json(&["fetch"]);
+    assert_eq!(texts(&printed), sent);
+    let rows = |lines: &[Value]| lines.iter().map(|line| line["row"].as_i64().unwrap()).collect::<Vec<_>>();
+    assert!(rows(&printed).is_sorted() && rows(&printed).ends_with(&rows(&early)));
+    assert_eq!(texts(&bob.json(&["history", &alice.address, "--limit", "200"])), sent);
+    assert!(bob.fetch().is_empty());
+}
+
+#[test]
+fn an_urgent_message_takes_earlier_text_with_it_passes_a_file_and_stands_out() {
+    let world = World::running();
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    let [large, small] =
+        [("large", 2_000_000), ("small", 40_000)].map(|(name, bytes)| world.file(name, bytes).0);
+    for words in [&["survey", "--file", &large][..], &["first"], &["flood", "--file", &small, "--urgent"]] {
+        alice.ok(&[&["send", &bob.address, "--timeout", "0"], words].concat());
+    }
+    alice.ok(&["sync"]);
+    let mut printed = bob.json(&["fetch"]);
+    printed.sort_by_key(|line| line["row"].as_i64());
+    assert_eq!(texts(&printed), ["first", "flood", "survey"]);
+    assert!(printed.iter().map(|line| line["urgent"].as_bool()).eq([false, true, false].map(Some)));
+    assert_eq!(bob.ok(&["history", &alice.address]).matches("URGENT").count(), 1);
+}
