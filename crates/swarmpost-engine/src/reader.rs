@@ -15,8 +15,9 @@ use crate::retry::Retry;
 /// Mailboxes past this many are polled even with push, which leaves streams on the link for everything else.
 const SUBSCRIPTIONS_MAX: usize = 48;
 const OVERFLOW_POLL_INTERVAL: Duration = Duration::from_secs(60);
-/// How many of the worker's own messages go before the backlog: a screen of 50, and room for those that arrive while it connects.
-const NEWEST_OWN: u32 = 64;
+/// How many of the worker's own messages go before the backlog. More delay the newest screen; fewer leave the link idle
+/// while the backlog is asked for.
+const NEWEST_OWN: u32 = 100;
 /// How many posts do, over all groups, since a group's live mail may wait behind them all.
 const NEWEST_POSTS: u32 = 100;
 /// The least for one group. A smaller backlog is not worth a request of its own.
@@ -115,7 +116,7 @@ impl Reader {
         // The guard serves older streams first.
         readings.sort_by_key(|(reading, _)| reading.shared);
         let groups = readings.iter().filter(|(reading, _)| reading.shared).count() as u32;
-        let posts = (NEWEST_POSTS / groups.max(1)).clamp(NEWEST_POSTS_MIN, NEWEST_OWN);
+        let posts = (NEWEST_POSTS / groups.max(1)).max(NEWEST_POSTS_MIN);
         for (reading, mode) in &mut readings {
             if reading.due_at(network, *mode).is_some_and(|at| at <= now) {
                 let newest = may_read_ahead.then_some(if reading.shared { posts } else { NEWEST_OWN });

@@ -22,23 +22,23 @@ fn page_gets(url: &str, path: &str) -> Value {
 fn history_and_the_page_show_the_newest_first_and_fetch_prints_all_in_order() {
     let (world, (nowhere, _kept)) = (World::running(), closed_address());
     let (alice, mut bob) = (world.worker("alice"), world.worker("bob"));
-    let sent: Vec<_> = (0..160).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 2000)).collect();
+    let sent: Vec<_> = (0..220).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 2000)).collect();
     sent.iter().for_each(|text| drop(alice.ok(&["send", &bob.address, text, "--timeout", "0"])));
     alice.ok(&["sync"]);
 
     // The link stops for good with the newest across, and not the oldest.
-    let proxy = Proxy::with_allowance(nowhere, 200_000);
+    let proxy = Proxy::with_allowance(nowhere, 260_000);
     use_proxy(&mut bob, "ALL_PROXY", format!("socks5h://{}", proxy.address));
     let ui = bob.start(&["ui"]);
     let url = ui.next_line()["url"].as_str().unwrap().to_owned();
     let newest = || bob.json(&["history", &alice.address, "--limit", "50"]);
-    eventually(|| texts(&newest()) == sent[110..]);
+    eventually(|| texts(&newest()) == sent[170..]);
     let (early, state) = (newest(), page_gets(&url, "api/state"));
     let key = state["conversations"][0]["key"].as_str().unwrap();
     let on_page = page_gets(&url, &format!("api/conversations/{key}?limit=50"));
-    assert_eq!(texts(on_page.as_array().unwrap()), sent[110..]);
+    assert_eq!(texts(on_page.as_array().unwrap()), sent[170..]);
     let count = |name: &str| state["progress"][name].as_u64().unwrap();
-    assert!(count("new") < 96 && count("messages_left") > 0, "{}", state["progress"]);
+    assert!(count("new") < 120 && count("messages_left") > 0, "{}", state["progress"]);
 
     drop(ui);
     bob.environment.clear();
@@ -46,7 +46,7 @@ fn history_and_the_page_show_the_newest_first_and_fetch_prints_all_in_order() {
     assert_eq!(texts(&printed), sent);
     let rows = |lines: &[Value]| lines.iter().map(|line| line["row"].as_i64().unwrap()).collect::<Vec<_>>();
     assert!(rows(&printed).is_sorted() && rows(&printed).ends_with(&rows(&early)));
-    assert_eq!(texts(&bob.json(&["history", &alice.address, "--limit", "200"])), sent);
+    assert_eq!(texts(&bob.json(&["history", &alice.address, "--limit", "300"])), sent);
     assert!(bob.fetch().is_empty());
 }
 
