@@ -197,7 +197,7 @@ impl Line {
             State::Open(link) => {
                 self.race(world, setting, Some((link, Doubt::new(world.now))), Race::default())
             }
-            State::Doubted(link, doubt, race) if link.trouble(world.now, owed).is_none() => {
+            State::Doubted(link, doubt, race) if doubt.trouble(&link, world.now, owed).is_none() => {
                 if world.now - doubt.since > OUTAGE_MIN && !doubt.is_confirmed() {
                     world.memory.outage_ended_at = Some(world.now);
                 }
@@ -233,8 +233,9 @@ impl Line {
             link.troubles(setting.owed)
                 .filter(|(at, _)| *at > world.now)
                 .for_each(|(at, _)| self.wake_at(at));
-            if link.trouble(world.now, setting.owed) == Some(Trouble::Silent) {
+            if doubt.trouble(link, world.now, setting.owed) == Some(Trouble::Silent) {
                 let witness = race.standby.as_ref().map(|link| link.id).or(setting.witness);
+                doubt.note_heard(link.heard_at);
                 self.probe(world, setting.owed, link, doubt, witness);
                 is_beaten = doubt.is_confirmed();
                 if !doubt.is_likely() && race.standby.is_none() && witness.is_some() {

@@ -62,6 +62,8 @@ pub(crate) struct Link {
     /// The relay has asked the worker to go elsewhere.
     pub leaving: bool,
     pub heard_at: Moment,
+    /// When the guard last showed that it hears the worker.
+    pub reached_at: Moment,
     pub asked_at: Moment,
     /// When data, and not only acknowledgments, last arrived on this link.
     pub flowed_at: Moment,
@@ -89,6 +91,7 @@ impl Link {
             has_answered: false,
             leaving: false,
             heard_at: now,
+            reached_at: now,
             asked_at: now,
             flowed_at: Moment::default(),
             busy_at: Moment::default(),
@@ -116,7 +119,7 @@ impl Link {
 
     /// The guard has a whole onion, and gets time to bring its answer.
     pub(crate) fn note_delivery(&mut self, now: Moment) {
-        self.heard_at = now;
+        (self.heard_at, self.reached_at) = (now, now);
         if let Some((since, ..LOSSES_BY_CHANCE)) = &mut self.losing {
             *since = now;
         }

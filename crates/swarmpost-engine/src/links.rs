@@ -263,7 +263,7 @@ impl Links {
 
     pub(crate) fn on_echo(&mut self, now: Moment, id: LinkId) {
         let Some(link) = self.find(id) else { return };
-        link.heard_at = now;
+        (link.heard_at, link.reached_at) = (now, now);
         self.lines.iter_mut().for_each(|line| line.on_echo(id));
     }
 

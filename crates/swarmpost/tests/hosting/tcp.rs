@@ -1,16 +1,19 @@
 //! Uploads where UDP is blocked: a silent guard is left quickly, and a slow link is not taken for one.
 
 use std::future::pending;
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use rand::RngExt;
 use swarmpost_base::system_random;
-use swarmpost_client::{Client, Draft, Message, Options, State};
-use swarmpost_link::quinn::AsyncUdpSocket;
+use swarmpost_client::{Client, Draft, Event, Message, Options, Receive, State};
+use swarmpost_link::quinn::udp::{RecvMeta, Transmit};
+use swarmpost_link::quinn::{AsyncUdpSocket, UdpPoller};
 use swarmpost_link::{ByteStream, Connecting, Dialer, Sockets, SystemSockets};
 use swarmpost_map::Duty;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, duplex, split};
@@ -98,4 +101,66 @@ async fn a_file_crosses_a_20_kbit_uplink_once_and_costs_no_dial() {
     // The file alone takes 16 s.
     assert_eq!(client.wait_saved(row, Duration::from_secs(24)).await.unwrap(), State::Saved);
     assert_eq!(uplink.dials.load(Ordering::Relaxed), dials);
+}
+
+/// A firewall that can begin to drop the UDP that leaves, and lets all else through.
+#[derive(Debug)]
+struct Firewall<T>(Arc<AtomicBool>, T);
+
+impl Sockets for Firewall<()> {
+    fn packet_socket(&self, guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+        Ok(Arc::new(Firewall(self.0.clone(), SystemSockets::default().packet_socket(guard)?)))
+    }
+
+    fn connect(&self, guard: SocketAddr) -> Connecting {
+        SystemSockets::default().connect(guard)
+    }
+}
+
+impl AsyncUdpSocket for Firewall<Arc<dyn AsyncUdpSocket>> {
+    fn try_send(&self, transmit: &Transmit<'_>) -> io::Result<()> {
+        if self.0.load(Ordering::Relaxed) { Ok(()) } else { self.1.try_send(transmit) }
+    }
+
+    fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
+        self.1.clone().create_io_poller()
+    }
+
+    fn poll_recv(
+        &self,
+        cx: &mut Context<'_>,
+        buffers: &mut [IoSliceMut<'_>],
+        meta: &mut [RecvMeta],
+    ) -> Poll<io::Result<usize>> {
+        self.1.poll_recv(cx, buffers, meta)
+    }
+
+    fn max_receive_segments(&self) -> usize {
+        self.1.max_receive_segments()
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.1.local_addr()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_whose_guard_no_longer_hears_it_gets_a_file_over_tcp() {
+    let (fleet, is_dropping) = (Fleet::start().await, Arc::<AtomicBool>::default());
+    let dialer = Dialer::new(Arc::new(Firewall(is_dropping.clone(), ())));
+    let options = Options { dialer, receive: Receive::Push, ..Options::default() };
+    let follower = Client::in_memory(person(2), &fleet.network.invite(), options).unwrap();
+    let (writer, _) = sender(&fleet, Duration::ZERO).await;
+    while follower.link_for(Duty::Send).is_none() {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let mut events = follower.events();
+    is_dropping.store(true, Ordering::Relaxed);
+    // Its head is still pushed, and the request for its parts is lost.
+    save(&writer, &file(50_000)).await;
+    let delivery = async {
+        while !matches!(events.recv().await.unwrap(), Event::Delivered { id: got, .. } if got == id(2)) {}
+    };
+    tokio::time::timeout(Duration::from_secs(12), delivery).await.expect("the file is due");
+    assert!(follower.link_for(Duty::Read).unwrap().tcp);
 }
