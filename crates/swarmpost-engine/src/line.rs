@@ -238,7 +238,9 @@ impl Line {
                 doubt.note_heard(link.heard_at);
                 self.probe(world, setting.owed, link, doubt, witness);
                 is_beaten = doubt.is_confirmed();
-                if !doubt.is_likely() && race.standby.is_none() && witness.is_some() {
+                // A follower meets a missed pulse so often that chance would make it dial.
+                let is_due = is_beaten || doubt.is_likely() && setting.owed.is_urgent();
+                if !is_due && race.standby.is_none() && witness.is_some() {
                     let is_flapping =
                         world.memory.outage_ended_at.is_some_and(|at| world.now < at + OUTAGE_MEMORY);
                     // If only a subscription waits, one dial is enough to rule out two dead guards.
