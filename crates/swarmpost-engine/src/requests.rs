@@ -33,6 +33,7 @@ const SPARE_MARGIN: Duration = Duration::from_millis(20);
 /// How long a late request's answer is still welcome. A member answers a send within 4 s.
 const LATE_GRACE: Duration = Duration::from_secs(5);
 const MIDDLE_BUSY_WAIT: Duration = Duration::from_millis(50);
+const MEMBER_BUSY_WAIT: Duration = Duration::from_millis(250);
 
 /// Who is told what becomes of a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -307,6 +308,7 @@ impl Requests {
                     ReadError::Middle(MiddleFailure::Unreachable) => (Failure::Member, first),
                     ReadError::Middle(MiddleFailure::Lost | MiddleFailure::Reset) => (Failure::Member, false),
                     ReadError::Middle(MiddleFailure::Busy) => (Failure::Busy(MIDDLE_BUSY_WAIT), first),
+                    ReadError::Middle(MiddleFailure::MemberBusy) => (Failure::Busy(MEMBER_BUSY_WAIT), first),
                     ReadError::Damaged => (Failure::Middle, false),
                 };
                 self.end(stream, failure, harmless);

@@ -41,7 +41,7 @@ pub(crate) enum Failure {
     Middle,
     /// The middle could not reach the member, or lost it.
     Member,
-    /// A relay pushed back.
+    /// A relay pushed back, or a member that had not opened the onion.
     Busy(Duration),
     /// The member said no.
     Declined(Refusal),
@@ -56,7 +56,7 @@ impl fmt::Display for Failure {
             Self::LinkLost => "the link to the guard ended",
             Self::Middle => "the middle relay failed",
             Self::Member => "the swarm member is unreachable",
-            Self::Busy(_) => "a relay is busy",
+            Self::Busy(_) => "a node is busy",
             Self::Declined(refusal) => return refusal.fmt(f),
             Self::Unsettled => "the answer was unusable",
         })

@@ -111,6 +111,7 @@ impl Member {
     }
 
     fn serve_queue(&mut self, cx: &mut Context<'_>) {
+        self.queue.send_receipts(cx, &mut self.totals);
         self.peel_sends(cx);
         self.sends_peeled = 0;
         for _ in 0..READS_PEELED_PER_TURN {
@@ -122,7 +123,7 @@ impl Member {
             let Some(next) = self.queue.next_read() else { break };
             self.advance(cx, next);
         }
-        self.queue.review(cx, &mut self.totals);
+        self.queue.turn_overdue_away(cx, &mut self.totals);
     }
 
     fn advance(&mut self, cx: &mut Context<'_>, (place, onion): (Place, Onion)) {

@@ -142,19 +142,28 @@ impl Queue {
         }
     }
 
-    /// Ends a turn: turns away whoever has waited too long, and tells readers who have begun to wait.
-    pub fn review(&mut self, cx: &mut Context<'_>, totals: &mut Totals) {
-        let now = cx.now.moment;
-        while let Some(waiter) = self.overdue(now).and_then(|number| self.remove(number)) {
-            waiter.turn_away(cx, totals);
+    /// Once any onion has had to wait, tells every reader. One that is started at once still needs a read index, which is
+    /// slow then too.
+    pub fn send_receipts(&mut self, cx: &mut Context<'_>, totals: &mut Totals) {
+        if self
+            .waiters
+            .values()
+            .next()
+            .is_none_or(|oldest| cx.now.moment - oldest.place.arrived < RECEIPT_AFTER)
+        {
+            return;
         }
         let untold = self.waiters.range(self.first_untold..).map(|(_, waiter)| waiter);
-        for waiter in untold.take_while(|waiter| now - waiter.place.arrived >= RECEIPT_AFTER) {
-            self.first_untold = waiter.place.number + 1;
-            if waiter.line != Line::Sends {
-                totals.receipts += 1;
-                circuit::queued(cx, waiter.place.key);
-            }
+        for waiter in untold.filter(|waiter| waiter.line != Line::Sends) {
+            totals.receipts += 1;
+            circuit::queued(cx, waiter.place.key);
+        }
+        self.first_untold = self.arrivals + 1;
+    }
+
+    pub fn turn_overdue_away(&mut self, cx: &mut Context<'_>, totals: &mut Totals) {
+        while let Some(waiter) = self.overdue(cx.now.moment).and_then(|number| self.remove(number)) {
+            waiter.turn_away(cx, totals);
         }
     }
 

@@ -10,7 +10,7 @@ use crate::{Keyring, PeelError};
 
 /// The first plaintext byte of a frame that the member wrote. Other values are a receipt or a [`MiddleFailure`].
 pub(crate) const FROM_MEMBER: u8 = 0;
-pub(crate) const RECEIPT: u8 = 5;
+pub(crate) const RECEIPT: u8 = 6;
 
 /// What the middle adds to a member's frame.
 pub(crate) const fn middle_overhead(first: bool) -> usize {
@@ -90,14 +90,17 @@ pub enum MiddleFailure {
     /// The member could not open the onion, or dropped the circuit.
     #[error("the swarm member reset the circuit")]
     Reset = 3,
-    /// The middle or the member is at its limit. The request went no further.
+    /// The middle is at its limit. The request went no further.
     #[error("the middle relay is busy")]
     Busy = 4,
+    /// The member dropped the onion unopened, for want of room or time.
+    #[error("the swarm member is busy")]
+    MemberBusy = 5,
 }
 
 impl MiddleFailure {
     pub(crate) fn from_kind(kind: u8) -> Option<Self> {
-        [Self::Unreachable, Self::Lost, Self::Reset, Self::Busy]
+        [Self::Unreachable, Self::Lost, Self::Reset, Self::Busy, Self::MemberBusy]
             .into_iter()
             .find(|&failure| failure as u8 == kind)
     }

@@ -69,7 +69,7 @@ impl Middle {
                 None => return,
             },
             Back::Busy if circuit.is_hedge => return drop(self.remove(member)),
-            Back::Busy => return self.fail(cx, member, MiddleFailure::Busy),
+            Back::Busy => return self.fail(cx, member, MiddleFailure::MemberBusy),
             Back::Reset => return self.fail(cx, member, MiddleFailure::Reset),
         };
         back(cx, circuit.guard, Back::Reply { sealed, last });

@@ -482,7 +482,7 @@ fn a_middle_leaves_push_back_to_a_member_that_sends_receipts() {
     bench.wait(1000);
     let ((alone, mut reader), (hedge, _)) = (bench.offer_onion(7, 1, false), bench.offer_onion(7, 1, true));
     let refused = tell(&mut bench, alone.opened()[0], Back::Busy);
-    assert_eq!(failure_in(&refused, &mut reader), ReadError::Middle(MiddleFailure::Busy));
+    assert_eq!(failure_in(&refused, &mut reader), ReadError::Middle(MiddleFailure::MemberBusy));
     assert!(tell(&mut bench, hedge.opened()[0], Back::Busy).sent.is_empty());
 }
 

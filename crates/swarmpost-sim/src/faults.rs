@@ -223,6 +223,11 @@ impl World {
         self.node_mut(node).disk_may_fail |= fails;
     }
 
+    /// Makes a node short of CPU: a turn that leaves work undone takes this long, and it hears nothing meanwhile.
+    pub fn slow_cpu(&mut self, node: NodeId, full_turn: Duration) {
+        self.node_mut(node).full_turn = full_turn;
+    }
+
     /// Adds up to `delay` to each of the node's jobs.
     pub fn slow_disk(&mut self, node: NodeId, delay: Duration) {
         self.note(format_args!("slow the disk of {node} by {delay:?}"));

@@ -53,6 +53,9 @@ pub(crate) struct Node {
     pub disk_may_fail: bool,
     pub extra_disk_delay: Duration,
     pub holds_jobs: bool,
+    /// How long a turn takes if it leaves work undone, and when the last such ends.
+    pub full_turn: Duration,
+    pub busy_until: Duration,
     /// Whether a write may have seemed to hang.
     pub has_stalled: bool,
     pub clock_error_ms: i64,
@@ -138,6 +141,8 @@ impl Node {
             disk_may_fail: false,
             extra_disk_delay: Duration::ZERO,
             holds_jobs: false,
+            full_turn: Duration::ZERO,
+            busy_until: Duration::ZERO,
             has_stalled: false,
             clock_error_ms: 0,
             moment_origin: Moment(0),
@@ -295,7 +300,8 @@ impl World {
     }
 
     pub(crate) fn schedule_step(&mut self, id: NodeId, delay: Duration) {
-        let at = self.elapsed + delay;
+        let at = self.node(id).busy_until.max(self.elapsed + delay);
+        let delay = at - self.elapsed;
         if let Some(process) =
             self.process(id).filter(|process| process.next_step.is_none_or(|next| next > at))
         {
@@ -340,6 +346,9 @@ impl World {
         }
         if spins {
             self.fail(format!("{id} spins: it keeps asking to be woken at once"));
+        }
+        if wait.is_zero() {
+            self.node_mut(id).busy_until = elapsed + self.node(id).full_turn;
         }
         self.schedule_step(id, wait.clamp(STEP_DELAY, Duration::from_hours(1)));
 

@@ -115,6 +115,7 @@ impl World {
                             return;
                         }
                     }
+                    (Ok(_), None) if reader.is_queued() => return,
                     (Ok(_), None) => self.fail("a reply came from no member".into()),
                     (Err(ReadError::Damaged), _) => self.fail("a reply was damaged on the way".into()),
                     (Err(ReadError::Middle(_)), _) => {}

@@ -417,6 +417,7 @@ impl Link {
                             self.target.overdue.note_busy(asked.trip, Instant::now());
                             Answer::Busy(SPIN_PAUSE_MS)
                         }
+                        Err(ReadError::Middle(MiddleFailure::MemberBusy)) => Answer::Busy(SPIN_PAUSE_MS),
                         Err(error) => Answer::Failed(error.to_string()),
                     }
                 }

@@ -5,6 +5,7 @@ mod newest;
 mod outbox;
 mod reaching;
 mod rough_links;
+mod storms;
 
 use std::fmt::Debug;
 use std::time::Duration;

@@ -1,0 +1,114 @@
+//! A crowd at a group's swarm, whose members are short of CPU.
+
+use swarmpost_base::{MailboxId, NodeId, PublicKey};
+use swarmpost_map::NodeRole;
+use swarmpost_wire::mail::{Fetch, Op, Request};
+
+use super::*;
+
+/// A hundred and sixty reads a second.
+const TURN: Duration = Duration::from_millis(100);
+
+/// One swarm, which holds two groups and the mailboxes of the two people in them. Bob is away.
+struct Scene {
+    world: World,
+    alice: Worker,
+    bob: Worker,
+    hot: PublicKey,
+    hot_mailbox: MailboxId,
+    quiet: PublicKey,
+}
+
+impl Scene {
+    fn new(seed: u64) -> Self {
+        let mut world = world(seed, 6, 5);
+        world.allow_groups();
+        let [alice, bob] = [(); 2].map(|()| worker_on(&mut world, Profile::MOBILE));
+        let found = |world: &mut World, name| {
+            let (people, group) =
+                ([world.address(bob)], world.command(alice, |tx| tx.create_group(name)).unwrap());
+            world.command(alice, |tx| tx.add_members(&group, &people)).unwrap();
+            world.sync(&[alice]);
+            world.sync(&[bob]);
+            group
+        };
+        let hot = found(&mut world, "everyone");
+        let followed = world.look(bob, |tx| tx.incoming().mailboxes());
+        let hot_mailbox = followed.iter().find(|followed| followed.shared).unwrap().mailbox;
+        let quiet = found(&mut world, "team");
+        world.set_online(bob, false);
+        for group in [hot, quiet] {
+            world.command(alice, |tx| tx.post(&group, Message::text("news"), None)).unwrap();
+        }
+        world.sync(&[alice]);
+        Self { world, alice, bob, hot, hot_mailbox, quiet }
+    }
+
+    /// Gives each of `members` this many seconds of reads of the hot group.
+    fn storm(&mut self, members: &[NodeId], seconds: u32) {
+        for &member in members {
+            self.world.slow_cpu(member, TURN);
+            for _ in 0..seconds * 160 {
+                let request = Request { mailbox: self.hot_mailbox, op: Op::Fetch(Fetch::default()) };
+                self.world.ask(member, request, None);
+            }
+        }
+        // Only peeling tells the crowd from its neighbours, and that takes a third of the time.
+        self.world.run(seconds * SECOND / 3);
+    }
+
+    fn metric(&self, name: &str) -> u64 {
+        let members = self.world.nodes(NodeRole::Storage).into_iter();
+        let metrics = members.flat_map(|member| self.world.report(member).metrics);
+        metrics.filter(|metric| metric.0 == name).map(|metric| metric.1).reduce(|a, b| a + b).unwrap()
+    }
+}
+
+fn has_news(world: &World, worker: Worker, group: PublicKey) -> bool {
+    world.look(worker, |tx| tx.history(&group, None, 10)).iter().any(|entry| entry.message.text == "news")
+}
+
+#[test]
+fn a_reader_waits_out_a_crowd_with_no_failure_and_nothing_else_on_the_device_waits() {
+    let mut scene = Scene::new(1);
+    let letter = text(&mut scene.world, scene.alice, scene.bob);
+    scene.world.sync(&[scene.alice]);
+    let campaigns = scene.metric("replica_campaigns_total");
+    scene.storm(&scene.world.nodes(NodeRole::Storage), 14);
+    let Scene { ref mut world, alice, bob, hot, quiet, .. } = scene;
+    let events = [alice, bob].map(|worker| world.events(worker).len());
+    world.set_online(bob, true);
+    wait(world, "other mail", 3 * SECOND, |world| {
+        delivered(world, bob).contains(&letter) && has_news(world, bob, quiet)
+    });
+    // A send to one's own swarm is put off for up to 2.5 s after waking.
+    let answer = text(world, bob, alice);
+    wait(world, "an answer", 5 * SECOND, |world| delivered(world, alice).contains(&answer));
+    assert!(!has_news(world, bob, hot), "the storm is over too soon to show anything");
+
+    wait(world, "the hot group", 15 * SECOND, |world| has_news(world, bob, hot));
+    for (worker, before) in [alice, bob].into_iter().zip(events) {
+        let failed =
+            world.events(worker)[before..].iter().find(|event| matches!(event, Event::FetchFailed { .. }));
+        assert!(failed.is_none(), "{failed:?}");
+    }
+    assert_eq!(scene.metric("replica_campaigns_total"), campaigns);
+}
+
+#[test]
+fn a_queued_reader_does_not_wait_for_a_member_that_has_fallen_silent() {
+    let mut scene = Scene::new(2);
+    let members = scene.world.nodes(NodeRole::Storage);
+    scene.storm(&members, 14);
+    let Scene { mut world, bob, hot, hot_mailbox, .. } = scene;
+    world.set_online(bob, true);
+    world.run(3 * SECOND);
+    assert!(!has_news(&world, bob, hot));
+    let before = world.events(bob).len();
+    members.into_iter().for_each(|member| world.set_paused(member, true));
+    let gives_up =
+        |event: &Event| matches!(event, Event::FetchFailed { mailbox, .. } if *mailbox == hot_mailbox);
+    wait(&mut world, "the read to be given up", 5 * SECOND, |world| {
+        world.events(bob)[before..].iter().any(gives_up)
+    });
+}
