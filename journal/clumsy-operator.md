@@ -48,3 +48,6 @@ A seed can be in several rows. Most that never recovered ended before their last
 ## Wrong guesses
 
 - The first version believed a status that was asked half a second after a folder had been swapped. Nodes look once a second, so it now waits two.
+- It expected a relay to notice that its `data` had been replaced. A relay keeps no log, and finds out at its next start.
+- It was expected to find the most. Once the named faults were fixed it found the one about cards, and [the simulator](simulator.md#clones-foreign-disks-and-restores) ten. Those showed once in
+  thousands of seeds, and this runs hundreds. What it is good for is advice that does not work, which the simulator cannot see.

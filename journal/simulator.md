@@ -110,11 +110,15 @@ What it then found in the fixes. Seed numbers are those of the commit.
 | 80eda2e, 5343 | a shard was stranded with no way back | a repeated `accept-loss` was signed after the first new history had taken mail and moved | a repeat changes nothing while the founder can work |
 | a1e3097, 444, 6407, 8769 | **a bad log spread to a good member** | everything was restored, and later one node got a newer backup. Both futures had used the same terms, so different entries passed for a match | a candidate that is not current skips a random number of terms |
 | a1e3097, 277 | a node was never ready again | the same, but it was a member only by its own log, so no leader spoke to it | holders tell an asker that it has diverged |
+| 5ea7b21, 126261 and three more | the same, in a shard that had taken little mail | the holders' logs were too short to see the difference | the asker checks their answers too |
+| 5ea7b21, 117374, 196781 | a member was never refilled | the later backup held a tombstone | a holder that never had that configuration says so, and a leader proves it by committing an entry |
+| 5ea7b21, 153762 | a shard stayed stranded after `accept-loss` | a repeat came while the founder was reopening its log, and chose another, whose copy had just been set aside | a repeat is refused while a copy is opening |
 | before a1e3097, 160 | a directory node exited | its diverged log was set aside, and it applied the new one to the old state | it forgets what it read |
 | 80eda2e, 15939 | a member panicked at each start | a backup was copied over a later log, and two segments had one number | such a log is refused |
 | before 6751884, 3 of 5,000 | a copy counted as current with its files gone | they were deleted just before a new segment began, and only the last segment was checked | it is checked before it is closed too |
 
 Those about the lost future came from one line: backups that are taken in a disaster go into the pool that later faults restore from.
+Each fix left a sibling, so whole restores were made eighteen times as likely for a few thousand seeds at a time. That found in minutes what took 100,000 ordinary seeds.
 
 The first fix for the panic refused any two segments with one number. The log's own crash test failed at once: a crash can leave such a pair, past the end.
 

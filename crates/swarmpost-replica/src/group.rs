@@ -147,7 +147,7 @@ impl Group {
             Body::Ballot(ballot) => self.on_ballot(node, from, note.standing, ballot),
             Body::AskRead { id } => self.on_ask_read(node, from, id),
             Body::ReadAt { id, commit } => self.on_read_at(id, commit),
-            Body::AskWhere(commit) => self.on_ask_where(node, from, commit),
+            Body::AskWhere(theirs) => self.on_ask_where(node, from, theirs),
             Body::Diverged => self.on_diverged(from),
             Body::Where(whereabouts) => self.on_where(node, from, whereabouts),
             Body::Fetch(position) => self.on_fetch(node, from, position),
