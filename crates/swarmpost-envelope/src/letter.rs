@@ -9,6 +9,8 @@ use crate::{Address, Content, Manifest, Message, OpenError, Opened, Packing, Sta
 
 /// How many variants [`Said`] has.
 const KINDS: u8 = 6;
+/// How many of them come before the compressed ones.
+const PLAIN_KINDS: u8 = 4;
 /// The kinds, dictionaries and codecs that this release knows. A head with a later one is kept for a release that does.
 pub(crate) const FORMS: u8 = KINDS + Dictionary::COUNT + Codec::ALL.len() as u8;
 
@@ -79,7 +81,8 @@ struct FirstVersion {
     parts: Option<Parts>,
 }
 
-pub(crate) fn encode(from: &Address, stamp: Stamp, content: &Content) -> Vec<u8> {
+/// Returns the letter, and whether it is compressed.
+pub(crate) fn encode(from: &Address, stamp: Stamp, content: &Content) -> (Vec<u8>, bool) {
     let heading = Heading {
         from: from.0,
         device: stamp.device.to_le_bytes(),
@@ -106,9 +109,10 @@ pub(crate) fn encode(from: &Address, stamp: Stamp, content: &Content) -> Vec<u8>
         }
         Content::Group(event) => (codec::encode(&Said::Group(event)), false),
     };
+    let is_compressed = said[0] >= PLAIN_KINDS;
     said[0] |= if stamp.has_checked_address { HAS_CHECKED_ADDRESS } else { 0 };
     said[0] |= if urgent { IS_URGENT } else { 0 };
-    [codec::encode(&heading), said].concat()
+    ([codec::encode(&heading), said].concat(), is_compressed)
 }
 
 /// The sender that a letter names.

@@ -56,6 +56,6 @@ fn the_published_text_lengths_are_the_most_that_fit() {
         |to, len| seal(&sender, to, id, stamp, &Message::text("x".repeat(len))).unwrap()[0].body.len();
     for (to, len, bytes) in [(&person, 98, 256), (&person, 225, 384), (&group, 128, 256), (&group, 256, 384)]
     {
-        assert_eq!((sealed(to, len), sealed(to, len + 1)), (bytes, bytes + 64));
+        assert_eq!((sealed(to, len), sealed(to, len + 1)), (bytes, bytes + 128));
     }
 }

@@ -7,7 +7,7 @@ use lepton_jpeg::{EnabledFeatures, SingleThreadPool, decode_lepton, encode_lepto
 
 use crate::{guard::guarded, jpeg};
 
-/// A larger picture goes as it is. Each pixel takes up to 6 bytes of memory.
+/// A larger picture goes as it is. Each pixel takes up to 6 bytes of memory, or 12 if there are several scans.
 const PIXELS_MAX: usize = 26_000_000;
 /// Only a nearly blank picture has more for each packed byte.
 const PIXELS_PER_BYTE_MAX: usize = 256;
@@ -82,7 +82,8 @@ fn check_segments(mut segments: &[u8], packed_bytes: usize) -> Option<()> {
             pixels = pixels.max(width.next_multiple_of(16).checked_mul(height.next_multiple_of(16))?);
         }
     }
-    (pixels <= PIXELS_MAX.min(packed_bytes.saturating_mul(PIXELS_PER_BYTE_MAX)) && scans <= SCANS_MAX)
+    let pixels_max = if scans > 1 { PIXELS_MAX / 2 } else { PIXELS_MAX };
+    (pixels <= pixels_max.min(packed_bytes.saturating_mul(PIXELS_PER_BYTE_MAX)) && scans <= SCANS_MAX)
         .then_some(())
 }
 

@@ -1,0 +1,60 @@
+# Compression: each message alone
+
+## Problem
+A returning worker's link was full for all of a catch-up, and a 219-byte text cost 489 bytes on it. Only fewer bytes could bring the text sooner.
+Most messages are too short to teach a compressor anything, and state shared between messages would let one message's size betray another's.
+
+## Codecs for short text
+Packed size over plain, for texts of 40 to 400 bytes from a public corpus (TICO-19, Tatoeba and the African Storybook), 600 in each language.
+The dictionaries' material was model-written, once, without opening that corpus's texts, and was not changed after measuring. It has 4 to 9 kB for each language. Its writer knew the corpus's subjects (health, stories, weather and earthquake reports), so other text may do worse.
+
+| | en | fr | es | ar | sw | uk | ht |
+|---|---|---|---|---|---|---|---|
+| zstd 19, no dictionary | 0.69 | 0.72 | 0.71 | 0.63 | 0.67 | 0.66 | 0.70 |
+| the material as a raw dictionary | 0.60 | 0.59 | 0.60 | 0.50 | 0.58 | 0.48 | 0.61 |
+| **with entropy tables too** | 0.50 | 0.48 | 0.49 | 0.40 | 0.50 | 0.38 | 0.49 |
+| the best of the other languages' dictionaries | 0.63 | 0.62 | 0.61 | 0.64 | 0.63 | 0.66 | 0.62 |
+| PPMd, order 5, primed with the material (estimated from `pyppmd`, 150 texts) | 0.40 | 0.36 | 0.39 | 0.29 | 0.38 | 0.27 | 0.38 |
+
+- The guess was that so little material would give about 0.6, and miss. The tables, 140 bytes each, matter as much as the words: a short text cannot afford its own Huffman table.
+  They must come from text that is held out of the dictionary, or zstd sees only matches.
+- zstd's frame and block headers are 9 bytes that a reader can rebuild, so they do not travel. That is 4 points on these texts.
+- PPMd would save 24 bytes more of about 330. The library cannot copy a primed model, so every message would replay the material, at about 1 ms on each side, and resume a range coder in mid-stream. It was not built.
+
+| reports | zstd 19 | with the reports' dictionary | Brotli | PPMd, order 6 |
+|---|---|---|---|---|
+| 1 to 6 kB | 0.282 | **0.265** | 0.247 | 0.259 |
+| 15 to 60 kB | **0.209** | 0.212 | 0.188 | 0.179 |
+
+A second codec would save about 1% of a catch-up, and be one more parser of strangers' bytes.
+
+## Padding
+Mean stored bytes, and the entropy of the size, over all seven languages.
+
+| | 40 to 400 bytes | bits | single lines | bits |
+|---|---|---|---|---|
+| before: uncompressed, steps of 128 | 443 | 1.87 | 306 | 1.19 |
+| compressed, steps of 128 | 321 | 1.00 | 269 | 0.48 |
+| steps of 64 | 292 | 1.61 | 226 | 1.38 |
+| **steps of 64, from 256** | 295 | 1.38 | 264 | 0.54 |
+| the same, with no dictionary for the language | 329 | 1.83 | 271 | 0.86 |
+| steps of 32, from 256 | 285 | 1.82 | 261 | 0.63 |
+| none | 260 | 7.38 | 204 | 6.41 |
+
+Plain steps of 64 show more of a single line than before, so the smallest size stays 256. Steps of 32 pass only with a dictionary. The first version (`e6e7e75`) gave the finer steps to
+uncompressed heads too, which then showed a bit more than before; they now keep 128. A script that barely compresses, such as Chinese, was not measured, and may show more.
+
+The envelope lost one byte for a plain text, its absent label. What remains is keys, a signature and a tag ([envelope.md](envelope.md)), and an ID in the page. None can go without a guarantee.
+
+## Head or parts
+One plan put a file in the head if it packed to under 2 kB. The plain size decides instead, as before. A head is stored unpacked and outside the disk budget, so it must not unpack to more than a head could hold.
+A report of 15 kB that packs to 1.5 kB pays about 200 bytes and a request for that.
+
+## Strangers' bytes
+- **Unpacking a file when its last part arrives** would hold the store's lock for a quarter of a second for each megabyte of JPEG. A crash there would repeat at every start.
+  So parts stay packed in the store, and whoever reads one unpacks it. The price is that a file which its sender packed wrongly counts as delivered, and fails when it is read.
+- **Lepton trusts its header.** It fills a buffer of whatever 32-bit length the header names, and decodes as many overlapping partitions and scans as it lists. Its own limits cover only the picture's sides and the file's size.
+  The header is therefore walked first. A child process with resource limits would have served the command, but not the library or a phone.
+- It also panics on some headers, so release builds now unwind, and a hook aborts on every panic outside a codec.
+- It writes the commit that it was built in into each file. That would have named the sender's build and changed parts' keys, so it is zeroed.
+- A message that is cancelled and queued again may have parts in the swarm already. Packing it otherwise would leave a mixture that nobody can open, so it gets the packing that it had.

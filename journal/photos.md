@@ -1,0 +1,41 @@
+# Photos: fewer pixels, a better encoder, and a preview
+
+## Problem
+Photos were 4.5% of messages and 82% of the bytes. A phone's picture went as it was, with its position inside, and nothing of it showed until the last part was in.
+
+## The default
+Ten photographs of 1,600 pixels and a mean of 165 kB, from CLIC 2025 and `ianare/exif-samples`, and a drawn page with 8, 10 and 12-point print, blur and noise.
+Sizes are kB after `mozjpeg-rs` with trellis quantisation and then Lepton. The judgments are a model's, from crops side by side.
+
+| long side, quality | photographs: mean, most | the page | how it looks |
+|---|---|---|---|
+| 1,024, 40 | 28, 45 | 71 | 8-point digits blur into each other; textures go |
+| 1,024, 60 | 40, 64 | 98 | small print is soft |
+| 1,024, 70 | 49, 78 | 116 | not looked at |
+| **1,280, 45** | 44, 72 | 110 | 8-point print is plain; little blocking |
+| 1,600, 30 | 46, 74 | 116 | the sharpest print; blotches on smooth surfaces |
+| 1,600, 45 | 66, 104 | 152 | not looked at |
+| 1,024, WebP at 55, without Lepton | 46, 85 | 125 | not looked at |
+
+The expectation was that 65 kB would buy only 1,024 pixels. The better encoder buys 1,280. Quality falls from 55 to 45 and 35 until the picture fits, but the size never does:
+a page of print is among the largest pictures, and the one that needs its pixels most. So such a page misses 65 kB.
+
+JPEG won over WebP because any program opens what arrives, both libraries are Rust and build for a browser, and originals need Lepton anyway. Lepton takes a JPEG to about 0.76.
+
+## Previews
+Bytes for the same photographs.
+
+| | least, most | how it looks |
+|---|---|---|
+| JPEG, 96 pixels, quality 15 | 381, 610 | not looked at |
+| JPEG, 96 pixels, quality 40 | 521, 1,035 | the subject is plain |
+| JPEG, 128 pixels, quality 25 | 533, 1,138 | plainer, and blockier |
+| WebP, 96 pixels, quality 30 | 242, 966 | as JPEG at 40, and smoother |
+
+WebP would save about 250 bytes a picture, which is half a second of a three-day overview on `geo`, and needs a C library that does not build for a browser.
+The preview is a JPEG at quality 30, of the largest of 160, 128, 112 and 96 pixels that fits 1,100 bytes. The recipient never decodes it, and only checks its header before a browser does.
+
+## What was nearly missed
+- The decoder fills a JPEG that is cut short with grey, and reports nothing. Such a file is refused first.
+- A phone with no fix still writes position tags, with zeros. Those are not a location.
+- A transparent screenshot would have turned black, so it is laid on white.
