@@ -25,8 +25,8 @@ The idle hour is 300 s scaled up, so it counts the send link's handshake and the
 
 | in the simulator, or on a simulated clock | |
 |---|---|
-| an hour of outages on `geo` and `edge` | at most 4 dials, and 54 kB of probes sent |
-| guards given up in 100 throttled and blacked-out downloads, half without packet statistics | at most 1 |
+| an hour of outages on `geo` and `edge` | one dial, and 51 kB of probes sent |
+| guards given up in 100 throttled and blacked-out downloads, half without packet statistics | 0 |
 | from a guard's death in mid-download to the next dial, on `geo` | 1.6 s; by its rule, 1.8 s at `dcf1e50` |
 | from the end of a 20 s outage to more data, with one probe | 1.4 s |
 | an idle hour: `mobile`; `geo`; `edge`; `awful` | 35; 36; 38; 48 kB, against 36; 37; 39; 51 |
@@ -42,7 +42,7 @@ The idle hour is 300 s scaled up, so it counts the send link's handshake and the
 
 ## Seeds
 
-The simulator's worker tests failed on 10 of 20 shifts of their seeds (`SWARMPOST_SEED_SHIFT`). One cause was the system's: with six of seven send guards dead, it went round its own three again before it had tried the rest,
+The simulator's worker tests failed on 11 of 20 shifts of their seeds (`SWARMPOST_SEED_SHIFT`). One cause was the system's: with six of seven send guards dead, it went round its own three again before it had tried the rest,
 and backed off although its other link worked. One test overflowed on a key's serial. The rest held a single run to a limit near its median, on a link that loses packets at random; they now judge the median of several, and bound the worst.
 
 ## Sending twice
