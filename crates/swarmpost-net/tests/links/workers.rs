@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use swarmpost_link::quinn::AsyncUdpSocket;
 use swarmpost_link::{Connecting, Dialer, GuardEvent, STREAMS_MAX, Sockets, SystemSockets};
-use swarmpost_map::{Contact, Pass};
+use swarmpost_map::{Contact, Duty, Pass};
 use swarmpost_net::{Listener, PeerLinks, Services, WorkerLinks};
 use swarmpost_service::LinkEvent;
-use swarmpost_wire::link::{Notice, StreamId};
+use swarmpost_wire::link::{Hello, LinkId, Notice, Obstacle, StreamId, Target};
 use tokio::sync::mpsc;
 
 use crate::guard::{self, PASS, Worker};
@@ -118,4 +118,37 @@ async fn an_oversized_onion_ends_the_link() {
         worker.ask(1 << 20, 1, false);
         assert!(matches!(next(&mut endings).await, LinkEvent::Closed));
     }
+}
+
+/// A device with IPv6 alone.
+struct OnlyV6;
+
+impl Sockets for OnlyV6 {
+    fn packet_socket(&self, guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+        match guard {
+            SocketAddr::V4(_) => Err(io::ErrorKind::NetworkUnreachable.into()),
+            SocketAddr::V6(_) => SystemSockets::default().packet_socket(guard),
+        }
+    }
+
+    fn connect(&self, _: SocketAddr) -> Connecting {
+        Box::pin(std::future::ready(Err(io::ErrorKind::NetworkUnreachable.into())))
+    }
+}
+
+#[tokio::test]
+async fn a_device_with_only_ipv6_uses_that_address_or_is_told_that_it_has_no_route() {
+    let socket = WorkerLinks::bind("[::1]:0".parse().unwrap()).unwrap();
+    let (v4, v6) = ("127.0.0.1:9".parse().unwrap(), socket.local_addr().unwrap());
+    let (sender, events) = mpsc::channel(64);
+    let _endings = guard::serve(WorkerLinks::new(&key(1), socket, 8, sender).unwrap(), events);
+    let first_event = async |addresses| {
+        let ((sender, mut events), target) =
+            (mpsc::channel(8), Target::Relay { key: key(1).public(), addresses });
+        let hello = Hello { pass: PASS, duty: Duty::Read, map_version: None };
+        let _link = Dialer::new(Arc::new(OnlyV6)).dial(LinkId(1), target, hello, sender);
+        next(&mut events).await.1
+    };
+    assert!(matches!(first_event(vec![v4, v6]).await, GuardEvent::Up { .. }));
+    assert!(matches!(first_event(vec![v4]).await, GuardEvent::Closed(Obstacle::NoRoute)));
 }
