@@ -6,6 +6,6 @@ mod network;
 mod operator;
 mod process;
 
-pub use network::{LocalNetwork, Plan};
+pub use network::{LocalNetwork, Plan, draw_address};
 pub use operator::Operator;
 pub use process::LocalNode;

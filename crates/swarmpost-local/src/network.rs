@@ -227,7 +227,7 @@ fn node_folder(folder: &Path, node: NodeId) -> PathBuf {
 
 /// Each network gets a loopback address of its own, and ports below the ephemeral range, so networks never compete for a
 /// port, even while one is down. Only Linux has more than one loopback address.
-fn draw_address() -> SocketAddr {
+pub fn draw_address() -> SocketAddr {
     let ip = match cfg!(target_os = "linux") {
         true => Ipv4Addr::new(127, rand::random_range(128..255), rand::random(), rand::random_range(1..255)),
         false => Ipv4Addr::LOCALHOST,

@@ -1,25 +1,54 @@
 //! Groups that the released program made, on the network that it left. `releases/make-groups` says what had been done.
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 
 use swarmpost_directory::admin::Request;
-use swarmpost_local::LocalNetwork;
+use swarmpost_local::{LocalNetwork, Operator, draw_address};
 use swarmpost_map::{Duty, NodeRole};
+use swarmpost_node::Config;
 use tempfile::TempDir;
 
 use crate::harness::*;
 
-/// Starts the released nodes' folders with this program, and admits the middles that they lack.
+/// Gives the nodes addresses that no other run has, and returns their new cards.
+fn readdress(folder: &Path) -> Vec<String> {
+    let (old, new) = (Config::load(&folder.join("nodes/n1")).unwrap().address, draw_address());
+    let edit = |node: std::io::Result<std::fs::DirEntry>| {
+        let node = node.unwrap().path();
+        let (config, file) = (Config::load(&node).unwrap(), node.join("node.toml"));
+        let mut text = std::fs::read_to_string(&file).unwrap();
+        for address in [config.address, config.metrics.unwrap()] {
+            let moved = SocketAddr::new(new.ip(), new.port() + (address.port() - old.port()));
+            text = text.replace(&address.to_string(), &moved.to_string());
+        }
+        std::fs::write(file, text).unwrap();
+        Config::load(&node).unwrap().check().unwrap().to_string()
+    };
+    folder.join("nodes").read_dir().unwrap().map(edit).collect()
+}
+
+/// Starts the released nodes' folders with this program, at new addresses, and admits the middles that they lack.
 async fn upgraded(folder: &Path) -> LocalNetwork {
+    let cards = readdress(folder);
     let mut network = LocalNetwork::open(folder, Path::new(PROGRAM)).unwrap();
     for role in [NodeRole::Directory, NodeRole::Relay, NodeRole::Storage] {
         network.nodes_with(role).into_iter().for_each(|node| network.node(node).start().unwrap());
     }
+    let mut renumber = Command::new(PROGRAM);
+    renumber
+        .args(["network", "renumber", "--shared-address", "--timeout", "5s", "--dir"])
+        .arg(folder)
+        .args(cards);
+    // It tells only the nodes that listen already.
+    eventually(|| renumber.output().unwrap().status.success());
+    network.operator = Operator::open(folder).unwrap();
     network.wait_until(|status| status.founded).await.unwrap();
     let cards = [(); 2].map(|()| network.add_node(NodeRole::Relay).unwrap().1);
     network.operator.ask(&Request::AdmitAs(Duty::Middle, cards.into())).await.unwrap();
     network.up().await.unwrap();
+    network.refresh_invite_file().await.unwrap();
     network
 }
 
@@ -28,7 +57,7 @@ fn released_groups_move_whole_with_their_waiting_and_queued_posts() {
     let (folder, archive) =
         (TempDir::new().unwrap(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases/0.1.0-groups.tar.gz"));
     assert!(Command::new("tar").args(["-xzf", archive, "-C"]).arg(folder.path()).status().unwrap().success());
-    let _network = tokio::runtime::Runtime::new().unwrap().block_on(upgraded(&folder.path().join("network")));
+    let network = tokio::runtime::Runtime::new().unwrap().block_on(upgraded(&folder.path().join("network")));
     let [ann, backup, bob, carol, dan, erin] =
         ["ann", "ann-backup", "bob", "carol", "dan", "erin"].map(|name| {
             let worker = Worker {
@@ -37,6 +66,7 @@ fn released_groups_move_whole_with_their_waiting_and_queued_posts() {
                 passphrase_file: None,
                 environment: Vec::new(),
             };
+            worker.ok(&["rejoin", "--invite", network.invite_file().to_str().unwrap()]);
             Worker { address: worker.ok(&["address"]).trim_end().to_owned(), ..worker }
         });
 
