@@ -41,6 +41,22 @@ These were reasoned through. Only the chosen one was built.
 - Seed 1,818: a member who was added again, and left before hearing of it, named their old seat and stayed. A new leave now ends whatever seat its first look finds, unless the history shows that they were out in between.
 - The first 800 seeds found two faults. A leaver's notice went to an admin who was being replaced, and waited a week to be repeated. A file that a member was fetching as they left was marked lost, and stayed so when they were added again.
 
+## What 100,000 seeds found
+27 failed on 5ea7b21. Each was replayed there with every tracker's state logged.
+
+| seeds | cause | what changed |
+|---|---|---|
+| 4 leaks after a restore | The member who was putting a removal back met five unreachable members. The keeper counted those as refusals, called the `sync` done, and backed off, doubling towards five minutes. A stale device posted meanwhile | Unreachable members take the ordinary retry. A fetch is not done while a group waits to be opened or put back |
+| 2 members who were never invited | An admin's addition was taken, the answer was lost, and they were removed or demoted. Their device said "rejected" | It keeps its attempt, and looks for it among the ancestors of the record in force, which needs no key |
+| 9 changes undone or not made | A backup carried out a rejected change, or a stale device's leave was dropped in silence | Rejections take a record; the leave is rejected aloud |
+| 12 posts unsaved or unread | After a power cut the simulator's middles hold dead connections for 15 s. The checker's six syncs took under 5 s, and in eight seeds the post was saved after the last fetch | The checker. The last sync counts only if it began after those 15 s, and saved nothing new |
+
+The first guess for the leaks was that no protocol could prevent them. That holds until a member who knows better has reached the swarm, but here one had, and their `sync` had said that all was done.
+
+## An invitation's timing
+An invitation was stored 0 to 20 ms after its record, so a node with both mailboxes read off who joined. It now takes the random delay of a send after a fetch. The delay counts from the cause, not from when a notice's turn comes,
+or 20,000 invitations, 64 at a time, would take seven minutes. A delay of minutes would hide far more, but a device is seldom online that long, and `--wait` could not wait for it.
+
 ## What is left
 After a restore, an admin who knew nothing of the lost records can build on the old one. Making the swarm prefer the longer branch would undo a change that had been reported done. So its branch stands,
 admins who knew better make their changes again, and members who knew of a lost removal hold their posts. A member who knew nothing posts as usual.

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swarmpost_base::Moment;
-use swarmpost_mail::social::{Task, TaskName};
+use swarmpost_mail::social::{Task, TaskName, Urgency};
 use swarmpost_mail::{Result, Tx};
-use swarmpost_wire::mail::{Op, Reply};
+use swarmpost_wire::mail::{Op, Refusal, Reply};
 use swarmpost_wire::record::RecordPage;
 
 use crate::exchange::{Exchange, Heard};
@@ -29,6 +29,8 @@ const REST_FIRST: Duration = Duration::from_millis(100);
 const REST_MAX: Duration = Duration::from_mins(5);
 /// After this many refusals nobody is kept waiting for the work. Losing a race to another admin is one.
 const REFUSALS_AWAITED: u32 = 5;
+/// After this many tries in a row that found no member to answer, only a fetch waits on. Each member has had one.
+const MISSES_AWAITED: usize = 5;
 
 #[derive(Default)]
 pub(crate) struct Keeper {
@@ -36,7 +38,7 @@ pub(crate) struct Keeper {
     looked_at: Option<Moment>,
     is_hurried: bool,
     jobs: BTreeMap<TaskName, Job>,
-    /// Rises whenever [`Keeper::is_settled`] may have changed.
+    /// Rises whenever [`Keeper::is_flushed`] or [`Keeper::is_fetched`] may have changed.
     pub revision: u64,
 }
 
@@ -46,9 +48,11 @@ struct Job {
     task: Option<Task>,
     pages: Vec<RecordPage>,
     refusals: u32,
-    /// Whether only somebody else can move it on.
-    is_stuck: bool,
+    misses: usize,
+    urgency: Urgency,
     answered_at: Option<Moment>,
+    /// The time drawn for a write that must not show what caused it.
+    held_until: Option<Moment>,
     /// A device that only sends opens its read link late, unless it is asked to.
     has_asked_for_link: bool,
 }
@@ -72,10 +76,15 @@ impl Keeper {
         self.wake();
     }
 
-    /// Whether all is done that can be, with the notices or apart from them.
-    pub(crate) fn is_settled(&self, with_notices: bool) -> bool {
-        let mut jobs = self.jobs.iter().filter(|(name, _)| with_notices || !is_notice(name));
-        self.looked_at.is_some() && jobs.all(|(_, job)| job.is_given_up())
+    /// Whether all is done that can be for now.
+    pub(crate) fn is_flushed(&self) -> bool {
+        self.looked_at.is_some() && self.jobs.values().all(|job| job.is_given_up() || job.is_cut_off())
+    }
+
+    /// The same apart from the notices. A group that cannot be read yet is waited for, as a mailbox is.
+    pub(crate) fn is_fetched(&self) -> bool {
+        let is_over = |job: &Job| job.is_given_up() || job.is_cut_off() && job.urgency != Urgency::Reading;
+        self.looked_at.is_some() && self.jobs.iter().all(|(name, job)| is_notice(name) || is_over(job))
     }
 
     pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
@@ -102,14 +111,16 @@ impl Keeper {
             self.jobs.retain(|name, job| job.exchange.is_open() || tasks.contains_key(name));
             tasks
                 .into_iter()
-                .for_each(|(name, is_stuck)| self.jobs.entry(name).or_default().is_stuck = is_stuck);
+                .for_each(|(name, urgency)| self.jobs.entry(name).or_default().urgency = urgency);
             (self.looked_at, self.revision) = (Some(now), self.revision + 1);
         }
         if network.link().or(network.send_link()).is_none() {
             return Ok(());
         }
         let mut room = [OTHERS_OPEN_MAX, if is_mail_leaving { 0 } else { NOTICES_OPEN_MAX }];
-        for name in self.jobs.iter().filter(|(_, job)| job.exchange.is_open()).map(|(name, _)| name) {
+        for (name, job) in self.jobs.iter().filter(|(_, job)| job.exchange.is_open()) {
+            // A stream may bring the record before the answer comes.
+            job.note_cause(network, now);
             room[usize::from(is_notice(name))] = room[usize::from(is_notice(name))].saturating_sub(1);
         }
         for (name, job) in &mut self.jobs {
@@ -133,6 +144,7 @@ impl Keeper {
     ) -> Result<()> {
         let Some(job) = self.jobs.get_mut(&name) else { return Ok(()) };
         let Some(task) = &job.task else { return Ok(()) };
+        job.note_cause(network, now);
         let mut is_refused = false;
         self.revision += 1;
         let failure = job.exchange.hear(network, now, report, |reply| match reply {
@@ -156,8 +168,19 @@ impl Keeper {
         if let Some(Failure::Declined(refusal)) = &failure {
             tx.groups().take_reply(task, &Reply::Declined(refusal.clone()))?;
         }
-        if is_refused || matches!(failure, Some(Failure::Declined(_) | Failure::Member)) {
-            job.rest(now);
+        match failure {
+            // These say nothing of the request, so the retry's own back-off serves.
+            Some(
+                Failure::Member
+                | Failure::Declined(
+                    Refusal::NoQuorum | Refusal::Elsewhere(_) | Refusal::Damaged | Refusal::Busy { .. },
+                ),
+            ) => job.misses += 1,
+            Some(Failure::Declined(_)) => job.rest(now),
+            Some(_) if is_refused => job.rest(now),
+            Some(_) => {}
+            None if job.exchange.is_open() => {}
+            None => (job.misses, job.held_until) = (0, None),
         }
         if !job.exchange.is_open() {
             self.wake();
@@ -168,12 +191,22 @@ impl Keeper {
 
 impl Job {
     fn due_at(&self) -> Option<Moment> {
-        let rested = self.answered_at.filter(|_| self.is_stuck).map(|at| at + REST_MAX);
-        self.exchange.due_at().map(|at| at.max(rested.unwrap_or_default()))
+        let rested = self.answered_at.filter(|_| self.urgency == Urgency::Stuck).map(|at| at + REST_MAX);
+        self.exchange.due_at().map(|at| at.max(rested.max(self.held_until).unwrap_or_default()))
     }
 
     fn is_given_up(&self) -> bool {
-        self.refusals >= REFUSALS_AWAITED || self.is_stuck && self.answered_at.is_some()
+        self.refusals >= REFUSALS_AWAITED || self.urgency == Urgency::Stuck && self.answered_at.is_some()
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.misses >= MISSES_AWAITED
+    }
+
+    fn note_cause(&self, network: &mut Network, now: Moment) {
+        if let Some(Task { name: TaskName::Group(_) | TaskName::List, request, .. }) = &self.task {
+            network.note_cause(now, &request.mailbox);
+        }
     }
 
     fn ask(&mut self, tx: &Tx, network: &mut Network, now: Moment, name: TaskName) -> Result<()> {
@@ -182,6 +215,12 @@ impl Job {
             self.rest(now);
             return Ok(());
         };
+        if self.held_until.is_none() && is_sequel(name, &request.op) {
+            self.held_until = network.draw_sequel(&request.mailbox);
+            if self.held_until.is_some_and(|until| until > now) {
+                return Ok(());
+            }
+        }
         let is_read = request.op.is_read();
         if is_read && network.link().is_none() && !std::mem::replace(&mut self.has_asked_for_link, true) {
             network.hurry();
@@ -218,6 +257,14 @@ impl Job {
         let until = now + REST_FIRST.saturating_mul(1 << self.refusals.min(16)).min(REST_MAX);
         self.exchange.retry.put_off(until.max(self.exchange.retry.due_at()));
         self.refusals += 1;
+    }
+}
+
+/// Whether a request writes, somewhere else, what follows from a group's record. A lease's renewal has no slots.
+fn is_sequel(name: TaskName, op: &Op) -> bool {
+    match (name, op) {
+        (TaskName::List, Op::PutRecord(put)) => !put.slots.is_empty(),
+        _ => is_notice(&name),
     }
 }
 

@@ -248,14 +248,14 @@ impl Engine {
     /// Whether the last [`Engine::fetch`] is done, attachments aside. An error says why waiting will not help.
     pub fn is_fetched(&self) -> Result<bool> {
         self.check_health()?;
-        Ok(self.work.keeper.is_settled(false) && self.work.reader.is_fetched()?)
+        Ok(self.work.keeper.is_fetched() && self.work.reader.is_fetched()?)
     }
 
     /// Whether all that waits to be sent, changes to groups too, is saved or has been refused. An error says why waiting
     /// will not help.
     pub fn is_flushed(&self) -> Result<bool> {
-        let is_flushed = self.work.keeper.is_settled(true)
-            && self.store.read(WallTime(0), |tx| tx.outgoing().is_settled())?;
+        let is_flushed =
+            self.work.keeper.is_flushed() && self.store.read(WallTime(0), |tx| tx.outgoing().is_settled())?;
         if is_flushed { Ok(true) } else { self.check_health().map(|()| false) }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use swarmpost_base::limits::PART_BYTES_MAX;
-use swarmpost_base::{Moment, NodeId, Random, SigningKey};
+use swarmpost_base::{MailboxId, Moment, NodeId, Random, SigningKey};
 use swarmpost_map::{Duty, WorkerMap};
 use swarmpost_wire::link::{Down, LinkId, Notice, Obstacle, StreamId, TWICE_BYTES_MAX, duty_of};
 use swarmpost_wire::mail::{self, Refusal};
@@ -341,6 +341,18 @@ impl Network {
         self.requests[place(Duty::Read)].rest(stream, resting);
     }
 
+    /// See [`Discretion::note_cause`].
+    pub(crate) fn note_cause(&mut self, now: Moment, mailbox: &MailboxId) {
+        if let Some(map) = self.map_cache.map() {
+            self.discretion.note_cause(now, map, mailbox);
+        }
+    }
+
+    /// See [`Discretion::draw_sequel`]. It takes a map.
+    pub(crate) fn draw_sequel(&mut self, mailbox: &MailboxId) -> Option<Moment> {
+        Some(self.discretion.draw_sequel(self.map_cache.map()?, mailbox, &mut self.random))
+    }
+
     pub(crate) fn succeed(&mut self, retry: &mut Retry) {
         self.budget.succeed(retry);
     }
@@ -353,6 +365,7 @@ impl Network {
         failure: &Failure,
         [middle, member]: [NodeId; 2],
     ) {
+        tracing::debug!(%failure, %middle, %member, "a request failed");
         self.budget.fail(now, retry, failure, &mut self.random);
         // What a member says is sealed, and must not show in the choice of middles.
         if matches!(failure, Failure::Middle | Failure::Member | Failure::Silence) {

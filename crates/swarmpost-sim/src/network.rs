@@ -13,7 +13,7 @@ use crate::{World, copies::Witness};
 // The node's own timings.
 pub(crate) const CONNECT_WAIT: Duration = Duration::from_secs(3);
 /// That of a copy connection. A live one gives up sooner, so frames come later here than they really can.
-const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(15);
+pub(crate) const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(15);
 const BACKOFF_FIRST: Duration = Duration::from_millis(40);
 const DEMAND_BACKOFF_MAX: Duration = Duration::from_millis(200);
 const WARM_BACKOFF_MAX: Duration = Duration::from_secs(2);

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use swarmpost_base::PublicKey;
+use swarmpost_base::{MailboxId, Moment, PublicKey};
 use swarmpost_client::social::{GROUPS_MAX, GroupEventKind, GroupSummary, InputError, Membership};
-use swarmpost_client::{Address, Error, Event, Identity, Message, Receive, Row, State};
+use swarmpost_client::{Address, Error, Event, Identity, Message, Receive, Row, State, Tx};
+use swarmpost_map::{Duty, NodeRole};
 use swarmpost_sim::{Profile, Worker, World, run_group_seeds};
 
 const DAY: Duration = Duration::from_hours(24);
@@ -59,6 +60,27 @@ fn await_saved(world: &mut World, worker: Worker, row: Row) -> Duration {
         world.events(worker).iter().any(is_saved)
     });
     world.time() - start
+}
+
+/// Syncs again while the worker says that something is unsent, as after a power cut, when few members can be reached.
+fn sync_whole(world: &mut World, worker: Worker, group: PublicKey) {
+    let deadline = world.time() + Duration::from_secs(30);
+    world.sync(&[worker]);
+    while world.look(worker, |tx| {
+        Ok(tx.unfinished_changes(&group)? != [0; 3] || tx.outgoing().has_mail(&MailboxId(group))?)
+    }) {
+        assert!(world.time() < deadline, "{worker:?} still has something unsent");
+        world.sync(&[worker]);
+    }
+}
+
+/// When each write that a worker has made after `since` began, and its mailbox.
+fn writes(world: &World, worker: Worker, since: usize) -> Vec<(Moment, MailboxId)> {
+    let write = |event: &Event| match *event {
+        Event::Path { mailbox, duty: Duty::Send, started, .. } => Some((started, mailbox)),
+        _ => None,
+    };
+    world.events(worker)[since..].iter().filter_map(write).collect()
 }
 
 #[test]
@@ -219,7 +241,11 @@ fn groups_past_a_limit_wait_to_be_joined_and_a_restored_device_gets_all_that_wer
 
 #[test]
 fn a_member_holds_their_posts_until_a_removal_that_a_fork_lost_is_made_again() {
-    let mut world = World::for_groups(6);
+    (0..8).for_each(hold_posts_through_a_fork);
+}
+
+fn hold_posts_through_a_fork(seed: u64) {
+    let mut world = World::for_groups(seed);
     let (group, [ann, unaware, bob, carol]) = team(&mut world, 0);
     let second = world.address(unaware);
     world.command(ann, |tx| tx.add_admins(&group, &[second])).unwrap();
@@ -232,16 +258,116 @@ fn a_member_holds_their_posts_until_a_removal_that_a_fork_lost_is_made_again() {
     [ann, bob, carol].into_iter().for_each(|worker| world.set_online(worker, false));
     world.restore_swarms(&backups);
     world.command(unaware, |tx| tx.rename_group(&group, "forked")).unwrap();
-    world.sync(&[unaware]);
+    sync_whole(&mut world, unaware, group);
 
     let row = post(&mut world, bob, group, "not for carol");
     world.sync(&[bob]);
     let reason = world.look(bob, |tx| tx.line(tx.entry(row)?)).reason.unwrap();
     assert!(reason.contains("lost the removal of"), "{reason}");
-    world.sync(&[ann]);
-    world.sync(&[bob]);
+    sync_whole(&mut world, ann, group);
+    sync_whole(&mut world, bob, group);
     world.sync(&[unaware, carol]);
     assert_eq!([unaware, carol].map(|worker| texts(&world, worker, group).len()), [1, 0]);
+}
+
+#[test]
+fn a_fetch_is_not_done_until_a_removal_that_the_swarm_lost_has_been_put_back() {
+    let mut world = World::for_groups(10);
+    let (group, [ann, bob, carol]) = team(&mut world, 0);
+    let backups = world.back_up_swarms();
+    remove(&mut world, ann, group, carol);
+    world.sync(&[bob]);
+    [ann, bob].into_iter().for_each(|worker| world.set_online(worker, false));
+    world.restore_swarms(&backups);
+    world.run(Duration::from_secs(60));
+
+    // The swarm goes down once Bob has read his own mail and found the loss, and before he has made it good.
+    let seen = world.events(bob).len();
+    world.set_online(bob, true);
+    world.with_engine(bob, |engine, now| engine.fetch(now.moment));
+    world.wait_for("the loss to be found", Duration::from_secs(60), |world| {
+        world.look(bob, |tx| tx.incoming().mailboxes()).iter().all(|one| one.record.is_none())
+            && world.events(bob)[seen..].iter().any(|event| matches!(event, Event::Page(page) if page.end))
+    });
+    let members = world.nodes(NodeRole::Storage);
+    members.iter().for_each(|&node| world.kill(node));
+    let is_fetched = |world: &mut World| world.engine(bob).is_fetched().unwrap();
+    assert!(!world.run_until(Duration::from_secs(60), is_fetched));
+
+    members.iter().for_each(|&node| world.start(node));
+    world.wait_for("the fetch to end", Duration::from_secs(30), is_fetched);
+    let restored = world.restore_from_phrase(carol);
+    world.sync(&[restored]);
+    assert_eq!(summaries(&world, restored)[0].state, Membership::Removed);
+}
+
+#[test]
+fn an_admin_who_is_ousted_before_hearing_that_an_addition_was_taken_still_sends_the_invitation() {
+    for is_removed in [false, true] {
+        let mut world = World::for_groups(11);
+        let (group, [ann, bob]) = team(&mut world, 0);
+        let carol = world.add_worker();
+        let [first, second, newcomer] = [ann, bob, carol].map(|worker| [world.address(worker)]);
+        world.command(ann, |tx| tx.add_admins(&group, &second)).unwrap();
+        world.sync(&[ann]);
+        world.set_online(ann, false);
+        world.sync(&[bob]);
+        world.set_profile(ann, Profile::GEO);
+        world.sync(&[ann]);
+
+        world.command(ann, |tx| tx.add_members(&group, &newcomer)).unwrap();
+        world.wait_for("the addition", Duration::from_secs(60), |world| {
+            summaries(world, bob)[0].member_count == 3
+        });
+        world.set_online(ann, false);
+        assert_eq!(summaries(&world, ann)[0].changes_waiting, 1);
+        let oust = |tx: &Tx| {
+            if is_removed { tx.remove_members(&group, &first) } else { tx.remove_admins(&group, &first) }
+        };
+        world.command(bob, oust).unwrap();
+        world.sync(&[bob]);
+        world.sync(&[ann]);
+        world.sync(&[carol]);
+        assert_eq!(
+            Vec::from_iter(summaries(&world, carol).iter().map(|one| one.state)),
+            [Membership::Active]
+        );
+        let events = world.look(ann, |tx| tx.group_events(&group, u32::MAX));
+        assert!(events.iter().all(|event| event.event != GroupEventKind::Rejected));
+    }
+}
+
+#[test]
+fn an_invitation_and_the_list_that_takes_it_in_are_each_put_off_at_random() {
+    let mut world = World::for_groups(12);
+    let (group, [ann]) = team(&mut world, 0);
+    let mut gaps = [Vec::new(), Vec::new()];
+    for _ in 0..12 {
+        let newcomer = world.add_worker();
+        let person = world.address(newcomer);
+        world.run(Duration::from_secs(10));
+        let seen = world.events(ann).len();
+        world.command(ann, |tx| tx.add_members(&group, &[person])).unwrap();
+        world
+            .wait_for("the command", Duration::from_secs(4), |world| world.engine(ann).is_flushed().unwrap());
+        let [(record_at, _), (invited_at, mailbox)] = writes(&world, ann, seen)[..] else {
+            panic!("two writes")
+        };
+        assert_eq!(mailbox, person.mailbox());
+        gaps[0].push(invited_at - record_at);
+
+        // Each device has a clock of its own.
+        let saved_at = world.time();
+        world.wait_for("the list", Duration::from_secs(4), |world| !writes(world, newcomer, 0).is_empty());
+        gaps[1].push(world.time() - saved_at);
+    }
+    for mut gaps in gaps {
+        gaps.sort();
+        assert!(
+            gaps[0] >= Duration::from_millis(300) && gaps[11] - gaps[0] > Duration::from_secs(1),
+            "{gaps:?}"
+        );
+    }
 }
 
 #[test]

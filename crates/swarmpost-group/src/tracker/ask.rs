@@ -52,7 +52,7 @@ impl Tracker {
             match put.filter(|put| put.record.id() == upload.record) {
                 Some(put) => return Some(Ask::Put(put.into(), SigningKey::from_seed(upload.reader.0))),
                 // A repair has lost the archive.
-                None => self.give_up_upload(cx),
+                None => self.give_up_upload(),
             }
         }
         let held = self.view.as_ref().map(|view| view.known).filter(|known| known.id == cx.archive.held.id());
@@ -69,7 +69,7 @@ impl Tracker {
         let is_awaited = |upload: &&mut Upload| upload.record == put.record.id() && upload.piece == put.piece;
         let Some(upload) = self.upload.as_mut().filter(is_awaited) else { return };
         if !is_taken {
-            return self.give_up_upload(cx);
+            return self.give_up_upload();
         }
         if !put.last {
             upload.piece += 1;
@@ -115,8 +115,9 @@ impl Tracker {
         });
     }
 
-    fn give_up_upload(&mut self, cx: &mut Context<impl CryptoRng>) {
-        (self.upload, cx.archive.attempt) = (None, None);
+    /// The attempt is kept, since an earlier try may have been taken.
+    fn give_up_upload(&mut self) {
+        self.upload = None;
         self.doubt();
     }
 

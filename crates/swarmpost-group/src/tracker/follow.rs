@@ -50,6 +50,7 @@ impl Tracker {
             self.leaves().filter_map(|leaf| shelves_for(&record, leaf)).fold(0, |all, more| all | more.0);
         let base = if known.id.number == 0 { Held::default() } else { held };
         let next = base.followed_by(record, pages.into_iter().flat_map(|page| page.slots));
+        self.recognize_attempt(cx, &next);
         let was_whole = known.id.number == 0 && needed & !known.shelves.0 == 0;
         match self.open(cx.me, &next) {
             Ok(group) => self.adopt(cx, group, lacking),
@@ -67,6 +68,18 @@ impl Tracker {
                 self.trouble = (!self.offers.is_empty()).then_some(Trouble::Lost);
             }
         }
+    }
+
+    /// Ends the intents of this device's last upload if `in_force` follows from it, though no answer said that it was taken.
+    /// The worker may since have lost the right to see its outcome, or whom to invite.
+    fn recognize_attempt(&mut self, cx: &mut Context<impl CryptoRng>, in_force: &Held) {
+        let Some(attempt) = cx.archive.attempt.take_if(|attempt| in_force.descends_from(attempt.id())) else {
+            return;
+        };
+        let carried = self.upload.take_if(|upload| upload.record == attempt.id()).and_then(|one| one.carried);
+        let group = self.open(cx.me, &attempt).ok();
+        let listed = || Some(group.as_ref()?.steps().pop()?.intents);
+        self.settle(cx, group.as_ref(), &carried.or_else(listed).unwrap_or_default());
     }
 
     /// Every leaf that may be this worker's, the likeliest first.

@@ -314,6 +314,15 @@ impl Tracker {
         self.trouble.is_some() && self.doubts == self.doubts_answered
     }
 
+    /// Whether there may be posts that cannot be fetched until its swarm has answered: it has yet to open the record, or
+    /// to put it back.
+    pub fn holds_up_reading(&self) -> bool {
+        matches!(self.standing, Standing::Member | Standing::Leaving)
+            && self.reading().is_none()
+            && self.founding.is_none()
+            && self.trouble.is_none()
+    }
+
     /// How many of the worker's changes are not yet in force. Leaving counts until the admins are to be told.
     pub fn changes_waiting(&self) -> u32 {
         let is_leaving = self.standing == Standing::Leaving

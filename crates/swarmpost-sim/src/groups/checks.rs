@@ -17,10 +17,11 @@ impl Story {
     pub(super) fn calm(&mut self) {
         let (mut verdict, mut syncs) = (Err(String::new()), 0);
         while verdict.is_err() && self.world.failure.is_none() && syncs < SYNCS_MAX {
-            let saved = self.saved_count();
+            let (saved, is_reachable) = (self.saved_count(), self.world.elapsed >= self.unreachable_until);
             self.world.sync(&self.present());
             // A post that was saved in the last round may have come after another device's fetch.
-            syncs += usize::from(syncs + 1 < SYNCS_MAX || self.saved_count() == saved);
+            // Nor is a round the last while a swarm may be out of reach.
+            syncs += usize::from(syncs + 1 < SYNCS_MAX || is_reachable && self.saved_count() == saved);
             self.note_reports();
             verdict = self.agreed_roll().and_then(|roll| {
                 self.check_changes(&roll).and_then(|()| self.check_posts(&roll)).map(|()| roll)

@@ -9,6 +9,7 @@ use swarmpost_client::social::GroupEventKind;
 use swarmpost_client::{Address, Error, Message, Receive, Row, State, Tx};
 
 use super::HomeBackup;
+use crate::network::{CONNECT_WAIT, UNACKNOWLEDGED_MAX};
 use crate::{Outcome, Totals, Worker, World};
 
 const PEOPLE: usize = 5;
@@ -67,6 +68,8 @@ pub(super) struct Story {
     pub shut_out: BTreeSet<Address>,
     /// Those that cannot have expired.
     pub posts: Vec<Post>,
+    /// Until when middles may take a restored swarm's members for dead.
+    pub unreachable_until: Duration,
 
     backups: Vec<HomeBackup>,
     acts: u64,
@@ -122,6 +125,7 @@ impl Story {
             changes: BTreeMap::new(),
             shut_out: BTreeSet::new(),
             posts: Vec::new(),
+            unreachable_until: Duration::ZERO,
 
             backups: Vec::new(),
             acts: 0,
@@ -232,6 +236,7 @@ impl Story {
         self.devices.clone().into_iter().for_each(|device| self.world.set_online(device, false));
         self.world.note(format_args!("restore the swarm"));
         self.world.restore_swarms(&backups);
+        self.unreachable_until = self.world.elapsed + UNACKNOWLEDGED_MAX + CONNECT_WAIT;
         self.acts += 1;
         self.posts.clear();
         let mut members = self.devices.clone();

@@ -20,7 +20,7 @@ pub use commands::{GROUP_MEMBERS_MAX, GROUPS_MAX};
 pub use events::{GroupEvent, GroupEventKind};
 use notices::{Answer, Notice};
 pub(crate) use route::Route;
-pub use tasks::{Task, TaskName};
+pub use tasks::{Task, TaskName, Urgency};
 
 use super::Membership;
 use super::contacts::{About, Group};

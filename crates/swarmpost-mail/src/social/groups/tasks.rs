@@ -22,6 +22,18 @@ pub enum TaskName {
     Notice(i64),
 }
 
+/// Who waits for a piece of work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Urgency {
+    /// Nobody: only other people can move it on.
+    Stuck,
+    /// A command, for as long as its swarm can be reached.
+    #[default]
+    Plain,
+    /// A fetch, which is not complete without it.
+    Reading,
+}
+
 /// One request.
 pub struct Task {
     /// What it is for.
@@ -41,8 +53,8 @@ impl Task {
 }
 
 impl Groups<'_> {
-    /// The work that waits, with the first `notices` notices. With each comes whether it only waits for other people.
-    pub fn tasks(self, notices: usize) -> Result<Vec<(TaskName, bool)>> {
+    /// The work that waits, with the first `notices` notices.
+    pub fn tasks(self, notices: usize) -> Result<Vec<(TaskName, Urgency)>> {
         let (mut tasks, is_listed) = (Vec::new(), self.list_task()?.is_none());
         for mut kept in self.all()? {
             if kept.tracker.standing == Standing::Leaving && self.is_drained(&kept)? {
@@ -53,12 +65,19 @@ impl Groups<'_> {
                 self.answer(&mut kept)?;
             }
             if kept.tracker.is_due(self.0.wall()) {
-                tasks.push((TaskName::Group(kept.key()), kept.tracker.is_stuck()));
+                let urgency = match &kept.tracker {
+                    tracker if tracker.is_stuck() => Urgency::Stuck,
+                    tracker if tracker.holds_up_reading() => Urgency::Reading,
+                    _ => Urgency::Plain,
+                };
+                tasks.push((TaskName::Group(kept.key()), urgency));
             }
         }
-        tasks.extend((!is_listed).then_some((TaskName::List, false)));
-        tasks.extend(self.answers_task()?.map(|task| (task.name, false)));
-        tasks.extend(self.notice_places(notices)?.into_iter().map(|place| (TaskName::Notice(place), false)));
+        tasks.extend((!is_listed).then_some((TaskName::List, Urgency::Plain)));
+        tasks.extend(self.answers_task()?.map(|task| (task.name, Urgency::Plain)));
+        tasks.extend(
+            self.notice_places(notices)?.into_iter().map(|place| (TaskName::Notice(place), Urgency::Plain)),
+        );
         Ok(tasks)
     }
 
