@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::Value;
 
-use crate::harness::{World, eventually, texts};
+use crate::harness::{Worker, World, eventually, texts};
 use crate::routes::{Proxy, closed_address, use_proxy};
 
 /// What the page's server answers.
@@ -20,13 +20,20 @@ fn page_gets(url: &str, path: &str) -> Value {
 
 #[test]
 fn history_and_the_page_show_the_newest_first_and_fetch_prints_all_in_order() {
-    let (world, (nowhere, _kept)) = (World::running(), closed_address());
-    let (alice, mut bob) = (world.worker("alice"), world.worker("bob"));
+    let world = World::running();
+    let (alice, bob, twin) = (world.worker("alice"), world.worker("bob"), world.newcomer("twin"));
+    let restored = twin.run_with_input(&["restore", "--invite", &world.invite_file()], bob.ok(&["phrase"]));
+    assert_eq!(restored.code, 0, "{restored:?}");
     let sent: Vec<_> = (0..220).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 2000)).collect();
     sent.iter().for_each(|text| drop(alice.ok(&["send", &bob.address, text, "--timeout", "0"])));
     alice.ok(&["sync"]);
+    come_back(bob, &alice, &sent, true);
+    come_back(twin, &alice, &sent, false);
+}
 
-    // The link stops for good with the newest across, and not the oldest.
+/// The page's link stops for good with the newest across, and not the oldest. Then `fetch` runs, after it or beside it.
+fn come_back(mut bob: Worker, alice: &Worker, sent: &[String], is_page_killed: bool) {
+    let (nowhere, _kept) = closed_address();
     let proxy = Proxy::with_allowance(nowhere, 260_000);
     use_proxy(&mut bob, "ALL_PROXY", format!("socks5h://{}", proxy.address));
     let ui = bob.start(&["ui"]);
@@ -40,7 +47,7 @@ fn history_and_the_page_show_the_newest_first_and_fetch_prints_all_in_order() {
     let count = |name: &str| state["progress"][name].as_u64().unwrap();
     assert!(count("new") < 120 && count("messages_left") > 0, "{}", state["progress"]);
 
-    drop(ui);
+    let _ui = (!is_page_killed).then_some(ui);
     bob.environment.clear();
     let printed = bob.json(&["fetch"]);
     assert_eq!(texts(&printed), sent);
