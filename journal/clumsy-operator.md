@@ -45,6 +45,8 @@ A seed can be in several rows. Most that never recovered ended before their last
 | Only part of a foreign folder is copied in, so a file that names the folder's owner is not enough. | Each log names its network and holder, and is set aside. |
 | A copy's newer card is admitted, and the copy dies. The original's card is older, so the status's remedy did nothing, for good (6 of 48 seeds). | `admit` says to delete `card`, which makes a newer one. |
 
+Its load also showed that a restored device, reading the newest mail first, kept the later of two texts that were sent under one ID. That needs no fault, and an ordinary episode met it too.
+
 ## Wrong guesses
 
 - The first version believed a status that was asked half a second after a folder had been swapped. Nodes look once a second, so it now waits two.
