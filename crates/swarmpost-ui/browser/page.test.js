@@ -259,7 +259,7 @@ test("a file goes out whole, and in low-data mode comes in only on request", asy
   await page.keyboard.press("Escape");
   const survey = join(world.folder, "survey.csv");
   writeFileSync(survey, "depth,flow\n".repeat(30_000));
-  jonas.run("send", me.address, "And the readings.", "--file", survey, "--wait");
+  jonas.run("send", me.address, "And the readings.", "--file", survey, "--no-compress", "--wait");
   await message("readings").getByText("Expires").waitFor();
   await footer("1 file not fetched").waitFor();
   await screenshot("low-data");

@@ -101,7 +101,16 @@ fn a_passphrase_guards_the_key_and_the_store() {
 
     fs::write(world.path("passphrase"), "\u{feff}correct horse\r\n").unwrap();
     fs::write(world.path("SECRET.txt"), "SECRET".repeat(5000)).unwrap();
-    alice.ok(&["send", &bob.address, "SECRET", "--file", &world.path("SECRET.txt"), "--wait"]);
+    // Compression would hide the word even from a store that kept it unencrypted.
+    alice.ok(&[
+        "send",
+        &bob.address,
+        "SECRET",
+        "--no-compress",
+        "--file",
+        &world.path("SECRET.txt"),
+        "--wait",
+    ]);
     bob.ok(&["contact", "add", "SECRET", &alice.address]);
     assert_eq!(bob.fetch(), ["SECRET"]);
     for path in fs::read_dir(&bob.home).unwrap().map(|entry| entry.unwrap().path()) {

@@ -39,9 +39,13 @@ fn mail_written_offline_arrives_once_and_in_order() {
 fn files_and_long_texts_arrive_whole() {
     let world = World::running();
     let (alice, bob) = (world.worker("alice"), world.worker("bob"));
-    let long_text = "سطر طويل\n".repeat(10_000);
-    assert_eq!(alice.run_with_input(&["send", &bob.address, "-", "--wait"], &long_text).code, 0);
-    assert!(bob.fetch() == [long_text]);
+    // The random numbers keep it at several parts when it is compressed too.
+    let long_text: String = (0..10_000).map(|_| format!("سطر طويل {}\n", rand::random::<u64>())).collect();
+    for flags in [&[][..], &["--no-compress"]] {
+        let send = [&["send", &bob.address, "-", "--wait"], flags].concat();
+        assert_eq!(alice.run_with_input(&send, &long_text).code, 0);
+        assert!(bob.fetch() == [long_text.as_str()]);
+    }
     for bytes in [0, 500, 25 * 1024 * 1024 - "caption".len()] {
         let (path, data) = world.file("survey.bin", bytes);
         alice.ok(&["send", &bob.address, "caption", "--file", &path, "--wait"]);
