@@ -283,8 +283,9 @@ impl Node {
                         self.circuits.remove(&circuit);
                     }
                 }
-                // A rare onion is mistaken for a replay, and a worker would send it again.
-                Action::Send(MIDDLE, _, PeerFrame::Back(circuit, Back::Reset)) => {
+                Action::Send(MIDDLE, _, PeerFrame::Back(_, Back::Queued)) => {}
+                // A rare onion is turned away or mistaken for a replay, and a worker would send it again.
+                Action::Send(MIDDLE, _, PeerFrame::Back(circuit, Back::Reset | Back::Busy)) => {
                     drop(self.circuits.remove(&circuit))
                 }
                 _ => panic!("a member on its own only runs jobs and answers"),
