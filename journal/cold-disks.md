@@ -19,7 +19,7 @@ kept a swarm from acknowledging any send for 78 s.
 
 The run with no limit was slower than the one with it, so the machine's noise is as large as the differences among the last three columns. The newest
 50 also gain from the client's asking for them first, which came between the second column and the third. The third was built just before that commit's
-last fix, to the cutting of frames.
+last fix, to the cutting of frames, and without the queue for onions (`92c52d5`) that the last two have.
 
 Counts have no such noise. These are from the member's `depth` example, with 540,000 heads of 512 bytes in 200 mailboxes, and no parts between them:
 
