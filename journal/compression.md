@@ -58,3 +58,4 @@ A report of 15 kB that packs to 1.5 kB pays about 200 bytes and a request for th
 - It also panics on some headers, so release builds now unwind, and a hook aborts on every panic outside a codec.
 - It writes the commit that it was built in into each file. That would have named the sender's build and changed parts' keys, so it is zeroed.
 - A message that is cancelled and queued again may have parts in the swarm already. Packing it otherwise would leave a mixture that nobody can open, so it gets the packing that it had.
+- 150 s of libFuzzer each found nothing: 844,000 packed inputs, 122,000 pictures and 153,000 envelopes. That is a short search.

@@ -39,3 +39,16 @@ The preview is a JPEG at quality 30, of the largest of 160, 128, 112 and 96 pixe
 - The decoder fills a JPEG that is cut short with grey, and reports nothing. Such a file is refused first.
 - A phone with no fix still writes position tags, with zeros. Those are not a location.
 - A transparent screenshot would have turned black, so it is laid on white.
+
+## The whole catch-up
+One run each at `e6e7e75`, on a very busy machine: 24 nodes, and 8 returning workers on each link with 2,500 (`geo`) and 400 (`edge`) messages of the corpus waiting.
+A node is killed every 20 s, and two guards lose power 10 s into the catch-up. Each cell is the median and the worst worker. No promise was broken.
+
+| | newest 50, s | overview, s | everything, times the floor |
+|---|---|---|---|
+| `geo`, photos scaled | 2.9, 4.2 | 26, 38 | 0.36, 0.38 |
+| `geo`, every byte kept | 2.8, 3.5 | 24, 31 | 0.76, 0.79 |
+| `edge`, photos scaled | 6.9, 9.9 | 21, 34 | 0.40, 0.44 |
+| `edge`, every byte kept | 7.2, 20 | 24, 32 | 0.81, 0.91 |
+
+The worst overview on `geo` missed 30 s both times. By the stored sizes its heads come to about 1.2 MB, or 20 s of the link; where the rest went was not traced.
