@@ -23,7 +23,7 @@ fn sorted(mut ids: Vec<MessageId>) -> Vec<MessageId> {
 
 #[test]
 fn w2_a_restored_key_killed_again_and_again_gets_each_message_once_for_one_mailbox_of_bytes() {
-    assert_usually_within((2..7).map(mailboxes_fetched_between_kills), 1.25, 1.35);
+    assert_usually_within((2..7).map(mailboxes_fetched_between_kills), 1.25, 1.277);
 }
 
 fn mailboxes_fetched_between_kills(seed: u64) -> f64 {
@@ -74,8 +74,8 @@ fn w8_a_long_backlog_survives_a_cut_every_minute_and_a_new_send_does_not_wait_fo
 #[test]
 fn text_comes_first_and_the_link_stays_full_while_a_member_and_a_middle_die() {
     let runs: Vec<_> = (30..37).map(text_and_photos_through_three_deaths).collect();
-    assert_usually_within(runs.iter().map(|run| run.0), 6 * SECOND, 9 * SECOND);
-    assert_usually_within(runs.iter().map(|run| run.1), 1.15, 1.2);
+    assert_usually_within(runs.iter().map(|run| run.0), 6 * SECOND, SECOND * 15 / 2);
+    assert_usually_within(runs.iter().map(|run| run.1), 1.15, 1.15);
 }
 
 /// How long the text took, and how many times the floor all of it did.
@@ -104,7 +104,7 @@ fn text_and_photos_through_three_deaths(seed: u64) -> (Duration, f64) {
 
 #[test]
 fn a_guard_that_loses_power_in_mid_download_costs_a_few_round_trips() {
-    assert_usually_within((34..43).map(wait_for_mail_after_a_guard_dies), 3 * SECOND, 7 * SECOND);
+    assert_usually_within((34..43).map(wait_for_mail_after_a_guard_dies), 3 * SECOND, SECOND * 37 / 10);
 }
 
 fn wait_for_mail_after_a_guard_dies(seed: u64) -> Duration {
@@ -125,7 +125,7 @@ fn wait_for_mail_after_a_guard_dies(seed: u64) -> Duration {
 
 #[test]
 fn a_slow_download_is_never_taken_for_a_lost_one() {
-    assert_usually_within((31..36).map(share_of_a_slow_download), 1.22, 1.26);
+    assert_usually_within((31..36).map(share_of_a_slow_download), 1.22, 1.22);
 }
 
 fn share_of_a_slow_download(seed: u64) -> f64 {

@@ -116,7 +116,7 @@ fn a_large_body_is_not_sent_again_when_only_its_acknowledgment_was_lost() {
 
 #[test]
 fn a_slow_upload_is_never_taken_for_a_lost_one() {
-    assert_usually_within((21..26).map(bytes_of_a_slow_upload), 390_000, 405_000);
+    assert_usually_within((21..26).map(bytes_of_a_slow_upload), 390_000, 396_500);
 }
 
 fn bytes_of_a_slow_upload(seed: u64) -> u64 {
