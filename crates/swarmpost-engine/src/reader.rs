@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rand::RngExt;
 use swarmpost_base::{MailboxId, Moment};
 use swarmpost_mail::{Error, Result, Tx};
 
@@ -30,11 +31,19 @@ pub(crate) struct Reader {
     readings: BTreeMap<MailboxId, Reading>,
     /// When all mailboxes were last asked for, until the first of them have been loaded.
     fetch_at_load: Option<Moment>,
+    /// From 0 to 1. All mailboxes share it, so that their polls wake the radio once.
+    poll_phase: Option<f64>,
 }
 
 impl Reader {
     pub(crate) fn new() -> Self {
-        Self { stale: true, receive: Receive::Manual, readings: BTreeMap::new(), fetch_at_load: None }
+        Self {
+            stale: true,
+            receive: Receive::Manual,
+            readings: BTreeMap::new(),
+            fetch_at_load: None,
+            poll_phase: None,
+        }
     }
 
     pub(crate) fn set_receive(&mut self, network: &mut Network, receive: Receive) {
@@ -80,7 +89,10 @@ impl Reader {
     pub(crate) fn timers<'a>(&'a self, network: &'a Network) -> impl Iterator<Item = Moment> + 'a {
         let readings = self.readings.values().enumerate().filter(|_| network.link().is_some());
         readings.flat_map(|(place, reading)| {
-            reading.due_at(network, self.mode(place, reading)).into_iter().chain(reading.backlog_due_at())
+            reading
+                .due_at(network, self.mode(place, reading), self.poll_phase.unwrap_or_default())
+                .into_iter()
+                .chain(reading.backlog_due_at())
         })
     }
 
@@ -112,13 +124,17 @@ impl Reader {
         }
         let modes: Vec<_> =
             self.readings.values().enumerate().map(|(place, reading)| self.mode(place, reading)).collect();
+        if self.poll_phase.is_none() && modes.iter().any(|mode| matches!(mode, Receive::Poll(_))) {
+            self.poll_phase = Some(tx.random(|random| random.random()));
+        }
+        let poll_phase = self.poll_phase.unwrap_or_default();
         let mut readings: Vec<_> = self.readings.values_mut().zip(modes).collect();
         // The guard serves older streams first.
         readings.sort_by_key(|(reading, _)| reading.shared);
         let groups = readings.iter().filter(|(reading, _)| reading.shared).count() as u32;
         let posts = (NEWEST_POSTS / groups.max(1)).max(NEWEST_POSTS_MIN);
         for (reading, mode) in &mut readings {
-            if reading.due_at(network, *mode).is_some_and(|at| at <= now) {
+            if reading.due_at(network, *mode, poll_phase).is_some_and(|at| at <= now) {
                 let newest = may_read_ahead.then_some(if reading.shared { posts } else { NEWEST_OWN });
                 reading.ask(tx, network, now, *mode == Receive::Push, newest)?;
             }

@@ -138,14 +138,14 @@ impl Reading {
     }
 
     /// When the front stream's next request should be made.
-    pub(crate) fn due_at(&self, network: &Network, mode: Receive) -> Option<Moment> {
+    pub(crate) fn due_at(&self, network: &Network, mode: Receive, poll_phase: f64) -> Option<Moment> {
         if let Some(open) = &self.front.open {
             let resting_since = open.resting_since?;
             return Some(self.wanted_since.unwrap_or(resting_since + RESUBSCRIBE_AFTER));
         }
         let at = match (mode, self.finished_at(network)) {
             (Receive::Poll(interval), Some(last)) if self.wanted_since.is_none() => {
-                Some(last + interval.max(POLL_INTERVAL_MIN))
+                Some(next_poll(last, interval.max(POLL_INTERVAL_MIN), poll_phase))
             }
             (Receive::Manual, _) => self.wanted_since,
             _ => Some(Moment::default()),
@@ -287,6 +287,14 @@ impl Reading {
         }
         Ok(())
     }
+}
+
+/// Polls fall on a beat of the device's own, so that a crowd which woke together does not come back together. The first
+/// after any other read is up to half an interval early, and none is late.
+fn next_poll(last: Moment, interval: Duration, phase: f64) -> Moment {
+    let (latest, beat) = (last + interval, interval / 2);
+    let since_beat = (latest + beat.mul_f64(phase) - Moment(0)).as_micros() % beat.as_micros();
+    last + (interval - Duration::from_micros(since_beat as u64))
 }
 
 impl Stream {

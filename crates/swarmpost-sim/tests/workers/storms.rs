@@ -112,3 +112,29 @@ fn a_queued_reader_does_not_wait_for_a_member_that_has_fallen_silent() {
         world.events(bob)[before..].iter().any(gives_up)
     });
 }
+
+/// The onions that a hundred workers make in each second, from 10 s after they woke together until 100 s.
+fn onions_after_a_wake(receive: Receive) -> Vec<u32> {
+    let mut world = world(3, 6, 5);
+    let workers = [(); 100].map(|()| world.add_worker());
+    for worker in workers {
+        world.set_profile(worker, Profile { loss: 0.0, ..Profile::MOBILE });
+        world.set_receive(worker, receive);
+    }
+    world.run(10 * SECOND);
+    let total = |world: &mut World| workers.iter().map(|&worker| world.traffic(worker).onions).sum::<u32>();
+    let second = |_| {
+        let before = total(&mut world);
+        world.run(SECOND);
+        total(&mut world) - before
+    };
+    (10..100).map(second).collect()
+}
+
+#[test]
+fn those_who_woke_together_do_not_poll_together_and_followers_do_not_ask_again() {
+    let [polls, pushes] = [Receive::Poll(30 * SECOND), Receive::Push].map(onions_after_a_wake);
+    println!("{polls:?} {pushes:?}");
+    assert!(polls.iter().all(|&onions| onions <= 20) && polls.iter().sum::<u32>() == 300);
+    assert_eq!(pushes.iter().sum::<u32>(), 0);
+}
