@@ -197,11 +197,7 @@ impl Home {
                 None => tx.create().map(|()| Salvage::default())?,
             };
             let invite = tx.invite().or_else(|_| invite.cloned().map_or_else(|| self.spare_invite(), Ok))?;
-            if wreck.is_some() {
-                tx.set_invite(&invite)?
-            } else {
-                tx.join(&invite)?
-            }
+            tx.set_invite(&invite)?;
             Ok::<_, Error>((salvage, tx.tables().seal(&invite)))
         })?;
         // Merely closing it would hide a full disk.

@@ -122,6 +122,9 @@ impl Tx<'_> {
     /// Replaces the invite, as after the operator has revoked its pass. It must be for the same network.
     pub fn set_invite(&self, invite: &Invite) -> Result<()> {
         self.changes.borrow_mut().invite = true;
+        if invite.network.is_none() && self.invite().is_err() {
+            self.keep_known_addresses_plain()?;
+        }
         self.set_setting(INVITE, invite)
     }
 

@@ -11,7 +11,7 @@ use swarmpost_store::{Database, Transaction, Vault};
 
 use crate::{Error, Event, Result};
 
-/// Set once [`Tx::derive`] has run.
+/// Set unless [`Tx::derive`] has yet to run.
 const DERIVED: &str = "derived";
 
 /// Where a store lies. It is kept for as long as the store is open.
@@ -32,7 +32,7 @@ impl Store {
     /// A new store that lives only in memory.
     pub fn in_memory(identity: Identity, invite: &Invite, random: &mut Random) -> Result<Self> {
         let store = Self::around(Connection::open_in_memory()?, identity, random)?;
-        store.write(WallTime(0), |tx| tx.create().and_then(|()| tx.join(invite)))?;
+        store.write(WallTime(0), |tx| tx.create().and_then(|()| tx.set_invite(invite)))?;
         Ok(store)
     }
 
@@ -171,7 +171,7 @@ impl Tx<'_> {
     /// Makes the tables of a new store, which reads its own mailbox.
     pub fn create(&self) -> Result<()> {
         self.db.create()?;
-        self.derive()?;
+        self.set_setting(DERIVED, &())?;
         self.start_afresh()
     }
 
@@ -179,6 +179,9 @@ impl Tx<'_> {
     fn derive(&self) -> Result<()> {
         self.index_names_again()?;
         self.note_network_of_stored_map()?;
+        if self.invite()?.network.is_none() {
+            self.keep_known_addresses_plain()?;
+        }
         self.groups().adopt_released()?;
         self.set_setting(DERIVED, &())
     }

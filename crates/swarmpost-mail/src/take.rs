@@ -72,8 +72,8 @@ impl Tx<'_> {
     /// A new head's record, and the conversation that shows it, unless it is passed over.
     fn admit(&self, arrival: &Arrival, opened: Opened) -> Result<(Option<PublicKey>, Record)> {
         let Arrival { mailbox, id, .. } = *arrival;
-        if opened.stamp.has_checked_address {
-            self.write_with_check_if_new(&opened.from)?;
+        if !opened.stamp.has_checked_address {
+            self.write_plainly_if_new(&opened.from)?;
         }
         let conversation = self.unless_rejected(|| social::admit(self, &mailbox, id, &opened))?.flatten();
         let Opened { from, stamp, content } = opened;

@@ -196,10 +196,10 @@ CREATE TRIGGER budget_DELETE AFTER DELETE ON budget BEGIN
     UPDATE tally SET count = count - old.bytes WHERE name = 'file bytes' OR (name = 'stranger bytes' AND old.stranger);
 END;
 
--- People whose address this device first met with a check of its network, and so shows with one.
-CREATE TABLE checked_addresses (
+-- People whose address this device first met without a check of its network, and so shows without one.
+CREATE TABLE plain_addresses (
     key BLOB PRIMARY KEY,
-    sum AS (checksum('checked_addresses', key)) STORED
+    sum AS (checksum('plain_addresses', key)) STORED
 ) WITHOUT ROWID;
 
 -- Names that nobody else may give a conversation, hashed as in `conversations`: each that the worker ever chose, and

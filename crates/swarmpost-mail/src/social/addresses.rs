@@ -14,6 +14,9 @@ use crate::{Error, Result, Tx};
 const MAP: &str = "map";
 /// For a device whose invite does not name its network. Reading the whole map for each address would be slow.
 const NETWORK: &str = "network";
+/// Whether the person `?1` has neither written nor been named or written to.
+const IS_NEW: &str = "NOT EXISTS (SELECT 1 FROM conversations WHERE key = ?1)
+                      AND NOT EXISTS (SELECT 1 FROM sequences WHERE outgoing = 0 AND sender = ?1)";
 
 impl Tx<'_> {
     /// The stored map's bytes. Any relay can replace a damaged map, so that counts as none.
@@ -43,19 +46,12 @@ impl Tx<'_> {
 
     /// An address as this device shows it.
     pub fn address_text(&self, address: &Address) -> Result<String> {
-        let network = if self.is_written_with_check(address)? { self.network()? } else { None };
-        Ok(address.written(network).to_string())
+        Ok(address.written(self.network_to_write(address)?).to_string())
     }
 
     /// The address that the worker gives out.
     pub fn own_address_text(&self) -> Result<String> {
         self.address_text(&self.identity().address())
-    }
-
-    /// Gives a new store its invite. Its owner's address has a check from then on, if the invite names its network.
-    pub fn join(&self, invite: &Invite) -> Result<()> {
-        self.set_invite(invite)?;
-        invite.network.map_or(Ok(()), |_| self.write_with_check_if_new(&self.identity().address()))
     }
 
     /// Takes an address that the worker typed.
@@ -64,21 +60,35 @@ impl Tx<'_> {
             return Err(InputError::ForeignAddress.into());
         }
         // A look-up that only reads must not wait for the store's write lock.
-        if written.has_check() && self.db.sql().transaction_state(None::<&str>)? == TransactionState::Write {
-            self.write_with_check_if_new(&written.address)?;
+        if !written.has_check() && self.db.sql().transaction_state(None::<&str>)? == TransactionState::Write {
+            self.write_plainly_if_new(&written.address)?;
         }
         Ok(written.address)
     }
 
     pub(crate) fn is_written_with_check(&self, address: &Address) -> Result<bool> {
-        self.value("SELECT EXISTS (SELECT 1 FROM checked_addresses WHERE key = ?)", [address.as_bytes()])
+        Ok(self.network_to_write(address)?.is_some())
     }
 
-    pub(crate) fn write_with_check_if_new(&self, address: &Address) -> Result<()> {
-        let sql = "INSERT OR IGNORE INTO checked_addresses SELECT ?1
-                   WHERE NOT EXISTS (SELECT 1 FROM conversations WHERE key = ?1)
-                   AND NOT EXISTS (SELECT 1 FROM sequences WHERE outgoing = 0 AND sender = ?1)";
-        self.execute(sql, [address.as_bytes()]).map(drop)
+    pub(crate) fn write_plainly_if_new(&self, address: &Address) -> Result<()> {
+        let sql = format!("INSERT OR IGNORE INTO plain_addresses SELECT ?1 WHERE {IS_NEW}");
+        self.execute(&sql, [address.as_bytes()]).map(drop)
+    }
+
+    /// A home whose invite names no network has shown only plain addresses so far, its own among them.
+    pub(crate) fn keep_known_addresses_plain(&self) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO plain_addresses SELECT ?1 UNION SELECT key FROM conversations
+                   UNION SELECT sender FROM sequences UNION SELECT address FROM members";
+        self.execute(sql, [self.identity().address().as_bytes()]).map(drop)
+    }
+
+    /// Someone who is known only from a group's list is taken to write theirs as this worker does.
+    fn network_to_write(&self, address: &Address) -> Result<Option<NetworkId>> {
+        let sql = format!(
+            "SELECT EXISTS (SELECT 1 FROM plain_addresses WHERE key = iif({IS_NEW}, ?2, ?1) OR key = ?1)"
+        );
+        let is_plain = self.value(&sql, [address.as_bytes(), self.identity().address().as_bytes()])?;
+        if is_plain { Ok(None) } else { self.network() }
     }
 
     fn network(&self) -> Result<Option<NetworkId>> {
