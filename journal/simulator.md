@@ -120,7 +120,7 @@ What it then found in the fixes. Seed numbers are those of the commit.
 Those about the lost future came from one line: backups that are taken in a disaster go into the pool that later faults restore from.
 Each fix left a sibling, so whole restores were made eighteen times as likely for a few thousand seeds at a time. That found in minutes what took 100,000 ordinary seeds.
 
-One sibling stays. If the others reboot before a leader has disproved such a tombstone, and their logs end before it, they wait (1 of about 4,000 seeds that nearly all had a disaster).
+One sibling stays. If the others reboot before a leader has disproved such a tombstone, and their logs end before it, they wait (1 of 6,000 seeds that nearly all had a disaster).
 They see just what three rolled-back members see beside a true tombstone, which is the case that tombstones are for. Recording the map's history in a tombstone might tell the two apart, but not if the backups were taken during a move.
 
 The first fix for the panic refused any two segments with one number. The log's own crash test failed at once: a crash can leave such a pair, past the end.
