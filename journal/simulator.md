@@ -123,11 +123,11 @@ Each fix left a sibling, so whole restores were made eighteen times as likely fo
 One sibling stays. If the others reboot before a leader has disproved such a tombstone, and their logs end before it, they wait (1 of 6,000 seeds that nearly all had a disaster).
 They see just what three rolled-back members see beside a true tombstone, which is the case that tombstones are for. Recording the map's history in a tombstone might tell the two apart, but not if the backups were taken during a move.
 
-Of about 75,000 seeds at cd983f2, that one showed once more (226318), and two others are not fixed:
+Of about 75,000 seeds at cd983f2, that one showed once more (226318), with two others:
 
 - **260054: the directory's log forked.** One member talked only to the leader's clone, and so missed the replacement of the third. The map said that the third had left, so it counted as a bad disk, and the member and the clone
-  elected a leader. The good copies were then set aside as diverged. Counting a departed voter only when the log names every present signer should end it, but restores from old backups rely on that count, and `accept-loss directory` would have to take its place.
-- **245610: a shard waited.** Two backups from when a new history had two voters came back together, and one of the other three had rebooted.
+  elected a leader. The good copies were then set aside as diverged. A departed voter now counts so only if the log names every present signer, or after `accept-loss directory`.
+- **245610: a shard waited.** Two backups from when a new history had two voters came back together, and one of the other three had rebooted. That is not fixed.
 
 The first fix for the panic refused any two segments with one number. The log's own crash test failed at once: a crash can leave such a pair, past the end.
 

@@ -196,6 +196,8 @@ impl Seat {
                 Answer::Elsewhere(None)
             }
             (Request::AcceptDirectoryLoss, None) if leader.is_none() => {
+                self.told_lost.extend(cx.network.departed());
+                self.name_the_lost(cx);
                 // Not while it is only electing, or waits for a node that may have the best log.
                 if self.replicas.reports(cx.now).iter().any(|copy| copy.health.is_stranded()) {
                     let history = self.replicas.history(GROUP).unwrap_or_default();
@@ -224,8 +226,11 @@ impl Seat {
             .roster
             .with_role(NodeRole::Directory)
             .filter(|(_, record)| record.state == NodeState::Lost);
-        // A log may name voters that have since been evicted, or retired if it was restored.
-        let gone = cx.network.departed().chain(self.told_lost.iter().copied());
+        // A log may name voters that have since been evicted. But if it has missed a new signer, the group has gone on
+        // without them, and to count them as its bad disks would let this log fork from that one.
+        let voters = self.replicas.voters(GROUP);
+        let is_behind = cx.network.signing_nodes().any(|node| !voters.contains(&node));
+        let gone = cx.network.departed().filter(|_| !is_behind).chain(self.told_lost.iter().copied());
         self.replicas.set_lost(lost.map(|(node, _)| node).chain(gone).collect());
     }
 
@@ -397,6 +402,10 @@ impl Role for Seat {
         if let Err(error) = self.apply_committed() {
             cx.out
                 .push(Action::Exit(Exit::Failed(format!("the directory's log cannot be applied: {error}"))));
+        }
+        // The log's voters may have changed, or only now be known.
+        if matches!(self.replicas.lead(cx.now, GROUP), Lead::NoQuorum | Lead::Soon) {
+            self.name_the_lost(cx);
         }
         self.take_or_leave_office(cx);
         self.steer_group(cx);

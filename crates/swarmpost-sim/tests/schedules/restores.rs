@@ -143,3 +143,24 @@ fn a_worker_who_saw_a_lost_map_with_other_signers_follows_the_new_history() {
     world.heal();
     assert!(world.engine(worker).map().version() > lost_version);
 }
+
+#[test]
+fn a_directory_member_that_missed_a_replacement_elects_no_leader_with_a_clone() {
+    let mut world = World::new(1, Layout::default());
+    let [original, leaver, behind] = world.nodes(NodeRole::Directory)[..] else { panic!("there are three") };
+    let backup = world.backup(original);
+    let newcomer = world.admit(NodeRole::Directory);
+    world.partition(&[behind], &[original, leaver, newcomer]);
+    world.start(newcomer);
+    world.retire(leaver);
+    world.wait_for("the replacement", seconds(120), |world| !world.is_running(leaver));
+
+    let clone = world.start_clone(original, &backup);
+    // The fleet loses the real leader, and so brings these two the map in which the third has left.
+    let fleet = [world.nodes(NodeRole::Relay), world.nodes(NodeRole::Storage)].concat();
+    world.introduce(clone, &[&fleet[..], &[behind]].concat());
+    world.partition(&fleet, &[newcomer]);
+    let has_leader = |world: &mut World| world.report(behind).ready;
+    assert!(!world.run_until(seconds(20), has_leader), "the directory has two leaders");
+    world.heal();
+}
