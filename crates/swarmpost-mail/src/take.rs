@@ -45,6 +45,10 @@ impl Tx<'_> {
             _ => {}
         }
         let (conversation, record) = self.admit(arrival, opened)?;
+        if let Some(conversation) = &conversation {
+            self.withdraw_later_copy(conversation, &record)?;
+        }
+        let conversation = self.unless_repeat(conversation, &record)?;
         let overtaken = !arrival.repeated && self.count_sequence(&record)?;
         let Some(conversation) = conversation else {
             return Ok(self.db.seen().add(&name(&mailbox, id), None)?);
@@ -64,7 +68,8 @@ impl Tx<'_> {
             return Ok(());
         }
         let digest = opened.content.digest();
-        let (Some(conversation), record) = self.admit(arrival, opened)? else { return Ok(()) };
+        let (conversation, record) = self.admit(arrival, opened)?;
+        let Some(conversation) = self.unless_repeat(conversation, &record)? else { return Ok(()) };
         let row = self.add_received(arrival, &conversation, &record, true)?;
         Ok(self.db.ahead().mark_early(row, &arrival.mailbox, &digest)?)
     }
@@ -81,9 +86,25 @@ impl Tx<'_> {
             (stored::body(content), stamp.device, stamp.sequence, stamp.written_at, self.wall());
         let record =
             Record { mailbox, id, from: from.0, device, sequence, written_at, stored_at, body, to: None };
+        Ok((conversation, record))
+    }
+
+    fn unless_repeat(&self, conversation: Option<PublicKey>, record: &Record) -> Result<Option<PublicKey>> {
         let is_repeat =
-            conversation.map_or(Ok(false), |conversation| self.is_repeat(&conversation, &record))?;
-        Ok((conversation.filter(|_| !is_repeat), record))
+            conversation.map_or(Ok(false), |conversation| self.is_repeat(&conversation, record))?;
+        Ok(conversation.filter(|_| !is_repeat))
+    }
+
+    /// Of two messages under one label, the first in the swarm's order stands, even if the other was shown early.
+    fn withdraw_later_copy(&self, conversation: &PublicKey, record: &Record) -> Result<()> {
+        let Some(label) = label_name(conversation, record) else { return Ok(()) };
+        if let Some(row) = self.db.seen().row_of(&label)?
+            && self.db.ahead().is_early(row)?
+        {
+            self.delete(row)?;
+            self.db.seen().remove(&label)?;
+        }
+        Ok(())
     }
 
     fn add_received(

@@ -18,6 +18,16 @@ impl Seen<'_> {
         self.0.run("INSERT OR REPLACE INTO seen VALUES (?, ?)", (name, row))
     }
 
+    /// The message that a name is kept as, if any.
+    pub fn row_of(&self, name: &[u8; 16]) -> Result<Option<Row>> {
+        Ok(self.0.column("SELECT row FROM seen WHERE name = ?", [name])?.pop().flatten())
+    }
+
+    /// Forgets a name.
+    pub fn remove(&self, name: &[u8; 16]) -> Result<()> {
+        self.0.run("DELETE FROM seen WHERE name = ?", [name])
+    }
+
     /// The ID that a label's `name` was first given.
     pub fn labelled(&self, name: MessageId) -> Result<Option<MessageId>> {
         Ok(self.0.column("SELECT id FROM labels WHERE name = ?", [name.0])?.pop().map(MessageId))

@@ -75,6 +75,23 @@ fn a_file_that_is_whole_early_waits_for_the_cursor() {
 }
 
 #[test]
+fn of_two_messages_under_one_label_the_first_stands_though_the_other_was_shown_early() {
+    let device = Device::new();
+    let labelled = |sequence: u8, text: &str| {
+        let mut id = MessageId([7; 16]);
+        id.0[15] = sequence;
+        let stamp = Stamp { device: sequence.into(), sequence: 1, ..Stamp::default() };
+        let to = Destination::Person(device.store.identity().address());
+        swarmpost_envelope::seal(&peer(), &to, id, stamp, &Message::text(text).with_label("report")).unwrap()
+    };
+    device.keep(2, labelled(2, "changed"));
+    assert_eq!(device.thread_texts(), ["changed"]);
+    device.fill(Page { items: [labelled(1, "first"), device.texts(1..=1)].concat(), ..Page::default() });
+    assert_eq!((device.shown(), device.cursor()), (["first", "1"].map(String::from).into(), 3));
+    assert_eq!(device.thread_texts(), device.shown());
+}
+
+#[test]
 fn a_message_deleted_early_stays_deleted_and_is_not_missed() {
     let device = Device::new();
     device.keep(1, device.texts(2..=3));
