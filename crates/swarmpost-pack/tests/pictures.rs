@@ -67,3 +67,25 @@ fn a_location_is_found_in_exif_and_xmp_but_not_in_zeros_or_other_files() {
     assert!(holds_location(&from_phone(&plain, 4)) && holds_location(&[&plain, xmp].concat()));
     assert!(!holds_location(&plain) && !holds_location(&from_phone(&plain, 0)) && !holds_location(xmp));
 }
+
+#[test]
+fn a_location_is_found_in_the_compressed_text_of_a_png() {
+    let with_text = |keyword: &str, text: String| {
+        let mut file = Vec::new();
+        let mut encoder = png::Encoder::new(&mut file, 1, 1);
+        encoder.add_ztxt_chunk(keyword.into(), text).unwrap();
+        encoder.write_header().unwrap().write_image_data(&[0]).unwrap();
+        file
+    };
+    let raw_profile = |degrees| {
+        let photo = from_phone(&picture(64, 48), degrees);
+        let exif = exif::Reader::new().read_from_container(&mut std::io::Cursor::new(photo)).unwrap();
+        let digits = data_encoding::HEXLOWER.encode(&[b"Exif\0\0", exif.buf()].concat());
+        with_text("Raw profile type exif", format!("\nexif\n{:8}\n{digits}\n", digits.len() / 2))
+    };
+    assert!(holds_location(&with_text("XML:com.adobe.xmp", "<exif:GPSLatitude>4,51N ".repeat(9))));
+    assert!(holds_location(&raw_profile(4)));
+    assert!(
+        !holds_location(&raw_profile(0)) && !holds_location(&with_text("Comment", "the north well".into()))
+    );
+}
