@@ -12,11 +12,12 @@ impl Tx<'_> {
         match self.listed(row) {
             // Cut loose from its row, it is not something that a repair should bring back.
             Ok(listed) if listed.record.to.is_none() => {
+                self.remember(&listed.conversation, &listed.record, None)?;
                 if self.db.ahead().is_early(row)? {
                     // The cursor will pass over it, and it must not count as missing.
                     self.note_sequence(&listed.record)?;
+                    self.forget_label(&listed.conversation, &listed.record)?;
                 }
-                self.remember(&listed.conversation, &listed.record, None)?
             }
             Ok(_) | Err(Error::Damaged(_) | Error::NoMessage) => {}
             Err(error) => return Err(error),

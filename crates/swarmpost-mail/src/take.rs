@@ -97,14 +97,18 @@ impl Tx<'_> {
 
     /// Of two messages under one label, the first in the swarm's order stands, even if the other was shown early.
     fn withdraw_later_copy(&self, conversation: &PublicKey, record: &Record) -> Result<()> {
-        let Some(label) = label_name(conversation, record) else { return Ok(()) };
-        if let Some(row) = self.db.seen().row_of(&label)?
+        if let Some(label) = label_name(conversation, record)
+            && let Some(row) = self.db.seen().row_of(&label)?
             && self.db.ahead().is_early(row)?
         {
             self.delete(row)?;
-            self.db.seen().remove(&label)?;
         }
         Ok(())
+    }
+
+    /// Frees the label of a message that goes before the cursor has passed it, since an earlier one may have it too.
+    pub(crate) fn forget_label(&self, conversation: &PublicKey, record: &Record) -> Result<()> {
+        Ok(label_name(conversation, record).map_or(Ok(()), |label| self.db.seen().remove(&label))?)
     }
 
     fn add_received(

@@ -76,6 +76,10 @@ fn a_file_that_is_whole_early_waits_for_the_cursor() {
 
 #[test]
 fn of_two_messages_under_one_label_the_first_stands_though_the_other_was_shown_early() {
+    [false, true].into_iter().for_each(show_the_second_under_a_label_first);
+}
+
+fn show_the_second_under_a_label_first(is_deleted: bool) {
     let device = Device::new();
     let labelled = |sequence: u8, text: &str| {
         let mut id = MessageId([7; 16]);
@@ -86,6 +90,10 @@ fn of_two_messages_under_one_label_the_first_stands_though_the_other_was_shown_e
     };
     device.keep(2, labelled(2, "changed"));
     assert_eq!(device.thread_texts(), ["changed"]);
+    if is_deleted {
+        let row = device.thread()[0].row;
+        device.with(|tx| tx.delete(row));
+    }
     device.fill(Page { items: [labelled(1, "first"), device.texts(1..=1)].concat(), ..Page::default() });
     assert_eq!((device.shown(), device.cursor()), (["first", "1"].map(String::from).into(), 3));
     assert_eq!(device.thread_texts(), device.shown());
