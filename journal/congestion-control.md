@@ -83,3 +83,13 @@ The slowest text on `geo` belongs to workers whose link ended when their guard l
 ## What is left
 
 About 4% is headers, and the rest is lost packets. `awful` takes 1.21, and its worst seeds over twice the floor for a short transfer.
+
+## One slow worker, not traced
+One pair of runs of `homecoming-short`, each on two machines, compared 0.1.0 with `3be4e32`. The medians on `edge` were alike, at 1.17 and 1.18 times the floor. The worst went from 1.25 to **2.68**.
+
+That worker lost its read guard while it uploaded 367 kB, took 10 s to get another, and needed 566 s in all. Its uploads took three tries each, and a small send behind them waited 88 s.
+The first guess was a window stuck at its minimum. But its link was full throughout: it received 8.1 MB for about 3 MB of mail, and the waste went on for six minutes after the last upload.
+Packet copies are limited by bytes, so they cannot be the cause. The history does not show whether the link was on TCP, or whether parts were asked for again. Those are the next two things to look at.
+
+Reading the controller showed a separate gap. It detects traffic both ways on one connection, and since [duties](duties.md) a worker's uploads and downloads use two. So the unequal gains above
+no longer apply to them. Its cost was not measured alone.

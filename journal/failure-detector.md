@@ -72,3 +72,13 @@ Copying only packets of 100 bytes or more left the cold p99 at 5.9 s, and copyin
 
 They do nothing for a request that a guard loses after QUIC has delivered it, which the lab does to 2% of them, so `peak`'s target of 1.75 s on `geo` is **missed**. Giving the guard the onion on two streams would hide that too.
 It was not built: real guards seldom fail so, and most of that gain would be the lab's alone.
+
+## A guard that dies behind a new block on UDP
+The audit's `idle_relay_unplugged_on_tcp` failed with seed 7302, at 5.4 s. A smaller case gave 8.3 s each time: followers come up on QUIC, outgoing UDP is then dropped, and 35 s later their guard
+dies silently. Followers that started under the block took 3.8 s.
+
+The first guess was that they had moved to TCP, and kept a dead QUIC link as their witness. Barring such a witness changed nothing, and was dropped. A trace of the line's states showed why: they had never left QUIC.
+The guard's pulses and pushes still arrived, and an idle follower sends nothing that is owed an answer. When the guard died, guard and witness were both silent, so the line waited 1.9 s for an outage to end,
+and its dial took 2.5 s more to come up on TCP.
+
+Not mended. The way to remove it is to notice the block when it begins, from pulses that the guard must repeat. A shorter head start for QUIC would cost every slow link a second handshake.

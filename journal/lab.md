@@ -75,3 +75,4 @@ reader no path: to stop it for the whole fault would pass a client that never we
   was 58,800 times the base rate where 20 would do.
 - A drawn scenario stopped two members of a swarm of six for good, and rebooted a third. Its mailboxes could not be drained. That is the rule for
   suspect members, not a bug: the swarm waits for `replace_after`, and a scenario that does this must shorten it.
+- With `correspondents` set, a busy mailbox had one place left for the senders of its backlog, and that one loader took twelve minutes over 2,500 messages. Places are now kept for the backlog.
