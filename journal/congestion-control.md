@@ -89,7 +89,8 @@ One pair of runs of `homecoming-short`, each on two machines, compared 0.1.0 wit
 
 That worker lost its read guard while it uploaded 367 kB, took 10 s to get another, and needed 566 s in all. Its uploads took three tries each, and a small send behind them waited 88 s.
 The first guess was a window stuck at its minimum. But its link was full throughout: it received 8.1 MB for about 3 MB of mail, and the waste went on for six minutes after the last upload.
-Packet copies are limited by bytes, so they cannot be the cause. The history does not show whether the link was on TCP, or whether parts were asked for again. Those are the next two things to look at.
+Packet copies are limited by bytes, so they cannot be the cause. The likeliest is that its own upload held up the dial for more than 2.5 s, so that TCP won the race and was kept. The lab's TCP has no congestion window.
+The history shows neither the transport nor whether parts were asked for again, so this is a guess.
 
 Reading the controller showed a separate gap. It detects traffic both ways on one connection, and since [duties](duties.md) a worker's uploads and downloads use two. So the unequal gains above
 no longer apply to them. Its cost was not measured alone.
