@@ -82,3 +82,10 @@ The guard's pulses and pushes still arrived, and an idle follower sends nothing 
 and its dial took 2.5 s more to come up on TCP.
 
 Not mended. The way to remove it is to notice the block when it begins, from pulses that the guard must repeat. A shorter head start for QUIC would cost every slow link a second handshake.
+
+## A false alarm that barred the only other guard
+`guard_lost_after_blackout` waited 17 to 37 s on four seeds of four, where 0.1.0 took 4.2 s at most. The guess was the 25 s of patience after an outage. A trace showed otherwise: requests that timed out in the blackout made the
+guard seem useless, so it was left and barred for 20 s. When its successor died, the worker dialled relays of other duties until the bar ended. With duties, a small network has few others to try.
+
+Such a bar now ends when the link in use falls silent or closes. A relay's own request to be left alone still holds. Ending the bar whenever the next guard is in doubt was rejected, since two useless guards would then take turns
+and never let a third be tried. Seed 7311 went from 17.5 s to 0.7 s.

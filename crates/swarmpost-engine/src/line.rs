@@ -173,6 +173,9 @@ impl Line {
             State::Open(link) if link.id == id => {
                 let spread = world.random.random_range(Duration::ZERO..REDIAL_SPREAD);
                 self.pace.next_at = self.pace.next_at.max(world.now + spread);
+                if link.is_welcome {
+                    world.pardon();
+                }
                 world.give_up(&link, if link.is_welcome { Duration::ZERO } else { USELESS_HOLD });
                 State::Dialling(Race::default())
             }
@@ -230,6 +233,11 @@ impl Line {
             world.memory.is_any_relay_answering.then_some(world.memory.rtt).filter(|_| old.is_none());
         let mut known_rtt = race.standby.as_ref().map(|link| link.rtt).or(working_rtt);
         if let Some((link, doubt)) = &mut old {
+            // An outage makes a good guard seem useless, and that one may be the only other.
+            if link.troubles(setting.owed).any(|(at, trouble)| at <= world.now && trouble == Trouble::Silent)
+            {
+                world.pardon();
+            }
             link.troubles(setting.owed)
                 .filter(|(at, _)| *at > world.now)
                 .for_each(|(at, _)| self.wake_at(at));

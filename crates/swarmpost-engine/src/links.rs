@@ -42,6 +42,8 @@ pub(crate) struct Memory {
     pub guards: Guards,
     /// Relays that are left alone for a while.
     held: BTreeMap<PublicKey, Moment>,
+    /// Those that only seemed to be of no use, and did not ask for it.
+    passed_over: BTreeMap<PublicKey, Moment>,
     pub links_made: u64,
     /// That of the last handshake, perhaps in an earlier process.
     pub rtt: Duration,
@@ -77,7 +79,13 @@ impl World<'_> {
     }
 
     pub(crate) fn is_held(&self, key: PublicKey) -> bool {
-        self.memory.held.get(&key).is_some_and(|&until| until > self.now)
+        let holds = [&self.memory.held, &self.memory.passed_over];
+        holds.iter().any(|holds| holds.get(&key).is_some_and(|&until| until > self.now))
+    }
+
+    /// Lets those that were passed over be dialled again.
+    pub(crate) fn pardon(&mut self) {
+        self.memory.passed_over.clear();
     }
 
     fn hold(&mut self, link: &Link, wait: Duration) {
@@ -90,7 +98,8 @@ impl World<'_> {
 
     /// Dials this link's relay last from now on, and not at all for `wait`.
     pub(crate) fn give_up(&mut self, link: &Link, wait: Duration) {
-        self.hold(link, wait);
+        self.memory.passed_over.retain(|_, until| *until > self.now);
+        self.memory.passed_over.extend(link.key.map(|key| (key, self.now + wait)));
         relay_of(self.map_cache, link).into_iter().for_each(|(node, _)| self.memory.guards.demote(node));
     }
 
@@ -126,6 +135,7 @@ impl Memory {
         Ok(Self {
             guards: Guards(guards.unwrap_or_default()),
             held: BTreeMap::new(),
+            passed_over: BTreeMap::new(),
             links_made: 0,
             rtt: tx.setting(ROUND_TRIP).unwrap_or_default().unwrap_or(ROUND_TRIP_GUESS),
             used_tcp: tx.setting(USED_TCP).unwrap_or_default().unwrap_or_default(),
@@ -239,6 +249,7 @@ impl Links {
     pub(crate) fn start_over(&mut self, world: &mut World) {
         self.lines.iter_mut().for_each(|line| line.close(world));
         world.memory.held.clear();
+        world.pardon();
         let Self { online_at, is_reading, is_staying, .. } = *self;
         *self = Self { online_at, is_reading, is_staying, ..Self::new() };
     }
