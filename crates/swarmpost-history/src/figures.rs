@@ -1,6 +1,7 @@
 //! The waits and costs in a report. `docs/histories.md` defines each.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Range;
 
 use serde::Serialize;
 
@@ -12,6 +13,8 @@ use crate::record::{Run, SendResult};
 const SMALL_BYTES_MAX: u64 = 1000;
 /// A swarm with fewer waits than this has no meaningful p99, unless every swarm has so few.
 const SWARM_WAITS_MIN: usize = 100;
+/// How many of the messages that were acknowledged last count as the newest.
+const NEWEST_MESSAGES: usize = 50;
 const PERIOD_SECONDS: f64 = 10.0;
 /// A queued send falls due when its worker comes online, which two records may time this far apart.
 const SAME_MOMENT_SECONDS: f64 = 0.002;
@@ -90,6 +93,24 @@ struct Activity<'a> {
     reads: BTreeSet<Name>,
     /// When each message of each mailbox was stored.
     delivered: HashMap<(Name, Name), f64>,
+    /// The same for those with a `show` line.
+    shown: HashMap<(Name, Name), f64>,
+}
+
+impl Activity<'_> {
+    fn shown_at(&self, message: (Name, Name)) -> f64 {
+        let times = [&self.shown, &self.delivered].map(|times| times.get(&message));
+        times.into_iter().flatten().copied().fold(f64::INFINITY, f64::min)
+    }
+}
+
+/// A message that waited for a worker who came online.
+struct Waiting {
+    mailbox: Name,
+    bytes: u64,
+    acked: f64,
+    shown: f64,
+    delivered: f64,
 }
 
 struct Measurer<'a> {
@@ -131,6 +152,10 @@ fn activities(history: &History) -> HashMap<Name, Activity<'_>> {
         }
         for page in &mailbox.pages {
             all.entry(page.client).and_modify(|activity| activity.reads.extend([name]));
+        }
+        for showing in &mailbox.showings {
+            all.entry(showing.client)
+                .and_modify(|activity| activity.shown.extend([((name, showing.id), showing.end)]));
         }
         for delivery in &mailbox.deliveries {
             all.entry(delivery.client)
@@ -228,28 +253,32 @@ impl Measurer<'_> {
 
     fn catch_ups(&mut self, worker: &Worker, spells: &[Spell], activity: &Activity<'_>) {
         let swarm = self.history.mailboxes.get(&worker.mailbox).and_then(|mailbox| mailbox.swarm);
-        let starts: Vec<f64> =
-            spells.iter().map(|spell| spell.start).filter(|&start| self.measured(start)).collect();
-        for start in starts {
+        for spell in spells {
+            let start = spell.start;
+            if !self.measured(start) {
+                continue;
+            }
             // Each is a size and the time that it was done.
             let queued = activity.sends.iter().filter(|send| send.due <= start + SAME_MOMENT_SECONDS);
             let queued: Vec<_> = queued
                 .map(|send| (send.bytes, acknowledged_at(send)))
                 .filter(|&(_, end)| end > start)
                 .collect();
-            let mut waiting = Vec::new();
-            for (&name, mailbox) in
-                activity.reads.iter().filter_map(|name| self.history.mailboxes.get_key_value(name))
+            let mut waiting = self.waiting(start, activity);
+            let downloads: Vec<_> =
+                waiting.iter().map(|message| (message.bytes, message.delivered)).collect();
+            let caught_up = queued.iter().chain(&downloads).map(|&(_, end)| end).fold(start, f64::max);
+            self.waits_meanwhile(worker, swarm, start..caught_up.min(spell.end), activity);
+
+            waiting.sort_unstable_by(|a, b| b.acked.total_cmp(&a.acked));
+            let newest =
+                waiting.iter().filter(|message| message.mailbox == worker.mailbox).take(NEWEST_MESSAGES);
+            let samples = self.classes.entry(worker.class).or_default();
+            for (name, messages) in
+                [("newest", Vec::from_iter(newest)), ("overview", Vec::from_iter(&waiting))]
             {
-                for (&id, message) in
-                    mailbox.messages.iter().filter(|(_, message)| message.acked.is_some_and(|at| at <= start))
-                {
-                    let expired = message.start + self.run.retention <= self.run.measure_to;
-                    let stored =
-                        activity.delivered.get(&(name, id)).copied().or((!expired).then_some(f64::INFINITY));
-                    let was_waiting =
-                        |&end: &f64| end > start && !self.came_by_resend(mailbox, id, start, end);
-                    waiting.extend(stored.filter(was_waiting).map(|end| (message.bytes, end)));
+                if let Some(shown) = messages.iter().map(|message| message.shown).max_by(f64::total_cmp) {
+                    samples.wait(name, swarm, (shown - start).max(0.0));
                 }
             }
             for (seconds, multiple, bytes_max) in [
@@ -259,7 +288,7 @@ impl Measurer<'_> {
                 let counted = |work: &[(u64, f64)]| -> Vec<_> {
                     work.iter().copied().filter(|&(bytes, _)| bytes <= bytes_max).collect()
                 };
-                let (up, down) = (counted(&queued), counted(&waiting));
+                let (up, down) = (counted(&queued), counted(&downloads));
                 let Some(end) = up.iter().chain(&down).map(|&(_, end)| end).max_by(f64::total_cmp) else {
                     continue;
                 };
@@ -270,6 +299,57 @@ impl Measurer<'_> {
                 let samples = self.classes.entry(worker.class).or_default();
                 samples.wait(seconds, swarm, end - start);
                 samples.wait(multiple, swarm, (end - start) / floor);
+            }
+        }
+    }
+
+    /// What had been acknowledged for a worker, and not delivered, when it came online at `start`.
+    fn waiting(&self, start: f64, activity: &Activity<'_>) -> Vec<Waiting> {
+        let mut waiting = Vec::new();
+        for (&name, mailbox) in
+            activity.reads.iter().filter_map(|name| self.history.mailboxes.get_key_value(name))
+        {
+            for (&id, message) in &mailbox.messages {
+                let Some(acked) = message.acked.filter(|&at| at <= start) else { continue };
+                let expired = message.start + self.run.retention <= self.run.measure_to;
+                let stored =
+                    activity.delivered.get(&(name, id)).copied().or((!expired).then_some(f64::INFINITY));
+                let was_waiting = |&end: &f64| end > start && !self.came_by_resend(mailbox, id, start, end);
+                waiting.extend(stored.filter(was_waiting).map(|delivered| Waiting {
+                    mailbox: name,
+                    bytes: message.bytes,
+                    acked,
+                    shown: activity.shown_at((name, id)),
+                    delivered,
+                }));
+            }
+        }
+        waiting
+    }
+
+    /// The waits of small messages from and to a worker while it was catching up.
+    fn waits_meanwhile(
+        &mut self,
+        worker: &Worker,
+        swarm: Option<Name>,
+        during: Range<f64>,
+        activity: &Activity<'_>,
+    ) {
+        let samples = self.classes.entry(worker.class).or_default();
+        let was_written = |due: f64| due > during.start + SAME_MOMENT_SECONDS && during.contains(&due);
+        for send in
+            activity.sends.iter().filter(|send| send.bytes <= SMALL_BYTES_MAX && was_written(send.due))
+        {
+            samples.wait("send_wait_while_catching_up", swarm, acknowledged_at(send) - send.due);
+        }
+        let Some(mailbox) = self.history.mailboxes.get(&worker.mailbox).filter(|_| !worker.polls) else {
+            return;
+        };
+        for (&id, message) in mailbox.messages.iter().filter(|(_, message)| message.bytes <= SMALL_BYTES_MAX)
+        {
+            if let Some(acked) = message.acked.filter(|acked| during.contains(acked)) {
+                // A push can be quicker than the sender's acknowledgment.
+                samples.wait("live_wait", swarm, (activity.shown_at((worker.mailbox, id)) - acked).max(0.0));
             }
         }
     }

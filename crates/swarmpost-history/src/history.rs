@@ -59,6 +59,7 @@ pub struct Worker {
     pub rtt: f64,
     pub up_kbit: f64,
     pub down_kbit: f64,
+    pub polls: bool,
 }
 
 pub struct Spell {
@@ -75,6 +76,7 @@ pub struct Mailbox {
     pub pages: Vec<Page>,
     /// When each failed fetch started, and why it failed.
     pub failures: Vec<(f64, Name)>,
+    pub showings: Vec<Showing>,
     pub deliveries: Vec<Delivery>,
     pub unreachable: Vec<(f64, f64)>,
     pub moving: Vec<(f64, f64)>,
@@ -120,6 +122,12 @@ pub struct Page {
     pub messages: Box<[(Name, u64)]>,
 }
 
+pub struct Showing {
+    pub client: Name,
+    pub id: Name,
+    pub end: f64,
+}
+
 pub struct Delivery {
     pub client: Name,
     pub id: Name,
@@ -132,12 +140,18 @@ impl History {
     pub fn add(&mut self, record: Record) {
         match record {
             Record::Run(run) => self.run = Some(run),
-            Record::Worker(record::Worker { client, class, mailbox, rtt, up_kbit, down_kbit, .. }) => {
+            Record::Worker(record::Worker {
+                client, class, mailbox, rtt, up_kbit, down_kbit, polls, ..
+            }) => {
                 let [client, class, mailbox] = [client, class, mailbox].map(|text| self.names.number(&text));
-                self.workers.insert(client, Worker { class, mailbox, rtt, up_kbit, down_kbit });
+                self.workers.insert(client, Worker { class, mailbox, rtt, up_kbit, down_kbit, polls });
             }
             Record::Send(send) => self.add_send(send),
             Record::Fetch(fetch) => self.add_fetch(fetch),
+            Record::Show(record::Show { client, mailbox, id, end }) => {
+                let [client, id] = [client, id].map(|text| self.names.number(&text));
+                self.mailbox(&mailbox).showings.push(Showing { client, id, end });
+            }
             Record::Deliver(record::Deliver { client, mailbox, id, digest, end }) => {
                 let [client, id] = [client, id].map(|text| self.names.number(&text));
                 self.mailbox(&mailbox).deliveries.push(Delivery {

@@ -11,6 +11,7 @@ pub enum Record {
     Worker(Worker),
     Send(Send),
     Fetch(Fetch),
+    Show(Show),
     Deliver(Deliver),
     Online(Online),
     Path(Path),
@@ -67,6 +68,9 @@ pub struct Worker {
     pub rtt: f64,
     pub up_kbit: f64,
     pub down_kbit: f64,
+    /// Whether it reads by any means other than push.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub polls: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -75,7 +79,13 @@ pub struct Send {
     pub mailbox: String,
     pub id: String,
     pub digest: String,
+    /// The size of what the user handed over.
     pub bytes: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub body: Option<String>,
+    /// The size of what the recipient ends up with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sent_bytes: Option<u64>,
     pub due: f64,
     pub start: f64,
     pub end: f64,
@@ -136,6 +146,15 @@ pub enum FetchResult {
 pub struct Message {
     pub id: String,
     pub digest: String,
+}
+
+/// The first moment at which a client's store held a message's text and, for a picture, a preview or the whole.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Show {
+    pub client: String,
+    pub mailbox: String,
+    pub id: String,
+    pub end: f64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -276,3 +276,38 @@ fn a_refused_resend_takes_no_mail_out_of_catch_up() {
     // A refusal stores nothing, so what came at 61 s was the first copy, and was waiting at 18 s.
     assert_eq!(catch_up(&[send("z", 45.0, "refused")]), catch_up(&[]));
 }
+
+fn show(id: &str, end: f64) -> Value {
+    json!({"op": "show", "client": "b", "mailbox": "m", "id": id, "end": end})
+}
+
+#[test]
+fn a_message_that_is_shown_twice_or_was_never_stored_is_caught() {
+    assert_breaks(Promise::Once, sound_with([show("x", 19.0), show("x", 19.5)]));
+    assert_breaks(Promise::Saved, sound_with([show("r", 50.0)]));
+}
+
+#[test]
+fn the_newest_and_live_mail_are_timed_until_they_are_shown() {
+    let backlog = Vec::from_iter((0..60).map(|number| format!("o{number}")));
+    let mut lines = history(&[])[..3].to_vec();
+    lines.push(
+        json!({"op": "online", "client": "b", "start": 70.0, "end": 110.0, "up_bytes": 0, "down_bytes": 0}),
+    );
+    lines.extend(backlog.iter().zip(0..).map(|(id, start)| send(id, start.into(), "acked")));
+    lines.extend(backlog[10..].iter().map(|id| show(id, 72.0)));
+    lines.extend(backlog[1..10].iter().map(|id| show(id, 75.0)));
+    lines.extend([send("live", 73.0, "acked"), show("live", 74.5), send("late", 85.0, "acked")]);
+    lines.extend(read("b", 0, &Vec::from_iter(backlog.iter().map(String::as_str).chain(["live"])), 79.0));
+    for (id, start) in [("reply", 71.0), ("after", 81.0)] {
+        let mut reply = send(id, start, "acked");
+        (reply["client"], reply["mailbox"]) = (json!("b"), json!("other"));
+        lines.push(reply);
+    }
+    let waits = &report(lines).figures.classes["b"].waits;
+    let figures = ["newest", "overview", "catch_up", "live_wait", "send_wait_while_catching_up"];
+    assert_eq!(
+        figures.map(|name| (waits[name].count, waits[name].max)),
+        [(1, 2.0), (1, 10.0), (1, 10.0), (1, 1.0), (1, 0.5)]
+    );
+}

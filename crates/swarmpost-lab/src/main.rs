@@ -5,6 +5,7 @@
 
 mod capacity;
 mod checker;
+mod corpus;
 mod cost;
 mod faults;
 mod files;

@@ -38,6 +38,7 @@ impl MailboxChecker<'_> {
                 .is_none();
             self.require(Promise::Once, once, format_args!("{reader} stored {text} twice"));
         }
+        self.shows_once_what_was_sent();
 
         let expiry = self.earliest_expiries();
         let last_read = self.mailbox.pages.iter().map(|page| page.end).fold(f64::MIN, f64::max);
@@ -50,6 +51,21 @@ impl MailboxChecker<'_> {
             if reader.pages.iter().any(|placed| placed.page.last_drain) {
                 self.stores_all(names.text(client), &reader, &ran_out);
             }
+        }
+    }
+
+    fn shows_once_what_was_sent(&mut self) {
+        let (names, mut shown) = (self.names, HashSet::new());
+        for showing in &self.mailbox.showings {
+            let (reader, text) = (names.text(showing.client), names.text(showing.id));
+            let was_sent = self.mailbox.messages.get(&showing.id).is_some_and(|sent| !sent.always_refused);
+            self.require(
+                Promise::Saved,
+                was_sent,
+                format_args!("{reader} showed {text}, which nobody stored"),
+            );
+            let once = shown.insert((showing.client, showing.id));
+            self.require(Promise::Once, once, format_args!("{reader} showed {text} twice"));
         }
     }
 

@@ -31,7 +31,9 @@ pub struct Hello {
 pub enum Stage {
     /// The network serves.
     Serving,
-    /// Backlogs are stored, and every client is open.
+    /// Backlogs are stored.
+    Stored,
+    /// Every client is open, and storage nodes on cheap disks have been restarted.
     Loaded,
     /// The measured time is over, faults are undone and catch-ups have ended.
     CaughtUp,

@@ -65,8 +65,8 @@ impl Link {
         self.passes_udp.then_some(arrival)
     }
 
-    /// Waits for room in the queue, as TCP's own control would, and returns the segment's arrival.
-    async fn carry_segment(&self, direction: Direction, bytes: usize) -> io::Result<Instant> {
+    /// Waits for room in the queue, as TCP's own control would, and returns the segment's arrival, unless it is lost.
+    async fn offer_segment(&self, direction: Direction, bytes: usize) -> io::Result<Option<Instant>> {
         loop {
             let now = Instant::now();
             let departure = {
@@ -75,7 +75,7 @@ impl Link {
                     return Err(io::ErrorKind::NetworkDown.into());
                 }
                 if state.shaper.has_room(direction, bytes, now) {
-                    return Ok(state.shaper.carry(direction, bytes, now));
+                    return Ok(state.shaper.offer(direction, bytes, now));
                 }
                 state.shaper.next_departure(direction)
             };

@@ -2,11 +2,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 use swarmpost_base::Random;
 use tokio::time::Instant;
 
-use crate::scenario::LinkSpec;
+use crate::scenario::{LinkSpec, Span};
 
 const QUEUE_PACKETS_MIN: usize = 8;
 
@@ -23,8 +23,8 @@ pub struct Shaper {
     rtt: f64,
     lanes: [Lane; 2],
     random: Random,
-    /// Whether a burst of loss is on, and until when that holds.
-    burst: (bool, Instant),
+    bursts: Option<Spells>,
+    outages: Option<Spells>,
     /// What the rates are multiplied by, and until when.
     rate_factor: (f64, Instant),
 }
@@ -38,30 +38,55 @@ struct Lane {
     carried_bytes: u64,
 }
 
+/// Something that comes and goes.
+#[derive(Debug)]
+struct Spells {
+    calm: Span,
+    length: Span,
+    is_on: bool,
+    until: Instant,
+    /// Its own, so that the schedule does not depend on the traffic.
+    random: Random,
+}
+
+impl Spells {
+    fn new(calm: Span, length: Span, random: &mut Random, now: Instant) -> Self {
+        // The first calm is cut short at random, or a whole class would fade in the same instant.
+        let until = after(now, calm.draw(random) * random.random::<f64>());
+        Self { calm, length, is_on: false, until, random: random.fork() }
+    }
+
+    fn is_on(&mut self, now: Instant) -> bool {
+        while self.until <= now {
+            let next = if self.is_on { self.calm } else { self.length };
+            (self.is_on, self.until) = (!self.is_on, after(self.until, next.draw(&mut self.random)));
+        }
+        self.is_on
+    }
+}
+
 impl Shaper {
     pub fn new(spec: LinkSpec, mut random: Random, now: Instant) -> Self {
         let lane = || Lane { queue: VecDeque::new(), queued_bytes: 0, last_arrival: now, carried_bytes: 0 };
         let rtt = spec.rtt.draw(&mut random);
-        // The first calm is cut short at random, or a whole class would fade in the same instant.
-        let calm =
-            spec.loss_bursts.map_or(0.0, |bursts| bursts.every.draw(&mut random) * random.random::<f64>());
-        Self {
-            spec,
-            rtt,
-            lanes: [lane(), lane()],
-            random,
-            burst: (false, after(now, calm)),
-            rate_factor: (1.0, now),
-        }
+        let bursts =
+            spec.loss_bursts.map(|bursts| Spells::new(bursts.every, bursts.length, &mut random, now));
+        let outages =
+            spec.outages.map(|outages| Spells::new(outages.every, outages.length, &mut random, now));
+        Self { spec, rtt, lanes: [lane(), lane()], random, bursts, outages, rate_factor: (1.0, now) }
     }
 
     pub fn rtt(&self) -> f64 {
         self.rtt
     }
 
+    pub fn mtu(&self) -> usize {
+        self.spec.mtu()
+    }
+
     /// Lifts every limit. Packets already on their way keep their times, and later ones do not pass them.
     pub fn become_lan(&mut self) {
-        (self.spec, self.rtt) = (LinkSpec::default(), 0.0);
+        (self.spec, self.rtt, self.outages) = (LinkSpec::default(), 0.0, None);
     }
 
     /// The bytes that have used the link, up and down, lost ones included.
@@ -75,8 +100,10 @@ impl Shaper {
             return None;
         }
         let arrival = self.carry(direction, bytes, now);
+        let is_on = |spells: &mut Option<Spells>| spells.as_mut().is_some_and(|spells| spells.is_on(now));
         let loss = match self.spec.loss_bursts {
-            Some(bursts) if self.burst.0 => bursts.loss,
+            _ if bytes > self.spec.mtu() || is_on(&mut self.outages) => 1.0,
+            Some(bursts) if is_on(&mut self.bursts) => bursts.loss,
             _ => self.spec.loss,
         };
         (!self.random.random_bool(loss)).then_some(arrival)
@@ -99,9 +126,9 @@ impl Shaper {
         self.lanes[direction as usize].queue.front().map(|&(departure, _)| departure)
     }
 
-    /// Queues a packet that cannot be lost, and returns its arrival.
-    pub fn carry(&mut self, direction: Direction, bytes: usize, now: Instant) -> Instant {
-        self.advance_weather(now);
+    /// Queues a packet, and returns when it would arrive.
+    fn carry(&mut self, direction: Direction, bytes: usize, now: Instant) -> Instant {
+        self.change_rate(now);
         let rate = self.bytes_per_second(direction) * self.rate_factor.0;
         let lane = &mut self.lanes[direction as usize];
         lane.carried_bytes += bytes as u64;
@@ -120,13 +147,7 @@ impl Shaper {
         [self.spec.up_kbit, self.spec.down_kbit][direction as usize] * 125.0
     }
 
-    fn advance_weather(&mut self, now: Instant) {
-        while let Some(bursts) = self.spec.loss_bursts
-            && self.burst.1 <= now
-        {
-            let length = if self.burst.0 { bursts.every } else { bursts.length };
-            self.burst = (!self.burst.0, after(self.burst.1, length.draw(&mut self.random)));
-        }
+    fn change_rate(&mut self, now: Instant) {
         if let Some(changes) = self.spec.rate_changes
             && self.rate_factor.1 <= now
         {
@@ -172,6 +193,23 @@ mod tests {
         let (mut link, now) = shaper("up_kbit = 8\nloss = 1.0");
         assert_eq!(link.offer(Direction::Up, 1000, now), None);
         assert_eq!(link.carry(Direction::Up, 1000, now), after(now, 2.0));
+    }
+
+    #[test]
+    fn an_outage_drops_every_packet_and_counts_its_bytes() {
+        let (mut link, now) = shaper("outages = { every = '8s', for = '2s' }");
+        let fates =
+            (0..10_000).map(|tick| link.offer(Direction::Down, 100, after(now, f64::from(tick) / 100.0)));
+        assert!((1990..=2010).contains(&fates.filter(Option::is_none).count()));
+        assert_eq!(link.carried_bytes(), [0, 1_000_000]);
+    }
+
+    #[test]
+    fn a_packet_past_the_mtu_vanishes() {
+        for (table, mtu) in [("mtu = 1280", 1280), ("", 1500)] {
+            let (mut link, now) = shaper(table);
+            assert_eq!([mtu, mtu + 1].map(|bytes| link.offer(Direction::Up, bytes, now)), [Some(now), None]);
+        }
     }
 
     #[test]

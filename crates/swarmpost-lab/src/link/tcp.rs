@@ -1,24 +1,29 @@
-//! A TCP connection over a link. It has the link's delay and rate, and no loss.
+//! A TCP connection over a link. A lost segment is sent again as Linux would, and holds up those behind it.
 
-use std::{io, net::SocketAddr};
+use std::{io, net::SocketAddr, time::Duration};
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream},
     net::TcpSocket,
-    sync::mpsc,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 
-use super::{DelayLine, Direction, Link};
+use super::{Direction, Link};
 
 /// IPv4, and TCP with timestamps.
 const HEADER_BYTES: usize = 52;
-const SEGMENT_BYTES_MAX: usize = 1448;
+/// More than any profile's link holds.
+const WINDOW_SEGMENTS: usize = 128;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
+const TIMEOUT_MIN: Duration = Duration::from_millis(200);
+const TIMEOUT_MAX: Duration = Duration::from_secs(120);
 const BUFFER_BYTES: usize = 4096;
 
 pub async fn connect(link: Link, to: SocketAddr) -> io::Result<DuplexStream> {
     for direction in [Direction::Up, Direction::Down] {
-        sleep_until(link.carry_segment(direction, HEADER_BYTES).await?).await;
+        let first = link.offer_segment(direction, HEADER_BYTES).await?;
+        arrive(&link, direction, HEADER_BYTES, first, HANDSHAKE_TIMEOUT).await?;
     }
     let socket = TcpSocket::new_v4()?;
     socket.bind((link.address, 0).into())?;
@@ -40,25 +45,47 @@ pub async fn connect(link: Link, to: SocketAddr) -> io::Result<DuplexStream> {
 async fn relay(
     link: &Link,
     direction: Direction,
-    mut from: impl AsyncRead + Unpin,
+    from: impl AsyncRead + Unpin + Send,
     mut to: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
-    let (sent, in_flight) = mpsc::unbounded_channel::<(Instant, Vec<u8>)>();
-    let read = async move {
-        let mut buffer = [0; SEGMENT_BYTES_MAX];
+    let segment_bytes = link.state().shaper.mtu() - HEADER_BYTES;
+    let offered = stream::unfold(from, |mut from| async move {
+        let mut segment = vec![0; segment_bytes];
         // A reset ends the stream like a close, after what was already on its way.
-        while let Ok(length @ 1..) = from.read(&mut buffer).await {
-            let arrival = link.carry_segment(direction, length + HEADER_BYTES).await?;
-            let _ = sent.send((arrival, buffer[..length].to_vec()));
+        let length = from.read(&mut segment).await.ok().filter(|&length| length > 0)?;
+        segment.truncate(length);
+        Some(((link.offer_segment(direction, length + HEADER_BYTES).await, segment), from))
+    })
+    .boxed();
+    let arriving = offered.map(|(first, segment)| async move {
+        let timeout = Duration::from_secs_f64(link.rtt()) + TIMEOUT_MIN;
+        arrive(link, direction, segment.len() + HEADER_BYTES, first?, timeout).await.map(|()| segment)
+    });
+    let mut in_order = arriving.buffered(WINDOW_SEGMENTS).boxed();
+    while let Some(segment) = in_order.try_next().await? {
+        to.write_all(&segment).await?;
+    }
+    to.shutdown().await
+}
+
+/// Ends when a segment has arrived. Each time that it is lost, the wait before it is sent again doubles.
+async fn arrive(
+    link: &Link,
+    direction: Direction,
+    bytes: usize,
+    mut fate: Option<Instant>,
+    mut timeout: Duration,
+) -> io::Result<()> {
+    loop {
+        match fate {
+            // Timers round up to a millisecond, which a `lan` link must not pay.
+            Some(arrival) if arrival <= Instant::now() => return Ok(()),
+            Some(arrival) => sleep_until(arrival).await,
+            None => {
+                sleep(timeout).await;
+                timeout = TIMEOUT_MAX.min(2 * timeout);
+                fate = link.offer_segment(direction, bytes).await?;
+            }
         }
-        Ok(())
-    };
-    let write = async {
-        let mut in_flight = DelayLine(in_flight);
-        while let Some(segment) = in_flight.next().await {
-            to.write_all(&segment).await?;
-        }
-        to.shutdown().await
-    };
-    tokio::try_join!(read, write).map(drop)
+    }
 }

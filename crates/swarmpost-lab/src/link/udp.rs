@@ -19,7 +19,7 @@ use crate::lock;
 
 /// IPv4 and UDP.
 const HEADER_BYTES: usize = 28;
-const DATAGRAM_BYTES_MAX: usize = 2048;
+const DATAGRAM_BYTES_MAX: usize = 9000;
 
 type Datagram = (SocketAddr, Vec<u8>);
 

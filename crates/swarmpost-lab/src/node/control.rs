@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{PublicKey, ShardId};
 
 use crate::{
-    plan::{Plan, Seed},
-    scenario::FaultAction,
+    plan::Seed,
+    run::Context,
+    scenario::{DiskSpec, FaultAction},
 };
 
 /// The first line that a node reads.
@@ -22,11 +23,15 @@ pub struct Setting {
     pub rtt: (f64, f64),
     /// Whether to keep what a power loss would need undone.
     pub may_lose_power: bool,
+    pub has_cheap_disk: bool,
+    /// The cores that it keeps to, if not the lab's own.
+    pub cores: Option<Vec<usize>>,
     pub conditions: Conditions,
 }
 
 impl Setting {
-    pub fn new(plan: &Plan, me: usize, conditions: Conditions) -> Self {
+    pub fn new(context: &Context, me: usize, conditions: Conditions) -> Self {
+        let (plan, stores) = (&context.plan, context.stores(me));
         let rtt = plan.scenario.fleet.rtt;
         Self {
             seed: plan.seed,
@@ -34,6 +39,8 @@ impl Setting {
             nodes: plan.fleet.nodes.iter().map(|node| (node.key.public(), node.host)).collect(),
             rtt: (rtt.low, rtt.high),
             may_lose_power: plan.strikes.iter().any(|strike| strike.action == FaultAction::PowerLoss),
+            has_cheap_disk: stores && plan.scenario.fleet.disk.is_some(),
+            cores: context.storage_cores.clone().filter(|_| stores),
             conditions,
         }
     }
@@ -46,6 +53,7 @@ pub struct Conditions {
     pub partitions: Vec<Partition>,
     pub disk_full: bool,
     pub sync_delay: Duration,
+    pub disk: Option<DiskSpec>,
     pub clock_offset_ms: i64,
 }
 

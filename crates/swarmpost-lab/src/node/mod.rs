@@ -1,5 +1,6 @@
 //! The lab's own node process: the shipped node, with delay and faults wrapped around its service and its disks.
 
+mod cheap_disk;
 mod control;
 mod disk;
 mod hops;
@@ -45,6 +46,7 @@ fn run(folder: &Path) -> Result<Exit> {
     let config = Config::load(folder)?;
     let setting: Setting =
         serde_json::from_str(&io::stdin().lines().next().context("the lab sent no setting")??)?;
+    setting.cores.as_deref().map(crate::process::pin_thread).transpose()?;
     let (changes, conditions) = watch::channel(setting.conditions.clone());
     thread::spawn(move || {
         for line in io::stdin().lines().map_while(Result::ok) {
@@ -63,6 +65,9 @@ fn run(folder: &Path) -> Result<Exit> {
         Ok(Arc::new(disk::Faulty { inner, conditions: disk_conditions.clone() }))
     };
     let (keys, data) = (config.keys_folder(), config.data_folder());
+    if setting.has_cheap_disk {
+        cheap_disk::install(&[&keys, &data], conditions.clone())?;
+    }
     let seams = Seams {
         disks: Box::new(move |disks| {
             Ok(Disks { keys: wrap(disks.keys, keys)?, data: wrap(disks.data, data)?, ..disks })

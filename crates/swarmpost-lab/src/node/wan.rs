@@ -223,6 +223,8 @@ mod tests {
             nodes,
             rtt: (0.1, 0.1),
             may_lose_power: false,
+            has_cheap_disk: false,
+            cores: None,
             conditions,
         });
         let peers = Peers { me: NodeId(1), admitted: [(PEER, contact)].into(), warm: vec![PEER] };

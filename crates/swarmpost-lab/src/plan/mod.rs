@@ -3,6 +3,7 @@
 //! Every process of a run works the same plan out for itself, so none of it is ever sent. Times are seconds from the
 //! start of the measured part, and are negative during the warm-up.
 
+mod correspondence;
 mod faults;
 mod fleet;
 mod machines;
@@ -11,6 +12,7 @@ mod processes;
 mod seed;
 mod traffic;
 
+pub use correspondence::Correspondence;
 pub use faults::Strike;
 pub use fleet::{Fleet, PlannedNode};
 pub use machines::Machines;

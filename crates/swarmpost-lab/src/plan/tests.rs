@@ -89,3 +89,36 @@ fn machines_share_every_node_and_worker_out_once() {
     assert_eq!([0, 2, 3].map(|machine| machines.workers_of(machine, 5)), [vec![], vec![0, 2, 4], vec![1, 3]]);
     assert!(Machines::parse("127.0.0.2 nodes workers", 9000).is_err());
 }
+
+#[test]
+fn no_mailbox_has_more_senders_than_its_correspondents_and_each_keeps_its_mail() {
+    let plan = |limit: &str| {
+        let text = format!(
+            "name = 'a'\nduration = '100s'\nfleet = {{ nodes = 20 }}\ntraffic = {{ recipient_zipf = 1{limit} }}
+             workers = [{{ name = 'w', count = 200, sends_per_second = 50, backlog = 40 }}]"
+        );
+        Plan::new(Scenario::parse(&text).unwrap())
+    };
+    let writers = |plan: &Plan| {
+        let all = Correspondence::new(plan, |_| true);
+        let mut writers = vec![Vec::new(); 200];
+        for (&writer, sends) in &all.sends {
+            for send in sends {
+                let Mailbox::Worker(to) = send.to else { panic!("it is a post") };
+                assert!(all.senders[to].contains(&writer));
+                writers[to].push(writer);
+            }
+        }
+        let distinct = |(to, writers): (usize, &Vec<usize>)| {
+            std::collections::BTreeSet::from_iter(writers).len() + all.loaders(plan, Mailbox::Worker(to))
+        };
+        (
+            writers.iter().enumerate().map(distinct).max().unwrap(),
+            Vec::from_iter(writers.iter().map(Vec::len)),
+        )
+    };
+    let ((most_unlimited, mail_unlimited), (most, mail)) =
+        (writers(&plan("")), writers(&plan(", correspondents = 12")));
+    assert!(most_unlimited > 100);
+    assert_eq!((most, mail), (12, mail_unlimited));
+}

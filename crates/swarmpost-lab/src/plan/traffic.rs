@@ -1,19 +1,23 @@
 //! Every message of a run: when it is due, who gets it and what it holds.
 
-use rand::{Rng, RngExt, SeedableRng, seq::IndexedRandom};
+use rand::{RngExt, seq::IndexedRandom};
 use swarmpost_base::Random;
 
 use super::{Mailbox, Plan, Population};
-use crate::scenario::{Size, WeightedSize};
+use crate::scenario::{Body, Size, WeightedSize};
 
 const RESEND_SECONDS_MAX: f64 = 60.0;
 /// Draws before settling for a recipient who is the sender, or a poster who is offline.
-const DRAWS_MAX: usize = 32;
+pub(super) const DRAWS_MAX: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct PlannedSend {
     pub due: f64,
     pub to: Mailbox,
+    pub body: Body,
+    /// What a file's size must be within.
+    pub size: Size,
+    /// The size of a body that is no file.
     pub bytes: usize,
     /// Unique to the message. Its body is made from it.
     pub tag: [u8; 16],
@@ -22,15 +26,9 @@ pub struct PlannedSend {
 }
 
 impl PlannedSend {
-    fn new(due: f64, to: Mailbox, size: Size, resend: f64, random: &mut Random) -> Self {
+    fn new(due: f64, to: Mailbox, (body, size): (Body, Size), resend: f64, random: &mut Random) -> Self {
         let resend_after = random.random_bool(resend).then(|| RESEND_SECONDS_MAX * random.random::<f64>());
-        Self { due, to, bytes: size.draw(random), tag: random.random(), resend_after }
-    }
-
-    pub fn body(&self) -> Vec<u8> {
-        let mut body = vec![0; self.bytes];
-        Random::from_seed(blake3::hash(&self.tag).into()).fill_bytes(&mut body);
-        body
+        Self { due, to, body, size, bytes: size.draw(random), tag: random.random(), resend_after }
     }
 }
 
@@ -40,7 +38,7 @@ pub fn zipf_weight(rank: usize, skew: f64) -> f64 {
 }
 
 impl Plan {
-    /// What `worker` sends to other workers, in order.
+    /// What `worker` would send to other workers, in order, if every mailbox took mail from anyone.
     pub fn sends(&self, worker: usize) -> Vec<PlannedSend> {
         let people = &self.population;
         let (class, random) = (people.class(worker), &mut self.seed.random("sends", worker));
@@ -83,7 +81,7 @@ impl Plan {
                 PlannedSend::new(
                     due,
                     Mailbox::Group(group),
-                    planned.spec.bytes,
+                    (planned.spec.body, planned.spec.bytes),
                     people.class(writer).resend,
                     random,
                 ),
@@ -109,7 +107,10 @@ impl Plan {
         (0..count).map(move |_| {
             let size = match mailbox {
                 Mailbox::Worker(_) => draw_size(&self.scenario.traffic.sizes, &mut random),
-                Mailbox::Group(group) => self.population.groups[group].spec.bytes,
+                Mailbox::Group(group) => {
+                    let spec = self.population.groups[group].spec;
+                    (spec.body, spec.bytes)
+                }
             };
             PlannedSend::new(0.0, mailbox, size, 0.0, &mut random)
         })
@@ -147,6 +148,7 @@ impl Population {
     }
 }
 
-fn draw_size(sizes: &[WeightedSize], random: &mut Random) -> Size {
-    sizes.choose_weighted(random, |size| size.weight).expect("the weights were validated").bytes
+fn draw_size(sizes: &[WeightedSize], random: &mut Random) -> (Body, Size) {
+    let size = sizes.choose_weighted(random, |size| size.weight).expect("the weights were validated");
+    (size.body, size.bytes)
 }

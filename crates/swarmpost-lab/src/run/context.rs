@@ -6,14 +6,15 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::SigningKey;
-use swarmpost_map::{Contact, Genesis, NodeCard};
+use swarmpost_map::{Contact, Genesis, NodeCard, NodeRole};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
     plan::{Machines, Plan},
+    process,
     scenario::Scenario,
 };
 
@@ -25,6 +26,7 @@ const CLOCK_ERROR_SECONDS: f64 = 0.25;
 pub struct Brief {
     pub scenario: String,
     pub seed: u64,
+    pub corpus: Option<PathBuf>,
     pub machines: Machines,
     /// This machine's place in `machines`.
     pub index: usize,
@@ -45,6 +47,8 @@ pub struct Context {
     pub places: Vec<(usize, SocketAddr)>,
     pub operator: SigningKey,
     pub genesis: Genesis,
+    /// The cores set aside for this machine's storage nodes. Only the process that starts them knows.
+    pub storage_cores: Option<Vec<usize>>,
 }
 
 impl Context {
@@ -57,7 +61,36 @@ impl Context {
         let policy = &mut genesis.policy;
         policy.retention = plan.fleet.retention.unwrap_or(policy.retention);
         policy.replace_after = plan.fleet.replace_after.unwrap_or(policy.replace_after);
-        Ok(Self { clock: Clock::new(brief.start), brief, plan, places, operator, genesis })
+        Ok(Self {
+            clock: Clock::new(brief.start),
+            brief,
+            plan,
+            places,
+            operator,
+            genesis,
+            storage_cores: None,
+        })
+    }
+
+    /// Sets cores aside for the storage nodes, and keeps this process and its other children off them.
+    pub fn share_cores(&mut self) -> Result<()> {
+        let is_local_store = |node: usize| self.places[node].0 == self.brief.index && self.stores(node);
+        let wanted = self.plan.scenario.fleet.storage_cores;
+        let Some(wanted) = wanted.filter(|_| (0..self.places.len()).any(is_local_store)) else {
+            return Ok(());
+        };
+        let mut cores = process::allowed_cores()?;
+        ensure!(
+            wanted < cores.len(),
+            "`storage_cores` is {wanted}, and leaves none of this machine's {}",
+            cores.len()
+        );
+        self.storage_cores = Some(cores.split_off(cores.len() - wanted));
+        Ok(process::pin_thread(&cores)?)
+    }
+
+    pub fn stores(&self, node: usize) -> bool {
+        self.plan.fleet.nodes[node].role == NodeRole::Storage
     }
 
     pub fn card(&self, node: usize) -> NodeCard {

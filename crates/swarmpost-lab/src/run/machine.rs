@@ -107,13 +107,19 @@ impl Machine {
             // Now, so that deriving them cannot delay a fault.
             context.plan.population.mailbox_ids();
         }
+        feed.pass(Stage::Stored).await?;
+        if context.plan.scenario.fleet.disk.is_some() && !resumed {
+            self.say("restarting the storage nodes, so that their mail is cold");
+            let stores = self.nodes.values().filter(|node| context.stores(node.index));
+            try_join_all(stores.map(|node| node.restart())).await?;
+        }
         let measure_from = context.measure_from(feed.pass(Stage::Loaded).await?);
         let measure_to = measure_from + context.plan.duration;
         let (from, to) = (context.brief.start + measure_from, context.brief.start + measure_to);
         self.say(&format!(
             "measuring from {measure_from:.1} s to {measure_to:.1} s ({from:.0} to {to:.0} since 1970)"
         ));
-        self.nodes.values().try_for_each(|node| node.fail_hops())?;
+        self.nodes.values().try_for_each(|node| node.fail_hops().and_then(|()| node.limit_disk(true)))?;
 
         let faults = Injector::run(
             context.clone(),
@@ -125,11 +131,12 @@ impl Machine {
         );
         tokio::join!(faults, self.measure_cost(measure_from, measure_to));
 
-        for (stage, doing) in [
-            (Stage::CaughtUp, "letting catch-ups end"),
-            (Stage::Flushed, "emptying the outboxes"),
-            (Stage::Drained, "draining every mailbox"),
-        ] {
+        self.say("letting catch-ups end");
+        feed.pass(Stage::CaughtUp).await?;
+        self.nodes.values().try_for_each(|node| node.limit_disk(false))?;
+        for (stage, doing) in
+            [(Stage::Flushed, "emptying the outboxes"), (Stage::Drained, "draining every mailbox")]
+        {
             self.say(doing);
             feed.pass(stage).await?;
         }

@@ -13,6 +13,7 @@ use anyhow::{Context as _, Result, ensure};
 use swarmpost_node::files::read_text;
 
 use crate::{
+    corpus::Corpus,
     files::remove_tree,
     plan::{Machines, Plan},
     scenario::Scenario,
@@ -40,6 +41,9 @@ pub struct Arguments {
     /// Use this seed instead of the file's
     #[arg(long)]
     seed: Option<u64>,
+    /// Take real bodies from this folder instead of the file's `corpus`
+    #[arg(long, value_name = "DIR")]
+    corpus: Option<PathBuf>,
     #[command(flatten)]
     spread: Spread,
 }
@@ -69,7 +73,9 @@ struct Spread {
 
 /// Returns whether the run passed.
 pub async fn main(arguments: Arguments) -> Result<bool> {
-    let context = Rc::new(Context::new(arguments.brief()?)?);
+    let mut context = Context::new(arguments.brief()?)?;
+    context.share_cores()?;
+    let context = Rc::new(context);
     let resumed = claim_folder(&context)?;
     let _runtime = RemovedOnDrop(context.runtime_folder());
     machine::run(context, resumed, arguments.keep).await
@@ -81,6 +87,9 @@ impl Arguments {
         let mut scenario =
             Scenario::parse(&text).with_context(|| format!("{} is not usable", self.file.display()))?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
+        let named = scenario.traffic.corpus.as_ref().map(|folder| self.file.with_file_name("").join(folder));
+        let corpus = self.corpus.clone().or(named);
+        Corpus::load(corpus.as_deref(), &scenario)?;
         let (seed, index) = (scenario.seed, spread.index.unwrap_or(0));
         let machines = match &spread.machines {
             Some(path) => Machines::parse(&read_text(path)?, spread.port)
@@ -92,6 +101,7 @@ impl Arguments {
         Ok(Brief {
             scenario: text,
             seed,
+            corpus,
             machines,
             index,
             start: spread.start.map_or_else(context::unix_seconds, f64::from),

@@ -29,6 +29,7 @@ use crate::{
 };
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
 /// A node that ends by itself is started again after this, as its service manager would.
 const RESTART_WAIT: Duration = Duration::from_secs(1);
 /// A node that has met a full disk may still be on its way out this long after there is room again.
@@ -61,6 +62,7 @@ struct State {
     /// By the strike that placed each.
     holds: BTreeMap<usize, Hold>,
     hops_fail: bool,
+    is_disk_limited: bool,
     /// Changes of conditions that the running process has yet to take up.
     unheard: usize,
     /// Whether the lab has told the running process to end.
@@ -115,6 +117,25 @@ impl Node {
     pub fn fail_hops(self: &Rc<Self>) -> Result<()> {
         self.state.borrow_mut().hops_fail = true;
         self.reconcile()
+    }
+
+    pub fn limit_disk(self: &Rc<Self>, is_limited: bool) -> Result<()> {
+        self.state.borrow_mut().is_disk_limited = is_limited;
+        self.reconcile()
+    }
+
+    /// Stops it cleanly and starts it again, so that it has nothing in memory. Waits until it is ready.
+    pub async fn restart(self: &Rc<Self>) -> Result<()> {
+        self.stop(Signal::TERM).await?;
+        self.reconcile()?;
+        let ready = async {
+            while self.pid().is_some() && !self.sighting().ready {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(READY_TIMEOUT, ready)
+            .await
+            .with_context(|| format!("{} is not ready after its restart", self.name()))
     }
 
     /// [`Hold::Stopped`] only keeps the node from starting: [`Node::stop`] stops it.
@@ -218,7 +239,8 @@ impl Node {
     fn conditions(&self) -> Conditions {
         let state = self.state.borrow();
         let hop_failure = if state.hops_fail { self.context.plan.scenario.fleet.hop_failure } else { 0.0 };
-        let mut conditions = Conditions { hop_failure, ..Conditions::default() };
+        let disk = self.context.plan.scenario.fleet.disk.filter(|_| state.is_disk_limited);
+        let mut conditions = Conditions { hop_failure, disk, ..Conditions::default() };
         for hold in state.holds.values() {
             match hold {
                 Hold::Stopped | Hold::Paused => {}
@@ -240,11 +262,7 @@ impl Node {
             .spawn()?;
         let pid = child.id().and_then(|id| Pid::from_raw(id as i32)).context("it has no process ID")?;
         let (input, mut lines) = mpsc::unbounded_channel::<String>();
-        input.send(serde_json::to_string(&Setting::new(
-            &self.context.plan,
-            self.index,
-            self.conditions(),
-        ))?)?;
+        input.send(serde_json::to_string(&Setting::new(&self.context, self.index, self.conditions()))?)?;
         let mut stdin = child.stdin.take().expect("it is piped");
         spawn_local(async move {
             while let Some(line) = lines.recv().await

@@ -18,6 +18,19 @@ pub struct LinkSpec {
     pub jitter: Span,
     pub loss_bursts: Option<LossBursts>,
     pub rate_changes: Option<RateChanges>,
+    pub outages: Option<Outages>,
+    /// Larger IP packets vanish.
+    pub mtu: Option<usize>,
+}
+
+/// Spells in which every packet is dropped, and nobody tells the client.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Outages {
+    /// The calm between two outages.
+    pub every: Span,
+    #[serde(rename = "for")]
+    pub length: Span,
 }
 
 /// Spells of heavier loss, both ways.
@@ -51,6 +64,10 @@ impl LinkSpec {
             _ => return None,
         };
         Some(Self { rtt: Span::fixed(rtt), up_kbit, down_kbit, loss, ..Self::default() })
+    }
+
+    pub fn mtu(&self) -> usize {
+        self.mtu.unwrap_or(1500)
     }
 
     /// How long `bytes` take in the slower direction.

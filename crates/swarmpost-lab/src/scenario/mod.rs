@@ -5,8 +5,10 @@ mod link;
 mod validate;
 mod values;
 
+use std::{fmt, path::PathBuf};
+
 use anyhow::Result;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 pub use fault::{Fault, FaultAction, Target};
 pub use link::LinkSpec;
@@ -39,10 +41,15 @@ impl Scenario {
         Ok(scenario)
     }
 
-    pub fn largest_message(&self) -> usize {
+    /// Every kind of message that is sent.
+    pub fn contents(&self) -> impl Iterator<Item = (Body, Size)> {
         let mixes = self.workers.iter().filter_map(|class| class.sizes.as_ref()).chain([&self.traffic.sizes]);
-        let sizes = mixes.flatten().map(|size| size.bytes).chain(self.groups.iter().map(|group| group.bytes));
-        sizes.map(|size| size.high).max().unwrap_or(0)
+        let posts = self.groups.iter().map(|group| (group.body, group.bytes));
+        mixes.flatten().map(|size| (size.body, size.bytes)).chain(posts)
+    }
+
+    pub fn largest_message(&self) -> usize {
+        self.contents().map(|(_, size)| size.high).max().unwrap_or(0)
     }
 }
 
@@ -63,6 +70,17 @@ pub struct FleetSpec {
     /// Lets faults damage the disk of a node that the smallest network could not do without.
     #[serde(default)]
     pub damage_smallest: bool,
+    /// How many cores a machine's storage nodes share, with nothing else of the run on them.
+    pub storage_cores: Option<usize>,
+    pub disk: Option<DiskSpec>,
+}
+
+/// The limits of each storage node's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DiskSpec {
+    pub iops: f64,
+    pub mb_per_second: f64,
 }
 
 impl FleetSpec {
@@ -118,6 +136,28 @@ pub struct WeightedSize {
     pub bytes: Size,
     #[serde(default = "unit")]
     pub weight: f64,
+    #[serde(default)]
+    pub body: Body,
+}
+
+/// What a message holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Body {
+    #[default]
+    Random,
+    Text,
+    Report,
+    /// A picture, sent as the product sends one by default.
+    Photo,
+    /// A picture, attached so that every byte arrives.
+    Original,
+}
+
+impl fmt::Display for Body {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&format!("{self:?}").to_lowercase())
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -127,12 +167,23 @@ pub struct Traffic {
     pub sender_zipf: f64,
     pub sizes: Vec<WeightedSize>,
     pub bursts: Vec<Burst>,
+    /// Relative to the scenario's file.
+    pub corpus: Option<PathBuf>,
+    /// The most senders whose direct mail one mailbox gets.
+    pub correspondents: Option<usize>,
 }
 
 impl Default for Traffic {
     fn default() -> Self {
-        let sizes = vec![WeightedSize { bytes: text_size(), weight: 1.0 }];
-        Self { recipient_zipf: 0.0, sender_zipf: 0.0, sizes, bursts: Vec::new() }
+        let sizes = vec![WeightedSize { bytes: text_size(), weight: 1.0, body: Body::Random }];
+        Self {
+            recipient_zipf: 0.0,
+            sender_zipf: 0.0,
+            sizes,
+            bursts: Vec::new(),
+            corpus: None,
+            correspondents: None,
+        }
     }
 }
 
@@ -156,6 +207,8 @@ pub struct GroupSpec {
     pub posts_per_second: f64,
     #[serde(default = "text_size")]
     pub bytes: Size,
+    #[serde(default)]
+    pub body: Body,
     #[serde(default)]
     pub backlog: usize,
 }

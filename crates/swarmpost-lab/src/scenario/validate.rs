@@ -56,6 +56,11 @@ impl Scenario {
         ensure!(fleet.nodes <= NODES_MAX, "`nodes` may be at most {NODES_MAX}");
         ensure!((3..=7).contains(&fleet.directory_nodes), "`directory_nodes` must be from 3 to 7");
         ensure!(fleet.shards != Some(0), "`shards` must be above 0");
+        ensure!(fleet.storage_cores != Some(0), "`storage_cores` must be above 0");
+        ensure!(
+            fleet.disk.is_none_or(|disk| disk.iops >= 1.0 && disk.mb_per_second >= 0.01),
+            "`disk` needs `iops` of at least 1, and `mb_per_second` of at least 0.01"
+        );
         wait("rtt", fleet.rtt)?;
         within("hop_failure", fleet.hop_failure, 1.0)?;
         for (key, span) in [("retention", fleet.retention), ("replace_after", fleet.replace_after)] {
@@ -68,6 +73,7 @@ impl Scenario {
         within("recipient_zipf", self.traffic.recipient_zipf, 10.0)?;
         within("sender_zipf", self.traffic.sender_zipf, 10.0)?;
         sizes(&self.traffic.sizes)?;
+        ensure!(self.traffic.correspondents != Some(0), "`correspondents` must be above 0");
         self.traffic.bursts.iter().try_for_each(|burst| {
             wait("at", burst.at)?;
             wait("for", burst.length)?;
@@ -109,6 +115,11 @@ impl LinkSpec {
             wait("loss_bursts.for", bursts.length)?;
             within("loss_bursts.loss", bursts.loss, 1.0)?;
         }
+        if let Some(outages) = self.outages {
+            period("outages.every", outages.every)?;
+            wait("outages.for", outages.length)?;
+        }
+        ensure!((576..=9000).contains(&self.mtu()), "`mtu` must be from 576 to 9000");
         if let Some(changes) = self.rate_changes {
             period("rate_changes.every", changes.every)?;
             ensure!(

@@ -1,54 +1,56 @@
 //! Fills mailboxes before a run, through real onions, with clients that do nothing else.
+//!
+//! Mail arrives as it really does: one message at a time, with the mailboxes in random order. A client would batch two
+//! messages for one mailbox, so each loader works in rounds that hold at most one for each.
 
-use std::{cell::RefCell, collections::VecDeque, rc::Rc};
+use std::{collections::BTreeMap, rc::Rc};
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
-use swarmpost_envelope::Identity;
+use rand::{RngExt, seq::SliceRandom};
 
 use super::{
     Site,
     device::{Device, Setup},
 };
-use crate::plan::Mailbox;
+use crate::plan::{Mailbox, PlannedSend};
 
-/// Each has its own guard and its own share of that guard's limits.
-const LOADERS_MAX: usize = 8;
-const MESSAGES_PER_LOADER_MIN: usize = 200;
 /// How many messages one loader keeps in its outbox.
-const WINDOW_MESSAGES: usize = 256;
-/// How many go to one mailbox in a row, so that they can travel as one batch.
-const RUN_MESSAGES: usize = 32;
+const WINDOW_MESSAGES: usize = 64;
 
-pub async fn load(site: &Rc<Site>, process: usize, mailboxes: &[Mailbox]) -> Result<()> {
-    let plan = &site.context.plan;
-    let total: usize = mailboxes.iter().map(|&mailbox| plan.backlog(mailbox).size_hint().0).sum();
-    let backlogs = RefCell::new(VecDeque::from_iter(mailboxes.iter().map(|&mailbox| plan.backlog(mailbox))));
-    let next_run = || loop {
-        let mut backlog = backlogs.borrow_mut().pop_front()?;
-        let run = Vec::from_iter(backlog.by_ref().take(RUN_MESSAGES));
-        if !run.is_empty() {
-            backlogs.borrow_mut().push_back(backlog);
-            return Some(run);
-        }
-    };
-    let load = async |number: usize| {
-        let name = format!("loader-{}-{process}-{number}", site.context.brief.index);
-        let setup = Setup::plain(Identity::from_seed(plan.seed.bytes(&name, 1)));
-        let mut device = Device::open(site.clone(), name, &setup, true)?;
-        while let Some(run) = next_run() {
-            run.iter().try_for_each(|send| device.send(send, Some(site.context.clock.now()), true))?;
-            tokio::task::yield_now().await;
-            ensure!(
-                device.witness.wait_for_outbox(WINDOW_MESSAGES - RUN_MESSAGES).await,
-                "the network takes no more of the backlog"
-            );
+type Rounds = BTreeMap<usize, Vec<PlannedSend>>;
+
+pub async fn load(site: &Rc<Site>, mailboxes: &[Mailbox]) -> Result<()> {
+    let load = async |(number, rounds): (usize, Rounds)| {
+        let mut device =
+            Device::open(site.clone(), site.loader_name(number), &Setup::plain(site.loader(number)), true)?;
+        for window in rounds.values().flat_map(|round| round.chunks(WINDOW_MESSAGES)) {
+            window.iter().try_for_each(|send| device.send(send, Some(site.context.clock.now()), true))?;
+            ensure!(device.witness.wait_for_outbox(0).await, "the network takes no more of the backlog");
             // A loader's store would otherwise keep a copy of everything.
             let saved = device.witness.take_saved();
             device.client.write(|tx| saved.iter().try_for_each(|&(row, _)| tx.delete(row)))?;
         }
-        ensure!(device.witness.wait_for_outbox(0).await, "the last of the backlog was never acknowledged");
         Ok(())
     };
-    try_join_all((0..total.div_ceil(MESSAGES_PER_LOADER_MIN).min(LOADERS_MAX)).map(load)).await.map(drop)
+    try_join_all(deal(site, mailboxes).into_iter().map(load)).await.map(drop)
+}
+
+/// Each loader's rounds. Every backlog is spread evenly over all the rounds, however short it is.
+fn deal(site: &Site, mailboxes: &[Mailbox]) -> BTreeMap<usize, Rounds> {
+    let plan = &site.context.plan;
+    let random = &mut plan.seed.random("backlog order", site.process);
+    let shape = |mailbox| (plan.backlog(mailbox).size_hint().0, site.correspondence.loaders(plan, mailbox));
+    let shapes = Vec::from_iter(mailboxes.iter().map(|&mailbox| shape(mailbox)));
+    let rounds = shapes.iter().map(|&(count, loaders)| count.div_ceil(loaders.max(1))).max().unwrap_or(0);
+    let mut dealt = BTreeMap::<usize, Rounds>::new();
+    for (&mailbox, (count, loaders)) in mailboxes.iter().zip(shapes) {
+        let offset = random.random_range(0..rounds.max(1));
+        for (place, send) in plan.backlog(mailbox).enumerate() {
+            let round = (place * rounds + offset) / count;
+            dealt.entry(place % loaders).or_default().entry(round).or_default().push(send);
+        }
+    }
+    dealt.values_mut().flat_map(Rounds::values_mut).for_each(|round| round.shuffle(random));
+    dealt
 }

@@ -14,7 +14,10 @@ use super::{
     Site,
     witness::{Pending, STALL_SECONDS, Witness, hex, short},
 };
-use crate::plan::{Mailbox, PlannedSend};
+use crate::{
+    corpus::Content,
+    plan::{Mailbox, PlannedSend},
+};
 
 pub struct Device {
     pub client: Client,
@@ -90,22 +93,41 @@ impl Device {
         Ok(self.client.write(|tx| tx.start_reading(&keys))?)
     }
 
+    /// Makes a contact of everyone who writes to `worker`.
+    pub fn add_contacts(&self, worker: usize) -> Result<()> {
+        let (site, plan) = (&self.site, &self.site.context.plan);
+        let loaders =
+            (0..site.correspondence.loaders(plan, Mailbox::Worker(worker))).map(|number| site.loader(number));
+        let senders =
+            site.correspondence.senders[worker].iter().map(|&sender| plan.population.identity(sender));
+        Ok(self.client.write(|tx| {
+            let mut numbered = senders.chain(loaders).enumerate();
+            numbered.try_for_each(|(number, sender)| {
+                tx.add_contact(&format!("contact {number}"), &sender.address())
+            })
+        })?)
+    }
+
     /// Queues a message that fell due at `due`, or that will when the client is next online.
     pub fn send(&mut self, send: &PlannedSend, due: Option<f64>, backlog: bool) -> Result<()> {
         let context = &self.site.context;
-        let (to, id, body, now) = (
-            context.plan.population.destination(send.to),
-            MessageId(send.tag),
-            send.body(),
-            context.clock.now(),
-        );
+        let (to, id, now) =
+            (context.plan.population.destination(send.to), MessageId(send.tag), context.clock.now());
+        let message = match self.site.corpus.content(send, self.witness.name()) {
+            Content::Random(bytes) => Message { data: bytes.into(), ..Message::default() },
+            Content::Text(text) => Message::text(text),
+            Content::File(file) | Content::Photo(file) => Message::file(&file.name, file.data.clone()),
+        };
+        let body = if message.data.is_empty() { message.text.as_bytes() } else { &message.data };
         self.written += 1;
         let line = record::Send {
             client: self.witness.name().into(),
             mailbox: hex(&to.mailbox()),
             id: HEXLOWER.encode(&id.0),
-            digest: short(blake3::hash(&body).as_bytes()),
+            digest: short(blake3::hash(body).as_bytes()),
             bytes: body.len() as u64,
+            body: Some(send.body.to_string()),
+            sent_bytes: Some(body.len() as u64),
             due: due.unwrap_or(now),
             start: now,
             backlog,
@@ -113,7 +135,7 @@ impl Device {
             ..Default::default()
         };
         self.witness.expect(Pending { id, line, deferred: due.is_none(), resend_after: send.resend_after });
-        self.client.send(&Draft::new(to, Message { data: body.into(), ..Message::default() }).with_id(id))?;
+        self.client.send(&Draft::new(to, message).with_id(id))?;
         Ok(())
     }
 
@@ -141,8 +163,9 @@ pub async fn read_afresh(site: &Rc<Site>, mailbox: Mailbox) -> Result<()> {
         }
     };
     let device = Device::open(site.clone(), name, &Setup::plain(identity), true)?;
-    if let Mailbox::Group(group) = mailbox {
-        device.read_group(group)?;
+    match mailbox {
+        Mailbox::Worker(worker) => device.add_contacts(worker)?,
+        Mailbox::Group(group) => device.read_group(group)?,
     }
     device.drain().await;
     Ok(())

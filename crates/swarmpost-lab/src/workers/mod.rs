@@ -19,14 +19,16 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{NodeId, codec};
+use swarmpost_envelope::Identity;
 use swarmpost_history::{Record, Spread, record::Lateness};
 use swarmpost_map::{Invite, WorkerMap};
 use tokio::{task::spawn_local, time::sleep};
 
 use crate::{
     checker::{Fact, Feed, Stage},
+    corpus::Corpus,
     first_map::first_map,
-    plan::{Mailbox, PlannedSend},
+    plan::{Correspondence, Mailbox},
     run::{Brief, Context},
 };
 use witness::Witness;
@@ -49,6 +51,9 @@ pub struct Share {
 /// What the clients of one process have in common.
 struct Site {
     context: Context,
+    process: usize,
+    corpus: Corpus,
+    correspondence: Correspondence,
     feed: Feed,
     invite: Invite,
     /// The map that every client has cached at the start.
@@ -70,10 +75,17 @@ pub async fn main() -> Result<()> {
     let share: Share = codec::decode(&input)?;
     let context = Context::new(share.brief)?;
     let (feed, invite) = (Feed::start(&context, share.process), context.genesis.invite(&context.operator));
+    let owns = |worker: usize| share.workers.binary_search(&worker).is_ok();
+    let corpus = Corpus::load(context.brief.corpus.as_deref(), &context.plan.scenario)?;
+    let mut correspondence = Correspondence::new(&context.plan, owns);
+    let mut sends = std::mem::take(&mut correspondence.sends);
     feed.pass(Stage::Serving).await?;
     let map = first_map(&invite).await?;
     let site = Rc::new(Site {
         context,
+        process: share.process,
+        corpus,
+        correspondence,
         feed,
         invite,
         map,
@@ -82,7 +94,6 @@ pub async fn main() -> Result<()> {
     });
     let (context, feed, population) = (&site.context, &site.feed, &site.context.plan.population);
 
-    let owns = |worker: usize| share.workers.binary_search(&worker).is_ok();
     let mailboxes: Vec<_> = population
         .mailboxes()
         .filter(|&mailbox| match mailbox {
@@ -90,13 +101,13 @@ pub async fn main() -> Result<()> {
             Mailbox::Group(group) => owns(group % population.workers.len()),
         })
         .collect();
-    backlog::load(&site, share.process, &mailboxes).await?;
-    let mut posts = BTreeMap::<usize, Vec<PlannedSend>>::new();
+    backlog::load(&site, &mailboxes).await?;
+    feed.pass(Stage::Stored).await?;
     for (writer, post) in (0..population.groups.len()).flat_map(|group| context.plan.posts(group)) {
-        posts.entry(writer).or_default().push(post);
+        sends.entry(writer).or_default().push(post);
     }
     let open =
-        |&worker: &usize| Worker::open(site.clone(), worker, posts.remove(&worker).unwrap_or_default());
+        |&worker: &usize| Worker::open(site.clone(), worker, sends.remove(&worker).unwrap_or_default());
     let workers = share.workers.iter().map(open).collect::<Result<Vec<_>>>()?;
 
     let zero = context.measure_from(feed.pass(Stage::Loaded).await?);
@@ -130,6 +141,14 @@ pub async fn main() -> Result<()> {
 }
 
 impl Site {
+    fn loader_name(&self, number: usize) -> String {
+        format!("loader-{}-{}-{number}", self.context.brief.index, self.process)
+    }
+
+    fn loader(&self, number: usize) -> Identity {
+        Identity::from_seed(self.context.plan.seed.bytes(&self.loader_name(number), 1))
+    }
+
     fn source_address(&self, worker: usize) -> IpAddr {
         let here = self.context.brief.machines.address(self.context.brief.index);
         if here.is_loopback() { loopback_address(worker).into() } else { Ipv4Addr::UNSPECIFIED.into() }

@@ -30,7 +30,7 @@ pub struct Worker {
     setup: Setup,
     device: Device,
     link: Link,
-    posts: Vec<PlannedSend>,
+    sends: Vec<PlannedSend>,
     /// By time in microseconds, and then in the order planned.
     agenda: BTreeMap<(u64, usize), Step>,
     steps_total: usize,
@@ -56,7 +56,7 @@ struct Spell {
 
 impl Worker {
     /// Opens the client offline, with a cached map.
-    pub fn open(site: Rc<Site>, index: usize, posts: Vec<PlannedSend>) -> Result<Self> {
+    pub fn open(site: Rc<Site>, index: usize, sends: Vec<PlannedSend>) -> Result<Self> {
         let (plan, name) = (&site.context.plan, format!("w{index}"));
         let (class, identity, random) = (
             plan.population.class(index),
@@ -73,10 +73,11 @@ impl Worker {
             rtt: link.rtt(),
             up_kbit: class.link.up_kbit,
             down_kbit: class.link.down_kbit,
+            polls: class.receive != Receive::Push,
         }));
         if !class.udp {
             site.feed.note(format!(
-                "{} uses TCP, for which the link has delay and rate but no loss: set no target by it",
+                "{} uses TCP, whose loss recovery is modelled and whose congestion control is not",
                 class.name
             ));
         }
@@ -101,6 +102,7 @@ impl Worker {
             clock_skew: class.clock_skew.draw(random),
         };
         let device = Device::open(site.clone(), name, &setup, false)?;
+        device.add_contacts(index)?;
         plan.population.workers[index].groups.iter().try_for_each(|&group| device.read_group(group))?;
         Ok(Self {
             index,
@@ -108,7 +110,7 @@ impl Worker {
             setup,
             device,
             link,
-            posts,
+            sends,
             agenda: BTreeMap::new(),
             steps_total: 0,
             spell: None,
@@ -173,7 +175,7 @@ impl Worker {
             self.schedule(zero + spell.end, Step::Offline);
         }
         plan.population.crashes(self.index).into_iter().for_each(|at| self.schedule(zero + at, Step::Crash));
-        for send in plan.sends(self.index).into_iter().chain(std::mem::take(&mut self.posts)) {
+        for send in std::mem::take(&mut self.sends) {
             self.schedule(zero + send.due, Step::Send(send));
         }
     }
