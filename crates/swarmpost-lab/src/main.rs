@@ -7,6 +7,7 @@ mod capacity;
 mod checker;
 mod corpus;
 mod cost;
+mod curious;
 mod faults;
 mod files;
 mod first_map;
@@ -63,6 +64,8 @@ enum Command {
         #[arg(long, value_name = "A..B", value_parser = seed_range)]
         seeds: Range<u64>,
     },
+    /// See how well each node alone can pair senders with recipients, and addresses with swarms
+    Curious(curious::Arguments),
     #[command(hide = true)]
     Pinned {
         #[arg(long)]
@@ -84,6 +87,7 @@ fn main() -> ExitCode {
         Command::VersusNats(arguments) => block_on(capacity::versus_nats(arguments)),
         Command::Cost(command) => block_on(cost::main(command)),
         Command::Sim { seeds } => Ok(simulate(seeds)),
+        Command::Curious(arguments) => Ok(curious::main(arguments)),
         Command::Pinned { core, command } => process::become_pinned(&core, &command),
         Command::Check { history, json } => check(&history, json),
     };

@@ -16,6 +16,7 @@ const CONTROL_BYTES: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Links {
+    pub sightings: Option<Vec<crate::Sighting>>,
     open: BTreeMap<LinkId, Link>,
     last: u64,
 }
@@ -103,12 +104,14 @@ impl World {
                 _ => true,
             };
             if is_kept {
+                world.watch_request(link, &event);
                 world.deliver(guard, Event::Link(link, event), None);
             }
         });
     }
 
     pub(crate) fn guard_acts(&mut self, link: LinkId, action: LinkAction, witness: Option<Witness>) {
+        self.watch_reply(link, &action);
         match action {
             LinkAction::Notice(notice) => {
                 self.cross(link, (false, None), encoded_len(&notice), false, move |world, owner, _| {
@@ -219,6 +222,14 @@ impl World {
         link.busy_until.retain(|_, until| *until >= now);
         link.busy_until.insert(lane, arrival);
         self.after(arrival - now, arrive);
+    }
+
+    /// A worker's link's two ends.
+    pub(crate) fn ends_of(&self, link: LinkId) -> Option<(Worker, NodeId)> {
+        match self.links.open.get(&link)? {
+            &Link { owner: Owner::Worker(worker), guard, .. } => Some((worker, guard)),
+            _ => None,
+        }
     }
 
     fn reach_owner(&mut self, owner: Owner, link: LinkId, arrival: Arrival, witness: Option<Witness>) {

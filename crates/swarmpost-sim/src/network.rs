@@ -219,7 +219,10 @@ impl World {
         }
         let is_open = self.end(to, from).is_some_and(|end| end.open == Some(connection));
         match packet.frame {
-            Some((frame, witness)) if is_open => self.deliver(to, Event::Peer(from, frame), witness),
+            Some((frame, witness)) if is_open => {
+                self.watch_frame(from, to, &frame);
+                self.deliver(to, Event::Peer(from, frame), witness);
+            }
             Some(_) => self.transmit(to, from, Packet { connection, frame: None }),
             None => self.close(to, from, connection),
         }

@@ -1,0 +1,82 @@
+//! `curious`: how much each node can learn alone from neighbours, times and sizes.
+//!
+//! It runs on the simulator, whose timing has no noise from a busy machine, so every guess is made under better
+//! conditions than a real node has.
+
+mod guesses;
+mod score;
+mod trial;
+
+use swarmpost_base::NodeId;
+use swarmpost_sim::Sighting;
+
+use score::Score;
+use trial::{Conditions, Trial};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Messages in each trial
+    #[arg(long, default_value_t = 1000)]
+    messages: usize,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+/// Returns whether no relay paired senders with recipients better than by chance.
+pub fn main(Arguments { messages, seed }: Arguments) -> bool {
+    let trials = std::thread::scope(|scope| {
+        let runs =
+            Conditions::all().map(|conditions| scope.spawn(move || Trial::run(conditions, messages, seed)));
+        Vec::from_iter(runs)
+            .into_iter()
+            .map(|run| run.join().expect("a trial keeps the promises"))
+            .collect::<Vec<_>>()
+    });
+    println!("Right guesses of all guesses, and in brackets the mean and the most with the labels shuffled.");
+    let print = |title: &str, score: &dyn Fn(&Trial) -> Option<Score>| {
+        println!("\n{title}");
+        let scores = trials.iter().filter_map(|trial| Some((trial.conditions, score(trial)?)));
+        let scores = Vec::from_iter(scores);
+        scores.iter().for_each(|(conditions, score)| println!("  {:<24} {score}", conditions.to_string()));
+        scores.iter().all(|(_, score)| !score.beats_chance())
+    };
+    let unpaired = print("The best relay pairs a sender with a recipient", &|trial| {
+        Some(best_relay(trial, guesses::recipients))
+    });
+    print("All relays together do, which shows that the method can", &|trial| {
+        Some(guesses::recipients(trial, &trial.sightings))
+    });
+    print("The best relay pairs a sender with the recipient's swarm", &|trial| {
+        Some(best_relay(trial, guesses::recipients_swarms))
+    });
+    print("Guards name the workers whose own swarm is down", &guesses::workers_of_a_dead_swarm);
+    print("Members name a message's author", &|trial| Some(guesses::authors(trial)));
+    print("A guard finds the worker to whom it wrote 5,000 bytes", &guesses::marked_workers);
+    println!("\ncurious: {}", if unpaired { "PASSED" } else { "FAILED" });
+    unpaired
+}
+
+fn best_relay(trial: &Trial, guess: fn(&Trial, &[Sighting]) -> Score) -> Score {
+    let alone = |&relay: &NodeId| {
+        guess(trial, &Vec::from_iter(trial.sightings.iter().filter(|seen| seen.relay == relay).copied()))
+    };
+    Score::best(trial.relays.iter().map(alone))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_relay_alone_pairs_a_sender_with_a_recipient_or_a_swarm_and_all_together_do() {
+        for polls in [false, true] {
+            let trial = Trial::run(Conditions { is_heavy: !polls, polls, has_faults: true }, 200, 1);
+            let together = guesses::recipients(&trial, &trial.sightings);
+            assert!(together.beats_chance(), "{together}");
+            for guess in [guesses::recipients, guesses::recipients_swarms] {
+                let alone = best_relay(&trial, guess);
+                assert!(!alone.beats_chance(), "{alone}");
+            }
+        }
+    }
+}
