@@ -37,8 +37,9 @@ impl Correspondence {
                 };
                 for _ in 0..DRAWS_MAX {
                     let senders = &mut all.senders[to];
-                    // One place is kept for whoever wrote the backlog.
-                    let has_room = senders.len() + usize::from(people.class(to).backlog > 0) < senders_max;
+                    // A backlog from one loader would take a round trip for each message.
+                    let kept = people.class(to).backlog.min(LOADERS_MAX).min(senders_max.div_ceil(2));
+                    let has_room = senders.len() + kept < senders_max;
                     let writer = if senders.last() == Some(&worker) {
                         Some(worker)
                     } else if has_room {
