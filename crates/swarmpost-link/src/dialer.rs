@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use swarmpost_base::limits::{PEER_FRAME_BYTES_MAX, REPLY_FRAME_BYTES_MAX};
-use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Obstacle, Onion, StreamId, Target};
+use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Obstacle, Onion, Rates, StreamId, Target};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
@@ -69,6 +69,8 @@ pub struct LinkStatus {
     pub bytes_received: u64,
     /// Whether the link came up over TCP.
     pub is_tcp: bool,
+    /// One estimate for all of the dialler's links, which share the device's.
+    pub rates: Rates,
 }
 
 pub(crate) enum Command {
@@ -173,6 +175,7 @@ impl GuardLink {
             bytes_sent: readings.sent,
             bytes_received: readings.received,
             is_tcp: readings.is_tcp,
+            rates: Rates::default(),
         }
     }
 }
@@ -230,12 +233,11 @@ impl Session {
     pub fn obey(&mut self, command: Command) {
         match command {
             Command::Open(StreamId(number), onion) => {
-                let class = if onion.bulk { Class::Bulk } else { Class::Ordinary };
                 if onion.twice {
                     self.wire.mux.copy_next(swarmpost_base::codec::encoded_len(&onion));
                 }
                 self.streams.insert(number + 1, Deframer::default());
-                self.wire.outbox.push(number + 1, class, &onion, 0);
+                self.wire.outbox.push(number + 1, onion.priority.into(), &onion, 0);
                 self.wire.outbox.finish(number + 1);
             }
             Command::Probe => self.wire.mux.probe(),

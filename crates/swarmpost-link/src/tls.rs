@@ -54,8 +54,6 @@ pub enum Purpose {
     Call,
     /// A worker's link.
     Worker,
-    /// A worker's link in wire version 1. Both ends still agree to it, only to learn who must upgrade.
-    FirstWorker,
 }
 
 impl Purpose {
@@ -67,19 +65,8 @@ impl Purpose {
             Self::Who => "who",
             Self::Call => "call",
             Self::Worker => "worker",
-            Self::FirstWorker => return b"sp1-worker".to_vec(),
         };
         format!("sp{}-{name}", swarmpost_wire::VERSION).into_bytes()
-    }
-
-    /// Which of a worker's two offers a handshake agreed on.
-    pub fn of_worker(agreed: Option<&[u8]>) -> Self {
-        if agreed == Some(&Self::Worker.alpn()) { Self::Worker } else { Self::FirstWorker }
-    }
-
-    fn offers(self) -> Vec<Vec<u8>> {
-        let older = (self == Self::Worker).then_some(Self::FirstWorker);
-        [self].into_iter().chain(older).map(Self::alpn).collect()
     }
 }
 
@@ -103,12 +90,12 @@ impl Identity {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3 suites");
         let builder = match purpose {
-            Purpose::Worker | Purpose::FirstWorker => builder.with_no_client_auth(),
+            Purpose::Worker => builder.with_no_client_auth(),
             _ => builder.with_client_cert_verifier(Arc::new(AnyKey)),
         };
         let mut config =
             builder.with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.0.clone())));
-        config.alpn_protocols = purpose.offers();
+        config.alpn_protocols = vec![purpose.alpn()];
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         Arc::new(config)
@@ -132,7 +119,7 @@ pub fn client_config(
         }
         None => builder.with_no_client_auth(),
     };
-    config.alpn_protocols = purpose.offers();
+    config.alpn_protocols = vec![purpose.alpn()];
     config.resumption = Resumption::disabled();
     Arc::new(config)
 }

@@ -76,8 +76,6 @@ impl Dial {
             tokio::select! {
                 Some(Ok(outcome)) = running.join_next() => match outcome {
                     Ok(connected) => return Ok(connected),
-                    // Any other way would only repeat what the relay itself has shown.
-                    Err(Obstacle::OlderNetwork) => return Err(Obstacle::OlderNetwork),
                     Err(other) => obstacle = obstacle.max(Some(other)),
                 },
                 () = sleep_until(started + wait) => {}
@@ -86,33 +84,25 @@ impl Dial {
     }
 
     async fn connect(self, way: Way) -> Result<Connected, Obstacle> {
-        let (connected, purpose) = match way {
+        match way {
             Way::Quic(guard) => {
                 let socket = self.sockets.packet_socket(guard.address).map_err(|_| Obstacle::NoRoute)?;
                 let socket = Arc::new(Metered(socket, self.meter.clone()));
-                let (wire, purpose) =
-                    quic::connect(socket, guard, self.duty, self.twice).await.map_err(obstacle)?;
-                (Connected { wire, key: guard.key, is_tcp: false }, purpose)
+                let wire = quic::connect(socket, guard, self.duty, self.twice).await.map_err(obstacle)?;
+                Ok(Connected { wire, key: guard.key, is_tcp: false })
             }
-            Way::Tcp(guard) => self.tls(self.sockets.connect(guard.address), Some(guard.key)).await?,
-            Way::Name(name) => self.tls(self.sockets.connect_by_name(&name), None).await?,
-        };
-        (purpose == Purpose::Worker).then_some(connected).ok_or(Obstacle::OlderNetwork)
+            Way::Tcp(guard) => self.tls(self.sockets.connect(guard.address), Some(guard.key)).await,
+            Way::Name(name) => self.tls(self.sockets.connect_by_name(&name), None).await,
+        }
     }
 
-    async fn tls(
-        &self,
-        stream: Connecting,
-        key: Option<PublicKey>,
-    ) -> Result<(Connected, Purpose), Obstacle> {
+    async fn tls(&self, stream: Connecting, key: Option<PublicKey>) -> Result<Connected, Obstacle> {
         let stream = Metered(stream.await.map_err(obstacle)?, self.meter.clone());
         let (start, config) = (Instant::now(), tls::client_config(Purpose::Worker, None, key));
         let stream = tls::connect(config, stream).await.map_err(obstacle)?;
-        let session = stream.get_ref().1;
-        let (key, purpose) =
-            (tls::proven_key(session).map_err(obstacle)?, Purpose::of_worker(session.alpn_protocol()));
+        let key = tls::proven_key(stream.get_ref().1).map_err(obstacle)?;
         let wire = Wire::new(TcpMux::new(stream, End::Worker, start.elapsed()));
-        Ok((Connected { wire, key, is_tcp: true }, purpose))
+        Ok(Connected { wire, key, is_tcp: true })
     }
 }
 

@@ -52,7 +52,6 @@ impl Listener {
         let offers = [Purpose::Live, Purpose::Copy, Purpose::Who]
             .into_iter()
             .chain(services.workers.is_some().then_some(Purpose::Worker))
-            .chain(services.workers.is_some().then_some(Purpose::FirstWorker))
             .chain(services.calls.is_some().then_some(Purpose::Call))
             .map(|purpose| (purpose, identity.server_config(purpose)))
             .collect();
@@ -93,9 +92,9 @@ impl Door {
         let stream = start.into_stream(config.clone()).await?;
         let (socket, session) = stream.get_ref();
         match (purpose, &self.services) {
-            (Purpose::Worker | Purpose::FirstWorker, Services { workers: Some(workers), .. }) => {
+            (Purpose::Worker, Services { workers: Some(workers), .. }) => {
                 swarmpost_link::tune_for_bad_links(socket)?;
-                workers.greet_tcp(stream, *purpose).await
+                workers.greet_tcp(stream).await
             }
             (Purpose::Call, Services { calls: Some(calls), .. }) => {
                 calls.serve(tls::proven_key(session)?, stream).await

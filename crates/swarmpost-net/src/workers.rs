@@ -12,7 +12,6 @@ use socket2::{Domain, Socket, Type};
 use swarmpost_base::SigningKey;
 use swarmpost_base::limits::PAYLOAD_BYTES_MAX;
 use swarmpost_link::frame::Deframer;
-use swarmpost_link::tls::Purpose;
 use swarmpost_link::transport::{CONTROL_STREAM, Class, Copier, End, MuxEvent, TcpMux, Wire, quic};
 use swarmpost_service::{Event, LinkAction, LinkEvent};
 use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, StreamId, TWICE_BYTES_MAX};
@@ -129,10 +128,7 @@ impl WorkerLinks {
                 incoming.retry().ok();
             } else if let Ok(connecting) = quic::accept(incoming, server.clone(), socket.clone()) {
                 let links = self.clone();
-                lobby.enter(async move {
-                    let (wire, purpose) = connecting.await?;
-                    links.greet(wire, purpose, None).await
-                });
+                lobby.enter(async move { links.greet(connecting.await?, None).await });
             }
             // A handshake is costly, and workers who are already in come first.
             tokio::task::yield_now().await;
@@ -142,25 +138,11 @@ impl WorkerLinks {
     pub(crate) async fn greet_tcp(
         &self,
         stream: impl AsyncBufRead + AsyncWrite + Send + Unpin + 'static,
-        purpose: Purpose,
     ) -> io::Result<()> {
-        self.greet(
-            Wire::new(TcpMux::new(stream, End::Guard, Duration::ZERO)),
-            purpose,
-            Some(&self.tcp_handles),
-        )
-        .await
+        self.greet(Wire::new(TcpMux::new(stream, End::Guard, Duration::ZERO)), Some(&self.tcp_handles)).await
     }
 
-    async fn greet(
-        &self,
-        mut wire: Wire,
-        purpose: Purpose,
-        handles: Option<&Arc<Semaphore>>,
-    ) -> io::Result<()> {
-        if purpose == Purpose::FirstWorker {
-            return refuse_first_version(wire).await;
-        }
+    async fn greet(&self, mut wire: Wire, handles: Option<&Arc<Semaphore>>) -> io::Result<()> {
         let (hello, early) = read_hello(&mut wire).await?;
         let handle = handles.map(|handles| handles.clone().try_acquire_owned());
         let handle = handle.transpose().map_err(io::Error::other)?;
@@ -234,16 +216,6 @@ async fn linger(mut wire: Wire) {
     wire.outbox.finish(CONTROL_STREAM);
     let hung_up = async { while wire.next_events().await.is_ok() {} };
     tokio::time::timeout(LINGER, hung_up).await.ok();
-}
-
-/// A client of wire version 1 would pass over mail that it cannot open. A failed handshake is a dead link to it, but a bad
-/// pass keeps its outbox and sends its user to the operator.
-async fn refuse_first_version(mut wire: Wire) -> io::Result<()> {
-    const BAD_PASS: u8 = 2;
-    while !wire.next_events().await?.iter().any(|event| matches!(event, MuxEvent::Data(CONTROL_STREAM, _))) {}
-    wire.outbox.push(CONTROL_STREAM, Class::Notice, &BAD_PASS, 0);
-    linger(wire).await;
-    Ok(())
 }
 
 /// A way in for fuzzers: what a guard hears of `bytes` over TCP, until they end or break a rule.
@@ -352,8 +324,7 @@ impl Session {
                 deframer.feed(&bytes, ONION_BYTES_MAX, |onion| whole = Some(onion))?;
                 match whole {
                     Some(onion) => {
-                        let class = if onion.bulk { Class::Bulk } else { Class::Ordinary };
-                        *stream = Stream::Answering { class, twice: onion.twice };
+                        *stream = Stream::Answering { class: onion.priority.into(), twice: onion.twice };
                         news.push(LinkEvent::Onion(StreamId(id), onion));
                     }
                     None => self.partial.add(deframer.held_bytes())?,

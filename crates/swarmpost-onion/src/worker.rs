@@ -6,7 +6,7 @@ use swarmpost_base::limits::{PAYLOAD_BYTES_MAX, ROUTES_MAX};
 use swarmpost_base::padding::padded_len;
 use swarmpost_base::{NodeId, SigningKey, codec};
 use swarmpost_map::{Map, OnionKey};
-use swarmpost_wire::link::{Onion, Route};
+use swarmpost_wire::link::{Onion, Priority, Route};
 use swarmpost_wire::mail::{Reply, Request};
 use zeroize::Zeroizing;
 
@@ -105,7 +105,8 @@ pub fn seal(
 
     let reader =
         ReplyReader { layers, chosen: None, pending: BytesMut::new(), ended: false, is_queued: false };
-    Ok((Onion { bulk, twice: false, routes, payload: payload.into() }, reader))
+    let priority = if bulk { Priority::Part } else { Priority::Newest };
+    Ok((Onion { priority, twice: false, routes, payload: payload.into() }, reader))
 }
 
 /// Turns one onion's sealed frames back into replies.

@@ -11,7 +11,7 @@ use swarmpost_map::{Duty, Pass, testing::TestNetwork};
 use swarmpost_onion::{Hop, Keyring, MiddleFailure, Path, ReadError, ReplyReader};
 use swarmpost_relay::Relay;
 use swarmpost_service::{Action, Context, Event, JobId, LinkAction, LinkEvent, Role};
-use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Onion, Route, StreamId};
+use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Onion, Priority, Route, StreamId};
 use swarmpost_wire::mail::{Op, Request};
 use swarmpost_wire::peer::{Back, CircuitId, Forward, PeerFrame};
 
@@ -135,7 +135,7 @@ impl Bench {
             LINK,
             LinkEvent::Onion(
                 StreamId(stream),
-                Onion { bulk: false, twice: false, routes, payload: vec![0; 512].into() },
+                Onion { priority: Priority::Newest, twice: false, routes, payload: vec![0; 512].into() },
             ),
         ))
     }
@@ -492,7 +492,7 @@ fn a_guard_with_too_much_unanswered_pushes_back_until_an_answer_comes() {
     let first = bench.ask(0, &[7]).opened()[0];
     let hello = Hello { pass: bench.network.invite.pass, duty: Duty::Read, map_version: Some(0) };
     let routes = vec![Route { middle: NodeId(7), header: Bytes::new() }];
-    let onion = Onion { bulk: false, twice: false, routes, payload: vec![0; 512].into() };
+    let onion = Onion { priority: Priority::Newest, twice: false, routes, payload: vec![0; 512].into() };
     for link in (2..=32_768).map(LinkId) {
         bench.event(Event::Link(link, LinkEvent::Opened(hello.clone())));
         assert!(

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use swarmpost_base::{NodeId, codec::encoded_len};
 use swarmpost_service::{Event, LinkAction, LinkEvent};
-use swarmpost_wire::link::{Down, Hello, LinkId, Notice, StreamId};
+use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Priority, StreamId};
 
 use crate::{Exchange, Worker, World, copies::Witness};
 
@@ -78,7 +78,7 @@ impl World {
             (Some(worker), LinkEvent::Onion(stream, onion)) => {
                 let radio = self.radio(worker);
                 radio.open.insert((link, *stream));
-                radio.bulk.extend(onion.bulk.then_some((link, *stream)));
+                radio.bulk.extend((onion.priority >= Priority::Backlog).then_some((link, *stream)));
                 (radio.traffic.onions, bytes) = (radio.traffic.onions + 1, encoded_len(onion));
             }
             (Some(worker), LinkEvent::Cancelled(stream)) => self.withdraw(worker, link, true, *stream),

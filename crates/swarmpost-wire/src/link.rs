@@ -2,6 +2,7 @@
 //!
 //! A link starts with a [`Hello`] and carries [`Notice`]s back. Each [`Onion`] opens a stream of [`Down`] frames.
 
+use std::cmp::Ordering;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -129,14 +130,61 @@ pub enum Notice {
 /// A request as its guard sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Onion {
-    /// Whether this stream yields the link to the others, both ways.
-    pub bulk: bool,
+    /// Its turn on the link, both ways.
+    pub priority: Priority,
     /// Whether its packets are sent twice, and those of its first reply if that is small. Only the guard gets the copy.
     pub twice: bool,
     /// The guard tries these in turn until one answers.
     pub routes: Vec<Route>,
     /// The same bytes serve every route.
     pub payload: Bytes,
+}
+
+/// Which streams have a link first: texts, the newest, the backlog, parts. Within each, the oldest stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Priority {
+    /// The newest mail of a mailbox and all that follows it, and what is needed to open it.
+    Newest,
+    /// Parts of attachments, and housekeeping. Last of all.
+    Part,
+    /// What the worker is waiting for now, such as a text on its way out. First of all.
+    Text,
+    /// Older heads. After the newest, and before parts.
+    Backlog,
+}
+
+impl Priority {
+    /// The variants stand in their order on the wire, which is not their order on the link.
+    fn rank(self) -> u8 {
+        match self {
+            Self::Text => 0,
+            Self::Newest => 1,
+            Self::Backlog => 2,
+            Self::Part => 3,
+        }
+    }
+}
+
+/// The lesser goes first.
+impl Ord for Priority {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.rank().cmp(&other.rank())
+    }
+}
+
+impl PartialOrd for Priority {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// Bytes a second that a device's link carries, with headers. `None` until it has been measured.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Rates {
+    /// Towards the guards.
+    pub up: Option<u64>,
+    /// From them.
+    pub down: Option<u64>,
 }
 
 /// One way to a swarm member.

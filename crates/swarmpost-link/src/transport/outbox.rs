@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use serde::Serialize;
+use swarmpost_wire::link::Priority;
 
 use super::MuxEvent;
 use crate::frame;
@@ -13,12 +14,27 @@ use crate::frame;
 pub enum Class {
     /// An onion's stream with little waiting: a text, an acknowledgment, a poll, a request for parts.
     Small,
-    /// Any other stream that is not bulk.
-    Ordinary,
+    /// See [`Priority::Text`].
+    Text,
+    /// See [`Priority::Newest`].
+    Newest,
     /// Notices, which may hold a whole map.
     Notice,
-    /// Parts of attachments.
-    Bulk,
+    /// See [`Priority::Backlog`].
+    Backlog,
+    /// See [`Priority::Part`].
+    Part,
+}
+
+impl From<Priority> for Class {
+    fn from(priority: Priority) -> Self {
+        match priority {
+            Priority::Text => Self::Text,
+            Priority::Newest => Self::Newest,
+            Priority::Backlog => Self::Backlog,
+            Priority::Part => Self::Part,
+        }
+    }
 }
 
 /// The most that a [`Class::Small`] stream has waiting.

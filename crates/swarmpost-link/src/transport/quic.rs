@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use aws_lc_rs::hmac;
 use bytes::{Buf, Bytes};
-use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
+use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{
     AsyncUdpSocket, Connection, ConnectionError, ConnectionId, Endpoint, EndpointConfig, Incoming,
     MtuDiscoveryConfig, ReadError, RecvStream, SendStream, ServerConfig, StoppedError, TokioRuntime,
@@ -120,7 +120,7 @@ pub fn accept(
     incoming: Incoming,
     mut server: ServerConfig,
     socket: Arc<Copier>,
-) -> io::Result<impl Future<Output = io::Result<(Wire, Purpose)>> + use<>> {
+) -> io::Result<impl Future<Output = io::Result<Wire>> + use<>> {
     let window = Arc::new(Window::new(End::Guard));
     server.transport_config(transport(&window, false));
     if incoming.orig_dst_cid().len() == TWICE_CONNECTION_ID_BYTES {
@@ -136,7 +136,7 @@ pub async fn connect(
     guard: Contact,
     duty: Duty,
     twice: bool,
-) -> io::Result<(Wire, Purpose)> {
+) -> io::Result<Wire> {
     let (mut config, socket) = (EndpointConfig::default(), Copier::new(socket, End::Worker));
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0)));
     // Each link carries bulk one way only, and a probe the other way would be wasted.
@@ -188,14 +188,12 @@ fn next_datagram(connection: &Connection) -> Later<Result<Bytes, ConnectionError
 }
 
 impl QuicMux {
-    fn start(connection: Connection, end: End, window: Arc<Window>, socket: Arc<Copier>) -> (Wire, Purpose) {
-        let agreed =
-            connection.handshake_data().and_then(|data| data.downcast::<HandshakeData>().ok()?.protocol);
+    fn start(connection: Connection, end: End, window: Arc<Window>, socket: Arc<Copier>) -> Wire {
         let pulse = Pulse::new(socket.clone(), if end == End::Guard { PULSE_GAP } else { KEEP_ALIVE_GAP });
         let next_probe = next_datagram(&connection);
         let mux =
             Self { next_probe, connection, end, window, socket, pulse, streams: BTreeMap::new(), next: None };
-        (Wire::new(mux), Purpose::of_worker(agreed.as_deref()))
+        Wire::new(mux)
     }
 
     fn poll_next_stream(&mut self, cx: &mut Context<'_>) -> io::Result<Option<Stream>> {
@@ -319,7 +317,7 @@ impl Stream {
         events: &mut Vec<MuxEvent>,
     ) {
         // Age is part of the priority. quinn's own first-come order would let a stream finish before any other class is served.
-        let rank = (class as i32) << 28 | (id % (1 << 28)) as i32;
+        let rank = (class as i32) << 27 | (id % (1 << 27)) as i32;
         // Every error here is also seen by `poll`, which reports it.
         self.send.set_priority(-rank).ok();
         let finished = outbox.drain(id, events, |bytes| {

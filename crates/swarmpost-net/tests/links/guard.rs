@@ -8,7 +8,7 @@ use swarmpost_link::{Dialer, GuardEvent, GuardLink};
 use swarmpost_map::{Contact, Duty, Pass};
 use swarmpost_net::WorkerLinks;
 use swarmpost_service::{Event, LinkAction, LinkEvent};
-use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, Route, StreamId};
+use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, Priority, Route, StreamId};
 use tokio::sync::mpsc;
 
 use crate::next;
@@ -89,9 +89,10 @@ impl Worker {
         let mut payload = down_bytes.to_le_bytes().to_vec();
         payload.resize(up_bytes, 0);
         let routes = vec![Route { middle: NodeId(1), header: vec![0; 135].into() }];
+        let priority = if bulk { Priority::Part } else { Priority::Newest };
         self.link.open(
             StreamId(self.replies.len() as u64),
-            Onion { bulk, twice: self.twice, routes, payload: payload.into() },
+            Onion { priority, twice: self.twice, routes, payload: payload.into() },
         );
         self.replies.push((0, false));
         self.replies.len() - 1

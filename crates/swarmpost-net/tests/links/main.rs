@@ -6,7 +6,6 @@ mod copies;
 mod guard;
 mod peers;
 mod pulses;
-mod versions;
 mod workers;
 
 use std::time::Duration;

@@ -2,6 +2,7 @@
 
 use swarmpost_client::{MailboxKeys, Tx};
 use swarmpost_map::NodeRole;
+use swarmpost_wire::link::Priority;
 
 use super::*;
 
@@ -142,7 +143,9 @@ fn share_of_a_slow_download(seed: u64) -> f64 {
 
 fn photo_whose_first_read_is_lost(world: &mut World, from: Worker, to: Worker) -> MessageId {
     let mut is_first = true;
-    world.filter_onions(to, move |_, onion| !(onion.bulk && std::mem::take(&mut is_first)));
+    world.filter_onions(to, move |_, onion| {
+        !(onion.priority == Priority::Part && std::mem::take(&mut is_first))
+    });
     file(world, from, to, 20_000).0
 }
 

@@ -9,7 +9,7 @@ use swarmpost_link::testing::read_as_worker;
 use swarmpost_map::{Duty, Pass};
 use swarmpost_net::read_as_guard;
 use swarmpost_service::LinkEvent;
-use swarmpost_wire::link::{Down, Hello, Notice, Onion, Route, StreamId};
+use swarmpost_wire::link::{Down, Hello, Notice, Onion, Priority, Route, StreamId};
 use tokio::runtime::{Builder, Runtime};
 
 use super::Target;
@@ -27,7 +27,7 @@ fn data(stream: u64, last: bool, value: &impl Serialize) -> Vec<u8> {
 
 fn onion() -> Onion {
     Onion {
-        bulk: true,
+        priority: Priority::Part,
         twice: false,
         routes: vec![Route { middle: NodeId(1), header: "header".into() }],
         payload: "payload".into(),

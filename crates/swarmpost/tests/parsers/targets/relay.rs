@@ -11,7 +11,7 @@ use swarmpost_map::{Duty, testing::TestNetwork};
 use swarmpost_onion::Keyring;
 use swarmpost_relay::Relay;
 use swarmpost_service::{Action, Context, Event, JobId, LinkEvent, Role};
-use swarmpost_wire::link::{Hello, LinkId, Onion, Route, StreamId};
+use swarmpost_wire::link::{Hello, LinkId, Onion, Priority, Route, StreamId};
 use swarmpost_wire::peer::{Back, CircuitId, Forward, PeerFrame};
 
 use super::{Target, script, steps};
@@ -61,7 +61,12 @@ pub struct RelayEvents;
 impl Target for RelayEvents {
     fn samples() -> Vec<Vec<u8>> {
         let routes = [11, 8, 14].map(|node| Route { middle: NodeId(node), header: "header".into() });
-        let onion = Onion { bulk: false, twice: false, routes: routes.into(), payload: "payload".into() };
+        let onion = Onion {
+            priority: Priority::Newest,
+            twice: false,
+            routes: routes.into(),
+            payload: "payload".into(),
+        };
         let reply = |last| PeerFrame::Back(CircuitId(2), Back::Reply { sealed: "reply".into(), last });
         let open = Forward::Open { header: "header".into(), payload: "payload".into(), is_hedge: false };
         vec![script(&[
