@@ -19,7 +19,7 @@ pub(crate) struct Layout {
 }
 
 pub(crate) const CURRENT: Layout = Layout {
-    version: 3,
+    version: 4,
     schema: include_str!("schema.sql"),
     tallied: &[
         "messages",

@@ -4,6 +4,7 @@
 //! `old_NAME`. What the step's `convert` does not drop is then copied, column by column.
 
 mod to_3;
+mod to_4;
 
 use rusqlite::Connection;
 
@@ -17,7 +18,7 @@ pub(crate) struct Migration {
 }
 
 /// Oldest first.
-pub(crate) const MIGRATIONS: [Migration; 2] = [
+pub(crate) const MIGRATIONS: [Migration; 3] = [
     Migration {
         to: Layout {
             version: 2,
@@ -27,7 +28,24 @@ pub(crate) const MIGRATIONS: [Migration; 2] = [
         // It only added checksums.
         convert: |_| Ok(()),
     },
-    Migration { to: CURRENT, convert: to_3::convert },
+    Migration {
+        to: Layout {
+            version: 3,
+            schema: include_str!("schema_3.sql"),
+            tallied: &[
+                "messages",
+                "outbox",
+                "unopened",
+                "conversations",
+                "groups",
+                "group_archives",
+                "epochs",
+                "members",
+            ],
+        },
+        convert: to_3::convert,
+    },
+    Migration { to: CURRENT, convert: to_4::convert },
 ];
 
 impl Database {
