@@ -15,7 +15,8 @@ use tokio::time::timeout;
 use crate::driver::{self, Driver};
 use crate::engine::{Engine, Settings};
 use crate::{
-    Draft, Error, Event, Home, LinkReport, Options, Receive, Result, Row, State, Store, StoreMode, Tx,
+    Downloads, Draft, Error, Event, Home, LinkReport, Options, Receive, Result, Row, State, Store, StoreMode,
+    Tx,
 };
 
 /// How long past its timeout [`Client::wait_saved`] waits for an attempt that is under way.
@@ -34,6 +35,7 @@ struct Handle {
     wake: Arc<Notify>,
     changes: watch::Receiver<()>,
     identity: Identity,
+    downloads: Option<Downloads>,
     task: AbortHandle,
 }
 
@@ -58,7 +60,8 @@ impl Client {
         let changes = driver.changes();
         let driver = Arc::new(Mutex::new(driver));
         let task = tokio::spawn(driver::run(Arc::downgrade(&driver), inbox, wake.clone())).abort_handle();
-        Ok(Self(Arc::new(Handle { driver: Some(driver), wake, changes, identity, task })))
+        let downloads = home.map(|home| Downloads::of(home.path()));
+        Ok(Self(Arc::new(Handle { driver: Some(driver), wake, changes, identity, downloads, task })))
     }
 
     /// Whose client it is.
@@ -80,6 +83,13 @@ impl Client {
     /// [`Tx::content`], but the link and the store go on while a file is unpacked.
     pub fn content(&self, row: Row) -> Result<Message> {
         self.read(|tx| tx.packed_content(row))?.unpack()
+    }
+
+    /// Overwrites and removes the copies of these messages' files in the home's [`Downloads`]. An edited one stays.
+    ///
+    /// Do it before [`Tx::delete`]: once the store has forgotten a file, nothing can tell which its copies are.
+    pub fn remove_copies(&self, rows: &[Row]) -> Result<()> {
+        self.0.downloads.as_ref().map_or(Ok(()), |downloads| downloads.remove_copies(self, rows))
     }
 
     /// Waits until a message has left the outbox, or for `limit`, and returns its state then.

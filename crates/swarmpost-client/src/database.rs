@@ -1,8 +1,9 @@
 //! The store's file: how it is made, opened and shared on a disk.
 
+use std::cell::Cell;
 use std::fs::File;
-use std::path::Path;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 use swarmpost_base::{WallTime, system_random};
@@ -10,7 +11,7 @@ use swarmpost_envelope::Identity;
 use swarmpost_mail::Disk;
 
 use crate::wreck::PAGE_BYTES;
-use crate::{Error, Result, Store};
+use crate::{Downloads, Error, Home, Result, Store};
 
 /// How long to wait for another process's transaction.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -33,12 +34,31 @@ pub enum StoreMode {
     Scratch,
 }
 
-/// A home's folder, with any lock on it.
-struct Folder(File);
+/// A home's folder.
+struct Folder {
+    /// With any lock on it.
+    open: File,
+    path: PathBuf,
+    /// When its `downloads` had last changed, and their size then. Each file of a catch-up may ask.
+    copied: Cell<Option<(SystemTime, u64)>>,
+}
 
 impl Disk for Folder {
     fn free_bytes(&self) -> u64 {
-        rustix::fs::fstatvfs(&self.0).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+        rustix::fs::fstatvfs(&self.open).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
+    fn keeps_copies(&self) -> bool {
+        !Home::has_passphrase(&self.path)
+    }
+
+    fn copied_bytes(&self) -> u64 {
+        let downloads = Downloads::of(&self.path);
+        let Ok(changed) = downloads.path().metadata().and_then(|facts| facts.modified()) else { return 0 };
+        let known = self.copied.get().filter(|(then, _)| *then == changed).map(|(_, bytes)| bytes);
+        let bytes = known.unwrap_or_else(|| downloads.files().iter().map(|(_, bytes)| bytes).sum());
+        self.copied.set(Some((changed, bytes)));
+        bytes
     }
 }
 
@@ -71,7 +91,8 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
     connection.execute_batch(&format!(
         "{pragmas}; PRAGMA cache_size = -{cache_kib}; PRAGMA journal_size_limit = {LOG_BYTES_KEPT}"
     ))?;
-    let (is_older, folder) = (pragma(&connection, "user_version")? < 3, Folder(folder));
+    let is_older = pragma(&connection, "user_version")? < 3;
+    let folder = Folder { open: folder, path: path.with_file_name(""), copied: Cell::default() };
     let free_bytes = folder.free_bytes();
     let store = Store::open(connection, identity, Box::new(folder), &mut system_random())?;
     if let Err(error) = start_vacuuming(&store, is_older, free_bytes) {

@@ -68,6 +68,12 @@ impl Home {
         KEY_FILES.iter().any(|name| path.as_ref().join(name).exists())
     }
 
+    /// Whether the home at `path` has a passphrase.
+    pub fn has_passphrase(path: impl AsRef<Path>) -> bool {
+        let mut copies = KEY_FILES.iter().filter_map(|name| fs::read(path.as_ref().join(name)).ok());
+        copies.any(|bytes| matches!(Identity::from_key_file(&bytes, None), Err(KeyFileError::Locked)))
+    }
+
     /// Reads the key. If one of its two copies is damaged, it is mended from the other.
     pub fn unlock(path: impl AsRef<Path>, passphrase: Option<&str>) -> Result<Self> {
         let path = path.as_ref().to_owned();
@@ -233,9 +239,7 @@ impl Home {
 
     /// The file whose lock says which process sends the outbox and downloads attachments.
     pub(crate) fn sharing(&self, wake: std::sync::Arc<tokio::sync::Notify>) -> Result<Sharing> {
-        Sharing::new(&self.path, self.lock_file()?, wake)
-            .map_err(std::io::Error::other)
-            .map_err(at(&self.path))
+        Ok(Sharing::new(&self.path, self.lock_file()?, wake))
     }
 
     fn lock_file(&self) -> Result<File> {
@@ -275,6 +279,6 @@ fn private() -> OpenOptions {
     options
 }
 
-fn at(path: &Path) -> impl FnOnce(io::Error) -> Error {
+pub(crate) fn at(path: &Path) -> impl FnOnce(io::Error) -> Error {
     move |source| Error::File { path: path.to_owned(), source }
 }

@@ -20,6 +20,7 @@
 
 mod client;
 mod database;
+mod downloads;
 mod driver;
 mod home;
 mod options;
@@ -28,6 +29,7 @@ mod wreck;
 
 pub use client::Client;
 pub use database::StoreMode;
+pub use downloads::Downloads;
 pub use driver::instant_of;
 pub use engine::{LinkReport, MapMemo, Receive};
 pub use home::Home;

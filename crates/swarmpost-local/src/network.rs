@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use swarmpost_base::limits::{RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
 use swarmpost_base::{NodeId, SigningKey, system_random};
-use swarmpost_directory::admin::{AdminError, Status};
-use swarmpost_map::{DIRECTORY_NODES_MIN, Genesis, Invite, NodeCard, NodeRole, Policy};
+use swarmpost_directory::admin::{AdminError, Request, Status};
+use swarmpost_map::{DIRECTORY_NODES_MIN, Duty, Genesis, Invite, Network, NodeCard, NodeRole, Policy};
 use swarmpost_node::Config;
 use swarmpost_node::files::{self, NETWORK_FILE};
 
@@ -18,6 +18,8 @@ const INVITE_FILE: &str = "invite";
 const NEXT_INVITE_FILE: &str = "invite.new";
 const READY_WAIT: Duration = Duration::from_secs(90);
 const COUNTED_RELAYS_MIN: usize = 4;
+/// So that any two may fail.
+const MIDDLES_ADDED: usize = 3;
 const LOOK_GAP: Duration = Duration::from_millis(100);
 
 /// What to create. Every node counts as a host of its own.
@@ -120,15 +122,7 @@ impl LocalNetwork {
 
     /// Puts the running network's newest invite in [`LocalNetwork::invite_file`].
     pub async fn refresh_invite_file(&mut self) -> anyhow::Result<()> {
-        let start = Instant::now();
-        let network = loop {
-            match self.operator.network().await {
-                Err(AdminError::Unavailable(_)) if start.elapsed() < READY_WAIT => {
-                    tokio::time::sleep(LOOK_GAP).await
-                }
-                answer => break answer?,
-            }
-        };
+        let network = self.network().await?;
         let invite = network.invite(self.operator.newest_pass(&network));
         let next = self.folder.join(NEXT_INVITE_FILE);
         // A crash may have left one.
@@ -166,6 +160,35 @@ impl LocalNetwork {
     pub async fn up(&mut self) -> anyhow::Result<Status> {
         self.nodes.iter_mut().try_for_each(LocalNode::start)?;
         self.wait_until(|status| status.ready).await.context("the network did not come up")
+    }
+
+    /// Starts every node, and gives a network of 0.1.0, whose relays are all guards, its middles. Returns how many.
+    pub async fn add_missing_middles(&mut self) -> anyhow::Result<usize> {
+        self.nodes.iter_mut().try_for_each(LocalNode::start)?;
+        let status =
+            self.wait_until(|status| !status.leaderless).await.context("the network did not come up")?;
+        if status.nodes.iter().any(|node| node.duty == Some(Duty::Middle)) {
+            return Ok(0);
+        }
+        // A run that was cut short may have set some up already.
+        let (roster, mut cards) = (self.network().await?.roster, Vec::new());
+        for config in self.nodes.iter().map(LocalNode::config).filter(|config| config.role == NodeRole::Relay)
+        {
+            let key = config.key()?.public();
+            if status.nodes.iter().all(|node| node.key != key) && roster.departure(key).is_none() {
+                cards.push(config.card(key)?);
+            }
+        }
+        while cards.len() < MIDDLES_ADDED {
+            cards.push(self.add_node(NodeRole::Relay)?.1);
+        }
+        let (added, request) = (cards.len(), Request::AdmitAs(Duty::Middle, cards));
+        patiently(async || self.operator.ask(&request).await).await.context("cannot admit middles")?;
+        Ok(added)
+    }
+
+    async fn network(&mut self) -> Result<Network, AdminError> {
+        patiently(async || self.operator.network().await).await
     }
 
     /// Waits until the directory's status meets `wanted`. It fails as soon as a node does, or after 90 s.
@@ -209,6 +232,19 @@ impl Drop for LocalNetwork {
     fn drop(&mut self) {
         for node in &mut self.nodes {
             node.switch_off().ok();
+        }
+    }
+}
+
+/// A directory that has just started may take a while to answer.
+async fn patiently<T>(mut ask: impl AsyncFnMut() -> Result<T, AdminError>) -> Result<T, AdminError> {
+    let start = Instant::now();
+    loop {
+        match ask().await {
+            Err(AdminError::Unavailable(_)) if start.elapsed() < READY_WAIT => {
+                tokio::time::sleep(LOOK_GAP).await
+            }
+            answer => return answer,
         }
     }
 }

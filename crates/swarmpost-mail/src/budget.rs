@@ -3,7 +3,7 @@
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Manifest;
 
-use crate::{Error, Result, Row, Tx, social, stored};
+use crate::{Disk, Error, Result, Row, Tx, social, stored};
 
 const BUDGET: &str = "disk budget";
 const LOW_DATA: &str = "low data";
@@ -11,7 +11,7 @@ const LOW_DATA: &str = "low data";
 /// What files leave free on the disk: room for some 20,000 texts, and for the store's log.
 pub const FREE_BYTES_MIN: u64 = 32 << 20;
 
-/// The most that received files may take on the device, unless a person asks for them.
+/// The most that received files may take on the device, unless a person asks for them. Their copies in the home count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskBudget {
     /// All of them together.
@@ -75,17 +75,42 @@ impl Tx<'_> {
         self.want(row, &listed.conversation, cost(manifest))
     }
 
+    /// Fails with [`Error::NoRoom`] if the disk cannot take the rest of a message's file.
+    pub fn check_room_for(&self, row: Row) -> Result<()> {
+        self.db.files().download(row)?.map_or(Ok(()), |download| self.check_room(download.bytes_left))
+    }
+
     pub(crate) fn want_if_it_fits(&self, row: Row) -> Result<()> {
         let listed = self.listed(row)?;
         let bytes = stored::manifest(&listed.record).map_or(0, cost);
-        let (budget, (used, by_strangers)) = (self.disk_budget()?, self.db.files().budget_used()?);
-        let fits = used + bytes <= budget.bytes
-            && (by_strangers + bytes <= budget.stranger_bytes
-                || !social::is_request(self, &listed.conversation)?);
-        if fits && !self.low_data()? && self.check_room(bytes).is_ok() {
+        if !self.low_data()? && self.fits(&listed.conversation, bytes)? && self.check_room(bytes).is_ok() {
             self.want(row, &listed.conversation, bytes)?;
         }
         Ok(())
+    }
+
+    /// What received files take now: in the store, and as copies in the home.
+    pub fn disk_budget_used(&self) -> Result<u64> {
+        Ok(self.db.files().budget_used()?.0 + self.disk().map_or(0, Disk::copied_bytes))
+    }
+
+    /// A file is let in only if there is room for its copy too, and for those that have yet to be written.
+    fn fits(&self, conversation: &PublicKey, bytes: u64) -> Result<bool> {
+        let (budget, (stored, by_strangers)) = (self.disk_budget()?, self.db.files().budget_used()?);
+        let strangers_fit = |times: u64| {
+            Ok::<_, Error>(
+                times * (by_strangers + bytes) <= budget.stranger_bytes
+                    || !social::is_request(self, conversation)?,
+            )
+        };
+        // Far from the budget, a catch-up need not look at the disk.
+        if 2 * (stored + bytes) <= budget.bytes && strangers_fit(2)? {
+            return Ok(true);
+        }
+        let keeps_copies = self.disk().is_some_and(Disk::keeps_copies);
+        let to_copy = if keeps_copies { self.db.files().budget_unshown()? + bytes } else { 0 };
+        Ok(strangers_fit(1 + u64::from(keeps_copies))?
+            && self.disk_budget_used()? + bytes + to_copy <= budget.bytes)
     }
 
     fn want(&self, row: Row, conversation: &PublicKey, bytes: u64) -> Result<()> {

@@ -18,6 +18,16 @@ const DERIVED: &str = "derived";
 pub trait Disk: Send {
     /// How much more the store could grow.
     fn free_bytes(&self) -> u64;
+
+    /// Whether each file is also written out beside the store, when it is handed to a program.
+    fn keeps_copies(&self) -> bool {
+        false
+    }
+
+    /// What such copies take now.
+    fn copied_bytes(&self) -> u64 {
+        0
+    }
 }
 
 /// An open database, with the identity that it belongs to.
@@ -81,7 +91,9 @@ impl Store {
         wall: WallTime,
         work: impl FnOnce(&Tx) -> Result<T, E>,
     ) -> Result<T, E> {
-        work(&self.lend(wall, self.database.read().map_err(Error::from)?))
+        let result = work(&self.lend(wall, self.database.read().map_err(Error::from)?));
+        self.finish_erasing();
+        result
     }
 
     /// Runs `work` in one transaction, which commits if it succeeds.
@@ -92,15 +104,21 @@ impl Store {
     ) -> Result<(T, Changes), E> {
         let tx = self.lend(wall, self.database.write().map_err(Error::from)?);
         let value = work(&tx)?;
-        tx.db.commit().map_err(Error::from)?;
-        let changes = tx.changes.into_inner();
-        // The commit stands either way, and the log is also emptied when the store closes.
-        if changes.deleted
-            && let Err(error) = self.database.empty_log()
-        {
-            tracing::warn!(%error, "what was deleted is still in the store's log");
+        if tx.changes.borrow().deleted {
+            tx.db.erase_after_commit().map_err(Error::from)?;
         }
-        Ok((value, changes))
+        tx.db.commit().map_err(Error::from)?;
+        self.finish_erasing();
+        Ok((value, tx.changes.into_inner()))
+    }
+
+    /// The transaction that has just ended may be what kept a deleted message in the files.
+    fn finish_erasing(&self) {
+        if self.disk.is_some()
+            && let Err(error) = self.database.finish_erasing()
+        {
+            tracing::debug!(%error, "what was deleted stays in the store's files until a later transaction");
+        }
     }
 
     /// A number that rises with each row that this process changes.
@@ -191,8 +209,17 @@ impl Tx<'_> {
         Ok(self.db.check_integrity()?)
     }
 
+    /// Whether all that was deleted has been overwritten. That waits for any other process's open transaction.
+    pub fn is_erased(&self) -> Result<bool> {
+        Ok(self.disk().is_none() || self.db.is_erased()?)
+    }
+
+    pub(crate) fn disk(&self) -> Option<&dyn Disk> {
+        self.store.disk.as_deref()
+    }
+
     pub(crate) fn free_bytes(&self) -> u64 {
-        self.store.disk.as_ref().map_or(u64::MAX, |disk| disk.free_bytes())
+        self.disk().map_or(u64::MAX, Disk::free_bytes)
     }
 
     pub(crate) fn emit(&self, event: Event) {

@@ -167,6 +167,12 @@ impl Files<'_> {
         Ok((self.0.tally("file bytes")?, self.0.tally("stranger bytes")?))
     }
 
+    /// How many of those bytes have yet to be handed to a program.
+    pub fn budget_unshown(&self) -> Result<u64> {
+        let sql = "SELECT total(bytes) FROM budget CROSS JOIN messages USING (row) WHERE new OR phase = 0";
+        Ok(self.0.value::<f64>(sql, [])? as u64)
+    }
+
     /// How many downloads are wanted, and what is left of them.
     pub fn wanted_totals(&self) -> Result<(u64, u64)> {
         let bytes: f64 = self.0.value("SELECT total(bytes_left) FROM downloads WHERE wanted", [])?;

@@ -4,6 +4,7 @@
 //! knows of no path or lock. The types that it seals are its own, and change only with a migration.
 
 mod ahead;
+mod erasing;
 mod files;
 mod groups;
 mod layout;
@@ -92,6 +93,8 @@ impl Database {
         layout::prepare(&connection)?;
         // Otherwise deleted rows would linger in the file, where a repair or a thief would find them.
         connection.pragma_update(None, "secure_delete", true)?;
+        // Otherwise `INSERT OR REPLACE` removes a row without its trigger, and the table's count drifts.
+        connection.pragma_update(None, "recursive_triggers", true)?;
         // What each statement would need to undo itself is otherwise written to a file outside the home.
         connection.pragma_update(None, "temp_store", "MEMORY")?;
         Ok(Self { connection, vault, random: RefCell::new(Random::from_rng(random)) })
@@ -115,11 +118,6 @@ impl Database {
     fn begin(&self, behavior: TransactionBehavior) -> Result<Transaction<'_>> {
         let inner = rusqlite::Transaction::new_unchecked(&self.connection, behavior)?;
         Ok(Transaction { inner, database: self })
-    }
-
-    /// Moves all commits into the main file and empties the log, which still holds what was deleted.
-    pub fn empty_log(&self) -> Result<()> {
-        Ok(self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))?)
     }
 
     /// A number that rises with each row that this connection changes.

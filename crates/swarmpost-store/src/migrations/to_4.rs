@@ -4,6 +4,11 @@
 
 use crate::{Result, Transaction};
 
-pub(super) fn convert(_: &Transaction) -> Result<()> {
+pub(super) fn convert(tx: &Transaction) -> Result<()> {
+    // Version 3 counted an archive again each time that it was replaced.
+    tx.run(
+        "UPDATE tally SET count = (SELECT count(*) FROM group_archives) WHERE name = 'group_archives'",
+        [],
+    )?;
     Ok(())
 }

@@ -61,6 +61,9 @@ async fn up(folder: &Path, program: &Path, nodes: Option<usize>, output: Output)
         output.note(format!("This network already has {} nodes, so --nodes is ignored.", relays + storage));
     }
     let starting = async {
+        if let added @ 1.. = network.add_missing_middles().await? {
+            output.note(format!("This network had no middle relays, so {added} have been added."));
+        }
         let status = network.up().await?;
         network.refresh_invite_file().await.map(|()| status)
     };
@@ -68,6 +71,7 @@ async fn up(folder: &Path, program: &Path, nodes: Option<usize>, output: Output)
         status = starting => status?,
         () = interrupted => bail!("interrupted; the network is stopped"),
     };
+    let relays = network.nodes_with(NodeRole::Relay).len();
     let (swarms, invite) = (status.swarms.len(), network.invite_file());
     network.leave_running();
     output.result(

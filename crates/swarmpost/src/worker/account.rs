@@ -2,6 +2,7 @@
 
 use std::{path::Path, time::Duration};
 
+use anyhow::Context;
 use clap::Args;
 use qrcode::{QrCode, render::unicode::Dense1x2};
 use serde_json::json;
@@ -9,7 +10,7 @@ use swarmpost_base::{NetworkId, WallTime};
 use swarmpost_client::{Client, Error, Home, Identity, Invite, Options, StoreMode, Tx};
 use tokio::time::Instant;
 
-use super::{secrets::Secrets, session::Session};
+use super::{files, secrets::Secrets, session::Session};
 use crate::exit::Exit;
 
 /// How long a new invite has to show which network it is for.
@@ -67,6 +68,9 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
         ),
     };
     home.store(StoreMode::Shared)?.write(WallTime(0), |tx| tx.groups().read_list_again())?;
+    if join.passphrase {
+        files::lock_away(session, &home)?;
+    }
     print_address(session, &home, false)?;
     session.output.note(note);
     Ok(())
@@ -112,6 +116,10 @@ pub fn phrase(session: &Session) -> anyhow::Result<()> {
 pub fn passphrase(session: &Session, remove: bool) -> anyhow::Result<()> {
     let home = session.unlock()?;
     home.set_passphrase((!remove).then(|| Secrets::open()?.new_passphrase()).transpose()?.as_deref())?;
+    if !remove {
+        files::lock_away(session, &home)
+            .context("the passphrase is set, but files in `downloads` are still readable")?;
+    }
     let text =
         if remove { "The passphrase is removed." } else { "Your key and mail now need the passphrase." };
     session.output.result("passphrase", &json!({ "set": !remove }), text)

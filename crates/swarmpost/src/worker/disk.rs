@@ -1,14 +1,18 @@
 //! The room that mail takes on the device: `delete` and `disk-budget`.
 
+use std::time::{Duration, Instant};
+
 use clap::Args;
 use indicatif::DecimalBytes;
 use serde_json::json;
-use swarmpost_client::social::{FileState, InputError};
-use swarmpost_client::{Client, DiskBudget, Error, Row, Tx};
+use swarmpost_client::social::InputError;
+use swarmpost_client::{Client, DiskBudget, Entry, Error, Row, Tx};
 
-use super::{files, session::Session, words::count};
+use super::{session::Session, words::count};
 
 const MEGABYTE: u64 = 1_000_000;
+const ERASE_WAIT: Duration = Duration::from_secs(2);
+const ERASE_LOOK_GAP: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
 pub struct Delete {
@@ -44,8 +48,10 @@ pub fn delete(session: &Session, delete: Delete) -> anyhow::Result<()> {
     if let Some(row) = unsent.into_iter().find(|row| rows.binary_search(row).is_ok()) {
         return Err(Error::from(InputError::StillInOutbox(row)).into());
     }
-    // The copies go first: once the store has forgotten a file, nothing could tell which they are.
-    rows.iter().try_for_each(|row| delete_copies(session, &client, *row))?;
+    // `drop` reaches neither a group's mailbox nor a recipient's.
+    let is_received = |entry: Entry| !entry.outgoing && entry.mailbox == client.identity().mailbox();
+    let is_in_own_mailbox = rows.iter().any(|row| client.read(|tx| tx.entry(*row)).is_ok_and(is_received));
+    client.remove_copies(&rows)?;
     // Closing the gap that a file leaves takes up to its size in the store's log, so files go one at a time.
     for &row in rows.iter().filter(|_| conversation.is_some()) {
         if client.read(|tx| tx.entry(row)).is_ok_and(|entry| entry.parts > 0) {
@@ -57,28 +63,32 @@ pub fn delete(session: &Session, delete: Delete) -> anyhow::Result<()> {
         None if delete.file => tx.delete_file(rows[0]),
         None => tx.delete(rows[0]),
     })?;
+    let erased = is_erased(&client)?;
+    if !erased {
+        session.output.note("Another program is reading the store, or the disk is full. What you deleted is overwritten as soon as that ends.");
+    }
     let (messages, what) = match delete.file {
         true => (0, format!("the file of #{}", rows[0])),
         false => (rows.len(), count(rows.len() as u64, "message")),
     };
-    let text = format!(
-        "Deleted {what} from this device. The swarm keeps received mail until it expires, or you `swarmpost drop` it."
-    );
-    session.output.result("deleted", &json!({ "messages": messages }), text)
+    let expiry = match is_in_own_mailbox {
+        true => " The swarm keeps received mail until it expires, or you `swarmpost drop` it.",
+        false => " The swarm keeps what it has saved until that expires.",
+    };
+    let text = format!("Deleted {what} from this device.{expiry}");
+    session.output.result("deleted", &json!({ "messages": messages, "erased": erased }), text)
 }
 
-/// Removes what `fetch` or `save` wrote of a message's file in the home.
-fn delete_copies(session: &Session, client: &Client, row: Row) -> anyhow::Result<()> {
-    let found = client.read(|tx| {
-        let file = tx.line(tx.entry(row)?)?.file.filter(|file| file.state == FileState::Here);
-        file.map(|file| Ok((file.name, tx.content(row)?.data))).transpose()
-    });
-    match found {
-        Ok(Some((name, data))) => files::remove_copies(&files::default_folder(session), &name, &data),
-        // A damaged message can still be deleted.
-        Ok(None) | Err(Error::Damaged(_) | Error::Unpack) => Ok(()),
-        Err(error) => Err(error.into()),
+/// Whether what was deleted has left the store's files, after a wait that others' usual transactions fit into.
+fn is_erased(client: &Client) -> Result<bool, Error> {
+    let started = Instant::now();
+    while !client.read(|tx| tx.is_erased())? {
+        if started.elapsed() > ERASE_WAIT {
+            return Ok(false);
+        }
+        std::thread::sleep(ERASE_LOOK_GAP);
     }
+    Ok(true)
 }
 
 pub fn budget(session: &Session, wanted: Budget) -> anyhow::Result<()> {
@@ -90,17 +100,18 @@ pub fn budget(session: &Session, wanted: Budget) -> anyhow::Result<()> {
             bytes: bytes(wanted.megabytes, old.bytes),
             stranger_bytes: bytes(wanted.strangers, old.stranger_bytes),
         };
-        if new != old {
+        // Setting the same again fetches what fits now that room has been made.
+        if wanted.megabytes.or(wanted.strangers).is_some() {
             tx.set_disk_budget(new)?;
         }
-        Ok::<_, Error>((new, tx.summary()?.file_bytes))
+        Ok::<_, Error>((new, tx.disk_budget_used()?))
     })?;
     let fields =
         json!({ "bytes": budget.bytes, "stranger_bytes": budget.stranger_bytes, "used_bytes": used });
     let [used, all, strangers] =
         [used, budget.bytes, budget.stranger_bytes.min(budget.bytes)].map(DecimalBytes);
     let text = format!(
-        "Received files take {used} of {all}, of which strangers' may take {strangers}. Past that, files stay in the swarm until you `swarmpost save` them."
+        "Received files and their copies in the home take {used} of {all}, of which strangers' may take {strangers}. Past that, files stay in the swarm until you `swarmpost save` them."
     );
     session.output.result("disk_budget", &fields, text)
 }

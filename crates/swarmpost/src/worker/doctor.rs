@@ -9,7 +9,7 @@ use swarmpost_wire::link::Obstacle;
 use tokio::time::timeout;
 
 use super::words::{count, time};
-use super::{link::Patience, session::Session};
+use super::{files, link::Patience, session::Session};
 use crate::{exit::Exit, output::Output};
 
 /// The start of 2025. A clock before this has been reset.
@@ -47,6 +47,9 @@ impl Report {
 pub async fn doctor(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let (home, mut report) = (session.unlock()?, Report { output: session.output, problems: 0 });
     report.add("key", permissions(home.path())?)?;
+    if let Some(warning) = files::left_readable(&home).filter(|_| session.is_locked()) {
+        report.add("downloads", Finding::Note(warning))?;
+    }
     report.add("disk", free_space(home.path())?)?;
     let store = match home.check() {
         Ok(()) => Finding::Ok("every record passes its check".into()),

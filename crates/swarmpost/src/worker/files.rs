@@ -8,15 +8,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail};
 use clap::Args;
 use serde_json::json;
-use swarmpost_client::{FREE_BYTES_MIN, Row, State, social::FileState};
+use swarmpost_client::social::{FileState, Membership, parse_key};
+use swarmpost_client::{Client, Downloads, Error, FREE_BYTES_MIN, Home, Options, Row, State};
 
 use super::link::{self, Patience};
-use super::{session::Session, unfinished::Unfinished, words};
+use super::unfinished::{STAND_IN_NAME, Unfinished};
+use super::{session::Session, words};
 use crate::exit::Exit;
 
-/// Leaves room for a number within the usual limit of 255 bytes.
-const STEM_BYTES_MAX: usize = 200;
-const EXTENSION_BYTES_MAX: usize = 32;
+const NAMED_MAX: usize = 5;
 
 #[derive(Args)]
 pub struct Save {
@@ -30,7 +30,7 @@ pub struct Save {
 }
 
 pub fn default_folder(session: &Session) -> PathBuf {
-    session.folder.join("downloads")
+    Downloads::of(&session.folder).path().to_owned()
 }
 
 pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
@@ -49,7 +49,16 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
     match &line.file {
         None => session.output.result("message", &line, words::message(&line, None))?,
         Some(file) if file.state == FileState::Waiting => {
-            bail!("the disk has no room for the file; it is still in the swarm")
+            client.read(|tx| tx.check_room_for(row))?;
+            let all = client.read(|tx| tx.conversations())?;
+            let own =
+                all.into_iter().find(|one| parse_key(&one.key).is_ok_and(|key| key == entry.conversation));
+            match own.and_then(|one| one.group).map(|group| group.state) {
+                Some(Membership::Removed | Membership::Left | Membership::Closed) => bail!(
+                    "you are no longer in that group, so its swarm does not give you the file; ask a member for it"
+                ),
+                _ => bail!("the file was held back again, and is still in the swarm; try once more"),
+            }
         }
         Some(file) if file.state != FileState::Here => {
             bail!("the file is no longer available; ask for it again")
@@ -57,6 +66,9 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
         Some(file) => {
             let folder = save.downloads.unwrap_or_else(|| default_folder(session));
             let path = write_new(&folder, &file.name, &client.content(row)?.data)?;
+            if session.is_locked() {
+                session.output.note("This copy can be read without the passphrase.");
+            }
             session.output.result(
                 "file",
                 &json!({ "row": row, "path": path.to_string_lossy() }),
@@ -83,11 +95,11 @@ pub fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<PathB
         file.write_synced(data)?;
         let mut number = 1;
         loop {
-            let path = folder.join(numbered(name, number));
+            let path = folder.join(Downloads::numbered(name, number));
             match file.name(&path) {
                 Ok(()) => return Ok(path),
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-                Err(_) if holds(&path, data)? => return Ok(path),
+                Err(_) if Downloads::is_copy(&path, data)? => return Ok(path),
                 Err(_) => number += 1,
             }
         }
@@ -98,32 +110,37 @@ pub fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<PathB
     Ok(path)
 }
 
-/// Removes each file that [`write_new`] would take for `data` under `name`.
-pub fn remove_copies(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<()> {
-    let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
-    let is_named = |path: &PathBuf| {
-        let found = path.file_name().unwrap_or_default().to_string_lossy();
-        let mut numbers = found.split(['-', '.']).filter_map(|word| word.parse().ok()).chain([1]);
-        numbers.any(|number| numbered(name, number) == found)
-    };
-    for path in paths.filter(is_named) {
-        if holds(&path, data)? {
-            fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
+/// Removes the home's plain copies of files that the store holds, and names what else lies there, which would be lost.
+pub fn lock_away(session: &Session, home: &Home) -> anyhow::Result<()> {
+    let downloads = Downloads::of(home.path());
+    if !downloads.files().is_empty() {
+        fs::remove_file(downloads.path().join(STAND_IN_NAME)).ok();
+        let before = downloads.files().len();
+        let client = Client::open(home, Options { online: false, ..Options::default() })?;
+        let rows = client.read(|tx| Ok::<_, Error>(tx.tables().messages().rows()?))?;
+        client.remove_copies(&rows)?;
+        if let removed @ 1.. = before.saturating_sub(downloads.files().len()) {
+            session.output.note(format!(
+                "Removed {} from {}. `swarmpost save` writes any of them out again.",
+                words::count(removed as u64, "file"),
+                downloads.path().display()
+            ));
         }
     }
+    left_readable(home).into_iter().for_each(|warning| session.output.note(warning));
     Ok(())
 }
 
-fn holds(path: &Path, data: &[u8]) -> std::io::Result<bool> {
-    let facts = path.symlink_metadata()?;
-    Ok(facts.is_file() && facts.len() == data.len() as u64 && fs::read(path)? == data)
-}
-
-fn numbered(name: &str, number: u64) -> String {
-    let dot = name.rfind('.').filter(|dot| name.len() - dot <= EXTENSION_BYTES_MAX);
-    let (stem, extension) = name.split_at(dot.unwrap_or(name.len()));
-    let stem = &stem[..stem.floor_char_boundary(STEM_BYTES_MAX)];
-    if number == 1 { format!("{stem}{extension}") } else { format!("{stem}-{number}{extension}") }
+/// Words for the files in a locked home that its passphrase does not cover, if there are any.
+pub fn left_readable(home: &Home) -> Option<String> {
+    let downloads = Downloads::of(home.path());
+    let files = downloads.files();
+    let names = files.iter().filter_map(|(path, _)| path.file_name()).map(|name| name.to_string_lossy());
+    let names: Vec<_> = names.take(NAMED_MAX).chain((files.len() > NAMED_MAX).then(|| "…".into())).collect();
+    (!names.is_empty()).then(|| {
+        let (count, folder) = (words::count(files.len() as u64, "file"), downloads.path().display());
+        format!("{count} in {folder} can be read without the passphrase: {}", names.join(", "))
+    })
 }
 
 #[cfg(test)]

@@ -8,6 +8,8 @@ use swarmpost_client::{Address, Error, Row, Tx};
 use super::{session::Session, words};
 use crate::output::Output;
 
+const HISTORY_MESSAGES: u32 = 50;
+
 #[derive(Subcommand)]
 pub enum ContactCommand {
     /// Give an address a name, which then works wherever an address does
@@ -31,9 +33,9 @@ pub enum ContactCommand {
 pub struct History {
     /// A contact, group or address. Without one, conversations are listed
     with: Option<String>,
-    /// How many messages to show. A list of conversations is always whole
-    #[arg(long, default_value_t = 50, value_name = "COUNT")]
-    limit: u32,
+    /// How many messages to show [default: 50 of a conversation, and all that wait]. A list of conversations is always whole
+    #[arg(long, value_name = "COUNT")]
+    limit: Option<u32>,
     /// Show messages from before this number
     #[arg(long, value_name = "ROW", requires = "with")]
     before: Option<i64>,
@@ -86,11 +88,12 @@ pub fn contact(session: &Session, command: ContactCommand) -> anyhow::Result<()>
 
 pub fn history(session: &Session, history: History) -> anyhow::Result<()> {
     let (client, output) = (session.offline()?, session.output);
-    let entries = match &history.with {
-        Some(with) => {
-            client.read(|tx| tx.history(&tx.resolve(with)?, history.before.map(Row), history.limit))?
-        }
-        None if history.waiting => client.read(|tx| tx.downloads(history.limit))?,
+    let limit = history.limit.unwrap_or(if history.waiting { u32::MAX } else { HISTORY_MESSAGES });
+    // The one more shows whether any are left out.
+    let asked = limit.saturating_add(1);
+    let mut entries = match &history.with {
+        Some(with) => client.read(|tx| tx.history(&tx.resolve(with)?, history.before.map(Row), asked))?,
+        None if history.waiting => client.read(|tx| tx.downloads(asked))?,
         None => {
             let mut all = client.read(|tx| tx.conversations())?;
             all.retain(|one| one.last.is_some());
@@ -100,7 +103,13 @@ pub fn history(session: &Session, history: History) -> anyhow::Result<()> {
             });
         }
     };
-    if entries.is_empty() && !output.is_json() {
+    if entries.len() > limit as usize {
+        entries.remove(if history.waiting { limit as usize } else { 0 });
+        output.note(match entries.first().filter(|_| !history.waiting) {
+            Some(first) => format!("There are earlier messages: give `--before {}`.", first.row),
+            None => "There are more messages: give a higher `--limit`.".to_owned(),
+        });
+    } else if entries.is_empty() && !output.is_json() {
         output.note("No messages.");
     }
     entries.into_iter().try_for_each(|entry| {

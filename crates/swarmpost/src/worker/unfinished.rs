@@ -9,7 +9,7 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags};
 use tempfile::NamedTempFile;
 
 /// No sender's file has this name, since theirs never start with a dot.
-const STAND_IN_NAME: &str = ".swarmpost-unfinished";
+pub const STAND_IN_NAME: &str = ".swarmpost-unfinished";
 
 pub enum Unfinished {
     Nameless(File),

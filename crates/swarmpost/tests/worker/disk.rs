@@ -20,7 +20,8 @@ fn files_keep_to_the_disk_budget_and_a_strangers_to_a_smaller_one_while_text_flo
     let (friend, stranger, bob) = (world.worker("friend"), world.worker("stranger"), world.worker("bob"));
     let (file, data) = world.file("survey.bin", 800_000);
     bob.ok(&["contact", "add", "Friend", &friend.address]);
-    bob.ok(&["disk-budget", "3", "--strangers", "1"]);
+    // Each file lies in the store and in `downloads`.
+    bob.ok(&["disk-budget", "6", "--strangers", "2"]);
     for sender in [&stranger, &stranger, &friend, &friend, &friend] {
         sender.ok(&["send", &bob.address, "file", "--file", &file, "--wait"]);
     }
@@ -38,6 +39,26 @@ fn files_keep_to_the_disk_budget_and_a_strangers_to_a_smaller_one_while_text_flo
     assert!(contents(&bob.json(&["save", &lines[1]["row"].to_string()])[0]) == data);
     bob.ok(&["disk-budget", "10"]);
     assert!(contents(&bob.json(&["fetch"])[0]) == data);
+}
+
+#[test]
+fn the_budget_covers_the_homes_downloads_and_room_that_is_made_there_counts() {
+    let world = World::running();
+    let (ann, bob) = (world.worker("ann"), world.worker("bob"));
+    bob.ok(&["disk-budget", "5"]);
+    for name in ["a", "b", "c", "d"] {
+        ann.ok(&["send", &bob.address, "--file", &world.file(name, 1_000_000).0, "--wait"]);
+    }
+    bob.ok(&["sync"]);
+    let (held, used) = (|| bob.status()["files_waiting"].clone(), || bob.json(&["disk-budget"]).remove(0));
+    bob.fetch();
+    assert!(home_bytes(&bob) <= 5_000_000 && held() == 2, "{}", home_bytes(&bob));
+    assert!(used()["used_bytes"].as_u64().unwrap() >= 4_000_000);
+
+    fs::remove_dir_all(bob.home.join("downloads")).unwrap();
+    bob.ok(&["disk-budget", "5"]);
+    bob.fetch();
+    assert!(home_bytes(&bob) <= 5_000_000 && held() == 1, "{}", home_bytes(&bob));
 }
 
 #[test]

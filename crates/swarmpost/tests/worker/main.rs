@@ -5,6 +5,7 @@ mod disk;
 mod field;
 mod groups;
 mod harness;
+mod home;
 mod honesty;
 mod input;
 mod mail;

@@ -1,0 +1,51 @@
+//! Getting what was deleted out of the store's files.
+//!
+//! A commit only adds to the log, and the old pages stay for as long as anybody reads a view that has them. So a
+//! deletion leaves a mark, and whichever process ends its transaction last finishes the job, even after a crash.
+
+use rusqlite::{OptionalExtension, ffi};
+
+use crate::{Database, Error, Result, Transaction};
+
+/// A setting. Each sealing of it differs, which tells one deletion from the next.
+const MARK: &str = "erasing";
+
+impl Transaction<'_> {
+    /// Notes that this transaction deletes something which must not stay in the files.
+    pub fn erase_after_commit(&self) -> Result<()> {
+        self.set_setting(MARK, &())
+    }
+
+    /// Whether [`Database::finish_erasing`] has caught up with every deletion.
+    pub fn is_erased(&self) -> Result<bool> {
+        Ok(self.database.erasing_mark()?.is_none())
+    }
+}
+
+impl Database {
+    /// Overwrites what has been deleted, if that is still to do. It fails at once while another transaction is open.
+    pub fn finish_erasing(&self) -> Result<()> {
+        let (connection, Some(mark)) = (&self.connection, self.erasing_mark()?) else { return Ok(()) };
+        let patience: u32 = connection.pragma_query_value(None, "busy_timeout", |found| found.get(0))?;
+        connection.pragma_update(None, "busy_timeout", 0)?;
+        let unmark =
+            || connection.execute("DELETE FROM settings WHERE name = ? AND sealed = ?", (MARK, mark));
+        let erased = self.empty_log().and_then(|()| Ok(unmark()?));
+        connection.pragma_update(None, "busy_timeout", patience)?;
+        erased.map(drop)
+    }
+
+    /// Moves all commits into the main file, and empties the log.
+    pub fn empty_log(&self) -> Result<()> {
+        // A checkpoint that others have held up says so in its row, and not as an error.
+        match self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |found| found.get(0))? {
+            true => Err(Error::Sql(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_BUSY), None))),
+            false => Ok(()),
+        }
+    }
+
+    fn erasing_mark(&self) -> Result<Option<Vec<u8>>> {
+        let mut query = self.connection.prepare_cached("SELECT sealed FROM settings WHERE name = ?")?;
+        Ok(query.query_row([MARK], |found| found.get(0)).optional()?)
+    }
+}
