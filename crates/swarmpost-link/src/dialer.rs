@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use swarmpost_base::Random;
 use swarmpost_base::limits::{PEER_FRAME_BYTES_MAX, REPLY_FRAME_BYTES_MAX};
 use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Obstacle, Onion, Rates, StreamId, Target};
 use tokio::sync::mpsc;
@@ -27,6 +28,7 @@ pub struct Dialer {
     sockets: Arc<dyn Sockets>,
     totals: Arc<Mutex<(u64, u64)>>,
     expects_tcp: Arc<AtomicBool>,
+    random: Arc<Mutex<Random>>,
 }
 
 /// A link to a guard, from the start of its dial. Dropping it hangs up, without a [`GuardEvent::Closed`].
@@ -92,7 +94,12 @@ impl Default for Dialer {
 impl Dialer {
     /// A dialler that takes its sockets from `sockets`.
     pub fn new(sockets: Arc<dyn Sockets>) -> Self {
-        Self { sockets, totals: Arc::default(), expects_tcp: Arc::default() }
+        Self::with_random(sockets, rand::make_rng())
+    }
+
+    /// The same, so that a simulation replays. Keys do not come from `random`.
+    pub fn with_random(sockets: Arc<dyn Sockets>, random: Random) -> Self {
+        Self { sockets, totals: Arc::default(), expects_tcp: Arc::default(), random: Arc::new(random.into()) }
     }
 
     /// Starts to dial, by QUIC and then by TCP too if UDP is silent. Events are tagged with `id`.
@@ -118,7 +125,13 @@ impl Dialer {
     ) -> GuardLink {
         let (commands, inbox) = mpsc::unbounded_channel();
         let meter = Arc::new(Meter::new(self.totals.clone()));
-        let dial = Dial { sockets: self.sockets.clone(), meter: meter.clone(), duty: hello.duty, twice };
+        let dial = Dial {
+            sockets: self.sockets.clone(),
+            meter: meter.clone(),
+            duty: hello.duty,
+            twice,
+            random: self.random.clone(),
+        };
         let expects_tcp = self.expects_tcp.clone();
         let task = tokio::spawn(async move {
             let (meter, is_stranger) = (dial.meter.clone(), matches!(target, Target::Name(_)));
@@ -212,7 +225,7 @@ impl Session {
         loop {
             lock(&meter.link).rtt = Some(self.wire.mux.rtt());
             for event in std::mem::take(&mut news) {
-                events.send((id, event)).await.ok();
+                self.wire.meanwhile(events.send((id, event))).await.ok();
             }
             if let Err(error) = outcome {
                 return error;
@@ -233,11 +246,11 @@ impl Session {
     pub fn obey(&mut self, command: Command) {
         match command {
             Command::Open(StreamId(number), onion) => {
-                if onion.twice {
-                    self.wire.mux.copy_next(swarmpost_base::codec::encoded_len(&onion));
-                }
                 self.streams.insert(number + 1, Deframer::default());
                 self.wire.outbox.push(number + 1, onion.priority.into(), &onion, 0);
+                if onion.twice {
+                    self.wire.outbox.copy_last(number + 1);
+                }
                 self.wire.outbox.finish(number + 1);
             }
             Command::Probe => self.wire.mux.probe(),

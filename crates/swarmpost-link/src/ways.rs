@@ -4,10 +4,11 @@
 //! is the engine's business.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use swarmpost_base::PublicKey;
+use rand::SeedableRng;
+use swarmpost_base::{PublicKey, Random};
 use swarmpost_map::{Contact, Duty};
 use swarmpost_wire::link::{Obstacle, Target};
 use tokio::task::JoinSet;
@@ -49,6 +50,7 @@ pub struct Dial {
     pub meter: Arc<Meter>,
     pub duty: Duty,
     pub twice: bool,
+    pub random: Arc<Mutex<Random>>,
 }
 
 impl Dial {
@@ -88,7 +90,9 @@ impl Dial {
             Way::Quic(guard) => {
                 let socket = self.sockets.packet_socket(guard.address).map_err(|_| Obstacle::NoRoute)?;
                 let socket = Arc::new(Metered(socket, self.meter.clone()));
-                let wire = quic::connect(socket, guard, self.duty, self.twice).await.map_err(obstacle)?;
+                let random = lock(&self.random).fork();
+                let wire =
+                    quic::connect(socket, guard, self.duty, self.twice, random).await.map_err(obstacle)?;
                 Ok(Connected { wire, key: guard.key, is_tcp: false })
             }
             Way::Tcp(guard) => self.tls(self.sockets.connect(guard.address), Some(guard.key)).await,

@@ -7,16 +7,16 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use quinn::{AsyncUdpSocket, Endpoint, Runtime, ServerConfig, TokioRuntime};
+use quinn::{AsyncUdpSocket, Runtime, TokioRuntime};
 use socket2::{Domain, Socket, Type};
-use swarmpost_base::SigningKey;
 use swarmpost_base::limits::PAYLOAD_BYTES_MAX;
+use swarmpost_base::{Random, SigningKey};
 use swarmpost_link::frame::Deframer;
-use swarmpost_link::transport::{CONTROL_STREAM, Class, Copier, End, MuxEvent, TcpMux, Wire, quic};
+use swarmpost_link::transport::{CONTROL_STREAM, Class, End, MuxEvent, TcpMux, Wire, quic::Port};
 use swarmpost_service::{Event, LinkAction, LinkEvent};
 use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, StreamId, TWICE_BYTES_MAX};
 use tokio::io::{AsyncBufRead, AsyncWrite};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::lobby::Lobby;
 use crate::{lock, violation};
@@ -44,7 +44,7 @@ const SOCKET_BUFFER_BYTES: usize = 8 << 20;
 #[derive(Clone)]
 pub struct WorkerLinks {
     events: mpsc::Sender<Event>,
-    endpoint: Endpoint,
+    closing: Arc<Notify>,
     table: Arc<Mutex<Table>>,
     /// Each link over TCP takes a file handle.
     tcp_handles: Arc<Semaphore>,
@@ -89,18 +89,21 @@ impl WorkerLinks {
         tcp_links_max: usize,
         events: mpsc::Sender<Event>,
     ) -> io::Result<Self> {
-        let socket = Copier::new(socket, End::Guard);
-        let (endpoint, server) = quic::guard_endpoint(key, socket.clone())?;
+        Ok(Self::on_port(Port::new(key, socket, rand::make_rng::<Random>())?, tcp_links_max, events))
+    }
+
+    /// The same on a port that has been set up already.
+    pub fn on_port(port: Port, tcp_links_max: usize, events: mpsc::Sender<Event>) -> Self {
         let links = Self {
             events,
-            endpoint,
+            closing: Arc::default(),
             table: Arc::default(),
             tcp_handles: Arc::new(Semaphore::new(tcp_links_max)),
             lingering_strangers: Arc::new(Semaphore::new(LINGERING_STRANGERS_MAX)),
             all_partial_bytes: Arc::default(),
         };
-        tokio::spawn(links.clone().accept_quic(server, socket));
-        Ok(links)
+        tokio::spawn(links.clone().accept_quic(port));
+        links
     }
 
     /// Acts on a link, if it is still open.
@@ -117,25 +120,30 @@ impl WorkerLinks {
 
     /// Tells every worker on QUIC that its link has ended, and takes no more.
     pub fn close_all(&self) {
-        self.endpoint.close(0u32.into(), b"");
+        self.closing.notify_one();
     }
 
-    async fn accept_quic(self, server: ServerConfig, socket: Arc<Copier>) {
+    async fn accept_quic(self, mut port: Port) {
         let mut lobby = Lobby::new(QUIC_GREETINGS_MAX);
-        while let Some(incoming) = self.endpoint.accept().await {
-            // Under pressure a forged address must not cost a handshake, or an honest worker's place.
-            if lobby.is_crowded() && !incoming.remote_address_validated() {
-                incoming.retry().ok();
-            } else if let Ok(connecting) = quic::accept(incoming, server.clone(), socket.clone()) {
-                let links = self.clone();
-                lobby.enter(async move { links.greet(connecting.await?, None).await });
-            }
+        loop {
+            let is_crowded = || lobby.is_crowded();
+            let handshake = tokio::select! {
+                biased;
+                () = self.closing.notified() => return,
+                accepted = port.accept(&is_crowded) => match accepted {
+                    Ok(handshake) => handshake,
+                    Err(error) => return tracing::error!(kind = %error.kind(), "the workers' UDP socket has failed"),
+                },
+            };
+            let links = self.clone();
+            lobby.enter(async move { links.greet(handshake.await?, None).await });
             // A handshake is costly, and workers who are already in come first.
             tokio::task::yield_now().await;
         }
     }
 
-    pub(crate) async fn greet_tcp(
+    /// Takes a link over TCP, whose TLS handshake is done. It returns once the worker has said hello.
+    pub async fn greet_tcp(
         &self,
         stream: impl AsyncBufRead + AsyncWrite + Send + Unpin + 'static,
     ) -> io::Result<()> {
@@ -172,7 +180,7 @@ impl WorkerLinks {
         let close_gently = loop {
             let handled = happened.into_iter().try_for_each(|event| session.handle(event, &mut news));
             for event in std::mem::take(&mut news) {
-                self.events.send(Event::Link(id, event)).await.ok();
+                session.wire.meanwhile(self.events.send(Event::Link(id, event))).await.ok();
             }
             if handled.is_err() || session.wire.outbox.bytes() > UNSENT_BYTES_MAX {
                 break false;
@@ -353,10 +361,10 @@ impl Session {
     fn send_down(&mut self, id: u64, down: &Down) {
         let Some(&mut Stream::Answering { class, ref mut twice }) = self.streams.get_mut(&id) else { return };
         let credit = if let Down::Reply { sealed, .. } = down { sealed.len() as u32 } else { 0 };
-        if credit > 0 && std::mem::take(twice) && credit as usize <= TWICE_BYTES_MAX {
-            self.wire.mux.copy_next(credit as usize);
-        }
         self.wire.outbox.push(id, class, down, credit);
+        if credit > 0 && std::mem::take(twice) && credit as usize <= TWICE_BYTES_MAX {
+            self.wire.outbox.copy_last(id);
+        }
         if down.ends_stream() {
             self.wire.outbox.finish(id);
             self.streams.insert(id, Stream::Ending);

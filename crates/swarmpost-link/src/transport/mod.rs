@@ -3,22 +3,18 @@
 //! Both ends speak in numbered streams through a [`Mux`], which is QUIC or, where UDP is blocked, TLS over TCP. Stream 0
 //! carries the hello and the notices, and each onion has another.
 
-mod controller;
-mod copier;
 mod outbox;
-mod pulse;
 pub mod quic;
 mod tcp;
-mod window;
 
 use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 
-pub use copier::Copier;
 pub use outbox::Class;
 use outbox::Outbox;
 pub use tcp::TcpMux;
@@ -41,23 +37,23 @@ pub enum End {
 
 /// Many byte streams on one connection. The worker opens a stream by writing to it.
 pub trait Mux: Send {
-    /// Moves bytes both ways as far as it can. Unless it adds to `events`, it arranges to be woken.
+    /// Moves bytes as far as it can, and takes in no more for `events` unless it `may_read`. It arranges to be woken, except
+    /// for what it has left unread.
     fn advance(
         &mut self,
         cx: &mut Context<'_>,
         outbox: &mut Outbox,
         events: &mut Vec<MuxEvent>,
+        may_read: bool,
     ) -> io::Result<()>;
     /// Abandons both directions of a stream.
     fn cancel(&mut self, stream: u64);
     /// Sends a [`MuxEvent::Probe`] ahead of all data. A guard answers each with one of its own.
     fn probe(&mut self);
-    /// Sends the packets of the next `bytes` twice, where the transport can.
-    fn copy_next(&self, _bytes: usize) {}
     /// The smoothed round trip.
     fn rtt(&self) -> Duration;
     /// The worker has shown a good pass, and may now have more on its way.
-    fn welcome(&self) {}
+    fn welcome(&mut self) {}
 }
 
 /// Something that happened on one stream.
@@ -82,6 +78,7 @@ pub struct Wire {
     pub mux: Box<dyn Mux>,
     /// What waits.
     pub outbox: Outbox,
+    events: Vec<MuxEvent>,
     /// Held back until the events that came before it have been handled.
     failure: Option<io::Error>,
 }
@@ -89,22 +86,39 @@ pub struct Wire {
 impl Wire {
     /// With nothing waiting.
     pub fn new(mux: impl Mux + 'static) -> Self {
-        Self { mux: Box::new(mux), outbox: Outbox::default(), failure: None }
+        Self { mux: Box::new(mux), outbox: Outbox::default(), events: Vec::new(), failure: None }
     }
 
     /// Moves bytes until something happens. Cancel safe.
     pub async fn next_events(&mut self) -> io::Result<Vec<MuxEvent>> {
         poll_fn(|cx| {
-            let mut events = Vec::new();
-            if self.failure.is_none() {
-                self.failure = self.mux.advance(cx, &mut self.outbox, &mut events).err();
-            }
-            if !events.is_empty() {
-                return Poll::Ready(Ok(events));
+            self.advance(cx, true);
+            if !self.events.is_empty() {
+                return Poll::Ready(Ok(std::mem::take(&mut self.events)));
             }
             self.failure.take().map_or(Poll::Pending, |failure| Poll::Ready(Err(failure)))
         })
         .await
+    }
+
+    /// Awaits `work`. Meanwhile the link reads nothing, but goes on sending and acknowledging, so that a busy owner is not
+    /// taken for a bad link.
+    pub async fn meanwhile<T>(&mut self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        poll_fn(|cx| {
+            let outcome = work.as_mut().poll(cx);
+            if outcome.is_pending() {
+                self.advance(cx, false);
+            }
+            outcome
+        })
+        .await
+    }
+
+    fn advance(&mut self, cx: &mut Context<'_>, may_read: bool) {
+        if self.failure.is_none() {
+            self.failure = self.mux.advance(cx, &mut self.outbox, &mut self.events, may_read).err();
+        }
     }
 
     /// Abandons a stream, and what waits on it.

@@ -48,10 +48,16 @@ pub struct Outbox {
 
 struct Waiting {
     class: Class,
-    /// Each with the credit to report when it has gone.
-    messages: VecDeque<(Bytes, u32)>,
+    messages: VecDeque<Message>,
     bytes: usize,
     last: bool,
+}
+
+struct Message {
+    bytes: Bytes,
+    /// Reported when it has gone.
+    credit: u32,
+    twice: bool,
 }
 
 impl Outbox {
@@ -61,9 +67,16 @@ impl Outbox {
         self.bytes += bytes.len();
         let waiting = self.waiting(stream);
         waiting.bytes += bytes.len();
-        waiting.messages.push_back((bytes, credit));
+        waiting.messages.push_back(Message { bytes, credit, twice: false });
         if class == Class::Notice || waiting.bytes > SMALL_BYTES_MAX {
             waiting.class = class;
+        }
+    }
+
+    /// Has the packets of the stream's newest message sent twice, where the transport can.
+    pub fn copy_last(&mut self, stream: u64) {
+        if let Some(message) = self.streams.get_mut(&stream).and_then(|waiting| waiting.messages.back_mut()) {
+            message.twice = true;
         }
     }
 
@@ -98,19 +111,19 @@ impl Outbox {
         turns
     }
 
-    /// Offers the stream's messages to `write`, which removes what it takes from the front of each, until it leaves
-    /// something. Returns whether the stream should now be finished.
+    /// Offers the stream's messages to `write`, each with whether it is worth a copy, until it leaves something. It removes
+    /// what it takes from their front. Returns whether the stream should now be finished.
     pub fn drain(
         &mut self,
         stream: u64,
         events: &mut Vec<MuxEvent>,
-        mut write: impl FnMut(&mut Bytes),
+        mut write: impl FnMut(&mut Bytes, bool),
     ) -> bool {
         let Some(waiting) = self.streams.get_mut(&stream) else { return false };
         let mut credit = 0;
-        while let Some((bytes, worth)) = waiting.messages.front_mut() {
+        while let Some(Message { bytes, credit: worth, twice }) = waiting.messages.front_mut() {
             let before = bytes.len();
-            write(bytes);
+            write(bytes, *twice);
             waiting.bytes -= before - bytes.len();
             self.bytes -= before - bytes.len();
             if !bytes.is_empty() {

@@ -191,7 +191,7 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
                 continue;
             }
             let mut bytes = Vec::new();
-            let last = outbox.drain(stream, events, |message| {
+            let last = outbox.drain(stream, events, |message, _| {
                 bytes.extend_from_slice(&message.split_to(message.len().min(room - bytes.len())));
             });
             frame::append(&Slice::Data { stream, last, bytes: bytes.into() }, &mut batch);
@@ -221,9 +221,12 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> Mux for TcpMux<S> {
         cx: &mut Context<'_>,
         outbox: &mut Outbox,
         events: &mut Vec<MuxEvent>,
+        may_read: bool,
     ) -> io::Result<()> {
-        self.read(cx, events)?;
-        self.keep_alive(cx)?;
+        if may_read {
+            self.read(cx, events)?;
+            self.keep_alive(cx)?;
+        }
         while let Poll::Ready(()) = frame::poll_write_all(cx, &mut self.connection, &mut self.writing)? {
             self.writing = self.next_batch(outbox, events).into();
             if self.writing.is_empty() {

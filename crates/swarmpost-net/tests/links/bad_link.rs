@@ -168,6 +168,7 @@ impl AsyncUdpSocket for Socket {
     }
 
     fn try_send(&self, transmit: &Transmit<'_>) -> io::Result<()> {
+        assert_eq!(transmit.ecn, None, "a mark would promise to slow down");
         self.link.0.lock().unwrap().carry(self.port, transmit.destination.port(), transmit.contents);
         Ok(())
     }

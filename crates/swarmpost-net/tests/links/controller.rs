@@ -157,8 +157,7 @@ async fn an_idle_hour_costs_under_20_kilobytes_and_a_poll_little_more_than_its_o
     let (cold, poll, hour) = (cost(1, 5).await, cost(100, 5).await, cost(1, 3600).await);
     let added = poll - (256 + 135 + 128);
     println!("bytes: first request {cold}; added to a poll {added}; an idle hour {hour}");
-    // One packet of the first request's bytes is the probe for a larger packet size.
-    assert!(cold < 9000 + 1400 && added < 250 && hour < 20_000);
+    assert!(cold < 9000 && added < 250 && hour < 20_000);
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use swarmpost_link::quinn::AsyncUdpSocket;
 use swarmpost_link::{Connecting, Dialer, GuardEvent, STREAMS_MAX, Sockets, SystemSockets};
@@ -151,4 +152,31 @@ async fn a_device_with_only_ipv6_uses_that_address_or_is_told_that_it_has_no_rou
     };
     assert!(matches!(first_event(vec![v4, v6]).await, GuardEvent::Up { .. }));
     assert!(matches!(first_event(vec![v4]).await, GuardEvent::Closed(Obstacle::NoRoute)));
+}
+
+/// The guard's thread is the bottleneck, so acknowledgments come back before it has finished sending.
+#[tokio::test]
+async fn no_download_stops_at_a_guard_that_is_short_of_time() {
+    let (dialer, guard, _) = start(true);
+    tokio::spawn(async {
+        loop {
+            std::thread::sleep(Duration::from_millis(10));
+            tokio::task::yield_now().await;
+        }
+    });
+    let elsewhere =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    let download = |dialer: Dialer| async move {
+        let mut worker = Worker::dial(&dialer, guard, PASS);
+        let stream = worker.ask(128, 3_000_000, true);
+        // This fails after a minute of silence, which is sooner than a keep-alive could hide the fault.
+        worker.answer(stream).await
+    };
+    let downloads: Vec<_> = (0..200).map(|_| elsewhere.spawn(download(dialer.clone()))).collect();
+    let mut outcomes = Vec::new();
+    for download in downloads {
+        outcomes.push(download.await.ok());
+    }
+    elsewhere.shutdown_background();
+    assert_eq!(outcomes, [Some(3_000_000); 200]);
 }

@@ -3,26 +3,15 @@
 //! The window is a gain times the best recent delivery rate times the round trip of an empty link. Loss does not shrink
 //! it, unless it is heavy or total. A round ends when a packet sent in it is acknowledged.
 
-use std::any::Any;
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quinn::congestion::{Controller, ControllerFactory};
-use quinn_proto::RttEstimator;
-
-use super::End;
-use super::window::{SMALL_EXTRA_PACKETS, Window};
+use crate::transport::End;
 
 const INITIAL_PACKETS: u64 = 10;
 const PACKETS_MIN: u64 = 4;
 /// Covers delayed acknowledgments, and the time that a full packet takes on a slow link.
 const SPARE_PACKETS: u64 = 2;
-/// How much wider quinn's window is than the real one: room for small messages, and for what must be sent again.
-const SLACK_PACKETS: u64 = SMALL_EXTRA_PACKETS + 4;
-/// An outage fills the window with lost packets. A probe must pass them, since its acknowledgment is what restarts the
-/// flow without waiting for a timer that has doubled all the while.
-const PROBING_SLACK_PACKETS: u64 = 64;
 const WINDOW_BYTES_MAX: u64 = 1 << 20;
 /// Below this a round trip measures the two ends' scheduling more than the link.
 const BASE_RTT_MIN: Duration = Duration::from_millis(10);
@@ -41,6 +30,8 @@ const TWO_WAY_PACKETS: u64 = 2;
 /// The other end's queue slows this one, so in two-way rounds the best rates age this many times more slowly.
 const TWO_WAY_AGEING: u8 = 8;
 const PROBE_GAIN: f64 = 0.85;
+/// A window leaves in a little less than a round trip.
+const PACE_GAIN: f64 = 1.25;
 
 /// Busy rounds over which the best rate is remembered.
 const RATE_ROUNDS: usize = 10;
@@ -51,23 +42,17 @@ const PROBE_ROUNDS: u32 = 40;
 const STALE_AFTER: Duration = Duration::from_secs(20);
 const HISTORY_MAX: usize = 48;
 
-impl ControllerFactory for Window {
-    fn build(self: Arc<Self>, now: Instant, packet_bytes: u16) -> Box<dyn Controller> {
-        let controller = RateController::new(self, now, packet_bytes.into());
-        controller.window.correct(0, true);
-        controller.publish();
-        Box::new(controller)
-    }
-}
-
-#[derive(Clone)]
-struct RateController {
-    window: Arc<Window>,
+pub struct RateController {
+    end: End,
+    /// Whether data is waiting for its turn.
+    pub has_more: bool,
+    /// From the other end, in this round.
+    received_bytes: u64,
     /// Rounds for which the link still counts as busy in both directions.
     two_way_rounds: u8,
     /// Busy two-way rounds since the best rates last aged.
     unaged_rounds: u8,
-    packet_bytes: u64,
+    pub packet_bytes: u64,
     phase: Phase,
     /// The least mean round trip of a round since the last probe. A mean, so that jitter counts as part of the link.
     base_rtt: Option<Duration>,
@@ -133,9 +118,11 @@ impl Round {
 }
 
 impl RateController {
-    fn new(window: Arc<Window>, now: Instant, packet_bytes: u64) -> Self {
+    pub fn new(end: End, now: Instant, packet_bytes: u64) -> Self {
         Self {
-            window,
+            end,
+            has_more: false,
+            received_bytes: 0,
             two_way_rounds: 0,
             unaged_rounds: 0,
             packet_bytes,
@@ -152,12 +139,12 @@ impl RateController {
         }
     }
 
-    fn window_bytes(&self) -> u64 {
+    pub fn window_bytes(&self) -> u64 {
         let (rate, spare, least) = match self.phase {
             Phase::Startup { .. } => (STARTUP_GAIN * best(&self.rates), SPARE_PACKETS, INITIAL_PACKETS),
             Phase::Drain { rate } => (PROBE_GAIN * rate, 1, PACKETS_MIN),
             _ if self.loss > HEAVY_LOSS => (LOSSY_GAIN * best(&self.rates), SPARE_PACKETS, PACKETS_MIN),
-            _ if self.two_way_rounds > 0 => match self.window.end {
+            _ if self.two_way_rounds > 0 => match self.end {
                 End::Guard => (TWO_WAY_DOWN_GAIN * best(&self.rates), SPARE_PACKETS, PACKETS_MIN),
                 End::Worker => (TWO_WAY_UP_GAIN * best(&self.rates), 1, PACKETS_MIN),
             },
@@ -167,8 +154,51 @@ impl RateController {
         (bytes + spare * self.packet_bytes).clamp(least * self.packet_bytes, WINDOW_BYTES_MAX)
     }
 
-    fn publish(&self) {
-        self.window.resize(self.window_bytes(), self.packet_bytes);
+    /// Bytes a second, once the round trip is known and if it is long enough to spread packets over.
+    pub fn pace(&self) -> Option<f64> {
+        let rtt = self.base_rtt.filter(|rtt| *rtt > BASE_RTT_MIN)?;
+        Some(PACE_GAIN * self.window_bytes() as f64 / rtt.as_secs_f64())
+    }
+
+    pub fn note_received(&mut self, bytes: usize) {
+        self.received_bytes += bytes as u64;
+    }
+
+    pub fn note_sent(&mut self, now: Instant) {
+        if self.idle {
+            if self.history.back().is_some_and(|last| now - last.time > STALE_AFTER) {
+                self.rounds_until_probe = self.rounds_until_probe.min(PROBE_SOON_ROUNDS);
+            }
+            self.remember(now, now);
+            self.idle = false;
+        }
+    }
+
+    pub fn note_acknowledged(&mut self, sent: Instant, bytes: u64) {
+        self.delivered += bytes;
+        self.round.acked_bytes += bytes;
+        self.newest_sent = self.newest_sent.max(Some(sent));
+    }
+
+    pub fn end_acknowledgments(&mut self, now: Instant, in_flight: u64) {
+        let Some(sent) = self.newest_sent.take() else { return };
+        self.sample_rate(now, sent);
+        self.remember(now, sent);
+        self.idle = in_flight == 0;
+        self.round.rtt_sum += now - sent;
+        self.round.rtt_count += 1;
+        self.round.rtt_least = self.round.rtt_least.min(now - sent);
+        self.round.app_limited |= !self.has_more;
+        if sent >= self.round.start {
+            self.end_round(now);
+        }
+    }
+
+    pub fn note_lost(&mut self, now: Instant, bytes: u64, is_persistent: bool) {
+        self.round.lost_bytes += bytes;
+        if is_persistent {
+            *self = Self { base_rtt: self.base_rtt, ..Self::new(self.end, now, self.packet_bytes) };
+        }
     }
 
     fn remember(&mut self, now: Instant, sent: Instant) {
@@ -199,7 +229,7 @@ impl RateController {
         let rtt = (round.rtt_sum / round.rtt_count.max(1)).max(BASE_RTT_MIN);
         let base_rtt = self.base_rtt.map_or(rtt, |base| base.min(rtt));
         self.base_rtt = Some(base_rtt);
-        let two_way = self.window.take_received_bytes() > TWO_WAY_PACKETS * self.packet_bytes;
+        let two_way = std::mem::take(&mut self.received_bytes) > TWO_WAY_PACKETS * self.packet_bytes;
         self.two_way_rounds = if two_way { 3 } else { self.two_way_rounds.saturating_sub(1) };
         match self.phase {
             Phase::Drain { .. } => self.phase = Phase::Measure,
@@ -246,72 +276,4 @@ impl RateController {
 
 fn best(rates: &[f64]) -> f64 {
     rates.iter().copied().fold(0.0, f64::max)
-}
-
-impl Controller for RateController {
-    fn on_sent(&mut self, now: Instant, bytes: u64, _packet_number: u64) {
-        self.window.note_sent(bytes);
-        if self.idle {
-            if self.history.back().is_some_and(|last| now - last.time > STALE_AFTER) {
-                self.rounds_until_probe = self.rounds_until_probe.min(PROBE_SOON_ROUNDS);
-            }
-            self.remember(now, now);
-            self.idle = false;
-        }
-    }
-
-    fn on_ack(&mut self, _now: Instant, sent: Instant, bytes: u64, _app_limited: bool, _: &RttEstimator) {
-        self.delivered += bytes;
-        self.round.acked_bytes += bytes;
-        self.newest_sent = self.newest_sent.max(Some(sent));
-    }
-
-    fn on_end_acks(&mut self, now: Instant, in_flight: u64, all_sent: bool, _largest: Option<u64>) {
-        if let Some(sent) = self.newest_sent.take() {
-            self.sample_rate(now, sent);
-            self.remember(now, sent);
-            self.idle = in_flight == 0;
-            self.round.rtt_sum += now - sent;
-            self.round.rtt_count += 1;
-            self.round.rtt_least = self.round.rtt_least.min(now - sent);
-            self.round.app_limited |= !self.window.is_full();
-            if sent >= self.round.start {
-                self.end_round(now);
-            }
-        }
-        self.window.correct(in_flight, all_sent);
-        self.publish();
-    }
-
-    fn on_congestion_event(&mut self, now: Instant, _sent: Instant, persistent: bool, lost_bytes: u64) {
-        self.round.lost_bytes += lost_bytes;
-        if persistent {
-            *self =
-                Self { base_rtt: self.base_rtt, ..Self::new(self.window.clone(), now, self.packet_bytes) };
-        }
-        self.window.note_lost(lost_bytes);
-        self.publish();
-    }
-
-    fn on_mtu_update(&mut self, packet_bytes: u16) {
-        self.packet_bytes = packet_bytes.into();
-        self.publish();
-    }
-
-    fn window(&self) -> u64 {
-        let slack = if self.window.is_probing() { PROBING_SLACK_PACKETS } else { SLACK_PACKETS };
-        self.window_bytes() + slack * self.packet_bytes
-    }
-
-    fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(self.clone())
-    }
-
-    fn initial_window(&self) -> u64 {
-        (INITIAL_PACKETS + SLACK_PACKETS) * self.packet_bytes
-    }
-
-    fn into_any(self: Box<Self>) -> Box<dyn Any> {
-        self
-    }
 }

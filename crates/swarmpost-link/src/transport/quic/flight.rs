@@ -1,0 +1,138 @@
+//! What is in flight on one connection, and when more may follow.
+//!
+//! While quinn holds data that its own window blocks, it sends no acknowledgments either, and a link that is busy both
+//! ways falls into taking turns. So quinn is told of no limit, and only reports what arrives and what is lost.
+//!
+//! Only packets that have left, and that must be acknowledged, are counted. So a full window always has an
+//! acknowledgment or a loss coming to open it.
+
+use std::any::Any;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use quinn_proto::RttEstimator;
+use quinn_proto::congestion::{Controller, ControllerFactory};
+
+use super::controller::RateController;
+use super::now;
+use super::settings::FIRST_PACKET_BYTES;
+use crate::lock;
+use crate::transport::End;
+
+/// What may leave in one burst, after a pause: this many packets, or more on a link too fast for a timer to keep up with.
+const BURST_PACKETS: f64 = 10.0;
+const BURST_TIME: Duration = Duration::from_millis(2);
+
+/// Shared with quinn, which takes it for a congestion controller.
+#[derive(Clone)]
+pub struct Flight(Arc<Mutex<State>>);
+
+pub struct State {
+    end: End,
+    pub controller: RateController,
+    bytes: u64,
+    /// Whether quinn may hold lost data, which goes before any new.
+    pub owes_resends: bool,
+    /// When all that has been sent would have left, at the controller's pace.
+    paced_until: Instant,
+}
+
+impl Flight {
+    pub fn new(end: End) -> Self {
+        Self(Arc::new(Mutex::new(State::new(end, now(), FIRST_PACKET_BYTES))))
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        lock(&self.0)
+    }
+}
+
+impl State {
+    fn new(end: End, now: Instant, packet_bytes: u16) -> Self {
+        let controller = RateController::new(end, now, packet_bytes.into());
+        Self { end, controller, bytes: 0, owes_resends: false, paced_until: now }
+    }
+
+    /// Room in the window, if it is widened by `extra_packets`.
+    pub fn free_packets(&self, extra_packets: u64) -> u64 {
+        let packet_bytes = self.controller.packet_bytes;
+        (self.controller.window_bytes() + extra_packets * packet_bytes).saturating_sub(self.bytes)
+            / packet_bytes
+    }
+
+    pub fn is_all_acknowledged(&self) -> bool {
+        self.bytes == 0
+    }
+
+    /// How many packets the pace allows now, or else when it allows the next.
+    pub fn paced_packets(&self, now: Instant) -> Result<u64, Instant> {
+        let Some(packet_time) = self.time_for(self.controller.packet_bytes) else { return Ok(u64::MAX) };
+        let burst = packet_time.mul_f64(BURST_PACKETS).max(BURST_TIME);
+        let spare = burst.saturating_sub(self.paced_until.saturating_duration_since(now));
+        match spare.div_duration_f64(packet_time) as u64 {
+            0 => Err(self.paced_until + packet_time - burst),
+            packets => Ok(packets),
+        }
+    }
+
+    /// Counts packets that have left. Those with stream data take room in the window.
+    pub fn note_sent(&mut self, now: Instant, bytes: usize, has_data: bool) {
+        self.bytes += if has_data { bytes as u64 } else { 0 };
+        self.paced_until = self.paced_until.max(now) + self.time_for(bytes as u64).unwrap_or_default();
+    }
+
+    fn time_for(&self, bytes: u64) -> Option<Duration> {
+        self.controller.pace().map(|pace| Duration::from_secs_f64(bytes as f64 / pace))
+    }
+}
+
+/// quinn calls this again when the worker moves to another network, of which nothing is known.
+impl ControllerFactory for Flight {
+    fn build(self: Arc<Self>, now: Instant, packet_bytes: u16) -> Box<dyn Controller> {
+        let mut state = self.state();
+        *state = State::new(state.end, now, packet_bytes);
+        self.clone_box()
+    }
+}
+
+impl Controller for Flight {
+    fn on_sent(&mut self, now: Instant, _bytes: u64, _packet_number: u64) {
+        self.state().controller.note_sent(now);
+    }
+
+    fn on_ack(&mut self, _now: Instant, sent: Instant, bytes: u64, _app_limited: bool, _: &RttEstimator) {
+        self.state().controller.note_acknowledged(sent, bytes);
+    }
+
+    fn on_end_acks(&mut self, now: Instant, in_flight: u64, _app_limited: bool, _largest: Option<u64>) {
+        let mut state = self.state();
+        state.bytes = in_flight;
+        state.controller.end_acknowledgments(now, in_flight);
+    }
+
+    fn on_congestion_event(&mut self, now: Instant, _sent: Instant, persistent: bool, lost_bytes: u64) {
+        let mut state = self.state();
+        (state.bytes, state.owes_resends) = (state.bytes.saturating_sub(lost_bytes), true);
+        state.controller.note_lost(now, lost_bytes, persistent);
+    }
+
+    fn on_mtu_update(&mut self, packet_bytes: u16) {
+        self.state().controller.packet_bytes = packet_bytes.into();
+    }
+
+    fn window(&self) -> u64 {
+        u64::from(u32::MAX) + 1
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

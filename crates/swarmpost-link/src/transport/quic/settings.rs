@@ -1,0 +1,133 @@
+//! QUIC's settings at each end.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use aws_lc_rs::hmac;
+use quinn::AsyncUdpSocket;
+use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::{
+    ClientConfig, Connection, ConnectionId, Dir, Endpoint, EndpointConfig, MtuDiscoveryConfig,
+    RandomConnectionIdGenerator, ServerConfig, TransportConfig, VarInt,
+};
+use rand::RngExt;
+use swarmpost_base::{PublicKey, Random, SigningKey};
+use swarmpost_map::Duty;
+
+use super::flight::Flight;
+use crate::tls::{self, Identity, Purpose};
+use crate::transport::{End, SILENCE_MAX, STREAMS_MAX};
+
+/// What every path carries.
+pub const FIRST_PACKET_BYTES: u16 = 1200;
+/// What one probe then tries: the most that fits IPv6 inside WireGuard. A search would cost more than it saves.
+const PACKET_BYTES: u16 = 1372;
+const PACKET_PROBE_GAP: Duration = Duration::from_hours(24);
+/// A send link has no keep-alive, and lasts this long in silence.
+const SEND_SILENCE_MAX: Duration = Duration::from_hours(2);
+/// QUIC does not count pulses as signs of life, so it needs a packet of its own within [`SILENCE_MAX`].
+const QUIC_KEEP_ALIVE_GAP: Duration = Duration::from_secs(90);
+/// Room for a few probes, and no more.
+const PROBE_BUFFER_BYTES: usize = 256;
+/// A guard tells its workers apart by this. A worker has a socket for each link, and needs none.
+const GUARD_CONNECTION_ID_BYTES: usize = 4;
+/// A first connection ID of this length asks the guard to send its half of the handshake twice.
+pub const TWICE_CONNECTION_ID_BYTES: usize = 19;
+const RECEIVE_WINDOW_BYTES: u32 = 2 << 20;
+/// Until it has shown a pass. quinn holds a whole window of whatever arrives behind a gap.
+const STRANGER_WINDOW_BYTES: u32 = 64 * 1024;
+/// Likewise. Each stream may keep 32 KiB of packets for the sake of a few bytes.
+const STRANGER_STREAMS: u32 = 16;
+/// quinn announces freed streams an eighth at a time, so this leaves room for that and for the control stream.
+const WELCOME_STREAMS: u32 = (STREAMS_MAX + STREAMS_MAX / 4) as u32;
+/// A lost packet keeps all that follows it in the send buffer for a round trip or two.
+const SEND_BUFFER_BYTES: u64 = 2 << 20;
+const HANDSHAKES_QUEUED_MAX: usize = 8192;
+const HANDSHAKE_QUEUE_BYTES_MAX: u64 = 32 << 20;
+
+/// The lesser of the two ends' timeouts holds, so a guard sets none of its own below a send link's.
+pub fn transport(flight: &Flight, end: End, is_reader: bool) -> Arc<TransportConfig> {
+    let mut discovery = MtuDiscoveryConfig::default();
+    discovery
+        .upper_bound(PACKET_BYTES)
+        .minimum_change(PACKET_BYTES - FIRST_PACKET_BYTES)
+        .interval(PACKET_PROBE_GAP);
+    let (streams, receive_window) = match end {
+        End::Guard => (STRANGER_STREAMS, STRANGER_WINDOW_BYTES),
+        End::Worker => (0, RECEIVE_WINDOW_BYTES),
+    };
+    let mut config = TransportConfig::default();
+    config
+        .congestion_controller_factory(Arc::new(flight.clone()))
+        .initial_mtu(FIRST_PACKET_BYTES)
+        .mtu_discovery_config((!is_reader).then_some(discovery))
+        .max_idle_timeout(if is_reader { SILENCE_MAX } else { SEND_SILENCE_MAX }.try_into().ok())
+        .keep_alive_interval(is_reader.then_some(QUIC_KEEP_ALIVE_GAP))
+        .max_concurrent_bidi_streams(VarInt::from_u32(streams))
+        .max_concurrent_uni_streams(VarInt::from_u32(0))
+        .stream_receive_window(RECEIVE_WINDOW_BYTES.into())
+        .receive_window(receive_window.into())
+        .send_window(SEND_BUFFER_BYTES)
+        .datagram_receive_buffer_size(Some(PROBE_BUFFER_BYTES))
+        .datagram_send_buffer_size(PROBE_BUFFER_BYTES)
+        .allow_spin(false);
+    Arc::new(config)
+}
+
+/// Lifts a stranger's limits.
+pub fn welcome(connection: &mut Connection) {
+    connection.set_receive_window(RECEIVE_WINDOW_BYTES.into());
+    connection.set_max_concurrent_streams(Dir::Bi, WELCOME_STREAMS.into());
+}
+
+/// A guard's endpoint, and the settings that each of its connections starts from.
+pub fn guard_endpoint(
+    key: &SigningKey,
+    socket: &dyn AsyncUdpSocket,
+    random: &mut Random,
+) -> io::Result<(Endpoint, ServerConfig)> {
+    // A key that outlives the process lets a restarted guard tell its old workers at once that their links are gone.
+    let reset_key = blake3::derive_key("swarmpost 1 QUIC stateless reset", key.seed());
+    let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_key)));
+    config
+        .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(GUARD_CONNECTION_ID_BYTES)))
+        .min_reset_interval(Duration::from_micros(100));
+    let crypto = QuicServerConfig::try_from(Identity::new(key).server_config(Purpose::Worker));
+    let mut server = ServerConfig::with_crypto(Arc::new(crypto.map_err(io::Error::other)?));
+    server
+        .max_incoming(HANDSHAKES_QUEUED_MAX)
+        .incoming_buffer_size(32 * 1024)
+        .incoming_buffer_size_total(HANDSHAKE_QUEUE_BYTES_MAX);
+    // Like a session ticket, an address token would link a worker's visits.
+    server.validation_token.sent(0);
+    let shared = Some(Arc::new(server.clone()));
+    Ok((Endpoint::new(Arc::new(config), shared, !socket.may_fragment(), Some(random.random())), server))
+}
+
+pub fn worker_endpoint(duty: Duty, socket: &dyn AsyncUdpSocket, random: &mut Random) -> io::Result<Endpoint> {
+    let mut config = EndpointConfig::default();
+    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0)));
+    // Each link carries bulk one way only, and a probe the other way would be wasted.
+    if duty == Duty::Send {
+        config.max_udp_payload_size(FIRST_PACKET_BYTES).map_err(io::Error::other)?;
+    }
+    Ok(Endpoint::new(Arc::new(config), None, !socket.may_fragment(), Some(random.random())))
+}
+
+pub fn client(
+    guard: PublicKey,
+    duty: Duty,
+    twice: bool,
+    flight: &Flight,
+    random: &mut Random,
+) -> io::Result<ClientConfig> {
+    let crypto = QuicClientConfig::try_from(tls::client_config(Purpose::Worker, None, guard));
+    let mut client = ClientConfig::new(Arc::new(crypto.map_err(io::Error::other)?));
+    client.transport_config(transport(flight, End::Worker, duty == Duty::Read));
+    if twice {
+        let id = ConnectionId::new(&random.random::<[u8; TWICE_CONNECTION_ID_BYTES]>());
+        client.initial_dst_cid_provider(Arc::new(move || id));
+    }
+    Ok(client)
+}
