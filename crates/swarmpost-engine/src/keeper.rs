@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swarmpost_base::Moment;
-use swarmpost_mail::social::{Task, TaskName, Urgency};
+use swarmpost_mail::social::{Answered, Task, TaskName, Urgency};
 use swarmpost_mail::{Result, Tx};
-use swarmpost_wire::mail::{Op, Refusal, Reply};
+use swarmpost_wire::mail::{Op, Reply};
 use swarmpost_wire::record::RecordPage;
 
 use crate::exchange::{Exchange, Heard};
@@ -18,19 +18,17 @@ use crate::retry::{Failure, Retry};
 /// Few enough that a person's mail never finds much ahead of it on the link.
 const NOTICES_OPEN_MAX: usize = 8;
 const OTHERS_OPEN_MAX: usize = 32;
-/// Notices that are looked at, so that some refused ones do not hold up the rest.
-const NOTICES_KNOWN_MAX: usize = 64;
+/// Notices that are looked at besides the stalled ones, which must not hold up the rest.
+const NOTICES_FRESH_MAX: usize = 64;
+const NOTICES_STALLED_MAX: usize = 4096;
 /// Up to 1,024 members.
 const SHELVES_OF_SMALL_GROUP: u32 = 5;
 /// Some work falls due by the calendar.
 const LOOK_INTERVAL: Duration = Duration::from_hours(1);
-/// The wait after a refusal. It doubles with each one, up to the wait for what depends on other people.
-const REST_FIRST: Duration = Duration::from_millis(100);
-const REST_MAX: Duration = Duration::from_mins(5);
-/// After this many refusals nobody is kept waiting for the work. Losing a race to another admin is one.
-const REFUSALS_AWAITED: u32 = 5;
-/// After this many tries in a row that found no member to answer, only a fetch waits on. Each member has had one.
-const MISSES_AWAITED: usize = 5;
+/// How often to look whether other people have done what a group waits for.
+const STUCK_INTERVAL: Duration = Duration::from_mins(5);
+/// Work that proves to have no request is left alone for this long, and the store is looked at again meanwhile.
+const IDLE_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Keeper {
@@ -44,11 +42,13 @@ pub(crate) struct Keeper {
 
 #[derive(Default)]
 struct Job {
-    exchange: Exchange,
+    /// Each has its own back-off, since a refused write is followed by a read that succeeds.
+    reads: Exchange,
+    writes: Exchange,
     task: Option<Task>,
     pages: Vec<RecordPage>,
-    refusals: u32,
-    misses: usize,
+    /// Whether it has been turned down, in a way that trying again at once will not cure.
+    is_refused: bool,
     urgency: Urgency,
     answered_at: Option<Moment>,
     /// The time drawn for a write that must not show what caused it.
@@ -65,7 +65,8 @@ impl Keeper {
 
     /// Has everything tried again now.
     pub(crate) fn hurry(&mut self) {
-        self.jobs.retain(|_, job| job.exchange.is_open());
+        self.jobs.retain(|_, job| job.is_open());
+        self.jobs.values_mut().for_each(|job| job.is_refused = false);
         self.is_hurried = true;
         self.wake();
     }
@@ -76,19 +77,22 @@ impl Keeper {
         self.wake();
     }
 
-    /// Whether all is done that can be for now.
+    /// Whether a swarm has answered all that waits. Work that has not been reached is not done, however often it was tried.
     pub(crate) fn is_flushed(&self) -> bool {
-        self.looked_at.is_some() && self.jobs.values().all(|job| job.is_given_up() || job.is_cut_off())
+        self.looked_at.is_some() && self.jobs.values().all(Job::is_answered)
     }
 
-    /// The same apart from the notices. A group that cannot be read yet is waited for, as a mailbox is.
+    /// The same for all that reading depends on. Changes are waited for only while they get on, and notices never.
     pub(crate) fn is_fetched(&self) -> bool {
-        let is_over = |job: &Job| job.is_given_up() || job.is_cut_off() && job.urgency != Urgency::Reading;
+        let is_over = |job: &Job| match job.urgency {
+            Urgency::Reading => false,
+            _ => job.is_answered() || job.keeps_failing(),
+        };
         self.looked_at.is_some() && self.jobs.iter().all(|(name, job)| is_notice(name) || is_over(job))
     }
 
     pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
-        self.jobs.values_mut().map(|job| &mut job.exchange.retry)
+        self.jobs.values_mut().flat_map(|job| [&mut job.reads.retry, &mut job.writes.retry])
     }
 
     pub(crate) fn timers(&self) -> impl Iterator<Item = Moment> {
@@ -107,8 +111,11 @@ impl Keeper {
             tx.groups().look_again()?;
         }
         if self.looked_at.is_none_or(|at| now >= at + LOOK_INTERVAL) {
-            let tasks = BTreeMap::from_iter(tx.groups().tasks(NOTICES_KNOWN_MAX)?);
-            self.jobs.retain(|name, job| job.exchange.is_open() || tasks.contains_key(name));
+            let stalled = self.jobs.iter().filter(|(name, job)| job.is_stalled_notice(name)).count();
+            let notices = if stalled < NOTICES_STALLED_MAX { stalled + NOTICES_FRESH_MAX } else { 0 };
+            let tasks = BTreeMap::from_iter(tx.groups().tasks(notices)?);
+            self.jobs
+                .retain(|name, job| job.is_open() || job.is_stalled_notice(name) || tasks.contains_key(name));
             tasks
                 .into_iter()
                 .for_each(|(name, urgency)| self.jobs.entry(name).or_default().urgency = urgency);
@@ -118,7 +125,7 @@ impl Keeper {
             return Ok(());
         }
         let mut room = [OTHERS_OPEN_MAX, if is_mail_leaving { 0 } else { NOTICES_OPEN_MAX }];
-        for (name, job) in self.jobs.iter().filter(|(_, job)| job.exchange.is_open()) {
+        for (name, job) in self.jobs.iter().filter(|(_, job)| job.is_open()) {
             // A stream may bring the record before the answer comes.
             job.note_cause(network, now);
             room[usize::from(is_notice(name))] = room[usize::from(is_notice(name))].saturating_sub(1);
@@ -128,7 +135,8 @@ impl Keeper {
             if *room > 0 && job.due_at().is_some_and(|at| at <= now) {
                 job.ask(tx, network, now, *name)?;
                 self.revision += 1;
-                *room -= usize::from(job.exchange.is_open());
+                *room -= usize::from(job.is_open());
+                self.looked_at.take_if(|_| job.task.is_none());
             }
         }
         Ok(())
@@ -145,44 +153,32 @@ impl Keeper {
         let Some(job) = self.jobs.get_mut(&name) else { return Ok(()) };
         let Some(task) = &job.task else { return Ok(()) };
         job.note_cause(network, now);
-        let mut is_refused = false;
+        let mut answered = None;
+        let exchange = if task.request.op.is_read() { &mut job.reads } else { &mut job.writes };
         self.revision += 1;
-        let failure = job.exchange.hear(network, now, report, |reply| match reply {
+        let failure = exchange.hear(network, now, report, |reply| match reply {
             Reply::Record(page) => {
                 job.pages.push(*page);
                 if job.pages.last().is_some_and(|page| !page.end) {
                     return Ok(Heard::More);
                 }
-                job.answered_at = Some(now);
+                (job.answered_at, answered) = (Some(now), Some(Answered::Done));
                 tx.groups().take_record(task, std::mem::take(&mut job.pages)).map(|()| Heard::Last)
             }
-            reply if tx.groups().take_reply(task, &reply)? => {
-                job.refusals = 0;
-                Ok(Heard::Last)
-            }
-            _ => {
-                is_refused = true;
-                Ok(Heard::Wrong)
-            }
+            reply => match answered.insert(tx.groups().take_reply(task, &reply)?) {
+                Answered::Done => Ok(Heard::Last),
+                _ => Ok(Heard::Wrong),
+            },
         })?;
-        if let Some(Failure::Declined(refusal)) = &failure {
-            tx.groups().take_reply(task, &Reply::Declined(refusal.clone()))?;
+        if let Some(Failure::Declined(refusal)) = failure {
+            answered = Some(tx.groups().take_reply(task, &Reply::Declined(refusal))?);
         }
-        match failure {
-            // These say nothing of the request, so the retry's own back-off serves.
-            Some(
-                Failure::Member
-                | Failure::Declined(
-                    Refusal::NoQuorum | Refusal::Elsewhere(_) | Refusal::Damaged | Refusal::Busy { .. },
-                ),
-            ) => job.misses += 1,
-            Some(Failure::Declined(_)) => job.rest(now),
-            Some(_) if is_refused => job.rest(now),
-            Some(_) => {}
-            None if job.exchange.is_open() => {}
-            None => (job.misses, job.held_until) = (0, None),
+        match answered {
+            Some(Answered::Done) => (job.is_refused, job.held_until) = (false, None),
+            Some(Answered::Refused) => job.is_refused = true,
+            _ => {}
         }
-        if !job.exchange.is_open() {
+        if !job.is_open() {
             self.wake();
         }
         Ok(())
@@ -190,17 +186,32 @@ impl Keeper {
 }
 
 impl Job {
+    fn is_open(&self) -> bool {
+        self.reads.is_open() || self.writes.is_open()
+    }
+
     fn due_at(&self) -> Option<Moment> {
-        let rested = self.answered_at.filter(|_| self.urgency == Urgency::Stuck).map(|at| at + REST_MAX);
-        self.exchange.due_at().map(|at| at.max(rested.max(self.held_until).unwrap_or_default()))
+        let rested =
+            self.answered_at.filter(|_| self.urgency == Urgency::Stuck).map(|at| at + STUCK_INTERVAL);
+        Some(
+            self.reads
+                .due_at()?
+                .max(self.writes.due_at()?)
+                .max(rested.max(self.held_until).unwrap_or_default()),
+        )
     }
 
-    fn is_given_up(&self) -> bool {
-        self.refusals >= REFUSALS_AWAITED || self.urgency == Urgency::Stuck && self.answered_at.is_some()
+    /// Whether the swarm has said why it cannot be done for now.
+    fn is_answered(&self) -> bool {
+        self.is_refused || self.urgency == Urgency::Stuck && self.answered_at.is_some()
     }
 
-    fn is_cut_off(&self) -> bool {
-        self.misses >= MISSES_AWAITED
+    fn keeps_failing(&self) -> bool {
+        self.reads.retry.is_persistent() || self.writes.retry.is_persistent()
+    }
+
+    fn is_stalled_notice(&self, name: &TaskName) -> bool {
+        is_notice(name) && (self.is_refused || self.keeps_failing())
     }
 
     fn note_cause(&self, network: &mut Network, now: Moment) {
@@ -212,7 +223,8 @@ impl Job {
     fn ask(&mut self, tx: &Tx, network: &mut Network, now: Moment, name: TaskName) -> Result<()> {
         (self.task, self.pages) = (tx.groups().task(name)?, Vec::new());
         let Some(Task { request, key, .. }) = &self.task else {
-            self.rest(now);
+            *self = Self { urgency: self.urgency, ..Self::default() };
+            self.reads.retry.put_off(now + IDLE_PAUSE);
             return Ok(());
         };
         if self.held_until.is_none() && is_sequel(name, &request.op) {
@@ -248,15 +260,9 @@ impl Job {
             aim: if is_read { Aim::Any } else { Aim::Leader },
             spare: !is_notice(&name),
         };
-        self.exchange.ask(network, now, ask);
+        let exchange = if is_read { &mut self.reads } else { &mut self.writes };
+        exchange.ask(network, now, ask);
         Ok(())
-    }
-
-    /// The retry's own back-off starts afresh with each answer, and a refused change is always followed by one.
-    fn rest(&mut self, now: Moment) {
-        let until = now + REST_FIRST.saturating_mul(1 << self.refusals.min(16)).min(REST_MAX);
-        self.exchange.retry.put_off(until.max(self.exchange.retry.due_at()));
-        self.refusals += 1;
     }
 }
 

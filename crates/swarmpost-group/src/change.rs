@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::CryptoRng;
-use serde::{Deserialize, Serialize};
 use swarmpost_base::{SigningKey, codec};
 use swarmpost_envelope::{Address, Identity};
 use swarmpost_wire::held::Held;
@@ -12,94 +11,23 @@ use swarmpost_wire::record::{SUCCESSIONS, SUCCESSIONS_MAX, Succession};
 use crate::charter::{admin_key, first_admin_secret};
 use crate::draft::Draft;
 use crate::group::{post_key, read_key, seal_body};
+use crate::review::Review;
 use crate::tree::{Holder, Shape, Tree};
 use crate::{
-    ADMINS_MAX, Admin, Charter, Event, EventKind, Group, LISTED_MAX, MEMBERS_MAX, NAME_BYTES_MAX, Seat,
-    Secret, State, Step,
+    ADMINS_MAX, Admin, Charter, Event, EventKind, Group, Intent, LISTED_MAX, MEMBERS_MAX, NAME_BYTES_MAX,
+    Outcome, Question, Rejection, Seat, Secret, State, Step, Wish,
 };
 
 /// The most intents that one record carries out, so that its step fits a slot.
 const INTENTS_MAX: usize = 64;
 
-/// Names an intent in the group's history, so that no retry, copy or backup carries it out twice.
-pub type IntentId = [u8; 8];
-
-/// How an intent ended.
-pub type Outcome = (IntentId, Result<(), Rejection>);
-
-/// What an admin wants.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Wish {
-    /// Adds people. One who is a member already gets a new seat, which no earlier leave of theirs ends.
-    Add(Vec<Address>),
-    /// Removes others.
-    Remove(Vec<Address>),
-    /// Lets a member go who asked to, if they still have the seat that this record gave them.
-    Release(Address, u32),
-    /// Makes members admins.
-    Promote(Vec<Address>),
-    /// Makes admins ordinary members.
-    Demote(Vec<Address>),
-    /// Gives the group another name.
-    Rename(String),
-}
-
-impl Wish {
-    fn unseats(&self, admin: &Address) -> bool {
-        match self {
-            Self::Remove(people) | Self::Demote(people) => people.contains(admin),
-            Self::Release(person, _) => person == admin,
-            _ => false,
-        }
-    }
-}
-
-/// A wish that waits its turn.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Intent {
-    /// Its name.
-    pub id: IntentId,
-    /// The number of the record that was held when it was made.
-    pub made_at: u32,
-    /// What is wanted.
-    pub wish: Wish,
-}
-
-/// Why an intent will not be carried out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Rejection {
-    /// Another admin got there first, or the group is closed.
-    #[error("only the group's admins can do that")]
-    NotAdmin,
-    /// Only a member can be made an admin.
-    #[error("that person is not in the group")]
-    NotAMember,
-    /// Somebody must be able to change it.
-    #[error("a group needs an admin; make another one first")]
-    LastAdmin,
-    /// Past [`MEMBERS_MAX`].
-    #[error("a group can have {MEMBERS_MAX} members")]
-    TooManyMembers,
-    /// Past [`ADMINS_MAX`].
-    #[error("a group can have {ADMINS_MAX} admins")]
-    TooManyAdmins,
-    /// Each admin who goes takes one of [`SUCCESSIONS_MAX`].
-    #[error("this group has lost {SUCCESSIONS_MAX} admins, and can take no more; make a new group")]
-    TooManySuccessions,
-    /// The name is too long, or nobody could own an address.
-    #[error("a name is too long, or an address holds no usable key")]
-    BadInput,
-    /// The history no longer shows whether it was carried out, by a copy of this device say.
-    #[error("the group has changed too much since then; make the change again if it is still wanted")]
-    Outdated,
-    /// The record, or its shard, is full.
-    #[error("the group's swarm has no room for it")]
-    NoRoom,
-}
-
 /// What comes of some intents.
 #[derive(Debug, Default)]
 pub struct Changed {
+    /// The intents, each without what has been overtaken. They take the place of those that were given.
+    pub intents: Vec<Intent>,
+    /// What has been overtaken, and is not so already.
+    pub questions: Vec<Question>,
     /// Intents that are over, whatever becomes of `next`: in force already, or rejected.
     pub settled: Vec<Outcome>,
     /// The next record, if one is needed, and the key that reads under it.
@@ -125,7 +53,7 @@ impl Group {
         }
     }
 
-    /// Carries out `intents` in order, as `me`. `oldest` is the swarm's word on the oldest record whose posts it holds.
+    /// Carries out `intents` as `me`, in order where the order matters. `oldest` is the swarm's word on the oldest record whose posts it holds.
     ///
     /// `None` if this admin lacks part of the tree.
     pub fn change(
@@ -135,42 +63,78 @@ impl Group {
         oldest: u32,
         random: &mut impl CryptoRng,
     ) -> Option<Changed> {
-        let (mut changed, steps) = (Changed::default(), self.steps());
+        let (mut changed, review) = (Changed::default(), Review::new(self, intents));
         let mut work = if self.is_admin() { Some(Work::on(self, me)?) } else { None };
-        let listed_after = steps.first().map_or(0, |step| step.number.saturating_sub(1));
         let admin_since =
             self.state.admins.iter().find(|admin| admin.address == me).map_or(0, |admin| admin.since);
-        for Intent { id, made_at, wish } in intents {
-            let listed = steps.iter().flat_map(|step| &step.intents).find(|(listed, _)| listed == id);
-            let outcome = match &mut work {
-                _ if let Some((_, outcome)) = listed => *outcome,
-                None => Err(Rejection::NotAdmin),
+        let (mut intents, mut open) = (intents.to_vec(), Vec::new());
+        for intent in &mut intents {
+            let names_a_seat = matches!(intent.wish, Wish::Release(..) | Wish::Close(..));
+            let outcome = match (review.listing(&intent.id), &work) {
+                (Some((_, outcome)), _) => outcome,
+                (None, None) => Err(Rejection::NotAdmin),
                 // It is from an earlier term as admin, at whose end it was rejected.
-                _ if admin_since > (*made_at).max(1) && !matches!(wish, Wish::Release(..)) => {
-                    Err(Rejection::NotAdmin)
-                }
-                _ if *made_at < listed_after && !matches!(wish, Wish::Release(..)) => {
+                _ if admin_since > intent.made_at.max(1) && !names_a_seat => Err(Rejection::NotAdmin),
+                // A removal needs no history: a seat says since when it has been held.
+                _ if !review.reaches_back_to(intent.made_at) && !intent.wish.shuts_out() => {
                     Err(Rejection::Outdated)
                 }
-                Some(work) if changed.carried.len() == INTENTS_MAX || !work.is_admin(&me) => break,
-                // Whoever steps down can no longer read the seats of those whom they added.
-                Some(_) if !changed.carried.is_empty() && wish.unseats(&me) => break,
-                Some(work) => match work.grant(wish) {
-                    Ok(()) if work.events.is_empty() => Ok(()),
-                    outcome => {
-                        changed.carried.push((*id, outcome));
-                        continue;
-                    }
-                },
+                (None, Some(work)) => {
+                    changed.questions.extend(review.narrow(intent));
+                    intent.made_at = self.held.id().number;
+                    open.push((Turn::of(&intent.wish, &open, work), &*intent));
+                    continue;
+                }
             };
-            changed.settled.push((*id, outcome));
+            if outcome.is_ok() {
+                // A copy of this device carried it out, and held the same part.
+                changed.questions.extend(review.narrow(intent));
+            }
+            changed.settled.push((intent.id, outcome));
         }
+        open.sort_by_key(|(turn, _)| *turn);
+        let mut carrying = None;
+        for (turn, Intent { id, wish, .. }) in open {
+            let has_room = changed.carried.len() < INTENTS_MAX
+                && carrying.is_none_or(|carrying| carrying == turn && turn != Turn::Last);
+            let Some(work) = work.as_mut().filter(|_| has_room) else { break };
+            match work.grant(wish) {
+                Ok(()) if work.events.is_empty() => changed.settled.push((*id, Ok(()))),
+                outcome => {
+                    changed.carried.push((*id, outcome));
+                    carrying = Some(turn);
+                }
+            }
+        }
+        changed.intents = intents;
         if let Some(work) = work
             .filter(|work| !work.events.is_empty() || !changed.carried.is_empty() || self.state.needs_renewal)
         {
             changed.next = Some(work.finish(self, changed.carried.clone(), oldest, random)?);
         }
         Some(changed)
+    }
+}
+
+/// When an intent is carried out.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    /// A removal that no earlier intent concerns. It does not share a record with what may be megabytes.
+    First,
+    InOrder,
+    /// Stepping down, after which its author could do nothing more, nor read the seats of those whom they added.
+    Last,
+}
+
+impl Turn {
+    fn of(wish: &Wish, earlier: &[(Self, &Intent)], work: &Work) -> Self {
+        let concerns =
+            |(turn, other): &(Self, &Intent)| *turn != Self::First && other.wish.shares_people(wish);
+        match wish.shuts_out() {
+            _ if wish.unseats(&work.me) => Self::Last,
+            true if work.number > 1 && !earlier.iter().any(concerns) => Self::First,
+            _ => Self::InOrder,
+        }
     }
 }
 
@@ -218,7 +182,7 @@ impl Work {
         self.state.admins.iter().any(|admin| admin.address == *person)
     }
 
-    /// Changes nothing if it fails.
+    /// Changes nobody's membership if it fails.
     fn grant(&mut self, wish: &Wish) -> Result<(), Rejection> {
         let those = |people: &[Address], keep: &dyn Fn(&Address) -> bool| {
             let mut seen = BTreeSet::new();
@@ -228,7 +192,7 @@ impl Work {
         let (kind, people) = match wish {
             Wish::Add(people) => (EventKind::Joined, those(people, &|person| *person != self.me)),
             Wish::Remove(people) => (EventKind::Removed, those(people, &is_member)),
-            Wish::Release(person, joined) => {
+            Wish::Release(person, joined) | Wish::Close(person, joined) => {
                 let holder = self.leaves.get(person).and_then(|&leaf| self.holders[usize::from(leaf)]);
                 (
                     EventKind::Left,
@@ -261,6 +225,11 @@ impl Work {
             }
             EventKind::Promoted => people.iter().for_each(|person| self.promote(*person)),
             EventKind::Left if admins_named == admins => {
+                if self.leaves.len() > 1 && !matches!(wish, Wish::Close(..)) {
+                    // All of the leaver's devices know the old seat as given up.
+                    self.seat(self.me);
+                    return Err(Rejection::LastAdmin);
+                }
                 self.state.admins.clear();
                 self.state.closed = true;
                 self.tell(EventKind::Closed, &[]);

@@ -10,17 +10,21 @@ mod draft;
 mod fork;
 mod group;
 mod history;
+mod intent;
 mod list;
+mod review;
 mod secret;
 pub mod tracker;
 mod tree;
 
-pub use change::{Changed, Intent, IntentId, Outcome, Rejection, Wish};
+pub use change::Changed;
 pub use charter::{Charter, Seat};
 pub use fork::Undone;
 pub use group::{Admin, Group, Shut, State, shelves_for};
 pub use history::{Event, EventKind, Step};
+pub use intent::{Intent, IntentId, Outcome, Rejection, Wish};
 pub use list::{Entry, List};
+pub use review::{Cause, Question};
 pub use secret::Secret;
 
 /// The most members of one group.

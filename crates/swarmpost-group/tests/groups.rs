@@ -214,7 +214,8 @@ fn an_admin_who_steps_down_is_locked_out_by_the_next_one() {
     assert!(world.open(1).unwrap().state.needs_renewal);
     world.change(1, Wish::Add(Vec::new())).unwrap();
     assert_ne!(world.swarm.admin(&world.mailbox), world.mailbox.0);
-    world.change(1, Wish::Release(person(1).address(), 1)).unwrap();
+    assert_eq!(world.change(1, Wish::Release(person(1).address(), 1)), Err(Rejection::LastAdmin));
+    world.change(1, Wish::Close(person(1).address(), world.open(1).unwrap().seat.joined)).unwrap();
     let group = world.open(2).unwrap();
     assert!(group.state.closed && group.post_key().is_none());
 }

@@ -48,3 +48,9 @@ pub use seeds::{Outcome, Summary, Totals, run_group_seeds, run_seed, run_seeds};
 pub use sightings::{Sighted, Sighting};
 pub use worker::Worker;
 pub use world::{Layout, World};
+
+/// The seed that a test uses for `seed`. Every test must hold on any, and `SWARMPOST_SEED_SHIFT=N` tries others.
+pub fn shifted(seed: u64) -> u64 {
+    let shift = std::env::var("SWARMPOST_SEED_SHIFT").map_or(Ok(0), |shift| shift.parse::<u64>());
+    seed + 1000 * shift.expect("SWARMPOST_SEED_SHIFT is a number")
+}

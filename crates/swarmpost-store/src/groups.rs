@@ -99,6 +99,14 @@ impl Groups<'_> {
         )
     }
 
+    /// The places of all of one group's notices that are to be sent.
+    pub fn unsent_notices_of(&self, key: &PublicKey) -> Result<Vec<i64>> {
+        self.0.column(
+            "SELECT place FROM notices WHERE sent_at IS NULL AND conversation = ? ORDER BY place",
+            [key.0],
+        )
+    }
+
     /// The places of `limit` notices that were sent at least `gap` from `now`, either way.
     pub fn notices_sent_ago(&self, now: WallTime, gap: Duration, limit: usize) -> Result<Vec<i64>> {
         let sql = "SELECT place FROM notices WHERE sent_at <= ?1 - ?2 OR sent_at >= ?1 + ?2 LIMIT ?3";

@@ -79,7 +79,7 @@ impl Tracker {
         let carried = self.upload.take().and_then(|upload| upload.carried);
         if let Some((carried, next)) = carried.zip(cx.archive.attempt.take()) {
             let group = self.open(cx.me, &next).ok();
-            self.settle(cx, group.as_ref(), &carried);
+            self.settle_attempt(cx, group.as_ref(), next.id().number, &carried);
             match group {
                 Some(group) => self.adopt(cx, group, Shelves::default()),
                 None => self.shut_out(cx),
@@ -135,6 +135,8 @@ impl Tracker {
             self.wanted_whole = Some(group.shelves());
             return;
         };
+        cx.archive.intents = changed.intents;
+        changed.questions.into_iter().for_each(|question| cx.hold(question));
         self.settle(cx, Some(&group), &changed.settled);
         if let Some((next, reader)) = changed.next {
             let (record, base, reader) = (next.id(), group.held.id().number, Secret(*reader.seed()));
@@ -176,6 +178,6 @@ impl Tracker {
             ];
             cx.archive.intents.splice(place..place, wishes.map(|(id, wish)| Intent { id, wish, ..intent }));
         }
-        self.count_intents(cx.archive);
+        self.count_intents(cx);
     }
 }

@@ -8,7 +8,7 @@ use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{Known, RecordPage, Shelves, SignedRecord};
 
 use super::{Context, Effect, Standing, Tracker, Trouble, View};
-use crate::{EventKind, Group, Intent, Rejection, Secret, Shut, Wish, shelves_for};
+use crate::{Cause, EventKind, Group, Intent, Question, Rejection, Secret, Shut, Wish, shelves_for};
 
 impl Tracker {
     /// Takes the whole answer to `known`. `doubts` is that of an [`super::Ask::Get`], and absent for a fetch.
@@ -79,7 +79,8 @@ impl Tracker {
         let carried = self.upload.take_if(|upload| upload.record == attempt.id()).and_then(|one| one.carried);
         let group = self.open(cx.me, &attempt).ok();
         let listed = || Some(group.as_ref()?.steps().pop()?.intents);
-        self.settle(cx, group.as_ref(), &carried.or_else(listed).unwrap_or_default());
+        let outcomes = carried.or_else(listed).unwrap_or_default();
+        self.settle_attempt(cx, group.as_ref(), attempt.id().number, &outcomes);
     }
 
     /// Every leaf that may be this worker's, the likeliest first.
@@ -117,6 +118,11 @@ impl Tracker {
             self.shown_through = self.shown_through.min(Some(undone.after));
             self.readmitted.extend(undone.readmitted);
             cx.archive.intents.splice(..0, undone.intents);
+            // None of them was made knowing of the records that took the lost ones' place.
+            cx.archive
+                .intents
+                .iter_mut()
+                .for_each(|intent| intent.made_at = intent.made_at.min(undone.after));
             cx.effects.push(Effect::Forked);
         }
         group.settle(self.forked_after, &mut self.readmitted);
@@ -144,7 +150,7 @@ impl Tracker {
         self.entry.name.clone_from(&group.state.name);
         self.entry.merge(&crate::Entry { seats: [group.seat].into(), ..self.entry.clone() });
         self.take_seat(cx, &group);
-        self.count_intents(cx.archive);
+        self.review_questions(cx, Some(&group));
         // An admin cannot change a tree that the swarm has lost part of.
         if group.is_admin() && missing != Shelves::default() && self.is_changing() {
             (self.trouble, self.wanted_whole) = (Some(Trouble::Lost), Some(group.shelves()));
@@ -152,8 +158,18 @@ impl Tracker {
     }
 
     fn take_seat(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
-        let release = Wish::Release(cx.me.address(), group.seat.joined);
-        if self.is_leave_new && !self.has_been_out(cx.me, group) {
+        let (me, joined, may_close) = (cx.me.address(), group.seat.joined, cx.decisions.may_close);
+        let release = if may_close { Wish::Close(me, joined) } else { Wish::Release(me, joined) };
+        // Only a leave that would have closed the group makes an admin give themselves a seat.
+        let is_kept = matches!(self.standing, Standing::Leaving | Standing::Left)
+            && !self.entry.left.contains(&group.seat)
+            && joined > 1
+            && group.steps().iter().any(|step| step.number == joined && step.by == me);
+        if is_kept && !may_close {
+            self.is_leave_new = false;
+            cx.hold(Question { wish: release.clone(), made_at: joined, cause: Cause::WouldClose });
+        }
+        if (self.is_leave_new || is_kept && may_close) && !self.has_been_out(cx.me, group) {
             // They were added again while still a member, and asked to leave before they heard of it.
             self.entry.merge(&crate::Entry { left: [group.seat].into(), ..self.entry.clone() });
         }
@@ -167,7 +183,9 @@ impl Tracker {
                 self.standing = Standing::Leaving;
             }
             Standing::Member | Standing::Invited => {}
-            _ if !self.entry.left.contains(&group.seat) => self.standing = Standing::Member,
+            _ if !self.entry.left.contains(&group.seat) => {
+                (self.standing, cx.decisions.may_close) = (Standing::Member, false);
+            }
             Standing::Leaving => {}
             _ if group.state.closed => self.standing = Standing::Gone,
             _ if !group.is_admin() => {
@@ -203,6 +221,9 @@ impl Tracker {
             cx.archive.intents.iter().map(|intent| (intent.id, Err(Rejection::NotAdmin))).collect();
         self.settle(cx, None, &outcomes);
         (*cx.archive, self.is_leave_new) = (super::Archive::default(), false);
+        // Posts that are held would go if the worker were added again.
+        cx.decisions.questions.retain(|question| matches!(question.wish, Wish::Remove(_)));
+        cx.decisions.may_close = false;
         (self.upload, self.founding, self.wanted_whole, self.told) = (None, None, None, Vec::new());
         if let Some(view) = &mut self.view {
             (view.is_admin, view.post) = (false, None);

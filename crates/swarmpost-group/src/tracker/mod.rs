@@ -4,6 +4,7 @@
 
 mod ask;
 mod follow;
+mod intents;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,7 +16,11 @@ use swarmpost_envelope::{Address, Identity};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{Known, Put, RecordId, Shelves};
 
-use crate::{Charter, Entry, Group, Intent, IntentId, Outcome, Rejection, Seat, Secret, State, Step, Wish};
+pub use intents::Decisions;
+
+use crate::{
+    Charter, Entry, Group, Intent, IntentId, Outcome, Question, Rejection, Seat, Secret, State, Step, Wish,
+};
 
 /// How often a device renews a record's lease, and repeats an invitation or a leave that has had no effect.
 pub const REPEAT_AFTER: Duration = Duration::from_hours(7 * 24);
@@ -101,7 +106,7 @@ pub struct Tracker {
     pub readmitted: Vec<Address>,
     /// How many intents wait.
     intents: u32,
-    /// Whether one of them shuts somebody out, so that later posts must wait for it.
+    /// Whether one of them, or a question, shuts somebody out, so that later posts must wait for it.
     is_removing: bool,
     forked_after: u32,
     /// Seats from invitations and other devices, not yet tried.
@@ -157,6 +162,8 @@ pub struct Context<'a, R> {
     pub me: &'a Identity,
     /// The rest of its state.
     pub archive: &'a mut Archive,
+    /// What it has asked the worker, and been told.
+    pub decisions: &'a mut Decisions,
     /// The device's clock, which only says when to repeat something.
     pub now: WallTime,
     /// For new keys.
@@ -176,6 +183,8 @@ pub enum Effect {
     Show(Step),
     /// Say that a change of this worker's will not be made.
     Rejected(Rejection),
+    /// Say that a change of this worker's waits for their answer.
+    Held(Question),
     /// Say that the swarm lost changes, and that others have taken their place.
     Forked,
 }
@@ -225,11 +234,11 @@ impl Tracker {
     }
 
     /// The same for a released group. `version` orders what different devices know of its `members`.
-    pub fn carry_over(&mut self, archive: &mut Archive, version: IntentId, members: Vec<Address>) {
+    pub fn carry_over(&mut self, cx: &mut Context<impl CryptoRng>, version: IntentId, members: Vec<Address>) {
         self.found(false);
-        archive.moving = Some(version);
-        self.want(archive, version, Wish::Add(members));
-        archive.intents.rotate_right(1);
+        cx.archive.moving = Some(version);
+        self.want(cx, version, Wish::Add(members));
+        cx.archive.intents.rotate_right(1);
     }
 
     /// Whether the worker made the group, and it has no record yet.
@@ -287,13 +296,6 @@ impl Tracker {
         self.doubt();
     }
 
-    /// Queues a change. It is judged by the record that is in force after this moment.
-    pub fn want(&mut self, archive: &mut Archive, id: IntentId, wish: Wish) {
-        archive.intents.push(Intent { id, made_at: archive.held.id().number, wish });
-        self.count_intents(archive);
-        self.doubt();
-    }
-
     /// Has the record fetched again.
     pub fn doubt(&mut self) {
         self.doubts = self.doubts.wrapping_add(1);
@@ -325,9 +327,13 @@ impl Tracker {
 
     /// How many of the worker's changes are not yet in force. Leaving counts until the admins are to be told.
     pub fn changes_waiting(&self) -> u32 {
-        let is_leaving = self.standing == Standing::Leaving
-            || self.standing == Standing::Left && self.is_in_doubt() && self.told.is_empty();
-        self.intents + u32::from(is_leaving)
+        self.intents + u32::from(self.is_leave_waiting())
+    }
+
+    /// Whether the worker has asked to leave, and that is neither an intent nor a notice yet.
+    pub fn is_leave_waiting(&self) -> bool {
+        self.standing == Standing::Leaving
+            || self.standing == Standing::Left && self.is_in_doubt() && self.told.is_empty()
     }
 
     /// The view by which to fetch posts, unless a fetch would be answered with the record again.
@@ -350,31 +356,5 @@ impl Tracker {
     /// The group at the last record that was opened.
     pub fn group(&self, archive: &Archive, me: &Identity) -> Option<Group> {
         Group::open(self.entry.charter.mailbox, archive.held.clone(), me, self.view.as_ref()?.seat.leaf).ok()
-    }
-
-    fn count_intents(&mut self, archive: &Archive) {
-        self.intents = archive.intents.len() as u32;
-        self.is_removing = archive.wishes().any(|wish| matches!(wish, Wish::Remove(_)));
-    }
-
-    /// Ends the intents that are in `outcomes`, and invites whom they added.
-    fn settle(&mut self, cx: &mut Context<impl CryptoRng>, group: Option<&Group>, outcomes: &[Outcome]) {
-        for (id, outcome) in outcomes {
-            let Some(place) = cx.archive.intents.iter().position(|intent| intent.id == *id) else { continue };
-            match (outcome, cx.archive.intents.remove(place).wish) {
-                (Ok(()), Wish::Add(people)) => match group.and_then(Group::roster) {
-                    Some(roster) => {
-                        let people = BTreeSet::from_iter(people);
-                        let seated = roster.into_iter().filter(|(person, _)| people.contains(person));
-                        cx.effects.extend(seated.map(|(person, seat)| Effect::Invite(person, seat)));
-                    }
-                    None => cx.effects.push(Effect::Rejected(Rejection::NotAdmin)),
-                },
-                // Nobody here asked for a release, and another admin will see to it.
-                (Ok(()), _) | (_, Wish::Release(..)) => {}
-                (Err(rejection), _) => cx.effects.push(Effect::Rejected(*rejection)),
-            }
-        }
-        self.count_intents(cx.archive);
     }
 }

@@ -63,6 +63,17 @@ pub enum InputError {
     /// See [`crate::Tx::join_group`].
     #[error("you have not joined that group yet")]
     NotJoined,
+    /// See [`crate::Tx::close_group`].
+    #[error(
+        "you are the group's only admin, so leaving would close it for everyone; make another admin, or close it"
+    )]
+    WouldClose,
+    /// There is nothing to confirm or cancel.
+    #[error("no change to that group is held")]
+    NothingHeld,
+    /// There is nothing left of it to confirm.
+    #[error("this device has lost whom you were removing; remove them again, or cancel")]
+    RemovalForgotten,
     /// The group's rules forbid it.
     #[error(transparent)]
     Rejected(swarmpost_group::Rejection),

@@ -9,7 +9,7 @@ use swarmpost_envelope::Address;
 
 use super::contacts::About;
 
-use super::{InputError, Membership};
+use super::{InputError, Leaving, Membership};
 use crate::{Entry, Result, Row, State, Tx};
 
 /// Counting further would make the list slow, and tell nobody anything.
@@ -62,6 +62,10 @@ pub struct GroupSummary {
     pub members: Vec<String>,
     /// How many of this worker's changes are not yet in force.
     pub changes_waiting: u32,
+    /// See [`Tx::questions`].
+    pub questions: Vec<String>,
+    /// See [`Tx::leaving`].
+    pub leaving: Leaving,
     /// Why posts cannot go for now.
     pub waiting: Option<String>,
 }

@@ -21,7 +21,8 @@ pub use contacts::Membership;
 pub use error::InputError;
 pub(crate) use groups::Route;
 pub use groups::{
-    GROUP_MEMBERS_MAX, GROUPS_MAX, GroupEvent, GroupEventKind, Groups, Task, TaskName, Urgency,
+    Answered, GROUP_MEMBERS_MAX, GROUPS_MAX, GroupEvent, GroupEventKind, Groups, Leaving, Owed, OwedKind,
+    Task, TaskName, Urgency,
 };
 pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, parse_key};
 pub use names::NAME_CHARACTERS_MAX;

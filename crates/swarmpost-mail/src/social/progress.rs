@@ -11,8 +11,12 @@ const MESSAGE_BYTES_USUAL: u64 = 400;
 /// [`crate::Summary`], as the command line and the chat page show it. The field names are their JSON.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Progress {
-    /// In the outbox, and neither refused nor unknown.
+    /// In the outbox, and neither refused nor unknown. It includes `owed`.
     pub queued: u64,
+    /// Changes to groups, invitations and the like that wait for the network. See [`Tx::owed`].
+    pub owed: u64,
+    /// Changes to groups that wait for the worker's answer.
+    pub held: u64,
     /// In the outbox, and refused.
     pub refused: u64,
     /// In the outbox, with an attempt unanswered.
@@ -58,9 +62,11 @@ pub struct Progress {
 impl Tx<'_> {
     /// Counts what is queued, waiting and used.
     pub fn progress(&self) -> Result<Progress> {
-        let all = self.summary()?;
+        let (all, [owed, held]) = (self.summary()?, self.owed_counts()?);
         Ok(Progress {
-            queued: all.outbox - all.refused - all.unknown,
+            queued: all.outbox - all.refused - all.unknown + owed,
+            owed,
+            held,
             refused: all.refused,
             unknown: all.unknown,
             failed: all.failed,
@@ -71,7 +77,8 @@ impl Tx<'_> {
                 .waiting
                 .saturating_mul(MESSAGE_BYTES_USUAL)
                 .saturating_add(all.download_bytes),
-            send_bytes_left: all.outbox * MESSAGE_BYTES_USUAL + all.upload_parts * PART_BYTES_MAX as u64,
+            send_bytes_left: (all.outbox + owed) * MESSAGE_BYTES_USUAL
+                + all.upload_parts * PART_BYTES_MAX as u64,
             files_waiting: all.held,
             files_expire_at: all.held_expires_at,
             expired: all.expired,

@@ -17,12 +17,10 @@ impl Story {
     pub(super) fn calm(&mut self) {
         let (mut verdict, mut syncs) = (Err(String::new()), 0);
         while verdict.is_err() && self.world.failure.is_none() && syncs < SYNCS_MAX {
-            let (saved, is_reachable) = (self.saved_count(), self.world.elapsed >= self.unreachable_until);
             self.world.sync(&self.present());
-            // A post that was saved in the last round may have come after another device's fetch.
-            // Nor is a round the last while a swarm may be out of reach.
-            syncs += usize::from(syncs + 1 < SYNCS_MAX || is_reachable && self.saved_count() == saved);
             self.note_reports();
+            // An answer is a new command, which the syncs so far cannot have carried out.
+            syncs = if self.answer_questions() { 0 } else { syncs + 1 };
             verdict = self.agreed_roll().and_then(|roll| {
                 self.check_changes(&roll).and_then(|()| self.check_posts(&roll)).map(|()| roll)
             });
@@ -36,6 +34,7 @@ impl Story {
                     self.numbers(&roll.admins),
                     self.numbers(&roll.members)
                 ));
+                self.posts.iter_mut().for_each(|post| post.behind.clear());
                 // If everyone here has left, only those who are away can say how the group stands.
                 if !roll.members.is_empty() {
                     let is_open = |person: &Address| !roll.admins.is_empty() && roll.members.contains(person);
@@ -45,13 +44,6 @@ impl Story {
             }
             Err(what) => self.world.fail(what),
         }
-    }
-
-    fn saved_count(&self) -> usize {
-        self.posts
-            .iter()
-            .filter(|post| self.world.look(post.device, |tx| tx.entry(post.row)).state == State::Saved)
-            .count()
     }
 
     /// Every device that calls itself a member lists the same members and admins, and is that of one of them.
@@ -105,6 +97,9 @@ impl Story {
 
     /// What was reported done is in force, and nothing has changed that nobody asked for.
     fn check_changes(&self, roll: &Roll) -> Verdict {
+        if roll.admins.is_empty() && roll.members.len() > 1 && !self.may_be_closed {
+            return Err("closed: nobody agreed to that".into());
+        }
         for (number, person) in self.people.iter().enumerate().filter(|_| !roll.admins.is_empty()) {
             let [was, is] =
                 [&self.roll, roll].map(|roll| (roll.members.contains(person), roll.admins.contains(person)));
@@ -146,6 +141,9 @@ impl Story {
                     return Err(format!("saved: {:?} of {:?} is {state:?}", post.id, post.device));
                 }
                 continue;
+            }
+            if !post.is_copied && post.behind.iter().any(|person| roll.members.contains(person)) {
+                return Err(format!("held: {:?} was saved, and the removal before it was not made", post.id));
             }
             for &(device, _) in &members {
                 let has_it = self.world.look(device, |tx| {

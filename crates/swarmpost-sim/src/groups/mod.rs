@@ -1,6 +1,7 @@
 //! Real groups on real engines: helpers for tests, and a random story for each seed.
 
 mod checks;
+mod stale;
 mod story;
 
 use std::time::Duration;
@@ -37,7 +38,8 @@ impl World {
         self.ledger.judges_pages = false;
     }
 
-    fn layout_for_groups() -> Layout {
+    /// Its layout.
+    pub fn layout_for_groups() -> Layout {
         Layout { segment_bytes: 1 << 20, ..Layout::default() }
     }
 

@@ -9,7 +9,6 @@ use swarmpost_client::social::GroupEventKind;
 use swarmpost_client::{Address, Error, Message, Receive, Row, State, Tx};
 
 use super::HomeBackup;
-use crate::network::{CONNECT_WAIT, UNACKNOWLEDGED_MAX};
 use crate::{Outcome, Totals, Worker, World};
 
 const PEOPLE: usize = 5;
@@ -50,8 +49,10 @@ pub(super) struct Post {
     pub row: Row,
     /// People whose removal was in force before it can have been stored.
     pub barred: BTreeSet<Address>,
+    /// People whose removal its device had queued, since the last calm, and has not given up.
+    pub behind: BTreeSet<Address>,
     /// Whether another device may send it too.
-    is_copied: bool,
+    pub is_copied: bool,
 }
 
 pub(super) struct Story {
@@ -68,9 +69,8 @@ pub(super) struct Story {
     pub shut_out: BTreeSet<Address>,
     /// Those that cannot have expired.
     pub posts: Vec<Post>,
-    /// Until when middles may take a restored swarm's members for dead.
-    pub unreachable_until: Duration,
-
+    /// Whether any leaver has agreed that the group may close.
+    pub may_be_closed: bool,
     backups: Vec<HomeBackup>,
     acts: u64,
 }
@@ -83,9 +83,10 @@ pub(crate) fn simulate(seed: u64) -> Outcome {
         if story.world.failure.is_some() || story.roll.admins.is_empty() {
             break;
         }
-        match story.world.random.random_range(0..10) {
+        match story.world.random.random_range(0..13) {
             0..2 => story.absence(),
             2 => story.loss(),
+            3..6 => story.stale_change(),
             _ => story.rush(),
         }
     }
@@ -125,8 +126,7 @@ impl Story {
             changes: BTreeMap::new(),
             shut_out: BTreeSet::new(),
             posts: Vec::new(),
-            unreachable_until: Duration::ZERO,
-
+            may_be_closed: false,
             backups: Vec::new(),
             acts: 0,
         };
@@ -140,7 +140,7 @@ impl Story {
     }
 
     /// Many things at once, and then calm.
-    fn rush(&mut self) {
+    pub(super) fn rush(&mut self) {
         for device in self.present() {
             let receive = [Receive::Push, Receive::Manual, Receive::Poll(Duration::from_secs(600))];
             let (receive, online) =
@@ -236,7 +236,6 @@ impl Story {
         self.devices.clone().into_iter().for_each(|device| self.world.set_online(device, false));
         self.world.note(format_args!("restore the swarm"));
         self.world.restore_swarms(&backups);
-        self.unreachable_until = self.world.elapsed + UNACKNOWLEDGED_MAX + CONNECT_WAIT;
         self.acts += 1;
         self.posts.clear();
         let mut members = self.devices.clone();
@@ -247,7 +246,7 @@ impl Story {
         self.rush();
     }
 
-    fn admin_device(&mut self) -> Option<Worker> {
+    pub(super) fn admin_device(&mut self) -> Option<Worker> {
         let mut devices = self.present();
         devices.retain(|&device| self.roll.admins.contains(&self.world.address(device)));
         self.world.pick(&devices)
@@ -265,7 +264,7 @@ impl Story {
         self.backups.push(self.world.back_up_home(device));
     }
 
-    fn post(&mut self, device: Worker) {
+    pub(super) fn post(&mut self, device: Worker) {
         let message = match self.world.random.random_bool(0.1) {
             true => Message::file("photo", swarmpost_base::testing::noise(7, 40_000)),
             false => Message::text("hello"),
@@ -276,44 +275,62 @@ impl Story {
         };
         self.world.note(format_args!("{device:?} posts {:?}", entry.id));
         let (id, author, row, barred) = (entry.id, entry.from, entry.row, self.shut_out.clone());
-        self.posts.push(Post { id, author, device, row, barred, is_copied: false });
+        let is_ahead =
+            |change: &Change| change.kind == Kind::Remove && change.device == device && !change.is_done;
+        let behind =
+            self.changes.iter().filter(|(_, change)| is_ahead(change)).map(|(person, _)| *person).collect();
+        self.posts.push(Post { id, author, device, row, barred, behind, is_copied: false });
     }
 
     fn change_something(&mut self) {
         let (Some(device), Some(person)) = (self.admin_device(), self.world.pick(&self.people)) else {
             return;
         };
-        let kinds: &[Kind] = match (self.roll.members.contains(&person), self.roll.admins.contains(&person)) {
+        let kind = self.kind_for(&person);
+        self.change(device, kind, person);
+    }
+
+    pub(super) fn kind_for(&mut self, person: &Address) -> Kind {
+        let kinds: &[Kind] = match (self.roll.members.contains(person), self.roll.admins.contains(person)) {
             (false, _) => &[Kind::Add],
             (true, false) => &[Kind::Remove, Kind::Remove, Kind::Promote, Kind::Add],
             (true, true) => &[Kind::Remove, Kind::Demote],
         };
-        let kind = self.world.pick(kinds).expect("there is one");
-        self.change(device, kind, person);
+        self.world.pick(kinds).expect("there is one")
     }
 
-    fn change(&mut self, device: Worker, kind: Kind, person: Address) {
-        if self.changes.contains_key(&person) {
-            return;
+    pub(super) fn change(&mut self, device: Worker, kind: Kind, person: Address) {
+        if !self.changes.contains_key(&person)
+            && let Some(change) = self.queue(device, kind, person)
+        {
+            self.expect(person, change);
         }
+    }
+
+    pub(super) fn queue(&mut self, device: Worker, kind: Kind, person: Address) -> Option<Change> {
+        let closes = kind == Kind::Leave && self.world.random.random_bool(0.5);
+        self.may_be_closed |= closes;
         let (group, people, rejections_before) = (self.group, &[person], self.rejections(device));
         let work = |tx: &Tx| match kind {
             Kind::Add => tx.add_members(&group, people),
             Kind::Remove => tx.remove_members(&group, people),
             Kind::Promote => tx.add_admins(&group, people),
             Kind::Demote => tx.remove_admins(&group, people),
+            Kind::Leave if closes => tx.close_group(&group),
             Kind::Leave => tx.leave_group(&group),
         };
-        if self.attempt(device, work).is_none() {
-            return;
-        }
+        self.attempt(device, work)?;
         let number = self.people.iter().position(|one| *one == person);
         self.world.note(format_args!("{device:?}: {kind:?} person {number:?}"));
-        self.changes.insert(person, Change { kind, device, rejections_before, is_done: false });
-        if kind == Kind::Add {
+        Some(Change { kind, device, rejections_before, is_done: false })
+    }
+
+    pub(super) fn expect(&mut self, person: Address, change: Change) {
+        if change.kind == Kind::Add {
             self.shut_out.remove(&person);
             self.posts.iter_mut().for_each(|post| _ = post.barred.remove(&person));
         }
+        self.changes.insert(person, change);
     }
 
     /// Notes which changes their devices now call done, as `group remove --wait` would.
@@ -344,7 +361,10 @@ impl Story {
 
     fn rejections(&self, device: Worker) -> usize {
         let events = self.world.look(device, |tx| tx.group_events(&self.group, u32::MAX));
-        events.iter().filter(|event| event.event == GroupEventKind::Rejected).count()
+        events
+            .iter()
+            .filter(|event| matches!(event.event, GroupEventKind::Rejected | GroupEventKind::Held))
+            .count()
     }
 
     /// A device may turn a command down, by what it knows. Nothing else may fail.

@@ -28,10 +28,8 @@ fn world(seed: u64, relays: usize, storage: usize) -> World {
     )
 }
 
-/// Every test must hold on any seed. `SWARMPOST_SEED_SHIFT=N` tries others.
 fn world_of(seed: u64, layout: Layout) -> World {
-    let shift = std::env::var("SWARMPOST_SEED_SHIFT").map_or(0, |shift| shift.parse::<u64>().unwrap());
-    World::new(seed + 1000 * shift, layout)
+    World::new(swarmpost_sim::shifted(seed), layout)
 }
 
 /// A worker on a link of that nature, which has its map and both its links, and is online with push.

@@ -3,12 +3,12 @@
 use clap::{Args, Subcommand};
 use serde_json::json;
 use swarmpost_base::PublicKey;
-use swarmpost_client::social::{GROUP_MEMBERS_MAX, GroupEvent, GroupEventKind, InputError};
+use swarmpost_client::social::{GROUP_MEMBERS_MAX, GroupEvent, GroupEventKind, InputError, OwedKind};
 use swarmpost_client::{Address, Client, Error, Tx};
 
 use super::people::{list, marks, title};
 use super::words::{self, count};
-use super::{send::Delivery, session::Session};
+use super::{owed, send::Delivery, session::Session};
 use crate::{exit::Exit, output::Output};
 
 #[derive(Subcommand)]
@@ -40,8 +40,18 @@ pub enum GroupCommand {
     },
     /// Take up an invitation that came when this device was at a limit
     Join(Own),
-    /// Leave a group, once your queued posts have gone. If you are its only admin, this closes it for everyone
-    Leave(Own),
+    /// Leave a group, once your queued posts have gone
+    Leave {
+        #[command(flatten)]
+        own: Own,
+        /// Close it for everyone, if you are its only admin
+        #[arg(long)]
+        close: bool,
+    },
+    /// Make a group's held changes after all. `swarmpost outbox` says why each is held
+    Confirm(Own),
+    /// Give up a group's held changes. Posts that were held behind a removal then go, to that person too
+    Cancel(Own),
     /// Send the posts that wait for one group to another
     MovePosts {
         from: String,
@@ -142,28 +152,44 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
         GroupCommand::Join(Own { group, delivery }) => {
             queue(group, "Joined", delivery, &|tx, key| tx.join_group(key))
         }
-        GroupCommand::Leave(Own { group, delivery }) => {
-            queue(group, "Left", delivery, &|tx, key| tx.leave_group(key))
+        GroupCommand::Leave { own: Own { group, delivery }, close } => {
+            let leave =
+                |tx: &Tx, key: &PublicKey| if close { tx.close_group(key) } else { tx.leave_group(key) };
+            queue(group, "Left", delivery, &leave)
         }
-    }?;
+        GroupCommand::Confirm(Own { group, delivery }) => {
+            queue(group, "Changed", delivery, &|tx, key| tx.confirm_changes(key))
+        }
+        GroupCommand::Cancel(Own { group, delivery }) => {
+            queue(group, "Gave up the held changes to", delivery, &|tx, key| tx.cancel_changes(key))
+        }
+    };
+    let queued = queued.map_err(|error| match error {
+        Error::Input(InputError::WouldClose) => Exit::BadInput.because(format!("{error} with --close")),
+        error => error.into(),
+    })?;
     carry_out(&client, output, queued).await
 }
 
 /// Tells a person, beside a command's own output, what has happened in their groups.
 pub fn tell_news(client: &Client, output: Output) -> Result<(), Error> {
     for event in client.write(|tx| tx.take_group_events())? {
-        output.note(format!("{}: {}.", event.group.as_deref().unwrap_or("A group"), event.text));
+        // A question is put until it is answered, and not only when it is new.
+        if event.event != GroupEventKind::Held {
+            output.note(format!("{}: {}.", event.group.as_deref().unwrap_or("A group"), event.text));
+        }
     }
+    owed::ask(client, output)?;
     for one in client.read(|tx| tx.groups_in_trouble())? {
         output.note(format!("Warning: {}: {}.", one.0, one.1));
     }
     Ok(())
 }
 
-/// Tries to send all that waits. Being turned away is no refusal: it goes out after `rejoin`.
-async fn flush(client: &Client, output: Output, delivery: &Delivery) -> anyhow::Result<()> {
+/// Tries to send all that waits for a group. Being turned away is no refusal: it goes out after `rejoin`.
+async fn flush(client: &Client, output: Output, key: &PublicKey, delivery: &Delivery) -> anyhow::Result<()> {
     let attempt = async |limit| {
-        match tokio::time::timeout(limit, client.flush()).await {
+        match tokio::time::timeout(limit, owed::flush(client, key)).await {
             Ok(Err(Error::BadPass)) => output.note(format!("Warning: {}.", words::bad_pass())),
             Ok(flushed) => flushed?,
             Err(_) => {}
@@ -175,34 +201,40 @@ async fn flush(client: &Client, output: Output, delivery: &Delivery) -> anyhow::
 
 async fn carry_out(client: &Client, output: Output, queued: Queued) -> anyhow::Result<()> {
     let Queued { key, name, done, last_event, delivery } = queued;
-    flush(client, output, &delivery).await?;
-    let ([changes, notices, refused], events) =
-        client.read(|tx| Ok::<_, Error>((tx.unfinished_changes(&key)?, tx.group_events(&key, u32::MAX)?)))?;
-    let is_rejection =
-        |event: &GroupEvent| event.event == GroupEventKind::Rejected && Some(event.number) > last_event;
-    if let Some(rejection) = events.into_iter().rfind(is_rejection) {
-        return Err(Exit::Refused.because(rejection.text));
+    flush(client, output, &key, &delivery).await?;
+    let ([changes, notices, _], mut events, owed) = client.read(|tx| {
+        Ok::<_, Error>((tx.unfinished_changes(&key)?, tx.group_events(&key, u32::MAX)?, tx.owed(Some(&key))?))
+    })?;
+    events.retain(|event| Some(event.number) > last_event);
+    let has_failed =
+        |event: &&GroupEvent| matches!(event.event, GroupEventKind::Rejected | GroupEventKind::Held);
+    if let Some(failure) = events.iter().rfind(has_failed) {
+        owed::ask(client, output)?;
+        return Err(Exit::Refused.because(&failure.text));
     }
+    let is_closed = client.read(|tx| tx.admins(&key))?.is_empty();
     let text = match (changes, notices) {
+        (0, _) if is_closed => format!("{name} is closed, for everyone."),
         (0, 0) => format!("{done} {name}."),
         (0, _) => format!("{done} {name}. The others are told when you next connect."),
         _ => {
             format!("The change to {name} is queued, and not yet in force. It is tried whenever you connect.")
         }
     };
-    let unsent = changes + notices;
-    output.result(
-        "group_changed",
-        &json!({ "name": name, "unsent": unsent, "in_force": changes == 0 }),
-        text,
-    )?;
-    match (changes, notices) {
-        _ if !delivery.wait || unsent == 0 => Ok(()),
-        (0, _) => {
-            let exit = if refused == notices { Exit::Refused } else { Exit::Unknown };
-            Err(exit.because(format!("{} not saved yet", count(notices, "notice"))))
+    let (unsent, uninvited) = (changes + notices, owed::uninvited(&owed));
+    let fields = json!({ "name": name, "unsent": unsent, "in_force": changes == 0, "uninvited": uninvited });
+    output.result("group_changed", &fields, text)?;
+    if changes == 0 {
+        owed::warn_of_invitations(output, &owed);
+    }
+    // Somebody who has been added is a member, invited or not. A leave is nothing until its admins hear of it.
+    let is_leave_untold = done == "Left" && owed.iter().any(|one| one.kind == OwedKind::Notices);
+    match changes {
+        1.. if delivery.wait => Err(Exit::Unknown.because("the change is not in force yet")),
+        _ if delivery.wait && is_leave_untold => {
+            Err(Exit::Unknown.because("the admins have not all been told yet"))
         }
-        _ => Err(Exit::Unknown.because("the change is not in force yet")),
+        _ => Ok(()),
     }
 }
 
@@ -213,8 +245,11 @@ async fn move_posts(
     to: &str,
     delivery: Delivery,
 ) -> anyhow::Result<()> {
-    let rows = client.write(|tx| tx.move_posts(&tx.resolve(from)?, &tx.resolve(to)?))?;
-    flush(client, output, &delivery).await?;
+    let (key, rows) = client.write(|tx| {
+        let key = tx.resolve(to)?;
+        Ok::<_, Error>((key, tx.move_posts(&tx.resolve(from)?, &key)?))
+    })?;
+    flush(client, output, &key, &delivery).await?;
     let unsent =
         client.read(|tx| tx.outbox_rows())?.into_iter().filter(|row| rows.contains(row)).count() as u64;
     let text = format!("Moved {} to {to}.", count(rows.len() as u64, "post"));
@@ -239,7 +274,9 @@ fn list_groups(client: &Client, output: Output) -> anyhow::Result<()> {
                 (true, _) => ", and you are an admin",
             };
             let announce = if group.announce { "; only admins post" } else { "" };
-            let waiting = group.waiting.as_ref().map(|reason| format!("; {reason}")).unwrap_or_default();
+            let reasons =
+                group.questions.iter().chain(group.waiting.iter().filter(|_| group.questions.is_empty()));
+            let waiting = String::from_iter(reasons.map(|reason| format!("; {reason}")));
             format!("{}{admin}{announce}{waiting}", count(group.member_count.into(), "member"))
         });
         format!("{}: {}{}", title(one), about.unwrap_or_default(), marks(one))

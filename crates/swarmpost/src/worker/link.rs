@@ -9,7 +9,7 @@ use swarmpost_client::{Client, Error, Receive, Row, State, Tx, social::Progress}
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
-use super::{session::Session, status, words::count};
+use super::{owed, session::Session, status, words::count};
 use crate::{exit::Exit, output::Output};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -93,7 +93,9 @@ impl Patience {
         let why = client.obstacle().map_or(", and `swarmpost doctor` may say why".into(), |obstacle| {
             format!(". The cause: {obstacle}")
         });
-        Err(Exit::Unreachable.because(format!("no answer from {who} for {wait}; nothing is lost{why}")))
+        let owed = client.read(|tx| tx.owed(None))?.into_iter().find(|owed| !owed.held);
+        let left = owed.map(|owed| format!(". Not reached: {}", owed::describe(&owed))).unwrap_or_default();
+        Err(Exit::Unreachable.because(format!("no answer from {who} for {wait}; nothing is lost{why}{left}")))
     }
 }
 
@@ -123,7 +125,7 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
         let is_saved = |row: &&Row| tx.entry(**row).is_ok_and(|entry| entry.state == State::Saved);
         Ok::<_, Error>(unsent.iter().filter(is_saved).count())
     })?;
-    let outbox = after.queued + after.refused + after.unknown;
+    let outbox = after.queued + after.refused + after.unknown + after.held;
     let failed = after.failed.saturating_sub(before.failed);
     let received = after.new.saturating_sub(before.new);
     let bytes =
@@ -141,6 +143,12 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     }
     let exit = if after.unknown > 0 { Exit::Unknown } else { Exit::Refused };
     match after.refused + after.unknown {
+        0 if after.held > 0 => {
+            Err(Exit::Refused.because(format!("{} held for your answer", count(after.held, "change"))))
+        }
+        0 if after.owed > 0 => {
+            Err(Exit::Unknown.because("work for your groups is not done; `swarmpost outbox` lists it"))
+        }
         0 => Ok(()),
         left => {
             Err(exit.because(format!("{} not saved; `swarmpost outbox` says why", count(left, "message"))))

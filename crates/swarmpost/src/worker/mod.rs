@@ -7,6 +7,7 @@ mod fetch;
 mod files;
 mod groups;
 mod link;
+mod owed;
 mod people;
 mod printer;
 mod repair;

@@ -4,13 +4,15 @@ use std::io::{self, Read};
 use std::{fs::File, path::Path, path::PathBuf, time::Duration};
 
 use clap::Args;
+use serde::Serialize;
 use swarmpost_base::limits::MESSAGE_BYTES_MAX;
 use swarmpost_client::social::{Line, LineState};
 use swarmpost_client::{
-    Client, Error, Message, OUTBOX_MESSAGES_MAX, PHOTO_FILE_BYTES_MAX, Packed, Row, Tx, holds_location,
+    Client, Error, Message, OUTBOX_MESSAGES_MAX, PHOTO_FILE_BYTES_MAX, Packed, Row, State, Tx, holds_location,
 };
+use tokio::time::Instant;
 
-use super::{link, session::Session, words};
+use super::{link, owed, session::Session, words};
 use crate::exit::Exit;
 
 /// Enough for a handshake, a first map and a send on a satellite link.
@@ -84,12 +86,23 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
     let message = compose(&send).map_err(|error| Exit::BadInput.because(error))?;
     let packed = Packed::with_compression(&message, !send.no_compress).map_err(Error::from)?;
     let client = session.offline()?;
-    let row = client.write(|tx| tx.post_packed(&tx.resolve(&send.to)?, packed, send.id.as_deref()))?;
+    let (row, group) = client.write(|tx| {
+        let to = tx.resolve(&send.to)?;
+        Ok::<_, Error>((tx.post_packed(&to, packed, send.id.as_deref())?, tx.admin_of(&to)?.map(|_| to)))
+    })?;
+    let owed = || group.map_or(Ok(Vec::new()), |group| client.read(|tx| tx.owed(Some(&group))));
     let look = || client.read(|tx| tx.line(tx.entry(row)?));
     let mut is_turned_away = false;
-    if look()?.state.is_unsent() {
-        let wait = async |limit| {
-            client.wait_saved(row, limit).await?;
+    if look()?.state.is_unsent() || owed()?.iter().any(|one| !one.held) {
+        let wait = async |limit: Duration| {
+            let began = Instant::now();
+            let is_saved = client.wait_saved(row, limit).await? == State::Saved;
+            // A post reaches nobody who has not been invited. What is left of that is named below.
+            if let Some(group) = group.filter(|_| is_saved) {
+                let _ =
+                    tokio::time::timeout(limit.saturating_sub(began.elapsed()), owed::flush(&client, &group))
+                        .await;
+            }
             let link = tokio::time::timeout(Duration::ZERO, client.connected()).await;
             is_turned_away = matches!(link, Ok(Err(Error::BadPass)));
             Ok(())
@@ -103,7 +116,19 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
     } else {
         ""
     };
-    session.output.result("sent", &line, format!("#{row} {outcome}{later}"))?;
+    #[derive(Serialize)]
+    struct Sent<'a> {
+        #[serde(flatten)]
+        line: &'a Line,
+        uninvited: Vec<&'a String>,
+    }
+    let owed = owed()?;
+    let sent = Sent { line: &line, uninvited: owed::uninvited(&owed) };
+    session.output.result("sent", &sent, format!("#{row} {outcome}{later}"))?;
+    owed::warn_of_invitations(session.output, &owed);
+    if owed.iter().any(|one| one.held) {
+        owed::ask(&client, session.output)?;
+    }
     match line.state {
         LineState::Saved => Ok(()),
         LineState::Failed => {
@@ -167,8 +192,9 @@ fn read_bounded(
 
 pub fn outbox(session: &Session) -> anyhow::Result<()> {
     let client = session.offline()?;
-    let entries = client.read(|tx| tx.outbox(OUTBOX_MESSAGES_MAX))?;
-    if entries.is_empty() && !session.output.is_json() {
+    let (entries, owed) =
+        client.read(|tx| Ok::<_, Error>((tx.outbox(OUTBOX_MESSAGES_MAX)?, tx.owed(None)?)))?;
+    if entries.is_empty() && owed.is_empty() && !session.output.is_json() {
         session.output.note("The outbox is empty.");
     }
     for entry in entries {
@@ -177,7 +203,7 @@ pub fn outbox(session: &Session) -> anyhow::Result<()> {
         let line = if notice { Line { text: "(a change to a group)".to_owned(), ..line } } else { line };
         session.output.result("message", &line, words::message(&line, None))?;
     }
-    Ok(())
+    owed.iter().try_for_each(|one| session.output.result("owed", one, owed::describe(one)))
 }
 
 pub fn cancel(session: &Session, row: Row) -> anyhow::Result<()> {

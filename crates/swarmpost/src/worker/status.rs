@@ -28,11 +28,12 @@ pub fn status(session: &Session) -> anyhow::Result<()> {
         |number: u64, what: &str| if number > 0 { format!(", {number} {what}") } else { String::new() };
     let (failed, unreadable) =
         (if_any(failed, "damaged and not sent"), if_any(unreadable, "that were not mail"));
+    let held = if_any(progress.held, "held for your answer");
     let others = if_any(progress.dropped, "dropped by another device")
         + &if_any(progress.unopened, "that need a newer Swarmpost");
     let mut text = format!(
         "Address    {address}\n\
-         Outbox     {queued} queued, {refused} refused, {unknown} unknown{failed}\n\
+         Outbox     {queued} queued, {refused} refused, {unknown} unknown{held}{failed}\n\
          Inbox      {new} not printed yet, {messages_left} still to fetch, {expired} expired before you fetched them{others}{unreadable}\n\
          Last sync  {}\n\
          Data used  {} sent, {} received\n\
@@ -42,6 +43,12 @@ pub fn status(session: &Session) -> anyhow::Result<()> {
         DecimalBytes(progress.bytes_received),
         if progress.low_data { "on" } else { "off" },
     );
+    if progress.owed > 0 {
+        text += &format!(
+            "\nGroups     {} of the queued are changes and invitations; `swarmpost outbox` lists them",
+            progress.owed
+        );
+    }
     if let Some(at) = progress.files_expire_at {
         text += &format!(
             "\nFiles      {} in the swarm, the first until {}",

@@ -200,9 +200,10 @@ fn leaving_or_closing_sends_what_was_queued_and_a_removed_members_posts_can_go_e
     let [admin, bob, carol, dan] = team(&world, ["admin", "bob", "carol", "dan"]);
     carol.ok(&["send", "team", "kept", "--timeout", "0"]);
     change(&admin, &["remove"], &carol);
-    for (leaver, text) in [(&bob, "goodbye"), (&admin, "closing")] {
+    admin.fails(&["group", "leave", "team", "--wait"], 2, "--close");
+    for (leaver, text, flags) in [(&bob, "goodbye", &[][..]), (&admin, "closing", &["--close"])] {
         leaver.ok(&["send", "team", text, "--timeout", "0"]);
-        leaver.ok(&["group", "leave", "team", "--wait"]);
+        leaver.ok(&[&["group", "leave", "team", "--wait"], flags].concat());
     }
     assert_eq!(dan.fetch(), ["goodbye", "closing"]);
     assert_eq!(state(&dan), "closed");
@@ -212,4 +213,67 @@ fn leaving_or_closing_sends_what_was_queued_and_a_removed_members_posts_can_go_e
     carol.ok(&["group", "create", "new team", &dan.address]);
     carol.ok(&["group", "move-posts", "team", "new team", "--wait"]);
     assert_eq!(dan.fetch(), ["kept"]);
+}
+
+#[test]
+fn waiting_invitations_and_removals_are_shown_and_a_post_takes_the_invitations_along() {
+    let world = World::running();
+    let admin = world.worker("admin");
+    let members = Vec::from_iter((0..8).map(|number| world.worker(&format!("member {number}"))));
+    let addresses = members.iter().map(|member| member.address.as_str());
+    admin.ok(&Vec::from_iter(["group", "create", "team", "--timeout", "0"].into_iter().chain(addresses)));
+    assert!(admin.json(&["status"])[0]["queued"] != 0 && admin.ok(&["outbox"]).contains("team: adding"));
+    assert_eq!(admin.json(&["send", "team", "hello", "--wait"])[0]["uninvited"], serde_json::json!([]));
+    members.iter().for_each(|member| assert_eq!(member.fetch(), ["hello"]));
+    assert!(admin.json(&["outbox"]).is_empty());
+
+    admin.ok(&["group", "remove", "team", &members[0].address, "--timeout", "0"]);
+    let owed = admin.json(&["outbox"]).remove(0);
+    assert!(owed["type"] == "owed" && owed["people"][0] == members[0].address, "{owed}");
+    assert_eq!(admin.json(&["status"])[0]["queued"], 1);
+}
+
+#[test]
+fn somebody_whose_mailbox_is_full_is_added_and_named_as_uninvited() {
+    let world = World::with_policy(Policy { mailbox_bytes_max: 40_000, ..Policy::default() });
+    let ([admin, bob], full) = (team(&world, ["admin", "bob"]), world.worker("full"));
+    for bytes in [8000, 1000, 1] {
+        let send = ["send", &full.address, &"x".repeat(bytes), "--no-compress", "--timeout", "3s"];
+        while bob.json(&send)[0]["state"] == "saved" {}
+        bob.ok(&["cancel", &bob.json(&["outbox"])[0]["row"].to_string()]);
+    }
+    for command in
+        [&["group", "add", "team", &full.address, "--wait"][..], &["send", "team", "hello", "--wait"]]
+    {
+        assert_eq!(admin.json(command)[0]["uninvited"], serde_json::json!([full.address]));
+    }
+    admin.fails(&["sync"], 4, "not done");
+    full.ok(&["sync"]);
+    full.ok(&["drop"]);
+    admin.ok(&["sync"]);
+    assert_eq!(full.fetch().last().unwrap(), "hello");
+}
+
+#[test]
+fn a_stale_change_and_a_post_behind_a_failed_removal_wait_for_an_answer() {
+    let world = World::running();
+    let [ann, bob, carol] = team(&world, ["ann", "bob", "carol"]);
+    change(&ann, &["admin", "add"], &bob);
+    bob.ok(&["sync"]);
+    ann.ok(&["group", "add", "team", &carol.address, "--timeout", "0"]);
+    change(&bob, &["remove"], &carol);
+    ann.fails(&["sync"], 3, "group confirm");
+    assert!(carol.fetch().is_empty() && state(&carol) == "removed" && ann.json(&["status"])[0]["held"] == 1);
+    ann.ok(&["group", "confirm", "team", "--wait"]);
+
+    ann.ok(&["group", "remove", "team", &carol.address, "--timeout", "0"]);
+    change(&bob, &["admin", "remove"], &ann);
+    ann.fails(
+        &["send", "team", "not for carol", "--wait", "--timeout", "5s"],
+        3,
+        "posts wait for your answer",
+    );
+    assert!(carol.fetch().is_empty() && state(&carol) == "active");
+    ann.ok(&["group", "cancel", "team", "--wait"]);
+    assert_eq!(carol.fetch(), ["not for carol"]);
 }

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use rand::RngExt;
+use serde::Serialize;
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_envelope::{Address, Destination};
 use swarmpost_group::tracker::{Standing, Tracker};
-use swarmpost_group::{ADMINS_MAX, Charter, LISTED_MAX, Rejection, Wish};
+use swarmpost_group::{ADMINS_MAX, Cause, Charter, LISTED_MAX, Rejection, Wish};
 
 use super::Kept;
 use crate::social::contacts::{About, Group};
@@ -17,6 +18,16 @@ use crate::{Result, Row, Tx};
 pub const GROUPS_MAX: usize = 250;
 /// The most members of one group.
 pub const GROUP_MEMBERS_MAX: usize = swarmpost_group::MEMBERS_MAX;
+
+/// What leaving would do to a group, as far as this device knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Leaving {
+    /// The group goes on.
+    Leaves,
+    /// It has no other admin, so it would end. That takes [`Tx::close_group`], unless it has no other member either.
+    Closes,
+}
 
 impl Tx<'_> {
     /// Makes a group with this worker as its admin and only member, and returns its conversation.
@@ -31,7 +42,7 @@ impl Tx<'_> {
 
     /// Adds people. Adding a member again sends them a new invitation, and cancels any earlier leave of theirs.
     pub fn add_members(&self, key: &PublicKey, people: &[Address]) -> Result<()> {
-        let (kept, mut members) = self.administered(key)?;
+        let (kept, mut members) = (self.administered(key)?, self.members_to_be(key)?);
         people.iter().try_for_each(|person| Destination::Person(*person).check())?;
         members.extend(people);
         if members.len() > GROUP_MEMBERS_MAX {
@@ -41,8 +52,9 @@ impl Tx<'_> {
     }
 
     /// Removes members, and changes the keys. Until that is in force, this device's posts to the group wait.
+    /// If it fails, they are held: see [`Tx::questions`].
     pub fn remove_members(&self, key: &PublicKey, people: &[Address]) -> Result<()> {
-        let (kept, members) = self.administered(key)?;
+        let (kept, members) = (self.administered(key)?, self.members_to_be(key)?);
         if people.contains(&self.identity().address()) {
             return Err(InputError::AdminStays.into());
         }
@@ -51,8 +63,8 @@ impl Tx<'_> {
 
     /// Makes members admins.
     pub fn add_admins(&self, key: &PublicKey, people: &[Address]) -> Result<()> {
-        let (kept, members) = self.administered(key)?;
-        if BTreeSet::from_iter(self.admins(key)?.iter().chain(people)).len() > ADMINS_MAX {
+        let (kept, members) = (self.administered(key)?, self.members_to_be(key)?);
+        if BTreeSet::from_iter(self.admins_to_be(key)?.iter().chain(people)).len() > ADMINS_MAX {
             return Err(InputError::Rejected(Rejection::TooManyAdmins).into());
         }
         all_in(&members, people).and_then(|()| self.queue_change(kept, Wish::Promote(people.to_vec())))
@@ -60,12 +72,7 @@ impl Tx<'_> {
 
     /// Makes admins ordinary members. This worker may be one of them.
     pub fn remove_admins(&self, key: &PublicKey, people: &[Address]) -> Result<()> {
-        let (kept, mut admins) = (self.administered(key)?.0, self.admins(key)?);
-        for wish in self.groups().archive(key)?.wishes() {
-            if let Wish::Promote(more) = wish {
-                admins.extend(more);
-            }
-        }
+        let (kept, admins) = (self.administered(key)?, self.admins_to_be(key)?);
         if !people.iter().all(|person| admins.contains(person)) {
             Err(InputError::NotAnAdmin.into())
         } else if admins.iter().all(|admin| people.contains(admin)) {
@@ -75,10 +82,13 @@ impl Tx<'_> {
         }
     }
 
-    /// Gives a group another name, for all its members.
+    /// Gives a group another name, for all its members. It keeps the old one until that is in force.
     pub fn rename_group(&self, key: &PublicKey, name: &str) -> Result<()> {
-        let (kept, name) = (self.administered(key)?.0, self.free_name(name, key)?);
-        self.put_about(key, &About { name: Some(name.clone()), ..self.about(key)?.unwrap_or_default() })?;
+        let (kept, name) = (self.administered(key)?, self.free_name(name, key)?);
+        if kept.tracker.entry.name == name {
+            // Only this device has been calling it something else.
+            self.put_about(key, &About { name: Some(name.clone()), ..self.about(key)?.unwrap_or_default() })?;
+        }
         self.queue_change(kept, Wish::Rename(name))
     }
 
@@ -93,14 +103,39 @@ impl Tx<'_> {
         }
     }
 
-    /// Leaves a group, once what is queued for it has gone. If this worker is its only admin, that closes it.
+    /// What leaving would do, once the changes that wait on this device have been made.
+    pub fn leaving(&self, key: &PublicKey) -> Result<Leaving> {
+        let me = self.identity().address();
+        let is_last = self.admins(key)?.contains(&me) && self.admins_to_be(key)? == BTreeSet::from([me]);
+        Ok(if is_last { Leaving::Closes } else { Leaving::Leaves })
+    }
+
+    /// Leaves a group, once what is queued for it has gone. This never closes it for others: the only admin is refused,
+    /// and one who proves to be so later stays, and is asked.
     pub fn leave_group(&self, key: &PublicKey) -> Result<()> {
+        let is_active = self.active_group(key).is_ok();
+        match is_active && self.leaving(key)? == Leaving::Closes && self.members_to_be(key)?.len() > 1 {
+            true => Err(InputError::WouldClose.into()),
+            false => self.begin_leaving(key, false),
+        }
+    }
+
+    /// Leaves a group, and closes it for everyone if it then has no admin.
+    pub fn close_group(&self, key: &PublicKey) -> Result<()> {
+        self.begin_leaving(key, true)
+    }
+
+    fn begin_leaving(&self, key: &PublicKey, may_close: bool) -> Result<()> {
         let group = self.group(key)?.ok_or(InputError::NotAGroup)?;
         match self.groups().get(key)? {
             _ if !matches!(group.membership, Membership::Active | Membership::Invited) => {
                 Err(InputError::NotInGroup.into())
             }
-            Some(_) => self.groups().update(key, |kept| kept.tracker.begin_leaving()),
+            Some(mut kept) => self.groups().step(&mut kept, |tracker, cx| {
+                cx.decisions.questions.retain(|question| question.cause != Cause::WouldClose);
+                cx.decisions.may_close = may_close;
+                tracker.begin_leaving();
+            }),
             None => self.groups().leave_released(key, group),
         }
     }
@@ -159,13 +194,6 @@ impl Tx<'_> {
         Ok(members)
     }
 
-    /// How many changes to groups are not yet in force and notices not yet saved, and how many of those are refused.
-    pub fn unsent_notices(&self) -> Result<(u64, u64)> {
-        let changes = self.groups().all()?.into_iter().map(|kept| u64::from(kept.tracker.changes_waiting()));
-        let (unsent, refused) = self.db.groups().unsent_notices(None)?;
-        Ok((unsent + changes.sum::<u64>(), refused))
-    }
-
     /// For one group: how many changes are not yet in force, how many notices are not yet saved, and how many of
     /// those notices are refused.
     pub fn unfinished_changes(&self, key: &PublicKey) -> Result<[u64; 3]> {
@@ -208,6 +236,8 @@ impl Tx<'_> {
             member_count: group.member_count,
             members: texts(&self.members(key, LISTED_MAX)?)?,
             changes_waiting: kept.as_ref().map_or(0, |kept| kept.tracker.changes_waiting()),
+            questions: if is_active { self.questions(key)? } else { Vec::new() },
+            leaving: self.leaving(key)?,
             waiting: if may_post { self.groups().hold(key)? } else { None },
         })
     }
@@ -260,15 +290,19 @@ impl Tx<'_> {
         self.queue_change(Kept::new(tracker, me), Wish::Add(vec![me])).map(|()| key)
     }
 
-    /// A group that this worker may change, and its members once the changes that wait are made.
-    fn administered(&self, key: &PublicKey) -> Result<(Kept, BTreeSet<Address>)> {
+    /// A group that this worker may change.
+    pub(super) fn administered(&self, key: &PublicKey) -> Result<Kept> {
         self.active_group(key)?;
         let kept = self.groups().get(key)?.ok_or(InputError::NotAdmin)?;
         match &kept.tracker.view {
-            Some(view) if !view.is_admin => return Err(InputError::NotAdmin.into()),
-            None if !kept.tracker.is_founding() && !kept.must_move => return Err(InputError::KeysLost.into()),
-            _ => {}
+            Some(view) if !view.is_admin => Err(InputError::NotAdmin.into()),
+            None if !kept.tracker.is_founding() && !kept.must_move => Err(InputError::KeysLost.into()),
+            _ => Ok(kept),
         }
+    }
+
+    /// A group's members once the changes that wait are made.
+    fn members_to_be(&self, key: &PublicKey) -> Result<BTreeSet<Address>> {
         let mut members = BTreeSet::from_iter(self.members(key, GROUP_MEMBERS_MAX)?);
         for wish in self.groups().archive(key)?.wishes() {
             match wish {
@@ -277,11 +311,30 @@ impl Tx<'_> {
                 _ => {}
             }
         }
-        Ok((kept, members))
+        Ok(members)
+    }
+
+    /// The same for its admins.
+    fn admins_to_be(&self, key: &PublicKey) -> Result<BTreeSet<Address>> {
+        let mut admins = BTreeSet::from_iter(self.admins(key)?);
+        // The archive of a large group is too much to open for a list of conversations.
+        if self.groups().get(key)?.is_some_and(|kept| kept.tracker.is_changing()) {
+            for wish in self.groups().archive(key)?.wishes() {
+                match wish {
+                    Wish::Promote(people) => admins.extend(people),
+                    Wish::Add(_) | Wish::Rename(_) => {}
+                    _ => wish.people().iter().for_each(|person| _ = admins.remove(person)),
+                }
+            }
+        }
+        Ok(admins)
     }
 
     pub(super) fn queue_change(&self, mut kept: Kept, wish: Wish) -> Result<()> {
-        self.groups().step(&mut kept, |tracker, cx| tracker.want(cx.archive, cx.random.random(), wish))
+        self.groups().step(&mut kept, |tracker, cx| {
+            let id = cx.random.random();
+            tracker.want(cx, id, wish);
+        })
     }
 }
 

@@ -40,6 +40,8 @@ pub enum GroupEventKind {
     Rejected,
     /// The swarm lost changes, and others have taken their place.
     Undone,
+    /// A change of this worker's waits for [`Tx::confirm_changes`] or [`Tx::cancel_changes`].
+    Held,
 }
 
 /// The sealed column of `group_events`.
@@ -94,9 +96,8 @@ impl Tx<'_> {
         self.name_of(person)?.map_or_else(|| self.address_text(person), Ok)
     }
 
-    fn describe_event(&self, (number, key, logged): (i64, PublicKey, Logged)) -> Result<GroupEvent> {
-        use GroupEventKind::*;
-        let Logged { kind, by, people, others, reason, after, at } = logged;
+    /// A few of `people` by name, and how many more there are with the `others`.
+    pub(super) fn names_text(&self, people: &[Address], others: u32) -> Result<String> {
         let name = |person: &Address| {
             if *person == self.identity().address() {
                 Ok("you".to_owned())
@@ -110,7 +111,13 @@ impl Tx<'_> {
             more if names.is_empty() => names = format!("{more} more"),
             more => names += &format!(" and {more} more"),
         }
-        let admin = by.as_ref().map(name).transpose()?.unwrap_or_default();
+        Ok(names)
+    }
+
+    fn describe_event(&self, (number, key, logged): (i64, PublicKey, Logged)) -> Result<GroupEvent> {
+        use GroupEventKind::*;
+        let Logged { kind, by, people, others, reason, after, at } = logged;
+        let (names, admin) = (self.names_text(&people, others)?, self.names_text(by.as_slice(), 0)?);
         let text = match kind {
             Created => format!("{admin} made the group"),
             Joined => format!("{admin} added {names}"),
@@ -124,6 +131,7 @@ impl Tx<'_> {
             Invited => "you were added, and this device reads no more groups unasked; join it, or leave it"
                 .to_owned(),
             Rejected => format!("your change was not made: {}", reason.unwrap_or_default()),
+            Held => reason.unwrap_or_default(),
             Undone => "its swarm lost recent changes; an admin who knew of them makes them again".to_owned(),
         };
         Ok(GroupEvent {

@@ -40,11 +40,16 @@ impl Groups<'_> {
         self.change_list(|state| state.is_behind = true)
     }
 
+    /// Whether the list is to be fetched, or may lack something.
+    pub(super) fn is_list_owed(self) -> Result<bool> {
+        self.list_state().map(|state| state.is_behind || state.doubts != state.doubts_answered)
+    }
+
     /// The next request, until the list and the device agree.
     pub(super) fn list_task(self) -> Result<Option<Task>> {
         let state = self.list_state()?;
         let is_time = state.renewed_at.is_some_and(|then| is_time_to_repeat(then, self.0.wall()));
-        if !state.is_behind && !is_time && state.doubts == state.doubts_answered {
+        if !is_time && !self.is_list_owed()? {
             return Ok(None);
         }
         let (list, held) = (List::of(self.0.identity()), self.list_record()?);

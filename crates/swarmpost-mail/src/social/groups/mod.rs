@@ -6,6 +6,8 @@ mod commands;
 mod events;
 mod list;
 mod notices;
+mod owed;
+mod questions;
 mod released;
 mod route;
 mod tasks;
@@ -16,11 +18,12 @@ use swarmpost_envelope::Address;
 use swarmpost_group::tracker::{Archive, Context, Effect, Standing, Tracker};
 use swarmpost_store::{Keys, Mailbox};
 
-pub use commands::{GROUP_MEMBERS_MAX, GROUPS_MAX};
+pub use commands::{GROUP_MEMBERS_MAX, GROUPS_MAX, Leaving};
 pub use events::{GroupEvent, GroupEventKind};
 use notices::{Answer, Notice};
+pub use owed::{Owed, OwedKind};
 pub(crate) use route::Route;
-pub use tasks::{Task, TaskName, Urgency};
+pub use tasks::{Answered, Task, TaskName, Urgency};
 
 use super::Membership;
 use super::contacts::{About, Group};
@@ -94,19 +97,24 @@ impl Groups<'_> {
         work: impl FnOnce(&mut Tracker, &mut Context<Random>) -> T,
     ) -> Result<T> {
         let (tx, key) = (self.0, kept.key());
-        let before = self.archive(&key)?;
-        let mut archive = before.clone();
+        let before = (self.archive(&key)?, self.decisions(&key)?);
+        let (mut archive, mut decisions) = before.clone();
         let (value, effects) = tx.random(|random| {
             let mut cx = Context {
                 me: tx.identity(),
                 archive: &mut archive,
+                decisions: &mut decisions,
                 now: tx.wall(),
                 random,
                 effects: Vec::new(),
             };
+            kept.tracker.check_removal(&mut cx);
             (work(&mut kept.tracker, &mut cx), cx.effects)
         });
-        if archive != before {
+        if decisions != before.1 {
+            self.put_decisions(&key, decisions)?;
+        }
+        if archive != before.0 {
             tx.db.groups().put_archive(&key, &archive)?;
         }
         self.put(kept)?;
@@ -123,6 +131,7 @@ impl Groups<'_> {
                 Effect::Show(step) if kept.tracker.is_in() => self.log_step(&key, step)?,
                 Effect::Show(_) => {}
                 Effect::Rejected(why) => self.log(&key, GroupEventKind::Rejected, Some(why.to_string()))?,
+                Effect::Held(what) => self.log(&key, GroupEventKind::Held, Some(tx.question_text(&what)?))?,
                 Effect::Forked => self.log(&key, GroupEventKind::Undone, None)?,
             }
         }

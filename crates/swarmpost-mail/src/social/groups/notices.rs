@@ -93,6 +93,16 @@ impl Groups<'_> {
         Ok(self.0.db.groups().notices_to_send(limit)?)
     }
 
+    /// Whom a notice invites, if it is an invitation.
+    pub(super) fn invitee(self, place: i64) -> Result<Option<Address>> {
+        Ok(match self.0.db.groups().notice(place)? {
+            Some((_, Outgoing::Notice(to, _, notice))) if matches!(*notice, Notice::Invite { .. }) => {
+                Some(to)
+            }
+            _ => None,
+        })
+    }
+
     pub(super) fn notice_task(self, place: i64) -> Result<Option<Task>> {
         let (mailbox, item) = match self.0.db.groups().notice(place)? {
             Some((_, Outgoing::Notice(to, id, notice))) => {

@@ -5,7 +5,7 @@
 use serde::Deserialize;
 use swarmpost_base::{MailboxId, MessageId, PublicKey, codec};
 use swarmpost_envelope::{Address, Destination, GroupId, GroupKeys, MailboxKeys};
-use swarmpost_group::tracker::{Standing, Tracker};
+use swarmpost_group::tracker::{Decisions, Standing, Tracker};
 use swarmpost_group::{Charter, Seat};
 use swarmpost_store::{Body, Phase, To};
 
@@ -295,6 +295,8 @@ impl Groups<'_> {
         }
         let mut tracker = Tracker::new(Charter::new(me, group.nonce), &name, Standing::Member, tx.wall());
         if group.membership == Membership::Left {
+            // That release had one admin, whose leaving closed the group.
+            self.put_decisions(key, Decisions { may_close: true, ..Decisions::default() })?;
             tracker.begin_leaving();
         }
         self.put(&mut Kept { must_move: true, ..Kept::new(tracker, me.address()) })
@@ -313,7 +315,7 @@ impl Groups<'_> {
         kept.must_move = false;
         let version = (u64::from(self.newest_epoch(&key)?) << 32 | members.len() as u64).to_be_bytes();
         members.push(tx.identity().address());
-        self.step(&mut kept, |tracker, cx| tracker.carry_over(cx.archive, version, members))
+        self.step(&mut kept, |tracker, cx| tracker.carry_over(cx, version, members))
     }
 
     fn end_released(self, key: &PublicKey, membership: Membership) -> Result<()> {

@@ -48,9 +48,12 @@ impl Groups<'_> {
             }
             Tracker { trouble: Some(trouble), .. } => held(&trouble.to_string()),
             Tracker { standing: Standing::Member | Standing::Leaving, readmitted, .. } => {
-                match readmitted.first() {
-                    Some(person) => held(&self.undone_removal(person)?),
-                    None => Ok(Some(Route::Wait)),
+                match (readmitted.first(), self.decisions(&queue.0)?.failed_removal()) {
+                    (Some(person), _) => held(&self.undone_removal(person)?),
+                    (_, Some(removal)) => {
+                        held(&format!("posts wait for your answer, since {}", self.0.question_text(removal)?))
+                    }
+                    _ => Ok(Some(Route::Wait)),
                 }
             }
             _ => held("you are no longer in the group"),

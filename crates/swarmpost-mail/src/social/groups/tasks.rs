@@ -27,11 +27,22 @@ pub enum TaskName {
 pub enum Urgency {
     /// Nobody: only other people can move it on.
     Stuck,
-    /// A command, for as long as its swarm can be reached.
+    /// A sync, and a fetch for as long as its swarm answers.
     #[default]
     Plain,
     /// A fetch, which is not complete without it.
     Reading,
+}
+
+/// What a reply did for a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answered {
+    /// It has been carried out.
+    Done,
+    /// It was turned down.
+    Refused,
+    /// Nothing yet: another admin was first, say.
+    Again,
 }
 
 /// One request.
@@ -55,13 +66,13 @@ impl Task {
 impl Groups<'_> {
     /// The work that waits, with the first `notices` notices.
     pub fn tasks(self, notices: usize) -> Result<Vec<(TaskName, Urgency)>> {
-        let (mut tasks, is_listed) = (Vec::new(), self.list_task()?.is_none());
+        let (mut tasks, list) = (Vec::new(), self.list_task()?);
         for mut kept in self.all()? {
             if kept.tracker.standing == Standing::Leaving && self.is_drained(&kept)? {
                 kept.tracker.leave();
                 self.put(&mut kept)?;
             }
-            if is_listed {
+            if list.is_none() {
                 self.answer(&mut kept)?;
             }
             if kept.tracker.is_due(self.0.wall()) {
@@ -73,7 +84,9 @@ impl Groups<'_> {
                 tasks.push((TaskName::Group(kept.key()), urgency));
             }
         }
-        tasks.extend((!is_listed).then_some((TaskName::List, Urgency::Plain)));
+        // The list may name groups that this device has never heard of.
+        let urgency = |task: Task| if task.request.op.is_read() { Urgency::Reading } else { Urgency::Plain };
+        tasks.extend(list.map(|task| (TaskName::List, urgency(task))));
         tasks.extend(self.answers_task()?.map(|task| (task.name, Urgency::Plain)));
         tasks.extend(
             self.notice_places(notices)?.into_iter().map(|place| (TaskName::Notice(place), Urgency::Plain)),
@@ -118,15 +131,23 @@ impl Groups<'_> {
         }
     }
 
-    /// Takes any other reply. Returns whether the request has been carried out.
-    pub fn take_reply(self, task: &Task, reply: &Reply) -> Result<bool> {
+    /// Takes any other reply.
+    pub fn take_reply(self, task: &Task, reply: &Reply) -> Result<Answered> {
         let is_done = matches!(reply, Reply::RecordPut | Reply::Probed(_) | Reply::Sent { saved: 1.., .. });
         let is_outdated = matches!(
             reply,
             Reply::Declined(Refusal::Stale | Refusal::Behind | Refusal::SlotsMissing | Refusal::NotOwner)
         );
-        let is_refused =
-            matches!(reply, Reply::Declined(_) | Reply::Sent { rest: Some(NotSaved::Refused(_)), .. });
+        let is_refused = match reply {
+            Reply::Declined(refusal) | Reply::Sent { rest: Some(NotSaved::Refused(refusal)), .. } => {
+                // These say nothing of the request.
+                !matches!(
+                    refusal,
+                    Refusal::NoQuorum | Refusal::Elsewhere(_) | Refusal::Damaged | Refusal::Busy { .. }
+                )
+            }
+            _ => false,
+        };
         self.0.changes.borrow_mut().groups = true;
         match (task.name, &task.request.op, reply) {
             (TaskName::Group(key), Op::PutRecord(put), _) if is_done || is_outdated => {
@@ -142,7 +163,17 @@ impl Groups<'_> {
             (TaskName::Notice(place), ..) if is_done || is_refused => self.notice_answered(place, is_done)?,
             _ => {}
         }
-        Ok(is_done)
+        // After these a record's writer has something else to try.
+        let goes_on = match task.name {
+            TaskName::Group(_) => is_outdated || *reply == Reply::Declined(Refusal::RecordFull),
+            TaskName::List => is_outdated,
+            _ => false,
+        };
+        Ok(match is_done {
+            true => Answered::Done,
+            false if is_refused && !goes_on => Answered::Refused,
+            false => Answered::Again,
+        })
     }
 
     fn take_pages(

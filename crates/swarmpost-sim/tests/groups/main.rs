@@ -1,14 +1,22 @@
 //! Groups on real engines. `cargo run --release -p swarmpost-sim --example seeds -- groups FIRST END` runs more stories.
 
+mod intents;
+mod members;
+mod owed;
+
 use std::time::Duration;
 
 use swarmpost_base::{MailboxId, Moment, PublicKey};
 use swarmpost_client::social::{GROUPS_MAX, GroupEventKind, GroupSummary, InputError, Membership};
 use swarmpost_client::{Address, Error, Event, Identity, Message, Receive, Row, State, Tx};
-use swarmpost_map::{Duty, NodeRole};
-use swarmpost_sim::{Profile, Worker, World, run_group_seeds};
+use swarmpost_map::{Duty, NodeRole, Policy};
+use swarmpost_sim::{Layout, Profile, Worker, World, run_group_seeds, shifted};
 
 const DAY: Duration = Duration::from_hours(24);
+
+fn world(seed: u64) -> World {
+    World::for_groups(shifted(seed))
+}
 
 /// A group that the first of `N` workers made, with `crowd` more members who never connect.
 fn team<const N: usize>(world: &mut World, crowd: usize) -> (PublicKey, [Worker; N]) {
@@ -62,18 +70,6 @@ fn await_saved(world: &mut World, worker: Worker, row: Row) -> Duration {
     world.time() - start
 }
 
-/// Syncs again while the worker says that something is unsent, as after a power cut, when few members can be reached.
-fn sync_whole(world: &mut World, worker: Worker, group: PublicKey) {
-    let deadline = world.time() + Duration::from_secs(30);
-    world.sync(&[worker]);
-    while world.look(worker, |tx| {
-        Ok(tx.unfinished_changes(&group)? != [0; 3] || tx.outgoing().has_mail(&MailboxId(group))?)
-    }) {
-        assert!(world.time() < deadline, "{worker:?} still has something unsent");
-        world.sync(&[worker]);
-    }
-}
-
 /// When each write that a worker has made after `since` began, and its mailbox.
 fn writes(world: &World, worker: Worker, since: usize) -> Vec<(Moment, MailboxId)> {
     let write = |event: &Event| match *event {
@@ -85,13 +81,13 @@ fn writes(world: &World, worker: Worker, since: usize) -> Vec<(Moment, MailboxId
 
 #[test]
 fn random_stories_keep_every_requirement() {
-    let summary = run_group_seeds(0..40, |_| {});
+    let summary = run_group_seeds(shifted(0)..shifted(40), |_| {});
     assert!(summary.failures.is_empty(), "{}", summary.failures[0]);
 }
 
 #[test]
 fn a_post_is_saved_by_one_request_with_no_read_of_a_busy_group() {
-    let mut world = World::for_groups(1);
+    let mut world = world(1);
     let (group, [admin, bob]) = team(&mut world, 0);
     world.set_receive(bob, Receive::Manual);
     world.set_online(bob, false);
@@ -107,7 +103,7 @@ fn a_post_is_saved_by_one_request_with_no_read_of_a_busy_group() {
 #[test]
 fn a_post_written_ten_minutes_after_a_removal_is_sealed_for_those_who_stay() {
     for receive in [Receive::Manual, Receive::Poll(DAY)] {
-        let mut world = World::for_groups(2);
+        let mut world = world(2);
         let (group, [admin, bob, carol]) = team(&mut world, 0);
         world.set_receive(bob, receive);
         remove(&mut world, admin, group, carol);
@@ -126,7 +122,7 @@ fn a_post_written_ten_minutes_after_a_removal_is_sealed_for_those_who_stay() {
 
 #[test]
 fn one_leaver_of_5000_costs_the_admin_little_and_housekeeping_holds_up_no_mail() {
-    let mut world = World::for_groups(3);
+    let mut world = world(3);
     let [admin, bob, carol, far] = [(); 4].map(|()| world.add_worker());
     let people: Vec<_> = [bob, carol]
         .map(|worker| world.address(worker))
@@ -180,7 +176,7 @@ fn one_leaver_of_5000_costs_the_admin_little_and_housekeeping_holds_up_no_mail()
 
 #[test]
 fn an_invitation_that_expired_unread_comes_again_and_an_answered_one_does_not() {
-    let mut world = World::for_groups(4);
+    let mut world = world(4);
     let (group, [admin, bob]) = team(&mut world, 0);
     let late = world.add_worker();
     world.set_online(late, false);
@@ -202,7 +198,7 @@ fn an_invitation_that_expired_unread_comes_again_and_an_answered_one_does_not() 
 
 #[test]
 fn groups_past_a_limit_wait_to_be_joined_and_a_restored_device_gets_all_that_were() {
-    let mut world = World::for_groups(5);
+    let mut world = world(5);
     let [stranger, bob] = [(); 2].map(|()| world.add_worker());
     let person = world.address(bob);
     for number in 0..52 {
@@ -245,7 +241,7 @@ fn a_member_holds_their_posts_until_a_removal_that_a_fork_lost_is_made_again() {
 }
 
 fn hold_posts_through_a_fork(seed: u64) {
-    let mut world = World::for_groups(seed);
+    let mut world = world(seed);
     let (group, [ann, unaware, bob, carol]) = team(&mut world, 0);
     let second = world.address(unaware);
     world.command(ann, |tx| tx.add_admins(&group, &[second])).unwrap();
@@ -258,21 +254,21 @@ fn hold_posts_through_a_fork(seed: u64) {
     [ann, bob, carol].into_iter().for_each(|worker| world.set_online(worker, false));
     world.restore_swarms(&backups);
     world.command(unaware, |tx| tx.rename_group(&group, "forked")).unwrap();
-    sync_whole(&mut world, unaware, group);
+    world.sync(&[unaware]);
 
     let row = post(&mut world, bob, group, "not for carol");
     world.sync(&[bob]);
     let reason = world.look(bob, |tx| tx.line(tx.entry(row)?)).reason.unwrap();
     assert!(reason.contains("lost the removal of"), "{reason}");
-    sync_whole(&mut world, ann, group);
-    sync_whole(&mut world, bob, group);
+    world.sync(&[ann]);
+    world.sync(&[bob]);
     world.sync(&[unaware, carol]);
     assert_eq!([unaware, carol].map(|worker| texts(&world, worker, group).len()), [1, 0]);
 }
 
 #[test]
 fn a_fetch_is_not_done_until_a_removal_that_the_swarm_lost_has_been_put_back() {
-    let mut world = World::for_groups(10);
+    let mut world = world(10);
     let (group, [ann, bob, carol]) = team(&mut world, 0);
     let backups = world.back_up_swarms();
     remove(&mut world, ann, group, carol);
@@ -304,7 +300,7 @@ fn a_fetch_is_not_done_until_a_removal_that_the_swarm_lost_has_been_put_back() {
 #[test]
 fn an_admin_who_is_ousted_before_hearing_that_an_addition_was_taken_still_sends_the_invitation() {
     for is_removed in [false, true] {
-        let mut world = World::for_groups(11);
+        let mut world = world(11);
         let (group, [ann, bob]) = team(&mut world, 0);
         let carol = world.add_worker();
         let [first, second, newcomer] = [ann, bob, carol].map(|worker| [world.address(worker)]);
@@ -339,7 +335,7 @@ fn an_admin_who_is_ousted_before_hearing_that_an_addition_was_taken_still_sends_
 
 #[test]
 fn an_invitation_and_the_list_that_takes_it_in_are_each_put_off_at_random() {
-    let mut world = World::for_groups(12);
+    let mut world = world(12);
     let (group, [ann]) = team(&mut world, 0);
     let mut gaps = [Vec::new(), Vec::new()];
     for _ in 0..12 {
@@ -372,7 +368,7 @@ fn an_invitation_and_the_list_that_takes_it_in_are_each_put_off_at_random() {
 
 #[test]
 fn a_leave_holds_though_the_member_had_not_heard_that_they_were_added_again() {
-    let mut world = World::for_groups(9);
+    let mut world = world(9);
     let (group, [admin, bob]) = team(&mut world, 0);
     world.set_online(bob, false);
     let person = world.address(bob);
@@ -389,7 +385,7 @@ fn a_leave_holds_though_the_member_had_not_heard_that_they_were_added_again() {
 
 #[test]
 fn a_list_of_groups_that_a_swarm_lost_is_put_back_at_the_next_sync() {
-    let mut world = World::for_groups(8);
+    let mut world = world(8);
     let backups = world.back_up_swarms();
     let (_, [admin, bob]) = team(&mut world, 0);
     [admin, bob].into_iter().for_each(|worker| world.set_online(worker, false));
@@ -402,7 +398,7 @@ fn a_list_of_groups_that_a_swarm_lost_is_put_back_at_the_next_sync() {
 
 #[test]
 fn a_strangers_mail_is_a_request_until_they_are_added_and_unheard_in_groups_too_while_blocked() {
-    let mut world = World::for_groups(7);
+    let mut world = world(7);
     let (group, [alice, bob]) = team(&mut world, 0);
     let [sender, reader] = [alice, bob].map(|worker| world.address(worker));
     let say = |world: &mut World, text| {

@@ -1,0 +1,149 @@
+//! A device's own changes, from when they are queued until each is in force, rejected, or given up by its author.
+
+use std::collections::BTreeSet;
+
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+
+use super::{Context, Effect, Tracker};
+use crate::review::Review;
+use crate::{Cause, Group, Intent, IntentId, Outcome, Question, Rejection, Wish};
+
+/// What only the worker can decide about a group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decisions {
+    /// What they have yet to answer, in order.
+    pub questions: Vec<Question>,
+    /// Whether they have agreed that the leave which is under way may close the group.
+    pub may_close: bool,
+}
+
+impl Decisions {
+    /// The first removal that has failed. Posts are held behind it.
+    pub fn failed_removal(&self) -> Option<&Question> {
+        self.questions.iter().find(|question| matches!(question.wish, Wish::Remove(_)))
+    }
+
+    /// Forgets what the worker's `later` wish answers.
+    pub fn supersede(&mut self, later: &Wish) {
+        self.questions.retain_mut(|Question { wish, .. }| match (&*wish, later) {
+            (Wish::Add(_), Wish::Add(_))
+            | (Wish::Remove(_), Wish::Add(_))
+            | (Wish::Promote(_) | Wish::Demote(_), Wish::Promote(_) | Wish::Demote(_))
+            | (Wish::Add(_) | Wish::Remove(_) | Wish::Promote(_) | Wish::Demote(_), Wish::Remove(_)) => {
+                wish.strike(later.people());
+                !wish.people().is_empty()
+            }
+            (Wish::Rename(_), Wish::Rename(_)) => false,
+            _ => true,
+        });
+    }
+}
+
+impl Tracker {
+    /// Queues a change. It is judged by the record that is in force after this moment.
+    pub fn want(&mut self, cx: &mut Context<impl CryptoRng>, id: IntentId, wish: Wish) {
+        let is_first_removal = matches!(wish, Wish::Remove(_))
+            && cx
+                .archive
+                .wishes()
+                .all(|other| !matches!(other, Wish::Remove(_)) && !other.shares_people(&wish));
+        let can_be_small = self.view.as_ref().is_some_and(|view| !view.state.needs_renewal);
+        if is_first_removal && can_be_small {
+            // A large change starts again behind it.
+            self.upload.take_if(|upload| upload.carried.is_some() && upload.piece > 0);
+        }
+        cx.decisions.supersede(&wish);
+        cx.archive.intents.push(Intent { id, made_at: cx.archive.held.id().number, wish });
+        self.count_intents(cx);
+        self.doubt();
+    }
+
+    /// Takes out every question, so that posts no longer wait for a removal among them.
+    pub fn take_questions(&mut self, cx: &mut Context<impl CryptoRng>) -> Vec<Question> {
+        let questions = std::mem::take(&mut cx.decisions.questions);
+        self.count_intents(cx);
+        questions
+    }
+
+    /// Keeps posts held if a repair has lost the removal that they waited for. It comes before every other step.
+    pub fn check_removal(&mut self, cx: &mut Context<impl CryptoRng>) {
+        if self.is_removing && !cx.has_removal() {
+            cx.hold(Question { wish: Wish::Remove(Vec::new()), made_at: 0, cause: Cause::Forgotten });
+        }
+    }
+
+    pub(super) fn count_intents(&mut self, cx: &Context<impl CryptoRng>) {
+        (self.intents, self.is_removing) = (cx.archive.intents.len() as u32, cx.has_removal());
+    }
+
+    /// Ends the intents of this device's record `number`. Those behind them were made knowing of it.
+    pub(super) fn settle_attempt(
+        &mut self,
+        cx: &mut Context<impl CryptoRng>,
+        group: Option<&Group>,
+        number: u32,
+        outcomes: &[Outcome],
+    ) {
+        self.settle(cx, group, outcomes);
+        let behind = cx.archive.intents.iter_mut().filter(|intent| intent.made_at + 1 == number);
+        behind.for_each(|intent| intent.made_at = number);
+    }
+
+    /// Ends the intents that are in `outcomes`, and invites whom they added.
+    pub(super) fn settle(
+        &mut self,
+        cx: &mut Context<impl CryptoRng>,
+        group: Option<&Group>,
+        outcomes: &[Outcome],
+    ) {
+        for (id, outcome) in outcomes {
+            let Some(place) = cx.archive.intents.iter().position(|intent| intent.id == *id) else { continue };
+            let Intent { wish, made_at, .. } = cx.archive.intents.remove(place);
+            match (outcome, wish) {
+                (Ok(()), Wish::Add(people)) => match group.and_then(Group::roster) {
+                    Some(roster) => {
+                        let people = BTreeSet::from_iter(people);
+                        let seated = roster.into_iter().filter(|(person, _)| people.contains(person));
+                        cx.effects.extend(seated.map(|(person, seat)| Effect::Invite(person, seat)));
+                    }
+                    None => cx.effects.push(Effect::Rejected(Rejection::NotAdmin)),
+                },
+                // Another admin will see to a release, and a leaver's seat shows what became of their own.
+                (Ok(()), _) | (_, Wish::Release(..) | Wish::Close(..)) => {}
+                (Err(rejection), wish) => {
+                    cx.effects.push(Effect::Rejected(*rejection));
+                    if matches!(&wish, Wish::Remove(people) if !people.is_empty()) {
+                        cx.decisions.questions.push(Question {
+                            wish,
+                            made_at,
+                            cause: Cause::Rejected(*rejection),
+                        });
+                    }
+                }
+            }
+        }
+        self.review_questions(cx, group);
+    }
+
+    /// Drops what others have meanwhile brought about.
+    pub(super) fn review_questions(&mut self, cx: &mut Context<impl CryptoRng>, group: Option<&Group>) {
+        if let Some(group) = group.filter(|_| !cx.decisions.questions.is_empty()) {
+            let (review, asked) = (Review::new(group, &[]), std::mem::take(&mut cx.decisions.questions));
+            cx.decisions.questions.extend(asked.into_iter().filter_map(|one| review.what_is_left(one)));
+        }
+        self.count_intents(cx);
+    }
+}
+
+impl<R> Context<'_, R> {
+    pub(super) fn hold(&mut self, question: Question) {
+        self.effects.push(Effect::Held(question.clone()));
+        self.decisions.questions.push(question);
+    }
+
+    fn has_removal(&self) -> bool {
+        self.archive.wishes().any(|wish| matches!(wish, Wish::Remove(_)))
+            || self.decisions.failed_removal().is_some()
+    }
+}

@@ -1,0 +1,144 @@
+//! All that a device still owes besides messages. The field names are its JSON.
+
+use data_encoding::HEXLOWER;
+use serde::Serialize;
+use swarmpost_base::{MailboxId, PublicKey};
+use swarmpost_envelope::Address;
+use swarmpost_group::Question;
+use swarmpost_group::tracker::Standing;
+
+use super::{Groups, Kept};
+use crate::{Result, Tx};
+
+/// One piece of work that waits on this device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Owed {
+    /// The group's key, as in [`crate::social::Conversation::key`]. The list of groups has none.
+    pub key: Option<String>,
+    /// The group's name.
+    pub group: Option<String>,
+    /// What it is.
+    pub kind: OwedKind,
+    /// Whether it waits for the worker's answer, and not for the network.
+    pub held: bool,
+    /// How many it stands for: one, or that many invitations or notices.
+    pub count: u64,
+    /// The addresses of those whom it is about.
+    pub people: Vec<String>,
+    /// All that in words. It holds names: escape it before showing it.
+    pub text: String,
+}
+
+/// See [`Owed`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OwedKind {
+    /// A change to a group that is not in force.
+    Change,
+    /// Invitations that are not saved. Until one is, that person does not know of the group.
+    Invitations,
+    /// Word of a leave, or answers to invitations.
+    Notices,
+    /// Finding the worker's groups, or recording them so that the recovery phrase finds them.
+    List,
+}
+
+impl Tx<'_> {
+    /// What is owed for one group, or for all. The worker's list of groups belongs to each.
+    pub fn owed(&self, only: Option<&PublicKey>) -> Result<Vec<Owed>> {
+        let (groups, mut all) = (self.groups(), Vec::new());
+        let keys = match only {
+            Some(key) => vec![*key],
+            None => self.group_conversations()?.into_iter().map(|(key, _)| key).collect(),
+        };
+        for key in keys {
+            let group = self.about(&key)?.and_then(|about| about.name);
+            let mut add = |kind, held, count, people: &[Address], text| {
+                let people = people.iter().map(|person| self.address_text(person)).collect::<Result<_>>()?;
+                all.push(Owed {
+                    key: Some(HEXLOWER.encode(&key.0)),
+                    group: group.clone(),
+                    kind,
+                    held,
+                    count,
+                    people,
+                    text,
+                });
+                Ok::<_, crate::Error>(())
+            };
+            if let Some(kept) = groups.get(&key)? {
+                for question in groups.open_questions(&kept, groups.decisions(&key)?.questions)? {
+                    add(OwedKind::Change, true, 1, question.wish.people(), self.question_text(&question)?)?;
+                }
+                if kept.tracker.changes_waiting() > 0 {
+                    for wish in groups.archive(&key)?.wishes() {
+                        match wish.people() == [self.identity().address()] && kept.tracker.is_founding() {
+                            true => add(OwedKind::Change, false, 1, &[], "making the group".to_owned())?,
+                            false => add(OwedKind::Change, false, 1, wish.people(), self.wish_text(wish)?)?,
+                        }
+                    }
+                }
+                if kept.tracker.is_leave_waiting() {
+                    add(OwedKind::Change, false, 1, &[], "leaving".to_owned())?;
+                }
+            }
+            let (mut invited, mut others) = (Vec::new(), 0);
+            for place in self.db.groups().unsent_notices_of(&key)? {
+                match groups.invitee(place)?.filter(|person| *person != self.identity().address()) {
+                    Some(person) => invited.push(person),
+                    None => others += 1,
+                }
+            }
+            if !invited.is_empty() {
+                let text = format!("inviting {}", self.names_text(&invited, 0)?);
+                add(OwedKind::Invitations, false, invited.len() as u64, &invited, text)?;
+            }
+            if others > 0 {
+                add(
+                    OwedKind::Notices,
+                    false,
+                    others,
+                    &[],
+                    "telling its admins, or your other devices".to_owned(),
+                )?;
+            }
+        }
+        if groups.is_list_owed()? {
+            let text = "bringing your list of groups up to date".to_owned();
+            all.push(Owed {
+                key: None,
+                group: None,
+                kind: OwedKind::List,
+                held: false,
+                count: 1,
+                people: Vec::new(),
+                text,
+            });
+        }
+        Ok(all)
+    }
+
+    /// The sums of [`Owed::count`] for what is not held, and for what is, without opening any of it.
+    pub fn owed_counts(&self) -> Result<[u64; 2]> {
+        let (groups, mut decisions) = (self.groups(), self.groups().all_decisions()?);
+        let (mut queued, mut held) =
+            (self.db.groups().unsent_notices(None)?.0 + u64::from(groups.is_list_owed()?), 0);
+        for kept in groups.all()? {
+            queued += u64::from(kept.tracker.changes_waiting());
+            let questions = decisions.remove(&kept.key()).unwrap_or_default().questions;
+            held += groups.open_questions(&kept, questions)?.len() as u64;
+        }
+        Ok([queued, held])
+    }
+}
+
+impl Groups<'_> {
+    /// Somebody who is out of a group need answer only if their posts hang on it.
+    fn open_questions(self, kept: &Kept, mut questions: Vec<Question>) -> Result<Vec<Question>> {
+        let is_out = kept.tracker.standing != Standing::Member;
+        if is_out && !questions.is_empty() && !self.0.outgoing().has_mail(&MailboxId(kept.key()))? {
+            questions.clear();
+        }
+        Ok(questions)
+    }
+}

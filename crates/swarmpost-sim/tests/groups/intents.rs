@@ -1,0 +1,213 @@
+//! Changes that were made on old news, and posts behind removals that fail.
+
+use swarmpost_client::social::Leaving;
+
+use super::*;
+
+type Change = fn(&Tx, &PublicKey, &[Address]) -> Result<(), Error>;
+const ADD: Change = |tx, group, people| tx.add_members(group, people);
+const REMOVE: Change = |tx, group, people| tx.remove_members(group, people);
+const PROMOTE: Change = |tx, group, people| tx.add_admins(group, people);
+const DEMOTE: Change = |tx, group, people| tx.remove_admins(group, people);
+
+fn queue(world: &mut World, admin: Worker, change: Change, group: PublicKey, whom: &[Worker]) {
+    let people = Vec::from_iter(whom.iter().map(|&worker| world.address(worker)));
+    world.command(admin, |tx| change(tx, &group, &people)).unwrap();
+}
+
+fn make(world: &mut World, admin: Worker, change: Change, group: PublicKey, whom: Worker) {
+    queue(world, admin, change, group, &[whom]);
+    world.sync(&[admin]);
+}
+
+/// A team whose first two are admins. The first is offline.
+fn two_admins(seed: u64) -> (World, PublicKey, [Worker; 4]) {
+    let mut world = world(seed);
+    let (group, workers) = team::<4>(&mut world, 0);
+    let [ann, bob, ..] = workers;
+    make(&mut world, ann, PROMOTE, group, bob);
+    world.sync(&workers);
+    world.set_online(ann, false);
+    (world, group, workers)
+}
+
+fn summary(world: &World, worker: Worker) -> GroupSummary {
+    summaries(world, worker).remove(0)
+}
+
+#[test]
+fn a_stale_addition_brings_nobody_back_until_it_is_confirmed_and_adds_the_others_at_once() {
+    let (mut world, group, [ann, bob, carol, _]) = two_admins(20);
+    let newcomer = world.add_worker();
+    queue(&mut world, ann, ADD, group, &[carol, newcomer]);
+    make(&mut world, bob, REMOVE, group, carol);
+    post(&mut world, bob, group, "while carol is out");
+    world.sync(&[bob]);
+    world.sync(&[ann]);
+    world.sync(&[carol, newcomer]);
+    assert_eq!([carol, newcomer].map(|worker| texts(&world, worker, group).len()), [0, 1]);
+    let question = summary(&world, ann).questions.remove(0);
+    assert!(
+        question
+            .starts_with(&format!("adding {}", world.look(ann, |tx| tx.address_text(&world.address(carol)))))
+    );
+
+    world.command(ann, |tx| tx.confirm_changes(&group)).unwrap();
+    world.sync(&[ann]);
+    world.sync(&[carol]);
+    assert_eq!((summary(&world, carol).state, summary(&world, ann).questions.len()), (Membership::Active, 0));
+}
+
+#[test]
+fn no_stale_change_undoes_a_later_one_of_any_kind() {
+    // What Ann queues about Carol, what Bob then does to her, and whether she must end as a member and as an admin.
+    type Case<'a> = (&'a [Change], Change, &'a [Change], [bool; 2]);
+    let cases: [Case; 5] = [
+        (&[], PROMOTE, &[PROMOTE, DEMOTE], [true, false]),
+        (&[], PROMOTE, &[REMOVE, ADD], [true, false]),
+        (&[], REMOVE, &[REMOVE, ADD], [true, false]),
+        (&[], REMOVE, &[PROMOTE], [true, true]),
+        (&[PROMOTE], DEMOTE, &[DEMOTE, PROMOTE], [true, true]),
+    ];
+    for (seed, (before, stale, later, wanted)) in (21..).zip(cases) {
+        let (mut world, group, [ann, bob, carol, _]) = two_admins(seed);
+        before.iter().for_each(|&change| make(&mut world, ann, change, group, carol));
+        world.sync(&[bob]);
+        world.set_online(ann, false);
+        queue(&mut world, ann, stale, group, &[carol]);
+        let backup = world.back_up_home(ann);
+        later.iter().for_each(|&change| make(&mut world, bob, change, group, carol));
+        for device in [ann, world.restore_home(&backup)] {
+            world.sync(&[device]);
+            let lists = world.look(device, |tx| Ok([tx.members(&group, 9)?, tx.admins(&group)?]));
+            assert_eq!(lists.map(|list| list.contains(&world.address(carol))), wanted, "{seed}");
+            assert_eq!(summary(&world, device).questions.len(), 1, "{seed}");
+        }
+    }
+}
+
+#[test]
+fn nothing_is_asked_about_ones_own_changes_or_what_is_so_already() {
+    let (mut world, group, [ann, bob, carol, dan]) = two_admins(26);
+    for change in [PROMOTE, DEMOTE, REMOVE, ADD].repeat(20) {
+        queue(&mut world, ann, change, group, &[carol]);
+    }
+    queue(&mut world, ann, REMOVE, group, &[dan]);
+    post(&mut world, ann, group, "behind it");
+    make(&mut world, bob, REMOVE, group, dan);
+    world.sync(&[ann]);
+    world.sync(&[carol]);
+    assert_eq!((world.look(ann, |tx| tx.owed(None)), texts(&world, carol, group).len()), (Vec::new(), 1));
+}
+
+#[test]
+fn a_removal_waits_for_neither_a_question_nor_a_large_change() {
+    let (mut world, group, [ann, bob, carol, dan]) = two_admins(27);
+    queue(&mut world, ann, ADD, group, &[carol]);
+    make(&mut world, bob, REMOVE, group, carol);
+    world.command(ann, |tx| tx.add_members(&group, &Vec::from_iter(strangers(3000)))).unwrap();
+    world.set_profile(ann, Profile::GEO);
+    world.set_online(ann, true);
+    let sent = world.traffic(ann).up_bytes;
+    world
+        .wait_for("the upload", Duration::from_secs(60), |world| world.traffic(ann).up_bytes > sent + 80_000);
+    queue(&mut world, ann, REMOVE, group, &[dan]);
+    world.wait_for("a change", Duration::from_secs(60), |world| summary(world, bob).member_count != 3);
+    assert_eq!((summary(&world, bob).member_count, summary(&world, ann).questions.len()), (2, 1));
+}
+
+#[test]
+fn a_post_behind_a_removal_that_fails_is_held_until_its_author_answers_or_the_person_is_out() {
+    for (seed, ousting) in [(28, DEMOTE), (29, REMOVE), (30, DEMOTE)] {
+        let (mut world, group, [ann, bob, carol, dan]) = two_admins(seed);
+        queue(&mut world, ann, REMOVE, group, &[carol]);
+        let row = post(&mut world, ann, group, "not for carol");
+        make(&mut world, bob, ousting, group, ann);
+        world.sync(&[ann]);
+        make(&mut world, bob, ADD, group, ann);
+        world.sync(&[ann]);
+        world.sync(&[carol]);
+        let reason = world.look(ann, |tx| tx.line(tx.entry(row)?)).reason.unwrap();
+        assert!(texts(&world, carol, group).is_empty() && reason.contains("removing"), "{reason}");
+
+        let is_given_up = seed == 30;
+        match is_given_up {
+            true => world.command(ann, |tx| tx.cancel_changes(&group)).unwrap(),
+            false => make(&mut world, bob, REMOVE, group, carol),
+        }
+        world.sync(&[ann]);
+        world.sync(&[carol, dan]);
+        assert_eq!([carol, dan].map(|worker| texts(&world, worker, group).len()), [is_given_up.into(), 1]);
+    }
+}
+
+#[test]
+fn a_post_stays_held_when_damage_has_lost_the_removal_before_it() {
+    let (mut world, group, [ann, _, carol, _]) = two_admins(31);
+    queue(&mut world, ann, REMOVE, group, &[carol]);
+    post(&mut world, ann, group, "not for carol");
+    world.engine(ann).store().database().connection().execute("DELETE FROM group_archives", []).unwrap();
+    world.sync(&[ann]);
+    world.sync(&[carol]);
+    assert!(texts(&world, carol, group).is_empty() && summary(&world, ann).questions.len() == 1);
+    make(&mut world, ann, REMOVE, group, carol);
+    assert!(world.look(ann, |tx| tx.outbox_rows()).is_empty());
+}
+
+#[test]
+fn of_two_admins_who_each_leave_the_second_stays_and_is_asked() {
+    let (mut world, group, [ann, bob, carol, _]) = two_admins(32);
+    let other_device = world.restore_from_phrase(ann);
+    world.sync(&[other_device]);
+    [ann, bob].into_iter().for_each(|admin| world.command(admin, |tx| tx.leave_group(&group)).unwrap());
+    for worker in [bob, ann, other_device, carol] {
+        world.sync(&[worker]);
+    }
+    assert_eq!(
+        [ann, other_device, carol].map(|worker| summary(&world, worker).state),
+        [Membership::Active; 3]
+    );
+    assert!(summary(&world, ann).questions[0].contains("would close it"));
+
+    world.command(ann, |tx| tx.confirm_changes(&group)).unwrap();
+    world.sync(&[ann]);
+    world.sync(&[carol]);
+    assert_eq!(summary(&world, carol).state, Membership::Closed);
+}
+
+#[test]
+fn what_leaving_would_do_reckons_with_the_changes_that_wait() {
+    let (mut world, group, [ann, bob, carol, dan]) = two_admins(35);
+    assert_eq!([ann, dan].map(|worker| summary(&world, worker).leaving), [Leaving::Leaves; 2]);
+    queue(&mut world, ann, DEMOTE, group, &[bob]);
+    assert_eq!(summary(&world, ann).leaving, Leaving::Closes);
+    let refusal = world.command(ann, |tx| tx.leave_group(&group));
+    assert!(matches!(refusal, Err(Error::Input(InputError::WouldClose))));
+    queue(&mut world, ann, PROMOTE, group, &[carol]);
+    assert_eq!(summary(&world, ann).leaving, Leaving::Leaves);
+    world.command(ann, |tx| tx.leave_group(&group)).unwrap();
+    world.sync(&[ann]);
+    world.sync(&[dan]);
+    assert_eq!(world.look(dan, |tx| tx.admins(&group)), [world.address(carol)]);
+}
+
+#[test]
+fn a_name_shows_only_once_it_is_in_force_and_a_stale_one_is_held() {
+    let (mut world, group, [ann, bob, ..]) = two_admins(36);
+    let name = |world: &World| world.look(ann, |tx| tx.conversations()).remove(0).name.unwrap();
+    world.command(ann, |tx| tx.rename_group(&group, "stale")).unwrap();
+    assert_eq!(name(&world), "team");
+    world.command(bob, |tx| tx.rename_group(&group, "later")).unwrap();
+    world.sync(&[bob]);
+    world.sync(&[ann]);
+    assert_eq!((name(&world), summary(&world, ann).questions.len()), ("later".into(), 1));
+    world.command(ann, |tx| tx.confirm_changes(&group)).unwrap();
+    world.sync(&[ann]);
+    assert_eq!(name(&world), "stale");
+
+    world.set_online(ann, false);
+    world.command(ann, |tx| tx.rename_group(&group, "rejected")).unwrap();
+    make(&mut world, bob, DEMOTE, group, ann);
+    world.sync(&[ann]);
+    assert_eq!(name(&world), "stale");
+}

@@ -1,0 +1,91 @@
+//! Work that waits is shown, and is not called done before it is.
+
+use swarmpost_client::social::{OwedKind, TaskName};
+
+use super::*;
+
+#[test]
+fn all_that_is_owed_is_listed_and_counted_until_it_is_done() {
+    let mut world = world(40);
+    let (group, [admin, bob]) = team(&mut world, 0);
+    let owed = |world: &World| {
+        let (owed, progress) = world.look(admin, |tx| Ok((tx.owed(None)?, tx.progress()?)));
+        assert_eq!(owed.iter().map(|one| one.count).sum::<u64>(), progress.queued);
+        Vec::from_iter(owed.into_iter().map(|one| (one.kind, one.people.len())))
+    };
+    world.set_online(admin, false);
+    let person = world.address(bob);
+    world.command(admin, |tx| tx.remove_members(&group, &[person])).unwrap();
+    world.command(admin, |tx| tx.add_members(&group, &Vec::from_iter(strangers(8)))).unwrap();
+    assert_eq!(owed(&world), [(OwedKind::Change, 1), (OwedKind::Change, 8)]);
+    world.set_online(admin, true);
+    world.wait_for("the changes", Duration::from_secs(10), |world| {
+        summaries(world, admin)[0].changes_waiting == 0
+    });
+    assert_eq!(owed(&world), [(OwedKind::Invitations, 8)]);
+    world.sync(&[admin]);
+    assert_eq!(owed(&world), []);
+}
+
+#[test]
+fn a_restored_device_has_not_synced_while_its_list_of_groups_is_out_of_reach() {
+    let mut world = World::new(shifted(41), Layout { storage: 10, shards: 2, ..World::layout_for_groups() });
+    world.allow_groups();
+    let (bob, down) = loop {
+        let bob = world.add_worker();
+        world.command(bob, |tx| tx.create_group("team")).unwrap();
+        world.sync(&[bob]);
+        world.command(bob, |tx| tx.groups().read_list_again()).unwrap();
+        let list = world.look(bob, |tx| tx.groups().task(TaskName::List)).unwrap().request.mailbox;
+        let map = world.engine(bob).map().map().unwrap();
+        let [lists, own] = [list, world.address(bob).mailbox()].map(|mailbox| map.shard_of(&mailbox));
+        if lists != own {
+            break (bob, map.members(lists).to_vec());
+        }
+    };
+    world.run(Duration::from_secs(5));
+    world.leap(30 * DAY);
+    world.run(Duration::from_secs(5));
+    down.iter().for_each(|&node| world.kill(node));
+
+    let restored = world.restore_from_phrase(bob);
+    world.with_engine(restored, |engine, now| engine.fetch(now.moment));
+    let says_done = |world: &mut World| world.engine(restored).is_fetched().unwrap();
+    assert!(
+        !world.run_until(Duration::from_secs(60), says_done) && !world.engine(restored).is_flushed().unwrap()
+    );
+    assert_eq!(world.look(restored, |tx| tx.owed(None))[0].kind, OwedKind::List);
+    down.iter().for_each(|&node| world.start(node));
+    world.sync(&[restored]);
+    assert_eq!(summaries(&world, restored).len(), 1);
+}
+
+#[test]
+fn a_change_whose_swarm_is_out_of_reach_is_never_called_flushed() {
+    let mut world = world(42);
+    let (group, [admin]) = team(&mut world, 0);
+    let members = world.nodes(NodeRole::Storage);
+    members.iter().for_each(|&node| world.kill(node));
+    world.command(admin, |tx| tx.rename_group(&group, "wells")).unwrap();
+    assert!(!world.run_until(Duration::from_secs(60), |world| world.engine(admin).is_flushed().unwrap()));
+    members.iter().for_each(|&node| world.start(node));
+    world.sync(&[admin]);
+    assert_eq!(world.look(admin, |tx| tx.owed(None)), []);
+}
+
+#[test]
+fn many_refused_invitations_each_back_off_and_a_sync_ends() {
+    let policy = Policy { mailbox_bytes_max: 1, ..Policy::default() };
+    let mut world = World::new(shifted(43), Layout { policy, ..World::layout_for_groups() });
+    world.allow_groups();
+    let admin = world.add_worker();
+    world
+        .command(admin, |tx| tx.add_members(&tx.create_group("team")?, &Vec::from_iter(strangers(100))))
+        .unwrap();
+    world.sync(&[admin]);
+    assert_eq!(world.look(admin, |tx| tx.owed(None))[0].people.len(), 100);
+    let seen = world.events(admin).len();
+    world.run(Duration::from_secs(60));
+    // A full mailbox is left alone for 2 s at least.
+    assert!(writes(&world, admin, seen).len() <= 101 * 30);
+}
