@@ -22,6 +22,7 @@ mod stored;
 mod take;
 #[cfg(test)]
 mod tests;
+mod urgent;
 
 pub use ahead::Ahead;
 pub use budget::{DiskBudget, FREE_BYTES_MIN};

@@ -10,7 +10,7 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { World, launchBrowser, run } from "./world.js";
+import { World, hands, launchBrowser, run } from "./world.js";
 
 const browser = await launchBrowser();
 const world = new World();
@@ -26,29 +26,11 @@ page.on("pageerror", (error) => troubles.push(error.message));
 page.on("request", (request) => request.url().startsWith(url) || troubles.push(`loaded ${request.url()}`));
 await page.goto(url);
 
-/** @param {string} name */
-const button = (name) => page.getByRole("button", { name, exact: true });
-/** @param {string} name */
-const answer = (name) => page.getByRole("alertdialog").getByRole("button", { name, exact: true }).click();
-/** @param {string} text */
-const message = (text) => page.locator(".message", { hasText: text });
+const { button, answer, message, open, write, screenshot } = hands(page);
 /** @param {string} text */
 const footer = (text) => page.locator("footer").getByText(text);
-/** @param {string} name */
-const open = (name) => page.locator("#conversations .name", { hasText: name }).click();
 /** @param {ReturnType<World["worker"]>} worker */
 const fetched = (worker) => worker.run("fetch").map((line) => line.text);
-
-/** @param {string} text */
-async function write(text) {
-  await page.getByRole("textbox", { name: "Message" }).fill(text);
-  await page.keyboard.press("Enter");
-}
-
-/** @param {string} name */
-async function screenshot(name) {
-  if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
-}
 
 async function drawPhoto() {
   const canvas = await browser.newPage({ viewport: { width: 360, height: 170 } });

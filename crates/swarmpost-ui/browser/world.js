@@ -65,6 +65,32 @@ export function run(...args) {
     .map((line) => JSON.parse(line));
 }
 
+/**
+ * What a worker does with a page. With SCREENSHOTS set to a folder, `screenshot` saves a picture there.
+ * @param {import("playwright-core").Page} page
+ */
+export function hands(page) {
+  return {
+    /** @param {string} name */
+    button: (name) => page.getByRole("button", { name, exact: true }),
+    /** @param {string} name */
+    answer: (name) => page.getByRole("alertdialog").getByRole("button", { name, exact: true }).click(),
+    /** @param {string} text */
+    message: (text) => page.locator(".message", { hasText: text }),
+    /** @param {string} name */
+    open: (name) => page.locator("#conversations .name", { hasText: name }).click(),
+    /** @param {string} text */
+    async write(text) {
+      await page.getByRole("textbox", { name: "Message" }).fill(text);
+      await page.keyboard.press("Enter");
+    },
+    /** @param {string} name */
+    async screenshot(name) {
+      if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
+    },
+  };
+}
+
 export function launchBrowser() {
   const onPath = process.env.PATH?.split(delimiter).map((folder) => join(folder, "chromium"));
   const executablePath = process.env.CHROMIUM ?? onPath?.find((path) => existsSync(path));

@@ -65,7 +65,17 @@
  * @property {number} bytes_sent
  * @property {number} bytes_received
  *
+ * @typedef {object} Unqueued A message that is being prepared, waits behind one, or could not be queued.
+ * @property {number} id
+ * @property {string} key
+ * @property {string} text
+ * @property {string | null} file_name
+ * @property {boolean} urgent
+ * @property {boolean} [is_photo]
+ * @property {string | null} problem
+ *
  * @typedef {object} State
+ * @property {Unqueued[]} unqueued
  * @property {number} change
  * @property {string} address
  * @property {boolean} online
@@ -77,12 +87,20 @@
  * @param {string} path
  * @param {RequestInit} [options]
  */
-async function ask(path, options) {
+async function request(path, options) {
   const response = await fetch(`api/${path}`, options).catch(() => {
     throw new Error("Swarmpost has stopped. Run “swarmpost ui” again, and open the link that it prints.");
   });
   if (!response.ok) throw new Error(await response.text(), { cause: response.status });
-  return response.json();
+  return response;
+}
+
+/**
+ * @param {string} path
+ * @param {RequestInit} [options]
+ */
+async function ask(path, options) {
+  return (await request(path, options)).json();
 }
 
 /**
@@ -96,11 +114,11 @@ export function nextState(change) {
 
 /**
  * @param {string} key
- * @param {{limit: number, before?: number}} view
+ * @param {{limit: number, through?: number}} view
  * @returns {Promise<Entry[]>} Oldest first.
  */
-export function history(key, { limit, before }) {
-  return ask(`conversations/${key}?limit=${limit}${before ? `&before=${before}` : ""}`);
+export function history(key, { limit, through }) {
+  return ask(`conversations/${key}?limit=${limit}${through ? `&through=${through}` : ""}`);
 }
 
 /**
@@ -109,6 +127,23 @@ export function history(key, { limit, before }) {
  */
 export function groupEvents(key) {
   return ask(`conversations/${key}/events`);
+}
+
+/**
+ * @param {string} key
+ * @returns {Promise<number[]>} The rows of the urgent messages that have not been seen, oldest first.
+ */
+export function unreadUrgent(key) {
+  return ask(`conversations/${key}/urgent`);
+}
+
+/**
+ * @param {number} id
+ * @param {string} name
+ */
+export async function unqueuedFile(id, name) {
+  const blob = await (await request(`unqueued/${id}`)).blob();
+  return new File([blob], name, { type: blob.type });
 }
 
 /**

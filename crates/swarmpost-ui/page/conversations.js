@@ -12,7 +12,7 @@ const list = find("ul", "conversations");
 const search = find("input", "search");
 
 /**
- * @param {Conversation[]} conversations
+ * @param {(Conversation & {unsent: string | false})[]} conversations
  * @param {string} openKey
  */
 export function showConversations(conversations, openKey) {
@@ -30,8 +30,8 @@ export function showConversations(conversations, openKey) {
       ?.focus();
 }
 
-/** @param {Conversation & {open: boolean}} conversation */
-function draw({ key, name, address, request, blocked, unread, urgent, last, group, open }) {
+/** @param {Conversation & {open: boolean, unsent: string | false}} conversation */
+function draw({ key, name, address, request, blocked, unread, urgent, last, group, open, unsent }) {
   const tags = [group && "group", blocked ? "blocked" : request && "request", urgent && "urgent"];
   const link = make(
     "a",
@@ -45,8 +45,9 @@ function draw({ key, name, address, request, blocked, unread, urgent, last, grou
     make("span", { className: "when" }, last && time(last.written_at)),
     make(
       "span",
-      { className: "preview", dir: "auto" },
-      last ? last.text || (last.file?.name ?? "") : "No messages yet",
+      { className: "preview" },
+      !!unsent && !(open && unsent === "draft") && make("span", { className: "tag warning" }, unsent),
+      make("bdi", {}, last ? last.text || (last.file?.name ?? "") : "No messages yet"),
     ),
     unread > 0 && make("span", { className: "unread", title: "Unread" }, unread < UNREAD_MAX ? `${unread}` : "99+"),
   );

@@ -34,8 +34,8 @@ export function showDialogs(state, open) {
   });
   find("button", "reject").onclick = part;
   find("button", "accept").onclick = () => {
+    openAfresh("new-contact");
     find("textarea", "contact-address").value = group?.admin ?? address ?? "";
-    find("dialog", "new-contact").showModal();
   };
 
   find("h2", "details-title").textContent = nameOr(name, address);
@@ -102,6 +102,16 @@ function drawMembers(state, key, { admins, members, member_count }, isAdmin) {
 }
 
 /**
+ * What was typed in it before was about somebody else.
+ * @param {string} id
+ */
+function openAfresh(id) {
+  const dialog = find("dialog", id);
+  dialog.querySelectorAll("form").forEach((form) => form.reset());
+  dialog.showModal();
+}
+
+/**
  * @param {string} id
  * @param {() => Promise<string | null>} create
  */
@@ -132,6 +142,6 @@ find("button", "copy").onclick = attempt(() => navigator.clipboard.writeText(fin
 
 for (const button of document.querySelectorAll("button")) {
   const { opens, closes } = button.dataset;
-  if (opens) button.onclick = () => find("dialog", opens).showModal();
+  if (opens) button.onclick = () => openAfresh(opens);
   if (closes !== undefined) button.onclick = () => button.closest("dialog")?.close();
 }

@@ -51,17 +51,26 @@ export function showAll(list, items, draw) {
 }
 
 /**
- * Makes an event handler that shows why `work` failed.
+ * The work whose failure is on show. Each failure is a new object.
+ * @type {{work: unknown} | undefined}
+ */
+let failure;
+
+/**
+ * Makes an event handler that shows why `work` failed, until it or something that the worker does next succeeds.
  * @param {() => unknown} work
  * @returns {(event?: Event) => Promise<void>}
  */
 export function attempt(work) {
   return async (event) => {
     if (event?.type === "submit") event.preventDefault();
+    const [problem, before] = [find("p", "problem"), failure];
+    const isRetry = before?.work === work || ["submit", "click", "change"].includes(event?.type ?? "");
     try {
       await work();
+      if (isRetry && failure === before) problem.togglePopover(false);
     } catch (error) {
-      const problem = find("p", "problem");
+      failure = { work };
       // Outside an open dialog, it would be hidden from a screen reader.
       (document.querySelector("dialog[open]") ?? document.body).append(problem);
       problem.textContent = error instanceof Error ? error.message : String(error);

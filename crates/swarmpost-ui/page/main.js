@@ -1,6 +1,7 @@
 // Follows the program's state, and redraws on each change. The open conversation is named in the URL's fragment.
 
 import { nextState } from "./api.js";
+import { withUnsent } from "./composer.js";
 import { showConversations } from "./conversations.js";
 import { showDialogs } from "./dialogs.js";
 import { attempt, find } from "./dom.js";
@@ -17,10 +18,11 @@ let state;
 const draw = attempt(async () => {
   if (!state) return;
   const key = location.hash.slice(1);
-  const open = state.conversations.find((conversation) => conversation.key === key);
+  const conversations = withUnsent(state.conversations, state.unqueued);
+  const open = conversations.find((conversation) => conversation.key === key);
   const unread = state.conversations.filter((conversation) => conversation.unread > 0).length;
   document.title = unread ? `(${unread}) Swarmpost` : "Swarmpost";
-  showConversations(state.conversations, key);
+  showConversations(conversations, key);
   showStatus(state);
   showDialogs(state, open);
   await showThread(open);

@@ -32,7 +32,7 @@ export function drawMessage({ row, from, from_name, text, written_at, state, rea
   const unsent = state === "queued" || state === "unknown" || state === "refused";
   return make(
     "li",
-    { className: `message ${state}${mine ? " mine" : ""}${urgent ? " urgent" : ""}` },
+    { id: `m${row}`, className: `message ${state}${mine ? " mine" : ""}${urgent ? " urgent" : ""}` },
     urgent && make("p", { className: "alarm" }, "Urgent"),
     inGroup && !mine && make("p", { className: "sender", title: from }, make("bdi", {}, nameOr(from_name, from))),
     file && drawFile(row, file),

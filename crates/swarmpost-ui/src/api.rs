@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Multipart, Path, Query, State, multipart::MultipartError};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -10,8 +11,10 @@ use axum::{Json, Router};
 use qrcode::{QrCode, render::svg};
 use serde::{Deserialize, Serialize};
 use swarmpost_client::social::{Conversation, GroupEvent, Line, Progress, parse_key};
-use swarmpost_client::{Client, Error, Message, PHOTO_FILE_BYTES_MAX, Packed, Row, Tx, holds_location};
+use swarmpost_client::{Client, Error, PHOTO_FILE_BYTES_MAX, Row, Tx, holds_location};
 use tokio::sync::watch;
+
+use crate::packing::{Packing, Unqueued};
 
 /// How long a request for the state waits for a change.
 const CHANGE_WAIT: Duration = Duration::from_secs(25);
@@ -25,6 +28,7 @@ const PHOTO_TYPES: [&str; 4] = ["image/jpeg", "image/png", "image/gif", "image/w
 
 struct App {
     client: Client,
+    packing: Arc<Packing>,
     /// Counts the client's changes, so that a page can say which it has seen.
     change: watch::Receiver<u64>,
 }
@@ -34,6 +38,7 @@ type Shared = State<Arc<App>>;
 /// The routes, and the task that must run beside them.
 pub(crate) fn routes(client: Client) -> (Router, impl Future<Output = ()>) {
     let ((counter, change), mut changes) = (watch::channel(0), client.changes());
+    let packing = Packing::new(client.clone(), counter.clone());
     let counting = async move {
         while changes.changed().await.is_ok() {
             counter.send_modify(|count| *count += 1);
@@ -44,12 +49,14 @@ pub(crate) fn routes(client: Client) -> (Router, impl Future<Output = ()>) {
         .route("/api/state", get(state))
         .route("/api/conversations/{key}", get(history).post(send))
         .route("/api/conversations/{key}/events", get(group_events))
+        .route("/api/conversations/{key}/urgent", get(unread_urgent))
+        .route("/api/unqueued/{id}", get(unqueued_file))
         .route("/api/contact-name", get(contact_name))
         .route("/api/actions", post(act))
         .route("/api/files/{row}", get(file))
         .route("/api/files/{row}/preview", get(preview))
         .layer(DefaultBodyLimit::max(PHOTO_FILE_BYTES_MAX + FORM_OVERHEAD_BYTES))
-        .with_state(Arc::new(App { client, change }));
+        .with_state(Arc::new(App { client, packing, change }));
     (router, counting)
 }
 
@@ -65,6 +72,7 @@ struct PageState {
     online: bool,
     progress: Progress,
     conversations: Vec<Conversation>,
+    unqueued: Vec<Unqueued>,
 }
 
 async fn state(State(app): Shared, Query(seen): Query<Seen>) -> Result<Json<PageState>, Failure> {
@@ -72,6 +80,8 @@ async fn state(State(app): Shared, Query(seen): Query<Seen>) -> Result<Json<Page
     // With no change in time the answer is the same state again, which shows the page that the server is alive.
     let _ = tokio::time::timeout(CHANGE_WAIT, change.wait_for(|change| Some(*change) != seen.after)).await;
     let (change, online) = (*change.borrow(), app.client.link().is_some());
+    // Before the store, so that a message which is being queued is in one or the other.
+    let unqueued = app.packing.list();
     app.client.read(|tx| {
         Ok(Json(PageState {
             change,
@@ -79,6 +89,7 @@ async fn state(State(app): Shared, Query(seen): Query<Seen>) -> Result<Json<Page
             online,
             progress: tx.progress()?,
             conversations: tx.conversations()?,
+            unqueued,
         }))
     })
 }
@@ -86,7 +97,8 @@ async fn state(State(app): Shared, Query(seen): Query<Seen>) -> Result<Json<Page
 #[derive(Deserialize)]
 struct View {
     limit: u32,
-    before: Option<Row>,
+    /// The last message to show, if not the latest.
+    through: Option<Row>,
 }
 
 async fn history(
@@ -95,8 +107,11 @@ async fn history(
     Query(view): Query<View>,
 ) -> Result<Json<Vec<Line>>, Failure> {
     let key = parse_key(&key)?;
-    let entries =
-        app.client.read(|tx| tx.history(&key, view.before, view.limit.min(HISTORY_MESSAGES_MAX)))?;
+    let entries = app.client.read(|tx| {
+        let last = view.through.and_then(|row| tx.entry(row).ok()).filter(|last| last.conversation == key);
+        let limit = view.limit.min(HISTORY_MESSAGES_MAX).saturating_sub(last.is_some().into());
+        Ok::<_, Error>(tx.history(&key, view.through, limit)?.into_iter().chain(last).collect::<Vec<_>>())
+    })?;
     let lines = entries.into_iter().map(|entry| {
         let mut line = app.client.read(|tx| tx.line(entry))?;
         if line.text.len() > TEXT_BYTES_MAX {
@@ -112,6 +127,10 @@ async fn group_events(State(app): Shared, Path(key): Path<String>) -> Result<Jso
     Ok(Json(app.client.read(|tx| tx.group_events(&parse_key(&key)?, HISTORY_MESSAGES_MAX))?))
 }
 
+async fn unread_urgent(State(app): Shared, Path(key): Path<String>) -> Result<Json<Vec<Row>>, Failure> {
+    Ok(Json(app.client.read(|tx| tx.unread_urgent(&parse_key(&key)?))?))
+}
+
 #[derive(Deserialize)]
 struct Person {
     address: String,
@@ -124,16 +143,13 @@ async fn contact_name(
     Ok(Json(app.client.read(|tx| tx.name_of(&tx.resolve_person(&person.address)?))?))
 }
 
-async fn send(
-    State(app): Shared,
-    Path(key): Path<String>,
-    mut form: Multipart,
-) -> Result<Json<Row>, Failure> {
-    let (mut message, mut is_photo, mut keep_location) = (Message::default(), false, false);
+/// Once the form is here, the message no longer depends on the page.
+async fn send(State(app): Shared, Path(key): Path<String>, mut form: Multipart) -> Result<Json<()>, Failure> {
+    let (mut message, mut keep_location) = (Unqueued { key, ..Unqueued::default() }, false);
     while let Some(field) = form.next_field().await? {
         match field.name() {
             Some(name @ ("file" | "photo")) => {
-                is_photo = name == "photo";
+                message.is_photo = name == "photo";
                 message.file_name = Some(field.file_name().unwrap_or("file").to_owned());
                 message.data = field.bytes().await?;
             }
@@ -142,23 +158,18 @@ async fn send(
             _ => message.text = field.text().await?,
         }
     }
-    let packed = blocking(move || {
-        if is_photo {
-            let photo =
-                Message::photo(&message.file_name.unwrap_or_default(), &message.data).map_err(|error| {
-                    Failure(
-                        StatusCode::BAD_REQUEST,
-                        format!("Not sent: {error}. “Original” sends it as it is."),
-                    )
-                })?;
-            message = Message { text: message.text, urgent: message.urgent, ..photo };
-        } else if !keep_location && holds_location(&message.data) {
+    let accept = move || {
+        if !message.is_photo && !keep_location && holds_location(&message.data) {
             return Err(Failure(StatusCode::CONFLICT, "This picture says where it was taken.".to_owned()));
         }
-        Ok(Packed::new(&message).map_err(Error::from)?)
-    });
-    let packed = packed.await?;
-    Ok(Json(app.client.write(|tx| tx.post_packed(&parse_key(&key)?, packed, None))?))
+        app.packing.accept(message)
+    };
+    blocking(accept).await.map(Json)
+}
+
+async fn unqueued_file(State(app): Shared, Path(id): Path<u64>) -> Result<Response, Failure> {
+    let message = app.packing.list().into_iter().find(|one| one.id == id).ok_or(Error::NoMessage)?;
+    Ok(attachment(message.data))
 }
 
 #[derive(Deserialize)]
@@ -208,6 +219,12 @@ enum Action {
         key: String,
         row: Row,
     },
+    MarkSeen {
+        row: Row,
+    },
+    Discard {
+        id: u64,
+    },
     Cancel {
         row: Row,
     },
@@ -224,7 +241,15 @@ enum Action {
 
 /// Answers with the conversation that the action made, if any.
 async fn act(State(app): Shared, Json(action): Json<Action>) -> Result<Json<Option<String>>, Failure> {
-    let made = app.client.write(|tx| perform(tx, action))?;
+    let made = blocking(move || {
+        match action {
+            Action::Discard { id } => app.packing.discard(id),
+            Action::Delete { row } => app.client.remove_copies(&[row])?,
+            _ => {}
+        }
+        Ok(app.client.write(|tx| perform(tx, action))?)
+    });
+    let made = made.await?;
     Ok(Json(made.map(|key| data_encoding::HEXLOWER.encode(&key.0))))
 }
 
@@ -253,7 +278,9 @@ fn perform(tx: &Tx, action: Action) -> Result<Option<swarmpost_base::PublicKey>,
             tx.remove_members(&parse_key(&key)?, &[tx.resolve_person(&member)?])?
         }
         Action::LeaveGroup { key } => tx.leave_group(&parse_key(&key)?)?,
-        Action::MarkRead { key, row } => tx.mark_read(&parse_key(&key)?, row)?,
+        Action::MarkRead { key, row } => tx.mark_read_but_urgent(&parse_key(&key)?, row)?,
+        Action::MarkSeen { row } => tx.mark_one_read(row)?,
+        Action::Discard { .. } => {}
         Action::Cancel { row } => drop(tx.withdraw(row)?),
         Action::Delete { row } => tx.delete(row)?,
         Action::Download { row } => tx.request_attachment(row)?,
@@ -262,12 +289,15 @@ fn perform(tx: &Tx, action: Action) -> Result<Option<swarmpost_base::PublicKey>,
     Ok(None)
 }
 
-/// A file's type is judged by its bytes, and opening its link always saves it, so it can never become a page here.
 async fn file(State(app): Shared, Path(row): Path<Row>) -> Result<Response, Failure> {
-    let data = blocking(move || Ok(app.client.content(row)?)).await?.data;
+    Ok(attachment(blocking(move || Ok(app.client.content(row)?)).await?.data))
+}
+
+/// A file's type is judged by its bytes, and opening its link always saves it, so it can never become a page here.
+fn attachment(data: Bytes) -> Response {
     let photo = infer::get(&data).map(|kind| kind.mime_type()).filter(|kind| PHOTO_TYPES.contains(kind));
     let kind = photo.unwrap_or("application/octet-stream");
-    Ok(([(header::CONTENT_TYPE, kind), (header::CONTENT_DISPOSITION, "attachment")], data).into_response())
+    ([(header::CONTENT_TYPE, kind), (header::CONTENT_DISPOSITION, "attachment")], data).into_response()
 }
 
 async fn preview(State(app): Shared, Path(row): Path<Row>) -> Result<Response, Failure> {
@@ -291,7 +321,7 @@ async fn address_code(State(app): Shared) -> Result<Response, Failure> {
 }
 
 /// Why a request failed, in words that the page shows as they are.
-struct Failure(StatusCode, String);
+pub(crate) struct Failure(pub StatusCode, pub String);
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {

@@ -4,11 +4,12 @@ use axum::{Router, http::header, routing::get};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 12] = [
+const FILES: [(&str, &str, &str); 14] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
     ("/api.js", SCRIPT, include_str!("../page/api.js")),
+    ("/composer.js", SCRIPT, include_str!("../page/composer.js")),
     ("/conversations.js", SCRIPT, include_str!("../page/conversations.js")),
     ("/dialogs.js", SCRIPT, include_str!("../page/dialogs.js")),
     ("/dom.js", SCRIPT, include_str!("../page/dom.js")),
@@ -17,6 +18,7 @@ const FILES: [(&str, &str, &str); 12] = [
     ("/message.js", SCRIPT, include_str!("../page/message.js")),
     ("/status.js", SCRIPT, include_str!("../page/status.js")),
     ("/thread.js", SCRIPT, include_str!("../page/thread.js")),
+    ("/urgent.js", SCRIPT, include_str!("../page/urgent.js")),
 ];
 
 pub(crate) fn routes() -> Router {

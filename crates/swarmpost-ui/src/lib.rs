@@ -6,6 +6,7 @@
 mod api;
 mod assets;
 mod gate;
+mod packing;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};

@@ -1,0 +1,201 @@
+// What the page does when things go wrong or come at a bad moment. Each test has a worker of its own.
+
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+
+import { World, hands, launchBrowser } from "./world.js";
+
+const browser = await launchBrowser();
+const world = new World();
+after(() => browser.close().finally(() => world.end()));
+world.up();
+
+let workers = 0;
+const newWorker = () => world.worker(`worker${++workers}`);
+
+/**
+ * A worker with the page open, and their contact Amina.
+ * @param {import("node:test").TestContext} context
+ */
+async function start(context) {
+  const [me, amina] = [newWorker(), newWorker()];
+  me.run("contact", "add", "Amina", amina.address);
+  amina.run("contact", "add", "Me", me.address);
+  const page = await browser.newPage({ viewport: { width: 1100, height: 760 } });
+  /** @type {string[]} */
+  const errors = [];
+  page.on("pageerror", (error) => errors.push(error.message));
+  context.after(() => page.close().then(() => assert.deepEqual(errors, [])));
+  await page.goto(await world.serve(me.home));
+  return { me, amina, page, ...hands(page) };
+}
+
+/**
+ * @param {string} name
+ * @param {string | Buffer} data
+ */
+function file(name, data) {
+  writeFileSync(join(world.folder, name), data);
+  return join(world.folder, name);
+}
+
+/** A picture that takes a while to scale. */
+async function largePhoto() {
+  const page = await browser.newPage();
+  const url = await page.evaluate(() => {
+    const canvas = Object.assign(document.createElement("canvas"), { width: 7000, height: 5000 });
+    const pen = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+    for (let dot = 0; dot < 200_000; dot++) {
+      pen.fillStyle = `hsl(${dot} 60% 50%)`;
+      pen.fillRect((dot * 7919) % 7000, (dot * 3571) % 4999, 20, 20);
+    }
+    return canvas.toDataURL("image/jpeg", 0.9);
+  });
+  await page.close();
+  return file("field.jpg", Buffer.from(url.split(",")[1], "base64"));
+}
+
+test("no name hides a tag", async (context) => {
+  const { me, amina, page, screenshot } = await start(context);
+  const stranger = newWorker();
+  stranger.run("group", "create", `Amina${" .".repeat(21)}`, me.address, "--wait");
+  amina.run("group", "create", "W".repeat(48), me.address, "--wait");
+  amina.run("send", "W".repeat(48), "Flood", "--urgent", "--wait");
+  for (const width of [1100, 360]) {
+    await page.setViewportSize({ width, height: 700 });
+    for (const name of ["group", "request", "urgent"]) {
+      const tag = page.locator("nav .tag", { hasText: name }).first();
+      const isWhole = await tag.evaluate((tag) => {
+        const { right, top, height } = tag.getBoundingClientRect();
+        return document.elementFromPoint(right - 4, top + height / 2) === tag;
+      });
+      assert.ok(isWhole, name);
+    }
+    await screenshot(`tags-${width}`);
+  }
+});
+
+test("an urgent mark stays until its message has been on screen", async (context) => {
+  const { me, amina, page, button, message, open, screenshot } = await start(context);
+  // One is on an earlier page, and one on this page but scrolled out of sight.
+  for (const [text, more] of /** @type {const} */ ([
+    ["The bridge is down.", 25],
+    ["The ford is closed.", 30],
+  ])) {
+    amina.run("send", "Me", text, "--urgent", "--wait");
+    for (let number = 0; number < more; number++) amina.run("send", "Me", `${text.length}/${number}`, "--timeout", "0");
+    amina.run("sync");
+  }
+  await page.locator("nav .unread", { hasText: "57" }).waitFor();
+  await open("Amina");
+  await message("19/29").waitFor();
+  await setTimeout(1500);
+  const isUrgent = () => me.run("history")[0].urgent;
+  assert.ok(isUrgent());
+  await page.getByText("2 urgent messages that you have not seen").waitFor();
+  await screenshot("unseen");
+  await button("Show").click();
+  await page.locator("nav .unread", { hasText: /^1$/ }).waitFor();
+  await screenshot("seen");
+  await button("Show").click();
+  await page.locator("nav .tag", { hasText: "urgent" }).waitFor({ state: "detached" });
+  assert.ok(!isUrgent());
+});
+
+test("a photo shows while it is prepared, and a reload loses neither it nor the text behind it", async (context) => {
+  const { amina, page, message, open, write, screenshot } = await start(context);
+  await open("Amina");
+  await page.locator("#file").setInputFiles(await largePhoto());
+  const accepted = page.waitForResponse((response) => /conversations\/\w+$/.test(response.url()));
+  await write("The north field");
+  await page.locator(".unqueued", { hasText: "field.jpg" }).first().waitFor();
+  await accepted;
+  const behind = page.waitForResponse((response) => /conversations\/\w+$/.test(response.url()));
+  await write("See the photo");
+  await behind;
+  await screenshot("preparing");
+  await page.reload();
+  await message("The north field").getByText("Saved").waitFor();
+  await message("See the photo").getByText("Saved").waitFor();
+  amina.run("sync");
+  const texts = amina.run("history", "Me").map((line) => line.text);
+  assert.deepEqual(texts, ["The north field", "See the photo"]);
+});
+
+test("a photo that cannot be prepared is kept through a reload, and goes as it is", async (context) => {
+  const { amina, page, button, message, open, write, screenshot } = await start(context);
+  const broken = file("broken.png", randomBytes(5000));
+  await open("Amina");
+  await page.locator("#file").setInputFiles(broken);
+  await write("The chart");
+  await page.locator(".unqueued").getByText("Not sent").waitFor();
+  await page.reload();
+  await page.locator("nav .tag", { hasText: "not sent" }).waitFor();
+  await screenshot("unqueued");
+  await button("Edit").click();
+  await page.locator("#chosen", { hasText: "broken.png" }).waitFor();
+  await button("Send").click();
+  await message("The chart").getByText("Saved").waitFor();
+  assert.deepEqual(readFileSync(amina.run("fetch")[0].path), readFileSync(broken));
+  await page.locator(".unqueued").waitFor({ state: "detached" });
+});
+
+test("a failed send displaces no later attachment, and its error goes with the next success", async (context) => {
+  const { amina, page, button, message, open, write } = await start(context);
+  await open("Amina");
+  /** @type {Promise<import("playwright-core").Route>} */
+  const held = new Promise((resolve) => page.route(/conversations\/\w+$/, resolve, { times: 1 }));
+  await page.locator("#file").setInputFiles(file("first.txt", "1"));
+  await write("First");
+  await page.locator("#file").setInputFiles(file("second.txt", "2"));
+  await (await held).fulfill({ status: 500, body: "No room" });
+  await page.getByRole("alert").getByText("No room").waitFor();
+  assert.match(await page.locator("#chosen").innerText(), /second\.txt/);
+  await write("Second");
+  await message("Second").getByText("Saved").waitFor();
+  await button("Edit").click();
+  await button("Send").click();
+  await message("First").getByText("Saved").waitFor();
+  const got = amina.run("fetch").map((line) => `${line.text} ${line.file.name}`);
+  assert.deepEqual(got, ["Second second.txt", "First first.txt"]);
+});
+
+test("an error does not outlast the next success", async (context) => {
+  const { page, message, open, write } = await start(context);
+  await open("Amina");
+  await page.route(/conversations\/\w+$/, (route) => route.fulfill({ status: 500, body: "Not sent." }), { times: 1 });
+  await write("Once more");
+  await page.getByRole("alert").getByText("Not sent.").waitFor();
+  await page.keyboard.press("Enter");
+  await message("Once more").getByText("Saved").waitFor();
+  assert.ok(await page.locator("#problem").isHidden());
+});
+
+test("a draft stays within reach after its writer is removed", async (context) => {
+  const { me, amina, page, button, open, screenshot } = await start(context);
+  amina.run("group", "create", "Wells", me.address, "--wait");
+  await open("Wells");
+  await page.locator("#text").fill("A long report");
+  await open("Amina");
+  amina.run("group", "remove", "Wells", me.address, "--wait");
+  await open("Wells");
+  await page.getByText("You were removed from this group.").waitFor();
+  await screenshot("removed");
+  assert.ok((await page.locator("#text").isVisible()) && (await button("Send").isDisabled()));
+  assert.equal(await page.locator("#text").inputValue(), "A long report");
+});
+
+test("deleting a message also deletes the copy of its file in the home", async (context) => {
+  const { me, amina, answer, message, open } = await start(context);
+  amina.run("send", "Me", "The list", "--file", file("names.txt", "Jonas"), "--wait");
+  const { path } = me.run("fetch")[0];
+  await open("Amina");
+  await message("The list").getByRole("button", { name: "Delete" }).click();
+  await answer("Delete");
+  await message("The list").waitFor({ state: "detached" });
+  assert.ok(!existsSync(path));
+});
