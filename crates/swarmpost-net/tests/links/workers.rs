@@ -157,7 +157,8 @@ async fn a_device_with_only_ipv6_uses_that_address_or_is_told_that_it_has_no_rou
 /// The guard's thread is the bottleneck, so acknowledgments come back before it has finished sending.
 #[tokio::test]
 async fn no_download_stops_at_a_guard_that_is_short_of_time() {
-    let (dialer, guard, _) = start(true);
+    // The guard's TCP port is another, so every link is QUIC.
+    let (dialer, (guard, ..)) = (Dialer::new(Arc::new(SystemSockets::default())), start_guard());
     tokio::spawn(async {
         loop {
             std::thread::sleep(Duration::from_millis(10));
