@@ -2,7 +2,6 @@
 
 use std::{
     net::Ipv4Addr,
-    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -17,7 +16,9 @@ use swarmpost_map::{Invite, NodeRole, WorkerMap};
 use tokio::time::{sleep, timeout};
 
 use super::trial::{LOOK_GAP, Setup, join};
-use crate::{capacity::gauges::load_average, first_map::first_map, link::Link, scenario::LinkSpec};
+use swarmpost_radio::Link;
+
+use crate::{capacity::gauges::load_average, first_map::first_map, link::RealSockets, scenario::LinkSpec};
 
 const WORKERS: usize = 15;
 const WORKER_LIMIT: Duration = Duration::from_secs(120);
@@ -81,10 +82,13 @@ async fn come_online(
     spec: LinkSpec,
     first: First,
 ) -> Result<f64> {
-    let link = Link::new(Ipv4Addr::LOCALHOST.into(), spec, true, system_random());
+    let link = Link::new(spec, true, system_random());
     link.set_plugged(true);
-    let options =
-        Options { dialer: Dialer::new(Arc::new(link)), map: Some(map.clone()), ..Options::default() };
+    let options = Options {
+        dialer: Dialer::new(link.before(RealSockets(Ipv4Addr::LOCALHOST.into()))),
+        map: Some(map.clone()),
+        ..Options::default()
+    };
     let client = Client::in_memory(Identity::generate(&mut system_random()), invite, options)?;
     let began = Instant::now();
     match first {

@@ -1,7 +1,6 @@
 //! A scenario file, read and checked. `docs/scenarios.md` explains each key.
 
 mod fault;
-mod link;
 mod validate;
 mod values;
 
@@ -11,8 +10,8 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 pub use fault::{Fault, FaultAction, Target};
-pub use link::{LinkSpec, TcpModel};
-pub use values::{Count, Receive, Size, Span};
+pub use swarmpost_radio::{LinkSpec, Span};
+pub use values::{Count, Receive, Size};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]

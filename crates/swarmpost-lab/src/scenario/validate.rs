@@ -95,40 +95,35 @@ impl Class {
             period("online.for", online.length)?;
             wait("online.away", online.away)?;
         }
-        self.link.validate()
+        validate_link(&self.link)
     }
 }
 
-impl LinkSpec {
-    fn validate(&self) -> Result<()> {
-        wait("rtt", self.rtt)?;
-        wait("jitter", self.jitter)?;
-        for (key, kbit) in [("up_kbit", self.up_kbit), ("down_kbit", self.down_kbit)] {
-            ensure!(
-                kbit == 0.0 || (0.1..=1e9).contains(&kbit),
-                "`{key}` must be 0 (unlimited) or at least 0.1"
-            );
-        }
-        within("loss", self.loss, 1.0)?;
-        if let Some(bursts) = self.loss_bursts {
-            period("loss_bursts.every", bursts.every)?;
-            wait("loss_bursts.for", bursts.length)?;
-            within("loss_bursts.loss", bursts.loss, 1.0)?;
-        }
-        if let Some(outages) = self.outages {
-            period("outages.every", outages.every)?;
-            wait("outages.for", outages.length)?;
-        }
-        ensure!((576..=9000).contains(&self.mtu()), "`mtu` must be from 576 to 9000");
-        if let Some(changes) = self.rate_changes {
-            period("rate_changes.every", changes.every)?;
-            ensure!(
-                0.001 <= changes.low && changes.low <= changes.high && changes.high <= 1000.0,
-                "`rate_changes` needs 0.001 <= low <= high <= 1000"
-            );
-        }
-        Ok(())
+fn validate_link(link: &LinkSpec) -> Result<()> {
+    wait("rtt", link.rtt)?;
+    wait("jitter", link.jitter)?;
+    for (key, kbit) in [("up_kbit", link.up_kbit), ("down_kbit", link.down_kbit)] {
+        ensure!(kbit == 0.0 || (0.1..=1e9).contains(&kbit), "`{key}` must be 0 (unlimited) or at least 0.1");
     }
+    within("loss", link.loss, 1.0)?;
+    if let Some(bursts) = link.loss_bursts {
+        period("loss_bursts.every", bursts.every)?;
+        wait("loss_bursts.for", bursts.length)?;
+        within("loss_bursts.loss", bursts.loss, 1.0)?;
+    }
+    if let Some(outages) = link.outages {
+        period("outages.every", outages.every)?;
+        wait("outages.for", outages.length)?;
+    }
+    ensure!((576..=9000).contains(&link.mtu()), "`mtu` must be from 576 to 9000");
+    if let Some(changes) = link.rate_changes {
+        period("rate_changes.every", changes.every)?;
+        ensure!(
+            0.001 <= changes.low && changes.low <= changes.high && changes.high <= 1000.0,
+            "`rate_changes` needs 0.001 <= low <= high <= 1000"
+        );
+    }
+    Ok(())
 }
 
 impl Fault {

@@ -1,50 +1,9 @@
 //! The small values in a scenario file: durations, sizes and counts.
 
-use std::str::FromStr;
-
 use rand::RngExt;
 use serde::Deserialize;
 use swarmpost_base::{Random, limits::MESSAGE_BYTES_MAX};
-
-/// A duration in seconds, or a range of them to draw from. Either end may be negative.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
-#[serde(try_from = "String")]
-pub struct Span {
-    pub low: f64,
-    pub high: f64,
-}
-
-impl Span {
-    pub const fn fixed(seconds: f64) -> Self {
-        Self { low: seconds, high: seconds }
-    }
-
-    pub fn draw(self, random: &mut Random) -> f64 {
-        self.low + (self.high - self.low) * random.random::<f64>()
-    }
-}
-
-impl FromStr for Span {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let (low, high) = ends(text, |end| {
-            let (sign, size) = end.strip_prefix('-').map_or((1.0, end), |size| (-1.0, size));
-            let size = humantime::parse_duration(size.trim_start_matches('+'))
-                .map_err(|error| format!("{end:?} is not a duration such as \"250ms\": {error}"))?;
-            Ok(sign * size.as_secs_f64())
-        })?;
-        Ok(Self { low, high })
-    }
-}
-
-impl TryFrom<String> for Span {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
-    }
-}
+use swarmpost_radio::{Span, ends};
 
 /// A number or a word, where a key takes either.
 #[derive(Deserialize)]
@@ -150,11 +109,4 @@ impl TryFrom<String> for Receive {
             _ => Err(format!("{text:?} is not \"push\", \"none\" or like \"poll:30s\"")),
         }
     }
-}
-
-/// Reads `A..B`, or `A` as both ends.
-fn ends<T: PartialOrd>(text: &str, parse: impl Fn(&str) -> Result<T, String>) -> Result<(T, T), String> {
-    let (low, high) = text.split_once("..").unwrap_or((text, text));
-    let (low, high) = (parse(low.trim())?, parse(high.trim())?);
-    if low <= high { Ok((low, high)) } else { Err(format!("the range {text:?} runs backwards")) }
 }

@@ -6,6 +6,7 @@ use anyhow::Result;
 use swarmpost_client::{Home, Row};
 use swarmpost_history::{Record, record};
 use swarmpost_link::Dialer;
+use swarmpost_radio::Link;
 use tokio::time::timeout;
 
 use super::{
@@ -14,7 +15,7 @@ use super::{
     witness::{Pending, STALL_SECONDS, Witness, hex},
 };
 use crate::{
-    link::Link,
+    link::RealSockets,
     plan::{Mailbox, PlannedSend},
     scenario::Receive,
 };
@@ -64,7 +65,7 @@ impl Worker {
             &mut plan.seed.random("device", index),
         );
         let address = site.source_address(index);
-        let link = Link::new(address, class.link, class.udp, plan.seed.random("link", index));
+        let link = Link::new(class.link, class.udp, plan.seed.random("link", index));
         site.feed.record(&Record::Worker(record::Worker {
             client: name.clone(),
             class: class.name.clone(),
@@ -88,7 +89,7 @@ impl Worker {
                 )?),
                 None => Storage::Memory(identity),
             },
-            dialer: Dialer::new(Arc::new(link.clone())),
+            dialer: Dialer::new(link.before(RealSockets(address))),
             receive: match class.receive {
                 Receive::Push => swarmpost_client::Receive::Push,
                 Receive::Poll(period) => {

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use swarmpost_radio::{LinkSpec, Span};
 use swarmpost_wire::link::StreamId;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::bad_link::{AWFUL, BadLink, EDGE, GEO, MOBILE, Profile};
+use crate::bad_link::{self, AWFUL, EDGE, GEO, MOBILE};
 use crate::guard::Worker;
 
 const SEEDS: u64 = 15;
@@ -22,13 +23,13 @@ async fn check_median(name: &str, limit: f64, trial: impl AsyncFn(u64) -> f64) {
     assert!(median <= limit, "{name}: {median:.3} is over {limit}");
 }
 
-fn times_floor(start: Instant, seconds: u64, profile: Profile) -> f64 {
-    start.elapsed().as_secs_f64() / (seconds as f64 + profile.rtt_ms as f64 / 500.0 + 0.5)
+fn times_floor(start: Instant, seconds: u64, profile: LinkSpec) -> f64 {
+    start.elapsed().as_secs_f64() / (seconds as f64 + 2.0 * profile.rtt.low + 0.5)
 }
 
-async fn download(profile: Profile, seconds: u64, seed: u64) -> f64 {
-    let (start, (_link, mut worker)) = (Instant::now(), BadLink::start(profile, seed));
-    let stream = worker.ask(256, (profile.down_kbit * 125 * seconds) as u32, true);
+async fn download(profile: LinkSpec, seconds: u64, seed: u64) -> f64 {
+    let (start, (_link, mut worker)) = (Instant::now(), bad_link::start(profile, seed));
+    let stream = worker.ask(256, (profile.down_kbit as u64 * 125 * seconds) as u32, true);
     worker.answer(stream).await;
     times_floor(start, seconds, profile)
 }
@@ -62,7 +63,7 @@ async fn a_cold_upload_is_close_to_the_floor() {
         [("mobile", MOBILE, 1.1), ("geo", GEO, 1.15), ("edge", EDGE, 1.2), ("awful", AWFUL, 1.6)]
     {
         check_median(&format!("25 s up, {name}"), limit, async |seed| {
-            let (start, (_link, mut worker)) = (Instant::now(), BadLink::start(profile, seed));
+            let (start, (_link, mut worker)) = (Instant::now(), bad_link::start(profile, seed));
             let part = profile.up_kbit as usize * 125;
             for stream in (0..25).map(|_| worker.ask(part, 128, true)).collect::<Vec<_>>() {
                 worker.answer(stream).await;
@@ -76,11 +77,11 @@ async fn a_cold_upload_is_close_to_the_floor() {
 #[tokio::test(start_paused = true)]
 async fn jitter_and_bursts_of_loss_cost_little() {
     let cases = [
-        ("mobile, 100 ms of jitter each way", Profile { jitter_ms: 100, ..MOBILE }),
-        ("geo, 300 ms of jitter each way", Profile { jitter_ms: 300, ..GEO }),
-        ("mobile, losses of 20 in a row", Profile { burst: 20, ..MOBILE }),
-        ("geo, losses of 10 in a row", Profile { burst: 10, ..GEO }),
-        ("edge, losses of 4 in a row", Profile { burst: 4, ..EDGE }),
+        ("mobile, 100 ms of jitter each way", LinkSpec { jitter: Span::fixed(0.1), ..MOBILE }),
+        ("geo, 300 ms of jitter each way", LinkSpec { jitter: Span::fixed(0.3), ..GEO }),
+        ("mobile, losses of 20 in a row", LinkSpec { loss_run: 20, ..MOBILE }),
+        ("geo, losses of 10 in a row", LinkSpec { loss_run: 10, ..GEO }),
+        ("edge, losses of 4 in a row", LinkSpec { loss_run: 4, ..EDGE }),
     ];
     for (name, profile) in cases {
         check_median(name, 1.2, async |seed| download(profile, 90, seed).await).await;
@@ -90,19 +91,19 @@ async fn jitter_and_bursts_of_loss_cost_little() {
 #[tokio::test(start_paused = true)]
 async fn a_link_that_changes_is_filled_again() {
     let cases = [
-        ("four times as fast", GEO, Profile { down_kbit: 2048, ..GEO }),
-        ("a quarter as fast", MOBILE, Profile { down_kbit: 1000, ..MOBILE }),
-        ("five times as far", MOBILE, Profile { rtt_ms: 600, ..MOBILE }),
+        ("four times as fast", GEO, LinkSpec { down_kbit: 2048.0, ..GEO }),
+        ("a quarter as fast", MOBILE, LinkSpec { down_kbit: 1000.0, ..MOBILE }),
+        ("five times as far", MOBILE, LinkSpec { rtt: Span::fixed(0.6), ..MOBILE }),
     ];
     for (name, before, after) in cases {
         check_median(name, 1.3, async |seed| {
-            let (link, mut worker) = BadLink::start(before, seed);
+            let (link, mut worker) = bad_link::start(before, seed);
             let stream = worker.ask(256, u32::MAX, true);
             receive_for(&mut worker, 20).await;
-            link.0.lock().unwrap().profile = after;
+            link.set_spec(after);
             let so_far = worker.replies[stream].0;
             receive_for(&mut worker, 60).await;
-            (after.down_kbit * 125 * 60) as f64 / (worker.replies[stream].0 - so_far) as f64
+            (after.down_kbit as u64 * 125 * 60) as f64 / (worker.replies[stream].0 - so_far) as f64
         })
         .await;
     }
@@ -111,7 +112,7 @@ async fn a_link_that_changes_is_filled_again() {
 #[tokio::test(start_paused = true)]
 async fn a_quiet_spell_does_not_slow_the_next_download() {
     check_median("10 s down after small talk, geo", 1.1, async |seed| {
-        let (_link, mut worker) = BadLink::start(GEO, seed);
+        let (_link, mut worker) = bad_link::start(GEO, seed);
         for down_bytes in [640_000].into_iter().chain([128; 50]) {
             let stream = worker.ask(256, down_bytes, false);
             worker.answer(stream).await;
@@ -127,7 +128,7 @@ async fn a_quiet_spell_does_not_slow_the_next_download() {
 async fn a_small_request_overtakes_bulk_both_ways() {
     for (name, profile) in [("mobile", MOBILE), ("geo", GEO), ("edge", EDGE)] {
         check_median(&format!("round trips for a request under load, {name}"), 4.0, async |seed| {
-            let (_link, mut worker) = BadLink::start(profile, seed);
+            let (_link, mut worker) = bad_link::start(profile, seed);
             worker.ask(256, u32::MAX, true);
             for _ in 0..100 {
                 worker.ask(32_768, 128, true);
@@ -135,7 +136,7 @@ async fn a_small_request_overtakes_bulk_both_ways() {
             receive_for(&mut worker, 15).await;
             let (start, stream) = (Instant::now(), worker.ask(256, 128, false));
             worker.answer(stream).await;
-            start.elapsed().as_secs_f64() * 1000.0 / profile.rtt_ms as f64
+            start.elapsed().as_secs_f64() / profile.rtt.low
         })
         .await;
     }
@@ -143,7 +144,7 @@ async fn a_small_request_overtakes_bulk_both_ways() {
 
 #[tokio::test(start_paused = true)]
 async fn an_idle_hour_costs_under_20_kilobytes_and_a_poll_little_more_than_its_onion() {
-    let (_link, mut worker) = BadLink::start(Profile { loss: 0.0, ..GEO }, 0);
+    let (_link, mut worker) = bad_link::start(LinkSpec { loss: 0.0, ..GEO }, 0);
     let mut cost = async |polls: u64, seconds: u64| {
         let before = worker.link.status();
         for _ in 0..polls {
@@ -165,8 +166,8 @@ async fn an_upload_and_a_download_leave_each_other_most_of_the_link() {
     for (name, profile) in [("mobile", MOBILE), ("geo", GEO), ("edge", EDGE)] {
         // Returns how long the longer transfer took, as a multiple of its floor.
         let both_ways = async |down_seconds: u64, up_seconds: u64, seed| {
-            let (start, (_link, mut worker)) = (Instant::now(), BadLink::start(profile, seed));
-            let down = worker.ask(256, (profile.down_kbit * 125 * down_seconds) as u32, true);
+            let (start, (_link, mut worker)) = (Instant::now(), bad_link::start(profile, seed));
+            let down = worker.ask(256, (profile.down_kbit as u64 * 125 * down_seconds) as u32, true);
             let up = (0..up_seconds).map(|_| worker.ask(profile.up_kbit as usize * 125, 128, true)).last();
             if down_seconds > up_seconds {
                 worker.answer(down).await;
@@ -189,14 +190,14 @@ async fn an_upload_and_a_download_leave_each_other_most_of_the_link() {
 #[tokio::test(start_paused = true)]
 async fn the_window_opens_again_after_outages_that_swallow_cancelled_streams() {
     for seed in 0..SEEDS {
-        let (link, mut worker) = BadLink::start(GEO, seed);
+        let (link, mut worker) = bad_link::start(GEO, seed);
         for outage_seconds in [1, 3, 10] {
             let doomed = [worker.ask(256, u32::MAX, true), worker.ask(140_000, 128, true)];
             receive_for(&mut worker, 3).await;
-            link.0.lock().unwrap().profile.loss = 1.0;
+            link.set_spec(LinkSpec { loss: 1.0, ..GEO });
             receive_for(&mut worker, outage_seconds).await;
             doomed.into_iter().for_each(|stream| worker.link.cancel(StreamId(stream as u64)));
-            link.0.lock().unwrap().profile = GEO;
+            link.set_spec(GEO);
             let (start, stream) = (Instant::now(), worker.ask(64_000, 128_000, true));
             assert_eq!(worker.answer(stream).await, 128_000);
             // A keep-alive, after 25 s, must not be what gets it going.

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use swarmpost_map::Duty;
+use swarmpost_radio::LinkSpec;
 use tokio::time::{Instant, sleep};
 
-use crate::bad_link::{AWFUL, BadLink, EDGE, GEO, Profile};
+use crate::bad_link::{self, AWFUL, EDGE, GEO};
 
 const LINKS: usize = 400;
 const WARM_REQUESTS: usize = 5;
@@ -15,10 +16,10 @@ const WARM_REQUESTS: usize = 5;
 struct Figures([f64; 2], u64);
 
 /// For a first request, handshake included, and for later ones.
-async fn cold_and_warm(profile: Profile, twice: bool) -> [Figures; 2] {
+async fn cold_and_warm(profile: LinkSpec, twice: bool) -> [Figures; 2] {
     let mut samples = [Vec::new(), Vec::new()];
     for seed in 0..LINKS {
-        let (_link, mut worker) = BadLink::start_for(Duty::Send, twice, profile, seed as u64);
+        let (_link, mut worker) = bad_link::start_for(Duty::Send, twice, profile, seed as u64);
         for number in 0..=WARM_REQUESTS {
             let (start, before, stream) = (Instant::now(), worker.link.status(), worker.ask(640, 128, false));
             worker.answer(stream).await;
@@ -39,12 +40,12 @@ async fn cold_and_warm(profile: Profile, twice: bool) -> [Figures; 2] {
 #[tokio::test(start_paused = true)]
 async fn copies_take_the_tail_off_small_requests_for_at_most_twice_the_bytes() {
     for (name, profile) in
-        [("geo", GEO), ("edge", EDGE), ("awful, with 3% lost", Profile { loss: 0.03, ..AWFUL })]
+        [("geo", GEO), ("edge", EDGE), ("awful, with 3% lost", LinkSpec { loss: 0.03, ..AWFUL })]
     {
         let (once, twice) = (cold_and_warm(profile, false).await, cold_and_warm(profile, true).await);
         println!("{name}: once {once:.2?}; twice {twice:.2?}");
         // The engine copies no handshake on so long a round trip.
-        for (once, twice) in once.iter().zip(&twice).skip(usize::from(profile.rtt_ms > 1000)) {
+        for (once, twice) in once.iter().zip(&twice).skip(usize::from(profile.rtt.low > 1.0)) {
             assert!(twice.0[1] < 0.8 * once.0[1] && twice.1 <= 2 * once.1, "{name}");
         }
     }

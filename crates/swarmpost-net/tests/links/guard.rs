@@ -8,7 +8,7 @@ use swarmpost_link::{Dialer, GuardEvent, GuardLink};
 use swarmpost_map::{Contact, Duty, Pass};
 use swarmpost_net::WorkerLinks;
 use swarmpost_service::{Event, LinkAction, LinkEvent};
-use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, Priority, Route, StreamId};
+use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Obstacle, Onion, Priority, Route, StreamId};
 use tokio::sync::mpsc;
 
 use crate::next;
@@ -58,6 +58,9 @@ pub fn serve(links: WorkerLinks, mut events: mpsc::Receiver<Event>) -> mpsc::Rec
 
 pub struct Worker {
     pub link: GuardLink,
+    dial: Box<dyn Fn() -> GuardLink + Send>,
+    /// What has been asked, until the link is up.
+    early: Option<Vec<Onion>>,
     twice: bool,
     pub events: mpsc::Receiver<(LinkId, GuardEvent)>,
     /// Reply bytes so far, and whether that is all, by stream.
@@ -71,18 +74,10 @@ impl Worker {
 
     pub fn dial_for(duty: Duty, twice: bool, dialer: &Dialer, guard: Contact, pass: Pass) -> Self {
         let (sender, events) = mpsc::channel(16);
-        Self {
-            link: dialer.dial_with(
-                LinkId(1),
-                guard.into(),
-                Hello { pass, duty, map_version: Some(0) },
-                twice,
-                sender,
-            ),
-            twice,
-            events,
-            replies: vec![],
-        }
+        let (dialer, hello) = (dialer.clone(), Hello { pass, duty, map_version: Some(0) });
+        let dial =
+            Box::new(move || dialer.dial_with(LinkId(1), guard.into(), hello.clone(), twice, sender.clone()));
+        Self { link: dial(), dial, early: Some(Vec::new()), twice, events, replies: vec![] }
     }
 
     pub fn ask(&mut self, up_bytes: usize, down_bytes: u32, bulk: bool) -> usize {
@@ -90,10 +85,9 @@ impl Worker {
         payload.resize(up_bytes, 0);
         let routes = vec![Route { middle: NodeId(1), header: vec![0; 135].into() }];
         let priority = if bulk { Priority::Part } else { Priority::Newest };
-        self.link.open(
-            StreamId(self.replies.len() as u64),
-            Onion { priority, twice: self.twice, routes, payload: payload.into() },
-        );
+        let onion = Onion { priority, twice: self.twice, routes, payload: payload.into() };
+        self.early.iter_mut().for_each(|early| early.push(onion.clone()));
+        self.link.open(StreamId(self.replies.len() as u64), onion);
         self.replies.push((0, false));
         self.replies.len() - 1
     }
@@ -111,7 +105,15 @@ impl Worker {
             GuardEvent::Down(StreamId(stream), Down::Reply { sealed, last, .. }) => {
                 self.replies[stream as usize] = (self.replies[stream as usize].0 + sealed.len(), last);
             }
-            event @ (GuardEvent::Down(..) | GuardEvent::Closed(_)) => panic!("{event:?}"),
+            GuardEvent::Up { .. } => self.early = None,
+            // As the engine does, and the time counts.
+            GuardEvent::Closed(Obstacle::Silence) if let Some(early) = &self.early => {
+                self.link = (self.dial)();
+                (0..).zip(early).for_each(|(stream, onion)| self.link.open(StreamId(stream), onion.clone()));
+            }
+            event @ (GuardEvent::Down(..) | GuardEvent::Closed(_)) => {
+                panic!("{event:?} after {:?}", self.replies)
+            }
             _ => {}
         }
     }

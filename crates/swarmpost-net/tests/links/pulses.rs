@@ -3,17 +3,18 @@
 use std::time::Duration;
 
 use swarmpost_map::Duty;
+use swarmpost_radio::{Direction, LinkSpec};
 use swarmpost_wire::link::{PULSE_GAP, pulse_missed_after};
 use tokio::time::{Instant, sleep};
 
-use crate::bad_link::{AWFUL, BadLink, EDGE, GEO, MOBILE, Profile};
+use crate::bad_link::{self, AWFUL, EDGE, GEO, MOBILE};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// Holds one onion open for an hour. Returns the bytes that arrived or were sent, and how often the guard was silent
 /// for longer than a lost pulse and a probe explain.
-async fn follow_for_an_hour(profile: Profile) -> (u64, usize) {
-    let (_link, mut worker) = BadLink::start(profile, 1);
+async fn follow_for_an_hour(profile: LinkSpec) -> (u64, usize) {
+    let (_link, mut worker) = bad_link::start(profile, 1);
     let first = worker.ask(256, 128, false);
     worker.answer(first).await;
     worker.ask(256, 0, false);
@@ -58,12 +59,12 @@ async fn a_follower_keeps_its_link_for_an_hour_on_the_worst_of_them() {
 
 #[tokio::test(start_paused = true)]
 async fn a_guard_that_no_longer_hears_its_worker_does_not_keep_it_waiting() {
-    let (link, mut worker) = BadLink::start(MOBILE, 1);
+    let (link, mut worker) = bad_link::start(MOBILE, 1);
     let endless = worker.ask(256, u32::MAX, false);
     while worker.replies[endless].0 == 0 {
         worker.take_event().await;
     }
-    link.0.lock().unwrap().is_one_way = true;
+    link.set_dark(Direction::Up, true);
     let start = Instant::now();
     while worker.link.status().silent_for < 2 * PULSE_GAP {
         assert!(start.elapsed() < Duration::from_secs(30), "the guard still seems to be there");
@@ -74,22 +75,22 @@ async fn a_guard_that_no_longer_hears_its_worker_does_not_keep_it_waiting() {
 #[tokio::test(start_paused = true)]
 async fn a_probe_restarts_a_download_as_soon_as_an_outage_ends() {
     for seconds in [8, 14, 20] {
-        let (link, mut worker) = BadLink::start(Profile { loss: 0.0, ..GEO }, 1);
+        let (link, mut worker) = bad_link::start(LinkSpec { loss: 0.0, ..GEO }, 1);
         let endless = worker.ask(256, u32::MAX, false);
         while worker.replies[endless].0 < 200_000 {
             worker.take_event().await;
         }
-        link.0.lock().unwrap().profile.loss = 1.0;
+        link.set_spec(LinkSpec { loss: 1.0, ..GEO });
         sleep(Duration::from_secs(seconds)).await;
         while worker.events.try_recv().is_ok() {}
-        link.0.lock().unwrap().profile.loss = 0.0;
+        link.set_spec(LinkSpec { loss: 0.0, ..GEO });
         let (start, before) = (Instant::now(), worker.replies[endless].0);
         worker.link.probe();
         while worker.replies[endless].0 == before {
             worker.take_event().await;
         }
         println!("after {seconds} s: {:?}", start.elapsed());
-        assert!(start.elapsed() < 4 * Duration::from_millis(GEO.rtt_ms));
+        assert!(start.elapsed() < 4 * Duration::from_secs_f64(GEO.rtt.low));
     }
 }
 
@@ -97,8 +98,7 @@ async fn a_probe_restarts_a_download_as_soon_as_an_outage_ends() {
 async fn a_path_with_small_packets_costs_no_time_and_a_usual_one_gets_larger_packets() {
     let mut cold_and_bytes = Vec::new();
     for mtu in [1500, 1420, 1280] {
-        let (link, mut worker) = BadLink::start(Profile { loss: 0.0, ..GEO }, 1);
-        link.0.lock().unwrap().mtu = mtu;
+        let (_link, mut worker) = bad_link::start(LinkSpec { loss: 0.0, mtu: Some(mtu), ..GEO }, 1);
         let (start, first) = (Instant::now(), worker.ask(256, 128, false));
         worker.answer(first).await;
         let (cold, download) = (start.elapsed(), worker.ask(256, 1_000_000, true));
@@ -112,7 +112,7 @@ async fn a_path_with_small_packets_costs_no_time_and_a_usual_one_gets_larger_pac
 
 #[tokio::test(start_paused = true)]
 async fn a_send_link_is_silent_for_an_hour_and_then_answers_in_one_round_trip() {
-    let (_link, mut worker) = BadLink::start_for(Duty::Send, false, Profile { loss: 0.0, ..GEO }, 1);
+    let (_link, mut worker) = bad_link::start_for(Duty::Send, false, LinkSpec { loss: 0.0, ..GEO }, 1);
     let first = worker.ask(256, 128, false);
     worker.answer(first).await;
     sleep(Duration::from_secs(10)).await;
@@ -122,5 +122,5 @@ async fn a_send_link_is_silent_for_an_hour_and_then_answers_in_one_round_trip() 
     assert_eq!((after.bytes_sent, after.bytes_received), (before.bytes_sent, before.bytes_received));
     let (start, second) = (Instant::now(), worker.ask(256, 128, false));
     worker.answer(second).await;
-    assert!(start.elapsed() < Duration::from_millis(GEO.rtt_ms + 50));
+    assert!(start.elapsed() < Duration::from_secs_f64(GEO.rtt.low + 0.05));
 }

@@ -1,19 +1,13 @@
-use std::net::Ipv4Addr;
-
+use rand::SeedableRng;
+use swarmpost_base::Random;
 use tokio::io::{AsyncWriteExt, duplex};
 
 use super::*;
-use crate::plan::Seed;
 
 const EDGE: &str = "rtt = '500ms'\nup_kbit = 60\ndown_kbit = 120\nloss = 0.03";
 
 fn link(table: &str, seed: u64) -> Link {
-    let link = Link::new(
-        Ipv4Addr::LOCALHOST.into(),
-        toml::from_str(table).unwrap(),
-        true,
-        Seed(seed).random("link", 0),
-    );
+    let link = Link::new(toml::from_str(table).unwrap(), true, Random::seed_from_u64(seed));
     link.set_plugged(true);
     link
 }

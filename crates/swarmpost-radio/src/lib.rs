@@ -1,55 +1,86 @@
-//! A worker's link, emulated below the transport, so that real handshakes and loss recovery are what is measured.
+//! A model of a worker's bad link, beneath the real transport, so that real handshakes and loss recovery are what is
+//! measured.
+//!
+//! A [`Link`] stands before any source of sockets: the system's in the lab, and a [`MemoryNetwork`] on a paused clock in
+//! the simulator and in tests. The shipped program does not depend on this crate.
 
+mod memory;
 mod shaper;
+mod span;
+mod spec;
 mod tcp;
 mod udp;
 
 use std::{
     io,
-    net::{IpAddr, SocketAddr},
+    net::SocketAddr,
     sync::{Arc, Mutex, MutexGuard},
 };
 
 use quinn::AsyncUdpSocket;
 use swarmpost_base::Random;
-use swarmpost_link::{ByteStream, Connecting, Sockets};
+use swarmpost_link::{ByteStream, Connecting, Sockets, lock};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep_until},
 };
 
-use crate::{lock, scenario::LinkSpec};
-use shaper::{Direction, Shaper};
+pub use memory::{Host, MemoryNetwork, Power};
+pub use shaper::Direction;
+use shaper::Shaper;
+pub use span::{Span, ends};
+pub use spec::{LinkSpec, LossBursts, Outages, Profile, RateChanges, TcpModel};
 
-/// One worker's link, shared by all its connections. It starts unplugged.
+/// One worker's link, shared by all its connections. Clones are the same link.
 #[derive(Clone, Debug)]
-pub struct Link {
-    /// The source address of everything that it sends.
-    address: IpAddr,
-    passes_udp: bool,
-    state: Arc<Mutex<State>>,
-}
+pub struct Link(Arc<Mutex<State>>);
 
 #[derive(Debug)]
 struct State {
     shaper: Shaper,
     plugged: bool,
+    /// Up, and down.
+    passes_udp: [bool; 2],
 }
 
 impl Link {
-    pub fn new(address: IpAddr, spec: LinkSpec, passes_udp: bool, random: Random) -> Self {
-        let state = State { shaper: Shaper::new(spec, random, Instant::now()), plugged: false };
-        Self { address, passes_udp, state: Arc::new(Mutex::new(state)) }
+    /// It starts unplugged.
+    pub fn new(spec: LinkSpec, passes_udp: bool, random: Random) -> Self {
+        let shaper = Shaper::new(spec, random, Instant::now());
+        Self(Arc::new(Mutex::new(State { shaper, plugged: false, passes_udp: [passes_udp; 2] })))
     }
 
+    /// Sockets whose packets cross this link on their way to and from those of `far`.
+    pub fn before(&self, far: impl Sockets + 'static) -> Arc<dyn Sockets> {
+        Arc::new(Shaped { link: self.clone(), far: Arc::new(far) })
+    }
+
+    /// While it is unplugged no packet is carried, and TCP fails at once.
     pub fn set_plugged(&self, plugged: bool) {
         self.state().plugged = plugged;
     }
 
-    pub fn become_lan(&self) {
-        self.state().shaper.become_lan();
+    /// Changes the link's nature.
+    pub fn set_spec(&self, spec: LinkSpec) {
+        self.state().shaper.set_spec(spec, Instant::now());
     }
 
+    /// Lifts every limit.
+    pub fn become_lan(&self) {
+        self.set_spec(LinkSpec::default());
+    }
+
+    /// Loses every packet that goes one way, or stops doing so. Neither end is told.
+    pub fn set_dark(&self, direction: Direction, is_dark: bool) {
+        self.state().shaper.set_dark(direction, is_dark);
+    }
+
+    /// The same for UDP alone, as a firewall would.
+    pub fn block_udp(&self, direction: Direction, is_blocked: bool) {
+        self.state().passes_udp[direction as usize] = !is_blocked;
+    }
+
+    /// In seconds.
     pub fn rtt(&self) -> f64 {
         self.state().shaper.rtt()
     }
@@ -69,7 +100,7 @@ impl Link {
     }
 
     fn offer_datagram(&self, direction: Direction, bytes: usize) -> Option<Instant> {
-        self.offer(direction, bytes).ok()?.filter(|_| self.passes_udp)
+        self.offer(direction, bytes).ok()?.filter(|_| self.state().passes_udp[direction as usize])
     }
 
     /// Waits for room in the queue, and returns the segment's arrival, unless it is lost.
@@ -91,17 +122,22 @@ impl Link {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        lock(&self.state)
+        lock(&self.0)
     }
 }
 
-impl Sockets for Link {
-    fn packet_socket(&self, _guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
-        Ok(udp::ShapedSocket::bind(self.clone())?)
+struct Shaped {
+    link: Link,
+    far: Arc<dyn Sockets>,
+}
+
+impl Sockets for Shaped {
+    fn packet_socket(&self, guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+        Ok(udp::ShapedSocket::new(self.link.clone(), self.far.packet_socket(guard)?)?)
     }
 
     fn connect(&self, guard: SocketAddr) -> Connecting {
-        let connecting = tcp::connect(self.clone(), guard);
+        let connecting = tcp::connect(self.link.clone(), self.far.clone(), guard);
         Box::pin(async { Ok(Box::new(connecting.await?) as Box<dyn ByteStream>) })
     }
 }

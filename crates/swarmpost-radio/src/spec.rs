@@ -1,8 +1,10 @@
 //! A worker's link, as a scenario describes it.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Deserializer, de::Error};
 
-use super::Span;
+use crate::Span;
 
 /// One class's link. A rate of 0 is unlimited.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
@@ -10,17 +12,25 @@ use super::Span;
 pub struct LinkSpec {
     /// Drawn once for each worker.
     pub rtt: Span,
+    /// The rate toward the guard.
     pub up_kbit: f64,
+    /// The rate toward the worker.
     pub down_kbit: f64,
     /// The chance that a packet is lost, each way.
     pub loss: f64,
+    /// Losses come in runs of this many packets, and as much more seldom. 0 is the same as 1.
+    pub loss_run: u32,
     /// Each packet is delayed by up to this much more. Packets stay in order.
     pub jitter: Span,
+    /// Spells of heavier loss.
     pub loss_bursts: Option<LossBursts>,
+    /// Changes of both rates.
     pub rate_changes: Option<RateChanges>,
+    /// Spells of total loss.
     pub outages: Option<Outages>,
     /// Larger IP packets vanish.
     pub mtu: Option<usize>,
+    /// How TCP behaves.
     pub tcp: TcpModel,
 }
 
@@ -41,6 +51,7 @@ pub enum TcpModel {
 pub struct Outages {
     /// The calm between two outages.
     pub every: Span,
+    /// How long each lasts.
     #[serde(rename = "for")]
     pub length: Span,
 }
@@ -51,8 +62,10 @@ pub struct Outages {
 pub struct LossBursts {
     /// The calm between two bursts.
     pub every: Span,
+    /// How long each lasts.
     #[serde(rename = "for")]
     pub length: Span,
+    /// The chance that a packet is lost meanwhile.
     pub loss: f64,
 }
 
@@ -60,24 +73,76 @@ pub struct LossBursts {
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RateChanges {
+    /// The time between two changes.
     pub every: Span,
+    /// The least factor.
     pub low: f64,
+    /// The greatest.
     pub high: f64,
 }
 
+/// A steady link.
+#[derive(Clone, Copy, Debug)]
+pub struct Profile {
+    /// The round trip.
+    pub rtt: Duration,
+    /// The rate toward the guard.
+    pub up_kbit: u32,
+    /// The rate toward the worker.
+    pub down_kbit: u32,
+    /// The share of packets lost each way.
+    pub loss: f64,
+}
+
+impl Profile {
+    /// A good cellular link.
+    pub const MOBILE: Self =
+        Self { rtt: Duration::from_millis(120), up_kbit: 1000, down_kbit: 4000, loss: 0.005 };
+    /// A geostationary satellite.
+    pub const GEO: Self = Self { rtt: Duration::from_millis(650), up_kbit: 256, down_kbit: 512, loss: 0.01 };
+    /// A 2G link.
+    pub const EDGE: Self = Self { rtt: Duration::from_millis(500), up_kbit: 60, down_kbit: 120, loss: 0.03 };
+    /// The worst that is supported.
+    pub const AWFUL: Self = Self { rtt: Duration::from_millis(1500), up_kbit: 20, down_kbit: 40, loss: 0.1 };
+
+    /// The same link, to add more troubles to.
+    pub const fn spec(self) -> LinkSpec {
+        LinkSpec {
+            rtt: Span::fixed(self.rtt.as_secs_f64()),
+            up_kbit: self.up_kbit as f64,
+            down_kbit: self.down_kbit as f64,
+            loss: self.loss,
+            loss_run: 0,
+            jitter: Span::fixed(0.0),
+            loss_bursts: None,
+            rate_changes: None,
+            outages: None,
+            mtu: None,
+            tcp: TcpModel::Linux,
+        }
+    }
+}
+
+impl From<Profile> for LinkSpec {
+    fn from(profile: Profile) -> Self {
+        profile.spec()
+    }
+}
+
 impl LinkSpec {
+    /// The link that a scenario means by `name`.
     pub fn profile(name: &str) -> Option<Self> {
-        let (rtt, up_kbit, down_kbit, loss) = match name {
-            "lan" => (0.0, 0.0, 0.0, 0.0),
-            "mobile" => (0.12, 1000.0, 4000.0, 0.005),
-            "geo" => (0.65, 256.0, 512.0, 0.01),
-            "edge" => (0.5, 60.0, 120.0, 0.03),
-            "awful" => (1.5, 20.0, 40.0, 0.1),
+        Some(match name {
+            "lan" => Self::default(),
+            "mobile" => Profile::MOBILE.spec(),
+            "geo" => Profile::GEO.spec(),
+            "edge" => Profile::EDGE.spec(),
+            "awful" => Profile::AWFUL.spec(),
             _ => return None,
-        };
-        Some(Self { rtt: Span::fixed(rtt), up_kbit, down_kbit, loss, ..Self::default() })
+        })
     }
 
+    /// The largest IP packet that passes.
     pub fn mtu(&self) -> usize {
         self.mtu.unwrap_or(1500)
     }
@@ -89,7 +154,7 @@ impl LinkSpec {
     }
 
     /// Reads a profile's name or a table. An untagged enum would hide the name of a mistyped key.
-    pub(super) fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+    pub fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match toml::Value::deserialize(deserializer)? {
             toml::Value::String(name) => Self::profile(&name)
                 .ok_or_else(|| D::Error::custom(format!("{name:?} is not lan, mobile, geo, edge or awful"))),

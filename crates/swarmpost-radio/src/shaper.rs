@@ -6,18 +6,21 @@ use rand::{RngExt, SeedableRng};
 use swarmpost_base::Random;
 use tokio::time::Instant;
 
-use crate::scenario::{LinkSpec, Span, TcpModel};
+use crate::{LinkSpec, Span, TcpModel};
 
 const QUEUE_PACKETS_MIN: usize = 8;
 
+/// One way over a link.
 #[derive(Clone, Copy, Debug)]
 pub enum Direction {
+    /// Toward the guard.
     Up,
+    /// Toward the worker.
     Down,
 }
 
 impl Direction {
-    pub fn reversed(self) -> Self {
+    pub(crate) fn reversed(self) -> Self {
         match self {
             Self::Up => Self::Down,
             Self::Down => Self::Up,
@@ -45,6 +48,9 @@ struct Lane {
     queued_bytes: usize,
     last_arrival: Instant,
     carried_bytes: u64,
+    is_dark: bool,
+    /// What is left of a run of losses.
+    losing: u32,
 }
 
 /// Something that comes and goes.
@@ -76,7 +82,14 @@ impl Spells {
 
 impl Shaper {
     pub fn new(spec: LinkSpec, mut random: Random, now: Instant) -> Self {
-        let lane = || Lane { queue: VecDeque::new(), queued_bytes: 0, last_arrival: now, carried_bytes: 0 };
+        let lane = || Lane {
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            last_arrival: now,
+            carried_bytes: 0,
+            is_dark: false,
+            losing: 0,
+        };
         let rtt = spec.rtt.draw(&mut random);
         let bursts =
             spec.loss_bursts.map(|bursts| Spells::new(bursts.every, bursts.length, &mut random, now));
@@ -97,9 +110,14 @@ impl Shaper {
         self.spec.tcp
     }
 
-    /// Lifts every limit. Packets already on their way keep their times, and later ones do not pass them.
-    pub fn become_lan(&mut self) {
-        (self.spec, self.rtt, self.outages) = (LinkSpec::default(), 0.0, None);
+    /// Packets already on their way keep their times, and later ones do not pass them.
+    pub fn set_spec(&mut self, spec: LinkSpec, now: Instant) {
+        let changed = Self::new(spec, self.random.fork(), now);
+        self.lanes = std::mem::replace(self, changed).lanes;
+    }
+
+    pub fn set_dark(&mut self, direction: Direction, is_dark: bool) {
+        self.lanes[direction as usize].is_dark = is_dark;
     }
 
     /// The bytes that have used the link, up and down, lost ones included.
@@ -114,12 +132,19 @@ impl Shaper {
         }
         let arrival = self.carry(direction, bytes, now);
         let is_on = |spells: &mut Option<Spells>| spells.as_mut().is_some_and(|spells| spells.is_on(now));
+        let lane = &mut self.lanes[direction as usize];
+        let run = self.spec.loss_run.max(1);
         let loss = match self.spec.loss_bursts {
-            _ if bytes > self.spec.mtu() || is_on(&mut self.outages) => 1.0,
+            _ if lane.is_dark || bytes > self.spec.mtu() || is_on(&mut self.outages) => 1.0,
             Some(bursts) if is_on(&mut self.bursts) => bursts.loss,
-            _ => self.spec.loss,
+            _ => self.spec.loss / f64::from(run),
         };
-        (!self.random.random_bool(loss)).then_some(arrival)
+        if lane.losing == 0 && self.random.random_bool(loss) {
+            lane.losing = run;
+        }
+        let is_lost = lane.losing > 0;
+        lane.losing -= u32::from(is_lost);
+        (!is_lost).then_some(arrival)
     }
 
     /// Whether the queue, which holds one round trip's worth, can take `bytes` more.
@@ -177,11 +202,10 @@ fn after(instant: Instant, seconds: f64) -> Instant {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::plan::Seed;
 
     fn shaper(table: &str) -> (Shaper, Instant) {
         let now = Instant::now();
-        (Shaper::new(toml::from_str(table).unwrap(), Seed(1).random("link", 0), now), now)
+        (Shaper::new(toml::from_str(table).unwrap(), Random::seed_from_u64(1), now), now)
     }
 
     #[test]

@@ -5,16 +5,15 @@ mod flow;
 mod harsh;
 mod sender;
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
+use swarmpost_link::Sockets;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, DuplexStream},
-    net::TcpSocket,
     time::{Instant, sleep, sleep_until},
 };
 
-use super::{Direction, Link};
-use crate::scenario::TcpModel;
+use crate::{Direction, Link, TcpModel};
 
 /// IPv4, and TCP with timestamps.
 const HEADER_BYTES: usize = 52;
@@ -23,20 +22,16 @@ const TIMEOUT_MIN: Duration = Duration::from_millis(200);
 const TIMEOUT_MAX: Duration = Duration::from_secs(120);
 const BUFFER_BYTES: usize = 4096;
 
-pub async fn connect(link: Link, to: SocketAddr) -> io::Result<DuplexStream> {
+pub async fn connect(link: Link, sockets: Arc<dyn Sockets>, to: SocketAddr) -> io::Result<DuplexStream> {
     for direction in [Direction::Up, Direction::Down] {
         let first = link.offer_segment(direction, HEADER_BYTES).await?;
         arrive(&link, direction, HEADER_BYTES, first, HANDSHAKE_TIMEOUT).await?;
     }
-    let socket = TcpSocket::new_v4()?;
-    socket.bind((link.address, 0).into())?;
-    // The kernel would otherwise queue megabytes in front of the link, which no real path does.
-    socket.set_recv_buffer_size(4 * BUFFER_BYTES as u32)?;
-    let stream = socket.connect(to).await?;
-    stream.set_nodelay(true)?;
+    let stream = sockets.connect(to).await?;
     let (near, far) = tokio::io::duplex(BUFFER_BYTES);
     tokio::spawn(async move {
-        let ((from_worker, to_worker), (from_guard, to_guard)) = (tokio::io::split(far), stream.into_split());
+        let ((from_worker, to_worker), (from_guard, to_guard)) =
+            (tokio::io::split(far), tokio::io::split(stream));
         let _ = tokio::try_join!(
             relay(&link, Direction::Up, from_worker, to_guard),
             relay(&link, Direction::Down, from_guard, to_worker)

@@ -85,6 +85,7 @@ impl<'a> Flow<'a> {
             // Timers round up to a millisecond, which a `lan` link must not pay.
             if next.is_none_or(|next| next > Instant::now()) {
                 tokio::select! {
+                    biased;
                     segment = to_send.recv(), if is_open && self.sender.wants_data() => match segment {
                         Some(segment) => {
                             segments += 1;
