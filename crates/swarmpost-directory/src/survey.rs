@@ -153,10 +153,8 @@ fn outlook(
         Outlook::Stranded
     } else if voters.iter().all(|&voter| fleet.fresh_report(voter).is_none()) {
         Outlook::Silent
-    } else if leader.is_none()
-        && hopeful == 0
-        && voters.iter().all(is_accounted_for)
-        && plan.members().any(has_given_up)
+    } else if voters.iter().all(is_accounted_for)
+        && leader.map_or_else(|| hopeful == 0 && plan.members().any(has_given_up), has_given_up)
     {
         Outlook::Stranded
     } else if hopeful == 0 || waiting > 0 && (hopeful < needed || voters.len() < SWARM_MEMBERS_MIN) {

@@ -91,17 +91,20 @@ impl Shard {
             }
             return Ok(Step::default());
         };
+        let first_term = replicas.history(id).unwrap_or_default().first_term();
         let ledger = match (&mut self.ledger, &self.standing) {
             (_, Standing::Broken(_)) => return Ok(Step::default()),
             (Some(ledger), _) => ledger,
             (unstarted, _) => {
-                let ledger = keeper.start((snapshot.index, snapshot.term), &snapshot.data)?;
+                let mut ledger = keeper.start((snapshot.index, snapshot.term), &snapshot.data)?;
+                ledger.begin_in_history(first_term);
                 self.clock = Clock::starting_at(ledger.calendar().time(), now);
                 unstarted.insert(ledger)
             }
         };
         let checked = matches!(self.standing, Standing::Lagging | Standing::InStep);
         if replicas.term(id, ledger.applied()) != Some(ledger.applied_term())
+            || ledger.predates_history(first_term)
             || !(checked || has_witness(id, ledger, replicas))
         {
             return Err(Fault::Mismatch);

@@ -16,7 +16,7 @@ mod replicate;
 mod report;
 mod standing;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use raft::Raft;
 use rand::RngExt;
@@ -61,10 +61,7 @@ pub struct Group {
     commit_marks: [u64; 2],
     reads: read::Reads,
     departure: leave::Departure,
-    /// When a peer may next be asked for a snapshot to stand in for damaged entries.
-    snapshot_fetch_due: Moment,
-    /// The damaged entries that have been asked for since the last tick.
-    fetching: BTreeSet<u64>,
+    repair: repair::Repair,
     /// Set when the copy cannot go on as it is.
     pub end: Option<End>,
     /// What the owner last saw.
@@ -117,8 +114,7 @@ impl Group {
             commit_marks: [0; 2],
             reads: read::Reads::new(node.random.random()),
             departure: leave::Departure::default(),
-            snapshot_fetch_due: node.now,
-            fetching: BTreeSet::new(),
+            repair: repair::Repair::default(),
             end: None,
             shown: None,
         };
@@ -149,7 +145,7 @@ impl Group {
             Body::ReadAt { id, commit } => self.on_read_at(id, commit),
             Body::AskWhere(theirs) => self.on_ask_where(node, from, theirs),
             Body::Diverged => self.on_diverged(from),
-            Body::Where(whereabouts) => self.on_where(node, from, whereabouts),
+            Body::Where(whereabouts) => self.on_where(node, from, note.standing, whereabouts),
             Body::Fetch(position) => self.on_fetch(node, from, position),
             Body::Fetched { index, entry } => self.on_fetched(node, from, entry.at(index)),
             Body::Compacted => self.on_compacted(node, from),
@@ -221,6 +217,7 @@ impl Group {
         }
         self.candidate_lost(node, peer);
         self.member_lost(peer);
+        self.departure.forget_answer(peer);
         self.judge_campaign(node);
     }
 

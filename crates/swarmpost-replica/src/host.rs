@@ -4,6 +4,7 @@ mod background;
 mod closing;
 mod lifecycle;
 mod queries;
+mod salvage;
 mod vacancy;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -58,6 +59,7 @@ pub struct Replicas {
     closing: Option<closing::Closing>,
     copier: background::Copier,
     scrub: background::Scrub,
+    salvage: salvage::Salvage,
     readers_wait: bool,
 }
 
@@ -105,6 +107,7 @@ impl Replicas {
             failures: BTreeMap::new(),
             copier: background::Copier::default(),
             scrub: background::Scrub::default(),
+            salvage: salvage::Salvage::default(),
             readers_wait: false,
         })
     }
@@ -124,6 +127,10 @@ impl Replicas {
                 return None;
             }
             Event::JobDone(job, _) if self.copier.job_done(job) => return None,
+            Event::JobDone(job, _) if self.salvage.owns(job) => {
+                self.end_salvage();
+                return None;
+            }
             Event::Peer(_, PeerFrame::Replica(_)) if self.closing.is_some() => return None,
             Event::JobDone(job, _) if self.closing.is_some() && self.jobs.remove(&job).is_some() => {
                 return None;
@@ -171,6 +178,7 @@ impl Replicas {
             self.flush_group(id, io);
         }
         self.start_parked_jobs(io);
+        self.start_salvage(io);
         let copies_due = self.copier.pump(&mut self.node, &mut self.groups, io, self.readers_wait);
         self.node.totals.frames_sent += self.node.peers.send(io.now, io.out);
         if self.changed.is_empty() {
@@ -292,6 +300,9 @@ impl Replicas {
                 if !is_admitted {
                     continue;
                 }
+            }
+            if let Body::Fetch(position) = note.body {
+                self.note_fetch((from, id, history), position);
             }
             match (self.groups.get_mut(&id), note.body) {
                 (_, Body::SnapshotPart(part)) => self.receive_snapshot_part(from, (id, history), &part),

@@ -19,7 +19,7 @@ impl History {
     pub const NUMBER_LIMIT: u64 = 1 << 36;
 
     /// Far above the terms of earlier histories, so that an index and a term name one entry in them all.
-    pub(crate) fn first_term(self) -> u64 {
+    pub fn first_term(self) -> u64 {
         (self.number << 24) + 1
     }
 }

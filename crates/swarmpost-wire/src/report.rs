@@ -207,10 +207,13 @@ pub enum CopyHealth {
 pub const STRANDED: &str =
     "too many disks are lost or behind; if they cannot be restored, the operator must accept the loss";
 
+/// The same, for a new history that cannot be copied to its members.
+pub const BEYOND_REPAIR: &str = "entries are damaged in every copy; if no disk can be restored, the operator must accept the loss of those too";
+
 impl CopyHealth {
-    /// Whether it can elect nobody, although every voter is either in touch or declared lost.
+    /// Whether only accepting a loss can help it, although every member is either in touch or declared lost.
     pub fn is_stranded(&self) -> bool {
-        matches!(self, Self::Waiting(reason) if reason == STRANDED)
+        matches!(self, Self::Waiting(reason) if reason == STRANDED || reason == BEYOND_REPAIR)
     }
 }
 

@@ -6,6 +6,7 @@ mod calendar;
 mod filed;
 pub mod heads;
 pub mod keys;
+mod losses;
 mod mailbox;
 mod records;
 #[cfg(test)]
@@ -27,6 +28,7 @@ use swarmpost_wire::report::FEATURE_LEVEL;
 pub use self::calendar::{Calendar, stamp_gap};
 pub use self::filed::Filed;
 use self::keys::Generation;
+pub use self::losses::stand_in;
 pub use self::mailbox::{Mailbox, Place, Sequence, Slot};
 pub use self::records::Lease;
 pub use self::saving::Batch;
@@ -70,6 +72,8 @@ pub struct Ledger {
     saved: Option<Saved>,
     /// The memory that heads have taken since the ledger was started or loaded, freed or not.
     head_bytes_total: u64,
+    /// The first term of the history in which the ledger was started, or 0 if it was loaded.
+    first_term: u64,
 }
 
 type Ids = BTreeMap<(u32, ItemId), Place>;
@@ -84,7 +88,7 @@ struct Header {
     /// The log index through which each lane has expired.
     expired: Lanes<u64>,
     calendar: Calendar,
-    /// The term and log index up to which the snapshot had already applied changes to records.
+    /// The term and log index that the snapshot's maker had applied. Its records and expiries reach that far.
     records_through: (u64, u64),
     /// The sum of [`Lease::reserved`].
     reserved: u64,
@@ -106,6 +110,8 @@ impl Ledger {
     ) -> Result<Self, Fault> {
         let Snapshot { rules, expired, time, records_through, mailboxes } =
             Snapshot::decode(snapshot).map_err(|_| Fault::Unsupported)?;
+        // Release 0.1.0 did not say how far ahead a snapshot was. Replaying the log brings its expiries back.
+        let expired = Lanes::from_fn(|lane| expired[lane].min(applied.max(records_through.1)));
         let calendar = Calendar::starting_at(time);
         let header =
             Header { applied, applied_term, rules, expired, calendar, records_through, ..Header::default() };
@@ -127,6 +133,7 @@ impl Ledger {
             saving_ids: Arc::default(),
             saved: None,
             head_bytes_total: 0,
+            first_term: 0,
         }
     }
 
@@ -288,9 +295,15 @@ impl Ledger {
             [] => Command::Confirm,
             bytes => Command::decode(bytes).map_err(|_| Fault::Unsupported)?,
         };
+        self.forget_any_lost_future(index, term);
+        // An accepted loss may have blanked damaged entries among these.
+        let is_inherited = term < self.first_term;
         let mut recipient = None;
         match command {
             Command::Mail(mail) => {
+                if is_inherited {
+                    self.fill_gap_before(index, &mail);
+                }
                 self.store(index, &mail)?;
                 recipient = Some(mail.mailbox);
             }
@@ -299,10 +312,11 @@ impl Ledger {
                 self.header.calendar.note_stamp(through, at, self.header.rules.as_ref())
             }
             Command::Expire(through) => self.expire(through)?,
-            Command::Drop { mailbox, through } => {
-                let mailbox = *self.places.get(&mailbox).ok_or(Fault::OutOfSequence)?;
-                self.drop_through(mailbox, through)?;
-            }
+            Command::Drop { mailbox, through } => match self.places.get(&mailbox) {
+                Some(&mailbox) => self.drop_through(mailbox, through)?,
+                None if is_inherited => {}
+                None => return Err(Fault::OutOfSequence),
+            },
             Command::Put { mailbox, at, reserved, put } => {
                 self.header.calendar.note_time(at);
                 // So that the entry leaves the log in its turn, as mail does.

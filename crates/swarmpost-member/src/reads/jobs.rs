@@ -13,7 +13,7 @@ use super::cache::{Body, Cache, IdKey, Key};
 use super::source::{Source, Stored};
 use crate::command::{Command, Lanes};
 use crate::ledger::keys::Generation;
-use crate::ledger::{Fault, Place, Slot};
+use crate::ledger::{Fault, Place, Slot, stand_in};
 use crate::shards::Shards;
 
 /// What one job reads ahead. With their framing, these heads make one operation of a disk, and these parts two.
@@ -182,6 +182,11 @@ impl Source<'_> {
 /// The item in a log's entry, if it is the one that the index said it is.
 pub fn item_in(entry: &Bytes, mailbox: &MailboxId, stored: &Stored) -> Option<Item> {
     let Ok(Command::Mail(mail)) = Command::decode(entry) else { return None };
-    ((&mail.mailbox, mail.kind.lane(), mail.number) == (mailbox, stored.lane, stored.number))
-        .then(|| mail.item(entry))
+    if (&mail.mailbox, mail.kind.lane()) != (mailbox, stored.lane) {
+        None
+    } else if mail.number == stored.number {
+        Some(mail.item(entry))
+    } else {
+        (stored.bytes == 0 && stored.number < mail.number).then(|| stand_in(stored.number, &mail))
+    }
 }

@@ -80,6 +80,7 @@ impl Group {
         if (theirs.number > mine.number || is_outdone) && self.knows(from) {
             self.end = Some(End::SetAside("the operator accepted a loss, and it is from before".into()));
         } else if theirs.number < mine.number && !matches!(note.body, Body::Where(_)) {
+            self.repair.former_holders.insert(from);
             self.tell_whereabouts(from);
         }
         false
@@ -101,7 +102,10 @@ impl Group {
     pub fn go_on_alone(&mut self, node: &mut Node) {
         if let Some(last) = self.last_usable().filter(|_| self.is_superseded() && self.end.is_none()) {
             let history = History { number: self.plan.history, mark: node.random.random() };
-            self.begin_history(node, history, last);
+            let blanked = self.blank_lasting_damage(node);
+            if self.survive(blanked) {
+                self.begin_history(node, history, last);
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use swarmpost_base::{Moment, NodeId};
 use super::{End, Group};
 use crate::membership::Membership;
 use crate::node::Node;
-use crate::rule;
+use crate::rule::{self, Answer, Standing};
 use crate::tombstone::Tombstone;
 use crate::wire::{Body, Committed, Position, Whereabouts};
 
@@ -27,6 +27,14 @@ pub struct Departure {
     /// A term and the index of a configuration that was claimed in it, with the entry that was appended on hearing that.
     trial: Option<((u64, u64), u64)>,
     asked_at: Moment,
+    /// How each node last said that its copy stands, or `None` if a tombstone answered.
+    answers: BTreeMap<NodeId, Option<Standing>>,
+}
+
+impl Departure {
+    pub fn forget_answer(&mut self, peer: NodeId) {
+        self.answers.remove(&peer);
+    }
 }
 
 impl Group {
@@ -79,8 +87,11 @@ impl Group {
         &mut self,
         node: &mut Node,
         from: NodeId,
+        standing: Standing,
         Whereabouts { membership, commit, holds, last }: Whereabouts,
     ) {
+        let is_tombstone = !holds && last.is_none() && !membership.contains(from);
+        self.departure.answers.insert(from, (!is_tombstone).then_some(standing));
         let has_diverged = self.contradicts(commit);
         if has_diverged {
             self.on_diverged(from);
@@ -106,6 +117,25 @@ impl Group {
             }
         }
         self.leave_if_safe();
+    }
+
+    /// The voters whose tombstones the map denies, if the rest could elect a leader once those were declared lost.
+    ///
+    /// Only a leader can disprove a tombstone, and suspects need nearly every vote to elect one.
+    pub(super) fn tombstones_in_the_way(&self, node: &Node, now: Moment) -> Vec<NodeId> {
+        let answers = &self.departure.answers;
+        let is_buried = |voter: &NodeId| {
+            answers.get(voter) == Some(&None)
+                && self.plan.holders.contains(voter)
+                && !node.lost.contains(voter)
+        };
+        let answer = |voter| match answers.get(&voter) {
+            _ if voter == self.me => Answer::Yes(self.standing),
+            Some(Some(standing)) if node.is_live(now, voter) => Answer::Yes(*standing),
+            _ => Answer::Bad,
+        };
+        let would_elect = !self.is_superseded() && rule::suffices(&self.membership, answer);
+        self.membership.all_voters().filter(|voter| would_elect && is_buried(voter)).collect()
     }
 
     /// Whether the log is committed up to `index`, and has had no change of members from there on.

@@ -3,31 +3,90 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use rand::seq::IndexedRandom;
-use swarmpost_base::NodeId;
+use swarmpost_base::{Moment, NodeId};
 use swarmpost_log::{Entry, Scrubbed, Snapshot};
 use swarmpost_wire::peer::Channel;
 
 use super::Group;
-use crate::ReadError;
 use crate::node::Node;
 use crate::wire::{Body, Position, SnapshotPart};
+use crate::{KIND_EMPTY, ReadError};
 
 /// The most entries that one group asks for at each tick.
 const FETCHES_MAX: usize = 64;
 const SNAPSHOT_FETCH_RETRY: Duration = Duration::from_secs(3);
+/// By now every peer has been asked many times, and has had the time to open what it has set aside.
+const REPAIR_TIME_MAX: Duration = Duration::from_secs(10);
+/// What a copy that damage has stopped reads at each tick, so that all of its damage can be given up at once.
+const SEARCH_STEP_BYTES: u64 = 4 << 20;
+
+#[derive(Default)]
+pub struct Repair {
+    /// When a peer may next be asked for a snapshot to stand in for damaged entries.
+    snapshot_due: Moment,
+    /// The damaged entries that have been asked for since the last tick.
+    fetching: BTreeSet<u64>,
+    /// Nodes that have spoken for an earlier history. They set that log aside, and it may hold what is damaged here.
+    pub former_holders: BTreeSet<NodeId>,
+    /// Since when no damaged entry has been repaired, and how many passes of the scrub have ended since.
+    stalled: Option<(Moment, u32)>,
+}
 
 impl Group {
     pub fn scrub(&mut self, bytes_max: u64) -> Scrubbed {
-        self.raft.mut_store().log.scrub(bytes_max)
+        let scrubbed = self.raft.mut_store().log.scrub(bytes_max);
+        if let Some((_, passes)) = &mut self.repair.stalled {
+            *passes = passes.saturating_add(scrubbed.finished.into());
+        }
+        scrubbed
+    }
+
+    /// Whether damage keeps a new history from its members. Without them it takes no entry, so the damage never expires.
+    pub(super) fn is_stopped_by_damage(&self, node: &Node, now: Moment) -> bool {
+        !self.has_enough_voters(node)
+            && self.repair.stalled.is_some_and(|(since, _)| now - since >= REPAIR_TIME_MAX)
+    }
+
+    /// Whether the whole log has been read since. The first pass may have begun in the middle.
+    pub(super) fn knows_all_damage(&self) -> bool {
+        self.repair.stalled.is_some_and(|(_, passes)| passes >= 2)
+    }
+
+    /// Puts an empty entry in place of each that no peer could repair. Only a new history may hand those on.
+    pub(super) fn blank_lasting_damage(&mut self, node: &Node) -> swarmpost_log::Result<()> {
+        for index in self
+            .log()
+            .damaged()
+            .into_iter()
+            .filter(|_| self.is_stopped_by_damage(node, node.now))
+            .collect::<Vec<_>>()
+        {
+            tracing::warn!(group = %self.id, index, "a damaged entry is given up");
+            let blank =
+                Entry { index, term: self.log().term(index)?, kind: KIND_EMPTY, data: Default::default() };
+            self.raft.mut_store().log.repair(&blank)?;
+        }
+        Ok(())
+    }
+
+    /// Those that should have this log. The damage may hide the very entries that name the present members.
+    pub(super) fn repair_sources(&self) -> BTreeSet<NodeId> {
+        let known = self.membership.members().chain(self.plan.holders.iter().copied()).chain(self.leader());
+        known.filter(|id| *id != self.me).collect()
     }
 
     /// Asks at random, so that neither a peer nor an entry that cannot help holds up the rest.
     pub(super) fn fetch_damaged(&mut self, node: &mut Node) {
         self.raft.mut_store().log.look_past_damage();
         let damaged = self.log().damaged();
-        self.fetching.clear();
+        self.repair.fetching.clear();
         if damaged.is_empty() {
+            self.repair.stalled = None;
             return;
+        }
+        self.repair.stalled.get_or_insert((node.now, 0));
+        if self.is_stopped_by_damage(node, node.now) && !self.knows_all_damage() {
+            node.totals.scrubbed_bytes += self.scrub(SEARCH_STEP_BYTES).bytes;
         }
         if let Some(index) = damaged
             .iter()
@@ -39,19 +98,16 @@ impl Group {
                 self.stand_down(node);
             }
         }
-        // The damage may hide the very entries that name the present members.
-        let known = self.membership.members().chain(self.plan.holders.iter().copied()).chain(self.leader());
-        let live = Vec::from_iter(BTreeSet::from_iter(
-            known.filter(|id| *id != self.me && node.is_live(node.now, *id)),
-        ));
-        let Some(peer) = live.choose(&mut node.random).copied() else { return };
+        let live = self.repair_sources().into_iter().filter(|id| node.is_live(node.now, *id));
+        let peers = Vec::from_iter(&BTreeSet::from_iter(live) | &self.repair.former_holders);
+        let Some(peer) = peers.choose(&mut node.random).copied() else { return };
         for index in damaged.sample(&mut node.random, FETCHES_MAX).copied().collect::<Vec<_>>() {
             self.fetch(node, peer, index);
         }
     }
 
     fn fetch(&mut self, node: &mut Node, peer: NodeId, index: u64) {
-        self.fetching.insert(index);
+        self.repair.fetching.insert(index);
         self.send(node, peer, Body::Fetch(self.position(index)));
     }
 
@@ -70,13 +126,13 @@ impl Group {
     }
 
     pub(super) fn on_compacted(&mut self, node: &mut Node, from: NodeId) {
-        if node.now >= self.snapshot_fetch_due && !self.log().damaged().is_empty() {
+        if node.now >= self.repair.snapshot_due && !self.log().damaged().is_empty() {
             self.fetch_snapshot(node, from, 0);
         }
     }
 
     pub fn fetch_snapshot(&mut self, node: &mut Node, from: NodeId, offset: u64) {
-        self.snapshot_fetch_due = node.now + SNAPSHOT_FETCH_RETRY;
+        self.repair.snapshot_due = node.now + SNAPSHOT_FETCH_RETRY;
         self.send(node, from, Body::FetchSnapshot { offset });
     }
 
@@ -107,8 +163,10 @@ impl Group {
         if self.survive(result) {
             tracing::debug!(group = %self.id, index = entry.index, "repaired a damaged entry");
             node.totals.entries_repaired += 1;
+            self.repair.stalled = None;
             // Each answer brings on another request, so that repair runs at the peer's pace and not the tick's.
-            if let Some(next) = self.log().next_damaged(entry.index, |index| !self.fetching.contains(&index))
+            if let Some(next) =
+                self.log().next_damaged(entry.index, |index| !self.repair.fetching.contains(&index))
             {
                 self.fetch(node, from, next);
             }

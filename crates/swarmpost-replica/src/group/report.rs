@@ -1,7 +1,7 @@
 //! How a copy stands, as the directory and the operator are told.
 
 use swarmpost_base::{Moment, NodeId};
-use swarmpost_wire::report::{CopyHealth, STRANDED, ShardReport};
+use swarmpost_wire::report::{BEYOND_REPAIR, CopyHealth, STRANDED, ShardReport};
 
 use super::Group;
 use crate::Lead;
@@ -12,6 +12,8 @@ impl Group {
     pub fn report(&self, node: &Node, now: Moment) -> ShardReport {
         let health = if let Some(failure) = self.log().read_failure() {
             CopyHealth::Failing(failure)
+        } else if self.is_stopped_by_damage(node, now) && !self.is_superseded() {
+            CopyHealth::Waiting(self.what_damage_awaits(node, now))
         } else if self.is_stranded(node, now) {
             CopyHealth::Waiting(STRANDED.into())
         } else if self.disk.is_refusing || node.peers.disk_full {
@@ -44,7 +46,8 @@ impl Group {
         let has_room = |voter| !node.is_live(now, voter) || node.has_room(now, voter);
         self.lacks_quorum(node, now)
             && !self.is_leader()
-            && self.away(node, now).is_empty()
+            && away(self.membership.all_voters(), node, now).is_empty()
+            && self.tombstones_in_the_way(node, now).is_empty()
             && !self.disk.is_refusing
             && rule::is_majority(&self.membership, has_room)
     }
@@ -53,17 +56,26 @@ impl Group {
         self.membership.contains(self.me) && self.lead(node, now) == Lead::NoQuorum
     }
 
-    fn away(&self, node: &Node, now: Moment) -> Vec<NodeId> {
-        let is_away = |voter: &NodeId| !node.is_live(now, *voter) && !node.lost.contains(voter);
-        self.membership.all_voters().filter(is_away).collect()
+    fn what_damage_awaits(&self, node: &Node, now: Moment) -> String {
+        let away = away(self.repair_sources(), node, now);
+        if !away.is_empty() {
+            format!("entries are damaged; waiting for {} to return or be declared lost", names(&away))
+        } else if !self.knows_all_damage() {
+            "entries are damaged in every copy; the rest of the log is being checked".into()
+        } else {
+            BEYOND_REPAIR.into()
+        }
     }
 
     fn why_no_quorum(&self, node: &Node, now: Moment) -> String {
-        let away: Vec<_> = self.away(node, now).iter().map(NodeId::to_string).collect();
+        let away = away(self.membership.all_voters(), node, now);
+        let buried = self.tombstones_in_the_way(node, now);
         if !away.is_empty() {
+            format!("too few voters are current; waiting for {} to return or be declared lost", names(&away))
+        } else if !buried.is_empty() {
+            let buried = names(&buried);
             format!(
-                "too few voters are current; waiting for {} to return or be declared lost",
-                away.join(", ")
+                "a later backup says that {buried} left; stop {buried}, declare that lost, and start it once mail flows"
             )
         } else if !self.has_enough_voters(node) {
             format!("a loss was accepted; waiting until {} members have a copy", node.settings.voters_min)
@@ -73,4 +85,12 @@ impl Group {
             "too many voters' disks are full to elect a leader".into()
         }
     }
+}
+
+fn away(members: impl IntoIterator<Item = NodeId>, node: &Node, now: Moment) -> Vec<NodeId> {
+    members.into_iter().filter(|member| !node.is_live(now, *member) && !node.lost.contains(member)).collect()
+}
+
+fn names(nodes: &[NodeId]) -> String {
+    Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(", ")
 }

@@ -145,7 +145,7 @@ impl Replicas {
         let log = Log::create(
             self.data.clone(),
             &folder(id),
-            self.log_config(),
+            log_config(&self.node.settings),
             self.node.random.random(),
             snapshot,
             state,
@@ -176,10 +176,6 @@ impl Replicas {
         prepare(&mut group, &mut self.node);
         self.groups.insert(id, group);
         self.touch(id);
-    }
-
-    fn log_config(&self) -> swarmpost_log::Config {
-        swarmpost_log::Config { segment_bytes: self.node.settings.segment_bytes }
     }
 
     /// Stops a copy that has come to an end.
@@ -262,10 +258,10 @@ impl Replicas {
     }
 
     fn open_job(&self, id: GroupId) -> (State, Job) {
-        let (opened, disk, config) = (Opened::default(), self.data.clone(), self.log_config());
+        let (opened, disk) = (Opened::default(), self.data.clone());
         let (state, settings) = (State::Opening(opened.clone()), self.node.settings.clone());
         let job = move || {
-            let found = look_in_folder(&settings, disk, id, config);
+            let found = look_in_folder(&settings, disk, id, &folder(id));
             *opened.lock().expect("only this job has held the lock") = Some(found);
             Ok(Bytes::new())
         };
@@ -372,22 +368,22 @@ impl Replicas {
 }
 
 /// Opens a group's log. Opening tidies the folder, so the base is asked first whose it is. Blocks.
-fn look_in_folder(
+pub fn look_in_folder(
     settings: &Settings,
     disk: Arc<dyn Disk>,
     id: GroupId,
-    config: swarmpost_log::Config,
+    folder: &str,
 ) -> swarmpost_log::Result<Found> {
     let read = |extra: &[u8]| match Recorded::decode(extra, Identity::new(settings, id, History::default())) {
         Ok(recorded) => Ok(recorded.identity.why_foreign(settings, id).map_or(Ok(recorded), Err)),
         Err(DecodeError::Malformed) => Ok(Err("it is not a replica's log".into())),
         Err(error) => Err(Error::Version(error)),
     };
-    let Some(label) = Log::peek(disk.clone(), &folder(id))? else { return Ok(Found::Nothing) };
+    let Some(label) = Log::peek(disk.clone(), folder)? else { return Ok(Found::Nothing) };
     if let Err(reason) = read(&label)? {
         return Ok(Found::Foreign(reason));
     }
-    let Some(log) = Log::open(disk, &folder(id), config)? else { return Ok(Found::Nothing) };
+    let Some(log) = Log::open(disk, folder, log_config(settings))? else { return Ok(Found::Nothing) };
     Ok(match read(&log.hard_state().extra)? {
         Ok(recorded) => {
             Found::Copy { log: Box::new(log), recorded, is_unnamed: Recorded::is_unnamed(&label) }
@@ -409,4 +405,8 @@ pub fn find_copies(disk: &Arc<dyn Disk>) -> io::Result<BTreeMap<GroupId, Parked>
 
 fn folder(group: GroupId) -> String {
     format!("{FOLDER}/{}", group.0)
+}
+
+fn log_config(settings: &Settings) -> swarmpost_log::Config {
+    swarmpost_log::Config { segment_bytes: settings.segment_bytes }
 }

@@ -105,7 +105,7 @@ impl Replicas {
         }
     }
 
-    fn send_without_copy(&mut self, to: NodeId, (group, history): (GroupId, History), body: Body) {
+    pub(super) fn send_without_copy(&mut self, to: NodeId, (group, history): (GroupId, History), body: Body) {
         let note = Note {
             group,
             history,

@@ -1,0 +1,65 @@
+//! What an accepted loss does to a log: it cuts off the end, and may blank entries that no copy could read.
+
+use bytes::Bytes;
+use swarmpost_base::MessageId;
+use swarmpost_wire::mail::{Item, ItemKind, Lane, Tag};
+
+use super::{Ledger, Slot};
+use crate::command::{LANES, Mail};
+
+impl Ledger {
+    /// Says where the log's history begins, to a ledger that has applied nothing yet.
+    pub fn begin_in_history(&mut self, first_term: u64) {
+        self.first_term = first_term;
+    }
+
+    /// Whether it was built before the history began, so that it may know of entries which are now blank.
+    pub fn predates_history(&self, first_term: u64) -> bool {
+        self.first_term != first_term && self.applied_term() < first_term
+    }
+
+    /// A snapshot is ahead of the log that follows it. If that log goes another way, the rest says nothing of new mail.
+    pub(super) fn forget_any_lost_future(&mut self, index: u64, term: u64) {
+        let (future_term, future_index) = self.header.records_through;
+        if term <= future_term || index > future_index {
+            return;
+        }
+        self.header.records_through = (future_term, index - 1);
+        for lane in LANES {
+            self.header.expired[lane] = self.header.expired[lane].min(index - 1);
+        }
+        for mailbox in &mut self.mailboxes {
+            let main = &mut mailbox.lanes.main;
+            (main.forgiven, mailbox.changed) = (main.forgiven.min(main.last), true);
+        }
+    }
+
+    /// Gives each number that is missing before `mail` to a [`stand_in`], which lives as long as `mail` does.
+    pub(super) fn fill_gap_before(&mut self, index: u64, mail: &Mail<'_>) {
+        let place = self.place_or_new(mail.mailbox);
+        let sequence = &mut self.mailboxes[place as usize].lanes[mail.kind.lane()];
+        for number in sequence.last + 1..mail.number {
+            let tag = Tag((u64::from_le_bytes(mail.tag.0) ^ number).to_le_bytes());
+            sequence.push(Slot {
+                index,
+                bytes: 0,
+                first_part: 0,
+                part_bytes: 0,
+                tag,
+                record: mail.record,
+                copy: None,
+            });
+            sequence.keep_heads(0);
+        }
+    }
+}
+
+/// What is served for the item with this number, which was given up before `next`. No reader can open it.
+pub fn stand_in(number: u64, next: &Mail<'_>) -> Item {
+    let id = MessageId((u128::from_le_bytes(next.id.0) ^ u128::from(number)).to_le_bytes());
+    let kind = match next.kind.lane() {
+        Lane::Main => ItemKind::Head { parts: 0 },
+        Lane::Bulk => ItemKind::Part { index: 0 },
+    };
+    Item { id, kind, body: Bytes::new() }
+}
