@@ -75,17 +75,26 @@ impl Draft {
     }
 
     /// Its copies count as bad disks from now on, and are made again as a lost node's are.
-    pub fn evict(&mut self, nodes: &[NodeId], signers: &Signers) -> Result<(), String> {
+    pub fn evict(&mut self, nodes: &[NodeId], signers: &Signers, fleet: &Fleet) -> Result<(), String> {
+        let signing = |roster: &Roster| {
+            let signing =
+                roster.nodes.iter().filter(|(_, record)| signers.keys.contains(&record.contact.key));
+            signing.map(|(&node, _)| node).partition::<Vec<_>, _>(|&node| fleet.is_up(node))
+        };
+        let (running_before, _) = signing(&self.roster);
         for node in self.still_here(nodes)? {
             self.remove(node, Departure::Evicted);
         }
-        let signing = self.roster.nodes.values().filter(|record| signers.keys.contains(&record.contact.key));
-        if signing.count() < signers.majority() {
-            return Err(
-                "too few directory nodes would be left to sign any map; admit replacements first".to_owned()
-            );
-        }
-        Ok(())
+        // One that is away may never return, and then the directory could not even replace it.
+        let (running, away) = signing(&self.roster);
+        let remedy = if running.len() + away.len() < signers.majority() {
+            "admit replacements first".to_owned()
+        } else if running.len() < signers.majority().min(running_before.len()) {
+            format!("start {}, or admit replacements first", some(away))
+        } else {
+            return Ok(());
+        };
+        Err(format!("too few running directory nodes would be left to sign any map; {remedy}"))
     }
 
     pub fn remove(&mut self, node: NodeId, departure: Departure) {

@@ -205,6 +205,13 @@ impl Fleet {
         self.sightings.keys().copied().filter(|&node| self.is_up(node))
     }
 
+    /// The nodes of `roster` that are reporting, and do not hold `version` yet.
+    pub fn behind(&self, roster: &Roster, version: u64) -> Vec<NodeId> {
+        let is_behind =
+            |node: &NodeId| self.fresh_report(*node).is_some_and(|report| report.version < version);
+        roster.nodes.keys().copied().filter(is_behind).collect()
+    }
+
     /// The time from the first to the last of a node's latest run of reports that call its copy stranded.
     pub fn stranded_for(&self, node: NodeId, shard: ShardId) -> Option<Duration> {
         let sighting = self.sightings.get(&node).filter(|_| self.is_up(node))?;

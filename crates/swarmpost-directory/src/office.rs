@@ -148,7 +148,12 @@ impl Office {
         if state.network.version > cx.network.version
             && let Some(signed) = self.signatures.signed(state)
         {
-            cx.send(cx.me, Control::Update(signed.update_for_node(cx.network.version)).frame());
+            let update = Control::Update(signed.update_for_node(cx.network.version)).frame();
+            // A node that takes up its own eviction leaves at once, and would pass nothing on.
+            if !signed.roster.nodes.contains_key(&cx.me) {
+                self.fleet.connected().for_each(|(node, _)| cx.send(node, update.clone()));
+            }
+            cx.send(cx.me, update);
         }
     }
 
@@ -168,6 +173,7 @@ impl Office {
             | Request::AcceptLoss(_)
             | Request::DeclareLost(_)
             | Request::Retire(_)
+            | Request::RevokePass(_)
             | Request::Evict(_) => {
                 self.roll_calls.push(RollCall::start(cx, asked, self.fleet.up()));
             }
@@ -227,13 +233,23 @@ impl Office {
         self.roll_calls.first().map(|roll_call| roll_call.deadline)
     }
 
-    /// Answers the requests whose change is signed, and those that have waited too long.
+    /// Answers the requests whose change is in force, and those that have waited too long.
     pub fn answer_requests(&mut self, cx: &mut Context<'_>) {
-        self.requests.retain_mut(|waiting| {
-            let reply = match waiting.granted.take_if(|(version, _)| *version <= cx.network.version) {
-                Some((_, response)) => Answer::Good(response),
-                None if cx.now.moment >= waiting.deadline => Answer::Elsewhere(None),
-                None => return true,
+        self.requests.retain(|waiting| {
+            let is_late = cx.now.moment >= waiting.deadline;
+            let signed = waiting.granted.as_ref().filter(|(version, _)| *version <= cx.network.version);
+            // Each node shuts out for itself, so a signature alone shuts out nobody.
+            let shuts_out = matches!(waiting.asked.request, Request::Evict(_) | Request::RevokePass(_));
+            let behind = signed
+                .filter(|_| shuts_out)
+                .map(|(version, _)| self.fleet.behind(&cx.network.roster, *version));
+            let reply = match (signed, behind.filter(|behind| !behind.is_empty())) {
+                (Some((_, response)), None) => Answer::Good(response.clone()),
+                _ if !is_late => return true,
+                (_, Some(behind)) => {
+                    Answer::NotYet(format!("the change is signed, but not yet taken up by {}", some(behind)))
+                }
+                (None, None) => Answer::Elsewhere(None),
             };
             answer(cx, waiting.asked.call, &reply);
             false

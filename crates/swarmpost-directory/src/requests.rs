@@ -26,7 +26,7 @@ impl Draft {
             }
             Request::Retire(nodes) => draft.retire(nodes, fleet)?,
             Request::CancelRetire(nodes) => nodes.iter().try_for_each(|&node| draft.cancel_retire(node))?,
-            Request::Evict(nodes) => draft.evict(nodes, base.signers())?,
+            Request::Evict(nodes) => draft.evict(nodes, base.signers(), fleet)?,
             Request::DeclareLost(nodes) => {
                 nodes.iter().try_for_each(|&node| draft.declare_lost(node, fleet))?
             }

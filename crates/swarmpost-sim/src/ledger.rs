@@ -44,6 +44,8 @@ pub(crate) struct Account {
     old_marks: Vec<Option<LossMark>>,
     /// Cursors from before a loss, each with the message that it followed.
     pub old_cursors: Vec<(Cursor, MessageId)>,
+    /// Whether an empty item may stand where a damaged one was given up.
+    pub has_stand_ins: bool,
 }
 
 struct Message {
@@ -91,20 +93,7 @@ impl Ledger {
         digest: Option<u64>,
         now: Duration,
     ) {
-        let new = Message {
-            pieces,
-            digest,
-            first_sent: now,
-            saved: None,
-            open_attempts: 0,
-            number: None,
-            due_by: u64::MAX,
-            renewed: None,
-        };
-        let message = self.account(mailbox).messages.entry(id).or_insert(new);
-        message.open_attempts += 1;
-        // An ID that is sent with two bodies may keep either.
-        message.digest.take_if(|known| Some(*known) != digest);
+        self.account(mailbox).attempt(id, pieces, digest, now);
     }
 
     /// One attempt certainly stored nothing.
@@ -154,6 +143,9 @@ impl Ledger {
             account.check_expiry(first, page.time, retention)?;
         }
         for (&(id, digest), number) in page.messages.iter().zip(first + 1..) {
+            if account.has_stand_ins && !account.messages.contains_key(&id) {
+                account.attempt(id, 1, None, Duration::ZERO);
+            }
             account.place(id, digest, number, page.time, retention)?;
         }
         let last = first + page.messages.len() as u64;
@@ -206,6 +198,23 @@ impl Ledger {
 }
 
 impl Account {
+    fn attempt(&mut self, id: MessageId, pieces: usize, digest: Option<u64>, now: Duration) {
+        let new = Message {
+            pieces,
+            digest,
+            first_sent: now,
+            saved: None,
+            open_attempts: 0,
+            number: None,
+            due_by: u64::MAX,
+            renewed: None,
+        };
+        let message = self.messages.entry(id).or_insert(new);
+        message.open_attempts += 1;
+        // An ID that is sent with two bodies may keep either.
+        message.digest.take_if(|known| Some(*known) != digest);
+    }
+
     /// The last cursor that was handed out and is not past `number`.
     pub fn cursor(&self, number: u64) -> Cursor {
         let known = self.tags.range(..=number).next_back();
@@ -229,7 +238,8 @@ impl Account {
 
     /// Forgets the order, and owes only those saved messages for which `survives` is true, given their pieces.
     pub fn give_up(&mut self, survives: impl Fn(MessageId, usize) -> bool) {
-        let Self { key, mut messages, order, tags, mark, old_marks, .. } = std::mem::take(self);
+        let Self { key, mut messages, order, tags, mark, old_marks, has_stand_ins, .. } =
+            std::mem::take(self);
         for (id, message) in &mut messages {
             // Of a worker's file, only the least number of pieces is known.
             message.saved.take_if(|_| message.digest.is_none() || !survives(*id, message.pieces));
@@ -237,7 +247,7 @@ impl Account {
         }
         let old_cursors =
             tags.into_iter().map(|(number, tag)| (Cursor { number, tag }, order[&number])).collect();
-        *self = Self { key, messages, mark, old_marks, old_cursors, ..Self::default() };
+        *self = Self { key, messages, mark, old_marks, old_cursors, has_stand_ins, ..Self::default() };
     }
 
     fn check_expiry(&mut self, through: u64, now: Duration, retention: Duration) -> Verdict {

@@ -3,12 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use swarmpost_base::{MailboxId, MessageId, NodeId, ShardId};
+use swarmpost_directory::admin::{Outlook, Request as Order, Response};
 use swarmpost_map::Network;
 use swarmpost_wire::mail::{Op, Refusal, Reply, Request};
 
 use crate::{Backup, Mailbox, World, copies::Image, maps::Maps};
 
 const BACKUP_GAP_MAX: Duration = Duration::from_millis(20);
+const GIVING_UP_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// Every node's folder, from about one time.
 pub struct NetworkBackup {
@@ -40,6 +42,20 @@ impl World {
         (self.network, self.maps) = (network.clone(), Maps::default());
     }
 
+    /// Waits until `shard` has given up, and all that have are the only ones not to serve. Returns those.
+    pub fn await_stranded(&mut self, shard: ShardId) -> Vec<ShardId> {
+        let mut stranded = Vec::new();
+        self.wait_for("the status to say that a loss must be accepted", GIVING_UP_TIME_MAX, |world| {
+            world.run(Duration::from_millis(500));
+            let Ok(Response::Status(status)) = world.admin(Order::RollCall) else { return false };
+            let with = |outlook| status.shards.iter().filter(move |each| each.outlook == outlook);
+            stranded = with(Outlook::Stranded).map(|each| each.shard).collect();
+            stranded.contains(&shard)
+                && stranded.len() + with(Outlook::Serving).count() == status.shards.len()
+        });
+        stranded
+    }
+
     /// Excuses the loss of what `shards` have saved so far, except for messages that all of `survivors` hold now.
     /// No reply from before may still be on its way.
     pub fn give_up(&mut self, shards: &[ShardId], survivors: &[NodeId]) {
@@ -55,6 +71,13 @@ impl World {
                 self.ledger.account(mailbox).give_up(survives);
                 self.give_up_letters(mailbox);
             }
+        }
+    }
+
+    /// Lets `shards` serve unreadable stand-ins, for entries that were damaged in every copy and have been given up.
+    pub fn expect_stand_ins(&mut self, shards: &[ShardId]) {
+        for (mailbox, account) in &mut self.ledger.mailboxes {
+            account.has_stand_ins |= shards.contains(&self.network.map.shard_of(mailbox));
         }
     }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use rand::{RngExt, seq::SliceRandom};
-use swarmpost_base::{NodeId, ShardId, limits::SWARM_MEMBERS_MIN};
-use swarmpost_directory::admin::{Outlook, Request, Response};
+use swarmpost_base::{NodeId, limits::SWARM_MEMBERS_MIN};
+use swarmpost_directory::admin::Request;
 use swarmpost_map::NodeRole;
 
 use super::{storm::Storm, traffic::Traffic};
@@ -77,7 +77,7 @@ fn lose_a_swarm(world: &mut World, traffic: &mut Traffic, storm: &mut Storm) -> 
     }
     world.heal_network();
     world.insist(Request::DeclareLost(lost.clone()));
-    let stranded = await_stranded(world, world.shard_of(&mailbox));
+    let stranded = world.await_stranded(world.shard_of(&mailbox));
     traffic.hang_up(world);
     world.run(QUIET);
     world.give_up(&stranded, &survivors);
@@ -101,19 +101,6 @@ fn lose_a_swarm(world: &mut World, traffic: &mut Traffic, storm: &mut Storm) -> 
         traffic.work_for(world, 8);
     }
     Some(())
-}
-
-/// Waits until `shard` has given up, and all that have are the only ones not to serve.
-fn await_stranded(world: &mut World, shard: ShardId) -> Vec<ShardId> {
-    let mut stranded = Vec::new();
-    world.wait_for("the status to say that a loss must be accepted", MINUTE, |world| {
-        world.run(Duration::from_millis(500));
-        let Ok(Response::Status(status)) = world.admin(Request::RollCall) else { return false };
-        let with = |outlook| status.shards.iter().filter(move |each| each.outlook == outlook);
-        stranded = with(Outlook::Stranded).map(|each| each.shard).collect();
-        stranded.contains(&shard) && stranded.len() + with(Outlook::Serving).count() == status.shards.len()
-    });
-    stranded
 }
 
 /// Every directory node goes back to before a revocation and a retirement, and may be up long before it hears the fleet.

@@ -1,6 +1,8 @@
 //! Schedules that break the obvious versions of the protocol. Random seeds meet some of them only rarely.
 
 mod clocks;
+mod evictions;
+mod losses;
 mod moves;
 mod reads;
 mod restores;

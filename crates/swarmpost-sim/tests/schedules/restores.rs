@@ -2,7 +2,7 @@
 
 use swarmpost_base::codec;
 use swarmpost_client::Message;
-use swarmpost_directory::admin::Request;
+use swarmpost_directory::admin::{Outlook, Request};
 use swarmpost_map::NodeRole;
 use swarmpost_sim::Backup;
 use swarmpost_wire::{peer::PeerFrame, report::Control};
@@ -162,5 +162,34 @@ fn a_directory_member_that_missed_a_replacement_elects_no_leader_with_a_clone() 
     world.partition(&fleet, &[newcomer]);
     let has_leader = |world: &mut World| world.report(behind).ready;
     assert!(!world.run_until(seconds(20), has_leader), "the directory has two leaders");
+    world.heal();
+}
+
+#[test]
+fn members_that_wait_only_for_a_lost_futures_tombstone_name_its_node_and_lose_nothing() {
+    let (mut world, mailbox, members @ [.., leaver]) = swarm::<5>();
+    let backup = world.backup_everything();
+    let newcomer = world.join(NodeRole::Storage);
+    world.save_many(&mailbox, 20);
+    world.retire(leaver);
+    world.wait_for("its exit", seconds(60), |world| !world.is_running(leaver));
+    let lost_future = world.backup(leaver);
+    world.destroy(newcomer);
+    world.restore_everything(&backup);
+    world.start_new_history();
+    each(&mut world, &members, World::power_cut);
+    world.roll_back(leaver, &lost_future);
+    each(&mut world, &members, World::start);
+
+    world.run(seconds(20));
+    let shard = world.status().shards.remove(0);
+    let names_it = |health: &CopyHealth| matches!(health, CopyHealth::Waiting(why) if why.contains(&format!("stop {leaver}")));
+    assert!(shard.copies.iter().flat_map(|copy| &copy.health).all(names_it), "{shard:?}");
+    assert_eq!(shard.outlook, Outlook::Refusing);
+    world.kill(leaver);
+    world.insist(Request::DeclareLost(vec![leaver]));
+    world.wait_for_status("mail to be taken", seconds(10), |status| {
+        status.shards[0].outlook == Outlook::Serving
+    });
     world.heal();
 }

@@ -23,7 +23,7 @@ pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> an
     session.ask(Request::Evict(nodes.clone())).await?;
     session.remember().await?;
     let text = format!(
-        "Evicted {}. No node talks to it any more, and its key is never admitted again.",
+        "Evicted {}. No running node talks to it any more, any other learns that when it starts, and its key is never admitted again.",
         words::some(&nodes)
     );
     output.result("evicted", &json!({ "nodes": nodes, "costs": costs }), text)

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::Serialize;
-use swarmpost_base::limits::CRASHES_TOLERATED;
-use swarmpost_directory::admin::{NodeStatus, Outlook, Status};
+use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
+use swarmpost_directory::admin::{NodeStatus, Outlook, ShardStatus, Status};
 use swarmpost_map::{Duty, NodeRole, NodeState};
 use swarmpost_wire::report::CopyHealth;
 
@@ -111,7 +111,10 @@ impl Findings {
                 status.nodes.iter().filter(|node| node.duty == Some(duty) && node.state == NodeState::Active);
             relays.map(|relay| &relay.host).collect::<BTreeSet<_>>().len()
         };
-        let thin = Duty::ALL.into_iter().filter(|&duty| hosts_with(duty) <= CRASHES_TOLERATED);
+        let single = Duty::ALL.into_iter().filter(|&duty| hosts_with(duty) == 1);
+        let lead = "one relay host is left; admit another";
+        self.add_list(Verdict::Degraded, "one_relay", lead, single.map(|duty| duty.to_string()));
+        let thin = Duty::ALL.into_iter().filter(|&duty| hosts_with(duty) == CRASHES_TOLERATED);
         let lead = "fewer than the three relay hosts that survive any two failures";
         self.add_list(Verdict::Healthy, "few_relays", lead, thin.map(|duty| duty.to_string()));
         let signers_up =
@@ -169,6 +172,17 @@ impl Findings {
             "unconfirmed",
             "no leader is reporting for some shards",
             unconfirmed.map(|(id, _)| id.to_string()),
+        );
+        // An evicted member is in no list of nodes, so nothing else would miss it.
+        let is_short = |shard: &&ShardStatus| {
+            shard.voters.iter().filter(|voter| status.node(**voter).is_some()).count() < SWARM_MEMBERS_MIN
+        };
+        let short = working.clone().filter(|(_, swarm)| swarm.shards.iter().any(is_short));
+        self.add_list(
+            Verdict::Degraded,
+            "few_copies",
+            "fewer than five copies, until a storage node on another host takes an evicted one's place",
+            short.map(|(id, _)| id.to_string()),
         );
         let at_risk = working.filter(|(_, swarm)| swarm.spare_members().is_some_and(|spare| spare <= 0));
         self.add_list(
@@ -301,7 +315,7 @@ impl Findings {
 #[cfg(test)]
 mod tests {
     use swarmpost_base::{NodeId, ShardId, SwarmId};
-    use swarmpost_directory::admin::{CopyStatus, Move, ShardStatus, SwarmStatus};
+    use swarmpost_directory::admin::{CopyStatus, Move, SwarmStatus};
     use swarmpost_map::Policy;
 
     use super::*;
@@ -410,6 +424,16 @@ mod tests {
         middles.for_each(|node| node.host = format!("middle-{}", node.node.0 % 2));
         let [(Verdict::Healthy, message)] = &found(&status)[..] else { panic!("{:?}", found(&status)) };
         assert!(message.ends_with(": middle"), "{message}");
+    }
+
+    #[test]
+    fn what_an_eviction_leaves_short_is_degraded() {
+        let mut status = full_fleet();
+        status.nodes.remove(0);
+        assert_eq!(found(&status), [], "five of six are left");
+        status.nodes.remove(0);
+        status.nodes.retain(|node| node.duty != Some(Duty::Middle) || node.host == "host-182");
+        assert_eq!(Findings::of(&status).kinds(Verdict::Degraded), ["few_copies", "one_relay"].into());
     }
 
     #[test]

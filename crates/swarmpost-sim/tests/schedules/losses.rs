@@ -1,0 +1,120 @@
+//! Losses that are accepted while the last copies are half filled, or damaged.
+
+use swarmpost_directory::admin::Request;
+use swarmpost_map::{NodeRole, Policy};
+use swarmpost_wire::mail::Item;
+
+use crate::*;
+
+fn set_copy_pace(world: &mut World, bytes_per_second: u64) {
+    world.insist(Request::SetPolicy {
+        retention: None,
+        replace_after: None,
+        mailbox_bytes_max: None,
+        copy_bytes_per_second: Some(bytes_per_second),
+    });
+}
+
+/// Destroys `lost`, replaces them, and waits until the shard has given up.
+fn lose(world: &mut World, lost: &[NodeId]) {
+    for &node in lost {
+        world.destroy(node);
+        world.join(NodeRole::Storage);
+    }
+    world.insist(Request::DeclareLost(lost.to_vec()));
+    world.await_stranded(SHARD);
+}
+
+fn accept_loss(world: &mut World, survivors: &[NodeId]) {
+    world.give_up(&[SHARD], survivors);
+    world.expect_word_of_loss(&[SHARD]);
+    world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
+}
+
+#[test]
+fn mail_saved_after_a_loss_in_mid_refill_lives_its_whole_life_and_is_stored_once() {
+    let policy = Policy { retention: seconds(140), ..Policy::default() };
+    let (mut world, mailbox, [lost @ .., survivor]) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+    let began = world.time();
+    world.save_many(&mailbox, 100);
+    set_copy_pace(&mut world, 1);
+    // The log is compacted through the first message, by a ledger in which the other hundred have expired too.
+    world.run(began + seconds(149) - world.time());
+    world.wipe(survivor);
+    world.start(survivor);
+    world.wait_for("the snapshot", seconds(5), |world| world.copy(survivor, SHARD).is_some());
+    world.run(Duration::from_millis(100));
+    lose(&mut world, &lost);
+    set_copy_pace(&mut world, 1 << 20);
+    accept_loss(&mut world, &[survivor]);
+
+    world.save_many(&mailbox, 1);
+    world.run(seconds(15));
+    let letter = world.item(200);
+    world.save(&mailbox, &letter);
+    world.save(&mailbox, &letter);
+    world.run(seconds(137));
+    assert!(world.read_everywhere(&mailbox).iter().all(|fetched| fetched.ids == [letter.id]));
+    world.run(seconds(10));
+    assert_eq!(world.read(survivor, &mailbox).ids, []);
+    world.heal();
+}
+
+/// Five letters are followed by enough to close their segment. Of the two survivors, the first has the longer log.
+fn two_survivors() -> (World, Mailbox, Vec<Item>, [NodeId; 2]) {
+    let (mut world, mailbox, [lost @ .., best, other]) = swarm::<5>();
+    let letters: Vec<_> = (0..5).map(|_| world.item(200)).collect();
+    letters.iter().for_each(|letter| world.save(&mailbox, letter));
+    let busy = world.mailbox_in(SHARD);
+    world.save_many(&busy, 80);
+    world.run(seconds(10));
+    world.kill(other);
+    world.save_many(&busy, 2);
+    world.run(seconds(1));
+    each(&mut world, &lost, World::power_cut);
+    world.start(other);
+    lose(&mut world, &lost);
+    (world, mailbox, letters, [best, other])
+}
+
+#[test]
+fn an_entry_that_is_damaged_in_the_founder_is_fetched_from_a_log_that_was_set_aside() {
+    let (mut world, mailbox, letters, survivors @ [best, _]) = two_survivors();
+    world.give_up(&[SHARD], &survivors);
+    assert!(world.damage(best, &letters[2].body));
+    world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
+    world.heal();
+    let ids: Vec<_> = letters.iter().map(|letter| letter.id).collect();
+    assert!(world.read_everywhere(&mailbox).iter().all(|fetched| fetched.ids[1..6] == ids));
+}
+
+#[test]
+fn entries_that_no_survivor_can_read_are_named_and_a_second_acceptance_gives_up_only_them() {
+    let (mut world, mailbox, letters, survivors @ [best, other]) = two_survivors();
+    // One is in the middle of its mailbox, and one is its last.
+    for (node, letter) in survivors.into_iter().flat_map(|node| [(node, &letters[1]), (node, &letters[4])]) {
+        assert!(world.damage(node, &letter.body));
+    }
+    accept_loss(&mut world, &survivors);
+    world.wait_for("the first", seconds(5), |world| {
+        world.copy(other, SHARD).is_some_and(|copy| copy.history > 0)
+    });
+
+    // A member that is away may have them.
+    world.kill(other);
+    world.run(seconds(30));
+    let says = |world: &World, words: &str| matches!(world.copy(best, SHARD).unwrap().health, CopyHealth::Waiting(why) if why.contains("damaged") && why.contains(words));
+    assert!(says(&world, &other.to_string()), "{}", world.describe());
+    assert!(world.admin(Request::AcceptLoss(vec![SHARD])).is_err());
+    world.start(other);
+    world.await_stranded(SHARD);
+    assert!(says(&world, "accept the loss"));
+
+    world.expect_stand_ins(&[SHARD]);
+    accept_loss(&mut world, &[best]);
+    world.heal();
+    for fetched in world.read_everywhere(&mailbox) {
+        let is_there = Vec::from_iter(letters.iter().map(|letter| fetched.ids.contains(&letter.id)));
+        assert_eq!(is_there, [true, false, true, true, false]);
+    }
+}
