@@ -94,7 +94,7 @@ impl Draft {
         } else {
             return Ok(());
         };
-        Err(format!("too few running directory nodes would be left to sign any map; {remedy}"))
+        Err(format!("too few directory nodes would be left to sign any map; {remedy}"))
     }
 
     pub fn remove(&mut self, node: NodeId, departure: Departure) {

@@ -19,6 +19,8 @@ const UNSAVED_BYTES_MAX: u64 = 256 << 20;
 const UNSAVED_HEAD_BYTES_MAX: u64 = 24 << 20;
 /// A rebuild pauses this many batches ahead of the index.
 const BATCHES_AHEAD_MAX: usize = 2;
+/// Or this many, if the index takes none. A node with a full disk then serves from memory.
+const BATCHES_UNWRITTEN_MAX: usize = 12;
 /// With this many batches in memory and an index that takes none, the node gives up.
 const BATCHES_STRANDED_MAX: usize = 16;
 const RETRY_WAIT: Duration = Duration::from_secs(5);
@@ -104,8 +106,9 @@ impl Keeper {
 
     /// Whether a long replay should wait for the index.
     pub fn is_behind(&self) -> bool {
+        let batches_max = if self.retry_at.is_some() { BATCHES_UNWRITTEN_MAX } else { BATCHES_AHEAD_MAX };
         (self.is_busy() || self.retry_at.is_some())
-            && (self.unsaved_items >= BATCHES_AHEAD_MAX * self.index.batch_items()
+            && (self.unsaved_items >= batches_max * self.index.batch_items()
                 || self.unsaved_head_bytes >= UNSAVED_HEAD_BYTES_MAX)
     }
 
@@ -212,7 +215,10 @@ impl Keeper {
             self.retry_at = Some(now + RETRY_WAIT);
         }
         let Task::Write { reached, items } = task else {
-            self.must_clear |= result.is_err() && matches!(task, Task::Clear);
+            if result.is_err() && matches!(task, Task::Clear) {
+                (self.must_clear, self.unsaved_head_bytes) = (true, 0);
+                ledgers.for_each(|(_, ledger)| ledger.batch_failed());
+            }
             return;
         };
         if result.is_ok() {

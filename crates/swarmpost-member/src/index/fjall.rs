@@ -31,7 +31,9 @@ const LOCK_IS_SOUND: &str = "no holder of the lock panics";
 /// An index in a folder of its own. Each write becomes a sorted table directly, so there is no journal to replay.
 pub struct FjallIndex {
     folder: PathBuf,
+    /// The folder above, since a full disk may have no room even for the index's own.
     files: RealDisk,
+    files_folder: String,
     /// `None` while it is being cleared, or if that failed.
     open: RwLock<Option<(Keyspace, Database)>>,
     sweeper: Arc<Sweeper>,
@@ -39,16 +41,26 @@ pub struct FjallIndex {
 
 impl FjallIndex {
     /// Opens the index in `folder`, and starts an empty one if that is missing or unreadable.
+    ///
+    /// If there is no room for that, it is as a damaged one, until [`Index::clear`] succeeds.
     pub fn open(folder: &Path) -> io::Result<Self> {
-        let files = RealDisk::new(folder)?;
-        let index =
-            Self { folder: folder.to_owned(), files, open: RwLock::default(), sweeper: Arc::default() };
+        let (parent, name) = folder.parent().zip(folder.file_name()).ok_or(io::ErrorKind::InvalidInput)?;
+        let index = Self {
+            folder: folder.to_owned(),
+            files: RealDisk::new(parent)?,
+            files_folder: format!("{}/{FILES_FOLDER}", name.display()),
+            open: RwLock::default(),
+            sweeper: Arc::default(),
+        };
         match index.open_database() {
             Ok(open) => *index.open.write().expect(LOCK_IS_SOUND) = Some(open),
             Err(fjall::Error::Locked) => return Err(io::Error::other("another process has the index open")),
             Err(error) => {
                 tracing::warn!(%error, "the index is unreadable, and will be rebuilt from the logs");
-                index.clear()?;
+                index.clear().or_else(|error| match error.kind() {
+                    io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Ok(()),
+                    _ => Err(error),
+                })?;
             }
         }
         Ok(index)
@@ -74,6 +86,10 @@ impl FjallIndex {
                 .compaction_strategy(Arc::new(Leveled::default().with_l0_threshold(WRITES_PER_MERGE)))
         })?;
         Ok((keyspace, database))
+    }
+
+    fn path_of(&self, name: &str) -> String {
+        format!("{}/{name}", self.files_folder)
     }
 
     fn with<T>(&self, work: impl FnOnce(&Keyspace) -> fjall::Result<T>) -> io::Result<T> {
@@ -137,7 +153,7 @@ impl Index for FjallIndex {
     }
 
     fn write_file(&self, name: &str, pieces: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()> {
-        let name = &format!("{FILES_FOLDER}/{name}");
+        let name = &self.path_of(name);
         let file = self.files.create(name)?;
         let (mut buffer, mut offset) = (Vec::new(), 0);
         let mut write = || {
@@ -156,15 +172,15 @@ impl Index for FjallIndex {
 
     fn read_file(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.files.open(&format!("{FILES_FOLDER}/{name}"))?.read_at(&mut bytes, range.start).map(|()| bytes)
+        self.files.open(&self.path_of(name))?.read_at(&mut bytes, range.start).map(|()| bytes)
     }
 
     fn retain_files(&self, wanted: &dyn Fn(&str) -> bool) -> io::Result<()> {
         self.files
-            .list(FILES_FOLDER)?
+            .list(&self.files_folder)?
             .iter()
             .filter(|name| !wanted(name))
-            .try_for_each(|name| self.files.remove(&format!("{FILES_FOLDER}/{name}")))
+            .try_for_each(|name| self.files.remove(&self.path_of(name)))
     }
 
     fn clear(&self) -> io::Result<()> {

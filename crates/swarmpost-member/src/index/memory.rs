@@ -18,12 +18,18 @@ struct Table {
     rows: BTreeMap<Vec<u8>, Bytes>,
     files: BTreeMap<String, Bytes>,
     damaged: bool,
+    full: bool,
 }
 
 impl MemoryIndex {
     /// Makes every read fail until the index is cleared.
     pub fn damage(&self) {
         self.table().damaged = true;
+    }
+
+    /// Whether the index can be neither written nor cleared, for lack of space.
+    pub fn set_full(&self, full: bool) {
+        self.table().full = full;
     }
 
     /// How many rows it holds.
@@ -38,6 +44,11 @@ impl MemoryIndex {
 
     fn table(&self) -> MutexGuard<'_, Table> {
         self.0.lock().expect("no holder of the lock panics")
+    }
+
+    fn writable(&self) -> io::Result<MutexGuard<'_, Table>> {
+        let table = self.table();
+        if table.full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(table) }
     }
 
     fn readable(&self) -> io::Result<MutexGuard<'_, Table>> {
@@ -70,7 +81,7 @@ impl Index for MemoryIndex {
     fn write(&self, rows: &mut dyn Iterator<Item = Row>) -> io::Result<()> {
         let rows: Vec<_> = rows.collect();
         debug_assert!(rows.is_sorted_by(|earlier, later| earlier.0 < later.0));
-        self.table().rows.extend(rows.into_iter().map(|(key, value)| (key, value.into())));
+        self.writable()?.rows.extend(rows.into_iter().map(|(key, value)| (key, value.into())));
         Ok(())
     }
 
@@ -84,7 +95,7 @@ impl Index for MemoryIndex {
 
     fn write_file(&self, name: &str, pieces: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()> {
         let bytes = Vec::from_iter(pieces).concat();
-        self.table().files.insert(name.to_owned(), bytes.into());
+        self.writable()?.files.insert(name.to_owned(), bytes.into());
         Ok(())
     }
 
@@ -100,7 +111,7 @@ impl Index for MemoryIndex {
     }
 
     fn clear(&self) -> io::Result<()> {
-        *self.table() = Table::default();
+        *self.writable()? = Table::default();
         Ok(())
     }
 

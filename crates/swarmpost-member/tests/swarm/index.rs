@@ -120,3 +120,21 @@ fn a_subscriber_that_is_ahead_of_a_rebuild_is_not_told_that_its_cursor_is_wrong(
     assert_eq!(fleet.read(LEADER, &ada, 0), Err(Refusal::Damaged));
     assert_eq!(fleet.replies(subscription).last(), Some(&Reply::Declined(Refusal::Damaged)));
 }
+
+#[test]
+fn a_member_with_no_room_for_an_index_serves_from_memory_and_writes_one_later() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    // Many batches, and more log than one step of a replay.
+    let mail: Vec<_> = (1..=360).map(|number| sized(number, ItemKind::Head { parts: 0 }, 8192)).collect();
+    fleet.store(LEADER, &ada, &mail);
+    let index = MemoryIndex::default();
+    index.damage();
+    index.set_full(true);
+    restart_with(&mut fleet, index);
+    fleet.run_for(12 * SECOND);
+    assert_eq!(fleet.read(LEADER, &ada, 0), Mail::of(mail.clone()));
+    fleet.node(LEADER).index.set_full(false);
+    fleet.run_for(6 * SECOND);
+    assert!(fleet.node(LEADER).index.row_count() > mail.len());
+    assert_eq!(fleet.read(LEADER, &ada, 0), Mail::of(mail));
+}

@@ -12,7 +12,7 @@ use swarmpost_directory::admin::Request;
 use swarmpost_map::{NodeRole, NodeState};
 
 use crate::PROGRAM;
-use crate::fleet::{Fleet, eventually, id, letter, person, save};
+use crate::fleet::{Fleet, eventually, get, id, letter, person, save};
 
 const HANG: &str = "hang";
 const EIO: &str = "5";
@@ -27,13 +27,16 @@ impl Fleet {
         let mut rustc = Command::new("rustc");
         rustc.args(["--edition=2024", "--crate-type=cdylib", source, "-o"]).arg(&shim);
         assert!(rustc.status().unwrap().success());
-        for node in fleet.storage() {
-            let mut command = Command::new(PROGRAM);
-            command.env("LD_PRELOAD", &shim).env("BAD_DISK", fleet.folder_of(node).join("fault"));
-            fleet.network.node(node).start_by(command).unwrap();
-        }
+        fleet.storage().into_iter().for_each(|node| fleet.start_on_breakable_disk(node));
         fleet.network.up().await.unwrap();
         fleet
+    }
+
+    fn start_on_breakable_disk(&mut self, node: NodeId) {
+        let mut command = Command::new(PROGRAM);
+        command.env("LD_PRELOAD", self.folder.path().join("shim.so"));
+        command.env("BAD_DISK", self.folder_of(node).join("fault"));
+        self.network.node(node).start_by(command).unwrap();
     }
 
     fn break_disk(&mut self, node: NodeId, fault: &str) {
@@ -105,6 +108,30 @@ async fn full_disks_that_refuse_mail_are_failing_in_the_status_and_in_check() {
     fleet.await_finding("stuck", &full[..1]);
     fleet.mend_disk(full[0]);
     fleet.await_no_finding("waiting");
+    fleet.expect("check", 0, "1 of 1");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn members_with_no_index_start_on_full_disks_and_serve_what_they_hold() {
+    let (mut fleet, bob) = (Fleet::start_on_breakable_disks().await, person(2));
+    save(&fleet.client(&person(1)), &letter(&bob, 1)).await;
+    let members = fleet.storage();
+    for &node in &members[..2] {
+        eventually("it holds the letter", || fleet.metric(node, "member_mailboxes") == 1).await;
+        fleet.network.node(node).kill().unwrap();
+        fs::remove_dir_all(fleet.network.node(node).config().data_folder().join("index")).unwrap();
+        fleet.break_disk(node, FULL);
+        fleet.start_on_breakable_disk(node);
+        let address = fleet.network.node(node).config().metrics.unwrap();
+        eventually("it starts", || {
+            get(address, "/metrics").is_ok_and(|page| page.contains("member_mailboxes"))
+        })
+        .await;
+        eventually("it has read its log", || fleet.metric(node, "member_mailboxes") == 1).await;
+    }
+    assert_eq!(fleet.reader(&bob).fetch().await, [id(1)]);
+    members[..2].iter().for_each(|&node| fleet.mend_disk(node));
+    fleet.await_no_finding("stuck");
     fleet.expect("check", 0, "1 of 1");
 }
 

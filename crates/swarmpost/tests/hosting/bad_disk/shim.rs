@@ -21,15 +21,21 @@ fn fault(file: c_int) -> Option<String> {
     read_link(format!("/proc/self/fd/{file}")).ok()?.starts_with(link.parent()?).then_some(fault)
 }
 
+/// A full disk still takes a write over bytes that it has.
+fn needs_no_room(file: c_int, end: u64) -> bool {
+    fault(file).as_deref() == Some("28")
+        && std::fs::metadata(format!("/proc/self/fd/{file}")).is_ok_and(|file| end <= file.len())
+}
+
 macro_rules! intercept {
-    ($name:ident($file:ident $(, $argument:ident: $type:ty)*) -> $result:ty, hangs: $hangs:expr) => {
+    ($name:ident($file:ident $(, $argument:ident: $type:ty)*) -> $result:ty, hangs: $hangs:expr, fails: $fails:expr) => {
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name($file: c_int $(, $argument: $type)*) -> $result {
             while $hangs && fault($file).as_deref() == Some("hang") {
                 std::thread::sleep(Duration::from_millis(50));
             }
             unsafe {
-                if let Some(errno) = fault($file).and_then(|fault| fault.parse().ok()).filter(|_| !$hangs) {
+                if let Some(errno) = fault($file).and_then(|fault| fault.parse().ok()).filter(|_| $fails) {
                     *__errno_location() = errno;
                     return -1;
                 }
@@ -40,6 +46,8 @@ macro_rules! intercept {
     };
 }
 
-intercept!(fsync(file) -> c_int, hangs: true);
-intercept!(fdatasync(file) -> c_int, hangs: true);
-intercept!(pwrite64(file, bytes: *const c_void, count: usize, offset: i64) -> isize, hangs: false);
+intercept!(fsync(file) -> c_int, hangs: true, fails: false);
+intercept!(fdatasync(file) -> c_int, hangs: true, fails: false);
+intercept!(write(file, bytes: *const c_void, count: usize) -> isize, hangs: false, fails: true);
+intercept!(pwrite64(file, bytes: *const c_void, count: usize, offset: i64) -> isize, hangs: false,
+    fails: !needs_no_room(file, offset as u64 + count as u64));
