@@ -113,7 +113,7 @@ def comings_and_goings(town: Town, _: random.Random) -> None:
     # The only admin closes a group with a post queued, and a member has yet to read it.
     last = ann.send("team", 0)
     ann.boxes.discard("team")
-    ann.group("leave", "team")
+    ann.group("leave", "team", "--close")
     everyone_reads(bob, cat)
     town.expect(bob.has(last), "closing keeps queued posts")
     town.expect(cat.send("team", 5).saved == NEVER, "a closed group takes no post")
