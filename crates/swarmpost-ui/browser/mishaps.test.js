@@ -199,3 +199,69 @@ test("deleting a message also deletes the copy of its file in the home", async (
   await message("The list").waitFor({ state: "detached" });
   assert.ok(!existsSync(path));
 });
+
+test("the question on leaving says what happens", async (context) => {
+  const { me, amina, page, button, answer, open } = await start(context);
+  me.run("group", "create", "Depot", amina.address, "--wait");
+  await open("Depot");
+  await button("Details").click();
+  // Changes that are not yet in force decide it too.
+  world.down();
+  try {
+    me.run("group", "admin", "add", "Depot", "Amina", "--timeout", "0");
+    await button("Leave group").waitFor();
+    me.run("group", "admin", "remove", "Depot", "Amina", "--timeout", "0");
+  } finally {
+    world.up();
+  }
+  await button("Close group").click();
+  await page.getByRole("alertdialog").getByText("for everyone").waitFor();
+  await answer("Close group");
+  await page.locator("#closed").waitFor();
+  await page.locator("#show-owed").waitFor({ state: "hidden" });
+  amina.run("sync");
+  assert.equal(amina.run("group", "list")[0].group.state, "closed");
+});
+
+test("changes that wait are listed, a rename shows once it is in force, and a stale change is asked about", async (context) => {
+  const { me, amina, page, button, open, screenshot } = await start(context);
+  const jonas = newWorker();
+  me.run("contact", "add", "Jonas", jonas.address);
+  me.run("group", "create", "Clinic", amina.address, "--wait");
+  me.run("group", "admin", "add", "Clinic", amina.address, "--wait");
+  amina.run("sync");
+  await open("Clinic");
+  await page.locator("#show-owed").waitFor({ state: "hidden" });
+
+  world.down();
+  await button("Details").click();
+  await page.getByLabel("New name").fill("Hospital");
+  await button("Rename group").click();
+  await page.getByLabel("Add a member").fill("Jonas");
+  await button("Add member").click();
+  await page.locator("#group-owed li", { hasText: "Jonas" }).waitFor();
+  await page.locator("#group-owed li", { hasText: "Hospital" }).waitFor();
+  assert.equal(await page.locator("#title").textContent(), "Clinic");
+  await screenshot("group-owed");
+  await page.keyboard.press("Escape");
+  await page.locator("#show-owed").click();
+  await page.locator("#owed-list li", { hasText: /Clinic.*Jonas/ }).waitFor();
+  await screenshot("owed");
+  await page.keyboard.press("Escape");
+
+  const resume = world.pause(me.home);
+  try {
+    world.up();
+    amina.run("group", "add", "Clinic", jonas.address, "--wait");
+    amina.run("group", "remove", "Clinic", jonas.address, "--wait");
+  } finally {
+    resume();
+  }
+  await page.locator("#held", { hasText: "Jonas" }).waitFor({ timeout: 120_000 });
+  await page.getByRole("heading", { name: "Hospital" }).waitFor();
+  await screenshot("held");
+  assert.equal(me.run("group", "members", "Hospital").length, 2);
+  await button("Do it anyway").click();
+  await page.locator("#subtitle", { hasText: /^3 members$/ }).waitFor();
+  await page.locator("#held").waitFor({ state: "hidden" });
+});

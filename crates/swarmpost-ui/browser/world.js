@@ -46,6 +46,16 @@ export class World {
     return JSON.parse(line).url;
   }
 
+  /**
+   * Freezes a home's `swarmpost ui`, and returns what thaws it.
+   * @param {string} home
+   */
+  pause(home) {
+    const server = this.#servers.find(({ spawnargs }) => spawnargs.includes(home));
+    server?.kill("SIGSTOP");
+    return () => server?.kill("SIGCONT");
+  }
+
   end() {
     this.#servers.forEach((server) => server.kill());
     this.down();

@@ -28,6 +28,8 @@
  * @property {boolean} may_post
  * @property {"active" | "left" | "removed" | "closed" | "invited"} state
  * @property {number} changes_waiting
+ * @property {string[]} questions The changes that are held for the worker's answer.
+ * @property {"leaves" | "closes"} leaving
  * @property {string | null} waiting Why posts cannot go for now.
  * @property {number} member_count
  * @property {string[]} members
@@ -50,7 +52,9 @@
  *
  * @typedef {object} Progress
  * @property {boolean} low_data
- * @property {number} queued
+ * @property {number} queued It includes `owed`.
+ * @property {number} owed
+ * @property {number} held
  * @property {number} refused
  * @property {number} unknown
  * @property {number} fetch_bytes_left
@@ -73,6 +77,12 @@
  * @property {boolean} urgent
  * @property {boolean} [is_photo]
  * @property {string | null} problem
+ *
+ * @typedef {object} Owed Work for a group that waits on this device.
+ * @property {string | null} key
+ * @property {string | null} group
+ * @property {boolean} held
+ * @property {string} text
  *
  * @typedef {object} State
  * @property {Unqueued[]} unqueued
@@ -135,6 +145,11 @@ export function groupEvents(key) {
  */
 export function unreadUrgent(key) {
   return ask(`conversations/${key}/urgent`);
+}
+
+/** @returns {Promise<Owed[]>} */
+export function owed() {
+  return ask("owed");
 }
 
 /**

@@ -32,7 +32,12 @@ export function showConversations(conversations, openKey) {
 
 /** @param {Conversation & {open: boolean, unsent: string | false}} conversation */
 function draw({ key, name, address, request, blocked, unread, urgent, last, group, open, unsent }) {
-  const tags = [group && "group", blocked ? "blocked" : request && "request", urgent && "urgent"];
+  const tags = [
+    group && "group",
+    blocked ? "blocked" : request && "request",
+    urgent && "urgent",
+    group?.questions.length && "held",
+  ];
   const link = make(
     "a",
     { href: `#${key}`, ariaCurrent: String(open) },

@@ -3,6 +3,7 @@
 import { act, contactName } from "./api.js";
 import { ask, attempt, find, make, showAll } from "./dom.js";
 import { count, isolated, nameOr } from "./format.js";
+import { listOwed } from "./owed.js";
 
 /** @import { Conversation, Group, State } from "./api.js" */
 
@@ -19,13 +20,14 @@ export function showDialogs(state, open) {
 
   const { key, name, address, blocked, group } = open;
   const isAdmin = !!group?.you_are_admin && group.state === "active";
-  const closes = isAdmin && group.admins.length === 1;
+  const closes = isAdmin && group.leaving === "closes";
   const groupEnding = closes ? "Close group" : "Leave group";
   const part = attempt(async () => {
     const title = isolated(nameOr(name, address));
     if (group) {
-      if (!(await ask(closes ? `Close ${title} for everyone?` : `Leave ${title}?`, groupEnding))) return;
-      await act("leave_group", { key });
+      const closing = `Close ${title} for everyone? If it proves to have another admin, you only leave.`;
+      if (!(await ask(closes ? closing : `Leave ${title}?`, groupEnding))) return;
+      await act(closes ? "close_group" : "leave_group", { key });
     } else {
       if (!blocked && !(await ask(`Block ${title}? What they send meanwhile is never shown.`, "Block"))) return;
       await act("block", { address, blocked: !blocked });
@@ -108,7 +110,9 @@ function drawMembers(state, key, { admins, members, member_count }, isAdmin) {
 function openAfresh(id) {
   const dialog = find("dialog", id);
   dialog.querySelectorAll("form").forEach((form) => form.reset());
+  find("ul", "group-owed").replaceChildren();
   dialog.showModal();
+  attempt(listOwed)();
 }
 
 /**

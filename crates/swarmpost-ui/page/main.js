@@ -5,6 +5,7 @@ import { withUnsent } from "./composer.js";
 import { showConversations } from "./conversations.js";
 import { showDialogs } from "./dialogs.js";
 import { attempt, find } from "./dom.js";
+import { showOwed } from "./owed.js";
 import { showLink, showStatus } from "./status.js";
 import { showThread } from "./thread.js";
 
@@ -25,7 +26,7 @@ const draw = attempt(async () => {
   showConversations(conversations, key);
   showStatus(state);
   showDialogs(state, open);
-  await showThread(open);
+  await Promise.all([showThread(open), showOwed(state, open)]);
 });
 
 window.onhashchange = document.onvisibilitychange = find("input", "search").oninput = draw;

@@ -9,7 +9,7 @@ import { count, size, time } from "./format.js";
 let backlogBytes = 0;
 
 /** @param {State} state */
-export function showStatus({ online, progress }) {
+export function showStatus({ online, progress, unqueued }) {
   const { queued, unknown, refused, expired, messages_left, file_bytes_left, files_waiting, files_expire_at } =
     progress;
   showLink(online, online ? "Connected" : "Offline: messages wait on this device");
@@ -24,7 +24,13 @@ export function showStatus({ online, progress }) {
   ];
   find("span", "progress-text").textContent = `Catching up: ${left.filter(Boolean).join(" and ")} to go`;
 
-  const outbox = [queued && `${queued} queued`, unknown && `${unknown} unconfirmed`, refused && `${refused} refused`];
+  const outbox = [
+    queued && `${queued} queued`,
+    unknown && `${unknown} unconfirmed`,
+    refused && `${refused} refused`,
+    progress.held && `${progress.held} held for your answer`,
+    unqueued.length && `${unqueued.length} not in the outbox yet`,
+  ];
   find("span", "outbox").textContent = outbox.filter(Boolean).join(", ");
   const missed = [
     expired && `${count(expired, "message")} expired before you fetched them`,

@@ -56,6 +56,7 @@ export async function showThread(conversation) {
   find("span", "request-text").textContent = group
     ? "Someone who is not in your contacts added you to this group."
     : "This sender is not in your contacts.";
+  find("button", "stay").hidden = !group;
   find("button", "reject").textContent = group ? "Leave" : "Block";
   const notice = ending || readOnly || (group?.waiting ? `Posts wait here: ${group.waiting}.` : "");
   find("p", "closed").hidden = !notice;
@@ -127,5 +128,5 @@ find("button", "earlier").onclick = attempt(async () => {
   top?.scrollIntoView({ block: "center" });
 });
 find("button", "latest").onclick = attempt(showLatest);
-find("button", "join").onclick = attempt(() => act("join_group", { key: open?.key }));
+find("button", "join").onclick = find("button", "stay").onclick = attempt(() => act("join_group", { key: open?.key }));
 whenSent(showLatest);

@@ -10,7 +10,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use qrcode::{QrCode, render::svg};
 use serde::{Deserialize, Serialize};
-use swarmpost_client::social::{Conversation, GroupEvent, Line, Progress, parse_key};
+use swarmpost_client::social::{Conversation, GroupEvent, Line, Owed, Progress, parse_key};
 use swarmpost_client::{Client, Error, PHOTO_FILE_BYTES_MAX, Row, Tx, holds_location};
 use tokio::sync::watch;
 
@@ -51,6 +51,7 @@ pub(crate) fn routes(client: Client) -> (Router, impl Future<Output = ()>) {
         .route("/api/conversations/{key}/events", get(group_events))
         .route("/api/conversations/{key}/urgent", get(unread_urgent))
         .route("/api/unqueued/{id}", get(unqueued_file))
+        .route("/api/owed", get(owed))
         .route("/api/contact-name", get(contact_name))
         .route("/api/actions", post(act))
         .route("/api/files/{row}", get(file))
@@ -125,6 +126,10 @@ async fn history(
 
 async fn group_events(State(app): Shared, Path(key): Path<String>) -> Result<Json<Vec<GroupEvent>>, Failure> {
     Ok(Json(app.client.read(|tx| tx.group_events(&parse_key(&key)?, HISTORY_MESSAGES_MAX))?))
+}
+
+async fn owed(State(app): Shared) -> Result<Json<Vec<Owed>>, Failure> {
+    blocking(move || Ok(app.client.read(|tx| tx.owed(None))?)).await.map(Json)
 }
 
 async fn unread_urgent(State(app): Shared, Path(key): Path<String>) -> Result<Json<Vec<Row>>, Failure> {
@@ -215,6 +220,15 @@ enum Action {
     LeaveGroup {
         key: String,
     },
+    CloseGroup {
+        key: String,
+    },
+    ConfirmChanges {
+        key: String,
+    },
+    CancelChanges {
+        key: String,
+    },
     MarkRead {
         key: String,
         row: Row,
@@ -278,6 +292,9 @@ fn perform(tx: &Tx, action: Action) -> Result<Option<swarmpost_base::PublicKey>,
             tx.remove_members(&parse_key(&key)?, &[tx.resolve_person(&member)?])?
         }
         Action::LeaveGroup { key } => tx.leave_group(&parse_key(&key)?)?,
+        Action::CloseGroup { key } => tx.close_group(&parse_key(&key)?)?,
+        Action::ConfirmChanges { key } => tx.confirm_changes(&parse_key(&key)?)?,
+        Action::CancelChanges { key } => tx.cancel_changes(&parse_key(&key)?)?,
         Action::MarkRead { key, row } => tx.mark_read_but_urgent(&parse_key(&key)?, row)?,
         Action::MarkSeen { row } => tx.mark_one_read(row)?,
         Action::Discard { .. } => {}

@@ -1,0 +1,46 @@
+// What this device still has to do for its groups, and the changes that wait for the worker's answer.
+
+import { act, owed } from "./api.js";
+import { ask, attempt, find, make, showAll } from "./dom.js";
+import { isolated } from "./format.js";
+
+/** @import { Conversation, Owed, State } from "./api.js" */
+
+/** @type {string | undefined} */
+let openKey;
+/** Counts loads, so that a slow one cannot replace a later one. */
+let loads = 0;
+
+/**
+ * @param {State} state
+ * @param {Conversation | undefined} open
+ */
+export async function showOwed({ progress }, open) {
+  openKey = open?.key;
+  find("button", "show-owed").hidden = progress.owed + progress.held === 0;
+  const questions = open?.group?.questions ?? [];
+  find("div", "held").hidden = questions.length === 0;
+  showAll(find("span", "held-text"), questions, (text) => make("p", {}, `${text[0].toUpperCase()}${text.slice(1)}.`));
+  await listOwed();
+}
+
+/** A large group's list is slow to make, so it is fetched only for a dialog that shows it. */
+export async function listOwed() {
+  if (!find("dialog", "owed").open && !find("dialog", "details").open) return;
+  const [thisLoad, all] = [++loads, await owed()];
+  if (thisLoad !== loads) return;
+  /** @param {Owed} one */
+  const words = ({ held, text }) => (held ? `For your answer: ${text}` : `Waiting: ${text}`);
+  const lines = all.map((one) => (one.group ? `${isolated(one.group)} · ${words(one)}` : words(one)));
+  /** @param {string} line */
+  const draw = (line) => make("li", {}, line);
+  showAll(find("ul", "owed-list"), lines.length ? lines : ["Nothing waits."], draw);
+  showAll(find("ul", "group-owed"), all.filter(({ key }) => key === openKey).map(words), draw);
+}
+
+find("button", "confirm-held").onclick = attempt(() => act("confirm_changes", { key: openKey }));
+find("button", "cancel-held").onclick = attempt(async () => {
+  const key = openKey;
+  const question = "Give up what is held? Posts that wait behind a removal then go, to that person too.";
+  if (await ask(question, "Give up")) await act("cancel_changes", { key });
+});
