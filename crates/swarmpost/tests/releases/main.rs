@@ -16,7 +16,15 @@ use tempfile::TempDir;
 
 use crate::nodes::Nodes;
 
-const RELEASES: [&str; 2] = ["0.1.0-pre", "0.1.0"];
+const RELEASES: [&str; 3] = ["0.1.0-pre", "0.1.0", "0.2.0"];
+
+/// The duties of a release's relays, in the order of their numbers.
+fn duties(release: &str) -> Vec<Duty> {
+    match release {
+        "0.2.0" => [Duty::GUARDS[0], Duty::GUARDS[1], Duty::Middle].repeat(3),
+        _ => Duty::GUARDS.repeat(2),
+    }
+}
 
 fn unpack(release: &str) -> TempDir {
     let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/releases/{release}.tar.gz"));
@@ -89,7 +97,7 @@ fn every_storage_node_serves_its_mail_with_its_old_onion_key() {
 
 #[test]
 fn the_directory_keeps_its_roster_and_settings_and_can_sign_a_change() {
-    for folder in RELEASES.map(unpack) {
+    for (folder, relays) in RELEASES.map(|release| (unpack(release), duties(release))) {
         let mut nodes = Nodes::open(&folder.path().join("network"), NodeRole::Directory);
         assert_eq!(
             nodes.administer(&Request::AddPass(PassRecord { epoch: 2, digest: [2; 32] })),
@@ -99,8 +107,8 @@ fn the_directory_keeps_its_roster_and_settings_and_can_sign_a_change() {
         assert!(status.founded && status.signers.len() == 3);
         assert!(status.nodes.iter().all(|node| node.host == format!("host-{}", node.node.0)));
         let duties: Vec<_> = status.nodes.iter().filter_map(|node| node.duty).collect();
-        assert_eq!(duties, Duty::GUARDS.repeat(2));
-        assert_eq!((status.nodes.len(), status.shards.len()), (12, 12));
+        assert_eq!(duties, relays);
+        assert_eq!((status.nodes.len(), status.shards.len()), (8 + relays.len(), 12));
         assert_eq!((status.policy.mailbox_bytes_max, status.pass_epochs), (123_456_789, vec![1, 2]));
         assert!(
             status.signers.iter().all(|&node| nodes.metric(node, "replica_snapshots_installed_total") == 0)
@@ -110,16 +118,24 @@ fn the_directory_keeps_its_roster_and_settings_and_can_sign_a_change() {
 
 #[test]
 fn cards_and_invites_that_were_handed_out_still_read_and_survive_being_written_again() {
-    for folder in RELEASES.map(unpack) {
+    for (folder, relays) in RELEASES.map(|release| (unpack(release), duties(release))) {
+        let has_middles = relays.contains(&Duty::Middle);
         let read = |name: &str| std::fs::read_to_string(folder.path().join("network").join(name)).unwrap();
         let genesis = swarmpost_map::Genesis::from_toml(&read("network.toml")).unwrap();
         assert_eq!(swarmpost_map::Genesis::from_toml(&genesis.to_toml()).as_ref(), Ok(&genesis));
-        assert!(genesis.first_version().1.hosts.values().all(|host| host.duty != Some(Duty::Middle)));
+        assert_eq!(
+            genesis.first_version().1.hosts.values().any(|host| host.duty == Some(Duty::Middle)),
+            has_middles
+        );
         for (node, card) in genesis.numbered_nodes() {
             assert_eq!(read(&format!("nodes/{node}/card")).parse().as_ref(), Ok(card));
         }
         let invite: swarmpost_map::Invite = read("invite").parse().unwrap();
-        assert_eq!((&invite.signers, invite.relays.len(), invite.network), (&genesis.signers(), 4, None));
+        let guards = relays.iter().filter(|&&duty| duty != Duty::Middle).count();
+        assert_eq!(
+            (&invite.signers, invite.relays.len(), invite.network.is_some()),
+            (&genesis.signers(), guards, has_middles)
+        );
         assert_eq!(invite.to_string().parse(), Ok(invite));
     }
 }

@@ -29,8 +29,8 @@ fn readdress(folder: &Path) -> Vec<String> {
     folder.join("nodes").read_dir().unwrap().map(edit).collect()
 }
 
-/// Starts the released nodes' folders with this program, at new addresses, and admits the middles that they lack.
-async fn upgraded(folder: &Path) -> LocalNetwork {
+/// Starts the released nodes' folders with this program, at new addresses, and admits middles if need be.
+async fn upgraded(folder: &Path, lacks_middles: bool) -> LocalNetwork {
     let cards = readdress(folder);
     let mut network = LocalNetwork::open(folder, Path::new(PROGRAM)).unwrap();
     for role in [NodeRole::Directory, NodeRole::Relay, NodeRole::Storage] {
@@ -45,30 +45,64 @@ async fn upgraded(folder: &Path) -> LocalNetwork {
     eventually(|| renumber.output().unwrap().status.success());
     network.operator = Operator::open(folder).unwrap();
     network.wait_until(|status| status.founded).await.unwrap();
-    let cards = [(); 2].map(|()| network.add_node(NodeRole::Relay).unwrap().1);
-    network.operator.ask(&Request::AdmitAs(Duty::Middle, cards.into())).await.unwrap();
+    if lacks_middles {
+        let cards = [(); 2].map(|()| network.add_node(NodeRole::Relay).unwrap().1);
+        network.operator.ask(&Request::AdmitAs(Duty::Middle, cards.into())).await.unwrap();
+    }
     network.up().await.unwrap();
     network.refresh_invite_file().await.unwrap();
     network
 }
 
+/// The release's network, running, and the homes of Ann, her backup, Bob, Carol, Dan and Erin.
+fn released(release: &str) -> (TempDir, LocalNetwork, [Worker; 6]) {
+    let folder = TempDir::new().unwrap();
+    let archive = format!("{}/tests/releases/{release}-groups.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    assert!(
+        Command::new("tar").args(["-xzf", &archive, "-C"]).arg(folder.path()).status().unwrap().success()
+    );
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let network = runtime.block_on(upgraded(&folder.path().join("network"), release == "0.1.0"));
+    let workers = ["ann", "ann-backup", "bob", "carol", "dan", "erin"].map(|name| {
+        let worker = Worker {
+            home: folder.path().join(name),
+            address: String::new(),
+            passphrase_file: None,
+            environment: Vec::new(),
+        };
+        worker.ok(&["rejoin", "--invite", network.invite_file().to_str().unwrap()]);
+        Worker { address: worker.ok(&["address"]).trim_end().to_owned(), ..worker }
+    });
+    (folder, network, workers)
+}
+
+/// A group's state and size, after a sync.
+fn state(worker: &Worker, name: &str) -> (String, u64) {
+    worker.run(&["sync"]);
+    let group = worker.json(&["group", "list"]).into_iter().find(|group| group["name"] == name).unwrap();
+    (group["group"]["state"].as_str().unwrap().to_owned(), group["group"]["member_count"].as_u64().unwrap())
+}
+
+#[test]
+fn groups_with_records_keep_their_posts_and_queued_changes() {
+    let (_folder, _network, [ann, backup, bob, carol, dan, erin]) = released("0.2.0");
+    assert_eq!(dan.fetch(), ["two", "three"]);
+    ann.ok(&["sync"]);
+    dan.ok(&["sync"]);
+    let mut fetched = bob.fetch();
+    fetched.sort();
+    assert_eq!(fetched, ["for the orphans", "queued by ann", "queued by dan", "three", "two"]);
+    assert_eq!(erin.fetch(), ["one", "two", "three", "queued by ann", "queued by dan"]);
+    assert!(!carol.fetch().iter().any(|text| text == "three" || text.starts_with("queued")));
+    bob.ok(&["sync"]);
+    assert_eq!(state(&backup, "Team"), ("active".to_owned(), 4));
+    assert_eq!(state(&ann, "Trimmed"), ("active".to_owned(), 2));
+    assert_eq!([state(&ann, "Ending").0, state(&dan, "Trimmed").0], ["closed", "removed"]);
+}
+
 #[test]
 fn released_groups_move_whole_with_their_waiting_and_queued_posts() {
-    let (folder, archive) =
-        (TempDir::new().unwrap(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases/0.1.0-groups.tar.gz"));
-    assert!(Command::new("tar").args(["-xzf", archive, "-C"]).arg(folder.path()).status().unwrap().success());
-    let network = tokio::runtime::Runtime::new().unwrap().block_on(upgraded(&folder.path().join("network")));
-    let [ann, backup, bob, carol, dan, erin] =
-        ["ann", "ann-backup", "bob", "carol", "dan", "erin"].map(|name| {
-            let worker = Worker {
-                home: folder.path().join(name),
-                address: String::new(),
-                passphrase_file: None,
-                environment: Vec::new(),
-            };
-            worker.ok(&["rejoin", "--invite", network.invite_file().to_str().unwrap()]);
-            Worker { address: worker.ok(&["address"]).trim_end().to_owned(), ..worker }
-        });
+    let (_folder, _network, [ann, backup, bob, carol, dan, erin]) = released("0.1.0");
 
     // Before any admin has connected, what waited can be read, and nothing is written.
     assert_eq!(dan.fetch(), ["two", "three"]);
@@ -102,14 +136,6 @@ fn released_groups_move_whole_with_their_waiting_and_queued_posts() {
 
     // A removal and a closing that were still queued take effect.
     bob.ok(&["sync"]);
-    let state = |worker: &Worker, name: &str| {
-        worker.run(&["sync"]);
-        let group = worker.json(&["group", "list"]).into_iter().find(|group| group["name"] == name).unwrap();
-        (
-            group["group"]["state"].as_str().unwrap().to_owned(),
-            group["group"]["member_count"].as_u64().unwrap(),
-        )
-    };
     assert_eq!(state(&ann, "Trimmed"), ("active".to_owned(), 2));
     assert_eq!([state(&ann, "Ending").0, state(&dan, "Trimmed").0], ["closed", "removed"]);
 
