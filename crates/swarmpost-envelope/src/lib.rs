@@ -23,4 +23,7 @@ pub use key_file::KeyFileError;
 pub use message::{FILE_NAME_BYTES_MAX, LABEL_BYTES_MAX, Message, OpenError, SealError, Stamp};
 pub use packed::Packed;
 pub use parts::{Manifest, PART_PLAIN_BYTES, Packing};
-pub use swarmpost_pack::{PHOTO_FILE_BYTES_MAX, PhotoError, abort_on_other_panics, holds_location};
+pub use swarmpost_pack::{
+    Location, PHOTO_FILE_BYTES_MAX, PhotoError, abort_on_other_panics, holds_location, location,
+    without_metadata,
+};

@@ -37,11 +37,13 @@ impl Message {
         Self { file_name: Some(name.into()), data: data.into(), ..Self::default() }
     }
 
-    /// A JPEG, PNG or WebP picture, made into a JPEG for the field: scaled, upright, and with no metadata.
+    /// A picture or video for the field: with no metadata, and scaled where that saves bytes and loses only detail.
     pub fn photo(name: &str, picture: &[u8]) -> Result<Self, PhotoError> {
+        let photo = swarmpost_pack::photo(picture)?;
+        let Some(extension) = photo.extension else { return Ok(Self::file(name, photo.bytes)) };
         let stem = Path::new(name).file_stem().and_then(|stem| stem.to_str()).unwrap_or("photo");
-        let stem = &stem[..stem.floor_char_boundary(FILE_NAME_BYTES_MAX - ".jpg".len())];
-        Ok(Self::file(format!("{stem}.jpg"), swarmpost_pack::photo(picture)?))
+        let stem = &stem[..stem.floor_char_boundary(FILE_NAME_BYTES_MAX - 1 - extension.len())];
+        Ok(Self::file(format!("{stem}.{extension}"), photo.bytes))
     }
 
     /// What its parts hold before they are packed.

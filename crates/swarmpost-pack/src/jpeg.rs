@@ -25,3 +25,24 @@ pub(crate) fn is_cut_short(file: &[u8]) -> bool {
     while take_segment(&mut rest).is_some_and(|(marker, _)| marker != SCAN) {}
     memchr::memmem::find(rest, &END).is_none()
 }
+
+/// What follows a scan's coded pixels.
+pub(crate) fn after_scan(scan: &[u8]) -> &[u8] {
+    // Among the pixels 0xff has a zero after it, or the number of a restart.
+    let is_marker = |&at: &usize| !matches!(scan.get(at + 1), None | Some(0 | 0xd0..=0xd7 | 0xff));
+    &scan[memchr::memchr_iter(0xff, scan).find(is_marker).unwrap_or(scan.len())..]
+}
+
+/// Whether the first scan brings the whole picture. Otherwise a decoder must hold every coefficient.
+pub(crate) fn has_one_scan(file: &[u8]) -> bool {
+    let (mut rest, mut components) = (file.strip_prefix(&START).unwrap_or_default(), None);
+    while let Some((marker, contents)) = take_segment(&mut rest) {
+        match marker {
+            0xc0 | 0xc1 => components = contents.get(5),
+            SCAN => return components.is_some() && components == contents.first(),
+            0xc2 => break,
+            _ => {}
+        }
+    }
+    false
+}

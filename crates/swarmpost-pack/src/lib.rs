@@ -9,13 +9,16 @@ mod guard;
 mod jpeg;
 mod lepton;
 mod location;
-mod picture;
+mod metadata;
+mod photo;
+mod pixels;
+mod preview;
 pub mod testing;
 
 pub use codec::{Codec, RATIO_MAX};
 pub use dictionary::Dictionary;
 pub use guard::abort_on_other_panics;
-pub use location::holds_location;
-pub use picture::{
-    PHOTO_FILE_BYTES_MAX, PHOTO_PIXELS, PREVIEW_BYTES_MAX, PhotoError, is_preview, photo, preview,
-};
+pub use location::{Location, holds_location, location, without_metadata};
+pub use photo::{PHOTO_FILE_BYTES_MAX, PHOTO_PIXELS, Photo, photo};
+pub use pixels::PhotoError;
+pub use preview::{PREVIEW_BYTES_MAX, is_preview, preview};

@@ -76,3 +76,22 @@ fn a_lepton_header_cannot_ask_for_gigabytes_or_a_vast_picture() {
     assert_eq!(unpack(&|header| header[frame + 5..frame + 9].fill(0x3f)), None);
     assert_eq!(unpack(&|header| header.extend_from_within(partition..partition + 19)), None);
 }
+
+/// Files stay packed on a device for good. These are as release 0.2.0 packed them.
+#[test]
+fn what_a_release_packed_still_unpacks() {
+    let sample =
+        |name| std::fs::read(format!("{}/tests/samples/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    for (codec, name, packed) in [
+        (Codec::Lepton, "baseline.jpg", "baseline.lepton"),
+        (Codec::Lepton, "progressive.jpg", "progressive.lepton"),
+        (Codec::Zstd, "plain.tif", "plain.zstd"),
+    ] {
+        assert!(codec.unpack(&sample(packed), sample(name).len()) == Some(sample(name)), "{packed}");
+    }
+    let text = "The nurse said that the children at the school need more water.";
+    assert_eq!(
+        Dictionary::numbered(1).unwrap().unpack(&sample("english.block"), text.len()).unwrap(),
+        text.as_bytes()
+    );
+}

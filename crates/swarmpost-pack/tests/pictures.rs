@@ -1,10 +1,16 @@
-//! Photos, previews and locations.
+//! Photos and previews.
 
 use std::io::Cursor;
 
-use image::{DynamicImage, ImageFormat, RgbImage, Rgba, RgbaImage};
+use image::{
+    DynamicImage, ImageDecoder, ImageEncoder, ImageFormat, ImageReader, Rgb, RgbImage, Rgba, RgbaImage,
+};
 use swarmpost_pack::testing::{from_phone, picture};
-use swarmpost_pack::{PhotoError, holds_location, is_preview, photo, preview};
+use swarmpost_pack::{PhotoError, holds_location, is_preview, preview};
+
+fn photo(file: &[u8]) -> Result<Vec<u8>, PhotoError> {
+    swarmpost_pack::photo(file).map(|photo| photo.bytes)
+}
 
 fn pixels(file: &[u8]) -> RgbImage {
     image::load_from_memory(file).unwrap().into_rgb8()
@@ -31,21 +37,88 @@ fn a_photo_and_a_preview_are_scaled_upright_and_without_metadata() {
 }
 
 #[test]
-fn a_small_picture_is_not_enlarged_and_transparency_turns_white() {
+fn a_small_picture_is_not_enlarged_and_transparency_is_kept() {
     for format in [ImageFormat::Png, ImageFormat::WebP] {
-        for (width, height) in [(300, 200), (1, 1)] {
-            let clear = encoded(RgbaImage::from_pixel(width, height, Rgba([0; 4])), format);
-            let photo = pixels(&photo(&clear).unwrap());
-            assert_eq!(photo.dimensions(), (width, height));
-            assert!(photo.iter().all(|value| *value > 250));
+        for (width, height, scaled) in [(300, 200, (300, 200)), (1, 1, (1, 1)), (3000, 2000, (1280, 854))] {
+            let mut logo = image::load_from_memory(&picture(width, height)).unwrap().into_rgba8();
+            logo.enumerate_pixels_mut()
+                .filter(|(x, ..)| *x <= width / 2)
+                .for_each(|(.., pixel)| *pixel = Rgba([0; 4]));
+            let photo =
+                image::load_from_memory(&photo(&encoded(logo, format)).unwrap()).unwrap().into_rgba8();
+            assert_eq!((photo.dimensions(), photo.get_pixel(0, 0).0[3]), (scaled, 0));
         }
     }
-    assert_eq!(pixels(&photo(&picture(9000, 2)).unwrap()).dimensions(), (1280, 1));
+    let clear = encoded(RgbaImage::from_pixel(300, 200, Rgba([0; 4])), ImageFormat::Png);
+    assert!(pixels(&preview(&clear).unwrap()).iter().all(|value| *value > 250));
+}
+
+#[test]
+fn a_long_screenshot_stays_wide_enough_to_read() {
+    assert_eq!(pixels(&photo(&picture(1080, 8400)).unwrap()).dimensions(), (720, 5600));
+    assert_eq!(pixels(&photo(&picture(9000, 2)).unwrap()).dimensions(), (9000, 2));
+}
+
+#[test]
+fn a_photo_never_costs_more_than_its_original_and_still_loses_its_metadata() {
+    let stripes =
+        RgbImage::from_fn(1080, 1200, |x, y| Rgb([if (x / 2 + y / 3) % 3 == 0 { 0 } else { 255 }; 3]));
+    let drawn = encoded(stripes, ImageFormat::Png);
+    assert!(photo(&[&drawn, &b"exif:GPSLatitude"[..]].concat()).unwrap() == drawn);
+
+    let lean = from_phone(&photo(&picture(2000, 1500)).unwrap(), 4);
+    let again = photo(&lean).unwrap();
+    assert!(again.len() < lean.len() && pixels(&again) == pixels(&lean) && !holds_location(&again));
+    let turn = |file| {
+        ImageReader::new(Cursor::new(file))
+            .with_guessed_format()
+            .unwrap()
+            .into_decoder()
+            .unwrap()
+            .orientation()
+            .unwrap()
+    };
+    assert_eq!(turn(&again), turn(&lean));
+}
+
+#[test]
+fn an_animation_keeps_its_frames() {
+    let mut file = Vec::new();
+    let mut encoder = png::Encoder::new(&mut file, 400, 300);
+    encoder.set_color(png::ColorType::Rgb);
+    encoder.set_animated(2, 0).unwrap();
+    let (mut writer, frame) = (encoder.write_header().unwrap(), pixels(&picture(400, 300)));
+    (0..2).for_each(|_| writer.write_image_data(&frame).unwrap());
+    writer.finish().unwrap();
+    assert!(photo(&file).unwrap() == file);
+}
+
+#[test]
+fn colours_survive_the_loss_of_their_profile() {
+    let mut file = Vec::new();
+    let mut encoder = image::codecs::jpeg::JpegEncoder::new_with_quality(&mut file, 100);
+    encoder.set_icc_profile(moxcms::ColorProfile::new_display_p3().encode().unwrap()).unwrap();
+    // sRGB's purest red, as Display P3 writes it.
+    encoder.encode_image(&RgbImage::from_pixel(2000, 1500, Rgb([234, 51, 35]))).unwrap();
+    let photo = pixels(&photo(&file).unwrap());
+    let [red, green, blue] = photo.get_pixel(9, 9).0;
+    assert!(photo.width() == 1280 && red > 245 && green < 16 && blue < 16, "{red} {green} {blue}");
+}
+
+#[test]
+fn a_progressive_picture_counts_the_memory_that_its_decoder_hides() {
+    let mut file = include_bytes!("samples/progressive.jpg").to_vec();
+    assert!(photo(&file).is_ok());
+    // 150 megapixels, whose result alone is within the limit.
+    let frame = file.windows(2).position(|bytes| bytes == b"\xff\xc2").unwrap();
+    file[frame + 5..frame + 9].fill(0x30);
+    assert_eq!((photo(&file), preview(&file)), (Err(PhotoError::TooLarge), None));
 }
 
 #[test]
 fn other_formats_damage_and_bombs_are_refused() {
-    assert_eq!(photo(b"\0\0\0\x18ftypheic\0\0\0\0mif1heic"), Err(PhotoError::Format));
+    assert_eq!(photo(include_bytes!("samples/plain.tif")), Err(PhotoError::Format));
+    assert_eq!(photo(b"\0\0\0\x18ftypheic\0\0\0\0mif1heic"), Err(PhotoError::Damaged));
     let mut file = picture(320, 240);
     assert_eq!(photo(&file[..file.len() / 2]), Err(PhotoError::Damaged));
     let frame = file.windows(2).position(|bytes| bytes == b"\xff\xc0").unwrap();
@@ -59,33 +132,4 @@ fn a_strangers_preview_must_be_small_in_pixels_too() {
     let frame = preview.windows(2).position(|bytes| bytes == b"\xff\xc0").unwrap();
     preview[frame + 5] = 0x3f;
     assert!(!is_preview(&preview) && !is_preview(b"<svg/>"));
-}
-
-#[test]
-fn a_location_is_found_in_exif_and_xmp_but_not_in_zeros_or_other_files() {
-    let (plain, xmp) = (picture(64, 48), &b"<exif:GPSLatitude>4,51N</exif:GPSLatitude>"[..]);
-    assert!(holds_location(&from_phone(&plain, 4)) && holds_location(&[&plain, xmp].concat()));
-    assert!(!holds_location(&plain) && !holds_location(&from_phone(&plain, 0)) && !holds_location(xmp));
-}
-
-#[test]
-fn a_location_is_found_in_the_compressed_text_of_a_png() {
-    let with_text = |keyword: &str, text: String| {
-        let mut file = Vec::new();
-        let mut encoder = png::Encoder::new(&mut file, 1, 1);
-        encoder.add_ztxt_chunk(keyword.into(), text).unwrap();
-        encoder.write_header().unwrap().write_image_data(&[0]).unwrap();
-        file
-    };
-    let raw_profile = |degrees| {
-        let photo = from_phone(&picture(64, 48), degrees);
-        let exif = exif::Reader::new().read_from_container(&mut std::io::Cursor::new(photo)).unwrap();
-        let digits = data_encoding::HEXLOWER.encode(&[b"Exif\0\0", exif.buf()].concat());
-        with_text("Raw profile type exif", format!("\nexif\n{:8}\n{digits}\n", digits.len() / 2))
-    };
-    assert!(holds_location(&with_text("XML:com.adobe.xmp", "<exif:GPSLatitude>4,51N ".repeat(9))));
-    assert!(holds_location(&raw_profile(4)));
-    assert!(
-        !holds_location(&raw_profile(0)) && !holds_location(&with_text("Comment", "the north well".into()))
-    );
 }

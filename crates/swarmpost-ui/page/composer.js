@@ -10,7 +10,10 @@ import { size } from "./format.js";
 
 const FILE_BYTES_MAX = 25 * 1024 * 1024;
 const PHOTO_BYTES_MAX = 100 * 1024 * 1024;
-const PHOTO_TYPES = ["image/jpeg", "image/png", "image/webp"];
+const PHOTO_TYPES = [
+  ...["jpeg", "png", "webp", "gif", "heic", "heif", "avif"].map((type) => `image/${type}`),
+  ...["mp4", "quicktime", "3gpp"].map((type) => `video/${type}`),
+];
 
 const text = find("textarea", "text");
 const file = find("input", "file");

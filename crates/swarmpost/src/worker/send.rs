@@ -8,8 +8,9 @@ use serde::Serialize;
 use swarmpost_base::limits::MESSAGE_BYTES_MAX;
 use swarmpost_client::social::{Line, LineState};
 use swarmpost_client::{
-    Client, Error, Message, OUTBOX_MESSAGES_MAX, PHOTO_FILE_BYTES_MAX, Packed, Row, State, Tx, holds_location,
+    Client, Error, Message, OUTBOX_MESSAGES_MAX, PHOTO_FILE_BYTES_MAX, Packed, Row, State, Tx,
 };
+use swarmpost_envelope::{location, without_metadata};
 use tokio::time::Instant;
 
 use super::{link, owed, session::Session, words};
@@ -38,12 +39,15 @@ pub struct Send {
     /// Attach a file of up to 25 MiB. Every byte arrives
     #[arg(long, value_name = "PATH")]
     file: Option<PathBuf>,
-    /// Attach a JPEG, PNG or WebP picture, scaled to 1,280 pixels, upright, and without its metadata
+    /// Attach a picture without its metadata, and scaled to 1,280 pixels if it is a JPEG, PNG or WebP
     #[arg(long, value_name = "PATH", conflicts_with = "file")]
     photo: Option<PathBuf>,
-    /// Let --file send a picture that says where it was taken
+    /// Let --file send a picture or video that may say where it was taken
     #[arg(long, requires = "file", conflicts_with = "photo")]
     keep_location: bool,
+    /// Have --file send a picture or video at its full size, but without its metadata
+    #[arg(long, requires = "file", conflicts_with_all = ["photo", "keep_location"])]
+    remove_location: bool,
     /// Send it before other mail, and have it stand out on arrival
     #[arg(long)]
     urgent: bool,
@@ -166,14 +170,21 @@ fn compose(send: &Send) -> anyhow::Result<Message> {
         (Some(path), _) => Message::photo(&name(path), &read(path, PHOTO_LIMIT)?).map_err(|error| {
             anyhow::anyhow!("cannot send {} as a photo: {error}. --file sends it as it is", path.display())
         })?,
+        (None, Some(path)) if send.remove_location => {
+            let bare = without_metadata(&read(path, MESSAGE_LIMIT)?);
+            let failed =
+                |error| anyhow::anyhow!("cannot remove the location from {}: {error}", path.display());
+            Message::file(name(path), bare.map_err(failed)?)
+        }
         (None, Some(path)) => Message::file(name(path), read(path, MESSAGE_LIMIT)?),
         (None, None) => Message::default(),
     };
-    anyhow::ensure!(
-        send.keep_location || !holds_location(&attached.data),
-        "this picture says where it was taken, and its recipient would learn that. \
-         --photo sends it without the location, and --file with --keep-location sends it as it is"
-    );
+    if let Some(warning) = location(&attached.data).warning().filter(|_| !send.keep_location) {
+        anyhow::bail!(
+            "this file {warning}. Its recipient would learn that. --photo, or --file with --remove-location, \
+             sends it without its metadata, and --file with --keep-location sends it as it is"
+        );
+    }
     Ok(Message { text, urgent: send.urgent, ..attached })
 }
 

@@ -36,6 +36,24 @@ fn a_photo_loses_its_location_and_an_original_keeps_it_only_when_told_to() {
 }
 
 #[test]
+fn a_video_or_an_iphones_picture_goes_without_its_location_unless_told_otherwise() {
+    let world = World::running();
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    let sample = |name| format!("{}/../swarmpost-pack/tests/samples/{name}", env!("CARGO_MANIFEST_DIR"));
+    let (video, picture) = (sample("located.mov"), sample("located.heic"));
+    alice.fails(&["send", &bob.address, "--file", &video], 2, "says where it was taken");
+    alice.fails(&["send", &bob.address, "--file", &sample("other.mkv")], 2, "cannot be read");
+    alice.ok(&["send", &bob.address, "--file", &video, "--remove-location", "--wait"]);
+    alice.ok(&["send", &bob.address, "--photo", &picture, "--wait"]);
+    let lines = bob.json(&["fetch"]);
+    assert_eq!([&lines[0]["file"]["name"], &lines[1]["file"]["name"]], ["located.mov", "located.heic"]);
+    for (line, path) in lines.iter().zip([video, picture]) {
+        let (got, original) = (contents(line), fs::read(path).unwrap());
+        assert!(holds_location(&original) && !holds_location(&got) && got.len() == original.len());
+    }
+}
+
+#[test]
 fn a_report_crosses_the_link_compressed_unless_that_is_turned_off() {
     let world = World::running();
     let (alice, bob) = (world.worker("alice"), world.worker("bob"));

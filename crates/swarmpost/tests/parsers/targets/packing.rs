@@ -2,7 +2,7 @@
 
 use swarmpost_base::codec;
 use swarmpost_pack::testing::{from_phone, lepton_from, lepton_pieces, picture};
-use swarmpost_pack::{Codec, Dictionary, holds_location, is_preview, preview};
+use swarmpost_pack::{Codec, Dictionary, holds_location, is_preview, preview, without_metadata};
 
 use super::Target;
 
@@ -43,13 +43,25 @@ pub struct Pictures;
 impl Target for Pictures {
     fn samples() -> Vec<Vec<u8>> {
         let picture = from_phone(&picture(48, 32), 4);
-        vec![preview(&picture).unwrap(), picture]
+        macro_rules! samples {
+            ($($name:literal),*) => { [$(include_bytes!(concat!("../../../../swarmpost-pack/tests/samples/", $name)).to_vec()),*] };
+        }
+        let others = samples!(
+            "located.heic",
+            "located.mov",
+            "tracked.mp4",
+            "located.png",
+            "located.webp",
+            "located.gif"
+        );
+        [preview(&picture).unwrap(), picture].into_iter().chain(others).collect()
     }
 
     fn run(input: &[u8]) -> bool {
         is_preview(input);
         holds_location(input);
+        let bare = without_metadata(input).inspect(|bare| assert!(bare.len() <= input.len() + 36));
         Codec::Lepton.pack(input);
-        preview(input).inspect(|preview| assert!(!holds_location(preview))).is_some()
+        preview(input).inspect(|preview| assert!(!holds_location(preview))).is_some() || bare.is_ok()
     }
 }

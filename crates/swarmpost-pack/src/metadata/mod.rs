@@ -1,0 +1,117 @@
+//! Divides a picture or video into what is needed to show it, and the rest.
+//!
+//! Each format has a list of what is needed. Whatever is not on that list is metadata, however it is named or wrapped.
+
+mod boxes;
+mod samples;
+mod stills;
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use image::metadata::Orientation;
+
+use crate::guard::guarded;
+
+/// All of a file that is not its picture or sound.
+pub(crate) struct Metadata<'a> {
+    container: Container,
+    pub pieces: Vec<Piece<'a>>,
+    /// Otherwise the file is damaged, or of a form that is not followed here, and there may be more.
+    pub is_complete: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Container {
+    /// JPEG, PNG and GIF, from which a piece can simply be cut.
+    Sequence,
+    /// Likewise, but its header gives its length and says which pieces it has.
+    WebP,
+    /// HEIF, AVIF, MP4 and QuickTime. They point into themselves, so a piece is overwritten where it lies.
+    Boxes,
+}
+
+pub(crate) struct Piece<'a> {
+    at: Range<usize>,
+    pub content: Content<'a>,
+    /// What takes its place. Among boxes, zeros follow.
+    blank: Vec<u8>,
+}
+
+pub(crate) enum Content<'a> {
+    Exif(&'a [u8]),
+    /// Words or XMP.
+    Text(Cow<'a, [u8]>),
+    /// What follows the file's end, which may be another file.
+    Appended(&'a [u8]),
+    /// In a form that is not known here.
+    Opaque(&'a [u8]),
+    /// Of a kind that exists to hold a place.
+    Place,
+    /// Of a kind that cannot hold a place, such as a date.
+    Placeless,
+}
+
+impl<'a> Metadata<'a> {
+    /// Divides a JPEG, PNG, WebP or GIF, or a file of ISO boxes.
+    pub fn of(file: &'a [u8]) -> Option<Self> {
+        type Walk = for<'a> fn(&'a [u8], &mut Metadata<'a>) -> Option<()>;
+        let (container, walk): (_, Walk) = match (image::guess_format(file).ok(), file.get(4..8)) {
+            (Some(image::ImageFormat::Jpeg), _) => (Container::Sequence, stills::jpeg),
+            (Some(image::ImageFormat::Png), _) => (Container::Sequence, stills::png),
+            (Some(image::ImageFormat::Gif), _) => (Container::Sequence, stills::gif),
+            (Some(image::ImageFormat::WebP), _) => (Container::WebP, stills::webp),
+            (_, Some(b"ftyp")) => (Container::Boxes, boxes::walk),
+            // Older QuickTime has no `ftyp`. A text may have these letters there, but no zero before them.
+            (_, Some(b"moov" | b"mdat" | b"wide")) if file[0] < 9 => (Container::Boxes, boxes::walk),
+            _ => return None,
+        };
+        let mut metadata = Self { container, pieces: Vec::new(), is_complete: false };
+        metadata.is_complete = guarded(|| walk(file, &mut metadata)).flatten().is_some();
+        Some(metadata)
+    }
+
+    fn add(&mut self, at: Range<usize>, content: Content<'a>) {
+        self.replace(at, content, Vec::new());
+    }
+
+    fn replace(&mut self, at: Range<usize>, content: Content<'a>, blank: Vec<u8>) {
+        self.pieces.push(Piece { at, content, blank });
+    }
+
+    /// The file without its metadata. Its pixels, sound, colour profile and orientation stay as they are.
+    pub fn removed_from(&self, file: &[u8]) -> Option<Vec<u8>> {
+        self.is_complete.then_some(())?;
+        if self.container == Container::Boxes {
+            let mut bare = file.to_vec();
+            for piece in &self.pieces {
+                let blank = piece.blank.iter().copied().chain(std::iter::repeat(0));
+                bare.get_mut(piece.at.clone())?.iter_mut().zip(blank).for_each(|(old, new)| *old = new);
+            }
+            return Some(bare);
+        }
+        let (mut bare, mut kept_from) = (Vec::with_capacity(file.len()), 0);
+        for piece in &self.pieces {
+            bare.extend_from_slice(&file[kept_from..piece.at.start]);
+            bare.extend_from_slice(&piece.blank);
+            kept_from = piece.at.end;
+        }
+        bare.extend_from_slice(&file[kept_from..]);
+        if self.container == Container::WebP {
+            stills::mend_webp_header(&mut bare, self.pieces.iter().any(|piece| !piece.blank.is_empty()));
+        }
+        Some(bare)
+    }
+}
+
+/// Exif data that says only which way up the picture is, unless `exif` says that it is upright.
+fn orientation_alone(exif: &[u8]) -> Option<Vec<u8>> {
+    let turn = Orientation::from_exif_chunk(exif).filter(|&turn| turn != Orientation::NoTransforms)?;
+    Some([&b"MM\0*\0\0\0\x08\0\x01\x01\x12\0\x03\0\0\0\x01\0"[..], &[turn.to_exif()], &[0; 6]].concat())
+}
+
+/// Takes a big-endian number of `bytes` bytes off the front.
+fn take_number(from: &mut &[u8], bytes: usize) -> Option<usize> {
+    let add = |number: usize, &byte| number.checked_mul(256).map(|number| number + usize::from(byte));
+    from.split_off(..bytes)?.iter().try_fold(0, add)
+}

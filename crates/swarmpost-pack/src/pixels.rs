@@ -1,0 +1,106 @@
+//! Decoding a picture within a bound on memory, scaling it, and encoding it again.
+
+use std::io::Cursor;
+
+use image::imageops::FilterType;
+use image::{DynamicImage, ImageDecoder, ImageError, ImageFormat, ImageReader, Limits, Rgb, RgbImage};
+use moxcms::{ColorProfile, DataColorSpace, Layout, TransformOptions};
+use mozjpeg_rs::{Encoder, QuantTableIdx, Subsampling};
+
+use crate::jpeg;
+
+/// Enough for a camera's JPEG of 160 megapixels, or a progressive one of 55.
+const DECODED_BYTES_MAX: u64 = 512 << 20;
+
+/// Why a file cannot be made into a photo, or lose its metadata.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PhotoError {
+    /// It is of another format, such as TIFF.
+    #[error(
+        "only JPEG, PNG and WebP pictures can be scaled, and only those, GIF, HEIC, AVIF, MP4 and MOV can lose their metadata"
+    )]
+    Format,
+    /// It cannot be decoded.
+    #[error("the picture is damaged or cut short")]
+    Damaged,
+    /// Decoding it would take over 512 MiB.
+    #[error("the picture has too many pixels to be scaled")]
+    TooLarge,
+}
+
+pub(crate) struct Decoded {
+    /// Upright.
+    pub picture: DynamicImage,
+    /// Whether it is in sRGB. Otherwise it has a colour profile that cannot be applied.
+    pub has_true_colours: bool,
+}
+
+/// Decodes a picture, and shrinks it cheaply to the long side that `side` gives for its size.
+pub(crate) fn decode(file: &[u8], side: impl Fn((u32, u32)) -> u32) -> Result<Decoded, PhotoError> {
+    // Decoders allocate this much for each pixel beside their result, whatever limit they are given.
+    let (format, hidden_bytes) = match image::guess_format(file) {
+        Ok(ImageFormat::Jpeg) if jpeg::is_cut_short(file) => return Err(PhotoError::Damaged),
+        Ok(format @ ImageFormat::Jpeg) if !jpeg::has_one_scan(file) => (format, 6),
+        Ok(format @ (ImageFormat::Jpeg | ImageFormat::Png)) => (format, 0),
+        Ok(format @ (ImageFormat::Gif | ImageFormat::WebP)) => (format, 8),
+        _ => return Err(PhotoError::Format),
+    };
+    let decode = || {
+        let mut limits = Limits::default();
+        limits.max_alloc = Some(DECODED_BYTES_MAX);
+        let mut reader = ImageReader::with_format(Cursor::new(file), format);
+        reader.limits(limits.clone());
+        let mut decoder = reader.into_decoder()?;
+        let (width, height) = decoder.dimensions();
+        limits.reserve(decoder.total_bytes())?;
+        limits.reserve(u64::from(width) * u64::from(height) * hidden_bytes)?;
+        let (orientation, profile) = (decoder.orientation()?, decoder.icc_profile()?);
+        let (mut picture, side) = (DynamicImage::from_decoder(decoder)?, side((width, height)));
+        if width.max(height) > side {
+            picture = picture.thumbnail(side, side);
+        }
+        picture.apply_orientation(orientation);
+        Ok(match profile.map(|profile| in_srgb(&picture, &profile)) {
+            Some(Some(picture)) => Decoded { picture, has_true_colours: true },
+            converted => Decoded { picture, has_true_colours: converted.is_none() },
+        })
+    };
+    decode().map_err(|error| match error {
+        ImageError::Limits(_) => PhotoError::TooLarge,
+        _ => PhotoError::Damaged,
+    })
+}
+
+/// Phones take pictures in a wider space, which look dull once they have lost their profile.
+fn in_srgb(picture: &DynamicImage, profile: &[u8]) -> Option<DynamicImage> {
+    let profile = ColorProfile::new_from_slice(profile).ok()?;
+    let (source, layout) = match profile.color_space {
+        DataColorSpace::Rgb => (picture.to_rgba8().into_raw(), Layout::Rgba),
+        DataColorSpace::Gray => (picture.to_luma_alpha8().into_raw(), Layout::GrayAlpha),
+        _ => return None,
+    };
+    let (srgb, mut converted) =
+        (ColorProfile::new_srgb(), image::RgbaImage::new(picture.width(), picture.height()));
+    let transform = profile.create_transform_8bit(layout, &srgb, Layout::Rgba, TransformOptions::default());
+    transform.ok()?.transform(&source, &mut converted).ok().map(|()| converted.into())
+}
+
+/// The picture at no more than `side`.
+pub(crate) fn scaled(picture: &DynamicImage, side: u32) -> image::RgbaImage {
+    let side = side.min(picture.width().max(picture.height()));
+    picture.resize(side, side, FilterType::Lanczos3).into_rgba8()
+}
+
+/// JPEG has no transparency, and dark print on nothing must stay legible.
+pub(crate) fn on_white(pixels: &image::RgbaImage) -> RgbImage {
+    RgbImage::from_fn(pixels.width(), pixels.height(), |x, y| {
+        let [red, green, blue, alpha] = pixels.get_pixel(x, y).0.map(u16::from);
+        Rgb([red, green, blue].map(|value| (255 - (255 - value) * alpha / 255) as u8))
+    })
+}
+
+pub(crate) fn jpeg(pixels: &RgbImage, quality: u8, colours: Subsampling) -> Result<Vec<u8>, PhotoError> {
+    let encoder = Encoder::baseline_optimized().quality(quality).force_baseline(true);
+    let encoder = encoder.quant_tables(QuantTableIdx::Robidoux).subsampling(colours);
+    encoder.encode_rgb(pixels, pixels.width(), pixels.height()).or(Err(PhotoError::Damaged))
+}

@@ -1,0 +1,46 @@
+//! The small picture that goes in a head. Only its sender decodes pixels.
+
+use mozjpeg_rs::Subsampling;
+
+use crate::{guard::guarded, jpeg, pixels};
+
+/// The first long side and quality that fit [`BYTES_WANTED`] are taken, or else the last.
+const STEPS: [(u32, u8); 5] = [(160, 30), (128, 30), (112, 30), (96, 30), (96, 15)];
+const BYTES_WANTED: usize = 1100;
+/// The largest preview that a reader accepts.
+pub const PREVIEW_BYTES_MAX: usize = 2048;
+const PREVIEW_PIXELS_MAX: usize = 256;
+
+/// A JPEG of about 1 kB by which a picture can be recognised, if it is a JPEG, PNG, WebP or GIF.
+pub fn preview(file: &[u8]) -> Option<Vec<u8>> {
+    let work = || {
+        let (picture, mut encoded) = (pixels::decode(file, |_| 2 * STEPS[0].0).ok()?.picture, Vec::new());
+        for (side, quality) in STEPS {
+            encoded =
+                pixels::jpeg(&pixels::on_white(&pixels::scaled(&picture, side)), quality, Subsampling::S420)
+                    .ok()?;
+            if encoded.len() <= BYTES_WANTED {
+                break;
+            }
+        }
+        Some(encoded)
+    };
+    guarded(work)?.filter(|preview| is_preview(preview))
+}
+
+/// Whether a stranger's preview is a JPEG that is small in bytes and in pixels, and so cheap for a browser to show.
+pub fn is_preview(preview: &[u8]) -> bool {
+    let Some(mut rest) = preview.strip_prefix(&jpeg::START) else { return false };
+    let is_small = |sides: [usize; 2]| sides.iter().all(|side| (1..=PREVIEW_PIXELS_MAX).contains(side));
+    let mut has_size = false;
+    while let Some((marker, contents)) = jpeg::take_segment(&mut rest) {
+        match marker {
+            0xc0 if jpeg::frame_size(marker, contents).is_some_and(is_small) => has_size = true,
+            jpeg::SCAN => return has_size && preview.len() <= PREVIEW_BYTES_MAX,
+            // JFIF's header, and the two kinds of table.
+            0xe0 | 0xdb | 0xc4 => {}
+            _ => break,
+        }
+    }
+    false
+}
