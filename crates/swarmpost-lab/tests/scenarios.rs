@@ -1,6 +1,7 @@
 //! Whole runs on real processes.
 
 use std::{
+    collections::HashSet,
     fs,
     io::{BufRead, BufReader},
     path::{Path, PathBuf},
@@ -97,6 +98,35 @@ fn every_other_kind_of_worker_and_fault_keeps_every_promise() {
     assert_passed(&run("sampler", out.path()).output().unwrap());
     assert_eq!(actions(&report(out.path())).len(), 9);
     assert!(fs::read_to_string(out.path().join("history.jsonl")).unwrap().contains("\"op\":\"unreachable\""));
+}
+
+#[test]
+fn a_backlog_has_its_correspondents_and_the_swarms_order_and_posters_read_their_own_posts() {
+    let (_turn, out) = (take_turn(), tempfile::tempdir().unwrap());
+    let (file, run) = (out.path().join("scenario.toml"), out.path().join("run"));
+    let scenario = "name = 'a'\nduration = '5s'\nfleet = { nodes = 10, rtt = '0ms..40ms' }\ntraffic = { correspondents = 50 }
+        workers = [{ name = 'back', count = 2, backlog = 300 }, { name = 'office', count = 60, sends_per_second = 20 }]
+        groups = [{ members = 3, posts_per_second = 10, backlog = 5 }]";
+    fs::write(&file, scenario).unwrap();
+    assert_passed(&lab().arg("run").arg(&file).arg("--out").arg(&run).output().unwrap());
+    let history = fs::read_to_string(run.join("history.jsonl")).unwrap();
+    let lines: Vec<Value> = history.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let of = |op: &'static str| lines.iter().filter(move |line| line["op"] == op);
+
+    let mailbox = &of("worker").find(|line| line["client"] == "w0").unwrap()["mailbox"];
+    let mut sends = Vec::from_iter(of("send").filter(|line| line["mailbox"] == *mailbox));
+    assert_eq!(HashSet::<_>::from_iter(sends.iter().map(|line| &line["client"])).len(), 50);
+    sends.sort_by(|a, b| a["end"].as_f64().unwrap().total_cmp(&b["end"].as_f64().unwrap()));
+    let pages = of("fetch").filter(|line| line["client"] == "fresh-w0");
+    let read = pages.flat_map(|page| page["messages"].as_array().unwrap()).map(|message| &message["id"]);
+    assert!(read.take(300).eq(sends[..300].iter().map(|line| &line["id"])));
+
+    let posts = Vec::from_iter(
+        of("send").filter(|post| of("worker").all(|worker| worker["mailbox"] != post["mailbox"])),
+    );
+    assert!(posts.len() > 20);
+    // Its three members, and the fresh reader.
+    assert!(posts.iter().all(|post| of("deliver").filter(|line| line["id"] == post["id"]).count() == 4));
 }
 
 #[test]
