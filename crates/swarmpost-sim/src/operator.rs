@@ -60,6 +60,16 @@ impl World {
         epoch
     }
 
+    /// Sets the pace of copies to new members.
+    pub fn set_copy_pace(&mut self, bytes_per_second: u64) {
+        self.insist(Request::SetPolicy {
+            retention: None,
+            replace_after: None,
+            mailbox_bytes_max: None,
+            copy_bytes_per_second: Some(bytes_per_second),
+        });
+    }
+
     /// Starts a new history of maps, as after restoring everything.
     pub fn start_new_history(&mut self) {
         let history = History::new(&self.network, self.wall(), [&self.operator.key]);

@@ -1,11 +1,13 @@
 //! More harm than the promises cover, and the operator's way back from each.
 
-use std::time::Duration;
+mod last_copies;
+
+use std::{sync::Arc, time::Duration};
 
 use rand::{RngExt, seq::SliceRandom};
 use swarmpost_base::{NodeId, limits::SWARM_MEMBERS_MIN};
-use swarmpost_directory::admin::Request;
-use swarmpost_map::NodeRole;
+use swarmpost_directory::admin::{Request, Response};
+use swarmpost_map::{Network, NodeRole};
 
 use super::{storm::Storm, traffic::Traffic};
 use crate::World;
@@ -19,6 +21,9 @@ type Disaster = fn(&mut World, &mut Traffic, &mut Storm) -> Option<()>;
 /// Each with the share of seeds that it strikes.
 const DISASTERS: &[(&str, Disaster, f64)] = &[
     ("most of a swarm is lost", lose_a_swarm, 0.1),
+    ("a swarm is lost in mid-refill", last_copies::lose_a_swarm_in_mid_refill, 0.04),
+    ("a swarm is lost, and what is left is damaged", last_copies::lose_a_swarm_over_damage, 0.05),
+    ("nodes are evicted while the directory is short of one", evict_while_short, 0.04),
     ("the directory is restored", restore_the_directory, 0.05),
     ("the whole network is restored", restore_everything, 0.05),
 ];
@@ -161,5 +166,42 @@ fn restore_everything(world: &mut World, traffic: &mut Traffic, storm: &mut Stor
     world.insist(Request::Admit(vec![world.node(newcomer).card.clone()]));
     world.start(newcomer);
     traffic.work_for(world, 15);
+    Some(())
+}
+
+/// An eviction is refused, or is in force at every running node by the time that it is called done.
+fn evict_while_short(world: &mut World, traffic: &mut Traffic, _: &mut Storm) -> Option<()> {
+    traffic.work_for(world, 8);
+    let Ok(Response::Status(status)) = world.admin(Request::Status) else { return None };
+    let mut others = world.nodes(NodeRole::Directory);
+    others.retain(|node| *node != status.leader);
+    others.shuffle(&mut world.random);
+    let absent = others.pop()?;
+    if world.random.random_bool(0.5) {
+        world.kill(absent)
+    } else {
+        world.power_cut(absent)
+    }
+    if world.random.random_bool(0.4) {
+        world.insist(Request::DeclareLost(vec![absent]));
+    }
+    let signer = world.pick(&[status.leader, status.leader, others[0], absent])?;
+    let member = world.pick(&world.nodes(NodeRole::Storage)).filter(|_| world.random.random_bool(0.5));
+    let evicted = Vec::from_iter([signer].into_iter().chain(member));
+    let leaves_a_majority = signer == absent || others.len() > world.layout.directory / 2;
+    if world.admin(Request::Evict(evicted.clone())).is_ok() != leaves_a_majority {
+        world.fail(format!("evicting {evicted:?} without {absent} was judged wrongly"));
+    }
+    for node in world.all_nodes().into_iter().filter(|node| !evicted.contains(node)) {
+        let has_left =
+            |network: &Arc<Network>| evicted.iter().all(|each| !network.roster.nodes.contains_key(each));
+        if world.network_at(node).is_some_and(|network| has_left(&network) != leaves_a_majority) {
+            world.fail(format!("{node} is at odds with the answer to evicting {evicted:?}"));
+        }
+    }
+    for &node in evicted.iter().filter(|_| leaves_a_majority) {
+        world.join(world.node(node).card.role);
+    }
+    traffic.work_for(world, 12);
     Some(())
 }

@@ -53,6 +53,7 @@ enum Fault {
     Join,
     Retire,
     Destroy,
+    Evict,
     ReplaceOther,
     Ambush,
 }
@@ -96,6 +97,7 @@ const FAULTS: &[(Fault, u32)] = &[
     (Join, 1),
     (Retire, 2),
     (Destroy, 1),
+    (Evict, 1),
     (ReplaceOther, 1),
 ];
 
@@ -350,7 +352,7 @@ impl Storm {
                 (world.nodes(NodeRole::Storage).len() < STORAGE_NODES_MAX).then_some(())?;
                 world.join(NodeRole::Storage);
             }
-            Retire | Destroy => self.remove_storage(world, node, kind == Destroy)?,
+            Retire | Destroy | Evict => self.remove_storage(world, node, kind)?,
             Ambush => self.ambush(world, traffic)?,
             ReplaceOther => {
                 let role = world.pick(&[NodeRole::Relay, NodeRole::Directory])?;
@@ -368,7 +370,7 @@ impl Storm {
         Some(())
     }
 
-    fn remove_storage(&mut self, world: &mut World, node: NodeId, destroys: bool) -> Option<()> {
+    fn remove_storage(&mut self, world: &mut World, node: NodeId, how: Fault) -> Option<()> {
         let storage = world.nodes(NodeRole::Storage);
         let is_known = world.network.roster.nodes.contains_key(&node);
         (is_known
@@ -376,14 +378,16 @@ impl Storm {
             && !self.leaving.contains(&node)
             && storage.len() < STORAGE_NODES_MAX)
             .then_some(())?;
-        if destroys {
+        if how != Retire {
             self.count_bad_disk(world, node, false)?;
         }
         self.leaving.insert(node);
         if storage.iter().filter(|node| !self.leaving.contains(node)).count() < SWARM_MEMBERS_MIN {
             world.join(NodeRole::Storage);
         }
-        if destroys {
+        if how == Evict {
+            world.order(Request::Evict(vec![node]));
+        } else if how == Destroy {
             world.destroy(node);
             self.destroyed.push(node);
             self.later(world, move |world| world.order(Request::DeclareLost(vec![node])));

@@ -6,15 +6,6 @@ use swarmpost_wire::mail::Item;
 
 use crate::*;
 
-fn set_copy_pace(world: &mut World, bytes_per_second: u64) {
-    world.insist(Request::SetPolicy {
-        retention: None,
-        replace_after: None,
-        mailbox_bytes_max: None,
-        copy_bytes_per_second: Some(bytes_per_second),
-    });
-}
-
 /// Destroys `lost`, replaces them, and waits until the shard has given up.
 fn lose(world: &mut World, lost: &[NodeId]) {
     for &node in lost {
@@ -37,7 +28,7 @@ fn mail_saved_after_a_loss_in_mid_refill_lives_its_whole_life_and_is_stored_once
     let (mut world, mailbox, [lost @ .., survivor]) = swarm_in::<5>(Layout { policy, ..Layout::default() });
     let began = world.time();
     world.save_many(&mailbox, 100);
-    set_copy_pace(&mut world, 1);
+    world.set_copy_pace(1);
     // The log is compacted through the first message, by a ledger in which the other hundred have expired too.
     world.run(began + seconds(149) - world.time());
     world.wipe(survivor);
@@ -45,7 +36,7 @@ fn mail_saved_after_a_loss_in_mid_refill_lives_its_whole_life_and_is_stored_once
     world.wait_for("the snapshot", seconds(5), |world| world.copy(survivor, SHARD).is_some());
     world.run(Duration::from_millis(100));
     lose(&mut world, &lost);
-    set_copy_pace(&mut world, 1 << 20);
+    world.set_copy_pace(1 << 20);
     accept_loss(&mut world, &[survivor]);
 
     world.save_many(&mailbox, 1);
