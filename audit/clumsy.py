@@ -21,7 +21,7 @@ from workers import Crew, Device
 
 ROUNDS = 3
 BLUNDERS_IN_A_ROUND = 7
-DISASTER_ODDS = 0.15
+DISASTER_ODDS = 0.2
 
 
 def start_load(crew: Crew) -> None:
@@ -48,7 +48,7 @@ def expect_service(crew: Crew, prober: Device, draw: random.Random) -> None:
             return
 
 
-def exercise(estate: Estate, operator: Operator, seed: int) -> None:
+def exercise(estate: Estate, operator: Operator, seed: int, disaster: str | None) -> None:
     draw, mender = random.Random(f"{seed} fleet"), Mender(estate)
     estate.found()
     if more := [estate.create("storage") for _ in range(draw.choice([0, 0, 1, 2, 6]))]:
@@ -63,8 +63,9 @@ def exercise(estate: Estate, operator: Operator, seed: int) -> None:
                 estate.add_one_like(draw.choice(estate.identities))
             draw.choice(crew.readers[2:-1]).fetch()
             operator.begin_round()
-            if draw.random() < DISASTER_ODDS:
-                draw.choice(DISASTERS)(operator, mender)
+            if disaster or draw.random() < DISASTER_ODDS:
+                DISASTERS[disaster or draw.choice(list(DISASTERS))](operator, mender, crew)
+                disaster = None
             else:
                 operator.blunder_about(BLUNDERS_IN_A_ROUND)
                 operator.finish_commands()
@@ -117,12 +118,13 @@ def main() -> int:
     parser.add_argument("binary", type=Path, help="the swarmpost program")
     parser.add_argument("--seed", type=int, default=1, help="picks blunders and mail, not timing")
     parser.add_argument("--without", nargs="+", default=[], choices=WEIGHTS, metavar="BLUNDER")
+    parser.add_argument("--begin-with", choices=DISASTERS, metavar="DISASTER")
     options = parser.parse_args()
     root = enter_sandbox()
     estate = Estate(options.binary.resolve(), root, Record())
     operator = Operator(estate, options.seed, [n for n in WEIGHTS if n not in options.without])
     with noting_stuck(estate):
-        exercise(estate, operator, options.seed)
+        exercise(estate, operator, options.seed, options.begin_with)
     return conclude(judge(estate), root)
 
 

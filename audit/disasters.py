@@ -1,28 +1,44 @@
 """Rounds with more harm than is promised, from which the manual still offers a way back."""
 
+import os
 import time
+from functools import partial
 
 from blunders import Operator
 from estate import Identity, say
 from fleet import wait_until
 from record import now
 from remedies import Mender
+from workers import Crew
+
+# Attachments last a fourteenth longer, and the log is compacted only then.
+RETENTION_SECONDS, GRACE_SECONDS = 42, 3
 
 
-def lose_most_of_a_swarm(operator: Operator, mender: Mender) -> None:
-    """The two that are left are behind. One of the lost comes back once the loss is accepted."""
+def first_swarm(operator: Operator) -> list[Identity]:
+    """Its members, in a drawn order."""
     estate = operator.estate
     swarm_of = {f"n{row['node']}": row["swarm"] for row in estate.ask("node", "list")}
     number = min(swarm for swarm in swarm_of.values() if swarm is not None)
     swarm = [identity for identity in estate.identities if swarm_of[identity.name] == number]
     operator.draw.shuffle(swarm)
+    return swarm
+
+
+def lose(operator: Operator, lost: list[Identity]) -> None:
+    say(f"{', '.join(identity.name for identity in lost)} are gone")
+    operator.estate.stop([identity.home for identity in lost])
+    for identity in lost:
+        identity.harmed = identity.is_dead = True
+
+
+def lose_most_of_a_swarm(operator: Operator, mender: Mender, _: Crew) -> None:
+    """The two that are left are behind. One of the lost comes back once the loss is accepted."""
+    swarm = first_swarm(operator)
     survivors, lost = [identity.home for identity in swarm[:2]], swarm[2:]
     operator.halt(survivors)
     time.sleep(2)
-    say(f"{', '.join(identity.name for identity in lost)} are gone")
-    estate.stop([identity.home for identity in lost])
-    for identity in lost:
-        identity.harmed = identity.is_dead = True
+    lose(operator, lost)
     operator.resume(survivors)
 
     def wake_one() -> None:
@@ -33,7 +49,80 @@ def lose_most_of_a_swarm(operator: Operator, mender: Mender) -> None:
     mender.mend(on_accepting=wake_one)
 
 
-def restore_the_directory(operator: Operator, mender: Mender) -> None:
+def lose_a_swarm_in_mid_refill(operator: Operator, mender: Mender, crew: Crew) -> None:
+    """The last member has only snapshots, made amid expiry. New mail must live its whole life."""
+    estate, (survivor, *lost) = operator.estate, first_swarm(operator)
+    sender, reader = crew.guest("sender"), crew.guest("late")
+    set_to = partial(estate.must, "network", "set", "--yes")
+    set_to("--retention", f"{RETENTION_SECONDS}s", "--copy-bytes-per-second", 2000)
+    began = now()
+    while now() < began + 3 * GRACE_SECONDS:
+        sender.run("send", reader.address, "old", "--wait")
+    time.sleep(began + RETENTION_SECONDS + GRACE_SECONDS + 1 - now())
+    operator.halt([survivor.home])
+    survivor.harmed = True
+    estate.delete(survivor.home.folder / "data")
+    estate.start([survivor.home])
+    time.sleep(operator.draw.uniform(1, 3))
+    lose(operator, lost)
+    set_to("--copy-bytes-per-second", 10**8)
+    mender.mend(on_accepting=lambda: None)
+    sender.must("send", reader.address, "first", "--wait")
+    time.sleep(3 * GRACE_SECONDS)
+    began = now()
+    sender.must("send", reader.address, "second", "--wait")
+    time.sleep(began + RETENTION_SECONDS - GRACE_SECONDS - now())
+    is_there = b'"second"' in reader.must("fetch") or now() > began + RETENTION_SECONDS
+    estate.record.expect(is_there, "saved", "mail from after an accepted loss expired early")
+    set_to("--retention", "14d")
+    estate.gave_up_at = now()
+
+
+def lose_a_swarm_over_damage(operator: Operator, mender: Mender, _: Crew) -> None:
+    """Bits flip in the logs of the one or two members that are left, where nobody is reading."""
+    draw, swarm = operator.draw, first_swarm(operator)
+    count = draw.choice([1, 2, 2])
+    lose(operator, swarm[count:])
+    time.sleep(2)
+    for survivor in swarm[:count]:
+        survivor.harmed = True
+        segments = sorted(survivor.home.folder.glob("data/groups/*/*.segment"))
+        for path in sorted(segments, key=lambda path: path.stat().st_size)[-3:]:
+            say(f"flip a bit in {path.relative_to(operator.estate.root)}")
+            with operator.estate.own(path).open("r+b") as file:
+                file.seek(draw.randrange(path.stat().st_size))
+                flipped = file.read(1)[0] ^ 1
+                file.seek(-1, os.SEEK_CUR)
+                file.write(bytes([flipped]))
+    mender.mend(on_accepting=lambda: None)
+
+
+def evict_while_short(operator: Operator, mender: Mender, _: Crew) -> None:
+    """A directory node is down. If the leader's eviction is called done, every node must know."""
+    estate = operator.estate
+    while len(estate.having("directory")) < operator.draw.choice([3, 5]):
+        estate.add_one_like(estate.having("directory")[0])
+        mender.mend()
+    directory = estate.having("directory")
+    leader = max(directory, key=lambda each: each.home.gauges()["swarmpost_directory_leader"])
+    operator.halt([operator.draw.choice([each.home for each in directory if each is not leader])])
+    evicted = [leader, *operator.draw.sample(estate.having("storage"), operator.draw.randrange(2))]
+    staying = [each for each in estate.identities if each not in (*directory, *evicted)]
+
+    def versions() -> list[float]:
+        return [each.home.gauges()["swarmpost_map_version"] for each in staying]
+
+    for identity in evicted:
+        identity.harmed = True
+    before = max(versions())
+    done = estate.command("node", "evict", *(each.name for each in evicted), "--yes")
+    say(f"  evict {', '.join(each.name for each in evicted)}: {done.returncode}")
+    is_honest = done.returncode == 3 or (done.returncode == 0 and min(versions()) > before)
+    estate.record.expect(is_honest, "evicted", str(done))
+    mender.mend()
+
+
+def restore_the_directory(operator: Operator, mender: Mender, _: Crew) -> None:
     """To before a pass was revoked, and perhaps while the rest of the fleet is off."""
     estate = operator.estate
     estate.order("network", "pass", "rotate")
@@ -54,7 +143,7 @@ def restore_the_directory(operator: Operator, mender: Mender) -> None:
     estate.record.expect(not (is_revoked and epoch in epochs), "revoked", f"pass {epoch} is back")
 
 
-def restore_everything(operator: Operator, mender: Mender) -> None:
+def restore_everything(operator: Operator, mender: Mender, _: Crew) -> None:
     """Workers keep later mail, and a later map with one more relay in it."""
     estate = operator.estate
     backed_up = list(estate.identities)
@@ -81,4 +170,14 @@ def restore(operator: Operator, identities: list[Identity]) -> None:
     operator.resume([identity.home for identity in identities])
 
 
-DISASTERS = (lose_most_of_a_swarm, restore_the_directory, restore_everything)
+DISASTERS = {
+    each.__name__: each
+    for each in (
+        lose_most_of_a_swarm,
+        lose_a_swarm_in_mid_refill,
+        lose_a_swarm_over_damage,
+        evict_while_short,
+        restore_the_directory,
+        restore_everything,
+    )
+}
