@@ -19,6 +19,8 @@ PATIENCE_SECONDS = 8
 # Findings that ask for nothing.
 HARMLESS = ("spare", "hot", "few_relays", "udp_buffers", "few_shards")
 COPY_FINDING = "clone"
+# The manual says to leave such a node running, since a restart begins its search again.
+REPAIRING = "entries are damaged"
 
 
 class Mender:
@@ -79,6 +81,7 @@ class Mender:
             if (
                 identity.harmed
                 and not identity.is_dead
+                and REPAIRING not in said
                 and re.search(rf"\b{identity.name}\b", said)
             ):
                 self.attend(identity)

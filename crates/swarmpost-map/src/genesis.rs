@@ -14,6 +14,8 @@ use crate::{
 };
 
 const SHARDS_PER_SWARM: usize = 12;
+/// With fewer, one shard more or less is a large part of a swarm's load.
+const SHARDS_PER_SWARM_MIN: usize = 3;
 const NODES_PER_SWARM: usize = 6;
 
 /// A network's first state. Every node and the operator hold the same one. It is not secret.
@@ -70,6 +72,16 @@ impl Genesis {
     pub fn shards_for(storage_nodes: usize) -> u32 {
         let swarms = (storage_nodes.saturating_add(NODES_PER_SWARM / 2) / NODES_PER_SWARM).max(1);
         swarms.saturating_mul(SHARDS_PER_SWARM).min(SHARDS_MAX as usize) as u32
+    }
+
+    /// The most swarms that this many shards load evenly.
+    pub fn swarms_max(shards: usize) -> usize {
+        shards / SHARDS_PER_SWARM_MIN
+    }
+
+    /// About how many storage nodes those swarms have.
+    pub fn storage_nodes_max(shards: usize) -> usize {
+        Self::swarms_max(shards) * NODES_PER_SWARM
     }
 
     /// The network's name.

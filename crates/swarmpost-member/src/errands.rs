@@ -25,6 +25,9 @@ const RETRY_AFTER_MS: u32 = 250;
 const LEADER_WAIT_MAX: Duration = Duration::from_secs(2);
 /// How long it waits for a leader's answer.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(4);
+/// How long a leader that has lost its quorum keeps a request that is in its log, since a member may only be restarting.
+/// It is less than the silence after which a leader that is cut off knows it, so it delays no failover.
+const QUORUM_WAIT_MAX: Duration = Duration::from_secs(1);
 /// How long a member that has no copy waits on one node before it tries another.
 const STRANGER_WAIT_MAX: Duration = Duration::from_secs(1);
 /// How often waiting requests are looked at, if no news of a leader comes sooner.
@@ -224,7 +227,7 @@ impl Errand {
                 Lead::Here { .. } => node != cx.me,
                 Lead::At(leader) => node != leader,
                 Lead::Soon => false,
-                Lead::NoQuorum => true,
+                Lead::NoQuorum => node != cx.me || waited >= QUORUM_WAIT_MAX,
                 Lead::Absent => cx.now.moment - since > STRANGER_WAIT_MAX,
             };
             if !superseded && waited < ANSWER_WAIT_MAX {

@@ -336,6 +336,10 @@ impl Role for Member {
         let ledgers = self.shards.held.values().filter_map(|shard| shard.serving());
         let levels = [
             ("member_index_rebuilds_total", self.shards.rebuilds_total),
+            (
+                "member_shards_from_index",
+                self.shards.held.values().filter(|shard| shard.loaded).count() as u64,
+            ),
             ("member_mailboxes", ledgers.map(|ledger| ledger.mailbox_count() as u64).sum()),
             ("member_onions_queued", self.queue.len() as u64),
             ("member_requests_waiting", self.errands.len() as u64),

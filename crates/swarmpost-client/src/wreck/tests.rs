@@ -1,6 +1,6 @@
 //! W11: a home in full use is damaged in many seeded ways, and each repair's account is held against the truth.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
@@ -215,7 +215,8 @@ impl Scene {
         // A change to the admin's group is made to its true members.
         owner.run(|tx| tx.add_members(&self.groups[1], &[crate::Address(key(9))]));
         owner.sync();
-        assert_eq!(owner.run(|tx| tx.members(&self.groups[1], 10)).len(), 3, "after {report:?}");
+        let members = BTreeSet::from_iter(owner.run(|tx| tx.members(&self.groups[1], 10)));
+        assert_eq!(members, [OWNER, ANN, 9].map(|seed| crate::Address(key(seed))).into(), "after {report:?}");
         assert!(["Mine", "Theirs"].iter().all(|name| synced.names.contains(&name.to_string())));
     }
 
@@ -385,7 +386,8 @@ fn a_message_that_lost_its_file_goes_once_if_it_is_sent_again_under_its_id() {
 }
 
 #[test]
-fn an_admin_whose_group_tables_are_lost_is_told_and_can_change_the_group_after_a_sync() {
+fn an_admin_whose_group_tables_are_lost_is_told_changes_nothing_blindly_and_can_change_the_group_after_a_sync()
+ {
     let scene = Scene::new(None);
     let (_copy, home, _) = scene.damaged(|_| {});
     let open = || scene.swarm.device_on(home.store(StoreMode::Scratch).unwrap());
@@ -393,8 +395,12 @@ fn an_admin_whose_group_tables_are_lost_is_told_and_can_change_the_group_after_a
     open().run(|tx| Ok(tx.tables().sql().execute_batch(wipe)?));
     assert_eq!(home.rebuild(None).unwrap().lost_keys.len(), 2);
     let owner = open();
+    let remove = |tx: &crate::Tx| tx.remove_members(&tx.resolve("Mine")?, &[crate::Address(key(ANN))]);
+    // The group's keys and members are in its swarm's record, and nothing left on the device leads to them.
+    assert!(matches!(owner.attempt(remove), Err(Error::Input(InputError::KeysLost | InputError::NotAdmin))));
     owner.sync();
-    owner.run(|tx| tx.remove_members(&tx.resolve("Mine")?, &[crate::Address(key(ANN))]));
+    assert_eq!(owner.run(|tx| tx.members(&scene.groups[1], 10)).len(), 2);
+    owner.run(remove);
     owner.sync();
     assert_eq!(owner.run(|tx| tx.members(&scene.groups[1], 10)), [owner.address]);
 }

@@ -66,6 +66,7 @@ fn the_bulk_lane_has_its_own_order_and_cursor() {
         ..ada.fetch()
     };
     assert_eq!(fleet.pages(FOLLOWER, &ada, bulk).unwrap()[0].items, [part(1, 0)]);
+    assert_eq!(fleet.pages(FOLLOWER, &ada, Fetch { lane: Lane::Main, ..bulk }), Err(Refusal::Diverged));
 }
 
 #[test]

@@ -42,8 +42,13 @@ impl Group {
     }
 
     /// Whether damage keeps a new history from its members. Without them it takes no entry, so the damage never expires.
+    pub(super) fn is_held_up_by_damage(&self, node: &Node) -> bool {
+        !self.has_enough_voters(node) && self.repair.stalled.is_some()
+    }
+
+    /// Whether no peer has helped with that.
     pub(super) fn is_stopped_by_damage(&self, node: &Node, now: Moment) -> bool {
-        !self.has_enough_voters(node)
+        self.is_held_up_by_damage(node)
             && self.repair.stalled.is_some_and(|(since, _)| now - since >= REPAIR_TIME_MAX)
     }
 

@@ -12,7 +12,7 @@ impl Group {
     pub fn report(&self, node: &Node, now: Moment) -> ShardReport {
         let health = if let Some(failure) = self.log().read_failure() {
             CopyHealth::Failing(failure)
-        } else if self.is_stopped_by_damage(node, now) && !self.is_superseded() {
+        } else if self.is_held_up_by_damage(node) && !self.is_superseded() {
             CopyHealth::Waiting(self.what_damage_awaits(node, now))
         } else if self.is_stranded(node, now) {
             CopyHealth::Waiting(STRANDED.into())
@@ -58,7 +58,9 @@ impl Group {
 
     fn what_damage_awaits(&self, node: &Node, now: Moment) -> String {
         let away = away(self.repair_sources(), node, now);
-        if !away.is_empty() {
+        if !self.is_stopped_by_damage(node, now) {
+            "entries are damaged; the other members are being asked for them".into()
+        } else if !away.is_empty() {
             format!("entries are damaged; waiting for {} to return or be declared lost", names(&away))
         } else if !self.knows_all_damage() {
             "entries are damaged in every copy; the rest of the log is being checked".into()

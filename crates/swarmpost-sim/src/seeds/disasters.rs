@@ -195,7 +195,7 @@ fn evict_while_short(world: &mut World, traffic: &mut Traffic, _: &mut Storm) ->
     for node in world.all_nodes().into_iter().filter(|node| !evicted.contains(node)) {
         let has_left =
             |network: &Arc<Network>| evicted.iter().all(|each| !network.roster.nodes.contains_key(each));
-        if world.network_at(node).is_some_and(|network| has_left(&network) != leaves_a_majority) {
+        if world.network_at(node).is_some_and(|network| has_left(network) != leaves_a_majority) {
             world.fail(format!("{node} is at odds with the answer to evicting {evicted:?}"));
         }
     }

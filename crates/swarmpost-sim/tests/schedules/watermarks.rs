@@ -75,6 +75,24 @@ fn a_start_fsyncs_what_the_last_process_only_wrote() {
     each(&mut world, &[d, e], World::kill);
     world.hold_jobs(c, true);
     let item = world.item(100);
+    let send = world.begin_send(a, &mailbox, std::slice::from_ref(&item));
+    world.run(Duration::from_millis(200));
+    // The leader must meet the new process before it misses the old one, or it rightly answers "unknown" at once.
+    world.delay(c, a, Duration::from_millis(50));
+    world.kill(c);
+    world.hold_jobs(c, false);
+    assert!(!world.holders(item.id).contains(&c));
+    world.start(c);
+    assert_eq!(world.finish_send(send), Sent::Saved);
+    assert!(world.holders(item.id).contains(&c));
+}
+
+#[test]
+fn a_start_vouches_for_nothing_while_its_fsync_is_held_up() {
+    let (mut world, mailbox, [a, _, c, d, e]) = swarm();
+    each(&mut world, &[d, e], World::kill);
+    world.hold_jobs(c, true);
+    let item = world.item(100);
     world.begin_send(a, &mailbox, std::slice::from_ref(&item));
     world.run(Duration::from_millis(200));
     world.kill(c);

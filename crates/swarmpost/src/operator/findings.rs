@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
 use swarmpost_directory::admin::{NodeStatus, Outlook, ShardStatus, Status};
-use swarmpost_map::{Duty, NodeRole, NodeState};
+use swarmpost_map::{Duty, Genesis, NodeRole, NodeState};
 use swarmpost_wire::report::CopyHealth;
 
 use super::{swarms, words};
@@ -14,8 +14,6 @@ use super::{swarms, words};
 const WAITING_SWARMS_SHOWN_MAX: usize = 5;
 /// Lines with a reason each are long, so they name few nodes.
 const EXPLAINED_MAX: usize = 2;
-/// With fewer, one shard more or less is a large part of a swarm's load.
-const SHARDS_PER_SWARM_MIN: usize = 3;
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
 const FREE_BYTES_MIN: u64 = 1_000_000_000;
 /// A node needs room for a quarter more than it holds, which is as uneven as the planner lets swarms get.
@@ -156,7 +154,7 @@ impl Findings {
         let cut_off = cut_off.map(|(id, _)| id.to_string());
         self.add_list(Verdict::Failing, "cut_off", "no member can be dialled", cut_off);
         let (shards, swarm_count) = (status.shards.len(), swarms.len());
-        if status.founded && shards < swarm_count * SHARDS_PER_SWARM_MIN {
+        if status.founded && swarm_count > Genesis::swarms_max(shards) {
             let verdict = if shards < swarm_count { Verdict::Degraded } else { Verdict::Healthy };
             let message = format!(
                 "too few shards: {shards} for {}, so load is uneven and more storage nodes add little",

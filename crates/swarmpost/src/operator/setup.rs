@@ -15,14 +15,15 @@ use super::{cards::Cards, session::Session, words};
 use crate::{exit::Exit, output::Output};
 
 const NO_NAME: &str = "none";
-/// Without a better guess, leave room to grow: a network works at up to four times the size that it expected.
-const EXPECTED_STORAGE_NODES_MIN: usize = 24;
+/// A network works at up to four times the size that it expected, so a pilot can grow into a full fleet.
+/// What that costs five storage nodes is in `journal/shard-count.md`.
+const EXPECTED_STORAGE_NODES_MIN: usize = 480;
 
 #[derive(Args)]
 pub struct Init {
     #[command(flatten)]
     cards: Cards,
-    /// How many storage nodes the network is meant for. It fixes the number of shards for good [default: those given, or 24]
+    /// How many storage nodes the network is meant for. It can grow to four times that, and no further [default: those given, or 480]
     #[arg(long, value_name = "COUNT")]
     expect_nodes: Option<usize>,
     #[command(flatten)]
@@ -66,12 +67,14 @@ pub fn init(folder: &Path, init: Init, output: Output) -> anyhow::Result<()> {
     };
     let missing: Vec<_> = shortages(hosts_with).collect();
     Operator::new(key, genesis).save(folder)?;
-    let file = folder.join(NETWORK_FILE);
+    let (file, most) = (folder.join(NETWORK_FILE), Genesis::storage_nodes_max(shards as usize));
     output.result(
         "network",
-        &json!({ "file": file.to_string_lossy(), "nodes": nodes, "shards": shards }),
+        &json!({ "file": file.to_string_lossy(), "nodes": nodes, "shards": shards, "storage_nodes_max": most }),
         format!(
             "Created a network of {nodes} nodes and {shards} shards.\n\
+             The shards are fixed for good, and allow up to {most} storage nodes. If you may need more, begin again now \
+             in another folder, with --expect-nodes.\n\
              Copy {} into every node's folder, then start the nodes.\n\
              Back up operator.key, beside it, and keep it secret: nothing else can administer this network.",
             file.display()

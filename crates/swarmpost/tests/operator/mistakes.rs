@@ -82,7 +82,11 @@ fn different_hosts_on_one_address_are_refused_unless_that_is_meant() {
     site.write("cards", &cards);
     site.fails("network init cards", 2, "are both at 192.0.2.1");
     assert!(!site.path("operator.key").exists());
-    site.ok("network init cards --shared-address");
+    let created = site.ok("network init cards --shared-address");
+    assert!(
+        created.contains("allow up to 1920 storage nodes"),
+        "a pilot can grow into a full fleet: {created}"
+    );
 }
 
 #[test]

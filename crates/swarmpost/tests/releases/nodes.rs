@@ -158,3 +158,18 @@ impl Nodes {
         rest
     }
 }
+
+/// The index of 0.1.0 has wall-clock times, so it is built again from the logs.
+#[test]
+fn every_storage_node_starts_from_its_old_index_if_that_is_of_todays_format() {
+    for (release, is_used) in [("0.1.0", false), ("0.2.0", true)] {
+        let folder = crate::unpack(release);
+        let nodes = Nodes::open(&folder.path().join("network"), NodeRole::Storage);
+        for member in nodes.all() {
+            let expected = if is_used { nodes.metric(member, "replica_groups") } else { 0 };
+            assert_eq!(nodes.metric(member, "member_shards_from_index"), expected, "{release}");
+            assert_eq!(nodes.metric(member, "member_index_rebuilds_total"), 0, "{release}");
+            assert!(nodes.metric(member, "member_mailboxes") > 0);
+        }
+    }
+}
