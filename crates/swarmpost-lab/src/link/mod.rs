@@ -59,13 +59,20 @@ impl Link {
         self.state().shaper.carried_bytes()
     }
 
-    fn offer_datagram(&self, direction: Direction, bytes: usize) -> Option<Instant> {
+    /// The packet's arrival, unless it is dropped or lost.
+    fn offer(&self, direction: Direction, bytes: usize) -> io::Result<Option<Instant>> {
         let mut state = self.state();
-        let arrival = state.plugged.then(|| state.shaper.offer(direction, bytes, Instant::now()))??;
-        self.passes_udp.then_some(arrival)
+        if !state.plugged {
+            return Err(io::ErrorKind::NetworkDown.into());
+        }
+        Ok(state.shaper.offer(direction, bytes, Instant::now()))
     }
 
-    /// Waits for room in the queue, as TCP's own control would, and returns the segment's arrival, unless it is lost.
+    fn offer_datagram(&self, direction: Direction, bytes: usize) -> Option<Instant> {
+        self.offer(direction, bytes).ok()?.filter(|_| self.passes_udp)
+    }
+
+    /// Waits for room in the queue, and returns the segment's arrival, unless it is lost.
     async fn offer_segment(&self, direction: Direction, bytes: usize) -> io::Result<Option<Instant>> {
         loop {
             let now = Instant::now();

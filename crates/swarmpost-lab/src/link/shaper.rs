@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use swarmpost_base::Random;
 use tokio::time::Instant;
 
-use crate::scenario::{LinkSpec, Span};
+use crate::scenario::{LinkSpec, Span, TcpModel};
 
 const QUEUE_PACKETS_MIN: usize = 8;
 
@@ -14,6 +14,15 @@ const QUEUE_PACKETS_MIN: usize = 8;
 pub enum Direction {
     Up,
     Down,
+}
+
+impl Direction {
+    pub fn reversed(self) -> Self {
+        match self {
+            Self::Up => Self::Down,
+            Self::Down => Self::Up,
+        }
+    }
 }
 
 /// Both directions of one worker's link.
@@ -82,6 +91,10 @@ impl Shaper {
 
     pub fn mtu(&self) -> usize {
         self.spec.mtu()
+    }
+
+    pub fn tcp(&self) -> TcpModel {
+        self.spec.tcp
     }
 
     /// Lifts every limit. Packets already on their way keep their times, and later ones do not pass them.

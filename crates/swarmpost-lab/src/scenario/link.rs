@@ -21,6 +21,18 @@ pub struct LinkSpec {
     pub outages: Option<Outages>,
     /// Larger IP packets vanish.
     pub mtu: Option<usize>,
+    pub tcp: TcpModel,
+}
+
+/// How TCP behaves on a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TcpModel {
+    /// As Linux runs it for the product: BBR, selective acknowledgments and tail probes.
+    #[default]
+    Linux,
+    /// No congestion window, and resends only on a timer.
+    Harsh,
 }
 
 /// Spells in which every packet is dropped, and nobody tells the client.

@@ -11,7 +11,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 pub use fault::{Fault, FaultAction, Target};
-pub use link::LinkSpec;
+pub use link::{LinkSpec, TcpModel};
 pub use values::{Count, Receive, Size, Span};
 
 #[derive(Clone, Debug, Deserialize)]

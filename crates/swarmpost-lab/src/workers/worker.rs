@@ -76,10 +76,7 @@ impl Worker {
             polls: class.receive != Receive::Push,
         }));
         if !class.udp {
-            site.feed.note(format!(
-                "{} uses TCP, whose loss recovery is modelled and whose congestion control is not",
-                class.name
-            ));
+            site.feed.note(format!("{} uses TCP, which is modelled", class.name));
         }
         let setup = Setup {
             storage: match class.crash_every {

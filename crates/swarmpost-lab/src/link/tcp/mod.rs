@@ -1,20 +1,23 @@
-//! A TCP connection over a link. A lost segment is sent again as Linux would, and holds up those behind it.
+//! A TCP connection over a link. A lost segment holds up those behind it until it has been sent again.
+
+mod bbr;
+mod flow;
+mod harsh;
+mod sender;
 
 use std::{io, net::SocketAddr, time::Duration};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, DuplexStream},
     net::TcpSocket,
     time::{Instant, sleep, sleep_until},
 };
 
 use super::{Direction, Link};
+use crate::scenario::TcpModel;
 
 /// IPv4, and TCP with timestamps.
 const HEADER_BYTES: usize = 52;
-/// More than any profile's link holds.
-const WINDOW_SEGMENTS: usize = 128;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 const TIMEOUT_MIN: Duration = Duration::from_millis(200);
 const TIMEOUT_MAX: Duration = Duration::from_secs(120);
@@ -46,26 +49,21 @@ async fn relay(
     link: &Link,
     direction: Direction,
     from: impl AsyncRead + Unpin + Send,
-    mut to: impl AsyncWrite + Unpin,
+    to: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
-    let segment_bytes = link.state().shaper.mtu() - HEADER_BYTES;
-    let offered = stream::unfold(from, |mut from| async move {
-        let mut segment = vec![0; segment_bytes];
-        // A reset ends the stream like a close, after what was already on its way.
-        let length = from.read(&mut segment).await.ok().filter(|&length| length > 0)?;
-        segment.truncate(length);
-        Some(((link.offer_segment(direction, length + HEADER_BYTES).await, segment), from))
-    })
-    .boxed();
-    let arriving = offered.map(|(first, segment)| async move {
-        let timeout = Duration::from_secs_f64(link.rtt()) + TIMEOUT_MIN;
-        arrive(link, direction, segment.len() + HEADER_BYTES, first?, timeout).await.map(|()| segment)
-    });
-    let mut in_order = arriving.buffered(WINDOW_SEGMENTS).boxed();
-    while let Some(segment) = in_order.try_next().await? {
-        to.write_all(&segment).await?;
+    let model = link.state().shaper.tcp();
+    match model {
+        TcpModel::Linux => flow::relay(link, direction, from, to).await,
+        TcpModel::Harsh => harsh::relay(link, direction, from, to).await,
     }
-    to.shutdown().await
+}
+
+/// The next segment's data. A reset ends the stream like a close, after what was already on its way.
+async fn read_segment(link: &Link, from: &mut (impl AsyncRead + Unpin)) -> Option<Vec<u8>> {
+    let mut segment = vec![0; link.state().shaper.mtu() - HEADER_BYTES];
+    let length = from.read(&mut segment).await.ok().filter(|&length| length > 0)?;
+    segment.truncate(length);
+    Some(segment)
 }
 
 /// Ends when a segment has arrived. Each time that it is lost, the wait before it is sent again doubles.
@@ -89,3 +87,6 @@ async fn arrive(
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

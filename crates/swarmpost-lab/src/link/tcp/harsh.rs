@@ -1,0 +1,33 @@
+//! TCP at its worst for others and for itself: it keeps the link's queue full, and resends only on a timer that doubles.
+
+use std::{io, time::Duration};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+
+use super::{Direction, HEADER_BYTES, Link, TIMEOUT_MIN, arrive, read_segment};
+
+/// More than any profile's link holds.
+const WINDOW_SEGMENTS: usize = 128;
+
+pub async fn relay(
+    link: &Link,
+    direction: Direction,
+    from: impl AsyncRead + Unpin + Send,
+    mut to: impl AsyncWrite + Unpin,
+) -> io::Result<()> {
+    let offered = stream::unfold(from, |mut from| async move {
+        let segment = read_segment(link, &mut from).await?;
+        Some(((link.offer_segment(direction, segment.len() + HEADER_BYTES).await, segment), from))
+    })
+    .boxed();
+    let arriving = offered.map(|(first, segment)| async move {
+        let timeout = Duration::from_secs_f64(link.rtt()) + TIMEOUT_MIN;
+        arrive(link, direction, segment.len() + HEADER_BYTES, first?, timeout).await.map(|()| segment)
+    });
+    let mut in_order = arriving.buffered(WINDOW_SEGMENTS).boxed();
+    while let Some(segment) = in_order.try_next().await? {
+        to.write_all(&segment).await?;
+    }
+    to.shutdown().await
+}
