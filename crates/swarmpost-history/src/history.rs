@@ -187,10 +187,14 @@ impl History {
                 self.cost.live_bytes += cost.live_bytes;
                 self.cost.copy_bytes += cost.copy_bytes;
             }
-            Record::Lateness(Lateness { p50, p99, max }) => {
-                let worst = &self.lateness;
-                self.lateness =
-                    Lateness { p50: worst.p50.max(p50), p99: worst.p99.max(p99), max: worst.max.max(max) };
+            Record::Lateness(Lateness { p50, p99, max, turn_waits }) => {
+                let worst = &mut self.lateness;
+                (worst.p50, worst.p99, worst.max) =
+                    (worst.p50.max(p50), worst.p99.max(p99), worst.max.max(max));
+                for (class, wait) in turn_waits {
+                    let longest = worst.turn_waits.entry(class).or_default();
+                    *longest = longest.max(wait);
+                }
             }
             Record::Skip { action, node, reason } => self.skips.push(format!("{action} of {node}: {reason}")),
             Record::Problem { text } => self.problems.push(text),

@@ -232,6 +232,9 @@ pub struct Lateness {
     pub p50: f64,
     pub p99: f64,
     pub max: f64,
+    /// For each class in it: how long a client's every step waited for its turn, on average, in the worst second.
+    #[serde(default)]
+    pub turn_waits: std::collections::BTreeMap<String, f64>,
 }
 
 fn is_false(flag: &bool) -> bool {

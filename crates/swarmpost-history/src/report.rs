@@ -10,6 +10,8 @@ use crate::{Figures, History, Promise, Verdict, check};
 
 /// A driver that starts one send in a hundred later than this did not offer the scenario's load.
 const LATENESS_P99_SECONDS_MAX: f64 = 0.5;
+/// A wake-up takes a client some twenty steps, so from here on the lab adds half a second to it.
+const TURN_WAIT_SECONDS_MAX: f64 = 0.025;
 const LISTED_MAX: usize = 20;
 
 /// What a history shows.
@@ -34,6 +36,8 @@ pub struct Report {
     pub cpu_seconds_per_acknowledged: Option<f64>,
     /// The worst of the drivers' figures.
     pub lateness: Lateness,
+    /// The classes whose clients were short of cores, so that their waits are partly the lab's.
+    pub starved: Vec<String>,
     /// The faults applied.
     pub faults: Vec<Fault>,
     /// The nodes that faults spared.
@@ -57,7 +61,9 @@ impl History {
             ));
         }
         self.faults.sort_by(|a, b| a.start.total_cmp(&b.start));
+        let starved = self.lateness.turn_waits.iter().filter(|(_, wait)| **wait > TURN_WAIT_SECONDS_MAX);
         Ok(Report {
+            starved: starved.map(|(class, _)| class.clone()).collect(),
             scenario: run.scenario,
             passed: self.problems.is_empty() && promises.values().all(|verdict| verdict.violations == 0),
             seconds: run.measure_to - run.measure_from,
@@ -107,6 +113,13 @@ impl Report {
                 .filter_map(|&(value, digits, name)| Some(format!("{:.digits$} {name}", value?)))
                 .collect();
             writeln!(f, "  {}", ratios.join("; "))?;
+            if self.starved.contains(class) {
+                writeln!(
+                    f,
+                    "  THESE WAITS ARE PARTLY THE LAB'S: in the worst second, each step of a client waited {:.0} ms for a core",
+                    self.lateness.turn_waits[class] * 1000.0
+                )?;
+            }
         }
         Ok(())
     }

@@ -82,11 +82,17 @@ pub fn is_running(pid: Pid) -> bool {
         .any(|stat| !stat.rsplit(") ").next().is_some_and(|state| state.starts_with(['T', 'Z'])))
 }
 
-/// How long this thread has been running, or waiting for a core.
-pub fn runnable_seconds() -> f64 {
-    let stat = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-    stat.split_whitespace().take(2).filter_map(|nanoseconds| nanoseconds.parse::<f64>().ok()).sum::<f64>()
-        / 1e9
+/// How long the cores that this thread may use have been idle, on average, since the machine started.
+pub fn idle_seconds() -> io::Result<f64> {
+    let (stat, cores) = (fs::read_to_string("/proc/stat")?, allowed_cores()?);
+    let idle = |line: &str| {
+        let (core, times) = line.strip_prefix("cpu")?.split_once(' ')?;
+        // A core that waits for the disk is free too.
+        let ticks = times.split(' ').skip(3).take(2).filter_map(|ticks| ticks.parse::<f64>().ok());
+        cores.contains(&core.parse().ok()?).then(|| ticks.sum::<f64>())
+    };
+    let ticks: f64 = stat.lines().filter_map(idle).sum();
+    Ok(ticks / rustix::param::clock_ticks_per_second() as f64 / cores.len() as f64)
 }
 
 /// The most memory that a running process has had resident.

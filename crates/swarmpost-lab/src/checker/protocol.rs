@@ -31,7 +31,9 @@ pub struct Hello {
 pub enum Stage {
     /// The network serves.
     Serving,
-    /// Backlogs are stored.
+    /// Every group has its record.
+    Founded,
+    /// Backlogs and lists of groups are stored.
     Stored,
     /// Every client is open, and storage nodes on cheap disks have been restarted.
     Loaded,

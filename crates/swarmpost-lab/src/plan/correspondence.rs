@@ -4,20 +4,19 @@ use std::collections::BTreeMap;
 
 use rand::{
     RngExt,
-    seq::{IteratorRandom, SliceRandom},
+    seq::{IteratorRandom, SliceRandom, index},
 };
 
 use super::{Mailbox, Plan, PlannedSend, traffic::DRAWS_MAX};
 
-/// The most senders of one mailbox's backlog. Each is a client of its own in every worker process.
-const LOADERS_MAX: usize = 32;
+/// How many senders a backlog has, unless `correspondents` says.
+const BACKLOG_SENDERS: usize = 32;
 
 pub struct Correspondence {
     /// What each of the workers that were asked about sends.
     pub sends: BTreeMap<usize, Vec<PlannedSend>>,
     /// For every worker, those who write to them during the run.
     pub senders: Vec<Vec<usize>>,
-    senders_max: usize,
 }
 
 impl Correspondence {
@@ -26,8 +25,7 @@ impl Correspondence {
     pub fn new(plan: &Plan, is_wanted: impl Fn(usize) -> bool) -> Self {
         let (people, random) = (&plan.population, &mut plan.seed.random("correspondents", 0));
         let senders_max = plan.scenario.traffic.correspondents.unwrap_or(usize::MAX);
-        let mut all =
-            Self { sends: BTreeMap::new(), senders: vec![Vec::new(); people.workers.len()], senders_max };
+        let mut all = Self { sends: BTreeMap::new(), senders: vec![Vec::new(); people.workers.len()] };
         let mut workers = Vec::from_iter(0..people.workers.len());
         workers.shuffle(random);
         for worker in workers {
@@ -37,12 +35,9 @@ impl Correspondence {
                 };
                 for _ in 0..DRAWS_MAX {
                     let senders = &mut all.senders[to];
-                    // A backlog from one loader would take a round trip for each message.
-                    let kept = people.class(to).backlog.min(LOADERS_MAX).min(senders_max.div_ceil(2));
-                    let has_room = senders.len() + kept < senders_max;
                     let writer = if senders.last() == Some(&worker) {
                         Some(worker)
-                    } else if has_room {
+                    } else if senders.len() < senders_max {
                         senders.push(worker);
                         Some(worker)
                     } else {
@@ -65,12 +60,21 @@ impl Correspondence {
         all
     }
 
-    /// How many loaders, counted from the first, write the backlog of `mailbox`.
-    pub fn loaders(&self, plan: &Plan, mailbox: Mailbox) -> usize {
-        let places = match mailbox {
-            Mailbox::Worker(worker) => self.senders_max - self.senders[worker].len(),
-            Mailbox::Group(_) => usize::MAX,
-        };
-        places.min(LOADERS_MAX).min(plan.backlog(mailbox).size_hint().0)
+    /// Who wrote the backlog of `mailbox`. A worker's is from those who write to them during the run, and others.
+    pub fn backlog_senders(&self, plan: &Plan, mailbox: Mailbox) -> Vec<usize> {
+        let people = &plan.population;
+        let count =
+            plan.scenario.traffic.correspondents.unwrap_or(BACKLOG_SENDERS).min(plan.backlog(mailbox).len());
+        match mailbox {
+            Mailbox::Group(group) => people.groups[group].members.iter().copied().take(count).collect(),
+            Mailbox::Worker(worker) => {
+                let (known, random) =
+                    (&self.senders[worker], &mut plan.seed.random("backlog senders", worker));
+                let others =
+                    index::sample(random, people.workers.len().max(count + 1), count + 1).into_iter();
+                let others = others.filter(|other| *other != worker && !known.contains(other));
+                known.iter().copied().chain(others).take(count).collect()
+            }
+        }
     }
 }

@@ -8,7 +8,8 @@ use rand::{
     seq::{SliceRandom, index},
 };
 use swarmpost_base::MailboxId;
-use swarmpost_envelope::{Destination, GroupKeys, Identity};
+use swarmpost_envelope::{Destination, Identity};
+use swarmpost_group::Charter;
 
 use super::{Seed, zipf_weight};
 use crate::scenario::{Class, GroupSpec, Scenario};
@@ -114,23 +115,36 @@ impl Population {
         (0..self.workers.len()).map(Mailbox::Worker).chain((0..self.groups.len()).map(Mailbox::Group))
     }
 
-    pub fn identity(&self, worker: usize) -> Identity {
-        Identity::from_seed(self.seed.bytes("worker", worker))
+    /// What the history calls someone. Those numbered past the workers only ever write backlogs.
+    pub fn name(&self, person: usize) -> String {
+        if person < self.workers.len() { format!("w{person}") } else { format!("outsider-{person}") }
     }
 
-    pub fn group_keys(&self, group: usize) -> GroupKeys {
-        GroupKeys::generate(0, &mut self.seed.random("group", group))
+    pub fn identity(&self, person: usize) -> Identity {
+        Identity::from_seed(self.seed.bytes("worker", person))
+    }
+
+    /// A group's only admin, who is no worker.
+    pub fn founder(&self, group: usize) -> Identity {
+        Identity::from_seed(self.seed.bytes("founder", group))
+    }
+
+    pub fn charter(&self, group: usize) -> Charter {
+        Charter::new(&self.founder(group), [0; 16])
     }
 
     pub fn destination(&self, mailbox: Mailbox) -> Destination {
         match mailbox {
             Mailbox::Worker(worker) => Destination::Person(self.identity(worker).address()),
-            Mailbox::Group(group) => Destination::Group(self.group_keys(group)),
+            Mailbox::Group(group) => Destination::Members(self.charter(group).conversation()),
         }
     }
 
     pub fn mailbox_id(&self, mailbox: Mailbox) -> MailboxId {
-        self.destination(mailbox).mailbox()
+        match mailbox {
+            Mailbox::Worker(worker) => self.identity(worker).mailbox(),
+            Mailbox::Group(group) => self.charter(group).mailbox,
+        }
     }
 
     /// Every mailbox with its key. A fleet's take seconds to derive, so they are kept.

@@ -71,10 +71,31 @@ fn relays_keep_their_own_hosts_and_joiners_get_new_ones() {
 #[test]
 fn every_worker_gets_one_process_and_large_classes_share_none() {
     let (plan, workers) = (example(), Vec::from_iter(0..1300));
-    let processes = plan.population.processes(&workers, 4);
+    let processes = plan.population.processes(&workers, 4, 0).into_iter().map(|process| process.workers);
+    let processes = Vec::from_iter(processes);
     assert_eq!(Vec::from_iter(processes.iter().map(Vec::len)), [400, 400, 400, 50, 50]);
     assert_eq!(processes[3], Vec::from_iter((1200..1300).step_by(2)));
     assert_eq!(BTreeSet::from_iter(processes.concat()), BTreeSet::from_iter(workers));
+}
+
+#[test]
+fn a_waking_crowd_is_kept_off_the_cores_of_the_other_classes() {
+    let (plan, workers) = (example(), Vec::from_iter(0..1300));
+    assert_eq!(plan.population.sheltered_cores(&workers, 16, false), 2);
+    assert_eq!(plan.population.sheltered_cores(&workers[1200..], 16, false), 0);
+    let processes = plan.population.processes(&workers, 16, 2);
+    assert!(processes.iter().all(|process| process.is_sheltered == (process.workers[0] >= 1200)));
+    assert_eq!(processes.len(), 16);
+}
+
+#[test]
+fn a_backlog_has_as_many_senders_as_correspondents_if_it_has_the_messages() {
+    let text = "name = 'a'\nduration = '9s'\nfleet = { nodes = 20 }\ntraffic = { correspondents = 120 }
+        workers = [{ name = 'a', count = 5, backlog = 500, sends_per_second = 5 }, { name = 'b', count = 5, backlog = 7 }]";
+    let plan = Plan::new(Scenario::parse(text).unwrap());
+    let all = Correspondence::new(&plan, |_| true);
+    let senders = |worker| BTreeSet::from_iter(all.backlog_senders(&plan, Mailbox::Worker(worker))).len();
+    assert_eq!([0, 9].map(senders), [120, 7]);
 }
 
 #[test]
@@ -110,7 +131,12 @@ fn no_mailbox_has_more_senders_than_its_correspondents_and_each_keeps_its_mail()
             }
         }
         let distinct = |(to, writers): (usize, &Vec<usize>)| {
-            std::collections::BTreeSet::from_iter(writers).len() + all.loaders(plan, Mailbox::Worker(to))
+            let earlier = all.backlog_senders(plan, Mailbox::Worker(to));
+            assert_eq!(
+                BTreeSet::from_iter(&earlier).len(),
+                plan.scenario.traffic.correspondents.unwrap_or(32)
+            );
+            BTreeSet::from_iter(writers.iter().chain(&earlier)).len()
         };
         (
             writers.iter().enumerate().map(distinct).max().unwrap(),

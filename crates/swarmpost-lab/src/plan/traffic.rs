@@ -95,7 +95,7 @@ impl Plan {
     }
 
     /// What waits in `mailbox` before the run.
-    pub fn backlog(&self, mailbox: Mailbox) -> impl Iterator<Item = PlannedSend> {
+    pub fn backlog(&self, mailbox: Mailbox) -> impl ExactSizeIterator<Item = PlannedSend> {
         let (count, mut random) = match mailbox {
             Mailbox::Worker(worker) => {
                 (self.population.class(worker).backlog, self.seed.random("backlog", worker))

@@ -49,6 +49,8 @@ pub struct Context {
     pub genesis: Genesis,
     /// The cores set aside for this machine's storage nodes. Only the process that starts them knows.
     pub storage_cores: Option<Vec<usize>>,
+    /// The same, for the workers who are not in a waking crowd.
+    pub sheltered_cores: Vec<usize>,
 }
 
 impl Context {
@@ -69,24 +71,37 @@ impl Context {
             operator,
             genesis,
             storage_cores: None,
+            sheltered_cores: Vec::new(),
         })
     }
 
-    /// Sets cores aside for the storage nodes, and keeps this process and its other children off them.
+    /// Sets cores aside for the storage nodes and for sheltered workers, and keeps this process and its other children
+    /// off them.
     pub fn share_cores(&mut self) -> Result<()> {
-        let is_local_store = |node: usize| self.places[node].0 == self.brief.index && self.stores(node);
-        let wanted = self.plan.scenario.fleet.storage_cores;
-        let Some(wanted) = wanted.filter(|_| (0..self.places.len()).any(is_local_store)) else {
-            return Ok(());
-        };
+        let local =
+            Vec::from_iter((0..self.places.len()).filter(|&node| self.places[node].0 == self.brief.index));
         let mut cores = process::allowed_cores()?;
-        ensure!(
-            wanted < cores.len(),
-            "`storage_cores` is {wanted}, and leaves none of this machine's {}",
-            cores.len()
-        );
-        self.storage_cores = Some(cores.split_off(cores.len() - wanted));
+        if let Some(wanted) = self.plan.scenario.fleet.storage_cores
+            && local.iter().any(|&node| self.stores(node))
+        {
+            ensure!(
+                wanted < cores.len(),
+                "`storage_cores` is {wanted}, and leaves none of this machine's {}",
+                cores.len()
+            );
+            self.storage_cores = Some(cores.split_off(cores.len() - wanted));
+        }
+        // Runs beside this one must not all choose the same.
+        let first = usize::from(self.fingerprint()[0] & !1) % cores.len();
+        cores.rotate_left(first);
+        let sheltered =
+            self.plan.population.sheltered_cores(&self.local_workers(), cores.len(), !local.is_empty());
+        self.sheltered_cores = cores.drain(..sheltered).collect();
         Ok(process::pin_thread(&cores)?)
+    }
+
+    pub fn local_workers(&self) -> Vec<usize> {
+        self.brief.machines.workers_of(self.brief.index, self.plan.population.workers.len())
     }
 
     pub fn stores(&self, node: usize) -> bool {

@@ -18,11 +18,15 @@ use crate::{
     checker::{Checker, Fact, Feed, Stage},
     faults::Injector,
     files::remove_tree,
+    plan::Process,
     process,
     workers::Share,
 };
 
 const SERVING_LIMIT: Duration = Duration::from_secs(180);
+/// Cores with less than this share of so long idle are full.
+const IDLE_SHARE_MIN: f64 = 0.05;
+const FULL_SECONDS: f64 = 2.0;
 
 struct Machine {
     context: Rc<Context>,
@@ -107,6 +111,7 @@ impl Machine {
             // Now, so that deriving them cannot delay a fault.
             context.plan.population.mailbox_ids();
         }
+        feed.pass(Stage::Founded).await?;
         feed.pass(Stage::Stored).await?;
         if context.plan.scenario.fleet.disk.is_some() && !resumed {
             self.say("restarting the storage nodes, so that their mail is cold");
@@ -129,7 +134,12 @@ impl Machine {
             measure_from,
             since,
         );
-        tokio::join!(faults, self.measure_cost(measure_from, measure_to));
+        tokio::join!(
+            faults,
+            self.measure_cost(measure_from, measure_to),
+            self.note_full_cores(measure_from, measure_to)
+        )
+        .2?;
 
         self.say("letting catch-ups end");
         feed.pass(Stage::CaughtUp).await?;
@@ -148,13 +158,14 @@ impl Machine {
 
     async fn run_workers(&self, wanted: bool) -> Result<()> {
         let context = &self.context;
-        let workers =
-            context.brief.machines.workers_of(context.brief.index, context.plan.population.workers.len());
-        let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        let shares = if wanted { context.plan.population.processes(&workers, cores) } else { Vec::new() };
+        let sheltered = context.sheltered_cores.len();
+        let cores = thread::available_parallelism().map_or(1, NonZero::get) + sheltered;
+        let workers = if wanted { context.local_workers() } else { Vec::new() };
+        let shares = context.plan.population.processes(&workers, cores, sheltered);
         self.feed.tell(Fact::Processes(shares.len()));
-        let supervise = async |(process, workers)| {
-            let share = codec::encode(&Share { brief: context.brief.clone(), process, workers });
+        let supervise = async |(process, Process { workers, is_sheltered })| {
+            let cores = is_sheltered.then(|| context.sheltered_cores.clone());
+            let share = codec::encode(&Share { brief: context.brief.clone(), process, workers, cores });
             let mut child = process::own_subcommand("workers").spawn()?;
             let mut input = child.stdin.take().expect("it is piped");
             spawn_local(async move { input.write_all(&share).await });
@@ -172,6 +183,26 @@ impl Machine {
             Ok(())
         };
         try_join_all((1..).zip(shares).map(supervise)).await.map(drop)
+    }
+
+    /// Says so if this machine's nodes had no core to spare. Those in `storage_cores` are short on purpose.
+    async fn note_full_cores(&self, from: f64, to: f64) -> Result<()> {
+        let (clock, mut full_seconds) = (self.context.clock, 0.0);
+        clock.wait_until(from).await;
+        while !self.nodes.is_empty() && clock.now() + FULL_SECONDS <= to {
+            let (start, before) = (clock.now(), process::idle_seconds()?);
+            clock.wait_until(start + FULL_SECONDS).await;
+            if process::idle_seconds()? - before < IDLE_SHARE_MIN * (clock.now() - start) {
+                full_seconds += clock.now() - start;
+            }
+        }
+        if full_seconds > 0.0 {
+            let machine = self.context.brief.index;
+            self.feed.note(format!(
+                "the nodes on machine {machine} had no core to spare for {full_seconds:.0} s, which adds to the waits"
+            ));
+        }
+        Ok(())
     }
 
     async fn measure_cost(&self, from: f64, to: f64) {

@@ -33,11 +33,13 @@ impl Scenario {
                 || self.workers.iter().any(|class| class.count > 0 && class.popularity > 0.0),
             "workers send, but nobody has a `popularity` above 0"
         );
+        // The founder takes one seat.
+        let members_max = workers.min(swarmpost_group::MEMBERS_MAX - 1);
         for group in &self.groups {
             ensure!(group.count <= WORKERS_MAX, "there may be at most {WORKERS_MAX} groups");
             ensure!(
-                (1..=workers).contains(&group.members),
-                "a group's `members` must be from 1 to {workers}"
+                (1..=members_max).contains(&group.members),
+                "a group's `members` must be from 1 to {members_max}"
             );
             within("posts_per_second", group.posts_per_second, RATE_MAX)?;
         }

@@ -1,12 +1,12 @@
 //! One real client, with a witness beside it.
 
-use std::{rc::Rc, sync::Arc};
+use std::{collections::BTreeSet, rc::Rc, sync::Arc};
 
 use anyhow::Result;
 use data_encoding::HEXLOWER;
-use swarmpost_base::{MessageId, WallTime};
+use swarmpost_base::{MailboxId, MessageId, WallTime};
 use swarmpost_client::{Client, DiskBudget, Draft, Home, Options, Receive, StoreMode};
-use swarmpost_envelope::{Identity, MailboxKeys};
+use swarmpost_envelope::{Identity, Packed};
 use swarmpost_history::record;
 use swarmpost_link::Dialer;
 
@@ -88,50 +88,35 @@ impl Device {
         Ok(Self { client: setup.open(&site, witness.clone(), online)?, witness, site, written })
     }
 
-    pub fn read_group(&self, group: usize) -> Result<()> {
-        let keys = MailboxKeys::Group(self.site.context.plan.population.group_keys(group));
-        Ok(self.client.write(|tx| tx.start_reading(&keys))?)
-    }
-
     /// Makes a contact of everyone who writes to `worker`.
     pub fn add_contacts(&self, worker: usize) -> Result<()> {
         let (site, plan) = (&self.site, &self.site.context.plan);
-        let loaders =
-            (0..site.correspondence.loaders(plan, Mailbox::Worker(worker))).map(|number| site.loader(number));
-        let senders =
-            site.correspondence.senders[worker].iter().map(|&sender| plan.population.identity(sender));
+        let earlier = site.correspondence.backlog_senders(plan, Mailbox::Worker(worker));
+        let senders = BTreeSet::from_iter(site.correspondence.senders[worker].iter().chain(&earlier));
         Ok(self.client.write(|tx| {
-            let mut numbered = senders.chain(loaders).enumerate();
-            numbered.try_for_each(|(number, sender)| {
-                tx.add_contact(&format!("contact {number}"), &sender.address())
+            senders.into_iter().try_for_each(|&sender| {
+                tx.add_contact(&format!("contact {sender}"), &plan.population.identity(sender).address())
             })
         })?)
     }
 
     /// Queues a message that fell due at `due`, or that will when the client is next online.
-    pub fn send(&mut self, send: &PlannedSend, due: Option<f64>, backlog: bool) -> Result<()> {
-        let context = &self.site.context;
-        let (to, id, now) =
-            (context.plan.population.destination(send.to), MessageId(send.tag), context.clock.now());
-        let (bytes, packed) = self.site.corpus.message(send, self.witness.name())?;
-        let message = packed.message();
-        let body = if message.data.is_empty() { message.text.as_bytes() } else { &message.data };
-        self.written += 1;
-        let line = record::Send {
-            client: self.witness.name().into(),
-            mailbox: hex(&to.mailbox()),
-            id: HEXLOWER.encode(&id.0),
-            digest: short(blake3::hash(body).as_bytes()),
-            bytes: bytes as u64,
-            body: Some(send.body.to_string()),
-            sent_bytes: Some(body.len() as u64),
-            due: due.unwrap_or(now),
-            start: now,
-            backlog,
-            written: Some(self.written),
-            ..Default::default()
+    pub fn send(&mut self, send: &PlannedSend, due: Option<f64>) -> Result<()> {
+        let (people, now) = (&self.site.context.plan.population, self.site.context.clock.now());
+        let (to, id, name) = (people.destination(send.to), MessageId(send.tag), self.witness.name());
+        let (bytes, packed) = self.site.corpus.message(send, name)?;
+        let mailbox = match send.to {
+            Mailbox::Worker(_) => to.mailbox(),
+            Mailbox::Group(group) => {
+                self.witness.expect_echo(id);
+                self.site.groups.get(group).mailbox
+            }
         };
+        self.written += 1;
+        let line = send_line(name, &mailbox, send, bytes, &packed, now);
+        let line = record::Send { due: due.unwrap_or(now), written: Some(self.written), ..line };
         self.witness.expect(Pending { id, line, deferred: due.is_none(), resend_after: send.resend_after });
+        let message = packed.message();
         self.client.write(|tx| tx.queue_packed(&Draft::new(to, message.clone()).with_id(id), &packed))?;
         Ok(())
     }
@@ -147,6 +132,32 @@ impl Device {
             }
             None => self.site.feed.problem(format!("{}'s final drain is stuck", self.witness.name())),
         }
+        self.witness.deliver_echoes();
+    }
+}
+
+/// The history's line for a message that is first sent `now`. `bytes` is the size of what the worker handed over.
+pub fn send_line(
+    client: &str,
+    mailbox: &MailboxId,
+    send: &PlannedSend,
+    bytes: usize,
+    packed: &Packed,
+    now: f64,
+) -> record::Send {
+    let message = packed.message();
+    let body = if message.data.is_empty() { message.text.as_bytes() } else { &message.data };
+    record::Send {
+        client: client.into(),
+        mailbox: hex(mailbox),
+        id: HEXLOWER.encode(&send.tag),
+        digest: short(blake3::hash(body).as_bytes()),
+        bytes: bytes as u64,
+        body: Some(send.body.to_string()),
+        sent_bytes: Some(body.len() as u64),
+        due: now,
+        start: now,
+        ..Default::default()
     }
 }
 
@@ -155,15 +166,14 @@ pub async fn read_afresh(site: &Rc<Site>, mailbox: Mailbox) -> Result<()> {
     let plan = &site.context.plan;
     let (name, identity) = match mailbox {
         Mailbox::Worker(worker) => (format!("fresh-w{worker}"), plan.population.identity(worker)),
-        Mailbox::Group(group) => {
-            (format!("fresh-g{group}"), Identity::from_seed(plan.seed.bytes("group reader", group)))
-        }
+        Mailbox::Group(group) => (format!("fresh-g{group}"), plan.population.founder(group)),
     };
-    let device = Device::open(site.clone(), name, &Setup::plain(identity), true)?;
+    let device = Device::open(site.clone(), name, &Setup::plain(identity), false)?;
     match mailbox {
         Mailbox::Worker(worker) => device.add_contacts(worker)?,
-        Mailbox::Group(group) => device.read_group(group)?,
+        Mailbox::Group(group) => site.groups.hand_over(&device.client, &[group])?,
     }
+    device.client.set_online(true);
     device.drain().await;
     Ok(())
 }

@@ -1,13 +1,17 @@
 //! A worker process: its share of a scenario's workers, each a real client behind its own link.
 
 mod backlog;
+mod courier;
+mod crowding;
 mod device;
+mod echoes;
+mod groups;
 mod witness;
 mod worker;
 
 use std::{
     cell::RefCell,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, Read},
     net::{IpAddr, Ipv4Addr},
     rc::Rc,
@@ -15,11 +19,10 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{NodeId, codec};
-use swarmpost_envelope::Identity;
 use swarmpost_history::{Record, Spread, record::Lateness};
 use swarmpost_map::{Invite, WorkerMap};
 use tokio::{task::spawn_local, time::sleep};
@@ -31,13 +34,13 @@ use crate::{
     plan::{Correspondence, Mailbox},
     run::{Brief, Context},
 };
+use courier::Depot;
+use groups::Groups;
 use witness::Witness;
 use worker::Worker;
 
 /// An acknowledged message must be visible this long after.
 const VISIBLE_SECONDS: f64 = 5.0;
-const SATURATION_SECONDS: f64 = 3.0;
-const SATURATED_SHARE: f64 = 0.9;
 const DRAINS_AT_ONCE: usize = 64;
 
 /// What a worker process reads on its standard input. It is not JSON, which may change a float's last bit.
@@ -46,13 +49,16 @@ pub struct Share {
     pub brief: Brief,
     pub process: usize,
     pub workers: Vec<usize>,
+    /// The cores that it moves to once its clients are open.
+    pub cores: Option<Vec<usize>>,
 }
 
 /// What the clients of one process have in common.
 struct Site {
     context: Context,
     process: usize,
-    corpus: Corpus,
+    corpus: Arc<Corpus>,
+    groups: Groups,
     correspondence: Correspondence,
     feed: Feed,
     invite: Invite,
@@ -82,10 +88,19 @@ pub async fn main() -> Result<()> {
     let mut sends = std::mem::take(&mut correspondence.sends);
     feed.pass(Stage::Serving).await?;
     let map = first_map(&invite).await?;
+    let depot = Depot::open(map.map().context("a relay gave an empty map")?.clone(), invite.pass)?;
+    let people = &context.plan.population;
+    let own_groups = (0..people.groups.len()).filter(|group| owns(group % people.workers.len()));
+    let own_groups = Vec::from_iter(own_groups);
+    groups::found(&depot, people, own_groups.iter().copied()).await?;
+    feed.pass(Stage::Founded).await?;
+    let read = share.workers.iter().flat_map(|&worker| &people.workers[worker].groups);
+    let groups = Groups::fetch(&depot, people, read.chain(&own_groups).copied().collect()).await?;
     let site = Rc::new(Site {
         context,
         process: share.process,
-        corpus,
+        corpus: corpus.into(),
+        groups,
         correspondence,
         feed,
         invite,
@@ -95,25 +110,30 @@ pub async fn main() -> Result<()> {
     });
     let (context, feed, population) = (&site.context, &site.feed, &site.context.plan.population);
 
-    let mailboxes: Vec<_> = population
-        .mailboxes()
-        .filter(|&mailbox| match mailbox {
-            Mailbox::Worker(worker) => owns(worker),
-            Mailbox::Group(group) => owns(group % population.workers.len()),
-        })
-        .collect();
-    backlog::load(&site, &mailboxes).await?;
+    let mailboxes = share.workers.iter().copied().map(Mailbox::Worker);
+    let mailboxes = Vec::from_iter(mailboxes.chain(own_groups.into_iter().map(Mailbox::Group)));
+    let member = |&worker: &usize| (population.identity(worker), &population.workers[worker].groups[..]);
+    site.groups.put_lists(&depot, share.workers.iter().map(member)).await?;
+    backlog::load(&site, &depot, &mailboxes).await?;
+    drop(depot);
     feed.pass(Stage::Stored).await?;
     for (writer, post) in (0..population.groups.len()).flat_map(|group| context.plan.posts(group)) {
         sends.entry(writer).or_default().push(post);
     }
-    let open =
+    let mut open =
         |&worker: &usize| Worker::open(site.clone(), worker, sends.remove(&worker).unwrap_or_default());
-    let workers = share.workers.iter().map(open).collect::<Result<Vec<_>>>()?;
+    let mut workers = Vec::new();
+    for worker in &share.workers {
+        workers.push(open(worker)?);
+        // The checker gives up on a process that it does not hear from.
+        tokio::task::yield_now().await;
+    }
+    share.cores.iter().try_for_each(|cores| crate::process::pin_thread(cores))?;
 
     let zero = context.measure_from(feed.pass(Stage::Loaded).await?);
     spawn_local(tell_guards(feed.clone(), workers.iter().map(Worker::witness).collect()));
-    spawn_local(note_saturation(site.clone(), zero));
+    let turn_wait =
+        tokio::spawn(crowding::worst_turn_wait(context.clock, zero, zero + context.plan.duration));
     let (caught_up, flushed) = (Countdown::new(workers.len()), Countdown::new(workers.len()));
     let lives =
         workers.into_iter().map(|worker| spawn_local(worker.live(zero, caught_up.clone(), flushed.clone())));
@@ -135,21 +155,16 @@ pub async fn main() -> Result<()> {
     stream::iter(workers).map(Worker::drain).buffer_unordered(DRAINS_AT_ONCE).try_collect::<()>().await?;
     let afresh = stream::iter(mailboxes).map(|mailbox| device::read_afresh(&site, mailbox));
     afresh.buffer_unordered(DRAINS_AT_ONCE).try_collect::<()>().await?;
-    if let Some(late) = Spread::of(site.lateness.take()) {
-        feed.record(&Record::Lateness(Lateness { p50: late.p50, p99: late.p99, max: late.max }));
-    }
+    let (p50, p99, max) =
+        Spread::of(site.lateness.take()).map_or((0.0, 0.0, 0.0), |late| (late.p50, late.p99, late.max));
+    let classes = BTreeSet::from_iter(share.workers.iter().map(|&worker| &population.class(worker).name));
+    let turn_wait = turn_wait.await?;
+    let turn_waits = classes.into_iter().map(|class| (class.clone(), turn_wait)).collect();
+    feed.record(&Record::Lateness(Lateness { p50, p99, max, turn_waits }));
     feed.pass(Stage::Finished).await.map(drop)
 }
 
 impl Site {
-    fn loader_name(&self, number: usize) -> String {
-        format!("loader-{}-{}-{number}", self.context.brief.index, self.process)
-    }
-
-    fn loader(&self, number: usize) -> Identity {
-        Identity::from_seed(self.context.plan.seed.bytes(&self.loader_name(number), 1))
-    }
-
     fn source_address(&self, worker: usize) -> IpAddr {
         let here = self.context.brief.machines.address(self.context.brief.index);
         if here.is_loopback() { loopback_address(worker).into() } else { Ipv4Addr::UNSPECIFIED.into() }
@@ -165,20 +180,6 @@ async fn tell_guards(feed: Feed, witnesses: Vec<Arc<Witness>>) {
             .for_each(|guard| *users.entry(guard).or_default() += 1);
         feed.tell(Fact::Guards(users.into_iter().collect()));
         sleep(Duration::from_secs(1)).await;
-    }
-}
-
-/// Says so if this process has more work than it gets a core for. Its steps can be on time even then.
-async fn note_saturation(site: Rc<Site>, zero: f64) {
-    let clock = site.context.clock;
-    clock.wait_until(zero).await;
-    while clock.now() + SATURATION_SECONDS <= zero + site.context.plan.duration {
-        let (from, before) = (clock.now(), crate::process::runnable_seconds());
-        clock.wait_until(from + SATURATION_SECONDS).await;
-        if crate::process::runnable_seconds() - before > SATURATED_SHARE * (clock.now() - from) {
-            let text = "a worker process had no idle time for seconds on end, so some waits include the driver's own";
-            return site.feed.note(text.into());
-        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
-    sync::Mutex,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -17,6 +17,7 @@ use swarmpost_history::{
 use swarmpost_map::Duty;
 use tokio::{sync::Notify, time::timeout};
 
+use super::echoes::{Echo, Echoes};
 use crate::{
     checker::{Fact, Feed},
     lock,
@@ -47,6 +48,7 @@ struct Seen {
     guards: BTreeMap<Duty, NodeId>,
     /// The first relays of each duty that it has used.
     relays: BTreeMap<Duty, HashSet<NodeId>>,
+    echoes: Echoes,
     drain_from: f64,
     last_progress: f64,
     random: Random,
@@ -68,6 +70,7 @@ impl Witness {
             ended: HashSet::new(),
             guards: BTreeMap::new(),
             relays: Default::default(),
+            echoes: Echoes::default(),
             drain_from: f64::INFINITY,
             last_progress: 0.0,
             random,
@@ -82,6 +85,11 @@ impl Witness {
     /// Must come before the message is queued.
     pub fn expect(&self, pending: Pending) {
         lock(&self.seen).pending.insert(pending.id, pending);
+    }
+
+    /// Must come before a post is queued.
+    pub fn expect_echo(&self, id: MessageId) {
+        lock(&self.seen).echoes.expect(id);
     }
 
     pub fn came_online(&self, now: f64) {
@@ -155,7 +163,7 @@ impl Witness {
         }
     }
 
-    pub fn observe(&self, event: &Event) {
+    pub fn observe(self: &Arc<Self>, event: &Event) {
         let (now, client, mut seen) = (self.clock.now(), self.name.clone(), lock(&self.seen));
         let record = match *event {
             Event::Shown { mailbox, id, .. } => Record::Show(record::Show {
@@ -164,13 +172,12 @@ impl Witness {
                 id: HEXLOWER.encode(&id.0),
                 end: now,
             }),
-            Event::Delivered { mailbox, id, digest, .. } => Record::Deliver(record::Deliver {
-                client,
-                mailbox: hex(&mailbox),
-                id: HEXLOWER.encode(&id.0),
-                digest: short(&digest),
-                end: now,
-            }),
+            Event::Delivered { mailbox, id, digest, .. } => {
+                for echo in seen.echoes.before(mailbox, id) {
+                    self.feed.record(&self.delivery(echo, now));
+                }
+                self.delivery(Echo { mailbox, id, digest }, now)
+            }
             Event::Outcome { row, id, ref state, attempts, .. } => {
                 let Some(Pending { line, .. }) = seen.pending.get_mut(&id) else { return };
                 (line.attempts, line.end) = (attempts, now);
@@ -188,6 +195,11 @@ impl Witness {
                 record
             }
             Event::Page(ref page) => {
+                if seen.echoes.pass(page) {
+                    // By then the client has told of all that it delivered with this page.
+                    let witness = self.clone();
+                    tokio::spawn(async move { witness.deliver_echoes() });
+                }
                 seen.ended.extend(page.end.then_some(page.mailbox));
                 Record::Fetch(self.page_line(page, now, seen.drain_from))
             }
@@ -222,6 +234,17 @@ impl Witness {
             seen.last_progress = now;
         }
         self.progress.notify_one();
+    }
+
+    /// Writes the deliveries of the client's own posts that its cursors have passed.
+    pub fn deliver_echoes(&self) {
+        let (echoes, now) = (lock(&self.seen).echoes.rest(), self.clock.now());
+        echoes.into_iter().for_each(|echo| self.feed.record(&self.delivery(echo, now)));
+    }
+
+    fn delivery(&self, Echo { mailbox, id, digest }: Echo, end: f64) -> Record {
+        let (client, mailbox, id) = (self.name.clone(), hex(&mailbox), HEXLOWER.encode(&id.0));
+        Record::Deliver(record::Deliver { client, mailbox, id, digest: short(&digest), end })
     }
 
     fn time_of(&self, moment: Moment) -> f64 {

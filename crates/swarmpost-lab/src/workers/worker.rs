@@ -57,7 +57,7 @@ struct Spell {
 impl Worker {
     /// Opens the client offline, with a cached map.
     pub fn open(site: Rc<Site>, index: usize, sends: Vec<PlannedSend>) -> Result<Self> {
-        let (plan, name) = (&site.context.plan, format!("w{index}"));
+        let (plan, name) = (&site.context.plan, site.context.plan.population.name(index));
         let (class, identity, random) = (
             plan.population.class(index),
             plan.population.identity(index),
@@ -100,7 +100,7 @@ impl Worker {
         };
         let device = Device::open(site.clone(), name, &setup, false)?;
         device.add_contacts(index)?;
-        plan.population.workers[index].groups.iter().try_for_each(|&group| device.read_group(group))?;
+        site.groups.hand_over(&device.client, &plan.population.workers[index].groups)?;
         Ok(Self {
             index,
             site,
@@ -212,7 +212,7 @@ impl Worker {
                 self.device = self.device.crash(&self.setup, online).await?;
                 self.link.set_plugged(online);
             }
-            Step::Send(send) => self.device.send(&send, online.then_some(due), false)?,
+            Step::Send(send) => self.device.send(&send, online.then_some(due))?,
             Step::Resend(row, first) => {
                 let line = record::Send {
                     due,
