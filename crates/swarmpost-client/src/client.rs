@@ -15,8 +15,8 @@ use tokio::time::timeout;
 use crate::driver::{self, Driver};
 use crate::engine::{Engine, Settings};
 use crate::{
-    Downloads, Draft, Error, Event, Home, LinkReport, Options, Receive, Result, Row, State, Store, StoreMode,
-    Tx,
+    Downloads, Draft, Dropped, Error, Event, Home, LinkReport, Options, Receive, Result, Row, State, Store,
+    StoreMode, Tx,
 };
 
 /// How long past its timeout [`Client::wait_saved`] waits for an attempt that is under way.
@@ -145,11 +145,12 @@ impl Client {
 
     /// Asks the swarm to drop what this device has fetched from its own mailbox, which frees its quota.
     ///
-    /// It stops short of the first attachment that is not yet here, and fails if it has had to stop short of mail that
+    /// It stops short of the first attachment that is not yet here, and says so. It fails if it has had to stop short of mail that
     /// needs a later release. Like [`Client::fetch`], it needs a timeout.
-    pub async fn drop_fetched(&self) -> Result<()> {
+    pub async fn drop_fetched(&self) -> Result<Dropped> {
         self.with_driver(|driver| driver.engine.drop_fetched());
-        self.until(|| Ok(self.lock().engine.is_dropped()?.then_some(()))).await
+        self.until(|| Ok(self.lock().engine.is_dropped()?.then_some(()))).await?;
+        self.read(|tx| tx.last_drop())
     }
 
     /// Waits until a guard has let this client in and there is a map. Like [`Client::fetch`], it needs a timeout.

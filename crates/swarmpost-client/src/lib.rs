@@ -40,8 +40,8 @@ pub use swarmpost_envelope::{
     PhotoError, abort_on_other_panics, holds_location,
 };
 pub use swarmpost_mail::{
-    DiskBudget, Draft, Entry, Error, Event, FREE_BYTES_MIN, OUTBOX_MESSAGES_MAX, PageSeen, Result, Row,
-    Salvage, State, StillPacked, Store, Summary, Tx, UNOPENED_HEADS_MAX, Usage, social,
+    DiskBudget, Draft, Dropped, Entry, Error, Event, FREE_BYTES_MIN, Loss, OUTBOX_MESSAGES_MAX, PageSeen,
+    Result, Row, Salvage, State, StillPacked, Store, Summary, Tx, UNOPENED_HEADS_MAX, Usage, social,
 };
 pub use swarmpost_map::Invite;
 pub use swarmpost_wire::mail::Refusal;

@@ -1,14 +1,20 @@
-//! Asks the swarm to drop what the device has fetched from its own mailbox.
+//! Asks the swarm to drop what the device has fetched from its own mailbox, and finds out what is gone already.
 
-use swarmpost_base::Moment;
-use swarmpost_mail::{Error, Result, Tx};
-use swarmpost_wire::mail::{Cursor, Fetch, Op, Refusal, Reply, Request};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swarmpost_base::{MailboxId, Moment};
+use swarmpost_mail::{DropPoint, Error, Result, Tx};
+use swarmpost_wire::mail::{Fetch, Op, Refusal, Reply, Request};
 
 use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
 use crate::requests::{Class, Owner, Report};
 use crate::retry::{Failure, is_final};
+
+/// How often a device that stays connected asks after held files whose time is up.
+const LOOK_INTERVAL: Duration = Duration::from_hours(1);
 
 #[derive(Default)]
 pub(crate) struct Dropper {
@@ -19,10 +25,10 @@ pub(crate) struct Dropper {
 enum Stage {
     /// Something that the device lacks stands in the way, unless it has expired. The oldest item shows whether it has.
     Looking,
-    /// With the number of the last item that is known to be gone, and the cursor that was sent.
+    /// With the number of the last item that is known to be gone, and what was asked for.
     Dropping {
         gone: Option<u64>,
-        cursor: Cursor,
+        point: Option<DropPoint>,
     },
     /// With how many heads were left because only the swarm has them.
     Done {
@@ -39,7 +45,7 @@ impl Default for Stage {
 
 impl Dropper {
     pub(crate) fn request(&mut self) {
-        *self = Self { stage: Stage::Dropping { gone: None, cursor: Cursor::default() }, ..Self::default() };
+        *self = Self { stage: Stage::Dropping { gone: None, point: None }, ..Self::default() };
     }
 
     pub(crate) fn is_done(&self) -> Result<bool> {
@@ -68,9 +74,9 @@ impl Dropper {
         let point = tx.incoming().drop_point(&mailbox, gone.unwrap_or(0))?;
         let (op, class) = if gone.is_none() && point.through < point.cursor.number {
             self.stage = Stage::Looking;
-            (Op::Fetch(Fetch { limit: Some(1), ..Fetch::default() }), Class::Mail)
+            (Op::Fetch(what_is_gone()), Class::Mail)
         } else {
-            self.stage = Stage::Dropping { gone, cursor: point.cursor };
+            self.stage = Stage::Dropping { gone, point: Some(point) };
             (Op::Drop { through: point.through, cursor: point.cursor }, Class::Write)
         };
         let (request, key) = (Request { mailbox, op }, Some(tx.identity().signing_key()));
@@ -88,10 +94,12 @@ impl Dropper {
         let failure = self.exchange.hear(network, now, report, |reply| {
             self.stage = match (reply, &self.stage) {
                 (Reply::Page(page), Stage::Looking) => {
-                    Stage::Dropping { gone: Some(page.gone()), cursor: Cursor::default() }
+                    tx.incoming().lose_gone_files(&mailbox, &page)?;
+                    Stage::Dropping { gone: Some(page.gone()), point: None }
                 }
-                (Reply::Dropped, Stage::Dropping { .. }) => {
-                    Stage::Done { left: tx.incoming().drop_point(&mailbox, 0)?.left }
+                (Reply::Dropped, Stage::Dropping { point: Some(point), .. }) => {
+                    tx.incoming().dropped(point)?;
+                    Stage::Done { left: point.left }
                 }
                 _ => return Ok(Heard::Wrong),
             };
@@ -100,10 +108,88 @@ impl Dropper {
         if let Some(Failure::Declined(refusal)) = failure
             && is_final(&refusal)
         {
-            if let (Refusal::Diverged, Stage::Dropping { cursor, .. }) = (&refusal, &self.stage) {
-                tx.incoming().diverged(&mailbox, *cursor)?;
+            if let (Refusal::Diverged, Stage::Dropping { point: Some(point), .. }) = (&refusal, &self.stage) {
+                tx.incoming().diverged(&mailbox, point.cursor)?;
             }
             self.stage = Stage::Refused(refusal);
+        }
+        Ok(())
+    }
+}
+
+/// A page from a mailbox's start says how many items are gone, and needs none of its own.
+fn what_is_gone() -> Fetch {
+    Fetch { limit: Some(0), ..Fetch::default() }
+}
+
+/// Finds out which held files have expired or been dropped. They lie behind the cursor, so no other page says.
+#[derive(Default)]
+pub(crate) struct Lookout {
+    /// Whether a fetch waits for a new round.
+    is_wanted: bool,
+    last_round: Option<Moment>,
+    pub exchanges: BTreeMap<MailboxId, Exchange>,
+}
+
+impl Lookout {
+    pub(crate) fn request(&mut self) {
+        self.is_wanted = true;
+    }
+
+    pub(crate) fn is_done(&self) -> bool {
+        !self.is_wanted && self.exchanges.is_empty()
+    }
+
+    pub(crate) fn advance(&mut self, tx: &Tx, network: &mut Network, now: Moment, stays: bool) -> Result<()> {
+        let is_wanted = std::mem::take(&mut self.is_wanted);
+        if is_wanted || (stays && self.last_round.is_none_or(|last| now >= last + LOOK_INTERVAL)) {
+            let only_overdue = self.last_round.replace(now).is_some() && !is_wanted;
+            for mailbox in tx.incoming().doubtful_files(only_overdue)? {
+                self.exchanges.entry(mailbox).or_default();
+            }
+        }
+        let due = self.exchanges.iter().filter(|(_, exchange)| exchange.is_due(now));
+        for mailbox in Vec::from_iter(due.map(|(mailbox, _)| *mailbox)) {
+            let Some(stored) = tx.incoming().mailbox(&mailbox)? else {
+                self.exchanges.remove(&mailbox);
+                continue;
+            };
+            let request =
+                Request { mailbox, op: Op::Fetch(Fetch { record: stored.record, ..what_is_gone() }) };
+            let (owner, key) = (Owner::Reader(mailbox), Some(&stored.key));
+            let ask =
+                Ask { owner, request, key, class: Class::Mail, bulk: false, aim: Aim::Any, spare: false };
+            self.exchanges.entry(mailbox).or_default().ask(network, now, ask);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn awaits(&self, mailbox: &MailboxId, report: &Report) -> bool {
+        self.exchanges.get(mailbox).is_some_and(|exchange| exchange.awaits(report))
+    }
+
+    pub(crate) fn hear(
+        &mut self,
+        tx: &Tx,
+        network: &mut Network,
+        now: Moment,
+        mailbox: MailboxId,
+        report: Report,
+    ) -> Result<()> {
+        let exchange = self.exchanges.entry(mailbox).or_default();
+        let failure = exchange.hear(network, now, report, |reply| match reply {
+            Reply::Page(page) => tx.incoming().lose_gone_files(&mailbox, &page).map(|()| Heard::Last),
+            // The group has changed, and the next round will have its keys.
+            Reply::Record(_) => Ok(Heard::Last),
+            _ => Ok(Heard::Wrong),
+        })?;
+        let is_over = match failure {
+            Some(Failure::Declined(refusal)) => is_final(&refusal),
+            Some(_) => false,
+            None => !exchange.is_open(),
+        };
+        if is_over {
+            self.exchanges.remove(&mailbox);
         }
         Ok(())
     }

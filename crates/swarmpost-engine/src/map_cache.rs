@@ -39,6 +39,9 @@ pub(crate) struct MapCache {
     memo: MapMemo,
     store_map: bool,
     unsaved: bool,
+    /// The history of maps that the device knew of at the start, and the one that the store has been told of.
+    first_history: u64,
+    history: Option<u64>,
     /// An update did not fit. The map in hand may be one that the network lost in a restore.
     wants_whole: bool,
 }
@@ -52,10 +55,23 @@ impl MapCache {
         let stored = tx
             .stored_map()?
             .and_then(|bytes| memo.remembered(blake3::hash(&bytes), || WorkerMap::from_bytes(&bytes)).ok());
+        let first_history = stored
+            .as_ref()
+            .and_then(WorkerMap::map)
+            .map_or(invite.history_start, |map| map.about.history_start());
         let stored = stored.filter(|stored| !stored.is_superseded_by(&invite));
         let stored = stored.unwrap_or_else(|| WorkerMap::invited(&invite));
         let verified = given.filter(|given| given.version() >= stored.version()).unwrap_or(stored);
-        Ok(Self { invite, verified, memo, store_map, unsaved: false, wants_whole: false })
+        Ok(Self {
+            invite,
+            verified,
+            memo,
+            store_map,
+            unsaved: false,
+            first_history,
+            history: None,
+            wants_whole: false,
+        })
     }
 
     pub(crate) fn map(&self) -> Option<&Map> {
@@ -87,9 +103,14 @@ impl MapCache {
     /// The transaction of the last save may have failed.
     pub(crate) fn save_again(&mut self) {
         self.unsaved = self.store_map && self.map().is_some();
+        self.history = None;
     }
 
     pub(crate) fn save(&mut self, tx: &Tx) -> Result<()> {
+        let start = self.map().map_or(self.first_history, |map| map.about.history_start());
+        if self.history.replace(start) != Some(start) {
+            tx.incoming().note_history(self.first_history, start)?;
+        }
         if std::mem::take(&mut self.unsaved) { tx.store_map(&self.verified) } else { Ok(()) }
     }
 }

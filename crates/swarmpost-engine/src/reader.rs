@@ -8,6 +8,8 @@ use swarmpost_base::{MailboxId, Moment};
 use swarmpost_mail::{Error, Result, Tx};
 
 use crate::Receive;
+use crate::dropper::Lookout;
+use crate::exchange::Exchange;
 use crate::network::Network;
 use crate::reading::Reading;
 use crate::requests::Report;
@@ -29,6 +31,7 @@ pub(crate) struct Reader {
     pub stale: bool,
     receive: Receive,
     readings: BTreeMap<MailboxId, Reading>,
+    lookout: Lookout,
     /// When all mailboxes were last asked for, until the first of them have been loaded.
     fetch_at_load: Option<Moment>,
     /// From 0 to 1. All mailboxes share it, so that their polls wake the radio once.
@@ -41,6 +44,7 @@ impl Reader {
             stale: true,
             receive: Receive::Manual,
             readings: BTreeMap::new(),
+            lookout: Lookout::default(),
             fetch_at_load: None,
             poll_phase: None,
         }
@@ -53,13 +57,14 @@ impl Reader {
     }
 
     pub(crate) fn fetch(&mut self, now: Moment) {
+        self.lookout.request();
         self.fetch_at_load = self.readings.is_empty().then_some(now);
         self.readings.values_mut().for_each(|reading| reading.fetch(now));
     }
 
     pub(crate) fn is_fetched(&self) -> Result<bool> {
         let wanted = || self.readings.values().filter(|reading| reading.is_wanted());
-        if self.stale || wanted().any(|reading| reading.stuck.is_none()) {
+        if self.stale || !self.lookout.is_done() || wanted().any(|reading| reading.stuck.is_none()) {
             return Ok(false);
         }
         wanted()
@@ -80,20 +85,24 @@ impl Reader {
     pub(crate) fn forget(&mut self, now: Moment) {
         self.stale = true;
         self.readings.values_mut().for_each(|reading| reading.forget(now));
+        self.lookout.exchanges.values_mut().for_each(Exchange::forget);
     }
 
     pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
-        self.readings.values_mut().flat_map(Reading::retries)
+        let looks = self.lookout.exchanges.values_mut().map(|exchange| &mut exchange.retry);
+        self.readings.values_mut().flat_map(Reading::retries).chain(looks)
     }
 
     pub(crate) fn timers<'a>(&'a self, network: &'a Network) -> impl Iterator<Item = Moment> + 'a {
         let readings = self.readings.values().enumerate().filter(|_| network.link().is_some());
-        readings.flat_map(|(place, reading)| {
+        let looks = self.lookout.exchanges.values().filter(|_| network.link().is_some());
+        let reads = readings.flat_map(|(place, reading)| {
             reading
                 .due_at(network, self.mode(place, reading), self.poll_phase.unwrap_or_default())
                 .into_iter()
                 .chain(reading.backlog_due_at())
-        })
+        });
+        reads.chain(looks.filter_map(Exchange::due_at))
     }
 
     fn mode(&self, place: usize, reading: &Reading) -> Receive {
@@ -145,6 +154,7 @@ impl Reader {
                 has_asked |= reading.ask_for_backlog(tx, network, now)?;
             }
         }
+        self.lookout.advance(tx, network, now, self.receive != Receive::Manual)?;
         Ok(has_asked)
     }
 
@@ -172,6 +182,9 @@ impl Reader {
         mailbox: MailboxId,
         report: Report,
     ) -> Result<()> {
+        if self.lookout.awaits(&mailbox, &report) {
+            return self.lookout.hear(tx, network, now, mailbox, report);
+        }
         self.readings.get_mut(&mailbox).map_or(Ok(()), |reading| reading.hear(tx, network, now, report))
     }
 }

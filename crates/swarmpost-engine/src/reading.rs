@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use swarmpost_base::{MailboxId, Moment};
-use swarmpost_mail::{Digests, Event, Followed, PageSeen, Result, Tx};
+use swarmpost_mail::{Digests, Event, Followed, PageSeen, Result, Source, Tx};
 use swarmpost_wire::link::LinkId;
 use swarmpost_wire::mail::{Cursor, Fetch, Op, Page, Refusal, Reply, Request, Span};
 use swarmpost_wire::record::RecordPage;
@@ -223,7 +223,7 @@ impl Reading {
             };
             let keeps = is_front && (is_ahead || page.after > open.fetch.cursor.number);
             let is_taken = if keeps {
-                tx.incoming().keep_ahead(&mailbox, &page)?
+                tx.incoming().by(open.source()).keep_ahead(&mailbox, &page)?
             } else {
                 open.take_page(tx, mailbox, &page, &mut passed)?
             };
@@ -276,8 +276,7 @@ impl Reading {
             network.emit(Event::FetchFailed { mailbox, cursor, started, cause: failure.to_string() });
         }
         match failure {
-            // The start is in every history.
-            Failure::Declined(Refusal::Diverged) if open.cursor.number > 0 || self.is_ahead => {
+            Failure::Declined(Refusal::Diverged) if open.names_an_item() => {
                 tx.incoming().diverged(&self.mailbox, open.cursor)?;
                 self.close(network);
                 self.fetch(self.wanted_since.unwrap_or(now));
@@ -322,6 +321,19 @@ impl Stream {
 }
 
 impl Open {
+    fn source(&self) -> Source {
+        match self.fetch.span {
+            Span::Before(_) => Source::Backlog,
+            _ if self.resting_since.is_some() => Source::Live,
+            _ => Source::Waiting,
+        }
+    }
+
+    /// Whether the request depends on the mailbox's history. The start is in every one.
+    fn names_an_item(&self) -> bool {
+        self.fetch.cursor.number > 0 || matches!(self.fetch.span, Span::Before(_))
+    }
+
     fn is_answered_by(&self, page: &Page) -> bool {
         let position = self.fetch.cursor.number;
         match self.fetch.span {
@@ -339,7 +351,9 @@ impl Open {
         page: &Page,
         passed: &mut Vec<PageSeen>,
     ) -> Result<bool> {
-        let Some(digests) = tx.incoming().take_page(&mailbox, page)? else { return Ok(false) };
+        let Some(digests) = tx.incoming().by(self.source()).take_page(&mailbox, page)? else {
+            return Ok(false);
+        };
         passed.push(self.pass(mailbox, page, digests));
         while matches!(self.fetch.span, Span::Before(_))
             && let Some((page, digests)) = tx.incoming().pass_ahead(&mailbox, self.cursor.number)?

@@ -1,19 +1,22 @@
 //! Pages that come before the cursor reaches them. Their messages are shown at once, and delivered when it does.
 //!
 //! Rows are set aside for the items in between, so a message has the row that it would have had in the swarm's order.
+//! If the swarm then loses what was shown, that is delivered where the new history is first seen to differ.
 
+use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swarmpost_base::{MailboxId, WallTime};
-use swarmpost_store::Phase;
+use swarmpost_base::{MailboxId, PublicKey, WallTime};
+use swarmpost_store::{Mailbox, Phase, Record};
 use swarmpost_wire::mail::{Cursor, Page, Range};
 
-use crate::incoming::open_with_any;
+use crate::display::Timing;
+use crate::incoming::{Source, open_with_any};
 use crate::take::Arrival;
-use crate::{Digests, Incoming, Result, Row, Tx};
+use crate::{Digests, Error, Incoming, Result, Row, Tx, stored};
 
-/// More than a mailbox can hold. A longer gap begins with items that are gone.
-const ROWS_RESERVED_MAX: u32 = 1 << 22;
+const AFTER_ALL: Row = Row(i64::MAX);
 
 /// A page, and when its first item expires by the device's clock.
 type Kept = (Page, WallTime);
@@ -27,11 +30,22 @@ pub struct Ahead {
     pub last: Cursor,
 }
 
+/// What waits for a mailbox's cursor, as far as one page needs to know.
+#[derive(Default)]
+pub(crate) struct Awaited {
+    /// Whether anything does.
+    pub any: bool,
+    /// For each sender's device, its lowest sequence number among the texts shown, if the page may be of another history.
+    shown: BTreeMap<(PublicKey, u32), u64>,
+    /// Set if the page shows a loss that nothing else will.
+    pub has_lost: Cell<bool>,
+}
+
 impl Incoming<'_> {
     /// What is held beyond a mailbox's cursor. Pages that another process has read into are forgotten.
     pub fn ahead(&self, name: &MailboxId) -> Result<Option<Ahead>> {
         let ahead = self.0.db.ahead();
-        while let Some((first, _)) = ahead.first::<Kept>(name)? {
+        while let Some((first, _)) = ahead.next::<Kept>(name, 0)? {
             if first.after > self.0.db.mailboxes().get(name)?.cursor.number {
                 let last = ahead.last::<Kept>(name)?.map_or(first.cursor(), |(last, _)| last.cursor());
                 return Ok(Some(Ahead { first: first.range(), last }));
@@ -41,30 +55,37 @@ impl Incoming<'_> {
         Ok(None)
     }
 
-    /// Keeps a page and shows its messages. Returns `false`, and does neither, unless it is past all that is held.
+    /// Keeps a page and shows its messages. Pages may come in any order. Returns `false`, and does neither, unless it
+    /// lies past the cursor and clear of the others.
     ///
-    /// Only one process may do this, and only with a stream that began at the last item held. That keeps all that is
-    /// ahead to one history.
+    /// Only one process may do this, and only with a request that named an item held, if there is one. That keeps all
+    /// that is ahead to one history.
     pub fn keep_ahead(&self, name: &MailboxId, page: &Page) -> Result<bool> {
-        let (tx, mut mailbox) = (self.0, self.0.db.mailboxes().get(name)?);
-        let cursor = mailbox.cursor.number;
-        let held = tx.db.ahead().last::<Kept>(name)?.map_or(cursor, |(last, _)| last.next().max(cursor));
-        if page.after <= cursor || page.after < held || i64::try_from(page.next()).is_err() {
+        let (tx, ahead, mut mailbox) = (self.0, self.0.db.ahead(), self.0.db.mailboxes().get(name)?);
+        let (cursor, next) = (mailbox.cursor.number, page.next());
+        let overlaps = ahead.next::<Kept>(name, page.after)?.is_some_and(|(other, _)| other.after < next);
+        if page.after <= cursor || overlaps || i64::try_from(next).is_err() {
             return Ok(false);
-        } else if page.next() == page.after {
-            return Ok(page.after == held);
+        } else if next == page.after {
+            return Ok(ahead.last::<Kept>(name)?.is_some_and(|(last, _)| last.next() == next));
         }
         let expires_at = tx.wall() + Duration::from_secs(page.expires_in_seconds.into());
-        let rows = (page.next() - held).min(ROWS_RESERVED_MAX.into()) as u32;
-        tx.db.ahead().keep(name, page.next(), rows, &(page, expires_at))?;
-        mailbox.waiting = mailbox.waiting.saturating_add(page.after - held);
+        ahead.keep(name, next, &(page, expires_at))?;
+        let known = ahead.reserve(name, cursor, next)?;
+        let (passed_over, filled) =
+            (page.after.saturating_sub(known), known.clamp(page.after, next) - page.after);
+        mailbox.waiting = mailbox.waiting.saturating_add(passed_over).saturating_sub(filled);
         tx.db.mailboxes().put(&mailbox)?;
-        let keys = self.opening_keys(&mailbox.keys)?;
+        let (keys, timing) = (self.opening_keys(&mailbox.keys)?, Timing::of(tx, page, self.1)?);
+        let awaited = &Awaited { any: true, ..Awaited::default() };
         for (number, item) in (page.after + page.gone() + 1..).zip(&page.items) {
+            let Some(row) = ahead.row_for(name, number)? else { continue };
             let Ok(opened) = open_with_any(&keys, item) else { continue };
+            let (mailbox, id, timing, reserved) = (*name, item.id, &timing, Some(row));
+            let (passed, repeated) = (false, false);
             let arrival =
-                Arrival { mailbox: *name, id: item.id, number, expires_at, passed: false, repeated: false };
-            tx.show_head(&arrival, opened)?;
+                Arrival { mailbox, id, number, expires_at, passed, repeated, reserved, timing, awaited };
+            tx.show_head(&arrival, row, opened)?;
         }
         Ok(true)
     }
@@ -72,55 +93,143 @@ impl Incoming<'_> {
     /// Moves the cursor past the page that was kept ahead and starts just `after` a number, if there is one.
     pub fn pass_ahead(&self, name: &MailboxId, after: u64) -> Result<Option<(Page, Digests)>> {
         let ahead = self.0.db.ahead();
-        let Some((page, expires_at)) = ahead.first::<Kept>(name)?.filter(|(page, _)| page.after == after)
+        let Some((page, expires_at)) = ahead.next::<Kept>(name, 0)?.filter(|(page, _)| page.after == after)
         else {
             return Ok(None);
         };
-        let life = expires_at.0.saturating_sub(self.0.wall().0) / 1000;
+        let life = (expires_at.0.saturating_sub(self.0.wall().0) / 1000).try_into().unwrap_or(u32::MAX);
+        let age_seconds = page.age_seconds.saturating_add(page.expires_in_seconds.saturating_sub(life));
         // What it said of the end and of losses is old news.
-        let page =
-            Page { end: false, loss: None, expires_in_seconds: life.try_into().unwrap_or(u32::MAX), ..page };
-        let digests = self.take_page(name, &page)?;
+        let page = Page { end: false, loss: None, age_seconds, expires_in_seconds: life, ..page };
+        let digests = self.by(Source::Backlog).take_page(name, &page)?;
         ahead.discard(name, page.next())?;
         Ok(digests.map(|digests| (page, digests)))
     }
 
     /// Delivers what was shown from mailboxes that are no longer read, since no cursor will pass it.
     pub fn deliver_stranded(&self) -> Result<()> {
-        for name in self.0.db.ahead().stranded()? {
-            self.0.db.ahead().discard(&name, u64::MAX)?;
-            self.deliver_unmet(&name)?;
-        }
-        Ok(())
+        self.0.db.ahead().stranded()?.iter().try_for_each(|name| self.0.stop_awaiting(name))
     }
 
-    /// At a mailbox's end, delivers what was shown and never met again: the swarm has lost it, or it has expired.
-    pub(crate) fn deliver_unmet(&self, name: &MailboxId) -> Result<()> {
-        let rows = self.0.db.ahead().early(name)?;
-        if !rows.is_empty() && self.ahead(name)?.is_none() {
-            rows.into_iter().try_for_each(|row| self.0.pass_early(row, None))?;
+    /// Whether rows are set aside that no page vouches for. Only reading in order shows whether they still fit.
+    pub(crate) fn is_unvouched(&self, name: &MailboxId) -> Result<bool> {
+        Ok(self.0.db.ahead().is_awaited(name)? && !self.0.db.ahead().has_pages(name)?)
+    }
+
+    pub(crate) fn awaited(&self, name: &MailboxId) -> Result<Awaited> {
+        let mut awaited = Awaited { any: self.0.db.ahead().is_awaited(name)?, ..Awaited::default() };
+        if !awaited.any || self.1 == Source::Backlog {
+            return Ok(awaited);
         }
-        Ok(())
+        for row in self.0.db.ahead().early(name, AFTER_ALL)? {
+            // A file may have been overtaken, so its number proves nothing.
+            if let Some(record) = self.0.intact(row)?.filter(|record| stored::parts(record) == 0) {
+                awaited.shown.entry((record.from, record.device)).or_insert(record.sequence);
+            }
+        }
+        Ok(awaited)
+    }
+
+    /// Once the cursor has moved, gives up the rows behind it, and delivers what was shown there and not met again.
+    /// At the mailbox's end that is all: the swarm has lost the rest.
+    pub(crate) fn leave_behind(&self, mailbox: &Mailbox, awaited: &Awaited, is_end: bool) -> Result<()> {
+        let (tx, name) = (self.0, &mailbox.name);
+        let first = tx.db.ahead().release(name, mailbox.cursor.number)?;
+        tx.pass_unmet(name, first.unwrap_or(AFTER_ALL))?;
+        let is_held = || tx.db.ahead().next::<Kept>(name, mailbox.cursor.number).map(|page| page.is_some());
+        if is_end && !is_held()? { tx.history_differs(name, awaited) } else { Ok(()) }
     }
 }
 
 impl Tx<'_> {
-    /// Does for a message that was shown early all that had to wait for the cursor.
-    pub(crate) fn pass_early(&self, shown_as: Row, arrival: Option<&Arrival>) -> Result<()> {
-        let Some(digest) = self.db.ahead().unmark(shown_as)? else { return Ok(()) };
-        let reserved =
-            arrival.map(|at| self.db.ahead().row_for(&at.mailbox, at.number)).transpose()?.flatten();
-        // It moves only if its page was discarded, and with it the rows for those before it.
-        let row = self.db.messages().move_to(shown_as, reserved)?;
-        self.changes.borrow_mut().downloads |= row != shown_as;
-        let listed = self.listed(row)?;
+    /// The row that is set aside for the item that the cursor has come to. All that was shown before it is delivered.
+    pub(crate) fn reach(&self, mailbox: &MailboxId, number: u64) -> Result<Option<Row>> {
+        let reserved = self.db.ahead().row_for(mailbox, number)?;
+        reserved.map_or(Ok(()), |row| self.pass_unmet(mailbox, row)).map(|()| reserved)
+    }
+
+    /// How many of a mailbox's messages have been shown, and wait for its cursor.
+    pub(crate) fn shown_ahead(&self, mailbox: &MailboxId) -> Result<u64> {
+        Ok(self.db.ahead().early(mailbox, AFTER_ALL)?.len() as u64)
+    }
+
+    /// Passes an item that was shown in this very place, without opening it again. Returns its digest if it was.
+    pub(crate) fn pass_if_shown(&self, arrival: &Arrival) -> Result<Option<[u8; 32]>> {
+        match arrival.reserved {
+            Some(row) if self.db.messages().id(row)? == Some(arrival.id) => {
+                self.pass_early(row, Some(arrival))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Passes an item that was shown in another place, since the swarm lost it and has it again. Returns whether it was.
+    pub(crate) fn pass_if_resent(&self, arrival: &Arrival) -> Result<bool> {
+        let Some(row) = self.db.ahead().find_early(&arrival.mailbox, arrival.id)? else { return Ok(false) };
+        self.pass_unmet(&arrival.mailbox, row)?;
+        self.pass_early(row, Some(arrival))?;
+        self.history_differs(&arrival.mailbox, arrival.awaited).map(|()| true)
+    }
+
+    /// The row for a new message at the cursor: the one set aside, unless the message follows what was shown.
+    pub(crate) fn row_for(&self, arrival: &Arrival, record: &Record) -> Result<Row> {
+        let shown = arrival.awaited.shown.get(&(record.from, record.device));
+        match arrival.reserved {
+            Some(row)
+                if self.db.ahead().is_free(row)? && shown.is_none_or(|shown| record.sequence <= *shown) =>
+            {
+                return Ok(row);
+            }
+            // What is read again, or opened late, has no place in the order.
+            _ if !arrival.awaited.any || arrival.passed || arrival.repeated => {}
+            Some(_) => self.history_differs(&arrival.mailbox, arrival.awaited)?,
+            None => self.stop_awaiting(&arrival.mailbox)?,
+        }
+        Ok(self.db.messages().next_row()?)
+    }
+
+    fn history_differs(&self, mailbox: &MailboxId, awaited: &Awaited) -> Result<()> {
+        awaited.has_lost.set(awaited.has_lost.get() || self.db.ahead().is_trusted(mailbox)?);
+        self.stop_awaiting(mailbox)
+    }
+
+    fn stop_awaiting(&self, mailbox: &MailboxId) -> Result<()> {
+        self.db.ahead().discard(mailbox, u64::MAX)?;
+        self.db.ahead().release(mailbox, u64::MAX)?;
+        self.pass_unmet(mailbox, AFTER_ALL)
+    }
+
+    fn pass_unmet(&self, mailbox: &MailboxId, before: Row) -> Result<()> {
+        self.db
+            .ahead()
+            .early(mailbox, before)?
+            .into_iter()
+            .try_for_each(|row| self.pass_early(row, None).map(drop))
+    }
+
+    /// Does for a message that was shown early all that had to wait for the cursor. Returns its digest if it was.
+    fn pass_early(&self, row: Row, arrival: Option<&Arrival>) -> Result<Option<[u8; 32]>> {
+        let Some(digest) = self.db.ahead().unmark(row)? else { return Ok(None) };
+        let Some(listed) = self.db.messages().get(row)? else { return Ok(Some(digest)) };
+        if let Some(time) = self.db.display().time(row)? {
+            self.db.mailboxes().pass_time(&listed.record.mailbox, time)?;
+        }
         if !arrival.is_some_and(|arrival| arrival.repeated) && self.count_sequence(&listed.record)? {
             self.show_where_written(row, &listed.conversation, &listed.record)?;
         }
         if listed.phase == Phase::UnderWay && self.db.files().download(row)?.is_none() {
-            self.deliver(row, &listed.record, digest)
-        } else {
-            arrival.map_or(Ok(()), |arrival| self.await_lost_parts(arrival, digest))
+            self.deliver(row, &listed.record, digest)?;
+        } else if let Some(arrival) = arrival {
+            self.await_lost_parts(arrival, digest)?;
+        }
+        Ok(Some(digest))
+    }
+
+    /// A message's record, unless it is deleted or damaged.
+    pub(crate) fn intact(&self, row: Row) -> Result<Option<Record>> {
+        match self.listed(row) {
+            Err(Error::Damaged(_) | Error::NoMessage) => Ok(None),
+            listed => listed.map(|listed| Some(listed.record)),
         }
     }
 }

@@ -4,10 +4,10 @@ use bytes::Bytes;
 use rand::RngExt;
 use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Content, Destination, Message, Packed};
-use swarmpost_store::{Body, Listed, Phase, Queued, Record};
+use swarmpost_store::{Body, Listed, Meaning, Phase, Queued, Record};
 
 use crate::social::InputError;
-use crate::{Error, Result, Row, State, Tx, stored};
+use crate::{Error, Result, Row, State, Tx, sent, stored};
 
 /// The most messages that may wait in the outbox.
 pub const OUTBOX_MESSAGES_MAX: u32 = 100_000;
@@ -24,8 +24,8 @@ pub struct Draft {
     pub conversation: PublicKey,
     /// What it says.
     pub message: Message,
-    /// Random if `None`. Queueing an ID that the conversation already has changes nothing, and fails if the message
-    /// differs. No two devices may use one ID for different content; [`Tx::labelled_id`] sees to that.
+    /// Random if `None`. Under an ID that the conversation has ever had, the same message is sent again and its
+    /// recipient sees it once, and a different one is refused. No two devices may use one ID for different content; [`Tx::labelled_id`] sees to that.
     pub id: Option<MessageId>,
     /// See [`Draft::uncompressed`].
     pub compress: bool,
@@ -60,30 +60,50 @@ impl Draft {
 }
 
 impl Tx<'_> {
-    /// The ID that `label` stands for in a conversation, so that queueing it again changes nothing.
+    /// The ID that `label` stands for in a conversation, so that its recipient sees a repeat once.
     ///
     /// A swarm names parts by their message's ID, so the ID of a message in parts also depends on its content.
     /// Otherwise another device could save its head over this one's parts, and nobody could open the mixture.
     pub fn labelled_id(&self, conversation: &PublicKey, label: &str, message: &Message) -> Result<MessageId> {
-        self.id_for(conversation, label, &Packed::new(message)?)
+        let (first, own) = self.ids_for(conversation, label, &Packed::new(message)?)?;
+        Ok(first.unwrap_or(own))
     }
 
     pub(crate) fn id_for(&self, conversation: &PublicKey, label: &str, packed: &Packed) -> Result<MessageId> {
+        match self.ids_for(conversation, label, packed)? {
+            // An earlier release deleted its message and all else that it stood for.
+            (Some(first), own) if first != own && !self.is_used(conversation, first)? => {
+                Err(InputError::IdRetired.into())
+            }
+            (first, own) => Ok(first.unwrap_or(own)),
+        }
+    }
+
+    /// The ID that a label was given before, if any, and the one that this message would give it.
+    fn ids_for(
+        &self,
+        conversation: &PublicKey,
+        label: &str,
+        packed: &Packed,
+    ) -> Result<(Option<MessageId>, MessageId)> {
         if label.trim().is_empty() {
             return Err(InputError::EmptyId.into());
         }
         let name = self.identity().message_id(conversation, label);
-        if let Some(id) = self.db.seen().labelled(name)? {
-            return Ok(id);
-        }
-        let is_used = self.find(conversation, name, true)?.is_some();
-        let Some(digest) = packed.parts_digest().filter(|_| !is_used) else { return Ok(name) };
+        let first = self.db.seen().labelled(name)?.or(self.is_used(conversation, name)?.then_some(name));
+        let Some(digest) = packed.parts_digest() else { return Ok((first, name)) };
         let secret =
             self.identity().derive_secret("swarmpost 2 id in parts", &[&name.0[..], &digest].concat());
         let mut id = name;
         id.0[LABEL_ID_BYTES..].copy_from_slice(&secret[LABEL_ID_BYTES..name.0.len()]);
-        self.db.seen().add_label(name, id)?;
-        Ok(id)
+        if first.is_none() {
+            self.db.seen().add_label(name, id)?;
+        }
+        Ok((first, id))
+    }
+
+    fn is_used(&self, conversation: &PublicKey, id: MessageId) -> Result<bool> {
+        Ok(self.meaning(conversation, id)?.is_some() || self.find(conversation, id, true)?.is_some())
     }
 
     /// Puts a message in the outbox.
@@ -93,16 +113,64 @@ impl Tx<'_> {
 
     /// [`Tx::queue`], where the draft's message has been packed already.
     pub fn queue_packed(&self, draft: &Draft, packed: &Packed) -> Result<Row> {
-        let id = draft.id.unwrap_or_else(|| self.random_id());
-        let Some(row) = self.find(&draft.conversation, id, true)? else {
-            let (content, parts) = packed.seal_parts(self.identity(), &draft.conversation, id);
-            let row = self.add_outgoing(&draft.conversation, &draft.to, id, content)?;
-            self.add_parts(row, &parts)?;
-            return self.enter_outbox(&self.listed(row)?, false).map(|()| row);
-        };
+        let Some(id) = draft.id else { return self.queue_first(draft, packed, self.random_id()) };
+        let meaning = self.meaning(&draft.conversation, id)?;
+        match (self.find(&draft.conversation, id, true)?, meaning) {
+            (Some(row), _) => self.queue_again(draft, packed, row, meaning).map(|()| row),
+            (None, Some(meaning)) => self.queue_deleted(draft, packed, id, &meaning),
+            (None, None) => {
+                self.check_other_devices(&draft.conversation, id, packed.message())?;
+                self.queue_first(draft, packed, id)
+            }
+        }
+    }
+
+    fn queue_first(&self, draft: &Draft, packed: &Packed, id: MessageId) -> Result<Row> {
+        let origin = (self.device()?, self.db.seen().next_sequence(&draft.to.mailbox())?);
+        let listed = self.add_outgoing(draft, packed, id, origin)?;
+        if matches!(draft.to, Destination::Members(_)) {
+            self.db.sent().expect_echo(listed.row, &draft.conversation)?;
+        }
+        self.enter_outbox(&listed, false).map(|()| listed.row)
+    }
+
+    /// A group shows a device what the worker's others have posted.
+    fn check_other_devices(&self, conversation: &PublicKey, id: MessageId, message: &Message) -> Result<()> {
+        let Some(row) = self.find(conversation, id, false)? else { return Ok(()) };
+        let own = self.intact(row)?.filter(|record| record.from == self.identity().address().0);
+        match own.as_ref().and_then(stored::content) {
+            Some(content) if !content.is(message) => Err(InputError::IdReused(row).into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// The swarm may hold some of its parts, so it is packed as it was then, or not at all.
+    fn queue_deleted(&self, draft: &Draft, packed: &Packed, id: MessageId, meaning: &Meaning) -> Result<Row> {
+        if !sent::says(meaning, packed.message()) {
+            return Err(InputError::IdReused(meaning.row).into());
+        }
+        let mut packed = packed.clone();
+        for compress in [false, true] {
+            if !sent::has_same_parts(meaning, &packed) {
+                packed = Packed::with_compression(packed.message(), compress)?;
+            }
+        }
+        if !sent::has_same_parts(meaning, &packed) {
+            return Err(InputError::IdRetired.into());
+        }
+        let listed = self.add_outgoing(draft, &packed, id, (meaning.device, meaning.sequence))?;
+        self.enter_outbox(&listed, true)?;
+        Ok(self.db.outbox().upload_none(listed.row).map(|()| listed.row)?)
+    }
+
+    fn queue_again(&self, draft: &Draft, packed: &Packed, row: Row, meaning: Option<Meaning>) -> Result<()> {
         let Listed { phase, record, .. } = self.listed(row)?;
         let is_same = match (stored::content(&record), &record.body) {
             (Some(content), _) => content.is(packed.message()),
+            (None, _) if let Some(meaning) = meaning.filter(|meaning| meaning.content.is_some()) => {
+                sent::says(&meaning, packed.message())
+            }
+            // An earlier release kept no more than this.
             (None, Body::FileDeleted { file_name, bytes, text, .. }) => {
                 let Message { text: new_text, data, .. } = packed.message();
                 *file_name == packed.message().file_name
@@ -113,12 +181,18 @@ impl Tx<'_> {
         if !is_same {
             return Err(InputError::IdReused(row).into());
         }
-        if matches!(phase, Phase::Cancelled | Phase::Abandoned | Phase::Failed) {
-            self.restore(row, record, &draft.conversation, packed.message())?;
-            self.redirect(row, &draft.to)?;
-            self.outgoing().doubt(row)?;
+        if phase == Phase::UnderWay {
+            return Ok(());
         }
-        Ok(row)
+        // Even one that was saved goes again, since that copy may have expired unread.
+        if phase != Phase::Done || !self.can_be_sent(row, &record)? {
+            self.restore(row, record, &draft.conversation, packed.message())?;
+        }
+        self.redirect(row, &draft.to)?;
+        if phase == Phase::Done {
+            self.db.outbox().upload_none(row)?;
+        }
+        self.outgoing().doubt(row)
     }
 
     /// Makes a message's parts anew, since they may be what was damaged, or deleted. The swarm may hold some of them,
@@ -209,14 +283,16 @@ impl Tx<'_> {
         Ok(self.db.outbox().add(listed.row, &listed.conversation, &listed.record, doubted)?)
     }
 
+    /// `origin` is a device and its sequence number.
     fn add_outgoing(
         &self,
-        conversation: &PublicKey,
-        to: &Destination,
-
+        draft: &Draft,
+        packed: &Packed,
         id: MessageId,
-        content: Content,
-    ) -> Result<Row> {
+        origin: (u32, u64),
+    ) -> Result<Listed> {
+        let Draft { to, conversation, .. } = draft;
+        let (content, parts) = packed.seal_parts(self.identity(), conversation, id);
         to.check().and_then(|()| content.check())?;
         if self.db.outbox().count()? >= OUTBOX_MESSAGES_MAX.into() {
             return Err(Error::OutboxFull);
@@ -229,15 +305,20 @@ impl Tx<'_> {
             mailbox: to.mailbox(),
             id,
             from: self.identity().address().0,
-            device: self.device()?,
-            sequence: self.db.seen().next_sequence(&to.mailbox())?,
+            device: origin.0,
+            sequence: origin.1,
             // It travels in whole seconds.
             written_at: WallTime(self.wall().0 / 1000 * 1000),
             stored_at: self.wall(),
             body: stored::body(content),
             to: Some(stored::to(to)),
         };
-        Ok(self.db.messages().add(conversation, &record)?)
+        let row = self.add_now(conversation, &record)?;
+        self.add_parts(row, &parts)?;
+        if draft.id.is_some() {
+            self.remember_sent(row, conversation, &record, true)?;
+        }
+        self.listed(row)
     }
 
     fn add_parts(&self, row: Row, parts: &[Bytes]) -> Result<()> {

@@ -10,16 +10,11 @@ impl Tx<'_> {
     /// Removes a message from the device, and from the outbox. One that was delivered is not delivered again.
     pub fn delete(&self, row: Row) -> Result<()> {
         match self.listed(row) {
-            // Cut loose from its row, it is not something that a repair should bring back.
             Ok(listed) if listed.record.to.is_none() => {
-                self.remember(&listed.conversation, &listed.record, None)?;
-                if self.db.ahead().is_early(row)? {
-                    // The cursor will pass over it, and it must not count as missing.
-                    self.note_sequence(&listed.record)?;
-                    self.forget_label(&listed.conversation, &listed.record)?;
-                }
+                self.remember_deleted(row, &listed.conversation, &listed.record)?
             }
-            Ok(_) | Err(Error::Damaged(_) | Error::NoMessage) => {}
+            Ok(listed) => self.remember_before_deleting(row, &listed.conversation, &listed.record)?,
+            Err(Error::Damaged(_) | Error::NoMessage) => {}
             Err(error) => return Err(error),
         }
         self.changes.borrow_mut().deleted = true;
@@ -45,15 +40,23 @@ impl Tx<'_> {
         let (entry, record) = (self.entry(row)?, self.listed(row)?.record);
         if entry.file_deleted {
             return Ok(());
-        } else if entry.message.file_name.is_none() && entry.parts == 0 {
+        } else if !entry.has_file() {
             return Err(InputError::NoFile(row).into());
         } else if self.db.outbox().get(row)?.is_some() {
             return Err(InputError::StillInOutbox(row).into());
         }
-        let text = match entry.message.file_name {
-            Some(_) if entry.text_bytes > 0 => self.content(row).map(|whole| whole.text).unwrap_or_default(),
-            _ => entry.message.text,
+        let text = match entry.text_bytes {
+            0 => entry.message.text,
+            _ => match self.content(row) {
+                Err(Error::Incomplete) if self.db.files().download(row)?.is_some() => {
+                    return Err(InputError::TextInFile(row).into());
+                }
+                // The text is lost already.
+                Err(Error::Incomplete | Error::Damaged(_) | Error::Unpack) => String::new(),
+                whole => whole?.text,
+            },
         };
+        self.remember_before_deleting(row, &entry.conversation, &record)?;
         let (label, file_name) = (entry.message.label, entry.message.file_name);
         let packed = stored::manifest(&record).is_some_and(|manifest| manifest.packing.is_some());
         let body =

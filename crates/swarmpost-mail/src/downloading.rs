@@ -2,7 +2,7 @@
 
 use swarmpost_base::{MailboxId, MessageId, WallTime};
 use swarmpost_envelope::{Manifest, Message};
-use swarmpost_store::{Phase, Record};
+use swarmpost_store::{Loss, Record};
 
 use crate::{Error, Result, Row, Tx, stored};
 
@@ -70,9 +70,10 @@ impl Downloading<'_> {
         let files = self.0.db.files();
         files.remove_partial(row, index)?;
         let Some((record, manifest)) = self.may_go_on(row)? else { return Ok(()) };
+        let loss = if body.is_some() { Loss::Wrong } else { Loss::Gone };
         let Some(body) = body.filter(|body| manifest.open_part(index, body).is_ok()) else {
             self.0.changes.borrow_mut().downloads = true;
-            return if resumed { Ok(()) } else { self.0.lose(row) };
+            return if resumed { Ok(()) } else { self.0.lose(row, loss) };
         };
         files.add_part(row, index, body)?;
         if files.parts_held(row)? == manifest.parts() { self.finish(row, &record, &manifest) } else { Ok(()) }
@@ -87,7 +88,7 @@ impl Downloading<'_> {
         }
         match tx.listed(row).map(|listed| (stored::manifest(&listed.record), listed.record)) {
             Ok((Some(manifest), record)) => Ok(Some((record, manifest))),
-            Ok(_) | Err(Error::Damaged(_) | Error::NoMessage) => tx.lose(row).map(|()| None),
+            Ok(_) | Err(Error::Damaged(_) | Error::NoMessage) => tx.lose(row, Loss::Damaged).map(|()| None),
             Err(error) => Err(error),
         }
     }
@@ -110,7 +111,7 @@ impl Downloading<'_> {
         }
         let is_nonsense = |kept: Vec<u8>| manifest.complete(&mut Message::default(), kept.into()).is_err();
         if hasher.finalize() != manifest.digest || with_text.is_some_and(is_nonsense) {
-            return tx.lose(row);
+            return tx.lose(row, Loss::Wrong);
         }
         files.remove_download(row)?;
         tx.deliver(row, record, manifest.unpacked_digest())
@@ -136,9 +137,9 @@ impl Tx<'_> {
         self.want_if_it_fits(row)
     }
 
-    pub(crate) fn lose(&self, row: Row) -> Result<()> {
+    pub(crate) fn lose(&self, row: Row, loss: Loss) -> Result<()> {
         self.drop_parts(row)?;
-        Ok(self.db.messages().set_phase(row, Phase::Failed)?)
+        Ok(self.db.messages().lose(row, loss)?)
     }
 
     /// Removes a message's parts, and ends their download.

@@ -1,9 +1,9 @@
 //! Messages as programs see them, and the ways to list them.
 
 use bytes::Bytes;
-use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime, codec};
+use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime, codec, limits::MESSAGE_BYTES_MAX};
 use swarmpost_envelope::{Address, Manifest, Message, OpenError, Stamp};
-use swarmpost_store::{Body, Listed, Phase};
+use swarmpost_store::{Body, Listed, Loss, Phase};
 use swarmpost_wire::mail::Refusal;
 
 use crate::{Error, Result, Row, Tx, stored};
@@ -39,7 +39,7 @@ pub enum State {
         /// When the swarm will drop them, by the device's clock.
         expires_at: WallTime,
     },
-    /// Its head is here, but its parts expired or are not what the head announced.
+    /// Its head is here, but its parts cannot be had. [`Entry::loss`] says why.
     Lost,
 }
 
@@ -61,6 +61,7 @@ pub struct Entry {
     /// Where and when they wrote it.
     pub stamp: Stamp,
     /// All of it if `parts` is 0. Otherwise [`Tx::content`] supplies the data, and a text too long for a head.
+    /// [`Tx::new_messages`] and [`Tx::delivered_after`] always give all of the text.
     pub message: Message,
     /// A JPEG of about 1 kB, if its parts hold a picture. It comes with the head.
     pub preview: Option<Bytes>,
@@ -78,12 +79,22 @@ pub struct Entry {
     pub parts_done: u16,
     /// How far it has come.
     pub state: State,
+    /// Why, if that is [`State::Lost`].
+    pub loss: Option<Loss>,
     /// Its place in the order of delivery, once it has been delivered. See [`Tx::delivered_after`].
     pub delivery: Option<u64>,
     /// Whether it was received, and is past what [`Tx::mark_read`] has been given.
     pub unread: bool,
     /// When it was queued or its head arrived, by the device's clock.
     pub stored_at: WallTime,
+}
+
+impl Entry {
+    /// Whether it has or had anything but text.
+    pub fn has_file(&self) -> bool {
+        let text_bytes = self.message.text.len().max(self.text_bytes as usize);
+        self.message.file_name.is_some() || (self.parts > 0 && self.bytes > text_bytes as u64)
+    }
 }
 
 /// A whole message, with its file as it travelled.
@@ -112,7 +123,7 @@ impl Tx<'_> {
 
     /// The last `limit` messages of a conversation that come before a row, oldest first.
     ///
-    /// A message that its sender's later ones overtook stands where it was written.
+    /// They are in the order of display, which is that of writing, as far as a sender's clock can be believed.
     pub fn history(&self, conversation: &PublicKey, before: Option<Row>, limit: u32) -> Result<Vec<Entry>> {
         self.db
             .messages()
@@ -124,18 +135,35 @@ impl Tx<'_> {
     }
 
     /// The first `limit` delivered messages that are not yet marked as shown, whichever process received them.
+    /// There may be fewer if their texts are very long.
     pub fn new_messages(&self, limit: u32) -> Result<Vec<Entry>> {
-        self.db.messages().unshown(limit)?.into_iter().map(|one| self.describe(one)).collect()
+        self.with_texts(self.db.messages().unshown(limit)?)
     }
 
     /// The first `limit` messages that were delivered after the one with this [`Entry::delivery`]; 0 is the start.
     pub fn delivered_after(&self, delivery: u64, limit: u32) -> Result<Vec<Entry>> {
-        self.db
-            .messages()
-            .delivered_after(delivery, limit)?
-            .into_iter()
-            .map(|one| self.describe(one))
-            .collect()
+        self.with_texts(self.db.messages().delivered_after(delivery, limit)?)
+    }
+
+    /// A program acts on these and never looks back, so none may seem empty because its text is in its parts.
+    fn with_texts(&self, found: Vec<Listed>) -> Result<Vec<Entry>> {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for listed in found {
+            let mut entry = self.describe(listed)?;
+            if entry.text_bytes > 0 && entry.state == State::Delivered {
+                bytes += entry.text_bytes as usize;
+                if bytes > MESSAGE_BYTES_MAX && !entries.is_empty() {
+                    break;
+                }
+                entry.message.text = match self.content(entry.row) {
+                    // A repair found its parts gone.
+                    Err(Error::Incomplete) => String::new(),
+                    whole => whole?.text,
+                };
+            }
+            entries.push(entry);
+        }
+        Ok(entries)
     }
 
     /// Takes a message out of [`Tx::new_messages`]. Returns whether it was still there.
@@ -143,7 +171,7 @@ impl Tx<'_> {
         Ok(self.db.messages().mark_shown(row)?)
     }
 
-    /// Counts a conversation's messages up to `row` as read.
+    /// Counts a conversation's messages as read, as far as `row` in the order of [`Tx::history`].
     pub fn mark_read(&self, conversation: &PublicKey, row: Row) -> Result<()> {
         Ok(self.db.messages().mark_read(conversation, row)?)
     }
@@ -267,6 +295,7 @@ impl Tx<'_> {
             text_bytes: manifest.map_or(0, |manifest| manifest.text_bytes),
             parts,
             parts_done,
+            loss: (state == State::Lost).then(|| self.db.messages().loss(row)).transpose()?,
             state,
             delivery,
             unread,

@@ -8,6 +8,8 @@ use swarmpost_store::{Keys, Left, Mailbox, Place, Unopened};
 use swarmpost_wire::mail::{Cursor, Item, ItemKind, Page, Tag};
 use swarmpost_wire::record::Known;
 
+use crate::ahead::Awaited;
+use crate::display::Timing;
 use crate::take::Arrival;
 use crate::{Event, Result, Tx, stored};
 
@@ -16,6 +18,9 @@ pub const UNOPENED_HEADS_MAX: u32 = 4096;
 
 /// The formats that were known when the kept heads were last tried.
 pub(crate) const FORMATS_TRIED: &str = "formats tried";
+
+/// The start of the last history of maps that the device knew.
+const HISTORY: &str = "history of maps";
 
 /// The digest of each head in a page, if it could be opened.
 pub type Digests = Vec<Option<[u8; 32]>>;
@@ -28,7 +33,8 @@ pub struct Followed {
     pub key: SigningKey,
     /// Whether others read it too.
     pub shared: bool,
-    /// Whether it must be read in order, as a released group's must: a notice in it decides if later posts count.
+    /// Whether it must be read in order, as a released group's must, where a notice decides if later posts count; and
+    /// any whose pages ahead were thrown away.
     pub in_order: bool,
     /// For a group, the record that `key` is of.
     pub record: Option<Known>,
@@ -36,20 +42,26 @@ pub struct Followed {
     pub cursor: Cursor,
 }
 
-/// How much of a mailbox can be dropped with nothing lost.
-pub struct DropPoint {
-    /// The number of the last item that can go.
-    pub through: u64,
-    /// The cursor that vouches for it.
-    pub cursor: Cursor,
-    /// How many heads are only in the swarm, because this release could neither open nor keep them.
-    pub left: u64,
+/// What kind of stream a page came on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    /// One that began at the cursor, or asked for the newest.
+    Waiting,
+    /// One that named the pages held ahead, and so is of their history.
+    Backlog,
+    /// One that had reached the end, so that the page is of mail that has only just been stored.
+    Live,
 }
 
 /// What the engine needs in order to read mailboxes.
-pub struct Incoming<'a>(pub(crate) &'a Tx<'a>);
+pub struct Incoming<'a>(pub(crate) &'a Tx<'a>, pub(crate) Source);
 
 impl Incoming<'_> {
+    /// Says where the pages that it is given come from. That is otherwise [`Source::Waiting`].
+    pub fn by(&self, source: Source) -> Self {
+        Self(self.0, source)
+    }
+
     /// The mailboxes being read.
     pub fn mailboxes(&self) -> Result<Vec<Followed>> {
         self.0
@@ -94,24 +106,27 @@ impl Incoming<'_> {
         {
             self.note_loss(&mut mailbox)?;
         }
-        let keys = self.opening_keys(&mailbox.keys)?;
-        let expires_at = tx.wall() + Duration::from_secs(page.expires_in_seconds.into());
-        let before_items = page.after.saturating_add(page.gone());
-        // Another process may be ahead, and in another history. So even what lies behind the cursor is judged by its ID.
-        let digests = (1..).zip(&page.items).map(|(place, item)| {
-            self.take_item(&mut mailbox, &keys, item, before_items.saturating_add(place), expires_at)
-        });
-        let digests = digests.collect::<Result<_>>()?;
+        let awaited = self.awaited(name)?;
+        let digests = self.take_items(&mut mailbox, page, &awaited)?;
+        let is_end = page.end && page.next() >= mailbox.cursor.number;
         if page.next() >= mailbox.cursor.number {
             (mailbox.cursor, mailbox.waiting) =
                 (Place { number: page.next(), tag: page.tag.0 }, page.remaining);
+        }
+        if awaited.any {
+            self.leave_behind(&mailbox, &awaited, is_end)?;
+        }
+        if awaited.has_lost.get() {
+            self.note_loss(&mut mailbox)?;
         }
         tx.db.mailboxes().put(&mailbox)?;
         if page.end && *name == tx.identity().mailbox() {
             tx.note_sync()?;
         }
+        if is_end && mailbox.losses > 0 {
+            self.lose_unmet_files(name)?;
+        }
         if page.end {
-            self.deliver_unmet(name)?;
             tx.unless_rejected(|| tx.groups().reached_end(&mailbox))?;
         }
         Ok(Some(digests))
@@ -127,27 +142,24 @@ impl Incoming<'_> {
             mailbox.repeated_through = 0;
             self.note_loss(&mut mailbox)?;
             self.0.changes.borrow_mut().mailboxes = true;
-            self.0.db.ahead().discard(name, u64::MAX)?;
+            self.0.db.ahead().doubt(name)?;
             mailboxes.forget_numbers(name)?;
             mailboxes.put(&mailbox)?;
         }
         Ok(())
     }
 
-    /// Where a drop must stop, if the swarm has said that the items up to number `gone` are gone.
-    pub fn drop_point(&self, name: &MailboxId, gone: u64) -> Result<DropPoint> {
-        let mut mailbox = self.0.db.mailboxes().get(name)?;
-        if mailbox.left.take_if(|left| left.last <= gone).is_some() {
-            self.0.db.mailboxes().put(&mailbox)?;
+    /// Hears that the network is in the history of maps that has this `start`, where the device began in `first`. A new
+    /// one follows a restore of every node, which may have taken mail from any mailbox, and no swarm can say so.
+    pub fn note_history(&self, first: u64, start: u64) -> Result<()> {
+        let known: Option<u64> = self.0.db.setting(HISTORY)?;
+        if start > known.unwrap_or(first) {
+            for mut mailbox in self.0.db.mailboxes().reading()? {
+                self.note_loss(&mut mailbox)?;
+                self.0.db.mailboxes().put(&mailbox)?;
+            }
         }
-        let needed = self.0.db.mailboxes().first_without_parts(name, gone)?;
-        let needed = needed.into_iter().chain(mailbox.left.map(|left| left.first));
-        let through = needed.map(|number| number.saturating_sub(1)).fold(mailbox.cursor.number, u64::min);
-        Ok(DropPoint {
-            through,
-            cursor: cursor_of(&mailbox),
-            left: mailbox.left.map_or(0, |left| left.count),
-        })
+        if known < Some(start) { self.0.set_setting(HISTORY, &start) } else { Ok(()) }
     }
 
     /// If another release has had the store, tries the heads that it kept, and reads again those that it left.
@@ -157,10 +169,12 @@ impl Incoming<'_> {
             return Ok(());
         }
         for mut mailbox in mailboxes.all()? {
-            let keys = self.opening_keys(&mailbox.keys)?;
+            let (keys, awaited) = (self.opening_keys(&mailbox.keys)?, self.awaited(&mailbox.name)?);
+            let timing = Timing::of(tx, &Page::default(), Source::Live)?;
             for Unopened { number, id, parts, expires_at, head, .. } in mailboxes.take_kept(&mailbox.name)? {
                 let item = Item { id, kind: ItemKind::Head { parts }, body: head };
-                self.take_item(&mut mailbox, &keys, &item, number, expires_at)?;
+                let arrival = self.arrival(&mailbox, &item, number, expires_at, &timing, &awaited)?;
+                self.take_item(&mut mailbox, &keys, &item, &arrival)?;
             }
             if mailbox.left.is_some() {
                 mailbox.rewind();
@@ -170,21 +184,52 @@ impl Incoming<'_> {
         Ok(tx.db.set_setting(FORMATS_TRIED, &KNOWN_FORMATS)?)
     }
 
+    /// Another process may be ahead, and in another history. So even what lies behind the cursor is judged by its ID.
+    fn take_items(&self, mailbox: &mut Mailbox, page: &Page, awaited: &Awaited) -> Result<Digests> {
+        if page.items.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (keys, timing) = (self.opening_keys(&mailbox.keys)?, Timing::of(self.0, page, self.1)?);
+        let expires_at = self.0.wall() + Duration::from_secs(page.expires_in_seconds.into());
+        let before_items = page.after.saturating_add(page.gone());
+        let digests = (1..).zip(&page.items).map(|(place, item)| {
+            let number = before_items.saturating_add(place);
+            let arrival = self.arrival(mailbox, item, number, expires_at, &timing, awaited)?;
+            self.take_item(mailbox, &keys, item, &arrival)
+        });
+        digests.collect()
+    }
+
+    fn arrival<'a>(
+        &self,
+        mailbox: &Mailbox,
+        item: &Item,
+        number: u64,
+        expires_at: WallTime,
+        timing: &'a Timing,
+        awaited: &'a Awaited,
+    ) -> Result<Arrival<'a>> {
+        let (passed, repeated) = (number <= mailbox.cursor.number, number <= mailbox.repeated_through);
+        let (mailbox, id) = (mailbox.name, item.id);
+        let reserved = if awaited.any && !passed { self.0.reach(&mailbox, number)? } else { None };
+        Ok(Arrival { mailbox, id, number, expires_at, passed, repeated, reserved, timing, awaited })
+    }
+
     fn take_item(
         &self,
         mailbox: &mut Mailbox,
         keys: &[MailboxKeys],
         item: &Item,
-        number: u64,
-        expires_at: WallTime,
+        arrival: &Arrival,
     ) -> Result<Option<[u8; 32]>> {
-        let passed = number <= mailbox.cursor.number;
+        if let Some(digest) = self.0.pass_if_shown(arrival)? {
+            return Ok(Some(digest));
+        }
+        let Arrival { number, expires_at, passed, .. } = *arrival;
         match (open_with_any(keys, item), item.kind) {
             (Ok(opened), _) => {
-                let (digest, repeated) = (opened.content.digest(), number <= mailbox.repeated_through);
-                let arrival =
-                    Arrival { mailbox: mailbox.name, id: item.id, number, expires_at, passed, repeated };
-                return self.0.take_head(&arrival, opened, digest).map(|()| Some(digest));
+                let digest = opened.content.digest();
+                return self.0.take_head(arrival, opened, digest).map(|()| Some(digest));
             }
             (Err(OpenError::Unsupported), ItemKind::Head { parts }) => {
                 let head = Unopened {
@@ -213,6 +258,12 @@ impl Incoming<'_> {
             [page.dropped, page.gone()].map(|count| page.after.saturating_add(count).saturating_sub(counted));
         mailbox.dropped = mailbox.dropped.saturating_add(dropped);
         mailbox.expired = mailbox.expired.saturating_add(gone - dropped);
+        if let (Keys::Group(group), expired @ 1..) = (mailbox.keys, gone - dropped) {
+            self.0.db.sent().presume_expired(&group, expired)?;
+        }
+        if page.gone() > 0 {
+            self.lose_gone_files(&mailbox.name, page)?;
+        }
         if gone > 0 {
             self.0.unless_rejected(|| self.0.groups().missed(&mailbox.name))?;
         }
@@ -222,6 +273,9 @@ impl Incoming<'_> {
     fn note_loss(&self, mailbox: &mut Mailbox) -> Result<()> {
         mailbox.losses += 1;
         self.0.emit(Event::Loss { mailbox: mailbox.name });
+        if let Keys::Group(group) = mailbox.keys {
+            self.0.db.sent().give_up_echoes(&group)?;
+        }
         self.0.groups().check_list()
     }
 
@@ -233,7 +287,7 @@ impl Incoming<'_> {
         };
         let (name, shared, cursor) =
             (mailbox.name, !matches!(mailbox.keys, Keys::Person(_)), cursor_of(mailbox));
-        let in_order = matches!(mailbox.keys, Keys::Shared(_));
+        let in_order = matches!(mailbox.keys, Keys::Shared(_)) || self.is_unvouched(&name)?;
         Ok(found.map(|(key, record)| Followed { mailbox: name, key, shared, in_order, record, cursor }))
     }
 
@@ -252,14 +306,14 @@ pub(crate) fn open_with_any(keys: &[MailboxKeys], head: &Item) -> Result<Opened,
     tries.find(|opened| *opened != Err(OpenError::Unreadable)).unwrap_or(Err(OpenError::Unreadable))
 }
 
-fn cursor_of(mailbox: &Mailbox) -> Cursor {
+pub(crate) fn cursor_of(mailbox: &Mailbox) -> Cursor {
     Cursor { number: mailbox.cursor.number, tag: Tag(mailbox.cursor.tag) }
 }
 
 impl Tx<'_> {
     /// The engine's way to the mailboxes that are read.
     pub fn incoming(&self) -> Incoming<'_> {
-        Incoming(self)
+        Incoming(self, Source::Waiting)
     }
 
     /// Reads a mailbox from now on, from its start or from where the device left off.

@@ -249,15 +249,23 @@ impl Outgoing<'_> {
         let (tx, row) = (self.0, parcel.row);
         match (tx.db.outbox().at(parcel.place)?, parcel.item.kind) {
             (Some(_), ItemKind::Part { index }) => Ok(tx.db.outbox().part_saved(row, index)?),
-            (Some(_), ItemKind::Head { .. }) => self.end(row, Phase::Done, State::Saved),
+            (Some(_), ItemKind::Head { .. }) => {
+                self.end(row, Phase::Done, State::Saved).and_then(|()| self.note_saved(row))
+            }
             // It was cancelled too late.
             (None, ItemKind::Head { .. })
                 if tx.listed(row).is_ok_and(|listed| listed.phase == Phase::Abandoned) =>
             {
-                Ok(tx.db.messages().set_phase(row, Phase::Done)?)
+                tx.db.messages().set_phase(row, Phase::Done)?;
+                self.note_saved(row)
             }
             (None, _) => Ok(()),
         }
+    }
+
+    fn note_saved(&self, row: Row) -> Result<()> {
+        self.0.db.sent().saved(row)?;
+        self.0.may_be_answered(row)
     }
 
     /// Shows a refusal on these parcels' messages, and on the mail that waits behind them.

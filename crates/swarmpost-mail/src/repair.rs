@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::Serialize;
-use swarmpost_store::{Body, Cell, Listed, Phase};
+use swarmpost_store::{Body, Cell, Listed, Loss, Phase};
 
 use crate::{Result, Row, State, Tx, stored};
 
@@ -136,7 +136,7 @@ impl Tx<'_> {
             salvage.lost_files.push(row);
         } else if self.db.mailboxes().get(&record.mailbox).is_err() {
             // One that has been shown stays done, so that it is not shown again if its file comes back.
-            if phase == Phase::Done && !new { self.drop_parts(row) } else { self.lose(row) }?;
+            if phase == Phase::Done && !new { self.drop_parts(row) } else { self.lose(row, Loss::Damaged) }?;
             salvage.lost_files.push(row);
         } else if let Some((download, manifest)) = files.download(row)?.zip(stored::manifest(&record)) {
             files.add_download(

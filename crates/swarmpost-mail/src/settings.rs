@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use swarmpost_base::WallTime;
 use swarmpost_envelope::MailboxKeys;
 use swarmpost_map::Invite;
-use swarmpost_store::Mailbox;
+use swarmpost_store::{Keys, Mailbox};
 
 use crate::{Error, Result, Tx};
 
@@ -48,7 +48,7 @@ pub struct Summary {
     pub held: u64,
     /// When the first of those expires, by the device's clock.
     pub held_expires_at: Option<WallTime>,
-    /// Messages that expired before they were fetched.
+    /// Messages that expired before they were fetched, other than this device's own posts.
     pub expired: u64,
     /// Messages that another device dropped before this one fetched them.
     pub dropped: u64,
@@ -78,6 +78,12 @@ impl Tx<'_> {
         let [refused, unknown, upload_parts] = outbox.counts()?;
         let ((downloads, download_bytes), (held, held_expires_at)) =
             (files.wanted_totals()?, files.held_totals()?);
+        let mut expired = sum(|mailbox| mailbox.expired);
+        for mailbox in mailboxes.iter().filter(|mailbox| mailbox.expired > 0) {
+            if let Keys::Group(group) = mailbox.keys {
+                expired = expired.saturating_sub(self.db.sent().expired_count(&group)?);
+            }
+        }
         Ok(Summary {
             outbox: outbox.count()?,
             refused,
@@ -90,7 +96,7 @@ impl Tx<'_> {
             download_bytes,
             held,
             held_expires_at,
-            expired: sum(|mailbox| mailbox.expired),
+            expired,
             dropped: sum(|mailbox| mailbox.dropped),
             losses: sum(|mailbox| mailbox.losses),
             unopened: self.db.mailboxes().kept_count()?,

@@ -4,14 +4,13 @@ use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Content, Opened};
 use swarmpost_store::{Body, Phase, Record};
 
+use crate::ahead::Awaited;
 use crate::compose::LABEL_ID_BYTES;
+use crate::display::Timing;
 use crate::{Error, Event, Result, Row, Tx, social, stored};
 
-/// How far back in its conversation an overtaken message may be shown.
-const OVERTAKERS_MAX: u8 = u8::MAX;
-
 /// Where a head was found.
-pub(crate) struct Arrival {
+pub(crate) struct Arrival<'a> {
     pub mailbox: MailboxId,
     pub id: MessageId,
     pub number: u64,
@@ -20,6 +19,10 @@ pub(crate) struct Arrival {
     pub passed: bool,
     /// Whether it was acted on before a repair set the cursor back.
     pub repeated: bool,
+    /// The row that is set aside for its number.
+    pub reserved: Option<Row>,
+    pub timing: &'a Timing,
+    pub awaited: &'a Awaited,
 }
 
 impl Tx<'_> {
@@ -30,8 +33,8 @@ impl Tx<'_> {
 
     pub(crate) fn take_head(&self, arrival: &Arrival, opened: Opened, digest: [u8; 32]) -> Result<()> {
         let Arrival { mailbox, id, .. } = *arrival;
-        if let Some(row) = self.db.ahead().find_early(&mailbox, id)? {
-            return self.pass_early(row, Some(arrival));
+        if arrival.awaited.any && self.pass_if_resent(arrival)? {
+            return Ok(());
         }
         let is_new = self.first_sight(&mailbox, id)?;
         match &opened.content {
@@ -45,15 +48,16 @@ impl Tx<'_> {
             _ => {}
         }
         let (conversation, record) = self.admit(arrival, opened)?;
+        let row = conversation.map(|_| self.row_for(arrival, &record)).transpose()?;
         if let Some(conversation) = &conversation {
-            self.withdraw_later_copy(conversation, &record)?;
+            self.outrank_later_copy(conversation, &record)?;
         }
         let conversation = self.unless_repeat(conversation, &record)?;
         let overtaken = !arrival.repeated && self.count_sequence(&record)?;
-        let Some(conversation) = conversation else {
+        let Some((conversation, row)) = conversation.zip(row) else {
             return Ok(self.db.seen().add(&name(&mailbox, id), None)?);
         };
-        let row = self.add_received(arrival, &conversation, &record, false)?;
+        self.add_received(arrival, row, &conversation, &record, false)?;
         if overtaken {
             self.show_where_written(row, &conversation, &record)?;
         }
@@ -61,16 +65,17 @@ impl Tx<'_> {
     }
 
     /// Shows a head that is ahead of the cursor, if it is a new one for a person to read. All else waits.
-    pub(crate) fn show_head(&self, arrival: &Arrival, opened: Opened) -> Result<()> {
+    pub(crate) fn show_head(&self, arrival: &Arrival, row: Row, opened: Opened) -> Result<()> {
         if !matches!(opened.content, Content::Chat { .. })
             || !self.first_sight(&arrival.mailbox, arrival.id)?
+            || !self.db.ahead().is_free(row)?
         {
             return Ok(());
         }
         let digest = opened.content.digest();
         let (conversation, record) = self.admit(arrival, opened)?;
         let Some(conversation) = self.unless_repeat(conversation, &record)? else { return Ok(()) };
-        let row = self.add_received(arrival, &conversation, &record, true)?;
+        self.add_received(arrival, row, &conversation, &record, true)?;
         Ok(self.db.ahead().mark_early(row, &arrival.mailbox, &digest)?)
     }
 
@@ -95,32 +100,45 @@ impl Tx<'_> {
         Ok(conversation.filter(|_| !is_repeat))
     }
 
-    /// Of two messages under one label, the first in the swarm's order stands, even if the other was shown early.
-    fn withdraw_later_copy(&self, conversation: &PublicKey, record: &Record) -> Result<()> {
+    /// Of two messages under one label, the first in the swarm's order is delivered. If the other was shown early, it
+    /// stays in its conversation, and no program is handed it.
+    fn outrank_later_copy(&self, conversation: &PublicKey, record: &Record) -> Result<()> {
         if let Some(label) = label_name(conversation, record)
             && let Some(row) = self.db.seen().row_of(&label)?
             && self.db.ahead().is_early(row)?
         {
-            self.delete(row)?;
+            self.db.seen().remove(&label)?;
+            if self.db.messages().get(row)?.is_some_and(|later| later.phase == Phase::UnderWay) {
+                self.db.messages().set_phase(row, Phase::Done)?;
+            }
         }
         Ok(())
     }
 
-    /// Frees the label of a message that goes before the cursor has passed it, since an earlier one may have it too.
-    pub(crate) fn forget_label(&self, conversation: &PublicKey, record: &Record) -> Result<()> {
-        Ok(label_name(conversation, record).map_or(Ok(()), |label| self.db.seen().remove(&label))?)
+    /// Cuts a received message that is being deleted loose from its row, so that no repair brings it back.
+    pub(crate) fn remember_deleted(&self, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
+        if !self.db.ahead().is_early(row)? {
+            return self.remember(conversation, record, None);
+        }
+        // It must not count as missing. Its label stays with its row, since an earlier message may yet claim that.
+        self.note_sequence(record)?;
+        Ok(self.db.seen().add(&name(&record.mailbox, record.id), None)?)
     }
 
     fn add_received(
         &self,
         arrival: &Arrival,
+        row: Row,
         conversation: &PublicKey,
         record: &Record,
         is_early: bool,
-    ) -> Result<Row> {
-        let reserved = self.db.ahead().row_for(&arrival.mailbox, arrival.number)?;
-        let (row, has_parts) =
-            (self.db.messages().add_at(reserved, conversation, record)?, stored::parts(record) > 0);
+    ) -> Result<()> {
+        let (time, has_parts) =
+            (self.time_for(arrival, row, conversation, record)?, stored::parts(record) > 0);
+        self.db.messages().add(row, time, conversation, record)?;
+        if !is_early {
+            self.db.mailboxes().pass_time(&arrival.mailbox, time)?;
+        }
         self.remember(conversation, record, Some(row))?;
         if (is_early || has_parts) && stored::head_shows_it(record) {
             self.emit(Event::Shown { row, mailbox: record.mailbox, id: record.id });
@@ -128,15 +146,16 @@ impl Tx<'_> {
         if has_parts {
             self.await_parts(row, record, arrival.number, arrival.expires_at)?;
         }
-        Ok(row)
+        Ok(())
     }
 
     /// Delivers a message that is whole, unless it must wait for the cursor.
     pub(crate) fn deliver(&self, row: Row, record: &Record, digest: [u8; 32]) -> Result<()> {
         let (mailbox, id) = (record.mailbox, record.id);
         if !self.db.ahead().is_early(row)? {
-            self.emit(Event::Delivered { row, mailbox, id, digest });
-            self.db.messages().deliver(row)?;
+            if self.db.messages().deliver(row)? {
+                self.emit(Event::Delivered { row, mailbox, id, digest });
+            }
         } else if !stored::head_shows_it(record) {
             self.emit(Event::Shown { row, mailbox, id });
         }
@@ -206,31 +225,10 @@ impl Tx<'_> {
     }
 
     /// Returns a message's number from its device, and the highest before it.
-    pub(crate) fn note_sequence(&self, record: &Record) -> Result<(u32, Option<u32>)> {
+    fn note_sequence(&self, record: &Record) -> Result<(u32, Option<u32>)> {
         // The sender chooses the number, so it is kept where arithmetic cannot overflow.
         let sequence = u32::try_from(record.sequence).unwrap_or(u32::MAX);
         Ok((sequence, self.db.seen().add_sequence(&record.from, &record.mailbox, record.device, sequence)?))
-    }
-
-    /// Shows a message before the first of those that overtook it.
-    pub(crate) fn show_where_written(
-        &self,
-        row: Row,
-        conversation: &PublicKey,
-        record: &Record,
-    ) -> Result<()> {
-        let source = |record: &Record| (record.from, record.mailbox, record.device);
-        let mut recent = match self.db.messages().before(conversation, Some(row), OVERTAKERS_MAX.into()) {
-            // A damaged neighbour must not stop the mailbox.
-            Err(swarmpost_store::Error::Damaged(_)) => return Ok(()),
-            recent => recent?,
-        };
-        recent.retain(|other| {
-            source(&other.record) == source(record) && other.record.sequence > record.sequence
-        });
-        let Some(first) = recent.last() else { return Ok(()) };
-        let places = u8::try_from(first.record.sequence - record.sequence).unwrap_or(OVERTAKERS_MAX);
-        Ok(self.db.messages().show_before(row, first.row, places)?)
     }
 }
 
@@ -246,6 +244,6 @@ fn label_name(conversation: &PublicKey, record: &Record) -> Option<[u8; 16]> {
     Some(short_hash(&conversation.0, &subject))
 }
 
-fn short_hash(key: &[u8; 32], subject: &[u8]) -> [u8; 16] {
+pub(crate) fn short_hash(key: &[u8; 32], subject: &[u8]) -> [u8; 16] {
     *blake3::keyed_hash(key, subject).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }

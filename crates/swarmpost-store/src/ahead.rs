@@ -1,26 +1,30 @@
-//! What has come before the cursor reached it: pages, and the messages that are shown from them.
+//! What has come before the cursor reached it: pages, the rows set aside for their items and for the gap before them,
+//! and the messages that are shown from them. Pages may be thrown away. The other two last until the cursor passes.
 
 use serde::{Serialize, de::DeserializeOwned};
 use swarmpost_base::{MailboxId, MessageId};
 
+use crate::display::Time;
 use crate::mailboxes::mailbox_id;
 use crate::{Result, Row, Transaction};
+
+/// More than a mailbox can hold. A longer gap begins with items that are gone.
+const ROWS_RESERVED_MAX: i64 = 1 << 22;
 
 /// See [`Transaction::ahead`].
 pub struct Ahead<'a>(pub(crate) &'a Transaction<'a>);
 
 impl Ahead<'_> {
-    /// Keeps the page that ends at number `through`, and sets rows aside for that many items up to there.
-    pub fn keep(&self, mailbox: &MailboxId, through: u64, rows: u32, page: &impl Serialize) -> Result<()> {
-        let last_row = self.0.messages().reserve(rows)?;
-        let values = (mailbox.as_bytes(), through as i64, rows, last_row, self.0.seal(page));
-        self.0.run("INSERT INTO pages_ahead VALUES (?, ?, ?, ?, ?)", values)
+    /// Keeps the page that ends at number `through`.
+    pub fn keep(&self, mailbox: &MailboxId, through: u64, page: &impl Serialize) -> Result<()> {
+        let values = (mailbox.as_bytes(), number(through), self.0.seal(page));
+        self.0.run("INSERT INTO pages_ahead VALUES (?, ?, ?)", values)
     }
 
-    /// A mailbox's first page.
-    pub fn first<T: DeserializeOwned>(&self, mailbox: &MailboxId) -> Result<Option<T>> {
-        let sql = "SELECT sealed FROM pages_ahead WHERE mailbox = ? ORDER BY through LIMIT 1";
-        self.0.unseal_first(sql, [mailbox.as_bytes()])
+    /// A mailbox's first page that ends after a number.
+    pub fn next<T: DeserializeOwned>(&self, mailbox: &MailboxId, after: u64) -> Result<Option<T>> {
+        let sql = "SELECT sealed FROM pages_ahead WHERE mailbox = ? AND through > ? ORDER BY through LIMIT 1";
+        self.0.unseal_first(sql, (mailbox.as_bytes(), number(after)))
     }
 
     /// Its last.
@@ -29,29 +33,82 @@ impl Ahead<'_> {
         self.0.unseal_first(sql, [mailbox.as_bytes()])
     }
 
-    /// Forgets its pages up to a number. Their messages stay.
+    /// Whether it has any.
+    pub fn has_pages(&self, mailbox: &MailboxId) -> Result<bool> {
+        self.0.value("SELECT EXISTS (SELECT 1 FROM pages_ahead WHERE mailbox = ?)", [mailbox.as_bytes()])
+    }
+
+    /// Forgets its pages up to a number. Their rows and messages stay.
     pub fn discard(&self, mailbox: &MailboxId, through: u64) -> Result<()> {
-        let through = i64::try_from(through).unwrap_or(i64::MAX);
-        self.0
-            .run("DELETE FROM pages_ahead WHERE mailbox = ? AND through <= ?", (mailbox.as_bytes(), through))
+        let sql = "DELETE FROM pages_ahead WHERE mailbox = ? AND through <= ?";
+        self.0.run(sql, (mailbox.as_bytes(), number(through)))
+    }
+
+    /// Sets a row aside for each item after `cursor` and up to `through` that has none. Returns the number of the last
+    /// that had one, or else `cursor`.
+    pub fn reserve(&self, mailbox: &MailboxId, cursor: u64, through: u64) -> Result<u64> {
+        let sql = "SELECT max(coalesce(max(through), 0), ?) FROM reserved WHERE mailbox = ?";
+        let had: i64 = self.0.value(sql, (number(cursor), mailbox.as_bytes()))?;
+        if let rows @ 1.. = (number(through) - had).min(ROWS_RESERVED_MAX) {
+            let last_row = self.0.messages().last_row()? + rows;
+            self.0.messages().use_rows_after(last_row)?;
+            let values = (mailbox.as_bytes(), number(through), rows, last_row);
+            self.0.run("INSERT INTO reserved VALUES (?, ?, ?, ?, 0)", values)?;
+        }
+        Ok(had as u64)
     }
 
     /// The row that is set aside for an item.
-    pub fn row_for(&self, mailbox: &MailboxId, number: u64) -> Result<Option<Row>> {
-        let sql = "SELECT iif(through - ?2 < rows, last_row - (through - ?2), NULL) FROM pages_ahead
+    pub fn row_for(&self, mailbox: &MailboxId, item: u64) -> Result<Option<Row>> {
+        let sql = "SELECT iif(through - ?2 < rows, last_row - (through - ?2), NULL) FROM reserved
                    WHERE mailbox = ?1 AND through >= ?2 ORDER BY through LIMIT 1";
-        Ok(self.0.column(sql, (mailbox.as_bytes(), number as i64))?.pop().flatten())
+        Ok(self.0.column(sql, (mailbox.as_bytes(), number(item)))?.pop().flatten())
     }
 
-    /// Notes that a message is shown, and waits for the cursor.
+    /// Gives up the rows of the items up to a number. Returns the first that is still set aside.
+    pub fn release(&self, mailbox: &MailboxId, through: u64) -> Result<Option<Row>> {
+        let values = (mailbox.as_bytes(), number(through));
+        self.0.run("DELETE FROM reserved WHERE mailbox = ? AND through <= ?", values)?;
+        let sql = "UPDATE reserved SET rows = min(rows, through - ?2)
+                   WHERE mailbox = ?1 AND through = (SELECT min(through) FROM reserved WHERE mailbox = ?1)
+                   RETURNING last_row - rows + 1";
+        Ok(self.0.column(sql, values)?.pop())
+    }
+
+    /// Notes that a mailbox has gone back, and forgets its pages.
+    pub fn doubt(&self, mailbox: &MailboxId) -> Result<()> {
+        self.discard(mailbox, u64::MAX)?;
+        self.0.run("UPDATE reserved SET doubted = 1 WHERE mailbox = ?", [mailbox.as_bytes()])
+    }
+
+    /// Whether it has rows set aside that were not doubted so.
+    pub fn is_trusted(&self, mailbox: &MailboxId) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM reserved WHERE mailbox = ? AND NOT doubted)";
+        self.0.value(sql, [mailbox.as_bytes()])
+    }
+
+    /// Whether any row or message waits for a mailbox's cursor.
+    pub fn is_awaited(&self, mailbox: &MailboxId) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM reserved WHERE mailbox = ?1)
+                       OR EXISTS (SELECT 1 FROM early WHERE mailbox = ?1)";
+        self.0.value(sql, [mailbox.as_bytes()])
+    }
+
+    /// Whether no message has or had a row that is set aside.
+    pub fn is_free(&self, row: Row) -> Result<bool> {
+        let sql = "SELECT NOT EXISTS (SELECT 1 FROM early WHERE row = ?1)
+                       AND NOT EXISTS (SELECT 1 FROM messages WHERE row = ?1)";
+        self.0.value(sql, [row])
+    }
+
+    /// Notes that a message is shown, and waits for the cursor. The note outlasts the message.
     pub fn mark_early(&self, row: Row, mailbox: &MailboxId, digest: &[u8; 32]) -> Result<()> {
         self.0.run("INSERT INTO early VALUES (?, ?, ?)", (row, mailbox.as_bytes(), self.0.seal(digest)))
     }
 
     /// Ends that wait, if there is one, and returns the message's digest.
     pub fn unmark(&self, row: Row) -> Result<Option<[u8; 32]>> {
-        let digest = self.0.unseal_first("SELECT sealed FROM early WHERE row = ?", [row])?;
-        self.0.run("DELETE FROM early WHERE row = ?", [row]).map(|()| digest)
+        self.0.unseal_first("DELETE FROM early WHERE row = ? RETURNING sealed", [row])
     }
 
     /// Whether a message waits for the cursor.
@@ -65,14 +122,36 @@ impl Ahead<'_> {
         Ok(self.0.column(sql, (id.0, mailbox.as_bytes()))?.pop())
     }
 
-    /// All of a mailbox's, in order.
-    pub fn early(&self, mailbox: &MailboxId) -> Result<Vec<Row>> {
-        self.0.column("SELECT row FROM early WHERE mailbox = ? ORDER BY row", [mailbox.as_bytes()])
+    /// A mailbox's, in order, that come before a row.
+    pub fn early(&self, mailbox: &MailboxId, before: Row) -> Result<Vec<Row>> {
+        let sql = "SELECT row FROM early WHERE mailbox = ? AND row < ? ORDER BY row";
+        self.0.column(sql, (mailbox.as_bytes(), before))
     }
 
-    /// The mailboxes that have some, and are no longer read.
+    /// The times of those on either side of a row.
+    pub fn times_around(&self, mailbox: &MailboxId, row: Row) -> Result<[Option<Time>; 2]> {
+        let time = |sql| {
+            let mut found = self.0.rows(sql, (mailbox.as_bytes(), row), |found| Ok(found.try_into()?))?;
+            Ok::<_, crate::Error>(found.pop().map(|(row, display)| Time::of(row, display)))
+        };
+        Ok([
+            time(
+                "SELECT row, display FROM early CROSS JOIN messages USING (row) WHERE mailbox = ? AND row < ? ORDER BY row DESC LIMIT 1",
+            )?,
+            time(
+                "SELECT row, display FROM early CROSS JOIN messages USING (row) WHERE mailbox = ? AND row > ? ORDER BY row LIMIT 1",
+            )?,
+        ])
+    }
+
+    /// The mailboxes whose cursor is awaited, and that are no longer read.
     pub fn stranded(&self) -> Result<Vec<MailboxId>> {
-        let sql = "SELECT DISTINCT mailbox FROM early WHERE mailbox NOT IN (SELECT mailbox FROM mailboxes WHERE reading)";
+        let sql = "SELECT mailbox FROM early UNION SELECT mailbox FROM reserved
+                   EXCEPT SELECT mailbox FROM mailboxes WHERE reading";
         Ok(self.0.column(sql, [])?.into_iter().map(mailbox_id).collect())
     }
+}
+
+fn number(number: u64) -> i64 {
+    i64::try_from(number).unwrap_or(i64::MAX)
 }

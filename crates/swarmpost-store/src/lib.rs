@@ -4,6 +4,7 @@
 //! knows of no path or lock. The types that it seals are its own, and change only with a migration.
 
 mod ahead;
+mod display;
 mod erasing;
 mod files;
 mod groups;
@@ -15,6 +16,7 @@ mod outbox;
 mod record;
 mod salvage;
 mod seen;
+mod sent;
 mod vault;
 
 use std::cell::RefCell;
@@ -26,14 +28,16 @@ use serde::{Serialize, de::DeserializeOwned};
 use swarmpost_base::Random;
 
 pub use ahead::Ahead;
+pub use display::{Display, Time};
 pub use files::{Download, Files};
 pub use groups::Groups;
 pub use mailboxes::{Keys, Left, Mailbox, Mailboxes, Place, Unopened};
-pub use messages::{Listed, Messages, Phase, Row};
+pub use messages::{Listed, Loss, Messages, Phase, Row};
 pub use outbox::{Outbox, Queued, REFUSED, Upload};
 pub use record::{Body, Parts, Record, SharedKeys, To};
 pub use salvage::{Cell, Counts};
 pub use seen::Seen;
+pub use sent::{Meaning, Sent};
 pub use vault::Vault;
 
 const STATEMENTS_CACHED: usize = 96;
@@ -151,6 +155,16 @@ impl Transaction<'_> {
     /// Messages in both directions.
     pub fn messages(&self) -> Messages<'_> {
         Messages(self)
+    }
+
+    /// The order in which they are displayed.
+    pub fn display(&self) -> Display<'_> {
+        Display(self)
+    }
+
+    /// The IDs that have been sent under.
+    pub fn sent(&self) -> Sent<'_> {
+        Sent(self)
     }
 
     /// What waits to be sent.

@@ -1,10 +1,12 @@
 //! The mailboxes that the device reads, how far it has read them, and the heads that it could not open.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
 
-use crate::{Error, Result, SharedKeys, Transaction};
+use crate::{Error, Result, Row, SharedKeys, Time, Transaction};
 
 /// The sealed column of `mailboxes`. The cursor is in here because a flipped bit in it would skip mail.
 #[derive(Serialize, Deserialize)]
@@ -114,7 +116,7 @@ pub struct Mailboxes<'a>(pub(crate) &'a Transaction<'a>);
 impl Mailboxes<'_> {
     /// Reads a mailbox from now on. If it was read before, it keeps what it had.
     pub fn start(&self, mailbox: &Mailbox) -> Result<()> {
-        let sql = "INSERT INTO mailboxes VALUES (?, 1, ?) ON CONFLICT DO UPDATE SET reading = 1";
+        let sql = "INSERT INTO mailboxes VALUES (?, 1, 0, ?) ON CONFLICT DO UPDATE SET reading = 1";
         self.0.run(sql, (mailbox.name.as_bytes(), self.0.seal(mailbox)))
     }
 
@@ -157,6 +159,17 @@ impl Mailboxes<'_> {
         )
     }
 
+    /// The time in the order of display of the last message that its cursor passed.
+    pub fn time(&self, name: &MailboxId) -> Result<Time> {
+        Ok(Time(self.0.value("SELECT time FROM mailboxes WHERE mailbox = ?", [name.as_bytes()])?))
+    }
+
+    /// Moves that on.
+    pub fn pass_time(&self, name: &MailboxId, time: Time) -> Result<()> {
+        self.0
+            .run("UPDATE mailboxes SET time = ?1 WHERE mailbox = ?2 AND time < ?1", (time.0, name.as_bytes()))
+    }
+
     /// Keeps a head, once, unless `most` are kept already. Returns whether it is kept.
     pub fn keep(&self, kept: &Unopened, most: u32) -> Result<bool> {
         let Unopened { mailbox, number, id, parts, expires_at, head } = kept;
@@ -195,7 +208,30 @@ impl Mailboxes<'_> {
         Ok(self.0.value::<Option<i64>>(sql, (name.as_bytes(), gone as i64))?.map(|number| number as u64))
     }
 
-    /// Forgets the numbers of those heads, which were of another history. Until met again, each lies past any cursor.
+    /// The message whose head has this number, if its parts are only in the swarm.
+    pub fn download_at(&self, name: &MailboxId, number: u64) -> Result<Option<Row>> {
+        let sql = "SELECT min(row) FROM downloads WHERE mailbox = ? AND number = ?";
+        self.0.value(sql, (name.as_bytes(), number as i64))
+    }
+
+    /// The messages whose parts are held back, and whose head's number is known to be within `numbers`.
+    pub fn held_within(&self, name: &MailboxId, numbers: RangeInclusive<u64>) -> Result<Vec<Row>> {
+        let [first, last] =
+            [numbers.start(), numbers.end()].map(|end| i64::try_from(*end).unwrap_or(i64::MAX));
+        let sql =
+            "SELECT row FROM downloads WHERE mailbox = ? AND NOT wanted AND number BETWEEN max(?, 1) AND ?";
+        self.0.column(sql, (name.as_bytes(), first, last))
+    }
+
+    /// The mailboxes being read that have such messages, each with when the first of them may expire.
+    pub fn holding(&self) -> Result<Vec<(MailboxId, WallTime)>> {
+        let sql = "SELECT mailbox, min(expires_at) FROM downloads JOIN mailboxes USING (mailbox)
+                   WHERE NOT wanted AND reading GROUP BY mailbox";
+        self.0
+            .rows(sql, [], |found| Ok((mailbox_id(found.get(0)?), WallTime(found.get::<_, i64>(1)? as u64))))
+    }
+
+    /// Forgets the numbers of the heads that lack their parts, which were of another history. Until met again, each lies past any cursor.
     pub fn forget_numbers(&self, name: &MailboxId) -> Result<()> {
         self.0.run("UPDATE downloads SET number = ? WHERE mailbox = ?", (i64::MAX, name.as_bytes()))?;
         self.0.run("UPDATE unopened SET number = ? WHERE mailbox = ?", (i64::MAX, name.as_bytes()))

@@ -7,16 +7,13 @@ use rusqlite::types::{Assign, FromSql, FromSqlResult, ToSql, ValueRef};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, PublicKey};
 
-use crate::{Record, Result, Transaction};
-
-/// How far apart neighbouring rows are in the order of display, which leaves room for messages that they overtook.
-pub(crate) const DISPLAY_STEP: i64 = 1 << 16;
+use crate::{Record, Result, Time, Transaction};
 
 /// The tables that say more about a message that is not in the outbox.
-pub(crate) const TABLES_BY_ROW: [&str; 8] =
-    ["seen", "parts", "scraps", "downloads", "budget", "unechoed", "noted", "early"];
+pub(crate) const TABLES_BY_ROW: [&str; 9] =
+    ["seen", "parts", "scraps", "downloads", "budget", "unechoed", "noted", "early", "lost"];
 
-/// Names a message on this device. Later messages of a mailbox have higher rows, and none is used twice.
+/// Names a message on this device, for good. Later messages of a mailbox have higher rows, and none is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Row(pub i64);
 
@@ -51,6 +48,23 @@ pub enum Phase {
     Failed = 3,
     /// Taken out of the outbox, and certainly not stored.
     Cancelled = 4,
+}
+
+/// Why a received message's parts cannot be had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// The swarm no longer has them, and has not said why.
+    Gone = 0,
+    /// They expired.
+    Expired = 1,
+    /// Another of the worker's devices dropped them.
+    Dropped = 2,
+    /// The swarm gave them up after a failure.
+    GivenUp = 3,
+    /// They are not what the head announced.
+    Wrong = 4,
+    /// This device's store was damaged.
+    Damaged = 5,
 }
 
 /// One row of the table.
@@ -97,10 +111,9 @@ impl Messages<'_> {
 
     /// The last `limit` messages of a conversation that are shown before a row, latest first.
     pub fn before(&self, conversation: &PublicKey, row: Option<Row>, limit: u32) -> Result<Vec<Listed>> {
-        let (display, row) =
-            row.map_or(Ok((i64::MAX, Row(0))), |row| self.display(row).map(|at| (at, row)))?;
+        let display = row.map_or(Ok(i64::MAX), |row| self.0.display().position_in(conversation, row))?;
         let filter = "conversation = ? AND (display, row) < (?, ?) ORDER BY display DESC, row DESC LIMIT ?";
-        self.list(filter, (conversation.0, display, row, limit))
+        self.list(filter, (conversation.0, display, row.unwrap_or(Row(0)), limit))
     }
 
     /// The first `limit` that are delivered and not yet handed to a program.
@@ -152,48 +165,13 @@ impl Messages<'_> {
         self.0.value(sql, [conversation.0])
     }
 
-    /// Stores a message under a new row, at the end of its conversation.
-    pub fn add(&self, conversation: &PublicKey, record: &Record) -> Result<Row> {
-        self.add_at(None, conversation, record)
+    /// The row after all that have been used or set aside.
+    pub fn next_row(&self) -> Result<Row> {
+        Ok(Row(self.last_row()? + 1))
     }
 
-    /// The same, but under a row that was `reserved`, if that is still free.
-    pub fn add_at(&self, reserved: Option<Row>, conversation: &PublicKey, record: &Record) -> Result<Row> {
-        let row = self.free_row(reserved)?;
-        self.insert(row, conversation, record).map(|()| row)
-    }
-
-    /// Gives a received message the row that [`Messages::add_at`] would, and returns it.
-    pub fn move_to(&self, row: Row, reserved: Option<Row>) -> Result<Row> {
-        if reserved == Some(row) {
-            return Ok(row);
-        }
-        let new = self.free_row(reserved)?;
-        self.use_rows_after(self.last_row()?.max(new.0))?;
-        self.0.run(
-            "UPDATE messages SET row = ?, display = ? WHERE row = ?",
-            (new, new.0 * DISPLAY_STEP, row),
-        )?;
-        for table in TABLES_BY_ROW {
-            self.0.run(&format!("UPDATE {table} SET row = ? WHERE row = ?"), (new, row))?;
-        }
-        Ok(new)
-    }
-
-    fn free_row(&self, reserved: Option<Row>) -> Result<Row> {
-        match reserved {
-            Some(row) if self.id(row)?.is_none() => Ok(row),
-            _ => Ok(Row(self.last_row()? + 1)),
-        }
-    }
-
-    /// Sets the next `count` rows aside, and returns the last of them.
-    pub(crate) fn reserve(&self, count: u32) -> Result<Row> {
-        let last = self.last_row()? + i64::from(count);
-        self.use_rows_after(last).map(|()| Row(last))
-    }
-
-    pub(crate) fn insert(&self, row: Row, conversation: &PublicKey, record: &Record) -> Result<()> {
+    /// Stores a message under a row that is free, to be displayed at `time`.
+    pub fn add(&self, row: Row, time: Time, conversation: &PublicKey, record: &Record) -> Result<()> {
         self.0.run(
             "INSERT INTO messages (row, conversation, outgoing, id, phase, display, unread, sealed, urgent)
              VALUES (?1, ?2, ?3, ?4, 0, ?5, NOT ?3, ?6, ?7)",
@@ -202,17 +180,11 @@ impl Messages<'_> {
                 conversation.0,
                 record.to.is_some(),
                 record.id.0,
-                row.0 * DISPLAY_STEP,
+                time.display(row),
                 self.0.seal(record),
                 record.is_urgent(),
             ),
         )
-    }
-
-    /// Shows a message `places` before `other`, and after whatever was stored before that one.
-    pub fn show_before(&self, row: Row, other: Row, places: u8) -> Result<()> {
-        let display = self.display(other)? - i64::from(places);
-        self.0.run("UPDATE messages SET display = ? WHERE row = ?", (display, row))
     }
 
     /// Replaces a message's record.
@@ -225,14 +197,40 @@ impl Messages<'_> {
         self.0.run("UPDATE messages SET phase = ?1, new = new AND ?1 = 1 WHERE row = ?2", (phase as u8, row))
     }
 
-    /// Makes a message done and new, and the last in the order of delivery, unless it is done already.
-    pub fn deliver(&self, row: Row) -> Result<()> {
+    /// Makes a message done and new, and the last in the order of delivery. Returns `false` if it was done already.
+    pub fn deliver(&self, row: Row) -> Result<bool> {
         let sql = "UPDATE tally SET count = count + 1 WHERE name = 'deliveries' RETURNING count";
         let delivery: i64 = self.0.value(sql, [])?;
-        self.0.run(
-            "UPDATE messages SET phase = 1, new = 1, delivery = ? WHERE row = ? AND phase != 1",
-            (delivery, row),
-        )
+        let sql = "UPDATE messages SET phase = 1, new = 1, delivery = ? WHERE row = ? AND phase != 1";
+        Ok(self.0.execute(sql, (delivery, row))? > 0)
+    }
+
+    /// Fails a received message, since its parts cannot be had.
+    pub fn lose(&self, row: Row, loss: Loss) -> Result<()> {
+        self.set_phase(row, Phase::Failed)?;
+        self.0.run("INSERT INTO lost VALUES (?1, ?2) ON CONFLICT DO UPDATE SET why = ?2", (row, loss as u8))
+    }
+
+    /// Why that was.
+    pub fn loss(&self, row: Row) -> Result<Loss> {
+        let why: Option<u8> = self.0.column("SELECT why FROM lost WHERE row = ?", [row])?.pop();
+        let known = [Loss::Expired, Loss::Dropped, Loss::GivenUp, Loss::Wrong, Loss::Damaged];
+        Ok(known.into_iter().find(|loss| Some(*loss as u8) == why).unwrap_or(Loss::Gone))
+    }
+
+    /// The first `limit` whose attachment is held or lost, and that a person has not been told so.
+    pub fn unnoted(&self, limit: u32) -> Result<Vec<Row>> {
+        let sql = "SELECT row FROM (
+                       SELECT row, 0 AS lost FROM downloads WHERE NOT wanted
+                       UNION ALL SELECT row, 1 FROM messages WHERE phase = 3 AND NOT outgoing
+                       EXCEPT SELECT row, lost FROM noted
+                   ) ORDER BY row LIMIT ?";
+        self.0.column(sql, [limit])
+    }
+
+    /// Notes that they have been.
+    pub fn note(&self, row: Row, is_lost: bool) -> Result<()> {
+        self.0.run("INSERT OR IGNORE INTO noted VALUES (?, ?)", (row, is_lost))
     }
 
     /// Notes that a program has been handed a message. Returns whether that is news.
@@ -240,17 +238,17 @@ impl Messages<'_> {
         Ok(self.0.execute("UPDATE messages SET new = 0 WHERE row = ? AND new", [row])? > 0)
     }
 
-    /// Notes that a person has seen a conversation as far as a message.
+    /// Notes that a person has seen a conversation as far as a message, in the order of display.
     pub fn mark_read(&self, conversation: &PublicKey, through: Row) -> Result<()> {
         let sql = "UPDATE messages INDEXED BY messages_unread SET unread = 0
-                   WHERE conversation = ? AND unread AND (row <= ? OR display <= ?)";
-        self.0.run(sql, (conversation.0, through, self.display(through)?))
+                   WHERE conversation = ? AND unread AND display <= ?";
+        self.0.run(sql, (conversation.0, self.0.display().position_in(conversation, through)?))
     }
 
     /// Removes a message's row.
     pub fn remove(&self, row: Row) -> Result<()> {
         self.0.run("DELETE FROM noted WHERE row = ?", [row])?;
-        self.0.run("DELETE FROM early WHERE row = ?", [row])?;
+        self.0.run("DELETE FROM lost WHERE row = ?", [row])?;
         self.0.run("DELETE FROM messages WHERE row = ?", [row])
     }
 
@@ -262,12 +260,6 @@ impl Messages<'_> {
     pub(crate) fn use_rows_after(&self, last: i64) -> Result<()> {
         self.0.run("DELETE FROM sqlite_sequence WHERE name = 'messages'", [])?;
         self.0.run("INSERT INTO sqlite_sequence VALUES ('messages', ?)", [last])
-    }
-
-    /// A row that has been deleted still names a place.
-    fn display(&self, row: Row) -> Result<i64> {
-        let stored = self.0.column("SELECT display FROM messages WHERE row = ?", [row])?.pop();
-        Ok(stored.unwrap_or(row.0.saturating_mul(DISPLAY_STEP)))
     }
 
     fn list(&self, filter: &str, params: impl Params) -> Result<Vec<Listed>> {

@@ -153,6 +153,11 @@ impl Outbox<'_> {
         self.0.run("INSERT OR IGNORE INTO uploads SELECT row, part, 0 FROM parts WHERE row = ?", [row])
     }
 
+    /// Has none of them wait, until the swarm says that it lacks some.
+    pub fn upload_none(&self, row: Row) -> Result<()> {
+        self.0.run("DELETE FROM uploads WHERE row = ?", [row])
+    }
+
     /// Notes that a part is being sent.
     pub fn try_part(&self, row: Row, index: u16) -> Result<()> {
         self.0.run("UPDATE uploads SET tried = 1 WHERE row = ? AND part = ?", (row, index))

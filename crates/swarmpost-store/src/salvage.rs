@@ -64,6 +64,7 @@ impl Transaction<'_> {
                 .map(|name| (name.to_string(), 0)),
         );
         self.skip_lost_numbers(&counts)?;
+        self.display().catch_up()?;
         self.restore_from_outbox()?;
         Ok(counts)
     }
@@ -97,6 +98,7 @@ impl Transaction<'_> {
         let sql = "SELECT coalesce(max(row), 0) FROM (
                        SELECT row FROM messages UNION ALL SELECT row FROM outbox
                        UNION ALL SELECT row FROM seen UNION ALL SELECT row FROM parts
+                       UNION ALL SELECT last_row FROM reserved UNION ALL SELECT row FROM echoes
                    )";
         self.messages().use_rows_after(self.value::<i64>(sql, [])? + lost)?;
         let found: i64 = self.value("SELECT coalesce(max(delivery), 0) FROM messages", [])?;
@@ -109,7 +111,12 @@ impl Transaction<'_> {
     fn restore_from_outbox(&self) -> Result<()> {
         let sql = "SELECT row, conversation, sealed FROM outbox WHERE row NOT IN (SELECT row FROM messages)";
         for (row, conversation, sealed) in self.rows(sql, [], |found| Ok(found.try_into()?))? {
-            self.messages().insert(row, &PublicKey(conversation), &self.unseal(sealed)?)?;
+            self.messages().add(
+                row,
+                self.display().clock()?,
+                &PublicKey(conversation),
+                &self.unseal(sealed)?,
+            )?;
         }
         self.run(
             "DELETE FROM outbox WHERE row NOT IN (SELECT row FROM messages WHERE outgoing AND phase = 0)",

@@ -20,28 +20,42 @@ CREATE TABLE settings (
 CREATE TABLE mailboxes (
     mailbox BLOB PRIMARY KEY,
     reading INTEGER NOT NULL,
+    -- The time at which the last message that its cursor passed is displayed.
+    time INTEGER NOT NULL DEFAULT 0,
+    -- Last, or a repair would take version 2's rows, which end with a number, for these.
     sealed BLOB NOT NULL,
-    sum AS (checksum('mailboxes', mailbox, reading, sealed)) STORED
+    sum AS (checksum('mailboxes', mailbox, reading, time, sealed)) STORED
 ) WITHOUT ROWID;
 
--- Pages beyond a cursor, as they came. Item `through` has `last_row`, and those before it count down, `rows` in all.
+-- Pages beyond a cursor, as they came. Each ends with item `through`.
 CREATE TABLE pages_ahead (
+    mailbox BLOB NOT NULL,
+    through INTEGER NOT NULL,
+    sealed BLOB NOT NULL,
+    sum AS (checksum('pages_ahead', mailbox, through, sealed)) STORED,
+    UNIQUE (mailbox, through)
+);
+
+-- Rows set aside for items beyond a cursor. Item `through` has `last_row`, and those before it count down, `rows` in all.
+CREATE TABLE reserved (
     mailbox BLOB NOT NULL,
     through INTEGER NOT NULL,
     rows INTEGER NOT NULL,
     last_row INTEGER NOT NULL,
-    sealed BLOB NOT NULL,
-    sum AS (checksum('pages_ahead', mailbox, through, rows, last_row, sealed)) STORED,
-    UNIQUE (mailbox, through)
-);
+    -- Set once the mailbox is known to have gone back, so that its loss is told only once.
+    doubted INTEGER NOT NULL,
+    sum AS (checksum('reserved', mailbox, through, rows, last_row, doubted)) STORED,
+    PRIMARY KEY (mailbox, through)
+) WITHOUT ROWID;
 
--- Messages that are shown, and that their mailbox's cursor has yet to pass. Each has its digest.
+-- Messages that have been shown, and that their mailbox's cursor has yet to pass. Each has its digest.
 CREATE TABLE early (
     row INTEGER PRIMARY KEY,
     mailbox BLOB NOT NULL,
     sealed BLOB NOT NULL,
     sum AS (checksum('early', row, mailbox, sealed)) STORED
 );
+CREATE INDEX early_by_mailbox ON early (mailbox);
 
 -- Heads that this release could not open, as they came.
 CREATE TABLE unopened (
@@ -87,7 +101,7 @@ CREATE TABLE messages (
     phase INTEGER NOT NULL,
     -- The order in which received messages became whole. A file comes after the text that overtook it.
     delivery INTEGER,
-    -- The order in a conversation. A message that was overtaken stands where it was written.
+    -- The order in a conversation, and of conversations. See `display.rs`.
     display INTEGER NOT NULL,
     -- Delivered, and not yet handed to a program.
     new INTEGER NOT NULL DEFAULT 0,
@@ -100,6 +114,7 @@ CREATE TABLE messages (
     )) STORED
 );
 CREATE INDEX messages_by_conversation ON messages (conversation, display);
+CREATE INDEX messages_sent ON messages (conversation, display) WHERE outgoing AND phase = 1;
 CREATE INDEX messages_by_delivery ON messages (delivery) WHERE delivery NOT NULL;
 CREATE INDEX messages_unread ON messages (conversation, display) WHERE unread;
 CREATE INDEX messages_urgent ON messages (conversation) WHERE unread AND urgent;
@@ -107,6 +122,32 @@ CREATE INDEX messages_by_id ON messages (id);
 CREATE INDEX messages_new ON messages (row) WHERE new;
 CREATE INDEX messages_failed ON messages (row) WHERE phase = 3 AND outgoing;
 CREATE INDEX messages_lost ON messages (row) WHERE phase = 3 AND NOT outgoing;
+
+-- The state of the clock that messages are displayed by.
+INSERT INTO tally VALUES ('clock', 0), ('clock wall', 0), ('run from', 0), ('run until', 0);
+
+-- Why the parts of a received message cannot be had. See `Loss`.
+CREATE TABLE lost (
+    row INTEGER PRIMARY KEY,
+    why INTEGER NOT NULL,
+    sum AS (checksum('lost', row, why)) STORED
+);
+
+-- What each ID stands for that was chosen, or whose message is deleted, under a hash of it and its conversation. Never pruned.
+CREATE TABLE sent (
+    name BLOB PRIMARY KEY,
+    sealed BLOB NOT NULL,
+    sum AS (checksum('sent', name, sealed)) STORED
+) WITHOUT ROWID;
+
+-- This device's posts that it has not met in their group's mailbox. They stay here if the message is deleted.
+CREATE TABLE echoes (
+    row INTEGER PRIMARY KEY,
+    conversation BLOB NOT NULL,
+    -- 0 not yet saved, 1 saved, 2 taken to have expired.
+    stage INTEGER NOT NULL,
+    sum AS (checksum('echoes', row, conversation, stage)) STORED
+);
 
 -- For each label of a message in parts, the ID that it was first given on this device.
 CREATE TABLE labels (

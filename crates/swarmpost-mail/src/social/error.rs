@@ -86,6 +86,12 @@ pub enum InputError {
     /// The recipient would keep the first and never see this one.
     #[error("that ID was used for a different message, #{0}; choose another")]
     IdReused(Row),
+    /// As [`InputError::IdReused`], where too little is left of the first message to name it or to match its parts.
+    #[error("that ID was used for a message that has been deleted; choose another")]
+    IdRetired,
+    /// A long caption travels with its file, so giving the file up would lose the text.
+    #[error("the text of #{0} comes with its file, which is not here yet; `swarmpost save {0}` fetches both")]
+    TextInFile(Row),
     /// As from a variable that was never set. Every message but the first would be discarded as a repeat.
     #[error("an ID cannot be empty")]
     EmptyId,

@@ -10,7 +10,7 @@ use swarmpost_envelope::Address;
 use super::contacts::About;
 
 use super::{InputError, Leaving, Membership};
-use crate::{Entry, Result, Row, State, Tx};
+use crate::{Entry, Loss, Result, Row, State, Tx};
 
 /// Counting further would make the list slow, and tell nobody anything.
 const UNREAD_MAX: u32 = 100;
@@ -134,6 +134,8 @@ pub struct File {
     pub done_bytes: u64,
     /// Whether it can be opened.
     pub state: FileState,
+    /// Why it is lost, if that is known.
+    pub reason: Option<&'static str>,
     /// When the swarm drops it, if it is waiting.
     pub expires_at: Option<WallTime>,
     /// Whether there is an [`Entry::preview`] of it.
@@ -184,19 +186,13 @@ pub fn parse_key(text: &str) -> Result<PublicKey> {
 impl Tx<'_> {
     /// Every contact and group, and the 1,000 other people who wrote or were written to last. The latest comes first.
     pub fn conversations(&self) -> Result<Vec<Conversation>> {
-        let sql = "SELECT key, sealed FROM conversations WHERE name NOT NULL
-                   UNION ALL SELECT * FROM (
-                       SELECT key, sealed FROM conversations WHERE name IS NULL
-                       ORDER BY (SELECT max(display) FROM messages WHERE conversation = key) DESC LIMIT ?
-                   )";
-        let mut all = self.rows(sql, [UNNAMED_MAX], |found| {
-            self.conversation(PublicKey(found.get(0)?), self.unseal(found.get(1)?)?)
-        })?;
-        all.retain(|one| one.name.is_some() || one.blocked || one.last.is_some());
-        all.sort_by_cached_key(|one| {
-            (Reverse(one.last.as_ref().map(|last| last.row)), one.name.as_deref().map(str::to_lowercase))
-        });
-        Ok(all)
+        let mut all = Vec::new();
+        for (key, about) in self.db.display().conversations(UNNAMED_MAX)? {
+            all.push((self.db.display().last(&key)?, self.conversation(key, about)?));
+        }
+        all.retain(|(_, one)| one.name.is_some() || one.blocked || one.last.is_some());
+        all.sort_by_cached_key(|(last, one)| (Reverse(*last), one.name.as_deref().map(str::to_lowercase)));
+        Ok(all.into_iter().map(|(_, one)| one).collect())
     }
 
     fn conversation(&self, key: PublicKey, about: About) -> Result<Conversation> {
@@ -225,7 +221,9 @@ impl Tx<'_> {
         let (long_text, has_file) = (entry.text_bytes > 0, entry.message.file_name.is_some());
         let mut line = self.line_of_head(entry)?;
         if long_text && line.file.as_ref().is_some_and(|file| file.state == FileState::Here) {
-            line.text = self.content(line.row)?.text;
+            if line.text.is_empty() {
+                line.text = self.content(line.row)?.text;
+            }
             line.file = line.file.filter(|_| has_file);
         }
         Ok(line)
@@ -296,6 +294,14 @@ impl File {
             bytes,
             done_bytes,
             state,
+            reason: entry.loss.map(|loss| match loss {
+                Loss::Gone => "it expired, or another of your devices dropped it",
+                Loss::Expired => "it expired",
+                Loss::Dropped => "another of your devices dropped it",
+                Loss::GivenUp => "its swarm gave it up after a failure",
+                Loss::Wrong => "it is not what its sender announced",
+                Loss::Damaged => "it was damaged on this device",
+            }),
             expires_at,
             preview: entry.preview.is_some(),
         })

@@ -33,7 +33,7 @@ use crate::{Draft, Result, Row, State, Tx};
 impl Tx<'_> {
     /// Queues a message for the person or group that [`Tx::resolve`] found.
     ///
-    /// A `label` fixes the message's ID, so that posting under it again changes nothing.
+    /// A `label` fixes the message's ID, so that its readers see it once however often it is posted.
     pub fn post(&self, conversation: &PublicKey, message: Message, label: Option<&str>) -> Result<Row> {
         self.post_packed(conversation, Packed::new(&message)?, label)
     }
@@ -109,7 +109,7 @@ pub(crate) fn admit(
     if let Content::Group(notice) = &opened.content {
         tx.groups().hear(mailbox, opened.from, notice)?;
     }
-    if opened.from == tx.identity().address() && tx.groups().echoed(&group, id)? {
+    if opened.from == tx.identity().address() && tx.echoed(&group, id)? {
         return Ok(None);
     }
     let blocked = tx.about(&opened.from.0)?.is_some_and(|about| about.blocked);

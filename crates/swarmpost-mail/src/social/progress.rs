@@ -3,7 +3,7 @@
 use serde::Serialize;
 use swarmpost_base::{WallTime, limits::PART_BYTES_MAX};
 
-use crate::{Entry, Result, Row, State, Tx};
+use crate::{Entry, Result, State, Tx};
 
 /// What a text message usually takes on the link. Only progress bars use it.
 const MESSAGE_BYTES_USUAL: u64 = 400;
@@ -96,20 +96,11 @@ impl Tx<'_> {
 
     /// The first `limit` messages that [`Tx::new_messages`] leaves out because their attachment is held or lost.
     pub fn unnoted_files(&self, limit: u32) -> Result<Vec<Entry>> {
-        let rows = self.column(
-            "SELECT row FROM (
-                 SELECT row, 0 AS lost FROM downloads WHERE NOT wanted
-                 UNION ALL SELECT row, 1 FROM messages WHERE phase = 3 AND NOT outgoing
-                 EXCEPT SELECT row, lost FROM noted
-             ) ORDER BY row LIMIT ?",
-            [limit],
-        )?;
-        rows.into_iter().map(|row| self.entry(Row(row))).collect()
+        self.db.messages().unnoted(limit)?.into_iter().map(|row| self.entry(row)).collect()
     }
 
     /// Takes a message out of [`Tx::unnoted_files`], until its attachment is lost.
     pub fn note_file(&self, entry: &Entry) -> Result<()> {
-        self.execute("INSERT OR IGNORE INTO noted VALUES (?, ?)", (entry.row.0, entry.state == State::Lost))
-            .map(drop)
+        Ok(self.db.messages().note(entry.row, entry.state == State::Lost)?)
     }
 }

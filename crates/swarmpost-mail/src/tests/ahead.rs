@@ -5,16 +5,16 @@ use std::ops::RangeInclusive;
 use super::*;
 
 impl Device {
-    fn texts(&self, sequences: RangeInclusive<u8>) -> Vec<Item> {
+    pub(super) fn texts(&self, sequences: RangeInclusive<u8>) -> Vec<Item> {
         sequences.map(|sequence| self.text(sequence)).collect()
     }
 
-    fn keep(&self, after: u64, items: Vec<Item>) -> bool {
+    pub(super) fn keep(&self, after: u64, items: Vec<Item>) -> bool {
         self.with(|tx| tx.incoming().keep_ahead(&self.mailbox(), &Page { after, items, ..Page::default() }))
     }
 
     /// Takes a page of the backlog, and those ahead that it reaches.
-    fn fill(&self, page: Page) {
+    pub(super) fn fill(&self, page: Page) {
         self.with(|tx| {
             let mut position = tx.incoming().take_page(&self.mailbox(), &page)?.map(|_| page.next());
             while let Some(after) = position {
@@ -24,11 +24,11 @@ impl Device {
         })
     }
 
-    fn thread(&self) -> Vec<Entry> {
+    pub(super) fn thread(&self) -> Vec<Entry> {
         self.with(|tx| tx.history(&peer().address().0, None, 100))
     }
 
-    fn thread_texts(&self) -> Vec<String> {
+    pub(super) fn thread_texts(&self) -> Vec<String> {
         self.thread().into_iter().map(|entry| entry.message.text).collect()
     }
 
@@ -96,7 +96,8 @@ fn show_the_second_under_a_label_first(is_deleted: bool) {
     }
     device.fill(Page { items: [labelled(1, "first"), device.texts(1..=1)].concat(), ..Page::default() });
     assert_eq!((device.shown(), device.cursor()), (["first", "1"].map(String::from).into(), 3));
-    assert_eq!(device.thread_texts(), device.shown());
+    // Programs get only the first. A person keeps what they were shown.
+    assert_eq!(device.thread_texts(), ["first", "1", "changed"][..if is_deleted { 2 } else { 3 }]);
 }
 
 #[test]
@@ -141,4 +142,80 @@ fn what_was_shown_is_delivered_when_its_mailbox_is_no_longer_read() {
     device.keep(2, device.texts(3..=4));
     device.with(|tx| tx.stop_reading(&device.mailbox()).and_then(|()| tx.incoming().deliver_stranded()));
     assert_eq!(device.shown(), ["3", "4"]);
+}
+
+impl Device {
+    fn rows(&self) -> Vec<(String, Row)> {
+        self.thread().into_iter().map(|entry| (entry.message.text, entry.row)).collect()
+    }
+
+    /// All of `texts` were delivered and are displayed in that order, in rising rows, and those in `early` kept theirs.
+    #[track_caller]
+    fn assert_order(&self, texts: impl IntoIterator<Item = u8>, early: &[(String, Row)]) {
+        let (texts, rows) = (Vec::from_iter(texts.into_iter().map(|text| text.to_string())), self.rows());
+        let delivered = self.with(|tx| tx.delivered_after(0, 100));
+        assert_eq!(Vec::from_iter(delivered.into_iter().map(|entry| entry.message.text)), texts);
+        assert_eq!((self.shown(), self.thread_texts()), (texts.clone(), texts));
+        assert!(early.iter().all(|shown| rows.contains(shown)), "{early:?} became {rows:?}");
+    }
+}
+
+#[test]
+fn a_process_that_stops_inside_a_page_held_ahead_moves_no_row() {
+    let device = Device::new();
+    assert!(device.keep(2, device.texts(3..=5)) && device.keep(5, device.texts(6..=7)));
+    let early = device.rows();
+    device.fill(Page { items: device.texts(1..=3), ..Page::default() });
+    device.with(|tx| tx.incoming().ahead(&device.mailbox()));
+    device.fill(Page { after: 3, items: device.texts(4..=5), ..Page::default() });
+    device.assert_order(1..=7, &early);
+}
+
+#[test]
+fn pages_may_come_in_any_order() {
+    let device = Device::new();
+    for (after, texts) in [(8, 9..=10), (4, 5..=6), (10, 11..=11), (6, 7..=8), (2, 3..=4)] {
+        assert!(device.keep(after, device.texts(texts)));
+    }
+    assert!(!device.keep(5, device.texts(6..=7)) && device.with(|tx| tx.summary()).waiting == 2);
+    let early = device.rows();
+    assert_eq!(early.len(), 9);
+    device.fill(Page { items: device.texts(1..=2), ..Page::default() });
+    device.assert_order(1..=11, &early);
+}
+
+#[test]
+fn what_was_shown_keeps_its_row_and_its_place_wherever_the_swarm_is_cut_back() {
+    for (kept, is_told) in (0..=7).flat_map(|kept| [(kept, true), (kept, false)]) {
+        let device = Device::new();
+        device.fill(Page { items: device.texts(1..=1), ..Page::default() });
+        device.keep(4, device.texts(5..=7));
+        let (early, cursor) =
+            (device.rows(), swarmpost_wire::mail::Cursor { number: 1, ..Default::default() });
+        // A process that reads in order is not told, while its cursor is good.
+        let is_told = is_told || kept == 0;
+        if is_told {
+            device.with(|tx| tx.incoming().diverged(&device.mailbox(), cursor));
+        }
+        let history = [device.texts(1..=kept), device.texts(8..=14)].concat();
+        for (after, item) in (0..).zip(history).skip(usize::from(!is_told)) {
+            let page = Page { after, items: vec![item], ..Page::default() };
+            device.with(|tx| tx.incoming().take_page(&device.mailbox(), &page));
+            device.with(|tx| tx.incoming().ahead(&device.mailbox()));
+        }
+        device.assert_order((1..=kept.clamp(1, 4)).chain(5..=14), &early);
+        assert_eq!(device.with(|tx| tx.summary()).losses, u64::from(is_told || kept < 7));
+    }
+}
+
+#[test]
+fn the_row_of_a_message_that_was_deleted_early_is_never_used_again() {
+    let device = Device::new();
+    device.keep(1, device.texts(2..=2));
+    let row = device.thread()[0].row;
+    device.with(|tx| {
+        tx.delete(row).and_then(|()| tx.incoming().diverged(&device.mailbox(), Default::default()))
+    });
+    device.receive(0, &[device.text(1), device.text(3)]);
+    assert!(device.shown() == ["1", "3"] && device.thread()[1].row > row);
 }

@@ -21,7 +21,7 @@ impl Device {
         (device, move |room| free.store(FREE_BYTES_MIN + room, Ordering::Relaxed))
     }
 
-    fn download(&self, row: Row, parts: &[Item]) {
+    pub(super) fn download(&self, row: Row, parts: &[Item]) {
         for (index, part) in (0..).zip(parts) {
             self.with(|tx| tx.downloading().store_part(row, index, Some(&part.body), false));
         }

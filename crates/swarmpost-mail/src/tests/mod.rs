@@ -1,10 +1,12 @@
 mod ahead;
+mod display;
 mod histories;
 mod keeping;
 mod packing;
+mod sent;
 mod social;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use bytes::Bytes;
 use rand::SeedableRng;
@@ -19,17 +21,18 @@ use crate::*;
 struct Device {
     store: Store,
     events: RefCell<Vec<Event>>,
+    wall: Cell<WallTime>,
 }
 
 impl Device {
     fn new() -> Self {
         let invite = TestNetwork::new(4, 1, 5, 1).invite;
         let store = Store::in_memory(Identity::from_seed([1; 32]), &invite, &mut Random::seed_from_u64(1));
-        Self { store: store.unwrap(), events: RefCell::default() }
+        Self { store: store.unwrap(), events: RefCell::default(), wall: Cell::default() }
     }
 
     fn with<T>(&self, work: impl FnOnce(&Tx) -> Result<T>) -> T {
-        let (value, changes) = self.store.write(WallTime(0), work).unwrap();
+        let (value, changes) = self.store.write(self.wall.get(), work).unwrap();
         self.events.borrow_mut().extend(changes.events);
         value
     }

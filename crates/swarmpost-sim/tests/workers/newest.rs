@@ -176,7 +176,7 @@ fn rough_homecoming(seed: u64) {
 }
 
 #[test]
-fn what_was_shown_from_a_history_that_a_restore_undid_is_delivered_after_all_that_survived() {
+fn what_was_shown_from_a_history_that_a_restore_undid_is_delivered_between_what_survived_and_what_is_new() {
     for seed in 80..84 {
         let mut world = world(seed, 8, 5);
         let (alice, bob) = (worker_on(&mut world, Profile::EDGE), writer(&mut world));
@@ -196,7 +196,9 @@ fn what_was_shown_from_a_history_that_a_restore_undid_is_delivered_after_all_tha
         await_outbox(&mut world, carol, 2 * MINUTE);
         world.set_online(alice, true);
         wait(&mut world, "everything", 3 * MINUTE, |world| delivered(world, alice).len() == 450);
-        assert_eq!(delivered(&world, alice), [&sent[..400], &later, &sent[400..]].concat());
+        let in_order = [sent, later].concat();
+        let by_row = world.look(alice, |tx| tx.new_messages(500)).into_iter().map(|entry| entry.id).collect();
+        assert_eq!([delivered(&world, alice), by_row], [in_order.clone(), in_order]);
         assert_eq!(world.look(alice, |tx| tx.summary()).losses, 1);
     }
 }

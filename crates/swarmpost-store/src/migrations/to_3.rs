@@ -6,8 +6,10 @@ use bytes::Bytes;
 use serde::Deserialize;
 use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
 
-use crate::messages::DISPLAY_STEP;
 use crate::{Body, Keys, Mailbox, Parts, Place, Record, Result, Row, SharedKeys, To, Transaction};
+
+/// How far apart version 3 put neighbouring rows in the order of display.
+const DISPLAY_STEP: i64 = 1 << 16;
 
 #[derive(Deserialize)]
 struct OldRecord {

@@ -10,5 +10,14 @@ pub(super) fn convert(tx: &Transaction) -> Result<()> {
         "UPDATE tally SET count = (SELECT count(*) FROM group_archives) WHERE name = 'group_archives'",
         [],
     )?;
-    Ok(())
+    rows_ahead(tx)
+}
+
+/// Version 3 kept the rows set aside with their pages, and displayed each message as if its row were its time.
+fn rows_ahead(tx: &Transaction) -> Result<()> {
+    tx.sql().execute_batch(
+        "INSERT INTO reserved SELECT mailbox, through, rows, last_row, 0 FROM old_pages_ahead;
+         UPDATE messages SET display = display + row * 256 WHERE row >= (SELECT min(row) FROM early)",
+    )?;
+    tx.display().catch_up()
 }

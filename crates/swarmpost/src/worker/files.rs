@@ -61,7 +61,8 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
             }
         }
         Some(file) if file.state != FileState::Here => {
-            bail!("the file is no longer available; ask for it again")
+            let why = file.reason.map(|why| format!(": {why}")).unwrap_or_default();
+            bail!("the file is no longer available{why}; ask for it again")
         }
         Some(file) => {
             let folder = save.downloads.unwrap_or_else(|| default_folder(session));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use swarmpost_client::{Client, Error, Receive, Row, State, Tx, social::Progress};
+use swarmpost_client::{Client, Dropped, Error, Receive, Row, State, Tx, social::Progress};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
@@ -158,12 +158,23 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
 
 pub async fn drop_fetched(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let client = session.online(Receive::Manual)?;
-    patience.run(&client, None, async { Ok(client.drop_fetched().await?) }).await?;
-    session.output.result(
-        "dropped",
-        &json!({}),
-        "The swarm has dropped what you had fetched. It is still on this device.",
-    )
+    let Dropped { kept, stopped_at } =
+        patience.run(&client, None, async { Ok(client.drop_fetched().await?) }).await?;
+    let left = count(kept, "message");
+    let text = match stopped_at {
+        Some(row) => format!(
+            "The drop stopped at #{row}, whose file is only in the swarm, and left {left} there. \
+             `swarmpost save {row}` or `swarmpost delete {row}`, and drop again."
+        ),
+        None if kept > 0 => format!(
+            "The drop left {left} in the swarm, behind mail that this device lacks. `swarmpost sync`, and drop again."
+        ),
+        None => {
+            "The swarm has dropped what you had fetched from your own mailbox. It is still on this device."
+                .into()
+        }
+    };
+    session.output.result("dropped", &json!({ "kept": kept, "stopped_at": stopped_at }), text)
 }
 
 /// Waits until `done` holds for the store.

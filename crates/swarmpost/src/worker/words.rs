@@ -22,7 +22,12 @@ pub fn message(line: &Line, path: Option<&str>) -> String {
         let place = match (file.state, path, file.expires_at) {
             (_, Some(path), _) => path.to_owned(),
             (FileState::Deleted, ..) => "deleted".to_owned(),
-            (FileState::Lost, ..) => "no longer available".to_owned(),
+            (FileState::Lost, ..) => {
+                format!(
+                    "no longer available{}",
+                    file.reason.map(|why| format!(": {why}")).unwrap_or_default()
+                )
+            }
             (FileState::Waiting, _, Some(at)) => {
                 format!("`swarmpost save {}` fetches it until {}", line.row, time(at))
             }

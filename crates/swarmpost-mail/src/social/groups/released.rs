@@ -3,7 +3,7 @@
 //! Nothing is written to those any more. They are read in order, and the admin's device then gives the group a record.
 
 use serde::Deserialize;
-use swarmpost_base::{MailboxId, MessageId, PublicKey, codec};
+use swarmpost_base::{MailboxId, PublicKey, codec};
 use swarmpost_envelope::{Address, Destination, GroupId, GroupKeys, MailboxKeys};
 use swarmpost_group::tracker::{Decisions, Standing, Tracker};
 use swarmpost_group::{Charter, Seat};
@@ -123,12 +123,6 @@ impl Groups<'_> {
     /// Whether a post was stored in a released mailbox, and may yet prove to lie beyond a `Close`.
     pub(crate) fn is_unechoed(self, row: Row) -> Result<bool> {
         self.0.value("SELECT EXISTS (SELECT 1 FROM unechoed WHERE row = ?)", [row.0])
-    }
-
-    /// Hears that one of this device's posts has been met in its mailbox. Returns whether it is this device's.
-    pub(crate) fn echoed(self, key: &PublicKey, id: MessageId) -> Result<bool> {
-        let Some(row) = self.0.find(key, id, true)? else { return Ok(false) };
-        self.0.execute("DELETE FROM unechoed WHERE row = ?", [row.0]).map(|_| true)
     }
 
     /// Posts whose echo may be what expired have been seen by others, and must not be sent again.

@@ -1,0 +1,105 @@
+//! An ID keeps its meaning, whatever becomes of its message.
+
+use super::*;
+
+impl Device {
+    fn post(&self, message: &Message) -> Result<Row> {
+        let posted =
+            self.store.write(WallTime(0), |tx| tx.post(&peer().address().0, message.clone(), Some("x")));
+        posted.map(|(row, _)| row)
+    }
+
+    /// Has the swarm acknowledge all that waits. Returns the IDs and bodies of the parts.
+    pub(super) fn save_all(&self) -> Vec<Item> {
+        let parts = self.with(|tx| {
+            let waiting = tx.outgoing().unsaved_parts(&peer().mailbox(), 100)?.into_iter();
+            waiting.filter_map(|part| tx.outgoing().part_parcel(part.place, part.index).transpose()).collect()
+        });
+        let save = |parcels: &Vec<Parcel>| {
+            self.with(|tx| parcels.iter().try_for_each(|parcel| tx.outgoing().mark_saved(parcel)))
+        };
+        save(&parts);
+        save(&self.ready());
+        parts.into_iter().map(|part| part.item).collect()
+    }
+}
+
+fn long_text() -> Message {
+    Message::text(data_encoding::HEXLOWER.encode(&swarmpost_base::testing::noise(1, 40_000)))
+}
+
+/// Pairs that differ, of which some are of one size.
+fn pairs() -> [(Message, Message); 5] {
+    let other_photo = Message { data: swarmpost_base::testing::noise(8, 70_000).into(), ..photo() };
+    [
+        (Message::text("10 doses"), Message::text("90 doses")),
+        (photo(), other_photo),
+        (photo(), Message::text("photo")),
+        (Message::text("photo"), photo()),
+        (long_text(), Message::text(long_text().text.to_uppercase())),
+    ]
+}
+
+#[test]
+fn a_different_message_is_refused_under_an_id_whatever_was_deleted() {
+    type Fate = fn(&Device, Row);
+    let fates: [Fate; 3] = [
+        |device, row| device.with(|tx| tx.cancel(row).and_then(|_| tx.delete(row))),
+        |device, _| device.with(|tx| tx.delete_conversation(&peer().address().0).map(drop)),
+        |device, row| {
+            device.save_all();
+            device.store.write(WallTime(0), |tx| tx.delete_file(row)).ok();
+        },
+    ];
+    for (fate, (first, second)) in fates.into_iter().flat_map(|fate| pairs().map(|pair| (fate, pair))) {
+        let device = Device::new();
+        let row = device.post(&first).unwrap();
+        fate(&device, row);
+        assert!(matches!(device.post(&second), Err(Error::Input(InputError::IdReused(used))) if used == row));
+    }
+}
+
+#[test]
+fn the_same_message_really_goes_again_as_it_went_and_is_never_called_refused() {
+    for (is_deleted, (message, _)) in
+        [false, true].into_iter().flat_map(|way| pairs().map(|pair| (way, pair)))
+    {
+        let device = Device::new();
+        let packed = swarmpost_envelope::Packed::with_compression(&message, false).unwrap();
+        let first = device.with(|tx| tx.post_packed(&peer().address().0, packed, Some("x")));
+        let (before, parts) = (device.with(|tx| tx.entry(first)), device.save_all());
+        if is_deleted {
+            device.with(|tx| tx.delete(first));
+        }
+        let again = device.post(&message).unwrap();
+        let (entry, heads) = (device.with(|tx| tx.entry(again)), device.ready());
+        assert_eq!((entry.id, entry.stamp, entry.state), (before.id, before.stamp, State::Unknown));
+        // The head goes first, since the swarm may still have the parts.
+        assert_eq!(heads.len(), 1);
+        device.with(|tx| tx.outgoing().upload_again(&heads[0]));
+        assert_eq!(device.save_all(), parts);
+        assert_eq!((device.state(again), again == first), (State::Saved, !is_deleted));
+    }
+}
+
+#[test]
+fn a_long_text_is_no_file_to_delete_and_programs_get_all_of_it() {
+    let device = Device::new();
+    let mut parts = device.letter(1, &long_text());
+    device.receive(0, &[parts.pop().unwrap()]);
+    device.download(Row(1), &parts);
+    assert!(matches!(device.refusal(|tx| tx.delete_file(Row(1))), Error::Input(InputError::NoFile(_))));
+    assert_eq!(device.shown(), [long_text().text]);
+    assert_eq!(device.with(|tx| tx.delivered_after(0, 9))[0].message.text, long_text().text);
+}
+
+#[test]
+fn a_file_is_not_deleted_while_its_long_caption_is_still_in_the_swarm() {
+    let device = Device::new();
+    let mut parts = device.letter(1, &Message { text: long_text().text, ..photo() });
+    device.receive(0, &[parts.pop().unwrap()]);
+    device.refusal(|tx| tx.delete_file(Row(1)));
+    device.download(Row(1), &parts);
+    device.with(|tx| tx.delete_file(Row(1)));
+    assert_eq!(device.with(|tx| tx.content(Row(1))), long_text());
+}
