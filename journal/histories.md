@@ -37,3 +37,33 @@ map alone, since a backup of it would hold a map that still names it.
 The other survivors are refilled whole, even if their logs are a prefix of the best. Keeping a prefix would save one copy in four, in a
 rare event, and needs a proof that holds across compaction, configurations and seats that are ahead of the log. They keep their old logs, so
 they need the room. Until the refill ends, the founder has the only copy in use.
+
+## A founder that is half filled, or damaged
+
+**Half filled.** A snapshot is made at the index that has expired in both lanes, by a ledger that is further on, so its expiry index for heads lies past
+it. That is harmless while the same log follows. A founder in mid-refill has the snapshot and not that log, and new mail took indexes that counted as expired:
+it lost its ID check, and went with the next expiry of parts. Capping the index at the snapshot's own would have let a resend be called saved when the snapshot had already counted it as gone.
+So the ledger caps it at the first entry whose term is later than the snapshot maker's, which every replay finds at the same place.
+
+My first test passed without the fix. A short retention writes four stamps a second, which used up the doomed indexes before the letter was sent.
+
+**Damaged.** One flipped bit in the founder stopped every copy. With one voter nothing is proposed, so it never expired either.
+
+| option | |
+|---|---|
+| read the whole log before founding | minutes more of outage for every loss, and no help against damage that comes during the refill |
+| **answer from logs that were set aside** | chosen: an index and a term name one entry in every history, so ordinary repair works |
+| cut the log at the damage | loses up to 14 days for one bit |
+| blank the entry unasked | a member that is away may hold it, and then two copies differ under one index and term |
+| **blank it in one more history, when the operator says** | chosen for when nobody has it: every other copy is set aside, and readers are told |
+
+A blank leaves a gap in a mailbox's numbers. A flag in the ledger would not survive a compaction between the blank and the next message, so gaps are
+allowed in any entry from before the history began, and an empty item stands in. The founder's index knows the old entry, so it is rebuilt.
+
+The status first spoke of damage only after ten seconds without a repair. The clumsy operator restarted the node every eight, and never heard of it.
+
+## Evictions
+
+An evicted leader sent the signed map to itself, left, and told nobody; with a second node down, nobody could sign it again. It now sends the map to all first.
+Evictions and revocations are answered only once every reporting node holds the version. I chose to refuse an eviction that leaves a majority of signers only on paper:
+a seized node alone can sign nothing, while a directory whose absent node never returns can never change again.
