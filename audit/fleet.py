@@ -87,6 +87,8 @@ class Fleet:
         # Relays with WORKER_IP in memory. Without one, the search for it would prove nothing.
         self.guards_seen = 0
         self.invite = root / "invite"
+        # The search for leaks needs all that a node can say.
+        self.log_level = "trace"
 
     def command(self, *words: object) -> subprocess.CompletedProcess[str]:
         line = [str(word) for word in (self.binary, *words)]
@@ -156,7 +158,7 @@ class Fleet:
                     stdout=log,
                     stderr=log,
                     start_new_session=True,  # A hang-up must not reach paused nodes.
-                    env={**os.environ, "RUST_LOG": "trace"},
+                    env={**os.environ, "RUST_LOG": self.log_level},
                 )
 
     def stop(self, nodes: list[Node], how: signal.Signals = signal.SIGKILL) -> None:
