@@ -153,8 +153,10 @@ impl Driver {
                 link.status();
             self.engine.handle(now.moment, id, Input::Status { rtt, silent_for, received_bytes, tcp });
         }
-        self.record_usage(now);
         let mut outputs = Vec::new();
+        self.engine.tick(now.moment, &mut outputs);
+        outputs.drain(..).for_each(|output| self.act(output));
+        self.record_usage(now);
         let next = self.engine.flush(now, &mut outputs);
         outputs.into_iter().for_each(|output| self.act(output));
         if !self.online {
@@ -169,11 +171,17 @@ impl Driver {
 
     fn act(&mut self, output: Output) {
         match output {
-            Output::Dial { link, target, hello, twice } => {
+            Output::Dial { link, target, hello, twice, tcp } => {
+                if tcp {
+                    self.dialer.expect_tcp();
+                }
                 self.links.insert(
                     link,
                     self.dialer.dial_with(link, target, hello, twice, self.link_events.clone()),
                 );
+            }
+            Output::Knock { link, target, tcp } => {
+                self.dialer.knock(link, target, tcp, self.link_events.clone())
             }
             Output::Probe { link } => self.links.get(&link).into_iter().for_each(GuardLink::probe),
             Output::Open { link, stream, onion } => {

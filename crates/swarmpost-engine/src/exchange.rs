@@ -83,10 +83,10 @@ impl Exchange {
         let failure = match report.news {
             News::Spare => return Ok(None),
             News::Reply { reply: Reply::Declined(refusal), .. } => Failure::Declined(refusal),
-            News::Reply { reply, .. } => match take(reply)? {
-                Heard::Wrong => Failure::Unsettled,
-                heard => {
-                    network.succeed(&mut self.retry);
+            News::Reply { reply, .. } => match (mail_bytes(&reply), take(reply)?) {
+                (_, Heard::Wrong) => Failure::Unsettled,
+                (bytes, heard) => {
+                    network.succeed(&mut self.retry, bytes);
                     if matches!(heard, Heard::Last) {
                         self.close(network);
                     }
@@ -99,6 +99,17 @@ impl Exchange {
         };
         self.close(network);
         network.fail(now, &mut self.retry, &failure, report.hops);
+        if failure == Failure::Silence && report.is_read {
+            network.note_late_read(now, &self.retry);
+        }
         Ok(Some(failure))
+    }
+}
+
+fn mail_bytes(reply: &Reply) -> usize {
+    match reply {
+        Reply::Page(page) => page.items.iter().map(|item| item.body.len()).sum(),
+        Reply::Part { body: Some(body), .. } => body.len(),
+        _ => 0,
     }
 }

@@ -1,27 +1,31 @@
 //! All of a worker's protocol logic, with no socket, clock or randomness of its own.
 //!
 //! Feed an [`Engine`] each [`Input`], then call [`Engine::flush`] and carry out its [`Output`]s. Call it again after any
-//! other method, and at the moment that it returns. One flush is one transaction, and nothing leaves before it commits.
+//! other method, and at the moment that it returns. No onion leaves before the transaction that made it commits, and a
+//! flush with nothing but links to see to opens none.
 
+mod budget;
+mod context;
+mod detector;
+mod dialler;
 mod discretion;
-mod doubt;
 mod downloads;
 mod dropper;
 mod exchange;
 mod guards;
 mod keeper;
-mod line;
 mod link;
-mod links;
 mod map_cache;
 mod network;
 mod paths;
-mod race;
 mod reader;
 mod reading;
 mod requests;
 mod retry;
 mod sender;
+mod slot;
+mod slots;
+mod timing;
 
 use std::time::Duration;
 
@@ -36,13 +40,16 @@ pub use map_cache::MapMemo;
 use network::Network;
 use reader::Reader;
 use requests::Owner;
+use retry::Relief;
 use sender::Sender;
+use timing::{REST, TRY_GAP_MAX};
 
 use swarmpost_mail::Changes;
 use swarmpost_mail::{Error, Event, Result, Store, Tx};
 
-/// How long to leave a store alone after it has failed.
-const TROUBLE_WAIT: Duration = Duration::from_secs(2);
+/// The setting that is written, and emptied again, to learn whether a store that has failed has room.
+const ROOM: &str = "room";
+const ROOM_BYTES_MAX: usize = 1 << 20;
 
 /// Something that happened on a link.
 #[derive(Clone, Debug)]
@@ -58,7 +65,7 @@ pub enum Input {
     Delivered(StreamId),
     /// A frame on an onion's stream.
     Down(StreamId, Down),
-    /// The guard has answered an [`Output::Probe`].
+    /// The guard has answered an [`Output::Probe`], or a relay an [`Output::Knock`].
     Echo,
     /// What the transport knows. Give it before each flush if there is any; without it, the engine probes more often.
     Status {
@@ -88,6 +95,17 @@ pub enum Output {
         hello: Hello,
         /// Whether the handshake is worth sending twice.
         twice: bool,
+        /// Whether UDP is known to be blocked, so that TCP need not wait for it.
+        tcp: bool,
+    },
+    /// Asks a relay for an [`Input::Echo`], with one small packet and no link. Nothing follows if it is silent.
+    Knock {
+        /// The name under which the answer comes.
+        link: LinkId,
+        /// The relay.
+        target: Target,
+        /// Whether to knock by TCP, and not by UDP.
+        tcp: bool,
     },
     /// Sends an onion on a new stream.
     Open {
@@ -164,7 +182,12 @@ pub struct Engine {
     store: Store,
     work: Work,
     events: Vec<Event>,
+    /// How the store last failed, and when to try it again.
     trouble: Option<(Moment, Error)>,
+    /// Until when nothing at all is written, after that.
+    rest_until: Moment,
+    /// When the work next needs the store, unless something stirs it before.
+    work_at: Moment,
     revision: u64,
 }
 
@@ -176,8 +199,8 @@ struct Work {
     dropper: Dropper,
     keeper: Keeper,
     transfers: bool,
-    /// The read and send links at the last run.
-    links: [Option<LinkId>; 2],
+    /// After a failed commit, nothing is fetched until the store has shown room for so many bytes.
+    room_needed: Option<usize>,
 }
 
 impl Engine {
@@ -201,9 +224,17 @@ impl Engine {
             dropper: Dropper::default(),
             keeper: Keeper::default(),
             transfers: true,
-            links: [None; 2],
+            room_needed: None,
         };
-        Ok(Self { store, work, events: Vec::new(), trouble: None, revision: 0 })
+        Ok(Self {
+            store,
+            work,
+            events: Vec::new(),
+            trouble: None,
+            rest_until: Moment::default(),
+            work_at: Moment::default(),
+            revision: 0,
+        })
     }
 
     /// Ends the engine as a crash would, and leaves what it had committed.
@@ -229,18 +260,18 @@ impl Engine {
 
     /// Connects, or hangs up.
     pub fn set_online(&mut self, now: Moment, online: bool) {
-        self.work.network.set_online(now, online);
+        self.stir().network.set_online(now, online);
     }
 
     /// Chooses when to fetch.
     pub fn set_receive(&mut self, receive: Receive) {
-        self.work.network.set_staying(receive != Receive::Manual);
+        self.stir().network.set_staying(receive != Receive::Manual);
         self.work.reader.set_receive(&mut self.work.network, receive);
     }
 
     /// Reads every mailbox to its end, with requests made from now on. See [`Engine::is_fetched`].
     pub fn fetch(&mut self, now: Moment) {
-        self.work.network.hurry();
+        self.stir().network.hurry();
         self.work.keeper.hurry();
         self.work.reader.fetch(now);
     }
@@ -261,7 +292,7 @@ impl Engine {
 
     /// Drops from the device's own mailbox what it has fetched. See [`Engine::is_dropped`].
     pub fn drop_fetched(&mut self) {
-        self.work.network.hurry();
+        self.stir().network.hurry();
         self.work.dropper.request();
     }
 
@@ -280,9 +311,13 @@ impl Engine {
         }
     }
 
-    /// The read link, or else the send link, once a guard has let this worker in and there is a map.
+    /// The read link, or else the send link, once a guard has let this worker in and there is a map. There is none while
+    /// no relay answers.
     pub fn link(&self) -> Option<LinkReport> {
-        Duty::GUARDS.into_iter().find_map(|duty| self.link_for(duty))
+        Duty::GUARDS
+            .into_iter()
+            .find_map(|duty| self.link_for(duty))
+            .filter(|_| !self.work.network.is_cut_off())
     }
 
     /// One of the two links.
@@ -312,6 +347,7 @@ impl Engine {
 
     /// Whether this engine sends the outbox and downloads attachments. It may be turned off only while offline.
     pub fn set_transfers(&mut self, transfers: bool) {
+        self.stir();
         (self.work.transfers, self.work.sender, self.work.downloads) =
             (transfers, Sender::new(), Downloads::new());
     }
@@ -336,34 +372,65 @@ impl Engine {
 
     /// Takes one input. The work that it calls for waits for [`Engine::flush`].
     pub fn handle(&mut self, now: Moment, link: LinkId, input: Input) {
+        if !matches!(input, Input::Status { .. } | Input::Echo) {
+            self.stir();
+        }
         self.work.network.handle(now, link, input);
+    }
+
+    /// Does what is due on the links, which needs no store. Call it before a flush, so that no probe waits for a disk.
+    pub fn tick(&mut self, now: Moment, out: &mut Vec<Output>) {
+        self.work.network.tick(now);
+        self.work.network.take_outputs(out);
     }
 
     /// Does all that is due, and returns when there will be more.
     pub fn flush(&mut self, now: Now, out: &mut Vec<Output>) -> Option<Moment> {
-        if self.trouble.as_ref().is_none_or(|(until, _)| now.moment >= *until) {
-            match self.work_through(now, out) {
-                Ok(()) => self.trouble = None,
-                Err(error) => {
-                    // Nothing of the failed transaction may leave, and all that is in memory may be ahead of the store.
-                    self.work.forget(now.moment);
-                    self.events.push(Event::Trouble(error.to_string()));
-                    self.trouble = Some((now.moment + TROUBLE_WAIT, error));
-                    self.revision += 1;
-                }
-            }
+        self.tick(now.moment, out);
+        if self.trouble.as_ref().is_some_and(|(at, _)| *at <= now.moment) {
+            self.try_room(now);
         }
-        self.work.network.take_outputs(out);
+        if now.moment >= self.rest_until && (now.moment >= self.work_at || self.work.network.has_news()) {
+            match self.work_through(now, out) {
+                Ok(()) => self.work_at = self.work.next_timer(now.moment),
+                Err(error) => self.fail(now.moment, error),
+            }
+            self.tick(now.moment, out);
+        }
         out.extend(self.events.drain(..).map(Output::Event));
-        match self.trouble {
-            Some((until, _)) => Some(until),
-            None => self.work.next_timer(now.moment),
+        let work_at = if self.work.network.has_news() { now.moment } else { self.work_at };
+        let others = self.work.network.next_timer(now.moment).into_iter();
+        others.chain(self.trouble.as_ref().map(|(at, _)| *at)).chain([work_at.max(self.rest_until)]).min()
+    }
+
+    fn stir(&mut self) -> &mut Work {
+        self.work_at = Moment::default();
+        &mut self.work
+    }
+
+    /// Nothing of the failed transaction may leave, and all that is in memory may be ahead of the store.
+    fn fail(&mut self, now: Moment, error: Error) {
+        let (lost_bytes, paid_at) = self.stir().forget(now);
+        self.work.room_needed = self.work.room_needed.max(Some((2 * lost_bytes).min(ROOM_BYTES_MAX)));
+        self.rest_until = paid_at.max(now + REST);
+        self.events.push(Event::Trouble(error.to_string()));
+        self.trouble = Some((self.rest_until, error));
+        self.revision += 1;
+    }
+
+    /// A write of its own costs the link nothing, where fetching the same mail again would.
+    fn try_room(&mut self, now: Now) {
+        let mut sizes = self.work.room_needed.into_iter().chain([0]);
+        match sizes.try_for_each(|bytes| self.write(now.wall, |tx| tx.set_setting(ROOM, &vec![0u8; bytes]))) {
+            Ok(()) => (self.trouble, self.work.room_needed, self.revision) = (None, None, self.revision + 1),
+            Err(error) => self.trouble = Some((now.moment + REST, error)),
         }
     }
 
     fn work_through(&mut self, now: Now, out: &mut Vec<Output>) -> Result<()> {
         loop {
             let ((), changes) = self.store.write(now.wall, |tx| self.work.run(tx, now.moment))?;
+            self.work.network.note_commit();
             self.work.network.take_outputs(out);
             let again = changes.mailboxes
                 || changes.downloads
@@ -378,6 +445,7 @@ impl Engine {
     }
 
     fn take_changes(&mut self, changes: Changes) {
+        self.stir();
         self.events.extend(changes.events);
         changes.outbox.into_iter().for_each(|mailbox| self.work.sender.wake(mailbox));
         if changes.groups {
@@ -392,8 +460,9 @@ impl Engine {
 
 impl Work {
     fn run(&mut self, tx: &Tx, now: Moment) -> Result<()> {
-        let Self { network, reader, sender, downloads, dropper, keeper, transfers, links } = self;
-        network.advance(tx, now, *transfers)?;
+        let Self { network, reader, sender, downloads, dropper, keeper, transfers, room_needed } = self;
+        network.load_needs(tx, now, *transfers)?;
+        network.save(tx)?;
         while let Some((owner, report)) = network.next_report() {
             match owner {
                 Owner::Sender(job) => sender.hear(tx, network, now, job, report)?,
@@ -403,32 +472,37 @@ impl Work {
                 Owner::Dropper => dropper.hear(tx, network, now, report)?,
             }
         }
-        if std::mem::replace(links, [network.link(), network.send_link()]) != *links {
+        let relief = network.take_relief();
+        if relief != Relief::default() {
             let retries =
                 reader.retries().chain(sender.retries()).chain(downloads.retries()).chain(keeper.retries());
-            retries.for_each(|retry| retry.on_new_link(now));
+            retries.for_each(|retry| retry.on_relief(now, &relief));
         }
         // In this order, so that the small requests that start a download are ahead of any upload.
-        if reader.advance(tx, network, now, *transfers)? {
+        let may_fetch = room_needed.is_none();
+        if may_fetch && reader.advance(tx, network, now, *transfers)? {
             downloads.give_way(network);
         }
         dropper.advance(tx, network, now)?;
         if *transfers {
-            downloads.advance(tx, network, now)?;
+            if may_fetch {
+                downloads.advance(tx, network, now)?;
+            }
             sender.advance(tx, network, reader, now)?;
         }
         keeper.advance(tx, network, now, sender.is_sending_heads())
     }
 
-    fn forget(&mut self, now: Moment) {
-        self.network.forget_requests();
+    fn forget(&mut self, now: Moment) -> (usize, Moment) {
         self.reader.forget(now);
         self.dropper.forget();
         self.keeper.forget();
         (self.sender, self.downloads) = (Sender::new(), Downloads::new());
+        self.network.forget_requests(now)
     }
 
-    fn next_timer(&self, now: Moment) -> Option<Moment> {
+    /// Some work falls due by the calendar, so there is always a next time.
+    fn next_timer(&self, now: Moment) -> Moment {
         // A job that is due but has no link, or no room, goes when an input brings one.
         let jobs = self
             .sender
@@ -437,7 +511,7 @@ impl Work {
             .chain(self.dropper.timer())
             .chain(self.keeper.timers())
             .filter(|&at| at > now);
-        let reads = self.reader.timers(&self.network).map(|at| at.max(now));
-        jobs.chain(reads).chain(self.network.next_timer()).min()
+        let reads = self.reader.timers(&self.network).filter(|_| self.room_needed.is_none());
+        jobs.chain(reads).fold(now + 10 * TRY_GAP_MAX, Moment::min).max(now)
     }
 }

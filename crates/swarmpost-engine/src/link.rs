@@ -3,21 +3,19 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use swarmpost_base::{Moment, NodeId, PublicKey};
+use swarmpost_base::{Moment, NodeId};
 use swarmpost_wire::link::{LinkId, TCP_BATCH_BYTES, pulse_missed_after};
 
-/// The least silence that is worth a probe, since busy guards and members also pause.
-const SILENCE_MIN: Duration = Duration::from_millis(500);
-/// What an answer may take beyond a round trip, if the guard alone is to give it.
-const ANSWER_SLACK: Duration = Duration::from_millis(50);
-/// The same, if it is to come from beyond the guard.
-const REPLY_SLACK: Duration = Duration::from_millis(700);
+use crate::budget::DIAL_BYTES;
+use crate::context::RelayKey;
+use crate::timing::{self, PATIENCE, PAUSE};
+
 /// Requests in a row whose loss chance does not explain.
 const LOSSES_BY_CHANCE: u32 = 3;
 /// More than acknowledgments and keep-alives amount to between two looks.
 const BUSY_BYTES: u64 = 1000;
-/// What each byte of a TCP batch is allowed, since no probe can pass it: the time of a 16 kbit/s link.
-const TCP_BYTE_TIME: Duration = Duration::from_micros(500);
+/// Bytes a second that a TCP batch is allowed, since no probe can pass it: those of a 16 kbit/s link.
+const TCP_RATE_MIN: f64 = 2000.0;
 
 /// What a link owes the worker.
 #[derive(Clone, Copy)]
@@ -40,18 +38,20 @@ impl Owed {
 }
 
 /// What is wrong with a link.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Trouble {
     /// It owes something, and nothing comes. The guard or the worker's own link may be why.
     Silent,
+    /// The same, but what it owes is the rest of a reply, which a later hop may be holding up.
+    Paused,
     /// The guard answers, but brings no reply, or has asked the worker to leave.
     Useless,
 }
 
 pub(crate) struct Link {
     pub id: LinkId,
-    /// `None` for whoever answers at the invite's name.
-    pub key: Option<PublicKey>,
+    pub key: RelayKey,
+    pub dialled_at: Moment,
     pub rtt: Duration,
     pub tcp: bool,
     /// Whether the relay itself has said anything, and not only its transport.
@@ -59,7 +59,7 @@ pub(crate) struct Link {
     pub is_welcome: bool,
     /// Whether it has ever brought a member's reply.
     pub has_answered: bool,
-    /// The relay has asked the worker to go elsewhere.
+    /// The relay has asked the worker to go elsewhere, or its stream has stopped.
     pub leaving: bool,
     pub heard_at: Moment,
     /// When the guard last showed that it hears the worker.
@@ -71,6 +71,8 @@ pub(crate) struct Link {
     pub busy_at: Moment,
     /// Unknown where the transport keeps no statistics.
     pub received_bytes: Option<u64>,
+    /// How many of them are accounted for: stored, or paid for as lost.
+    pub settled_bytes: u64,
     /// The middles that the guard has failed to reach since it last reached any.
     pub lost_middles: BTreeSet<NodeId>,
     /// Since when, and for how many onions, it has been losing middles.
@@ -80,10 +82,11 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub(crate) fn new(id: LinkId, key: Option<PublicKey>, now: Moment) -> Self {
+    pub(crate) fn new(id: LinkId, key: RelayKey, now: Moment) -> Self {
         Self {
             id,
             key,
+            dialled_at: now,
             rtt: Duration::ZERO,
             tcp: false,
             spoke: false,
@@ -96,18 +99,33 @@ impl Link {
             flowed_at: Moment::default(),
             busy_at: Moment::default(),
             received_bytes: None,
+            settled_bytes: 0,
             lost_middles: BTreeSet::new(),
             losing: None,
             ignoring: None,
         }
     }
 
+    /// The link that a dial has become.
+    pub(crate) fn come_up(self, now: Moment, rtt: Duration) -> Self {
+        Self { rtt, dialled_at: self.dialled_at, ..Self::new(self.id, self.key, now) }
+    }
+
+    /// What a link that has ended brought for nothing, beyond the price of its dial.
+    pub(crate) fn wasted_bytes(&self) -> usize {
+        let bytes = self.received_bytes.filter(|_| !self.has_answered).unwrap_or(0);
+        (bytes as usize).saturating_sub(DIAL_BYTES / 2)
+    }
+
     pub(crate) fn note_word(&mut self, now: Moment) {
         (self.spoke, self.heard_at, self.ignoring) = (true, now, None);
     }
 
-    /// A frame has come that a middle sealed, so the guard does reach the network.
-    pub(crate) fn note_middle_heard(&mut self) {
+    /// A frame of `bytes` has come that a middle sealed, so the guard does reach the network.
+    pub(crate) fn note_middle_heard(&mut self, now: Moment, bytes: usize) {
+        if bytes as u64 >= BUSY_BYTES {
+            self.flowed_at = now;
+        }
         self.losing = None;
         self.lost_middles.clear();
     }
@@ -130,6 +148,11 @@ impl Link {
         if *count < LOSSES_BY_CHANCE {
             (*at, *count) = (now, *count + 1);
         }
+    }
+
+    /// One read has timed out again and again, by several routes. Unless other data flows, the guard's stream has stopped.
+    pub(crate) fn note_stalled_read(&mut self, now: Moment, first_late_at: Moment) {
+        self.leaving |= self.dialled_at < first_late_at && self.flowed_at + PATIENCE < now;
     }
 
     pub(crate) fn note_status(&mut self, now: Moment, silent_for: Duration, received_bytes: u64) {
@@ -162,27 +185,35 @@ impl Link {
         self.troubles(owed).find(|(at, _)| *at <= now).map(|(_, trouble)| trouble)
     }
 
+    pub(crate) fn is_silent(&self, now: Moment, owed: Owed) -> bool {
+        self.troubles(owed).any(|(at, trouble)| at <= now && trouble != Trouble::Useless)
+    }
+
     /// When each trouble begins, unless the guard does better first.
     pub(crate) fn troubles(&self, owed: Owed) -> impl Iterator<Item = (Moment, Trouble)> {
-        let useless = self.useless_at(owed).map(|at| (at, Trouble::Useless));
-        useless.into_iter().chain(self.silent_at(owed).map(|at| (at, Trouble::Silent)))
+        let paused_at = owed.mid_stream.then(|| self.heard_at + (self.rtt / 2).max(PAUSE));
+        [
+            (self.useless_at(owed), Trouble::Useless),
+            (self.silent_at(owed), Trouble::Silent),
+            (paused_at, Trouble::Paused),
+        ]
+        .into_iter()
+        .filter_map(|(at, trouble)| Some((at?, trouble)))
     }
 
     fn silent_at(&self, owed: Owed) -> Option<Moment> {
-        let round_trip = self.rtt + ANSWER_SLACK;
-        let patience = round_trip.max(SILENCE_MIN);
+        let patience = timing::echo(self.rtt).max(PAUSE);
         let upload = owed.unsent.map(|(since, bytes)| {
             let batch = if self.tcp { bytes.min(TCP_BATCH_BYTES) } else { 0 };
-            since.max(self.heard_at) + patience + TCP_BYTE_TIME * batch as u32
+            since.max(self.heard_at) + patience + Duration::from_secs_f64(batch as f64 / TCP_RATE_MIN)
         });
-        let download = owed.mid_stream.then(|| self.heard_at + (self.rtt / 2).max(SILENCE_MIN));
         let welcome = (!self.spoke).then(|| self.heard_at + patience);
-        let pulse = self.pulse_missed_at(owed).map(|at| at + round_trip);
-        [upload, download, welcome, pulse].into_iter().flatten().min()
+        let pulse = self.pulse_missed_at(owed).map(|at| at + timing::echo(self.rtt));
+        [upload, welcome, pulse].into_iter().flatten().min()
     }
 
     fn useless_at(&self, owed: Owed) -> Option<Moment> {
-        let patience = 2 * self.rtt + REPLY_SLACK;
+        let patience = timing::reply(self.rtt);
         // A subscription that stays open shows that the guard still reaches some middle.
         let is_telling = |losses| !owed.following && (losses >= LOSSES_BY_CHANCE || owed.unsent.is_none());
         let losing = self.losing.filter(|&(_, losses)| is_telling(losses)).map(|(since, _)| since);

@@ -3,18 +3,21 @@
 use std::time::Duration;
 
 use swarmpost_base::limits::PART_BYTES_MAX;
-use swarmpost_base::{MailboxId, Moment, NodeId, Random, SigningKey};
+use swarmpost_base::{MailboxId, Moment, NodeId, Random, SigningKey, codec};
 use swarmpost_map::{Duty, WorkerMap};
 use swarmpost_wire::link::{Down, LinkId, Notice, Obstacle, StreamId, TWICE_BYTES_MAX, duty_of};
 use swarmpost_wire::mail::{self, Refusal};
 
+use crate::budget::{Budget, REQUEST_BYTES};
+use crate::context::{Context, Memory, Stored, relay_of};
 use crate::discretion::Discretion;
 use crate::link::Owed;
-use crate::links::{Links, Memory, Stored, World, place, relay_of};
 use crate::map_cache::MapCache;
 use crate::paths::{Aim, Paths, Trip};
 use crate::requests::{Answered, Class, Owner, Report, Request, Requests};
-use crate::retry::{Budget, Failure, Retry};
+use crate::retry::{Failure, Relief, Retries, Retry};
+use crate::slots::{GuardSlots, place};
+use crate::timing::REST;
 use crate::{Input, LinkReport, Output, Settings};
 use swarmpost_mail::{Error, Event, Result, Tx};
 
@@ -22,6 +25,9 @@ const BATCH_BYTES_MIN: usize = 4 * 1024;
 const BATCH_BYTES_MAX: usize = 4 * PART_BYTES_MAX;
 /// A batch should reach the guard in about this long, which is what a cut link then repeats.
 const BATCH_TIME: Duration = Duration::from_secs(3);
+
+/// One read's silences in a row that its routes no longer explain.
+const SILENCES_OF_A_STALL: u32 = 3;
 
 /// A request to be made.
 pub(crate) struct Ask<'a> {
@@ -40,7 +46,7 @@ pub(crate) struct Ask<'a> {
 pub(crate) struct Network {
     pub invite_stale: bool,
     map_cache: MapCache,
-    links: Links,
+    slots: GuardSlots,
     memory: Memory,
     /// What the store has of `memory`, if that is known.
     stored: Option<Stored>,
@@ -51,13 +57,19 @@ pub(crate) struct Network {
     carriers: [Option<LinkId>; 2],
     /// Whether something other than the outbox has asked for the send link.
     is_send_waiting: bool,
+    /// Unknown from going online until the store has been read.
+    has_outbox: Option<bool>,
     streams_made: u64,
     budget: Budget,
+    retries: Retries,
+    /// Mail that has moved in the open transaction. It refills the budget once that commits.
+    moved_bytes: usize,
+    /// Whether a commit has failed since mail last moved.
+    is_store_failing: bool,
     random: Random,
     out: Vec<Output>,
     batch_bytes: usize,
     revision: u64,
-    now: Moment,
 }
 
 impl Network {
@@ -70,7 +82,7 @@ impl Network {
         Ok(Self {
             invite_stale: false,
             map_cache,
-            links: Links::new(),
+            slots: GuardSlots::new(),
             memory,
             stored,
             paths: Paths::default(),
@@ -78,28 +90,34 @@ impl Network {
             requests: Default::default(),
             carriers: [None; 2],
             is_send_waiting: false,
+            has_outbox: None,
             streams_made: 0,
             budget: Budget::default(),
+            retries: Retries::default(),
+            moved_bytes: 0,
+            is_store_failing: false,
             random,
             out: Vec::new(),
             batch_bytes: BATCH_BYTES_MAX / 2,
             revision: 0,
-            now: Moment::default(),
         })
     }
 
     /// Lets the links act, and then ends the requests on any that is no longer in use.
-    fn with_links(&mut self, now: Moment, act: impl FnOnce(&mut Links, &mut World)) {
-        let Self { links, map_cache, memory, random, out, .. } = self;
-        act(links, &mut World { now, map_cache, memory, random, out });
+    fn with_slots(&mut self, now: Moment, act: impl FnOnce(&mut GuardSlots, &mut Context)) {
+        let Self { slots, map_cache, memory, budget, random, out, .. } = self;
+        let was_cut_off = slots.is_cut_off;
+        act(slots, &mut Context { now, map_cache, memory, budget, random, out });
+        self.revision += u64::from(slots.is_cut_off != was_cut_off);
         for duty in Duty::GUARDS {
             let (link, requests) =
-                (self.links.link(duty).map(|link| link.id), &mut self.requests[place(duty)]);
+                (self.slots.link(duty).map(|link| link.id), &mut self.requests[place(duty)]);
             if std::mem::replace(&mut self.carriers[place(duty)], link) != link {
                 if requests.unsent_requests().any(|request| 2 * request.bytes >= self.batch_bytes) {
                     self.batch_bytes = (self.batch_bytes / 2).max(BATCH_BYTES_MIN);
                 }
                 requests.on_link_lost();
+                self.retries.relief.has_way = true;
                 if duty == Duty::Read {
                     self.discretion.expect_read();
                 }
@@ -109,39 +127,40 @@ impl Network {
     }
 
     pub(crate) fn set_online(&mut self, now: Moment, online: bool) {
-        self.with_links(now, |links, world| links.set_online(world, online));
-        self.links.hurry();
+        self.with_slots(now, |slots, cx| slots.set_online(cx, online));
+        self.slots.hurry();
+        self.has_outbox = None;
     }
 
     /// Says whether the worker reads by itself for as long as it is online.
     pub(crate) fn set_staying(&mut self, is_staying: bool) {
-        (self.links.is_staying, self.links.is_reading) = (is_staying, is_staying);
+        (self.slots.is_staying, self.slots.is_reading) = (is_staying, is_staying);
     }
 
     /// A person is waiting for a read.
     pub(crate) fn hurry(&mut self) {
-        self.links.is_reading = true;
+        self.slots.is_reading = true;
         self.discretion.expect_read();
-        self.links.hurry();
+        self.slots.hurry();
     }
 
     pub(crate) fn handle(&mut self, now: Moment, id: LinkId, input: Input) {
         let duty = Duty::GUARDS.into_iter().find(|&duty| self.carriers[place(duty)] == Some(id));
         match (input, duty) {
-            (Input::Up { rtt }, _) => self.with_links(now, |links, world| links.on_up(world, id, rtt)),
+            (Input::Up { rtt }, _) => self.with_slots(now, |slots, cx| slots.on_up(cx, id, rtt)),
             (Input::Closed(obstacle), _) => {
-                self.with_links(now, |links, world| links.on_closed(world, id, obstacle))
+                self.with_slots(now, |slots, cx| slots.on_closed(cx, id, obstacle))
             }
-            (Input::Echo, _) => self.links.on_echo(now, id),
+            (Input::Echo, _) => self.slots.on_echo(now, id),
             (Input::Notice(notice), _) => {
                 self.revision += 1;
-                self.with_links(now, |links, world| links.on_notice(world, id, &notice));
+                self.with_slots(now, |slots, cx| slots.on_notice(cx, id, &notice));
                 if let Notice::Map(update) = notice {
                     self.update_map(now, id, &update);
                 }
             }
             (Input::Status { rtt, silent_for, received_bytes, tcp }, _) => {
-                let Some(link) = self.links.find(id) else { return };
+                let Some(link) = self.slots.find(id) else { return };
                 (link.rtt, link.tcp) = (rtt.unwrap_or(link.rtt), tcp);
                 link.note_status(now, silent_for, received_bytes);
                 if let Some(duty) = duty {
@@ -155,7 +174,7 @@ impl Network {
     }
 
     fn on_delivered(&mut self, now: Moment, duty: Duty, stream: StreamId) {
-        let Some(link) = self.links.link_mut(duty) else { return };
+        let Some(link) = self.slots.link_mut(duty) else { return };
         let Some(request) = self.requests[place(duty)].on_delivered(now, stream) else { return };
         link.note_delivery(now);
         if 2 * request.bytes >= self.batch_bytes {
@@ -166,54 +185,78 @@ impl Network {
     }
 
     fn on_down(&mut self, now: Moment, duty: Duty, stream: StreamId, down: Down) {
-        let Some(link) = self.links.link_mut(duty) else { return };
+        let Some(link) = self.slots.link_mut(duty) else { return };
         link.note_word(now);
         let Some(answered) = self.requests[place(duty)].on_down(now, link, stream, down, &mut self.out)
         else {
             return;
         };
         let Answered { mailbox, hops: [middle, member], started } = answered;
-        if let Some((guard, _)) = relay_of(&self.map_cache, link) {
+        if let Some((guard, _)) = relay_of(&self.map_cache, link.key) {
             self.emit(Event::Path { mailbox, duty, hops: [guard, middle, member], started });
         }
         self.paths.pardon(middle);
-        self.links.note_answer(now, duty);
+        self.slots.note_answer(now, duty);
     }
 
     fn update_map(&mut self, now: Moment, id: LinkId, update: &[u8]) {
         match self.map_cache.apply(update) {
-            Ok(true) => self.with_links(now, Links::on_new_map),
+            Ok(true) => {
+                self.retries.earn(update.len(), &mut self.budget);
+                self.with_slots(now, GuardSlots::on_new_map);
+            }
             Ok(false) => {}
             Err(error) => {
                 tracing::warn!(%error, "a relay sent a map that cannot be used");
                 if self.map_cache.map().is_none() {
-                    self.with_links(now, |links, world| links.on_closed(world, id, Obstacle::HungUp));
+                    self.with_slots(now, |slots, cx| slots.on_closed(cx, id, Obstacle::HungUp));
                 }
             }
         }
     }
 
-    /// Runs timers, and stores what has been learned. The send link is sought only if this engine `is_sending`.
-    pub(crate) fn advance(&mut self, tx: &Tx, now: Moment, is_sending: bool) -> Result<()> {
-        self.now = now;
-        if std::mem::take(&mut self.invite_stale) {
-            let invite = tx.invite()?;
-            if std::mem::replace(&mut self.map_cache.invite, invite) != self.map_cache.invite {
-                self.with_links(now, Links::start_over);
-            }
-        }
+    /// Runs the timers of links and requests. It needs no store.
+    pub(crate) fn tick(&mut self, now: Moment) {
         self.is_send_waiting &= self.send_link().is_none();
-        let has_outbox = self.is_send_waiting
-            || is_sending && self.links.heeds_outbox() && !tx.outgoing().mailboxes()?.is_empty();
-        self.memory.is_low_data = tx.low_data()?;
-        let owed = self.owed();
-        self.with_links(now, |links, world| links.advance(world, owed, has_outbox));
-        self.discretion.note_read_link(self.links.is_read_link_near());
+        if let Some(has_outbox) = self.has_outbox.map(|has_outbox| has_outbox || self.is_send_waiting) {
+            let owed = self.owed();
+            self.with_slots(now, |slots, cx| slots.advance(cx, owed, has_outbox));
+        }
+        self.discretion.note_read_link(self.slots.is_read_link_near(now));
         for duty in Duty::GUARDS {
-            if let Some(link) = self.links.link_mut(duty) {
+            if let Some(link) = self.slots.link_mut(duty) {
                 self.requests[place(duty)].run_timers(now, link, &mut self.out);
             }
         }
+    }
+
+    /// Whether there is something to tell the work, or to store.
+    pub(crate) fn has_news(&self) -> bool {
+        self.requests.iter().any(|requests| !requests.reports.is_empty())
+            || self.retries.relief != Relief::default()
+    }
+
+    pub(crate) fn take_relief(&mut self) -> Relief {
+        std::mem::take(&mut self.retries.relief)
+    }
+
+    /// Reads what the links depend on. The send link is sought only if this engine `is_sending`.
+    pub(crate) fn load_needs(&mut self, tx: &Tx, now: Moment, is_sending: bool) -> Result<()> {
+        if std::mem::take(&mut self.invite_stale) {
+            let invite = tx.invite()?;
+            if std::mem::replace(&mut self.map_cache.invite, invite) != self.map_cache.invite {
+                self.with_slots(now, GuardSlots::start_over);
+            }
+        }
+        self.has_outbox =
+            Some(is_sending && self.slots.heeds_outbox() && !tx.outgoing().mailboxes()?.is_empty());
+        self.memory.is_low_data = tx.low_data()?;
+        self.tick(now);
+        Ok(())
+    }
+
+    /// Stores what has been learned.
+    pub(crate) fn save(&mut self, tx: &Tx) -> Result<()> {
         self.map_cache.save(tx)?;
         let stored = self.memory.stored();
         if self.stored.as_ref() != Some(&stored) {
@@ -227,17 +270,10 @@ impl Network {
         self.requests.each_ref().map(Requests::owed)
     }
 
-    pub(crate) fn next_timer(&self) -> Option<Moment> {
-        let requests = |duty| self.requests[place(duty)].next_timer(self.links.link(duty)?);
-        Duty::GUARDS
-            .into_iter()
-            .filter_map(requests)
-            .chain(
-                (self.is_send_waiting && self.links.is_closed(Duty::Send) && self.link().is_some())
-                    .then_some(self.now),
-            )
-            .chain(self.links.next_timer(self.now, self.owed()))
-            .min()
+    pub(crate) fn next_timer(&self, now: Moment) -> Option<Moment> {
+        let requests = |duty| self.requests[place(duty)].next_timer(self.slots.link(duty)?);
+        let slots = self.slots.next_timer(now, self.owed()).filter(|_| self.has_outbox.is_some());
+        Duty::GUARDS.into_iter().filter_map(requests).chain(slots).min()
     }
 
     /// The link on which reads and drops can be asked for now.
@@ -252,7 +288,7 @@ impl Network {
 
     /// Whether large onions may go. Sent straight after the handshake, they can crowd out its last packet.
     pub(crate) fn takes_uploads(&self) -> bool {
-        self.links.link(Duty::Send).is_some_and(|link| link.spoke)
+        self.slots.link(Duty::Send).is_some_and(|link| link.spoke)
     }
 
     /// How much one onion should carry on the send link.
@@ -269,7 +305,7 @@ impl Network {
     /// gives `None`.
     pub(crate) fn ask(&mut self, now: Moment, ask: Ask, retry: &mut Retry) -> Option<StreamId> {
         let (duty, mailbox) = (duty_of(&ask.request.op), &ask.request.mailbox);
-        let Some((link, map)) = self.links.link_mut(duty).zip(self.map_cache.map()) else {
+        let Some((link, map)) = self.slots.link_mut(duty).zip(self.map_cache.map()) else {
             self.is_send_waiting |= duty == Duty::Send;
             retry.await_link(now);
             return None;
@@ -278,7 +314,9 @@ impl Network {
             retry.put_off(until);
             return None;
         }
-        if !self.budget.admits(now, map.placement(map.shard_of(mailbox)).swarm, retry, &mut self.random) {
+        let swarm = map.placement(map.shard_of(mailbox)).swarm;
+        let bytes = codec::encoded_len(&ask.request) + REQUEST_BYTES;
+        if !self.retries.admits(now, (swarm, bytes), retry, &mut self.budget, &mut self.random) {
             return None;
         }
         let trip = Trip {
@@ -293,7 +331,7 @@ impl Network {
         let Ok((mut onion, reader)) =
             swarmpost_onion::seal(&ask.request, ask.key, &paths, ask.bulk, &mut self.random)
         else {
-            self.budget.fail(now, retry, &Failure::Busy(Duration::from_secs(1)), &mut self.random);
+            self.retries.fail(now, retry, &Failure::Busy(REST / 2), &mut self.random);
             return None;
         };
         if duty == Duty::Read {
@@ -319,6 +357,7 @@ impl Network {
         self.streams_made += 1;
         let stream = StreamId(self.streams_made);
         requests.open(stream, request, link, retry.failures() == 0);
+        tracing::trace!(?stream, ?duty, bytes = onion.payload.len(), "asking");
         link.asked_at = now;
         self.out.push(Output::Open { link: link.id, stream, onion });
         Some(stream)
@@ -353,8 +392,10 @@ impl Network {
         Some(self.discretion.draw_sequel(self.map_cache.map()?, mailbox, &mut self.random))
     }
 
-    pub(crate) fn succeed(&mut self, retry: &mut Retry) {
-        self.budget.succeed(retry);
+    /// A reply was of use, and has saved or brought so many bytes of mail.
+    pub(crate) fn succeed(&mut self, retry: &mut Retry, mail_bytes: usize) {
+        self.retries.succeed(retry, &mut self.budget);
+        self.moved_bytes += mail_bytes;
     }
 
     /// Blames the hop that failed, and sets when the work is next due.
@@ -366,7 +407,8 @@ impl Network {
         [middle, member]: [NodeId; 2],
     ) {
         tracing::debug!(%failure, %middle, %member, "a request failed");
-        self.budget.fail(now, retry, failure, &mut self.random);
+        self.budget.lose(now, retry.take_refund());
+        self.retries.fail(now, retry, failure, &mut self.random);
         // What a member says is sealed, and must not show in the choice of middles.
         if matches!(failure, Failure::Middle | Failure::Member | Failure::Silence) {
             retry.note_middle(middle);
@@ -384,14 +426,41 @@ impl Network {
         }
     }
 
+    /// Hears that a read's timer has run out.
+    pub(crate) fn note_late_read(&mut self, now: Moment, retry: &Retry) {
+        if let Some(link) =
+            self.slots.link_mut(Duty::Read).filter(|_| retry.silences() >= SILENCES_OF_A_STALL)
+        {
+            link.note_stalled_read(now, retry.first_failure_at());
+        }
+    }
+
     pub(crate) fn emit(&mut self, event: Event) {
         self.revision += 1;
         self.out.push(Output::Event(event));
     }
 
+    pub(crate) fn note_commit(&mut self) {
+        self.is_store_failing &= self.moved_bytes == 0;
+        self.retries.earn(std::mem::take(&mut self.moved_bytes), &mut self.budget);
+        if !self.is_store_failing {
+            self.settle_reads();
+        }
+    }
+
+    /// Returns the bytes that the read link has brought since it was last called.
+    fn settle_reads(&mut self) -> usize {
+        let Some(link) = self.slots.link_mut(Duty::Read) else { return 0 };
+        let received = link.received_bytes.unwrap_or(0);
+        received.saturating_sub(std::mem::replace(&mut link.settled_bytes, received)) as usize
+    }
+
     /// After a failed commit: gives up every request, takes back the onions that have not yet been handed to the driver,
-    /// and no longer counts on what it stored.
-    pub(crate) fn forget_requests(&mut self) {
+    /// and no longer counts on what it stored. Returns the bytes that came in vain, and when the budget has paid for all.
+    pub(crate) fn forget_requests(&mut self, now: Moment) -> (usize, Moment) {
+        let lost = self.settle_reads();
+        let asked: usize = self.requests.iter().map(|requests| requests.bytes_before(now)).sum();
+        (self.moved_bytes, self.is_store_failing) = (0, true);
         self.out.retain(|output| !matches!(output, Output::Open { .. }));
         for (requests, link) in self.requests.iter_mut().zip(self.carriers) {
             self.out.extend(
@@ -400,6 +469,7 @@ impl Network {
         }
         self.stored = None;
         self.map_cache.save_again();
+        (lost, self.budget.pay_off(now, lost + asked))
     }
 
     pub(crate) fn take_outputs(&mut self, out: &mut Vec<Output>) {
@@ -407,8 +477,8 @@ impl Network {
     }
 
     pub(crate) fn report(&self, duty: Duty) -> Option<LinkReport> {
-        let link = self.links.link(duty).filter(|link| link.is_welcome)?;
-        let (guard, relay) = relay_of(&self.map_cache, link)?;
+        let link = self.slots.link(duty).filter(|link| link.is_welcome)?;
+        let (guard, relay) = relay_of(&self.map_cache, link.key)?;
         Some(LinkReport {
             guard,
             duty,
@@ -429,7 +499,7 @@ impl Network {
     }
 
     pub(crate) fn obstacle(&self) -> Option<&Obstacle> {
-        self.links.obstacle.as_ref()
+        self.slots.obstacle.as_ref()
     }
 
     pub(crate) fn map(&self) -> &WorkerMap {
@@ -437,7 +507,11 @@ impl Network {
     }
 
     pub(crate) fn refusal(&self) -> Option<Error> {
-        self.links.refusal()
+        self.slots.is_pass_refused().then_some(Error::BadPass)
+    }
+
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.slots.is_cut_off
     }
 
     pub(crate) fn revision(&self) -> u64 {

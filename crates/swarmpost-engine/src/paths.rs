@@ -1,7 +1,6 @@
 //! The choice of middles and members, and the memory of which ones failed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use swarmpost_base::{MailboxId, Moment, NodeId, Random};
@@ -9,9 +8,7 @@ use swarmpost_map::{Duty, Map};
 use swarmpost_onion::{Hop, Path};
 
 use crate::retry::Retry;
-
-/// How long a node that failed is passed over. Most are back from a restart by then.
-const SHUN_FOR: Duration = Duration::from_secs(20);
+use crate::timing::HOLD;
 
 /// Which member a request goes to first.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,7 +38,7 @@ pub(crate) struct Trip<'a> {
 impl Paths {
     pub(crate) fn shun(&mut self, now: Moment, node: NodeId) {
         self.shunned.retain(|_, until| *until > now);
-        self.shunned.insert(node, now + SHUN_FOR);
+        self.shunned.insert(node, now + HOLD);
     }
 
     pub(crate) fn pardon(&mut self, node: NodeId) {

@@ -13,8 +13,10 @@ use swarmpost_wire::mail::Reply;
 use swarmpost_wire::peer::QUEUE_WAIT_MAX;
 
 use crate::Output;
+use crate::budget::REQUEST_BYTES;
 use crate::link::{Link, Owed};
-use crate::retry::{ANSWER_WAIT_MAX, ANSWER_WAIT_MIN, AnswerTimer, Failure};
+use crate::retry::{ANSWER_WAIT_MIN, AnswerTimer, Failure};
+use crate::timing::{FLEET_TRIP, HOLD, SLACK};
 
 /// Payloads past this take time of their own beyond the guard, and teach the timer nothing.
 const SMALL_BYTES: usize = 8 * 1024;
@@ -32,8 +34,6 @@ const RECEIPT_WAIT: Duration = Duration::from_millis(200);
 const SPARE_MARGIN: Duration = Duration::from_millis(20);
 /// How long a late request's answer is still welcome. A member answers a send within 4 s.
 const LATE_GRACE: Duration = Duration::from_secs(5);
-const MIDDLE_BUSY_WAIT: Duration = Duration::from_millis(50);
-const MEMBER_BUSY_WAIT: Duration = Duration::from_millis(250);
 
 /// Who is told what becomes of a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,6 +62,7 @@ pub(crate) struct Report {
     pub started: Moment,
     /// The middle and member of the route that answered, or else of the first.
     pub hops: [NodeId; 2],
+    pub is_read: bool,
     pub news: News,
 }
 
@@ -215,6 +216,12 @@ impl Requests {
         }
     }
 
+    /// What the open requests that were made before `now` have cost.
+    pub(crate) fn bytes_before(&self, now: Moment) -> usize {
+        let requests = self.flights.values().map(|flight| &flight.request).filter(|it| it.started < now);
+        requests.map(|request| request.bytes + REQUEST_BYTES).sum()
+    }
+
     pub(crate) fn unsent_requests(&self) -> impl Iterator<Item = &Request> {
         self.flights.values().filter(|flight| !flight.delivered).map(|flight| &flight.request)
     }
@@ -247,7 +254,7 @@ impl Requests {
                     let least = if was_awaited { ANSWER_WAIT_MIN } else { flight.request.wait };
                     flight.request.wait =
                         (Duration::from_millis(spare_after_ms.into()) + link.rtt / 16 + SPARE_MARGIN)
-                            .clamp(least, ANSWER_WAIT_MAX.max(least));
+                            .clamp(least, HOLD.max(least));
                     (flight.stage, flight.clock) = (Stage::Asked, now);
                 }
                 return None;
@@ -296,7 +303,7 @@ impl Requests {
             Err(ReadError::Damaged) => {
                 link.note_middles_lost(now, &flight.request.routes[flight.route..=flight.route])
             }
-            _ => link.note_middle_heard(),
+            _ => link.note_middle_heard(now, sealed.len()),
         }
         let replies = match read {
             Ok(replies) => replies,
@@ -307,8 +314,8 @@ impl Requests {
                 let (failure, harmless) = match error {
                     ReadError::Middle(MiddleFailure::Unreachable) => (Failure::Member, first),
                     ReadError::Middle(MiddleFailure::Lost | MiddleFailure::Reset) => (Failure::Member, false),
-                    ReadError::Middle(MiddleFailure::Busy) => (Failure::Busy(MIDDLE_BUSY_WAIT), first),
-                    ReadError::Middle(MiddleFailure::MemberBusy) => (Failure::Busy(MEMBER_BUSY_WAIT), first),
+                    ReadError::Middle(MiddleFailure::Busy) => (Failure::Busy(SLACK), first),
+                    ReadError::Middle(MiddleFailure::MemberBusy) => (Failure::Busy(FLEET_TRIP), first),
                     ReadError::Damaged => (Failure::Middle, false),
                 };
                 self.end(stream, failure, harmless);
@@ -411,8 +418,17 @@ impl Requests {
 
 impl Flight {
     fn report(&self, stream: StreamId, news: News) -> (Owner, Report) {
-        let Request { owner, started, routes, .. } = &self.request;
-        (*owner, Report { stream, started: *started, hops: routes[self.route], news })
+        let Request { owner, started, routes, class, .. } = &self.request;
+        (
+            *owner,
+            Report {
+                stream,
+                started: *started,
+                hops: routes[self.route],
+                is_read: *class != Class::Write,
+                news,
+            },
+        )
     }
 
     fn deadline(&self, link: &Link) -> Option<Moment> {

@@ -9,26 +9,17 @@ use swarmpost_base::limits::SWARM_MEMBERS_MAX;
 use swarmpost_base::{Moment, NodeId, Random, SwarmId};
 use swarmpost_wire::mail::Refusal;
 
-/// Failures in a row that are retried at once, while the budget lasts.
+use crate::budget::{Budget, Claim};
+use crate::timing::{FLEET_TRIP, HOLD, PAUSE, PROBE_GAP, REST, SMALL_TRY_GAP_MAX, TRY_GAP_MAX};
+
+/// Failures in a row that are retried at once, while such retries are few beside successes.
 const QUICK_RETRIES: u32 = 3;
 /// Each quick retry costs this much, and each success earns one.
 const RETRY_COST: u32 = 5;
 const DEBT_MAX: u32 = 20 * RETRY_COST;
-const BACKOFF_FIRST: Duration = Duration::from_millis(100);
-const BACKOFF_WITHOUT_BUDGET: Duration = Duration::from_secs(1);
 /// Back-off doubles up to here. Beyond, it is a quarter of the time spent failing.
 const BACKOFF_DOUBLES_TO: Duration = Duration::from_secs(3);
-const BACKOFF_MAX: Duration = Duration::from_secs(60);
-/// However much work waits for a swarm that keeps failing, it is tried only this often.
-const TROUBLED_SWARM_GAP: Duration = Duration::from_millis(500);
-/// A full mailbox or disk will not have emptied sooner.
-const FULL_WAIT: Duration = Duration::from_secs(2);
-
-/// Three round trips between hosts on one continent. A worker sends so little that the guess matters.
-const ANSWER_GUESS: Duration = Duration::from_millis(250);
-const DEVIATION_GUESS: Duration = Duration::from_millis(45);
 pub(crate) const ANSWER_WAIT_MIN: Duration = Duration::from_millis(350);
-pub(crate) const ANSWER_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// Why a request came to nothing.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -86,6 +77,16 @@ pub(crate) struct Retry {
     last_middle: Option<NodeId>,
     /// Whether the last attempt failed short of the middle, which says nothing of the swarm or of another guard.
     fell_short: bool,
+    /// Whether it found no member, or too few.
+    is_unreached: bool,
+    /// Whether the next attempt repeats one that came to nothing, and so must be paid for.
+    is_repeat: bool,
+    /// What the budget paid for the last attempt. It gets that back unless the attempt fails.
+    price: usize,
+    is_refunded: bool,
+    awaits_budget: bool,
+    /// Why the next attempt need not wait its turn, and what it may draw on.
+    favour: Option<Claim>,
 }
 
 impl Retry {
@@ -98,24 +99,37 @@ impl Retry {
         self.failures > QUICK_RETRIES
     }
 
+    /// A person asks for it, or the like of it has just worked.
     pub(crate) fn hurry(&mut self, now: Moment) {
-        self.due_at = self.due_at.min(now);
+        (self.due_at, self.favour) = (self.due_at.min(now), Some(Claim::Sure));
+    }
+
+    pub(crate) fn first_failure_at(&self) -> Moment {
+        self.first_failure_at
     }
 
     pub(crate) fn put_off(&mut self, until: Moment) {
         self.due_at = until;
     }
 
-    /// Puts the work off until [`Retry::on_new_link`].
+    /// Puts the work off until [`Retry::on_relief`].
     pub(crate) fn await_link(&mut self, now: Moment) {
-        (self.due_at, self.fell_short) = (now + BACKOFF_MAX, true);
+        (self.due_at, self.fell_short) = (now + TRY_GAP_MAX, true);
     }
 
-    /// There is a new guard, which may reach the middles that the last one did not.
-    pub(crate) fn on_new_link(&mut self, now: Moment) {
-        if self.fell_short {
-            self.hurry(now);
+    pub(crate) fn on_relief(&mut self, now: Moment, relief: &Relief) {
+        let is_swarm_back =
+            self.is_unreached && self.swarm.is_some_and(|swarm| relief.swarms.contains(&swarm));
+        if self.fell_short && relief.has_way || is_swarm_back {
+            (self.due_at, self.favour) = (self.due_at.min(now), self.favour.or(Some(Claim::Stale)));
+        } else if self.awaits_budget && relief.has_bytes {
+            self.due_at = self.due_at.min(now);
         }
+    }
+
+    /// What the budget got back for an attempt that was answered, and has failed after all.
+    pub(crate) fn take_refund(&mut self) -> usize {
+        if self.is_refunded { std::mem::take(&mut self.price) } else { 0 }
     }
 
     pub(crate) fn last_middle(&self) -> Option<NodeId> {
@@ -126,9 +140,10 @@ impl Retry {
         self.last_middle = Some(middle);
     }
 
-    /// Whether it keeps failing, and the swarm may be why.
-    fn blames_swarm(&self) -> bool {
-        self.is_persistent() && !self.fell_short
+    /// What it keeps failing at, if it does.
+    fn blocker(&self) -> Option<Blocker> {
+        let blocker = if self.fell_short { Some(Blocker::Middles) } else { self.swarm.map(Blocker::Swarm) };
+        blocker.filter(|_| self.is_persistent())
     }
 
     pub(crate) fn silences(&self) -> u32 {
@@ -158,43 +173,92 @@ impl Retry {
     }
 }
 
-/// Keeps quick retries to a fifth of successes, so that trouble everywhere does not multiply the load.
-#[derive(Default)]
-pub(crate) struct Budget {
-    debt: u32,
-    /// When each swarm that keeps failing may be tried next.
-    troubled: BTreeMap<SwarmId, Moment>,
+/// What has happened that work may be waiting for.
+#[derive(Default, PartialEq, Eq)]
+pub(crate) struct Relief {
+    /// There is a new guard, which may reach the middles that the last did not, or a middle has answered again.
+    pub has_way: bool,
+    /// Swarms that kept failing, and have answered.
+    pub swarms: Vec<SwarmId>,
+    /// The budget has been paid back.
+    pub has_bytes: bool,
 }
 
-impl Budget {
-    /// Whether an attempt on `swarm` may go now. If not, the work is put off. New work is never held back.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Blocker {
+    Middles,
+    Swarm(SwarmId),
+}
+
+/// Spares the nodes, as the budget spares the link. It keeps quick retries to a fifth of successes, and however much
+/// work waits on one thing that keeps failing, it lets one piece try at a time.
+#[derive(Default)]
+pub(crate) struct Retries {
+    debt: u32,
+    /// When each may be tried next.
+    blockers: BTreeMap<Blocker, Moment>,
+    is_budget_awaited: bool,
+    pub relief: Relief,
+}
+
+impl Retries {
+    /// Whether an attempt of `bytes` on `swarm` may go now. If not, the work is put off. New work is never held back.
     pub(crate) fn admits(
         &mut self,
         now: Moment,
-        swarm: SwarmId,
+        (swarm, bytes): (SwarmId, usize),
         retry: &mut Retry,
+        budget: &mut Budget,
         random: &mut Random,
     ) -> bool {
         retry.swarm = Some(swarm);
-        let Some(next) = self.troubled.get_mut(&swarm).filter(|_| retry.blames_swarm()) else { return true };
-        if *next > now {
-            retry.due_at = *next + random.random_range(Duration::ZERO..2 * TROUBLED_SWARM_GAP);
+        let turn = retry.blocker().and_then(|blocker| self.blockers.get_mut(&blocker));
+        let turn_at = turn.as_deref().copied().filter(|&at| at > now && retry.favour.is_none());
+        let claim = match retry.favour {
+            Some(Claim::Sure) => Claim::Sure,
+            _ if retry.is_persistent() => Claim::Stale,
+            _ => Claim::Fresh,
+        };
+        let price = if retry.is_repeat { bytes } else { 0 };
+        let paid = match turn_at {
+            Some(at) => Err(at),
+            None if price == 0 => Ok(()),
+            None => budget.spend(now, price, claim),
+        };
+        retry.awaits_budget = paid.is_err() && turn_at.is_none();
+        self.is_budget_awaited |= retry.awaits_budget;
+        if let Err(at) = paid {
+            retry.due_at = at + random.random_range(Duration::ZERO..2 * PAUSE);
             return false;
         }
-        *next = now + TROUBLED_SWARM_GAP;
+        if let Some(turn) = turn {
+            let scouts_gap = ((now - retry.first_failure_at) / 16).min(SMALL_TRY_GAP_MAX - REST / 2);
+            *turn = now + if retry.fell_short { scouts_gap } else { PAUSE };
+        }
+        (retry.price, retry.is_refunded, retry.favour) = (price, false, None);
         true
     }
 
-    pub(crate) fn succeed(&mut self, retry: &mut Retry) {
-        if let Some(swarm) = retry.swarm {
-            self.troubled.remove(&swarm);
-        }
+    pub(crate) fn succeed(&mut self, retry: &mut Retry, budget: &mut Budget) {
+        self.relief
+            .swarms
+            .extend(retry.swarm.filter(|&swarm| self.blockers.remove(&Blocker::Swarm(swarm)).is_some()));
+        self.relief.has_way |= self.blockers.remove(&Blocker::Middles).is_some();
         self.debt = self.debt.saturating_sub(1);
-        *retry = Retry::default();
+        if !retry.is_refunded {
+            self.earn(retry.price, budget);
+        }
+        *retry = Retry { price: retry.price, is_refunded: true, ..Retry::default() };
+    }
+
+    pub(crate) fn earn(&mut self, bytes: usize, budget: &mut Budget) {
+        budget.earn(bytes);
+        self.relief.has_bytes |= bytes > 0 && std::mem::take(&mut self.is_budget_awaited);
     }
 
     /// Notes a failure, and sets when the work is next due.
     pub(crate) fn fail(&mut self, now: Moment, retry: &mut Retry, failure: &Failure, random: &mut Random) {
+        retry.is_repeat = true;
         let least = match failure {
             // Redialling has its own back-off, and the path beyond the guard is not to blame.
             Failure::LinkLost => return,
@@ -207,7 +271,7 @@ impl Budget {
                 Duration::ZERO
             }
             Failure::Declined(Refusal::NoQuorum | Refusal::Damaged | Refusal::PartsMissing) => Duration::ZERO,
-            Failure::Declined(_) => FULL_WAIT,
+            Failure::Declined(_) => REST,
             Failure::Silence | Failure::Middle | Failure::Member | Failure::Unsettled => Duration::ZERO,
         };
         if retry.failures == 0 {
@@ -215,25 +279,27 @@ impl Budget {
         }
         retry.failures += 1;
         retry.fell_short = *failure == Failure::Middle;
+        retry.is_unreached = matches!(failure, Failure::Member | Failure::Declined(Refusal::NoQuorum));
         retry.silences += u32::from(*failure == Failure::Silence);
-        if let Some(swarm) = retry.swarm.filter(|_| retry.blames_swarm()) {
-            self.troubled.entry(swarm).or_insert(now);
+        if let Some(blocker) = retry.blocker() {
+            self.blockers.entry(blocker).or_insert(now);
         }
-        let in_budget = self.debt + RETRY_COST <= DEBT_MAX;
-        if least.is_zero() && !retry.is_persistent() && in_budget {
+        let is_rare = self.debt + RETRY_COST <= DEBT_MAX;
+        if least.is_zero() && !retry.is_persistent() && is_rare {
             self.debt += RETRY_COST;
             retry.due_at = now;
             return;
         }
-        let doubled = (BACKOFF_FIRST * (1 << (retry.failures - 1).min(8))).min(BACKOFF_DOUBLES_TO);
-        let floor = if in_budget { least } else { least.max(BACKOFF_WITHOUT_BUDGET) };
+        let doubled = (PROBE_GAP * (1 << (retry.failures - 1).min(8))).min(BACKOFF_DOUBLES_TO);
+        let floor = if is_rare { least } else { least.max(2 * PAUSE) };
         // The swarm is up, and its next member may be sound, however long it was down before.
         let is_damaged = *failure == Failure::Declined(Refusal::Damaged);
         retry.damaged_copies += usize::from(is_damaged);
         let has_members_left = is_damaged && retry.damaged_copies <= SWARM_MEMBERS_MAX;
         let failing_for = if has_members_left { Duration::ZERO } else { now - retry.first_failure_at };
-        let ceiling = doubled.max(floor).max(failing_for / 4).min(BACKOFF_MAX);
-        retry.due_at = now + least.min(BACKOFF_MAX) + random.random_range(Duration::ZERO..=ceiling);
+        let longest = if retry.fell_short { SMALL_TRY_GAP_MAX } else { TRY_GAP_MAX };
+        let ceiling = doubled.max(floor).max(failing_for / 4).min(longest);
+        retry.due_at = now + least.min(TRY_GAP_MAX) + random.random_range(Duration::ZERO..=ceiling);
     }
 }
 
@@ -245,7 +311,7 @@ pub(crate) struct AnswerTimer {
 
 impl Default for AnswerTimer {
     fn default() -> Self {
-        Self { mean: ANSWER_GUESS, deviation: DEVIATION_GUESS }
+        Self { mean: FLEET_TRIP, deviation: FLEET_TRIP / 6 }
     }
 }
 
@@ -260,7 +326,7 @@ impl AnswerTimer {
     /// The wait, doubled for each of `silences`.
     pub(crate) fn wait(&self, silences: u32) -> Duration {
         let first = (self.mean + 3 * self.deviation).max(ANSWER_WAIT_MIN);
-        (first * (1 << silences.min(6))).min(ANSWER_WAIT_MAX)
+        (first * (1 << silences.min(6))).min(HOLD)
     }
 }
 
@@ -271,10 +337,10 @@ mod tests {
     use super::*;
 
     /// The wait after each of `count` failures in a row.
-    fn waits(budget: &mut Budget, failure: &Failure, count: usize, seed: u64) -> Vec<Duration> {
+    fn waits(retries: &mut Retries, failure: &Failure, count: usize, seed: u64) -> Vec<Duration> {
         let (mut now, mut retry, mut random) = (Moment(1), Retry::default(), Random::seed_from_u64(seed));
         let fail = |_| {
-            budget.fail(now, &mut retry, failure, &mut random);
+            retries.fail(now, &mut retry, failure, &mut random);
             retry.due_at - std::mem::replace(&mut now, retry.due_at)
         };
         (0..count).map(fail).collect()
@@ -282,29 +348,29 @@ mod tests {
 
     #[test]
     fn a_few_retries_are_immediate_and_then_an_hour_of_failure_takes_few_more() {
-        let waits = waits(&mut Budget::default(), &Failure::Member, 200, 1);
+        let waits = waits(&mut Retries::default(), &Failure::Member, 200, 1);
         assert_eq!(waits[..3], [Duration::ZERO; 3]);
-        assert!(waits[3..].iter().all(|wait| !wait.is_zero() && *wait <= BACKOFF_MAX));
+        assert!(waits[3..].iter().all(|wait| !wait.is_zero() && *wait <= TRY_GAP_MAX));
         assert!(waits.iter().sum::<Duration>() > Duration::from_hours(1));
     }
 
     #[test]
-    fn immediate_retries_stop_when_the_budget_is_spent_and_return_with_successes() {
-        let mut budget = Budget::default();
-        let quick = (0..100).filter(|&seed| waits(&mut budget, &Failure::Silence, 1, seed)[0].is_zero());
+    fn immediate_retries_stop_when_they_have_been_many_and_return_with_successes() {
+        let mut retries = Retries::default();
+        let quick = (0..100).filter(|&seed| waits(&mut retries, &Failure::Silence, 1, seed)[0].is_zero());
         assert_eq!(quick.count(), 20);
-        (0..RETRY_COST).for_each(|_| budget.succeed(&mut Retry::default()));
-        assert!(waits(&mut budget, &Failure::Silence, 1, 1)[0].is_zero());
+        (0..RETRY_COST).for_each(|_| retries.succeed(&mut Retry::default(), &mut Budget::default()));
+        assert!(waits(&mut retries, &Failure::Silence, 1, 1)[0].is_zero());
     }
 
     #[test]
     fn damaged_copies_found_after_an_outage_are_passed_over_within_seconds() {
-        let (mut budget, mut retry, mut random) =
-            (Budget::default(), Retry::default(), Random::seed_from_u64(1));
-        (0..10).for_each(|_| budget.fail(Moment(1), &mut retry, &Failure::Member, &mut random));
+        let (mut retries, mut retry, mut random) =
+            (Retries::default(), Retry::default(), Random::seed_from_u64(1));
+        (0..10).for_each(|_| retries.fail(Moment(1), &mut retry, &Failure::Member, &mut random));
         let now = Moment(1) + Duration::from_hours(1);
         let waits = [(); 3 * SWARM_MEMBERS_MAX].map(|()| {
-            budget.fail(now, &mut retry, &Failure::Declined(Refusal::Damaged), &mut random);
+            retries.fail(now, &mut retry, &Failure::Declined(Refusal::Damaged), &mut random);
             retry.due_at - now
         });
         let (first, rest) = waits.split_at(SWARM_MEMBERS_MAX);
@@ -315,7 +381,7 @@ mod tests {
     #[test]
     fn push_back_is_obeyed_and_spread_out() {
         let busy = Failure::Declined(Refusal::Busy { retry_after_ms: 1000 });
-        let waits: Vec<_> = (0..100).map(|seed| waits(&mut Budget::default(), &busy, 1, seed)[0]).collect();
+        let waits: Vec<_> = (0..100).map(|seed| waits(&mut Retries::default(), &busy, 1, seed)[0]).collect();
         let (least, most) = (*waits.iter().min().unwrap(), *waits.iter().max().unwrap());
         assert!(least >= Duration::from_secs(1) && most - least > Duration::from_millis(800));
     }

@@ -34,8 +34,8 @@ pub(crate) struct Sender {
     jobs: BTreeMap<u64, Job>,
     jobs_made: u64,
     /// Mailboxes that may have heads, or parts, that no job has taken.
-    heads: Line,
-    parts: Line,
+    heads: Turns,
+    parts: Turns,
     /// How many parts each mailbox has taken since it last refused one.
     parts_taken: BTreeMap<MailboxId, usize>,
     /// Groups whose posts are held, unless the mail that is being read says otherwise.
@@ -58,6 +58,8 @@ struct Job {
     just_probed: bool,
     /// Whether the swarm has turned it down for want of room or members.
     refused: bool,
+    /// Whether the last refusal was for want of room, which a probe does not show.
+    is_short_of_room: bool,
 }
 
 struct Attempt {
@@ -72,8 +74,8 @@ impl Sender {
         Self {
             jobs: BTreeMap::new(),
             jobs_made: 0,
-            heads: Line::default(),
-            parts: Line::default(),
+            heads: Turns::default(),
+            parts: Turns::default(),
             parts_taken: BTreeMap::new(),
             held: BTreeSet::new(),
             started: false,
@@ -216,6 +218,7 @@ impl Sender {
             routes: 0,
             just_probed: false,
             refused: false,
+            is_short_of_room: false,
         };
         self.jobs.insert(self.jobs_made, job);
         self.jobs_made
@@ -271,7 +274,9 @@ impl Sender {
         if job.attempts.len() >= ATTEMPTS_OPEN {
             job.attempts.remove(0).abandon(tx, network)?;
         }
-        let in_doubt = parcels.iter().filter(|parcel| parcel.tried || !job.attempts.is_empty());
+        // A probe is also the cheap way to learn that a swarm which keeps failing is back.
+        let is_doubtful = !job.attempts.is_empty() || job.retry.failures() > 1 && !job.is_short_of_room;
+        let in_doubt = parcels.iter().filter(|parcel| parcel.tried || is_doubtful);
         let bytes: usize = in_doubt.map(|parcel| parcel.item.body.len()).sum();
         let worth_asking = if job.retry.is_persistent() { PROBE_ABOVE_BYTES / 4 } else { PROBE_ABOVE_BYTES };
         let probe = !job.just_probed && bytes > worth_asking;
@@ -353,6 +358,7 @@ impl Sender {
         let attempt = job.attempts.remove(place);
         network.close(attempt.stream);
         let mut unsaved = Vec::new();
+        let bytes = attempt.parcels.iter().map(|parcel| parcel.item.body.len()).sum();
         for (index, parcel) in attempt.parcels.into_iter().enumerate() {
             match saved.get(index) {
                 Some(true) => tx.outgoing().mark_saved(&parcel)?,
@@ -360,7 +366,7 @@ impl Sender {
             }
         }
         if unsaved.is_empty() {
-            network.succeed(&mut job.retry);
+            network.succeed(&mut job.retry, bytes);
             // The swarm takes this mailbox's mail, so its other jobs need not sit out their back-off.
             let mailbox = job.mailbox;
             if let Some((_, indexes)) = job.parts.as_ref().filter(|_| !attempt.probe) {
@@ -375,12 +381,15 @@ impl Sender {
         }
         let Some(failure) = failure else {
             job.just_probed = true;
+            job.retry.hurry(now);
             return Ok(());
         };
         // A late attempt has been counted as a failure already, and its retry may be under way.
         if !attempt.late {
             network.fail(now, &mut job.retry, &failure, report.hops);
         }
+        job.is_short_of_room =
+            matches!(&failure, Failure::Declined(refusal) if *refusal != Refusal::NoQuorum);
         let persistent = job.retry.is_persistent();
         let mailbox = job.mailbox;
         match failure {
@@ -413,10 +422,13 @@ impl Job {
 
     /// What is left to send. Beside an open attempt it takes nothing new, so that either answer ends the job.
     fn load(&self, tx: &Tx, network: &Network) -> Result<Vec<Parcel>> {
+        // What keeps failing goes in small pieces, since every try is paid for by the byte.
+        let is_failing = self.retry.is_persistent() && self.attempts.is_empty();
         if let Some((place, indexes)) = &self.parts {
             return indexes
                 .iter()
                 .filter_map(|&index| tx.outgoing().part_parcel(*place, index).transpose())
+                .take(if is_failing { 1 } else { usize::MAX })
                 .collect();
         }
         let heads = match self.attempts.last() {
@@ -427,7 +439,9 @@ impl Job {
         for place in heads {
             let Some(parcel) = tx.outgoing().head_parcel(&self.mailbox, place)? else { continue };
             bytes += parcel.item.body.len();
-            if bytes > network.batch_bytes() && !parcels.is_empty() {
+            if bytes > network.batch_bytes().min(if is_failing { PART_BYTES_MAX } else { usize::MAX })
+                && !parcels.is_empty()
+            {
                 break;
             }
             parcels.push(parcel);
@@ -461,12 +475,12 @@ impl Attempt {
 
 /// Mailboxes waiting their turn, each at most once.
 #[derive(Default)]
-struct Line {
+struct Turns {
     order: VecDeque<MailboxId>,
     members: BTreeSet<MailboxId>,
 }
 
-impl Line {
+impl Turns {
     fn join(&mut self, mailbox: MailboxId) {
         if self.members.insert(mailbox) {
             self.order.push_back(mailbox);

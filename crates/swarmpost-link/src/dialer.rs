@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use rand::RngExt;
 use swarmpost_base::Random;
 use swarmpost_base::limits::{PEER_FRAME_BYTES_MAX, REPLY_FRAME_BYTES_MAX};
 use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Obstacle, Onion, Rates, StreamId, Target};
@@ -13,6 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 use crate::frame::Deframer;
+use crate::knock::knock;
 use crate::meter::Meter;
 use crate::proxy::ProxySockets;
 use crate::transport::{CONTROL_STREAM, Class, MuxEvent, Wire};
@@ -52,7 +54,7 @@ pub enum GuardEvent {
     Delivered(StreamId),
     /// A frame on an onion's stream.
     Down(StreamId, Down),
-    /// The guard has answered a probe.
+    /// The guard has answered a probe, or a relay a knock.
     Echo,
     /// The link has ended, or the dial failed. Always the last.
     Closed(Obstacle),
@@ -150,6 +152,18 @@ impl Dialer {
             events.send((id, GuardEvent::Closed(obstacle))).await.ok();
         });
         GuardLink { commands, meter, task: task.abort_handle() }
+    }
+
+    /// Asks whether a relay is there, by one small packet of UDP or by opening a TCP connection and closing it again.
+    /// An answer is a [`GuardEvent::Echo`] tagged with `id`, and silence is no event.
+    pub fn knock(&self, id: LinkId, target: Target, tcp: bool, events: mpsc::Sender<(LinkId, GuardEvent)>) {
+        let packet = (!tcp).then(|| lock(&self.random).random());
+        let answer = knock(self.sockets.clone(), Arc::new(Meter::new(self.totals.clone())), target, packet);
+        tokio::spawn(async move {
+            if answer.await {
+                events.send((id, GuardEvent::Echo)).await.ok();
+            }
+        });
     }
 
     /// Says that UDP was blocked last time, so that the next dial does not wait for it before it tries TCP too.

@@ -5,6 +5,7 @@
 
 mod dialer;
 pub mod frame;
+mod knock;
 mod meter;
 mod proxy;
 mod sockets;

@@ -66,9 +66,6 @@ pub enum Error {
     /// Guards do not accept the invite's pass.
     #[error("the network no longer accepts this invite; ask the operator for a new one")]
     BadPass,
-    /// The relays speak only an earlier wire version.
-    #[error("{}", swarmpost_wire::link::Obstacle::OlderNetwork)]
-    OlderNetwork,
     /// A swarm said no, and trying again will not help.
     #[error("the swarm declined: {0}")]
     Declined(Refusal),

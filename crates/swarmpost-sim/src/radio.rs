@@ -24,6 +24,7 @@ const SEND_IDLE_TIMEOUT: Duration = Duration::from_hours(2);
 const HANDSHAKE_TRIES: [u64; 5] = [0, 1, 3, 7, 12];
 const HANDSHAKE_PACKETS: i32 = 4;
 const PROBE_BYTES: u64 = 54;
+const KNOCK_BYTES: u64 = 71;
 
 /// The nature of a link.
 #[derive(Clone, Copy, Debug)]
@@ -176,6 +177,14 @@ impl World {
         }
         let wait = Duration::from_secs(next - HANDSHAKE_TRIES[number]);
         self.after(wait, move |world| world.try_handshake(worker, guard, number + 1, done));
+    }
+
+    /// Whether a knock and its answer get through.
+    pub(crate) fn radio_knock(&mut self, worker: Worker) -> bool {
+        let radio = self.radio(worker);
+        radio.traffic.up_bytes += KNOCK_BYTES;
+        let (is_dark, loss) = (radio.is_dark, radio.profile.loss);
+        !is_dark && self.random.random_bool((1.0 - loss).powi(2))
     }
 
     /// Runs `echo` when a probe has been there and back, unless it is lost.

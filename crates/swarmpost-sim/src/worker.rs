@@ -1,5 +1,7 @@
 //! Workers that run the real client engine, and the checks on what they report.
 
+mod spending;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use swarmpost_client::{Address, Draft, Event, Identity, Message, PageSeen, Recei
 use swarmpost_map::Pass;
 use swarmpost_wire::link::LinkId;
 
+use self::spending::Spending;
 use crate::ledger::{Reading, Verdict, ensure};
 use crate::{World, copies::Witness, radio::Radio};
 
@@ -35,6 +38,7 @@ pub(crate) struct Device {
     pub radio: Option<Radio>,
     /// What its wall clock is ahead of 1970 by when the world begins.
     clock: Duration,
+    pub spending: Spending,
     events: Vec<Event>,
     letters: BTreeMap<MessageId, Letter>,
     last_texts: BTreeMap<MailboxId, MessageId>,
@@ -76,6 +80,7 @@ impl World {
             awaits_word_of_loss: false,
             radio: None,
             clock: Duration::ZERO,
+            spending: Spending::default(),
             events: Vec::new(),
             letters: BTreeMap::new(),
             last_texts: BTreeMap::new(),
@@ -94,6 +99,11 @@ impl World {
 
     /// Lends the worker's engine, with its clocks, and then lets it act. No time passes.
     pub fn with_engine<T>(&mut self, worker: Worker, act: impl FnOnce(&mut Engine, Now) -> T) -> T {
+        self.devices[worker.0].spending.forgive();
+        self.lend_engine(worker, act)
+    }
+
+    fn lend_engine<T>(&mut self, worker: Worker, act: impl FnOnce(&mut Engine, Now) -> T) -> T {
         let now = self.device_now(worker);
         self.schedule_worker(worker, STEP_DELAY);
         act(self.devices[worker.0].engine.as_mut().expect("a crash ends with a new engine"), now)
@@ -199,7 +209,7 @@ impl World {
         input: Input,
         witness: Option<Witness>,
     ) {
-        self.with_engine(worker, |engine, now| engine.handle(now.moment, link, input));
+        self.lend_engine(worker, |engine, now| engine.handle(now.moment, link, input));
         // At once, so that what the engine reports can be put down to this reply.
         if witness.is_some() {
             self.step_worker(worker, witness);
@@ -248,6 +258,7 @@ impl World {
             self.schedule_worker(worker, (wake - now.moment).max(STEP_DELAY));
         }
         for output in outputs {
+            self.check_spending(worker, &output);
             let Output::Event(event) = output else {
                 self.worker_acts(worker, output);
                 continue;

@@ -25,6 +25,10 @@ impl World {
                     hello,
                 );
             }
+            Output::Knock { link, target, tcp } => {
+                let Target::Relay { key, addresses } = target else { return };
+                return self.knock(worker, link, self.node_at(Contact { key, address: addresses[0] }), tcp);
+            }
             Output::Probe { link } => {
                 return links
                     .get(&link)
@@ -88,6 +92,19 @@ impl World {
     fn link_round_trip(&self, worker: Worker) -> Duration {
         let plain = self.layout.link_delay.start + self.layout.link_delay.end;
         self.devices[worker.0].radio.as_ref().map_or(plain, |radio| radio.profile.rtt)
+    }
+
+    /// A paused relay's host still answers by TCP.
+    fn knock(&mut self, worker: Worker, link: LinkId, relay: NodeId, tcp: bool) {
+        let (rtt, crashes) = (self.link_round_trip(worker), self.devices[worker.0].crashes);
+        let is_there = if tcp { self.is_running(relay) } else { self.is_awake(relay) };
+        if (self.devices[worker.0].radio.is_none() || self.radio_knock(worker)) && is_there {
+            self.after(rtt, move |world| {
+                if world.devices[worker.0].crashes == crashes {
+                    world.tell_worker(worker, link, Input::Echo, None);
+                }
+            });
+        }
     }
 
     fn dial_guard(&mut self, worker: Worker, own: LinkId, guard: NodeId, hello: Hello) {

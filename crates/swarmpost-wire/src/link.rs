@@ -78,11 +78,6 @@ pub enum Obstacle {
     /// With the variable that names the proxy, and what went wrong.
     #[error("the proxy cannot be used, and nothing is sent round it ({0})")]
     Proxy(String),
-    /// The relay speaks only wire version 1.
-    #[error(
-        "the network runs an older release than this program; your mail waits until the operator upgrades it"
-    )]
-    OlderNetwork,
 }
 
 /// One of a process's worker links. The number means nothing outside that process.

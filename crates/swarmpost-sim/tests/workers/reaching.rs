@@ -1,5 +1,7 @@
 //! Finding a guard, and keeping it.
 
+mod floods;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::{Moment, NodeId, limits::ONION_KEY_PERIOD};
@@ -386,5 +388,23 @@ fn guards_that_fall_silent_just_after_a_middle_was_lost_are_replaced_as_quickly_
         guards(&world, alice).into_iter().for_each(|guard| world.set_paused(guard, true));
         let id = text(&mut world, alice, bob);
         wait(&mut world, "the send", 20 * SECOND, |world| is_saved(world, alice, id));
+    }
+}
+
+#[test]
+fn a_send_guard_that_hung_long_ago_does_not_make_a_dead_read_guard_look_like_an_outage() {
+    for (phase, had_outage) in (0..8).flat_map(|phase| [(phase, false), (phase, true)]) {
+        let mut world = world_of(800 + phase, Layout { relays: 9, ..Layout::default() });
+        let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
+        world.set_dark(alice, had_outage);
+        world.run(15 * SECOND);
+        world.set_dark(alice, false);
+        world.run(10 * SECOND);
+        world.set_paused(guard(&world, alice, Duty::Send), true);
+        world.run(MINUTE + phase as u32 * SECOND / 2);
+        world.set_paused(guard(&world, alice, Duty::Read), true);
+        let id = text(&mut world, bob, alice);
+        wait(&mut world, "the send", 10 * SECOND, |world| is_saved(world, bob, id));
+        wait(&mut world, "the message", 5 * SECOND, |world| delivered(world, alice) == [id]);
     }
 }

@@ -164,3 +164,81 @@ async fn a_follower_whose_guard_no_longer_hears_it_gets_a_file_over_tcp() {
     tokio::time::timeout(Duration::from_secs(12), delivery).await.expect("the file is due");
     assert!(follower.link_for(Duty::Read).unwrap().tcp);
 }
+
+/// A way out that can begin to drop the UDP that leaves, and all that comes from one relay or goes to it.
+#[derive(Debug, Default)]
+struct Blocks {
+    udp: Arc<AtomicBool>,
+    dead: Arc<std::sync::OnceLock<SocketAddr>>,
+}
+
+#[derive(Debug)]
+struct Deaf(Arc<dyn AsyncUdpSocket>, SocketAddr, Arc<std::sync::OnceLock<SocketAddr>>);
+
+impl Sockets for Blocks {
+    fn packet_socket(&self, guard: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+        Ok(Arc::new(Deaf(Firewall(self.udp.clone(), ()).packet_socket(guard)?, guard, self.dead.clone())))
+    }
+
+    fn connect(&self, guard: SocketAddr) -> Connecting {
+        if self.dead.get() == Some(&guard) {
+            Box::pin(pending())
+        } else {
+            SystemSockets::default().connect(guard)
+        }
+    }
+}
+
+impl AsyncUdpSocket for Deaf {
+    fn try_send(&self, transmit: &Transmit<'_>) -> io::Result<()> {
+        self.0.try_send(transmit)
+    }
+
+    fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
+        self.0.clone().create_io_poller()
+    }
+
+    fn poll_recv(
+        &self,
+        cx: &mut Context<'_>,
+        buffers: &mut [IoSliceMut<'_>],
+        meta: &mut [RecvMeta],
+    ) -> Poll<io::Result<usize>> {
+        if self.2.get() == Some(&self.1) { Poll::Pending } else { self.0.poll_recv(cx, buffers, meta) }
+    }
+
+    fn max_receive_segments(&self) -> usize {
+        self.0.max_receive_segments()
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_has_mail_within_five_seconds_of_its_guard_dying_behind_a_new_block_on_udp() {
+    let (fleet, blocks) = (Fleet::start().await, Arc::<Blocks>::default());
+    let options =
+        Options { dialer: Dialer::new(blocks.clone()), receive: Receive::Push, ..Options::default() };
+    let follower = Client::in_memory(person(2), &fleet.network.invite(), options).unwrap();
+    let (writer, _) = sender(&fleet, Duration::ZERO).await;
+    while follower.link_for(Duty::Send).is_none() {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    // Just after a push, the next pulse is furthest off.
+    let mut events = follower.events();
+    let mut await_letter = async |number| {
+        save(&writer, &letter(&person(2), number)).await;
+        let delivery = async {
+            while !matches!(events.recv().await.unwrap(), Event::Delivered { id: got, .. } if got == id(number))
+            {
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(5), delivery).await.expect("the letter is due");
+    };
+    await_letter(2).await;
+    blocks.udp.store(true, Ordering::Relaxed);
+    blocks.dead.set(follower.link_for(Duty::Read).unwrap().contact.address).unwrap();
+    await_letter(3).await;
+}

@@ -92,7 +92,8 @@ pub fn guard_endpoint(
     let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_key)));
     config
         .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(GUARD_CONNECTION_ID_BYTES)))
-        .min_reset_interval(Duration::from_micros(100));
+        // A reset also answers a knock, and everyone on a guard that has died knocks at once.
+        .min_reset_interval(Duration::ZERO);
     let crypto = QuicServerConfig::try_from(Identity::new(key).server_config(Purpose::Worker));
     let mut server = ServerConfig::with_crypto(Arc::new(crypto.map_err(io::Error::other)?));
     server

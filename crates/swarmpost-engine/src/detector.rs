@@ -1,0 +1,236 @@
+//! The failure detector. No timer can tell a slow link from a dead guard, but other relays on the same link can.
+//!
+//! An inquiry goes in rounds. Each probes the silent guard, and asks witnesses through the same queue: another link by a
+//! probe, and a relay by a knock, which needs no link. Only answers count, so a witness that has itself died misleads
+//! nobody. The detector gives a verdict and says who is there. It never dials.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swarmpost_base::Moment;
+use swarmpost_wire::link::{LinkId, PULSE_GAP, Target};
+
+use crate::Output;
+use crate::context::{Context, RelayKey, key_of};
+use crate::link::Link;
+use crate::timing::{self, PATIENCE, PROBE_GAP, SMALL_TRY_GAP_MAX};
+
+/// One witness's answers that convict a guard. On the worst link, chance loses three probes in a row less than once in 100.
+const ANSWERS_TO_CONVICT: u32 = 3;
+/// With their headers. A knock by TCP is a first packet, which the system repeats twice.
+const PROBE_BYTES: usize = 54;
+const KNOCK_BYTES: [usize; 2] = [71, 180];
+
+/// Why a link is in trouble.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    /// It is silent, and too few answers have come to say why.
+    Unsure,
+    /// Others answer and its guard does not, or its guard is of no use, or there is no link.
+    GuardDead,
+    /// Nobody answers, so dialling would not help.
+    LinkDown,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Witness {
+    Link { id: LinkId, tcp: bool },
+    Relay { key: RelayKey, tcp: bool },
+}
+
+/// Whom a round may ask.
+pub(crate) struct Round<'a> {
+    pub suspect: Option<&'a Link>,
+    pub links: Vec<(LinkId, bool)>,
+    pub relays: Vec<Target>,
+    pub rtt: Duration,
+    /// Whether a request waits on the verdict, and not only a subscription.
+    pub is_urgent: bool,
+}
+
+pub(crate) struct Inquiry {
+    pub since: Moment,
+    pub round_at: Moment,
+    last_round_at: Moment,
+    rounds: u32,
+    /// Rounds that are still to follow closely, without waiting for answers.
+    quick_rounds: u32,
+    /// Rounds that have knocked while nobody had answered.
+    vain_rounds: usize,
+    turns: usize,
+    has_knocked_by_tcp: bool,
+    knocks: BTreeMap<LinkId, (Witness, Moment)>,
+    /// How often each has answered, and when it first did.
+    answers: BTreeMap<Witness, (u32, Moment)>,
+    /// The first round since a relay's own process last answered. Its host's system alone answers a knock by TCP.
+    unanswered_since: Option<Moment>,
+}
+
+impl Inquiry {
+    /// On a link that keeps dropping out, it `is_thrifty`: the second round waits for answers to the first.
+    pub(crate) fn new(now: Moment, is_thrifty: bool) -> Self {
+        Self {
+            since: now,
+            round_at: now,
+            last_round_at: now,
+            rounds: 0,
+            quick_rounds: if is_thrifty { 0 } else { ANSWERS_TO_CONVICT - 1 },
+            vain_rounds: 0,
+            turns: 0,
+            has_knocked_by_tcp: false,
+            knocks: BTreeMap::new(),
+            answers: BTreeMap::new(),
+            unanswered_since: None,
+        }
+    }
+
+    /// Once probed, a guard must show that it hears the worker: over QUIC, one that does not still repeats its own
+    /// packets for minutes.
+    pub(crate) fn awaits_proof(&self, suspect: &Link) -> bool {
+        self.rounds > 0 && !suspect.tcp && suspect.reached_at <= self.since
+    }
+
+    /// For a guard that is silent.
+    pub(crate) fn verdict(&self, now: Moment, suspect: &Link) -> Verdict {
+        match self.answers_lacking(suspect) {
+            0 => Verdict::GuardDead,
+            _ if self.answers.is_empty() && now >= self.since + timing::outage(suspect.rtt) => {
+                Verdict::LinkDown
+            }
+            _ => Verdict::Unsure,
+        }
+    }
+
+    /// Whether the silence, which has just ended, was the worker's own link's.
+    pub(crate) fn was_outage(&self, now: Moment, suspect: &Link) -> bool {
+        now > self.since + timing::REST && self.answers_lacking(suspect) > 1 && self.rounds > 1
+    }
+
+    /// A guard that has been heard meanwhile is more likely to have lost its probes by chance, and gets twice as many.
+    pub(crate) fn answers_lacking(&self, suspect: &Link) -> u32 {
+        (ANSWERS_TO_CONVICT << u32::from(suspect.heard_at > self.since)).saturating_sub(self.most_answers())
+    }
+
+    /// The rounds that are known to have got through.
+    pub(crate) fn most_answers(&self) -> u32 {
+        self.answers.values().map(|(count, _)| *count).max().unwrap_or(0)
+    }
+
+    /// Whether a relay that was knocked at all along, and is silent, must be dead. The first answer may be to a round
+    /// that left it out.
+    pub(crate) fn is_conclusive(&self) -> bool {
+        self.most_answers() > ANSWERS_TO_CONVICT
+    }
+
+    /// When a relay began to answer knocks, or to answer them in one more way.
+    pub(crate) fn answered_at(&self, key: RelayKey) -> Option<Moment> {
+        [false, true]
+            .into_iter()
+            .filter_map(|tcp| Some(self.answers.get(&Witness::Relay { key, tcp })?.1))
+            .max()
+    }
+
+    /// Whether a relay's own process is known to run.
+    pub(crate) fn is_alive(&self, key: RelayKey) -> bool {
+        self.answers.contains_key(&Witness::Relay { key, tcp: false })
+    }
+
+    /// Whether TCP gets through and UDP does not. One answer may be chance.
+    pub(crate) fn is_udp_blocked(&self) -> bool {
+        self.most_answers() > 1 && !self.has_udp_answer()
+    }
+
+    /// From when no relay can be said to be in reach.
+    pub(crate) fn cut_off_at(&self, rtt: Duration) -> Option<Moment> {
+        self.unanswered_since.map(|since| since + timing::outage(rtt))
+    }
+
+    /// Sends a round, and sets when the next is due.
+    pub(crate) fn ask(&mut self, cx: &mut Context, round: Round) {
+        let Round { suspect, links, relays, rtt, is_urgent } = round;
+        let (now, age) = (cx.now, cx.now - self.since);
+        let is_tcp_due = !self.has_udp_answer() && self.vain_rounds > 0 && age >= timing::echo(rtt);
+        let ways = [(false, !cx.memory.used_tcp), (true, cx.memory.used_tcp || is_tcp_due)];
+        let mut asked: Vec<_> =
+            links.into_iter().map(|(id, tcp)| (Witness::Link { id, tcp }, None)).collect();
+        for (tcp, _) in ways.into_iter().filter(|(_, is_used)| *is_used) {
+            let fitting = relays.iter().filter(|target| tcp || key_of(target).is_some());
+            asked.extend(fitting.map(|target| (Witness::Relay { key: key_of(target), tcp }, Some(target))));
+        }
+        if self.answers.is_empty() && !relays.is_empty() {
+            // In an outage each is asked once, and then they take turns. Without a link to probe, only TCP does.
+            let takes_turns = |witness: &Witness| {
+                let is_extra = matches!(witness, Witness::Relay { tcp: true, .. }) && !cx.memory.used_tcp;
+                self.has_been_asked(witness) && (suspect.is_some() || is_extra)
+            };
+            let (rest, mut first): (Vec<_>, Vec<_>) = asked.into_iter().partition(|(it, _)| takes_turns(it));
+            if first.is_empty() || suspect.is_none() {
+                first.extend(rest.get(self.turns % rest.len().max(1)));
+                self.turns += 1;
+            }
+            (asked, self.vain_rounds) = (first, self.vain_rounds + 1);
+        }
+        suspect.into_iter().for_each(|link| probe(cx, link.id));
+        self.knocks.retain(|_, (_, at)| now < *at + PATIENCE);
+        for (witness, target) in asked {
+            match (witness, target) {
+                (Witness::Relay { tcp, .. }, Some(target)) => self.knock(cx, witness, target.clone(), tcp),
+                (Witness::Link { id, .. }, _) => probe(cx, id),
+                (Witness::Relay { .. }, None) => {}
+            }
+        }
+        let longest = match suspect {
+            Some(_) if is_urgent => (age / 16).max(PULSE_GAP / 4),
+            Some(_) => (age / 32).max(PULSE_GAP),
+            None => (age / 8).max(PULSE_GAP / 4),
+        };
+        let gap =
+            (if is_urgent { age } else { 2 * age }).min(longest).min(SMALL_TRY_GAP_MAX).max(rtt + PROBE_GAP);
+        self.round_at = now + if self.quick_rounds > 0 { PROBE_GAP } else { gap };
+        (self.last_round_at, self.rounds, self.quick_rounds) =
+            (now, self.rounds + 1, self.quick_rounds.saturating_sub(1));
+        self.unanswered_since.get_or_insert(now);
+    }
+
+    /// Hears an answer to a knock, or from another link than the suspect's, which is `tcp` or not.
+    pub(crate) fn on_echo(&mut self, now: Moment, id: LinkId, tcp: Option<bool>) {
+        let witness = tcp.map(|tcp| Witness::Link { id, tcp });
+        let Some(witness) = witness.or_else(|| Some(self.knocks.remove(&id)?.0)) else { return };
+        if self.answers.is_empty() {
+            self.quick_rounds = ANSWERS_TO_CONVICT - 1;
+        }
+        if !matches!(witness, Witness::Relay { tcp: true, .. }) {
+            self.unanswered_since = None;
+        }
+        let (count, _) = self.answers.entry(witness).or_insert((0, now));
+        *count += 1;
+        if *count < 2 * ANSWERS_TO_CONVICT {
+            self.round_at = self.round_at.min(self.last_round_at + PROBE_GAP);
+        }
+    }
+
+    fn has_udp_answer(&self) -> bool {
+        self.answers.keys().any(|(Witness::Link { tcp, .. } | Witness::Relay { tcp, .. })| !tcp)
+    }
+
+    fn has_been_asked(&self, witness: &Witness) -> bool {
+        match witness {
+            Witness::Relay { tcp: true, .. } => self.has_knocked_by_tcp,
+            _ => self.vain_rounds > 0,
+        }
+    }
+
+    fn knock(&mut self, cx: &mut Context, witness: Witness, target: Target, tcp: bool) {
+        let addresses = if let Target::Relay { addresses, .. } = &target { addresses.len() } else { 1 };
+        cx.budget.spend_anyway(cx.now, addresses * KNOCK_BYTES[usize::from(tcp)]);
+        let link = cx.new_link_id();
+        self.knocks.insert(link, (witness, cx.now));
+        self.has_knocked_by_tcp |= tcp;
+        cx.out.push(Output::Knock { link, target, tcp });
+    }
+}
+
+pub(crate) fn probe(cx: &mut Context, link: LinkId) {
+    cx.budget.spend_anyway(cx.now, PROBE_BYTES);
+    cx.out.push(Output::Probe { link });
+}

@@ -1,0 +1,305 @@
+//! Whom to dial, and how soon.
+//!
+//! A search dials the first guard at once. After that it dials whoever answers a knock, since a dial costs as much as a
+//! hundred knocks. Other relays than the worker's guards are knocked at only once those are silent. Any of them brings
+//! the map, and one of the right duty may take a guard's place.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use swarmpost_base::Moment;
+use swarmpost_map::Duty;
+use swarmpost_wire::link::{Hello, LinkId, Target};
+
+use crate::Output;
+use crate::budget::{Claim, DIAL_BYTES};
+use crate::context::{Context, RelayKey, key_of};
+use crate::detector::Inquiry;
+use crate::link::Link;
+use crate::timing::{self, HOLD, PATIENCE, TRY_GAP_MAX};
+
+const DIALS_AT_ONCE: usize = 3;
+const STRANGERS_PER_ROUND: usize = 2;
+/// After this many dials in vain, each gap is half as long again as the last.
+const QUICK_DIALS: u32 = 2;
+const GAP_GROWTH: f64 = 1.5;
+/// After this many, a dial no longer draws on the budget's reserve.
+const FRESH_DIALS: u32 = 6;
+
+/// One duty's dials. It outlasts searches, so that a link which keeps failing does not start afresh each time.
+#[derive(Default)]
+pub(crate) struct Dialler {
+    pub dials: Vec<Link>,
+    /// Dials that reached a relay since a member last answered, and when each relay had its last.
+    pub vain_dials: u32,
+    tried: BTreeMap<RelayKey, Moment>,
+    pub last_at: Moment,
+    /// Not before this.
+    next_at: Moment,
+    /// Whether a person is waiting for the next.
+    is_hurried: bool,
+    search: Search,
+}
+
+/// What is forgotten once there is a sound link.
+#[derive(Default)]
+struct Search {
+    /// The dials that were made though no knock had been answered.
+    blind_dials: usize,
+    /// Whether the next to dial is known.
+    is_decided: bool,
+    /// Strangers that have been knocked at, and those that are still to be, so that none has two turns before all had one.
+    knocked: Vec<Target>,
+    strangers: VecDeque<Target>,
+}
+
+/// What a dial is for.
+pub(crate) struct Need<'a> {
+    pub hello: Hello,
+    pub inquiry: &'a Inquiry,
+    /// The link that is in doubt. Its guard is dialled last.
+    pub suspect: Option<&'a Link>,
+    pub rtt: Duration,
+    pub is_link_down: bool,
+    /// Whether the other duty's search will find out when an outage ends.
+    pub can_rest: bool,
+    /// When the other duty's link was dialled, if it works.
+    pub other_dialled_at: Option<Moment>,
+    pub twice: bool,
+}
+
+impl Dialler {
+    /// A member's reply has come, so the dials that led to it were not in vain.
+    pub(crate) fn note_success(&mut self) {
+        (self.vain_dials, self.next_at) = (0, Moment::default());
+        self.tried.clear();
+    }
+
+    pub(crate) fn hurry(&mut self) {
+        (self.next_at, self.is_hurried) = (self.next_at.min(self.last_at + PATIENCE), true);
+    }
+
+    pub(crate) fn put_off(&mut self, until: Moment) {
+        self.next_at = self.next_at.max(until);
+    }
+
+    /// The worker has other guards now, or they other addresses.
+    pub(crate) fn note_new_guards(&mut self) {
+        (self.search, self.next_at) = (Search::default(), Moment::default());
+    }
+
+    pub(crate) fn end_search(&mut self, cx: &mut Context) {
+        self.dials.drain(..).for_each(|link| cx.close(link));
+        self.search = Search::default();
+    }
+
+    pub(crate) fn take(&mut self, id: LinkId) -> Option<Link> {
+        self.dials.extract_if(.., |link| link.id == id).next()
+    }
+
+    /// A handshake has finished. It is in vain until a member answers.
+    pub(crate) fn note_up(&mut self, cx: &mut Context, link: &Link) {
+        if self.tried.get(&link.key).is_none_or(|&at| at < link.dialled_at) {
+            self.note_try(cx, link.key, link.rtt);
+        }
+    }
+
+    /// Until when a handshake in progress holds the next back. On a slow link, another would only get in its way.
+    pub(crate) fn busy_until(&self, inquiry: &Inquiry, rtt: Duration) -> Moment {
+        let until = |dial: &Link| match inquiry.answered_at(dial.key) {
+            _ if dial.received_bytes.is_some_and(|bytes| bytes > 0) => dial.heard_at + PATIENCE,
+            Some(at) => at.max(dial.dialled_at) + timing::handshake(rtt) + rtt,
+            None => Moment::default(),
+        };
+        self.dials.iter().map(until).max().unwrap_or_default()
+    }
+
+    /// Whether a dial is being answered, or only waits for its turn, so that more knocks would tell nothing.
+    pub(crate) fn is_on_its_way(&self, inquiry: &Inquiry, now: Moment, rtt: Duration) -> bool {
+        self.search.is_decided || now < self.busy_until(inquiry, rtt)
+    }
+
+    /// Whether none of the guards will do, though the worker's own link works.
+    pub(crate) fn are_guards_ruled_out(&self, cx: &Context, need: &Need) -> bool {
+        cx.free_guards(need.hello.duty).all(|guard| match need.inquiry.answered_at(key_of(&guard)) {
+            _ if need.suspect.is_some_and(|link| link.key == key_of(&guard)) => true,
+            Some(_) => !self.is_untried_and_there(need.inquiry, &guard),
+            None => need.inquiry.is_conclusive(),
+        })
+    }
+
+    /// Whom the next round knocks at.
+    pub(crate) fn doors(&mut self, cx: &mut Context, need: &Need) -> Vec<Target> {
+        let Need { inquiry, hello: Hello { duty, .. }, .. } = *need;
+        let mut doors: Vec<_> = cx.free_guards(duty).collect();
+        doors.retain(|guard| need.suspect.is_none_or(|link| link.key != key_of(guard)));
+        let has_hope = doors.iter().any(|guard| self.is_untried_and_there(inquiry, guard));
+        let patience = if cx.is_flapping() { HOLD } else { timing::outage(need.rtt) };
+        if !has_hope && (doors.is_empty() || inquiry.most_answers() > 1 || cx.now >= inquiry.since + patience)
+        {
+            // One that has answered is the witness against the guards.
+            let knocked = &self.search.knocked;
+            doors
+                .extend(knocked.iter().find(|target| inquiry.answered_at(key_of(target)).is_some()).cloned());
+            if !self
+                .search
+                .knocked
+                .iter()
+                .any(|it| self.is_untried_and_there(inquiry, it) && cx.has_duty(duty, key_of(it)))
+            {
+                doors.extend(self.next_strangers(cx, duty));
+            }
+        }
+        doors
+    }
+
+    /// Dials if that is due. Returns when to look again.
+    pub(crate) fn advance(&mut self, cx: &mut Context, need: &Need, has_stranger: bool) -> Option<Moment> {
+        let Need { ref hello, inquiry, rtt, twice, .. } = *need;
+        self.search.is_decided = false;
+        let (target, at, claim) = self.choose(cx, need)?;
+        if has_stranger && !cx.is_guard(hello.duty, key_of(&target)) {
+            return None;
+        }
+        let is_first = self.last_at < inquiry.since && inquiry.cut_off_at(rtt).is_none();
+        self.search.is_decided = is_first || inquiry.is_alive(key_of(&target));
+        let at = at.max(self.busy_until(inquiry, rtt));
+        if at > cx.now {
+            return Some(at);
+        }
+        let sure_at = need.other_dialled_at.filter(|&at| at > self.last_at).map(|at| at + PATIENCE);
+        let claim = match sure_at {
+            Some(at) if at <= cx.now => Claim::Sure,
+            _ if self.is_hurried => Claim::Fresh,
+            _ => claim,
+        };
+        if let Err(at) = cx.budget.spend(cx.now, DIAL_BYTES, claim) {
+            return Some(sure_at.filter(|&at| at > cx.now).map_or(at, |sure_at| at.min(sure_at)));
+        }
+        let (link, key) = (cx.new_link_id(), key_of(&target));
+        if inquiry.answered_at(key).is_some() {
+            self.note_try(cx, key, rtt);
+        } else {
+            self.search.blind_dials += 1;
+        }
+        tracing::debug!(?link, duty = ?hello.duty, vain = self.vain_dials, "dialling");
+        (self.last_at, self.is_hurried, self.search.is_decided) = (cx.now, false, false);
+        if self.dials.len() >= DIALS_AT_ONCE {
+            cx.close(self.dials.remove(0));
+        }
+        self.dials.push(Link::new(link, key, cx.now));
+        cx.out.push(Output::Dial {
+            link,
+            target,
+            hello: hello.clone(),
+            twice,
+            tcp: inquiry.is_udp_blocked(),
+        });
+        Some(cx.now + timing::handshake(rtt))
+    }
+
+    /// The next to dial, and from when.
+    fn choose(&mut self, cx: &mut Context, need: &Need) -> Option<(Target, Moment, Claim)> {
+        let Need { inquiry, hello: Hello { duty, .. }, is_link_down, .. } = *need;
+        let claim = if self.vain_dials < FRESH_DIALS { Claim::Fresh } else { Claim::Stale };
+        let is_suspect = |target: &Target| need.suspect.is_some_and(|link| link.key == key_of(target));
+        let is_idle = |target: &&Target| self.dials.iter().all(|dial| dial.key != key_of(target));
+        let mut guards: Vec<_> = cx.free_guards(duty).collect();
+        guards.sort_by_key(|guard| (is_suspect(guard), !is_idle(&guard)));
+        if let Some(guard) = guards.iter().find(|guard| self.is_untried_and_there(inquiry, guard)) {
+            return Some((guard.clone(), Moment::default(), Claim::Fresh));
+        }
+        let are_guards_out = self.are_guards_ruled_out(cx, need);
+        let strangers = self.search.knocked.iter().filter(|it| are_guards_out && !cx.is_held(key_of(it)));
+        let there = guards.iter().chain(strangers).filter(|it| inquiry.answered_at(key_of(it)).is_some());
+        let best = there
+            .filter(is_idle)
+            .min_by_key(|it| (self.tried.get(&key_of(it)), !cx.has_duty(duty, key_of(it))));
+        if let Some(target) = best {
+            return Some((target.clone(), self.next_at, claim));
+        }
+        // Some networks pass a handshake and drop every knock.
+        let blind_dials = self.search.blind_dials;
+        let target =
+            match guards.get(if self.dials.is_empty() { blind_dials % guards.len().max(1) } else { 0 }) {
+                Some(guard) => guard.clone(),
+                None => self.next_stranger(cx, duty)?.clone(),
+            };
+        if blind_dials == 0 && self.dials.is_empty() && !is_link_down {
+            return Some((target, self.next_at, claim));
+        }
+        let from = self.last_at.max(inquiry.since);
+        let gap = match self.is_hurried {
+            true => PATIENCE,
+            false if need.can_rest => return None,
+            false => (from - inquiry.since).max(if is_link_down { HOLD + PATIENCE } else { PATIENCE }),
+        };
+        Some((target, self.next_at.max(from + gap.min(TRY_GAP_MAX + HOLD)), Claim::Stale))
+    }
+
+    fn is_untried_and_there(&self, inquiry: &Inquiry, target: &Target) -> bool {
+        let key = key_of(target);
+        inquiry.answered_at(key) > self.tried.get(&key).copied()
+    }
+
+    fn note_try(&mut self, cx: &mut Context, key: RelayKey, rtt: Duration) {
+        // Each quiet minute makes up for one.
+        let quiet = (cx.now - self.next_at).div_duration_f64(TRY_GAP_MAX) as u32;
+        self.vain_dials = self.vain_dials.saturating_sub(quiet);
+        let growth = GAP_GROWTH.powi(self.vain_dials.saturating_sub(QUICK_DIALS) as i32);
+        let gap = timing::handshake(rtt).mul_f64(growth);
+        self.vain_dials += u32::from(gap < TRY_GAP_MAX);
+        self.next_at = cx.now + gap.min(TRY_GAP_MAX).mul_f64(cx.random.random_range(0.85..1.0));
+        self.tried.insert(key, cx.now);
+    }
+
+    fn next_strangers(&mut self, cx: &mut Context, duty: Duty) -> Vec<Target> {
+        self.next_stranger(cx, duty);
+        let Search { knocked, strangers, .. } = &mut self.search;
+        let next: Vec<_> = strangers.drain(..STRANGERS_PER_ROUND.min(strangers.len())).collect();
+        knocked.retain(|target| !next.contains(target));
+        knocked.extend(next.iter().cloned());
+        next
+    }
+
+    fn next_stranger(&mut self, cx: &mut Context, duty: Duty) -> Option<&Target> {
+        self.search.strangers.retain(|target| !cx.is_held(key_of(target)));
+        if self.search.strangers.is_empty() {
+            self.search.strangers = strangers(cx, duty);
+        }
+        self.search.strangers.front()
+    }
+}
+
+/// Guards of this duty come before those that can give only the map, and the invite may be newer than the map.
+fn strangers(cx: &mut Context, duty: Duty) -> VecDeque<Target> {
+    let (invite, map) = (&cx.map_cache.invite, cx.map_cache.map());
+    let mapped = || map.into_iter().flat_map(|map| map.relays.values());
+    let invited = invite.relays.iter().filter(|relay| mapped().all(|known| known.contact != relay.contact));
+    let mut all: Vec<_> = invited
+        .map(|relay| (false, relay.duty, relay.contact, &relay.more_addresses))
+        .chain(mapped().map(|relay| (true, Some(relay.duty), relay.contact, &relay.more_addresses)))
+        .collect();
+    let is_map_wanted = !cx.memory.is_any_relay_answering;
+    all.retain(|&(_, its_duty, contact, _)| {
+        let is_free =
+            !cx.guards(duty).any(|guard| guard.contact == contact) && !cx.is_held(Some(contact.key));
+        is_free && (its_duty == Some(duty) || its_duty != Some(Duty::Middle) && is_map_wanted)
+    });
+    all.shuffle(cx.random);
+    all.sort_by_key(|&(is_mapped, its_duty, ..)| (is_mapped, its_duty != Some(duty)));
+    let mut targets: VecDeque<_> = all
+        .into_iter()
+        .map(|(_, _, contact, more)| Target::Relay {
+            key: contact.key,
+            addresses: [contact.address].into_iter().chain(more.iter().copied()).collect(),
+        })
+        .collect();
+    let name = map.and_then(|map| map.about.dns_name.as_ref()).or(invite.dns_name.as_ref());
+    if let Some(name) = name.filter(|_| is_map_wanted) {
+        targets.insert(targets.len().min(3 * STRANGERS_PER_ROUND), Target::Name(name.clone()));
+    }
+    targets
+}

@@ -1,0 +1,294 @@
+//! Keeps one working link for one duty. The detector judges the link, and the dialler finds another.
+//!
+//! A link that is in doubt stays in use until another has proved better, so a false alarm costs only probes.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use swarmpost_base::Moment;
+use swarmpost_map::{Contact, Duty};
+use swarmpost_wire::link::{Hello, LinkId, Obstacle};
+
+use crate::budget::DIAL_BYTES;
+use crate::context::Context;
+use crate::detector::{self, Inquiry, Round, Verdict};
+use crate::dialler::{Dialler, Need};
+use crate::link::{Link, Owed, Trouble};
+use crate::timing::{self, HOLD, PATIENCE, PAUSE, SLACK};
+
+pub(crate) struct GuardSlot {
+    duty: Duty,
+    /// The link that carries requests.
+    pub link: Option<Link>,
+    /// One that is up, and has not taken its place.
+    standby: Option<Link>,
+    /// Present while the link is in trouble, or is wanted and lacking.
+    inquiry: Option<Inquiry>,
+    /// The guards that the inquiry began with.
+    known_guards: Vec<Contact>,
+    pub dialler: Dialler,
+    /// The start of the last silence that a follower's probe has gone into.
+    probed_silence: Option<Moment>,
+    has_dialled: bool,
+    pub timer: Option<Moment>,
+}
+
+/// How the engine's other parts stand.
+#[derive(Clone, Copy)]
+pub(crate) struct Setting {
+    pub is_wanted: bool,
+    /// Whether work is waiting for the link.
+    pub is_awaited: bool,
+    pub owed: Owed,
+    /// The other duty's link, and whether it is TCP.
+    pub witness: Option<(LinkId, bool)>,
+    /// Whether the other duty is watching for the end of an outage.
+    pub can_rest: bool,
+    /// When its link was dialled, if that works.
+    pub other_dialled_at: Option<Moment>,
+    pub map_version: Option<u64>,
+}
+
+impl GuardSlot {
+    pub(crate) fn new(duty: Duty) -> Self {
+        Self {
+            duty,
+            link: None,
+            standby: None,
+            inquiry: None,
+            known_guards: Vec::new(),
+            dialler: Dialler::default(),
+            probed_silence: None,
+            has_dialled: false,
+            timer: None,
+        }
+    }
+
+    /// Any of its links, also one that is being dialled or standing by.
+    pub(crate) fn find(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.link
+            .iter_mut()
+            .chain(&mut self.standby)
+            .chain(&mut self.dialler.dials)
+            .find(|link| link.id == id)
+    }
+
+    pub(crate) fn is_sound(&self) -> bool {
+        self.link.is_some() && self.inquiry.is_none()
+    }
+
+    /// When its link was dialled, if that has brought a member's reply and is not in doubt.
+    pub(crate) fn working_since(&self) -> Option<Moment> {
+        self.link.as_ref().filter(|link| link.has_answered && self.is_sound()).map(|link| link.dialled_at)
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.link.is_none() && self.inquiry.is_none()
+    }
+
+    /// Whether the first handshake of a search is under way, and not yet late.
+    pub(crate) fn is_link_near(&self, now: Moment) -> bool {
+        let is_young = |inquiry: &Inquiry| now < inquiry.since + PATIENCE;
+        self.link.is_none() && self.inquiry.as_ref().is_some_and(is_young)
+    }
+
+    /// From when its search shows that no relay is in reach.
+    pub(crate) fn cut_off_at(&self, rtt: Duration) -> Option<Moment> {
+        self.inquiry.as_ref()?.cut_off_at(rtt)
+    }
+
+    /// Hangs up. A link that was let in was worth its dial.
+    pub(crate) fn close(&mut self, cx: &mut Context) {
+        self.end_search(cx);
+        if let Some(link) = self.link.take() {
+            cx.budget.earn(if link.is_welcome { DIAL_BYTES } else { 0 });
+            cx.close(link);
+        }
+    }
+
+    pub(crate) fn on_up(&mut self, cx: &mut Context, id: LinkId, rtt: Duration) {
+        let Some(dial) = self.dialler.take(id) else { return };
+        let link = dial.come_up(cx.now, rtt);
+        self.dialler.note_up(cx, &link);
+        let is_guard = |link: &Link| cx.is_guard(self.duty, link.key);
+        if self.standby.as_ref().is_some_and(|standby| is_guard(standby) || !is_guard(&link)) {
+            return cx.close(link);
+        }
+        let is_best = is_guard(&link);
+        let beaten: Vec<_> = self.dialler.dials.extract_if(.., |dial| is_best || !is_guard(dial)).collect();
+        beaten.into_iter().chain(self.standby.replace(link)).for_each(|link| cx.close(link));
+    }
+
+    /// What has been learned of other guards, or of these at other addresses, no longer counts.
+    pub(crate) fn on_new_map(&mut self, cx: &mut Context) {
+        if self.inquiry.is_some() && self.known_guards != self.guards(cx) {
+            (self.inquiry, self.known_guards) = (Some(Inquiry::new(cx.now, true)), self.guards(cx));
+            self.dialler.note_new_guards();
+        }
+    }
+
+    pub(crate) fn on_echo(&mut self, now: Moment, id: LinkId, tcp: Option<bool>) {
+        if let Some(inquiry) =
+            self.inquiry.as_mut().filter(|_| self.link.as_ref().is_none_or(|it| it.id != id))
+        {
+            inquiry.on_echo(now, id, tcp);
+        }
+    }
+
+    pub(crate) fn on_closed(&mut self, cx: &mut Context, id: LinkId, obstacle: &Obstacle) {
+        self.standby.take_if(|link| link.id == id);
+        if self.dialler.take(id).is_some() {
+            // Nothing has left the device.
+            cx.budget.earn(if *obstacle == Obstacle::NoRoute { DIAL_BYTES } else { 0 });
+            self.inquiry.iter_mut().for_each(|inquiry| inquiry.round_at = cx.now);
+        }
+        if let Some(link) = self.link.take_if(|link| link.id == id) {
+            self.dialler.put_off(cx.now + cx.random.random_range(Duration::ZERO..SLACK));
+            if link.is_welcome {
+                cx.pardon();
+            }
+            cx.budget.lose(cx.now, link.wasted_bytes());
+            cx.give_up(link.key, if link.is_welcome { Duration::ZERO } else { HOLD });
+        }
+    }
+
+    /// Does what is due, and sets `timer`.
+    pub(crate) fn advance(&mut self, cx: &mut Context, setting: Setting) {
+        let (now, owed) = (cx.now, setting.owed);
+        self.timer = None;
+        let trouble = self.link.as_ref().and_then(|link| {
+            let is_unproved = owed.anything && self.inquiry.as_ref().is_some_and(|it| it.awaits_proof(link));
+            link.trouble(now, owed).or(is_unproved.then_some(Trouble::Silent))
+        });
+        if trouble.is_some() || self.link.is_none() && setting.is_wanted {
+            self.search(cx, setting, trouble);
+        } else {
+            let verdict =
+                self.inquiry.as_ref().zip(self.link.as_ref()).map(|(it, link)| it.was_outage(now, link));
+            if verdict == Some(true) {
+                cx.memory.outage_ended_at = Some(now);
+            }
+            self.end_search(cx);
+            self.watch_pulse(cx, owed);
+        }
+    }
+
+    /// When trouble begins, unless the guard does better first. A request made since the last look counts too.
+    pub(crate) fn next_timer(&self, now: Moment, owed: Owed) -> Option<Moment> {
+        let troubles = self.link.iter().flat_map(|link| {
+            let begins = link.troubles(owed).map(|(at, _)| at).filter(|&at| at > now || self.is_sound());
+            begins.chain(link.pulse_missed_at(owed).filter(|&at| at > now))
+        });
+        troubles.chain(self.timer).min()
+    }
+
+    fn watch_pulse(&mut self, cx: &mut Context, owed: Owed) {
+        if let Some(link) = &self.link
+            && link.pulse_missed_at(owed).is_some_and(|at| at <= cx.now)
+            && self.probed_silence.replace(link.heard_at) != Some(link.heard_at)
+        {
+            detector::probe(cx, link.id);
+        }
+    }
+
+    fn search(&mut self, cx: &mut Context, setting: Setting, trouble: Option<Trouble>) {
+        let (now, owed) = (cx.now, setting.owed);
+        let rtt = self.link.as_ref().map_or(cx.memory.rtt, |link| link.rtt);
+        let is_silent = matches!(trouble, Some(Trouble::Silent | Trouble::Paused));
+        if self.link.as_ref().is_some_and(|link| link.is_silent(now, owed)) {
+            // An outage makes a good guard seem useless, and that one may be the only other.
+            cx.pardon();
+        }
+        let mut inquiry = self.inquiry.take().unwrap_or_else(|| {
+            self.known_guards = self.guards(cx);
+            Inquiry::new(now, !is_silent || cx.is_flapping())
+        });
+        let silent = self.link.as_ref().filter(|_| is_silent);
+        let verdict = silent.map_or(Verdict::GuardDead, |link| inquiry.verdict(now, link));
+        let hello =
+            Hello { pass: cx.map_cache.invite.pass, duty: self.duty, map_version: setting.map_version };
+        // Only on waking: after a failure, the dial may well go into an outage. On a longer round trip QUIC repeats its
+        // first flight by itself.
+        let twice = !self.has_dialled && setting.is_awaited && cx.memory.copies_pay() && rtt < 2 * PAUSE;
+        let need = Need {
+            hello,
+            inquiry: &inquiry,
+            suspect: self.link.as_ref(),
+            rtt,
+            is_link_down: verdict == Verdict::LinkDown,
+            can_rest: setting.can_rest,
+            other_dialled_at: setting.other_dialled_at,
+            twice,
+        };
+        let mut timers = vec![cx.next_release()];
+
+        let mut has_successor = false;
+        if let Some(standby) = &self.standby {
+            let is_guard = cx.is_guard(self.duty, standby.key);
+            let can_serve =
+                !standby.leaving && (is_guard || standby.is_welcome && cx.has_duty(self.duty, standby.key));
+            let busy_until = self.dialler.busy_until(&inquiry, rtt);
+            has_successor = can_serve && (is_guard || self.dialler.are_guards_ruled_out(cx, &need));
+            if has_successor && verdict == Verdict::GuardDead && (is_guard || busy_until <= now) {
+                return self.adopt(cx, trouble);
+            }
+            let last_sign =
+                if can_serve { standby.heard_at } else { standby.asked_at.max(standby.flowed_at) };
+            let given_up_at = last_sign + 4 * standby.rtt + PATIENCE;
+            timers.extend([Some(given_up_at), Some(busy_until)]);
+            if given_up_at <= now {
+                has_successor = false;
+                self.standby.take().into_iter().for_each(|link| cx.close(link));
+            }
+        }
+
+        // A follower meets a missed pulse so often that chance would make it dial before the last answer.
+        let is_likely = owed.is_urgent() && silent.is_some_and(|link| inquiry.answers_lacking(link) <= 1);
+        let mut has_just_dialled = false;
+        if !has_successor && (verdict != Verdict::Unsure || is_likely) {
+            let dials = self.dialler.last_at;
+            timers.push(self.dialler.advance(cx, &need, self.standby.is_some()));
+            has_just_dialled = self.dialler.last_at != dials;
+            self.has_dialled |= !self.dialler.dials.is_empty();
+        }
+
+        let is_settled = verdict == Verdict::GuardDead && self.dialler.is_on_its_way(&inquiry, now, rtt);
+        if has_just_dialled && silent.is_none() {
+            inquiry.round_at = now + timing::handshake(rtt);
+        } else if inquiry.round_at <= now && (silent.is_some() || !is_settled) {
+            // A member may be why a stream has paused, and other guards need not hear of that.
+            let is_early = trouble == Some(Trouble::Paused) && now < inquiry.since + timing::echo(rtt);
+            let relays = if is_early || is_settled { Vec::new() } else { self.dialler.doors(cx, &need) };
+            let standby = self.standby.as_ref().map(|link| (link.id, link.tcp));
+            let links = standby.into_iter().chain(setting.witness).collect();
+            tracing::debug!(duty = ?self.duty, ?trouble, ?verdict, knocks = relays.len(), "probing");
+            inquiry.ask(cx, Round { suspect: silent, links, relays, rtt, is_urgent: owed.is_urgent() });
+        }
+        timers.extend([Some(inquiry.round_at), Some(self.dialler.busy_until(&inquiry, rtt))]);
+        timers.extend([inquiry.cut_off_at(rtt), Some(inquiry.since + timing::outage(rtt))]);
+        self.timer = timers.into_iter().flatten().filter(|&at| at > now).min();
+        self.inquiry = Some(inquiry);
+    }
+
+    fn adopt(&mut self, cx: &mut Context, trouble: Option<Trouble>) {
+        tracing::debug!(duty = ?self.duty, ?trouble, "a new link is in use");
+        if let Some(old) = std::mem::replace(&mut self.link, self.standby.take()) {
+            cx.give_up(old.key, if trouble == Some(Trouble::Useless) { HOLD } else { Duration::ZERO });
+            cx.close(old);
+        }
+        self.link.iter().for_each(|link| cx.promote(self.duty, link.key));
+        self.end_search(cx);
+    }
+
+    fn end_search(&mut self, cx: &mut Context) {
+        self.inquiry = None;
+        self.dialler.end_search(cx);
+        self.standby.take().into_iter().for_each(|link| cx.close(link));
+    }
+
+    fn guards(&self, cx: &Context) -> Vec<Contact> {
+        let mut guards: Vec<_> = cx.guards(self.duty).map(|relay| relay.contact).collect();
+        guards.sort_by_key(|contact| contact.key);
+        guards
+    }
+}

@@ -1,0 +1,236 @@
+//! A worker's two slots: one for a guard for reads, and one for a guard for whatever causes a push.
+//!
+//! No relay then sees both ends of a message. The send link opens with an outbox, or else soon after the first answer, and
+//! is kept in silence, since a cold send takes two more round trips.
+
+use std::time::Duration;
+
+use swarmpost_base::Moment;
+use swarmpost_map::Duty;
+use swarmpost_wire::link::{LinkId, Notice, Obstacle};
+
+use crate::context::Context;
+use crate::link::{Link, Owed};
+use crate::slot::{GuardSlot, Setting};
+use crate::timing::{HOLD, REST, TRY_GAP_MAX};
+
+/// One guard alone may only be behind with the map.
+const REFUSALS_TO_BELIEVE: u32 = 2;
+
+pub(crate) struct GuardSlots {
+    /// By [`place`].
+    slots: [GuardSlot; 2],
+    /// When the worker went online.
+    online_at: Option<Moment>,
+    /// Whether anything is to be read, and whether the worker means to stay for more.
+    pub is_reading: bool,
+    pub is_staying: bool,
+    /// From when a send link is kept without an outbox.
+    spare_link_at: Option<Moment>,
+    timer: Option<Moment>,
+    /// Why the last dial failed, until a guard lets the worker in.
+    pub obstacle: Option<Obstacle>,
+    bad_passes: u32,
+    /// Whether no relay answers, though links may still be open.
+    pub is_cut_off: bool,
+}
+
+/// Where a guard's duty has its things, in a pair.
+pub(crate) fn place(duty: Duty) -> usize {
+    usize::from(duty == Duty::Send)
+}
+
+impl GuardSlots {
+    pub(crate) fn new() -> Self {
+        Self {
+            slots: Duty::GUARDS.map(GuardSlot::new),
+            online_at: None,
+            is_reading: false,
+            is_staying: false,
+            spare_link_at: None,
+            timer: None,
+            obstacle: None,
+            bad_passes: 0,
+            is_cut_off: false,
+        }
+    }
+
+    pub(crate) fn link(&self, duty: Duty) -> Option<&Link> {
+        self.slots[place(duty)].link.as_ref()
+    }
+
+    pub(crate) fn link_mut(&mut self, duty: Duty) -> Option<&mut Link> {
+        self.slots[place(duty)].link.as_mut()
+    }
+
+    pub(crate) fn find(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.slots.iter_mut().find_map(|slot| slot.find(id))
+    }
+
+    /// Whether a read is waiting for the first handshake of the read link.
+    pub(crate) fn is_read_link_near(&self, now: Moment) -> bool {
+        self.is_reading && self.slots[place(Duty::Read)].is_link_near(now)
+    }
+
+    pub(crate) fn is_pass_refused(&self) -> bool {
+        self.bad_passes >= REFUSALS_TO_BELIEVE
+    }
+
+    pub(crate) fn set_online(&mut self, cx: &mut Context, online: bool) {
+        if online {
+            self.online_at.get_or_insert(cx.now);
+        } else {
+            self.online_at = None;
+            self.start_over(cx);
+        }
+    }
+
+    /// Closes everything, and forgets the back-off. The budget stays as it is.
+    pub(crate) fn start_over(&mut self, cx: &mut Context) {
+        self.slots.iter_mut().for_each(|slot| slot.close(cx));
+        cx.forget_holds();
+        let Self { online_at, is_reading, is_staying, .. } = *self;
+        *self = Self { online_at, is_reading, is_staying, ..Self::new() };
+    }
+
+    /// Cuts a long back-off short, because a person is waiting.
+    pub(crate) fn hurry(&mut self) {
+        self.slots.iter_mut().for_each(|slot| slot.dialler.hurry());
+    }
+
+    /// A member's reply has come.
+    pub(crate) fn note_answer(&mut self, now: Moment, duty: Duty) {
+        if self.link_mut(duty).is_some_and(|link| !std::mem::replace(&mut link.has_answered, true)) {
+            self.slots[place(duty)].dialler.note_success();
+            // It leaves the first mail a clear path.
+            self.spare_link_at.get_or_insert(now + REST / 2);
+        }
+    }
+
+    pub(crate) fn on_up(&mut self, cx: &mut Context, id: LinkId, rtt: Duration) {
+        cx.memory.rtt = rtt;
+        self.slots.iter_mut().for_each(|slot| slot.on_up(cx, id, rtt));
+    }
+
+    pub(crate) fn on_echo(&mut self, now: Moment, id: LinkId) {
+        let tcp = self.find(id).map(|link| {
+            (link.heard_at, link.reached_at) = (now, now);
+            link.tcp
+        });
+        self.slots.iter_mut().for_each(|slot| slot.on_echo(now, id, tcp));
+    }
+
+    pub(crate) fn on_notice(&mut self, cx: &mut Context, id: LinkId, notice: &Notice) {
+        let Some(link) = self.find(id) else { return };
+        link.note_word(cx.now);
+        // Anyone may answer at a name, so only its map, which is signed, is believed.
+        if link.key.is_none() {
+            return;
+        }
+        match *notice {
+            Notice::Welcome { .. } => {
+                (link.is_welcome, cx.memory.used_tcp) = (true, link.tcp);
+                (self.bad_passes, self.obstacle) = (0, None);
+            }
+            Notice::GoAway { retry_after_ms } => {
+                link.leaving = true;
+                cx.hold(link.key, Duration::from_millis(retry_after_ms.into()));
+            }
+            Notice::WrongDuty => link.leaving = true,
+            Notice::Idle => {
+                self.spare_link_at = Some(Moment(u64::MAX));
+                self.on_closed(cx, id, Obstacle::HungUp);
+            }
+            Notice::BadPass => {
+                self.bad_passes += 1;
+                self.on_closed(cx, id, Obstacle::HungUp);
+            }
+            Notice::Map(_) => {}
+        }
+    }
+
+    pub(crate) fn on_new_map(&mut self, cx: &mut Context) {
+        let Some(map) = cx.map_cache.map() else { return };
+        cx.memory.guards.refresh(map, cx.random);
+        self.slots.iter_mut().for_each(|slot| slot.on_new_map(cx));
+    }
+
+    pub(crate) fn on_closed(&mut self, cx: &mut Context, id: LinkId, obstacle: Obstacle) {
+        cx.out.push(crate::Output::Close { link: id });
+        if self.find(id).is_some_and(|link| !link.spoke && link.key.is_some()) {
+            self.obstacle = self.obstacle.take().max(Some(obstacle.clone()));
+        }
+        self.slots.iter_mut().for_each(|slot| slot.on_closed(cx, id, &obstacle));
+    }
+
+    /// Whether [`GuardSlots::advance`] needs to be told truly of the outbox.
+    pub(crate) fn heeds_outbox(&self) -> bool {
+        self.online_at.is_some()
+            && (self.slots[place(Duty::Read)].is_closed()
+                || self.link(Duty::Send).is_none_or(|link| link.tcp))
+    }
+
+    pub(crate) fn advance(&mut self, cx: &mut Context, owed: [Owed; 2], has_outbox: bool) {
+        let (Some(online_at), now) = (self.online_at, cx.now) else { return };
+        let [read, send] = &mut self.slots;
+        let is_send_idle = !owed[place(Duty::Send)].anything;
+        // Until there is a map, one link is enough to ask for it.
+        let has_map = cx.map_cache.map().is_some();
+        // A message that is not under way may be waiting for a read.
+        let is_sending_well =
+            send.link.as_ref().map_or(has_outbox, |link| !(link.spoke && has_outbox && is_send_idle));
+        let is_only_sending = has_map && !self.is_reading && read.is_closed() && is_sending_well;
+        // A command that only sends is over by then.
+        let read_at = online_at + if is_only_sending { 2 * REST } else { Duration::ZERO };
+        let can_spare = self.is_staying && !cx.memory.used_tcp && cx.budget.is_ample();
+        let send_at =
+            if has_outbox { Some(now) } else { self.spare_link_at.filter(|_| can_spare) }.filter(|_| has_map);
+        // TCP cannot stay open in silence.
+        let idle = send.link.as_ref().filter(|link| link.tcp && !has_outbox && is_send_idle);
+        let idle_at = idle.map(|link| link.asked_at + HOLD);
+        if idle_at.is_some_and(|at| at <= now) {
+            send.close(cx);
+        }
+        if let Some((send, read)) = send.link.as_mut().zip(read.link.as_ref()) {
+            send.share_queue_with(read, now);
+        }
+        self.timer = [Some(read_at), send_at, idle_at].into_iter().flatten().filter(|&at| at > now).min();
+        cx.memory.is_any_relay_answering =
+            read.is_sound() || send.link.as_ref().is_some_and(|link| now < link.heard_at + TRY_GAP_MAX);
+
+        let version = cx.map_cache.version_to_ask_from();
+        // The read link brings the map, unless it is put off or late.
+        let has_other_source =
+            read.link.is_some() || read_at <= now && (read.is_closed() || read.is_link_near(now));
+        let is_cut_off =
+            |slot: &GuardSlot, cx: &Context| slot.cut_off_at(cx.memory.rtt).is_some_and(|at| at <= now);
+        let witness = |other: &GuardSlot| other.link.as_ref().map(|link| (link.id, link.tcp));
+        let setting = Setting {
+            is_wanted: read_at <= now,
+            is_awaited: self.is_reading,
+            owed: owed[place(Duty::Read)],
+            witness: witness(send),
+            can_rest: false,
+            other_dialled_at: send.working_since(),
+            map_version: Some(version),
+        };
+        read.advance(cx, setting);
+        let can_rest = is_cut_off(read, cx);
+        let setting = Setting {
+            is_wanted: send_at.is_some_and(|at| at <= now) && (has_outbox || !can_rest),
+            is_awaited: has_outbox,
+            owed: owed[place(Duty::Send)],
+            witness: witness(read),
+            can_rest,
+            other_dialled_at: read.working_since(),
+            map_version: (!has_other_source).then_some(version),
+        };
+        send.advance(cx, setting);
+        self.is_cut_off = self.slots.iter().any(|slot| is_cut_off(slot, cx));
+    }
+
+    pub(crate) fn next_timer(&self, now: Moment, owed: [Owed; 2]) -> Option<Moment> {
+        let timers = self.slots.iter().zip(owed).filter_map(|(slot, owed)| slot.next_timer(now, owed));
+        timers.chain(self.timer).min().filter(|_| self.online_at.is_some())
+    }
+}

@@ -1,0 +1,116 @@
+//! Whatever fails, and for however long, it costs under 300 kB in the first minute and 1 MB an hour after that.
+
+use swarmpost_directory::admin::Request;
+use swarmpost_map::NodeRole;
+
+use super::*;
+
+/// A handshake that the simulated link does not count.
+const DIAL_BYTES: u64 = 10_000;
+
+fn spent(world: &mut World, worker: Worker) -> u64 {
+    let traffic = world.traffic(worker);
+    traffic.up_bytes + traffic.down_bytes + u64::from(traffic.attempts) * DIAL_BYTES
+}
+
+/// Runs 61 minutes, with `meddle` once a second.
+#[track_caller]
+fn assert_bounded(world: &mut World, worker: Worker, mut meddle: impl FnMut(&mut World)) {
+    let [first, rest] = [60, 3600].map(|seconds| {
+        let before = spent(world, worker);
+        for _ in 0..seconds {
+            meddle(world);
+            world.run(SECOND);
+        }
+        spent(world, worker) - before
+    });
+    println!("{first} bytes in the first minute, and {rest} in the next hour");
+    assert!(first < 300_000 && rest < 1_000_000, "{first}, then {rest}");
+}
+
+/// A follower, and somebody to write to who is away.
+fn scene(seed: u64, relays: usize) -> (World, Worker, Worker) {
+    let mut world = world(seed, relays, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+    world.set_online(bob, false);
+    (world, alice, bob)
+}
+
+#[test]
+fn a_revoked_invite() {
+    let (mut world, alice, bob) = scene(900, 9);
+    world.add_pass();
+    world.insist(Request::RevokePass(1));
+    world.run(2 * SECOND);
+    text(&mut world, alice, bob);
+    assert_bounded(&mut world, alice, |_| {});
+}
+
+#[test]
+fn links_that_are_cut_after_their_first_answer() {
+    let (mut world, alice, _) = scene(901, 9);
+    assert_bounded(&mut world, alice, |world| world.cut_links(alice));
+    let bob = writer(&mut world);
+    let id = text(&mut world, bob, alice);
+    wait(&mut world, "mail", 90 * SECOND, |world| delivered(world, alice) == [id]);
+}
+
+/// Kills or pauses `nodes` for an hour. A waiting text must be saved within `limit` of their return.
+fn outage(seed: u64, nodes: fn(&World) -> Vec<swarmpost_base::NodeId>, is_pause: bool, limit: Duration) {
+    let (mut world, alice, bob) = scene(seed, 9);
+    let nodes = nodes(&world);
+    nodes.iter().for_each(|&node| if is_pause { world.set_paused(node, true) } else { world.kill(node) });
+    let id = text(&mut world, alice, bob);
+    file(&mut world, alice, bob, 100_000);
+    assert_bounded(&mut world, alice, |_| {});
+    nodes.iter().for_each(|&node| if is_pause { world.set_paused(node, false) } else { world.start(node) });
+    let took = wait(&mut world, "the send", limit, |world| is_saved(world, alice, id));
+    println!("saved after {took:?}");
+    await_outbox(&mut world, alice, 90 * SECOND);
+}
+
+#[test]
+fn middles_that_are_down() {
+    let middles =
+        |world: &World| world.network().map.relays_with(Duty::Middle).map(|(node, _)| node).collect();
+    outage(902, middles, false, 15 * SECOND);
+}
+
+#[test]
+fn relays_that_are_down() {
+    outage(903, |world| world.nodes(NodeRole::Relay), false, 15 * SECOND);
+}
+
+#[test]
+fn relays_that_are_frozen() {
+    outage(904, |world| world.nodes(NodeRole::Relay), true, 15 * SECOND);
+}
+
+#[test]
+fn a_swarm_without_a_quorum() {
+    outage(905, |world| world.nodes(NodeRole::Storage)[..3].to_vec(), false, 90 * SECOND);
+}
+
+#[test]
+fn a_link_that_is_down() {
+    let (mut world, alice, bob) = scene(906, 9);
+    world.set_dark(alice, true);
+    let id = text(&mut world, alice, bob);
+    assert_bounded(&mut world, alice, |_| {});
+    world.set_dark(alice, false);
+    wait(&mut world, "the send", 15 * SECOND, |world| is_saved(world, alice, id));
+}
+
+#[test]
+fn a_follower_is_not_called_connected_while_every_relay_is_frozen() {
+    let (mut world, alice, _) = scene(907, 9);
+    let relays = world.nodes(NodeRole::Relay);
+    relays.iter().for_each(|&relay| world.set_paused(relay, true));
+    wait(&mut world, "it to notice", 8 * SECOND, |world| world.engine(alice).link().is_none());
+    for _ in 0..300 {
+        world.run(SECOND);
+        assert!(world.engine(alice).link().is_none());
+    }
+    relays.iter().for_each(|&relay| world.set_paused(relay, false));
+    wait(&mut world, "a link", 15 * SECOND, |world| world.engine(alice).link().is_some());
+}
