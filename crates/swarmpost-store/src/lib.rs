@@ -95,6 +95,7 @@ impl Database {
     pub fn new(connection: Connection, vault: Vault, random: &mut Random) -> Result<Self> {
         connection.set_prepared_statement_cache_capacity(STATEMENTS_CACHED);
         layout::prepare(&connection)?;
+        vault.lend_to(&connection)?;
         // Otherwise deleted rows would linger in the file, where a repair or a thief would find them.
         connection.pragma_update(None, "secure_delete", true)?;
         // Otherwise `INSERT OR REPLACE` removes a row without its trigger, and the table's count drifts.

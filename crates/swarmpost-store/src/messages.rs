@@ -245,6 +245,25 @@ impl Messages<'_> {
         self.0.run(sql, (conversation.0, self.0.display().position_in(conversation, through)?))
     }
 
+    /// The same, for all but the urgent ones.
+    pub fn mark_read_but_urgent(&self, conversation: &PublicKey, through: Row) -> Result<()> {
+        let sql = "UPDATE messages INDEXED BY messages_unread SET unread = 0
+                   WHERE conversation = ? AND unread AND display <= ? AND NOT urgent";
+        self.0.run(sql, (conversation.0, self.0.display().position_in(conversation, through)?))
+    }
+
+    /// Notes that a person has seen one message.
+    pub fn mark_one_read(&self, row: Row) -> Result<()> {
+        self.0.run("UPDATE messages SET unread = 0 WHERE row = ? AND unread", [row])
+    }
+
+    /// A conversation's urgent messages that are unread, in the order of display.
+    pub fn unread_urgent(&self, conversation: &PublicKey) -> Result<Vec<Row>> {
+        let sql = "SELECT row FROM messages INDEXED BY messages_urgent
+                   WHERE conversation = ? AND unread AND urgent ORDER BY display";
+        self.0.column(sql, [conversation.0])
+    }
+
     /// Removes a message's row.
     pub fn remove(&self, row: Row) -> Result<()> {
         self.0.run("DELETE FROM noted WHERE row = ?", [row])?;

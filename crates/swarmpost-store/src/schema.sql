@@ -79,6 +79,7 @@ CREATE TABLE seen (
 ) WITHOUT ROWID;
 
 -- The sequence numbers met from each device in each mailbox. This device's own are the rows with `outgoing`.
+-- In the others `mailbox` is empty, and `sender` and `device` are blinded together with it.
 CREATE TABLE sequences (
     outgoing INTEGER NOT NULL,
     sender BLOB NOT NULL,
@@ -89,6 +90,12 @@ CREATE TABLE sequences (
     count INTEGER NOT NULL,
     sum AS (checksum('sequences', outgoing, sender, mailbox, device, lowest, highest, count)) STORED,
     PRIMARY KEY (outgoing, sender, mailbox, device)
+) WITHOUT ROWID;
+
+-- Everyone who has written to any mailbox, blinded.
+CREATE TABLE senders (
+    key BLOB PRIMARY KEY,
+    sum AS (checksum('senders', key)) STORED
 ) WITHOUT ROWID;
 
 -- Messages have three orders. `row` is the order of storing, which for received mail is the swarm's.
@@ -237,7 +244,7 @@ CREATE TRIGGER budget_DELETE AFTER DELETE ON budget BEGIN
     UPDATE tally SET count = count - old.bytes WHERE name = 'file bytes' OR (name = 'stranger bytes' AND old.stranger);
 END;
 
--- People whose address this device first met without a check of its network, and so shows without one.
+-- People whose address this device first met without a check of its network, and so shows without one. Blinded.
 CREATE TABLE plain_addresses (
     key BLOB PRIMARY KEY,
     sum AS (checksum('plain_addresses', key)) STORED

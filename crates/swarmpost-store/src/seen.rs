@@ -1,7 +1,11 @@
 //! What the device remembers of messages even after they are deleted: names, labels and sequence numbers.
+//!
+//! All of it is blinded, so that a locked store does not show who posts in a group.
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey};
 
+use crate::mailboxes::mailbox_id;
+use crate::vault::Blinded;
 use crate::{Result, Row, Transaction};
 
 /// See [`Transaction::seen`].
@@ -10,22 +14,22 @@ pub struct Seen<'a>(pub(crate) &'a Transaction<'a>);
 impl Seen<'_> {
     /// Whether a name has been met.
     pub fn contains(&self, name: &[u8; 16]) -> Result<bool> {
-        self.0.value("SELECT EXISTS (SELECT 1 FROM seen WHERE name = ?)", [name])
+        self.0.value("SELECT EXISTS (SELECT 1 FROM seen WHERE name = blind(?))", [name])
     }
 
     /// Remembers a name. A repair forgets it if it has a `row` and that message is lost.
     pub fn add(&self, name: &[u8; 16], row: Option<Row>) -> Result<()> {
-        self.0.run("INSERT OR REPLACE INTO seen VALUES (?, ?)", (name, row))
+        self.0.run("INSERT OR REPLACE INTO seen VALUES (blind(?), ?)", (name, row))
     }
 
     /// The message that a name is kept as, if any.
     pub fn row_of(&self, name: &[u8; 16]) -> Result<Option<Row>> {
-        Ok(self.0.column("SELECT row FROM seen WHERE name = ?", [name])?.pop().flatten())
+        Ok(self.0.column("SELECT row FROM seen WHERE name = blind(?)", [name])?.pop().flatten())
     }
 
     /// Forgets a name.
     pub fn remove(&self, name: &[u8; 16]) -> Result<()> {
-        self.0.run("DELETE FROM seen WHERE name = ?", [name])
+        self.0.run("DELETE FROM seen WHERE name = blind(?)", [name])
     }
 
     /// The ID that a label's `name` was first given.
@@ -58,20 +62,33 @@ impl Seen<'_> {
         device: u32,
         sequence: u32,
     ) -> Result<Option<u32>> {
-        let sql =
-            "SELECT highest FROM sequences WHERE outgoing = 0 AND sender = ? AND mailbox = ? AND device = ?";
-        let highest = self.0.column(sql, (sender.0, mailbox.as_bytes(), device))?.pop();
+        let (source, device) = self.source(sender, mailbox, device);
+        let sql = "SELECT highest FROM sequences WHERE outgoing = 0 AND sender = ? AND mailbox = x'' AND device = ?";
+        let highest = self.0.column(sql, (source, device))?.pop();
+        if highest.is_none() {
+            self.0.run("INSERT OR IGNORE INTO senders VALUES (blind(?))", [sender.0])?;
+        }
         self.0.run(
-            "INSERT INTO sequences VALUES (0, ?1, ?2, ?3, ?4, ?4, 1)
-             ON CONFLICT DO UPDATE SET lowest = min(lowest, ?4), highest = max(highest, ?4), count = count + 1",
-            (sender.0, mailbox.as_bytes(), device, sequence),
+            "INSERT INTO sequences VALUES (0, ?1, x'', ?2, ?3, ?3, 1)
+             ON CONFLICT DO UPDATE SET lowest = min(lowest, ?3), highest = max(highest, ?3), count = count + 1",
+            (source, device, sequence),
         )?;
         Ok(highest)
+    }
+
+    /// What a sender's device is known by in one mailbox. Neither part links it with the same sender in another.
+    pub(crate) fn source(&self, sender: &PublicKey, mailbox: &MailboxId, device: u32) -> (Blinded, u32) {
+        let vault = &self.0.database.vault;
+        let source = vault.blind(&[&sender.0[..], mailbox.as_bytes()].concat());
+        let [a, b, c, d, ..] = vault.blind(&source);
+        (source, device ^ u32::from_le_bytes([a, b, c, d]))
     }
 
     /// How many numbers are missing from a sender's sequences.
     pub fn missing_from(&self, sender: &PublicKey) -> Result<u64> {
         let sql = "SELECT total(max(highest - lowest + 1 - count, 0)) FROM sequences WHERE outgoing = 0 AND sender = ?";
-        Ok(self.0.value::<f64>(sql, [sender.0])? as u64)
+        let in_one = |key| self.0.value::<f64>(sql, [self.source(sender, &mailbox_id(key), 0).0]);
+        let mailboxes = self.0.column("SELECT mailbox FROM mailboxes", [])?;
+        Ok(mailboxes.into_iter().map(in_one).sum::<Result<f64>>()? as u64)
     }
 }

@@ -1,6 +1,7 @@
 //! Encryption of what rests in the store. Its key comes from the identity, so a passphrase on that covers both.
 
 use rand::RngExt;
+use rusqlite::{Connection, functions::FunctionFlags};
 use serde::{Serialize, de::DeserializeOwned};
 use swarmpost_base::{
     codec,
@@ -9,13 +10,33 @@ use swarmpost_base::{
 
 use crate::{Error, Result, Transaction};
 
-/// The key to the store's sealed columns.
-pub struct Vault(Cipher);
+/// Stands for a value in a column that is searched. Version 3 kept names of 16 and 32 bytes there, so it has neither size.
+pub(crate) type Blinded = [u8; 20];
+
+/// The key to the store's sealed and blinded columns.
+pub struct Vault {
+    cipher: Cipher,
+    hash_key: [u8; 32],
+}
 
 impl Vault {
     /// The vault that `secret` opens.
     pub fn new(secret: &[u8; 32]) -> Self {
-        Self(Cipher::aes_256_gcm_siv(secret))
+        let hash_key = blake3::derive_key("swarmpost 3 blinded columns", secret);
+        Self { cipher: Cipher::aes_256_gcm_siv(secret), hash_key }
+    }
+
+    /// A keyed hash, from which nobody without the key can tell `value`, even by guessing it.
+    pub(crate) fn blind(&self, value: &[u8]) -> Blinded {
+        blind(&self.hash_key, value)
+    }
+
+    /// Gives a connection [`Vault::blind`] as a function.
+    pub(crate) fn lend_to(&self, connection: &Connection) -> Result<()> {
+        let (key, flags) = (self.hash_key, FunctionFlags::SQLITE_DETERMINISTIC);
+        Ok(connection.create_scalar_function("blind", 1, flags, move |call| {
+            Ok(blind(&key, &call.get::<Vec<u8>>(0)?))
+        })?)
     }
 
     pub(crate) fn is_authentic(&self, sealed: &[u8]) -> bool {
@@ -30,15 +51,19 @@ impl Vault {
 
     fn decrypt<'a>(&self, sealed: &'a mut [u8]) -> Option<&'a [u8]> {
         let (ciphertext, nonce) = sealed.split_last_chunk_mut()?;
-        Some(self.0.open_in_place(*nonce, &[], ciphertext)?)
+        Some(self.cipher.open_in_place(*nonce, &[], ciphertext)?)
     }
+}
+
+fn blind(key: &[u8; 32], value: &[u8]) -> Blinded {
+    *blake3::keyed_hash(key, value).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
 impl Transaction<'_> {
     /// Encodes and encrypts a value for a column.
     pub fn seal<T: Serialize + ?Sized>(&self, value: &T) -> Vec<u8> {
         let nonce: Nonce = self.random(|random| random.random());
-        let mut sealed = self.database.vault.0.seal(nonce, &[], codec::encode(value));
+        let mut sealed = self.database.vault.cipher.seal(nonce, &[], codec::encode(value));
         sealed.extend(nonce);
         sealed
     }

@@ -79,6 +79,30 @@ test("no name hides a tag", async (context) => {
   }
 });
 
+test("a request offers whoever invited the worker as a contact, and nothing from before", async (context) => {
+  const { me, amina, page, button, open, screenshot } = await start(context);
+  const [founder, inviter] = [newWorker(), newWorker()];
+  inviter.run("contact", "add", "Founder", founder.address);
+  founder.run("group", "create", "Convoy", inviter.address, "--wait");
+  founder.run("group", "admin", "add", "Convoy", inviter.address, "--wait");
+  inviter.run("sync");
+  inviter.run("group", "add", "Convoy", me.address, "--wait");
+
+  await button("+ Contact").click();
+  await page.locator("#contact-name").fill("Somebody else");
+  await page.locator("#contact-address").fill(amina.address);
+  await button("Cancel").click();
+  await open("Convoy");
+  await page.locator("#subtitle", { hasText: "3 members" }).waitFor();
+  await screenshot("invited");
+  await button("Add to contacts").click();
+  const fields = () => Promise.all(["name", "address"].map((id) => page.locator(`#contact-${id}`).inputValue()));
+  assert.deepEqual(await fields(), ["", inviter.address]);
+  await button("Cancel").click();
+  await button("+ Contact").click();
+  assert.deepEqual(await fields(), ["", ""]);
+});
+
 test("an urgent mark stays until its message has been on screen", async (context) => {
   const { me, amina, page, button, message, open, screenshot } = await start(context);
   // One is on an earlier page, and one on this page but scrolled out of sight.

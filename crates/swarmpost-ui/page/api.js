@@ -21,7 +21,6 @@
  * @property {Attachment | null} file
  *
  * @typedef {object} Group
- * @property {string} admin
  * @property {string[]} admins
  * @property {boolean} you_are_admin
  * @property {boolean} announce
@@ -44,6 +43,7 @@
  * @property {string | null} name
  * @property {string | null} address
  * @property {boolean} request
+ * @property {string | null} inviter Who brought the worker into a group.
  * @property {boolean} blocked
  * @property {number} unread
  * @property {boolean} urgent

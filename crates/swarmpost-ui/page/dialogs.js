@@ -37,7 +37,7 @@ export function showDialogs(state, open) {
   find("button", "reject").onclick = part;
   find("button", "accept").onclick = () => {
     openAfresh("new-contact");
-    find("textarea", "contact-address").value = group?.admin ?? address ?? "";
+    find("textarea", "contact-address").value = open.inviter ?? address ?? "";
   };
 
   find("h2", "details-title").textContent = nameOr(name, address);

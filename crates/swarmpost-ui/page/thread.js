@@ -54,7 +54,7 @@ export async function showThread(conversation) {
   const ending = blocked ? "You blocked this sender." : ENDINGS[group?.state ?? "active"];
   find("div", "request").hidden = !request || !!ending;
   find("span", "request-text").textContent = group
-    ? "Someone who is not in your contacts added you to this group."
+    ? `${nameOr(null, open.inviter)}, who is not in your contacts, added you to this group.`
     : "This sender is not in your contacts.";
   find("button", "stay").hidden = !group;
   find("button", "reject").textContent = group ? "Leave" : "Block";

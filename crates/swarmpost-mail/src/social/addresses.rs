@@ -16,7 +16,7 @@ const MAP: &str = "map";
 const NETWORK: &str = "network";
 /// Whether the person `?1` has neither written nor been named or written to.
 const IS_NEW: &str = "NOT EXISTS (SELECT 1 FROM conversations WHERE key = ?1)
-                      AND NOT EXISTS (SELECT 1 FROM sequences WHERE outgoing = 0 AND sender = ?1)";
+                      AND NOT EXISTS (SELECT 1 FROM senders WHERE key = blind(?1))";
 
 impl Tx<'_> {
     /// The stored map's bytes. Any relay can replace a damaged map, so that counts as none.
@@ -71,21 +71,21 @@ impl Tx<'_> {
     }
 
     pub(crate) fn write_plainly_if_new(&self, address: &Address) -> Result<()> {
-        let sql = format!("INSERT OR IGNORE INTO plain_addresses SELECT ?1 WHERE {IS_NEW}");
+        let sql = format!("INSERT OR IGNORE INTO plain_addresses SELECT blind(?1) WHERE {IS_NEW}");
         self.execute(&sql, [address.as_bytes()]).map(drop)
     }
 
     /// A home whose invite names no network has shown only plain addresses so far, its own among them.
     pub(crate) fn keep_known_addresses_plain(&self) -> Result<()> {
-        let sql = "INSERT OR IGNORE INTO plain_addresses SELECT ?1 UNION SELECT key FROM conversations
-                   UNION SELECT sender FROM sequences UNION SELECT address FROM members";
+        let sql = "INSERT OR IGNORE INTO plain_addresses SELECT blind(?1) UNION SELECT blind(key) FROM conversations
+                   UNION SELECT key FROM senders UNION SELECT blind(address) FROM members";
         self.execute(sql, [self.identity().address().as_bytes()]).map(drop)
     }
 
     /// Someone who is known only from a group's list is taken to write theirs as this worker does.
     fn network_to_write(&self, address: &Address) -> Result<Option<NetworkId>> {
         let sql = format!(
-            "SELECT EXISTS (SELECT 1 FROM plain_addresses WHERE key = iif({IS_NEW}, ?2, ?1) OR key = ?1)"
+            "SELECT EXISTS (SELECT 1 FROM plain_addresses WHERE key IN (blind(iif({IS_NEW}, ?2, ?1)), blind(?1)))"
         );
         let is_plain = self.value(&sql, [address.as_bytes(), self.identity().address().as_bytes()])?;
         if is_plain { Ok(None) } else { self.network() }

@@ -29,6 +29,8 @@ pub struct Conversation {
     pub address: Option<String>,
     /// Whether a stranger started it, and the worker has neither answered nor added them.
     pub request: bool,
+    /// For a group, the address of the admin who brought the worker in.
+    pub inviter: Option<String>,
     /// Whether the person is blocked.
     pub blocked: bool,
     /// Messages after [`Tx::mark_read`], up to 100.
@@ -207,6 +209,7 @@ impl Tx<'_> {
             key: HEXLOWER.encode(&key.0),
             address: group.is_none().then(|| self.address_text(&Address(key))).transpose()?,
             request,
+            inviter: about.group.map(|group| self.address_text(&group.admin)).transpose()?,
             urgent: !request && self.db.messages().has_unread_urgent(&key)?,
             name: about.name,
             blocked: about.blocked,

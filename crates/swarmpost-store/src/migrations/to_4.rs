@@ -2,9 +2,14 @@
 //!
 //! A repair comes this way too, so any row may be missing.
 
+use swarmpost_base::PublicKey;
+
+use crate::layout;
+use crate::mailboxes::mailbox_id;
 use crate::{Result, Transaction};
 
 pub(super) fn convert(tx: &Transaction) -> Result<()> {
+    blind_posters(tx)?;
     // Version 3 counted an archive again each time that it was replaced.
     tx.run(
         "UPDATE tally SET count = (SELECT count(*) FROM group_archives) WHERE name = 'group_archives'",
@@ -20,4 +25,33 @@ fn rows_ahead(tx: &Transaction) -> Result<()> {
          UPDATE messages SET display = display + row * 256 WHERE row >= (SELECT min(row) FROM early)",
     )?;
     tx.display().catch_up()
+}
+
+/// Version 3 kept each sender's address beside the mailbox. Emptying a table also wipes what its pages held before.
+fn blind_posters(tx: &Transaction) -> Result<()> {
+    // A new row gets a fresh checksum, which would hide damage for good.
+    let is_rewritten = |name: &str| ["seen", "sequences", "plain_addresses"].contains(&name);
+    let tables = layout::tables(tx.sql())?;
+    tables.iter().filter(|table| is_rewritten(&table.name)).try_for_each(|table| tx.check_rows(table))?;
+    let sql =
+        "SELECT sender, mailbox, device, lowest, highest, count FROM sequences WHERE length(sender) = 32";
+    let met = tx.rows(sql, [], |found| Ok(<([u8; 32], _, _, i64, i64, i64)>::try_from(found)?))?;
+    tx.sql().execute_batch(
+        "CREATE TEMP TABLE a AS SELECT iif(length(name) = 16, blind(name), name) AS name, row FROM seen;
+         CREATE TEMP TABLE b AS SELECT iif(length(key) = 32, blind(key), key) FROM plain_addresses;
+         CREATE TEMP TABLE c AS
+             SELECT outgoing, sender, mailbox, device, lowest, highest, count FROM sequences WHERE length(sender) != 32;
+         DELETE FROM seen; DELETE FROM plain_addresses; DELETE FROM sequences;
+         INSERT OR IGNORE INTO seen SELECT * FROM a ORDER BY name;
+         INSERT OR IGNORE INTO plain_addresses SELECT * FROM b;
+         INSERT INTO sequences SELECT * FROM c;
+         DROP TABLE a; DROP TABLE b; DROP TABLE c",
+    )?;
+    for (sender, mailbox, device, lowest, highest, count) in met {
+        let (source, device) = tx.seen().source(&PublicKey(sender), &mailbox_id(mailbox), device);
+        tx.run("INSERT OR IGNORE INTO senders VALUES (blind(?))", [sender])?;
+        let sql = "INSERT OR IGNORE INTO sequences VALUES (0, ?, x'', ?, ?, ?, ?)";
+        tx.run(sql, (source, device, lowest, highest, count))?;
+    }
+    tx.erase_after_commit()
 }

@@ -6,7 +6,7 @@ use clap::Args;
 use swarmpost_client::{Client, Receive};
 
 use super::link::{self, Patience};
-use super::{files, printer::Printer, session::Session, status};
+use super::{printer::Printer, session::Session, status};
 
 #[derive(Args)]
 pub struct Fetch {
@@ -22,11 +22,8 @@ pub struct Fetch {
 
 pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
     let client = session.offline()?;
-    // Files written out would undo what the passphrase is for.
-    let downloads =
-        fetch.downloads.or_else(|| (!session.is_locked()).then(|| files::default_folder(session)));
     let turn_wait = if fetch.follow { Duration::MAX } else { fetch.patience.timeout };
-    let mut printer = Printer::new(session, &client, downloads, turn_wait)?;
+    let mut printer = Printer::new(session, &client, fetch.downloads, turn_wait)?;
     let mut warned = client.read(|tx| tx.progress())?;
     client.set_online(true);
 

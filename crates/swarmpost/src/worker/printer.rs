@@ -6,7 +6,7 @@ use std::{os::unix::fs::OpenOptionsExt, path::Path, path::PathBuf, sync::Arc, ti
 
 use anyhow::{Context, bail};
 use serde::Serialize;
-use swarmpost_client::{Client, Entry, Error, State, social::Line};
+use swarmpost_client::{Client, Downloads, Entry, Error, Home, State, social::Line};
 use tokio::{sync::watch, task::JoinSet, time::Instant};
 
 use super::{files, session::Session, words};
@@ -38,7 +38,8 @@ impl Printer {
     ) -> anyhow::Result<Self> {
         let lock =
             File::options().append(true).create(true).mode(0o600).open(session.folder.join(LOCK_FILE))?;
-        let writer = Arc::new(Writer { client: client.clone(), output: session.output, downloads, lock });
+        let (client, home) = (client.clone(), session.folder.clone());
+        let writer = Arc::new(Writer { client, output: session.output, home, downloads, lock });
         Ok(Self { writer, turn_wait, under_way: JoinSet::new(), printed: 0 })
     }
 
@@ -104,6 +105,8 @@ impl Printer {
 struct Writer {
     client: Client,
     output: Output,
+    home: PathBuf,
+    /// The folder that was asked for.
     downloads: Option<PathBuf>,
     /// Keeps two `fetch`es from printing the same batch, without holding up the store while a pipe is full.
     lock: File,
@@ -144,6 +147,12 @@ impl Writer {
         Ok(lines.len())
     }
 
+    /// Files in the home would undo what a passphrase is for, and one may be set while this follows.
+    fn folder(&self) -> Option<PathBuf> {
+        let in_home = || Downloads::of(&self.home).path().to_owned();
+        self.downloads.clone().or_else(|| (!Home::has_passphrase(&self.home)).then(in_home))
+    }
+
     /// Returns the file's path. A file that cannot be had now must not hold up the mail behind it.
     fn write_file(&self, entry: &Entry, folder: &Path, name: &str) -> anyhow::Result<Option<String>> {
         let data = match self.client.content(entry.row) {
@@ -173,10 +182,9 @@ impl Writer {
     fn render(&self, entry: &Entry) -> anyhow::Result<String> {
         let line = self.client.read(|tx| tx.line(entry.clone()))?;
         let whole = entry.state == State::Delivered;
-        let path = match (&self.downloads, &line.file) {
-            (Some(folder), Some(file)) if whole && !entry.file_deleted => {
-                self.write_file(entry, folder, &file.name)?
-            }
+        let file = line.file.as_ref().filter(|_| whole && !entry.file_deleted);
+        let path = match file.and_then(|file| Some((self.folder()?, file))) {
+            Some((folder, file)) => self.write_file(entry, &folder, &file.name)?,
             _ => None,
         };
         let text = words::message(&line, path.as_deref());

@@ -58,6 +58,19 @@ fn a_passphrase_leaves_no_received_file_readable_and_loses_none() {
 }
 
 #[test]
+fn a_follower_writes_no_more_files_once_a_passphrase_is_set() {
+    let world = World::running();
+    let (ann, bob) = (world.worker("ann"), world.worker("bob"));
+    let follower = bob.start(&["fetch", "--follow"]);
+    ann.send(&bob.address, "before");
+    follower.next_line();
+    assert_eq!(bob.run_with_input(&["passphrase"], "open sesame").code, 0);
+    let (path, data) = world.file("after.bin", 200);
+    ann.ok(&["send", &bob.address, "--file", &path, "--wait"]);
+    assert!(follower.next_line()["path"].is_null() && !shows(&bob, &data));
+}
+
+#[test]
 fn delete_does_not_wait_for_a_reader_and_the_text_goes_when_that_one_ends() {
     let world = World::stopped();
     let ann = world.worker("ann");
@@ -156,4 +169,31 @@ fn local_up_gives_a_network_of_0_1_0_its_middles_once_and_its_mail_moves() {
     }
     bob.send("Ann", "after the upgrade");
     bob.ok(&["local", "down", "--dir", &folder]);
+}
+
+fn key_of(home: impl AsRef<std::path::Path>) -> [u8; 32] {
+    *Home::unlock(home, None).unwrap().identity().address().as_bytes()
+}
+
+#[test]
+fn a_store_does_not_show_who_posts_in_a_group() {
+    let world = World::running();
+    let (ann, bob, carol) = (world.worker("ann"), world.worker("bob"), world.worker("carol"));
+    carol.ok(&["contact", "add", "Ann", &ann.address]);
+    ann.ok(&["group", "create", "Team", &bob.address, &carol.address, "--wait"]);
+    carol.ok(&["sync"]);
+    carol.send("Team", "from the north");
+    bob.ok(&["sync"]);
+    assert_eq!(bob.fetch(), ["from the north"]);
+    assert!(!shows(&bob, &key_of(&carol.home)));
+}
+
+#[test]
+fn an_upgraded_store_no_longer_shows_who_posted() {
+    let world = World::stopped();
+    unpack(&world, "0.2.0-groups");
+    let [reader, poster] = ["dan", "ann"].map(|name| world.newcomer(&format!("0.2.0-groups/{name}")));
+    assert!(shows(&reader, &key_of(&poster.home)));
+    reader.status();
+    assert!(!shows(&reader, &key_of(&poster.home)));
 }
