@@ -99,9 +99,22 @@ impl Retry {
         self.failures > QUICK_RETRIES
     }
 
-    /// A person asks for it, or the like of it has just worked.
+    /// The like of it has just worked.
     pub(crate) fn hurry(&mut self, now: Moment) {
         (self.due_at, self.favour) = (self.due_at.min(now), Some(Claim::Sure));
+    }
+
+    /// A person asks for it, and is owed a fresh verdict unless one is on its way.
+    pub(crate) fn restart(&mut self, now: Moment) {
+        if self.has_missed_all() {
+            *self = Self { is_repeat: self.is_repeat, price: self.price, ..Self::default() };
+        }
+        self.hurry(now);
+    }
+
+    /// Whether every member has been missed, and most of them twice. One miss may be the middle's fault.
+    pub(crate) fn has_missed_all(&self) -> bool {
+        self.failures as usize > SWARM_MEMBERS_MAX
     }
 
     pub(crate) fn first_failure_at(&self) -> Moment {

@@ -118,7 +118,7 @@ impl Sender {
             tx.outgoing().mailboxes()?.into_iter().for_each(|mailbox| self.wake(mailbox));
             for job in self.jobs.values_mut() {
                 if tx.outgoing().is_retry_wanted(&job.mailbox)? {
-                    job.retry.hurry(now);
+                    job.retry.restart(now);
                 }
             }
         }
@@ -390,7 +390,7 @@ impl Sender {
         }
         job.is_short_of_room =
             matches!(&failure, Failure::Declined(refusal) if *refusal != Refusal::NoQuorum);
-        let persistent = job.retry.is_persistent();
+        let (persistent, has_missed_all) = (job.retry.is_persistent(), job.retry.has_missed_all());
         let mailbox = job.mailbox;
         match failure {
             Failure::Declined(Refusal::PartsMissing) => {
@@ -407,7 +407,7 @@ impl Sender {
                 tx.outgoing().mark_refused(&mailbox, &unsaved, &refusal)?;
                 self.narrow(tx, network, id)
             }
-            Failure::Member if persistent => {
+            Failure::Member if has_missed_all => {
                 tx.outgoing().mark_refused(&mailbox, &unsaved, &Refusal::NoQuorum)
             }
             _ => Ok(()),

@@ -1,10 +1,9 @@
 //! What must hold of a group whenever its devices have nothing left to do.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use swarmpost_client::social::{self, Membership};
-use swarmpost_client::{Address, Refusal, State};
+use swarmpost_client::{Address, State};
 
 use super::story::{Kind, Roll, Story};
 use crate::Worker;
@@ -12,23 +11,16 @@ use crate::ledger::Verdict;
 
 /// One device's news can call for another's answer, and that for a third's.
 const SYNCS_MAX: usize = 6;
-/// How long a swarm that has lost its power may stay out of reach. A sync that it refuses meanwhile does not count.
-const SWARM_RETURN_MAX: Duration = Duration::from_secs(20);
 
 impl Story {
     /// Syncs every device that is not away until they agree, and checks all that they then hold.
     pub(super) fn calm(&mut self) {
         let (mut verdict, mut syncs) = (Err(String::new()), 0);
-        let deadline = self.world.time() + SWARM_RETURN_MAX;
         while verdict.is_err() && self.world.failure.is_none() && syncs < SYNCS_MAX {
             self.world.sync(&self.present());
             self.note_reports();
             // An answer is a new command, which the syncs so far cannot have carried out.
-            syncs = if self.answer_questions() {
-                0
-            } else {
-                syncs + usize::from(!self.is_swarm_missed() || self.world.time() > deadline)
-            };
+            syncs = if self.answer_questions() { 0 } else { syncs + 1 };
             verdict = self.agreed_roll().and_then(|roll| {
                 self.check_changes(&roll).and_then(|()| self.check_posts(&roll)).map(|()| roll)
             });
@@ -52,12 +44,6 @@ impl Story {
             }
             Err(what) => self.world.fail(what),
         }
-    }
-
-    fn is_swarm_missed(&self) -> bool {
-        let mut states =
-            self.posts.iter().map(|post| self.world.look(post.device, |tx| tx.entry(post.row)).state);
-        states.any(|state| state == State::Refused(Refusal::NoQuorum))
     }
 
     /// Every device that calls itself a member lists the same members and admins, and is that of one of them.
