@@ -82,6 +82,12 @@ class Beliefs:
         self.ended -= {(person, "member")}
 
     def recognise(self, device: str, line: Json) -> Mail | None:
+        if not line["text"] and line["file"] and line["file"]["state"] not in ("here", "deleted"):
+            # A long text comes with the file, so until then only its ID and its size tell.
+            under_id = (mail for mail in self.mail.values() if mail.label == line["id"])
+            size = line["file"]["bytes"]
+            if mail := next((m for m in under_id if len(m.text.encode() + m.data) == size), None):
+                return mail
         mail = self.mail.get(line["text"].partition(" ")[0])
         self.expect(mail and mail.text == line["text"], "unchanged", f"{device} has {line}")
         return mail
@@ -109,9 +115,6 @@ class Beliefs:
         for lines in conversations:
             received = []
             for line in lines:
-                is_coming = not line["text"] and line["state"] == "received" and not line["file"]
-                if is_coming and memory.rows.get(line["row"]) is None:
-                    continue
                 if not (mail := self.recognise(device, line)):
                     continue
                 self.number(device, memory, line["row"], mail)
@@ -155,7 +158,7 @@ class Beliefs:
             line, what = memory.lines.get(mail.name), f"{device} lacks {mail.name}"
             self.expect(line, "saved", f"{what}, under the ID {mail.label}")
             state = line["file"]["state"] if line and line["file"] else "here"
-            if line and not mail.was_gone:
+            if line:
                 self.expect(state in ("here", "deleted"), "saved", f"{what}'s file: {state}")
         for name, line in memory.lines.items():
             is_whole = not line["file"] or line["file"]["state"] == "here"

@@ -1,6 +1,7 @@
 """What the clumsy worker does with mail and with devices."""
 
 import random
+import shutil
 import signal
 import subprocess
 import time
@@ -82,7 +83,7 @@ class Slips:
     def write_by_library(self, laptop: Laptop) -> None:
         if self.library:
             mail = self.compose(laptop, self.someone_else(laptop))
-            mail.data, mail.label = b"", ""
+            mail.text, mail.data, mail.label = mail.text[:99].strip(), b"", ""
             line = [str(self.library), str(laptop.person.path), self.addresses[mail.box], mail.text]
             said = subprocess.run(line, capture_output=True, text=True, check=True).stdout
             laptop.memory.wrote.append(mail.name)
@@ -208,6 +209,9 @@ class Slips:
         self.send(laptop, self.compose(laptop, TEAM), online=True)
         laptop.look()
         let_all_expire(self.town)
+        for helper in ("writer", "witness"):
+            for home in self.town.fleet.root.glob(f"homes/{helper}*"):
+                shutil.rmtree(home)
         self.beliefs.give_up_all()
         laptop.run("fetch")
         is_told = not is_current or laptop.status()["expired"] == expired
