@@ -26,6 +26,7 @@ class Slips:
     def __init__(self, town: Town, seed: int, library: Path | None) -> None:
         self.town, self.draw, self.library = town, random.Random(seed), library
         self.beliefs, self.numbers = Beliefs(town.fleet.record), count()
+        self.was_lost = False
         mount_disk(town.fleet.root / "homes", HOMES_SIZE)
         self.laptops = [Laptop(each, self.beliefs) for each in town.people("ann bob cat dan eve")]
         self.addresses = {laptop.owner: laptop.address for laptop in self.laptops}
@@ -198,7 +199,9 @@ class Slips:
             twin = Laptop(laptop.person.restored(str(next(self.numbers))), self.beliefs)
             self.add_contacts(twin)
             self.laptops.append(twin)
-            if twin.sync().code == 0 and twin.owner in self.beliefs.steady:
+            # After a loss the list of groups is gone, until another device puts it back.
+            is_owed = twin.owner in self.beliefs.steady and not self.was_lost
+            if twin.sync().code == 0 and is_owed:
                 self.beliefs.expect(twin.team(), "told", f"{twin.name} synced, and has no group")
 
     def stay_away(self, laptop: Laptop) -> None:
@@ -239,6 +242,7 @@ class Slips:
             wait_until("the loss to be accepted", lambda: self.town.run(*accept).code == 0)
         fleet.settle()
         self.beliefs.give_up_all()
+        self.was_lost = True
         self.beliefs.ended.clear()
         self.beliefs.standing.update(self.addresses.keys())
         if laptop.run("fetch").code == 0 and mail.name in laptop.memory.lines:
