@@ -157,6 +157,10 @@ impl Keeper {
         let exchange = if task.request.op.is_read() { &mut job.reads } else { &mut job.writes };
         self.revision += 1;
         let failure = exchange.hear(network, now, report, |reply| match reply {
+            Reply::Record(page) if !tx.groups().afford(task, &page)? => {
+                answered = Some(Answered::Done);
+                Ok(Heard::Last)
+            }
             Reply::Record(page) => {
                 job.pages.push(*page);
                 if job.pages.last().is_some_and(|page| !page.end) {

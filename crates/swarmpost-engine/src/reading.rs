@@ -390,6 +390,9 @@ impl Open {
 
     fn take_record(&mut self, tx: &Tx, mailbox: &MailboxId, page: RecordPage) -> Result<Heard> {
         let (Some(known), end) = (self.fetch.record, page.end) else { return Ok(Heard::Wrong) };
+        if !tx.groups().afford_for(mailbox, &page)? {
+            return Ok(Heard::Last);
+        }
         self.pages.push(page);
         if !end {
             return Ok(Heard::More);

@@ -1,6 +1,6 @@
 //! The keys that a group's members share.
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,10 @@ pub struct GroupKeys {
     epoch: u32,
     read: SigningKey,
     write: [u8; 32],
+    is_author: Option<Arc<IsAuthor>>,
 }
+
+type IsAuthor = dyn Fn(&Address) -> bool + Send + Sync;
 
 #[derive(Serialize, Deserialize)]
 struct Seeds(u32, [u8; 32], [u8; 32]);
@@ -50,7 +53,16 @@ impl GroupKeys {
 
     /// The keys that record number `epoch` gave a group's `mailbox`.
     pub fn of_record(mailbox: MailboxId, read: SigningKey, epoch: u32, write: [u8; 32]) -> Self {
-        Self { mailbox, epoch, read, write }
+        Self { mailbox, epoch, read, write, is_author: None }
+    }
+
+    /// The same keys, which open only the posts of those who pass `is_author`.
+    pub fn only_from(self, is_author: impl Fn(&Address) -> bool + Send + Sync + 'static) -> Self {
+        Self { is_author: Some(Arc::new(is_author)), ..self }
+    }
+
+    pub(crate) fn admits(&self, author: &Address) -> bool {
+        self.is_author.as_ref().is_none_or(|is_author| is_author(author))
     }
 
     /// The key that seals posts.
@@ -82,7 +94,7 @@ impl GroupKeys {
 impl From<Seeds> for GroupKeys {
     fn from(Seeds(epoch, read, write): Seeds) -> Self {
         let read = SigningKey::from_seed(read);
-        Self { mailbox: MailboxId(read.public()), epoch, read, write }
+        Self { mailbox: MailboxId(read.public()), epoch, read, write, is_author: None }
     }
 }
 

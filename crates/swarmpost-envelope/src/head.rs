@@ -99,7 +99,7 @@ pub fn seal_head(
     Ok(Item { id, kind: ItemKind::Head { parts: content.parts() }, body: [clear, sealed].concat().into() })
 }
 
-/// Opens a head from the `reader`'s mailbox, and checks that its sender wrote it for that mailbox and ID.
+/// Opens a head from the `reader`'s mailbox, and checks that its sender wrote it for that mailbox and ID, and may.
 pub fn open(reader: &MailboxKeys, head: &Item) -> Result<Opened, OpenError> {
     let ItemKind::Head { parts } = head.kind else { return Err(OpenError::Malformed) };
     let (&first_byte, rest) = head.body.split_first().ok_or(OpenError::Unreadable)?;
@@ -121,6 +121,9 @@ pub fn open(reader: &MailboxKeys, head: &Item) -> Result<Opened, OpenError> {
     };
     let plaintext = plaintext.ok_or(OpenError::Unreadable)?;
     let verify = |from: &PublicKey, letter: &[u8], signature: &Signature| {
+        if matches!(reader, MailboxKeys::Group(keys) if !keys.admits(&Address(*from))) {
+            return Err(OpenError::Forged);
+        }
         from.verify(SIGNATURE_PURPOSE, &[&context, letter].concat(), signature).map_err(|_| OpenError::Forged)
     };
     let opened = if first_byte == FIRST_BYTE {

@@ -107,12 +107,29 @@ impl Group {
             }
         }
         changed.intents = intents;
-        if let Some(work) = work
-            .filter(|work| !work.events.is_empty() || !changed.carried.is_empty() || self.state.needs_renewal)
-        {
-            changed.next = Some(work.finish(self, changed.carried.clone(), oldest, random)?);
+        if let Some(work) = work.filter(|work| {
+            !work.events.is_empty()
+                || !changed.carried.is_empty()
+                || self.state.needs_renewal
+                || self.lacks_roll()
+        }) {
+            changed.next = Some(work.finish(self, None, changed.carried.clone(), oldest, random)?);
         }
         Some(changed)
+    }
+
+    /// The next record, with all `wishes` in it, under a new admin key that the key of the `lost` state vouches for.
+    pub(crate) fn change_over(
+        &self,
+        lost: &Self,
+        me: Address,
+        wishes: &[Wish],
+        oldest: u32,
+        random: &mut impl CryptoRng,
+    ) -> Option<(Held, SigningKey)> {
+        let mut work = Work { new_admin_secret: true, ..Work::on(self, me)? };
+        wishes.iter().try_for_each(|wish| work.grant(wish)).ok()?;
+        work.finish(self, Some(lost), Vec::new(), oldest, random)
     }
 }
 
@@ -298,6 +315,7 @@ impl Work {
     fn finish(
         mut self,
         group: &Group,
+        lost: Option<&Group>,
         intents: Vec<Outcome>,
         oldest: u32,
         random: &mut impl CryptoRng,
@@ -310,6 +328,9 @@ impl Work {
             draft.put(SUCCESSIONS, self.successions as u32, codec::encode(&succession));
             self.to_write.extend((0..=u16::MAX).take(self.holders.len()));
         }
+        if let Some(lost) = lost {
+            lost.write_bridge(&mut draft, &group.held, admin_key(&admin_secret).public())?;
+        }
         let tree = Tree { mailbox, admin_secret: &admin_secret, shape: Shape::of(&self.holders) };
         let with_role = |holder: Holder| (holder, self.is_admin(&holder.address));
         let leaves = self.to_write.iter().map(|&leaf| (leaf, self.holders[usize::from(leaf)].map(with_role)));
@@ -321,6 +342,7 @@ impl Work {
             .filter(|_| self.number > 1);
         let step = Step { number: self.number, by: self.me, events: self.events, intents, old_key };
         draft.put_history(&step.seal(&key.1), oldest);
+        group.write_roll(&mut draft, &step, &key.1, self.leaves.keys())?;
 
         self.state.count = self.leaves.len() as u32;
         self.state.listed =

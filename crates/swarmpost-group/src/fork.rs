@@ -1,13 +1,23 @@
 //! What is owed when a swarm lost some records, and an admin who knew none of them made others in their place.
+//!
+//! If the lost records had changed the admin key, a former admin may have made those others, and nothing shows who did.
+//! So members follow them only over a **bridge**: the lost key's word for a new one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use swarmpost_base::codec;
+use rand::CryptoRng;
+use swarmpost_base::{MailboxId, PublicKey, SigningKey, codec};
 use swarmpost_envelope::Address;
 use swarmpost_wire::held::Held;
-use swarmpost_wire::record::{HISTORY, RecordId};
+use swarmpost_wire::record::{HISTORY, RecordId, SUCCESSIONS, Succession};
 
-use crate::{Admin, EventKind, Group, Intent, Wish};
+use crate::charter::admin_key;
+use crate::draft::Draft;
+use crate::tree::{BRIDGE, TOP};
+use crate::{Admin, EventKind, Group, Intent, Step, Wish};
+
+/// So many fit one slot.
+const BRIDGE_LINKS_MAX: usize = 80;
 
 /// The changes that a group has lost.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -18,6 +28,8 @@ pub struct Undone {
     pub readmitted: Vec<Address>,
     /// What makes the changes again. Only someone who was an admin, and is one, knows all of it.
     pub intents: Vec<Intent>,
+    /// What brings back those whom a former admin put out. It is made knowing of that, so nobody need be asked.
+    pub amends: Vec<Intent>,
 }
 
 impl Group {
@@ -29,14 +41,11 @@ impl Group {
         if out_of_sight || new.held.descends_from(id) {
             return None;
         }
-        let shared = listed(&self.held).filter(|&old| new.held.descends_from(old)).last();
-        let first = listed(&self.held).next().map_or(0, |old| old.number);
-        let after = shared.map_or(first.saturating_sub(1).min(new.held.id().number), |shared| shared.number);
-
+        let after = self.last_shared_with(new);
         let mut readmitted = Vec::new();
         self.follow_removals(after, &mut readmitted, true);
         new.follow_removals(after, &mut readmitted, false);
-        let intents = self.wishes_lost(new, after).unwrap_or_default().into_iter().map(|wish| {
+        let intent = |wish| {
             // Every admin names it alike, so that only one carries it out.
             let hash = blake3::derive_key("swarmpost 2 group redo", &codec::encode(&(after, &wish)));
             Intent {
@@ -44,13 +53,80 @@ impl Group {
                 made_at: new.held.id().number,
                 wish,
             }
-        });
-        Some(Undone { after, readmitted, intents: intents.collect() })
+        };
+        let [intents, amends] = [self.wishes_lost(new, after), self.amends(new)]
+            .map(|wishes| wishes.into_iter().flatten().map(intent).collect());
+        Some(Undone { after, readmitted, intents, amends })
     }
 
     /// Takes out of `readmitted` whoever is known to be gone, or was removed or added on purpose after record `after`.
     pub fn settle(&self, after: u32, readmitted: &mut Vec<Address>) {
         self.follow_removals(after, readmitted, false);
+    }
+
+    /// The record after `fork` that gives nobody more than this state does, under a new admin key with a bridge to it.
+    /// Whatever else was lost is made again by [`Group::undone_by`].
+    pub fn overrule(
+        &self,
+        fork: &Self,
+        me: Address,
+        oldest: u32,
+        random: &mut impl CryptoRng,
+    ) -> Option<(Held, SigningKey)> {
+        let members = BTreeSet::from_iter(self.roster()?.into_iter().map(|(person, _)| person));
+        let outsiders = fork.roster()?.into_iter().map(|(person, _)| person);
+        let admins = fork.state.admins.iter().map(|admin| admin.address);
+        let mut wishes = vec![
+            Wish::Remove(outsiders.filter(|person| !members.contains(person)).collect()),
+            Wish::Demote(admins.filter(|person| !self.has_admin(person)).collect()),
+        ];
+        if self.usurped_steps(fork).any(|step| step.number == fork.state.named_in) {
+            wishes.push(Wish::Rename(self.state.name.clone()));
+        }
+        fork.change_over(self, me, &wishes, oldest, random)
+    }
+
+    /// Leads from each admin key that `fork` has lost to `key`, and keeps the bridges that either has.
+    pub(crate) fn write_bridge(&self, draft: &mut Draft, fork: &Held, key: PublicKey) -> Option<()> {
+        let kept = successions(fork);
+        let mut links = bridge(&self.held);
+        links.extend(successions(&self.held).into_iter().filter(|link| !kept.contains(link)));
+        links.extend(Vec::from_iter(bridge(fork).into_iter().filter(|link| !links.contains(link))));
+        links.push(Succession::new(&self.mailbox, &admin_key(self.admin_secret.as_ref()?), key));
+        draft.put(TOP, BRIDGE, codec::encode(&links[links.len().saturating_sub(BRIDGE_LINKS_MAX)..]));
+        Some(())
+    }
+
+    fn last_shared_with(&self, new: &Self) -> u32 {
+        let shared = listed(&self.held).filter(|&old| new.held.descends_from(old)).last();
+        let first = listed(&self.held).next().map_or(0, |old| old.number);
+        shared.map_or(first.saturating_sub(1).min(new.held.id().number), |shared| shared.number)
+    }
+
+    fn has_admin(&self, person: &Address) -> bool {
+        self.state.admins.iter().any(|admin| admin.address == *person)
+    }
+
+    /// The steps of `fork` that are by someone whom the lost records had demoted or removed.
+    fn usurped_steps(&self, fork: &Self) -> impl Iterator<Item = Step> {
+        let after = self.last_shared_with(fork);
+        let lost = self.steps().into_iter().filter(|step| step.number > after).flat_map(|step| step.events);
+        let ousted = lost
+            .filter(|event| matches!(event.kind, EventKind::Demoted | EventKind::Removed | EventKind::Left));
+        let former =
+            BTreeSet::from_iter(ousted.flat_map(|event| event.people).filter(|one| !self.has_admin(one)));
+        fork.steps().into_iter().filter(move |step| step.number > after && former.contains(&step.by))
+    }
+
+    fn amends(&self, new: &Self) -> Option<Vec<Wish>> {
+        let [had, has]: [BTreeMap<_, _>; 2] = [self.roster()?, new.roster()?].map(BTreeMap::from_iter);
+        let usurped = self.usurped_steps(new).flat_map(|step| step.events);
+        let ousted = usurped.filter(|event| matches!(event.kind, EventKind::Removed | EventKind::Demoted));
+        let wronged =
+            BTreeSet::from_iter(ousted.flat_map(|event| event.people).filter(|one| had.contains_key(one)));
+        let added = wronged.iter().copied().filter(|person| !has.contains_key(person));
+        let promoted = wronged.iter().copied().filter(|person| self.has_admin(person));
+        (!wronged.is_empty()).then(|| vec![Wish::Add(added.collect()), Wish::Promote(promoted.collect())])
     }
 
     fn follow_removals(&self, after: u32, people: &mut Vec<Address>, gather: bool) {
@@ -73,16 +149,16 @@ impl Group {
         let [had, has]: [BTreeMap<_, _>; 2] = [self.roster()?, new.roster()?].map(BTreeMap::from_iter);
         let added = had.iter().filter(|(person, seat)| seat.joined > after && !has.contains_key(person));
         let removed = has.iter().filter(|(person, seat)| seat.joined <= after && !had.contains_key(person));
-        let only_in = |one: &Self, other: &Self, when: &dyn Fn(u32) -> bool| {
-            let is_in_other = |admin: &Admin| other.state.admins.iter().any(|it| it.address == admin.address);
-            let admins = one.state.admins.iter().filter(|admin| when(admin.since) && !is_in_other(admin));
+        let only_in = |one: &Self, other: &Self, when: &dyn Fn(&Admin) -> bool| {
+            let admins =
+                one.state.admins.iter().filter(|admin| when(admin) && !other.has_admin(&admin.address));
             admins.map(|admin| admin.address).collect()
         };
         let mut wishes = vec![
             Wish::Add(added.map(|(person, _)| *person).collect()),
-            Wish::Promote(only_in(self, new, &|since| since > after)),
+            Wish::Promote(only_in(self, new, &|admin| admin.since > after)),
             Wish::Remove(removed.map(|(person, _)| *person).collect()),
-            Wish::Demote(only_in(new, self, &|since| since <= after)),
+            Wish::Demote(only_in(new, self, &|admin| admin.since <= after)),
         ];
         if self.state.named_in > after && new.state.named_in <= after {
             wishes.insert(0, Wish::Rename(self.state.name.clone()));
@@ -96,4 +172,24 @@ fn listed(held: &Held) -> impl Iterator<Item = RecordId> {
     held.slots()
         .on(HISTORY)
         .filter_map(|slot| Some(RecordId { number: slot.index, tag: *slot.data.first_chunk()? }))
+}
+
+/// Whether the admin key of `old` has handed on to that of `new`, so that nobody whom it shut out can have signed `new`.
+pub(crate) fn may_follow(mailbox: &MailboxId, old: &Held, new: &Held) -> bool {
+    let chain = BTreeSet::from_iter(successions(new).into_iter().map(|link| link.key).chain([mailbox.0]));
+    let mut trusted = vec![old.admin(mailbox)];
+    for link in bridge(new) {
+        if !chain.contains(&trusted[0]) && trusted.iter().any(|key| link.is_signed_by(mailbox, key)) {
+            trusted.push(link.key);
+        }
+    }
+    trusted.iter().any(|key| chain.contains(key))
+}
+
+fn successions(held: &Held) -> Vec<Succession> {
+    held.slots().on(SUCCESSIONS).filter_map(|slot| codec::decode(&slot.data).ok()).collect()
+}
+
+fn bridge(held: &Held) -> Vec<Succession> {
+    held.slots().get(TOP, BRIDGE).and_then(|data| codec::decode(data).ok()).unwrap_or_default()
 }

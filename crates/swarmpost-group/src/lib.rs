@@ -13,6 +13,7 @@ mod history;
 mod intent;
 mod list;
 mod review;
+mod roll;
 mod secret;
 pub mod tracker;
 mod tree;
@@ -23,8 +24,9 @@ pub use fork::Undone;
 pub use group::{Admin, Group, Shut, State, shelves_for};
 pub use history::{Event, EventKind, Step};
 pub use intent::{Intent, IntentId, Outcome, Rejection, Wish};
-pub use list::{Entry, List};
+pub use list::{Choice, Entry, List};
 pub use review::{Cause, Question};
+pub use roll::Authors;
 pub use secret::Secret;
 
 /// The most members of one group.

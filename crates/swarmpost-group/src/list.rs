@@ -2,10 +2,10 @@
 //!
 //! It is the record of a mailbox that nobody else can link to the worker. Entries only grow, so devices merge them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MailboxId, SigningKey};
+use swarmpost_base::{MailboxId, PublicKey, SigningKey};
 use swarmpost_envelope::Identity;
 use swarmpost_wire::held::Held;
 
@@ -13,6 +13,7 @@ use crate::draft::Draft;
 use crate::{Charter, Seat, Secret};
 
 const ENTRIES: u8 = 3;
+const CHOICES: u8 = 4;
 /// An entry keeps the newest of a worker's seats in one group.
 const SEATS_MAX: usize = 8;
 /// So many fit one piece of an upload.
@@ -38,6 +39,15 @@ impl Entry {
             *own = own.union(others).copied().collect::<Vec<_>>().into_iter().rev().take(SEATS_MAX).collect();
         }
     }
+}
+
+/// Says that the worker has taken a group up, so that their other devices do not take it for a stranger's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Choice {
+    /// What they called it then.
+    pub name: String,
+    /// What its admins did.
+    pub named_after: String,
 }
 
 /// The keys to one worker's list.
@@ -69,17 +79,39 @@ impl List {
         slots.filter_map(|slot| Some((slot.index, self.secret.open(&slot.index, &slot.data)?))).collect()
     }
 
+    /// The choice that goes with the entry in slot `index`.
+    pub fn choice(&self, held: &Held, index: u32) -> Option<Choice> {
+        self.secret.open(&(CHOICES, index), held.slots().get(CHOICES, index)?)
+    }
+
     /// The record after `held` that has `entries` merged in, or as many as fit one piece, unless that changes nothing.
     pub fn with(&self, held: &Held, entries: &[Entry]) -> Option<Held> {
+        self.with_choices(held, entries, &BTreeMap::new())
+    }
+
+    /// The same, with the choices for some of those groups. The first that is written for a group stands.
+    pub fn with_choices(
+        &self,
+        held: &Held,
+        entries: &[Entry],
+        choices: &BTreeMap<PublicKey, Choice>,
+    ) -> Option<Held> {
         let (stored, mut draft, mut written) = (self.entries(held), Draft::after(held), 0);
         for entry in entries {
             let old =
                 stored.iter().find(|(_, old)| old.charter.conversation() == entry.charter.conversation());
             let mut new = old.map_or(entry, |(_, old)| old).clone();
             new.merge(entry);
+            let index = old.map_or_else(|| draft.slots.on(ENTRIES).count() as u32, |(index, _)| *index);
             if written < WRITTEN_AT_ONCE && old.is_none_or(|(_, old)| *old != new) {
-                let index = old.map_or_else(|| draft.slots.on(ENTRIES).count() as u32, |(index, _)| *index);
                 draft.put(ENTRIES, index, self.secret.seal(&index, &new));
+                written += 1;
+            }
+            let choice = choices.get(&entry.charter.conversation());
+            if let Some(choice) =
+                choice.filter(|_| written < WRITTEN_AT_ONCE && held.slots().get(CHOICES, index).is_none())
+            {
+                draft.put(CHOICES, index, self.secret.seal(&(CHOICES, index), choice));
                 written += 1;
             }
         }

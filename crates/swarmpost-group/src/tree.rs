@@ -16,7 +16,10 @@ use crate::draft::Draft;
 use crate::{Seat, Secret};
 
 /// The shelf of the nodes that stand above more than one block.
-const TOP: u8 = 3;
+pub(crate) const TOP: u8 = 3;
+/// Those nodes take slots 1 to 63. Every member has the shelf, so it also holds the bridge over a fork, and the roll.
+pub(crate) const BRIDGE: u32 = 0;
+pub(crate) const ROLL_FIRST: u32 = BLOCKS;
 const FIRST_BLOCK: u8 = 4;
 /// A block is a shelf: 1,024 leaves, and the nodes above them that stand above no others.
 const BLOCK_LEVELS: u32 = 10;

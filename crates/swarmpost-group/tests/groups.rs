@@ -8,7 +8,7 @@ use swarmpost_base::{MailboxId, Random, codec};
 use swarmpost_envelope::{Address, Identity};
 use swarmpost_group::{Entry, Group, Intent, List, MEMBERS_MAX, Rejection, Seat, Shut, Wish};
 use swarmpost_wire::held::{Held, RecordError};
-use swarmpost_wire::record::{Known, RecordId, Shelves};
+use swarmpost_wire::record::{Known, RecordId, Shelves, Slot};
 
 fn person(number: usize) -> Identity {
     Identity::from_seed(blake3::hash(&number.to_le_bytes()).into())
@@ -30,6 +30,10 @@ fn put(swarm: &mut Held, mailbox: &MailboxId, held: &Held, base: u32) -> Result<
     Ok(pieces.iter().map(codec::encoded_len).sum())
 }
 
+fn roll_slots(held: &Held) -> impl Iterator<Item = Slot> {
+    held.slots().on(3).filter(|slot| slot.index >= 64)
+}
+
 /// A group that person 0 founded, and its swarm.
 #[derive(Clone)]
 struct World {
@@ -37,13 +41,20 @@ struct World {
     swarm: Held,
     leaves: BTreeMap<Address, u16>,
     seed: u64,
+    /// The oldest record whose posts it holds.
+    oldest: u32,
 }
 
 impl World {
     fn new(members: usize, announce: bool) -> Self {
         let group = Group::founding(&person(0), [1; 16], "wells", announce);
-        let mut world =
-            Self { mailbox: group.mailbox, swarm: Held::default(), leaves: BTreeMap::new(), seed: 0 };
+        let mut world = Self {
+            mailbox: group.mailbox,
+            swarm: Held::default(),
+            leaves: BTreeMap::new(),
+            seed: 0,
+            oldest: 0,
+        };
         world.change_from(&group, 0, Wish::Add(addresses(1..members))).unwrap();
         world
     }
@@ -71,7 +82,7 @@ impl World {
         self.seed += 1;
         let mut random = Random::seed_from_u64(self.seed);
         let intent = Intent { id: random.random(), made_at: group.held.id().number, wish };
-        let changed = group.change(person(who).address(), &[intent], 0, &mut random).unwrap();
+        let changed = group.change(person(who).address(), &[intent], self.oldest, &mut random).unwrap();
         let base = group.held.id().number;
         let bytes =
             changed.next.map_or(0, |(next, _)| put(&mut self.swarm, &self.mailbox, &next, base).unwrap());
@@ -152,7 +163,11 @@ fn removing_one_of_20_000_costs_the_admin_and_each_reader_under_2_kb() {
     for (who, (before, recovery)) in readers {
         let (after, bytes) = world.update(who, &before.held);
         println!("member {who} recovers with {recovery} B, and follows the removal with {bytes} B");
-        assert!(bytes < 1600 && recovery < 400_000);
+        let roll: usize = roll_slots(&before.held).map(|slot| codec::encoded_len(&slot)).sum();
+        assert!(
+            bytes < 1600 && recovery - roll < 400_000 && roll < 20_000 * 101 / 10,
+            "the roll has {roll} B"
+        );
         assert_ne!(after.read_key().public(), before.read_key().public());
     }
     println!("removing an admin sends {} B", world.change(0, Wish::Remove(addresses([1]))).unwrap());
@@ -334,4 +349,66 @@ fn two_devices_merge_their_lists_of_groups() {
     assert_eq!(list.entries(&swarm), [(0, entry(1, &seat, &seat)), (1, entry(2, &seat, &[]))]);
     assert!(list.with(&swarm, &[entry(2, &seat, &[])]).is_none());
     assert!(List::of(&person(2)).entries(&swarm).is_empty() && swarm.descends_from(RecordId::default()));
+}
+
+#[test]
+fn a_newcomer_knows_who_was_in_under_every_key_whose_posts_are_left() {
+    let people = addresses(0..700);
+    for (seed, announce) in [(0, false), (1, false), (2, false), (3, true)] {
+        let (mut world, mut random) = (World::new(150, announce), Random::seed_from_u64(seed));
+        // For each person, the last record in which they could post.
+        let (mut last, mut roll_bytes_max) = (BTreeMap::new(), 0);
+        for _ in 0..200 {
+            let group = world.open(0).unwrap();
+            let number = group.held.id().number;
+            let authors = match announce {
+                true => Vec::from_iter(group.state.admins.iter().map(|admin| admin.address)),
+                false => Vec::from_iter(group.roster().unwrap().into_iter().map(|(person, _)| person)),
+            };
+            last.extend(authors.into_iter().map(|person| (person, number)));
+
+            let (known, keys) = (world.update(1, &Held::default()).0.authors(), group.seal_keys());
+            let first = keys.iter().rposition(|(made_in, _)| *made_in <= world.oldest).unwrap_or(0);
+            for &(epoch, _) in [&keys[first], keys.last().unwrap()] {
+                for person in &people {
+                    let (last, is_known) =
+                        (last.get(person).copied().unwrap_or(0), known.include(person, epoch));
+                    assert!(is_known || last < epoch.max(world.oldest), "{person} at {epoch} of {number}");
+                    // The swarm itself takes announcements from admins alone.
+                    let may_pass = last >= epoch || announce && epoch < keys.last().unwrap().0;
+                    assert!(!is_known || may_pass, "{person} at {epoch} of {number}");
+                }
+            }
+            roll_bytes_max = roll_bytes_max.max(roll_slots(&group.held).map(|slot| slot.data.len()).sum());
+
+            let count = if random.random_bool(0.1) { 450 } else { 2 };
+            let start = random.random_range(2..people.len() - count);
+            let some = people[start..start + count].to_vec();
+            let wishes = [Wish::Add, Wish::Add, Wish::Remove, Wish::Remove, Wish::Promote, Wish::Demote];
+            world.oldest = number.saturating_sub(10);
+            let _ = world.change(0, wishes[random.random_range(0..wishes.len())](some));
+        }
+        assert!(roll_bytes_max < 3 * 10 * people.len(), "the roll grew to {roll_bytes_max} B");
+    }
+}
+
+#[test]
+fn the_roll_adds_little_to_what_a_reader_follows() {
+    let mut world = World::new(2000, false);
+    let mut held = world.update(1, &Held::default()).0.held;
+    let (mut all, mut roll) = (0, 0);
+    for number in 0..96 {
+        let wish = if number % 2 == 0 {
+            Wish::Remove(addresses([100 + number]))
+        } else {
+            Wish::Add(addresses([3000 + number]))
+        };
+        world.change(0, wish).unwrap();
+        let (group, bytes) = world.update(1, &held);
+        let news = roll_slots(&group.held).filter(|slot| slot.written > held.id().number);
+        (all, roll) = (all + bytes, roll + news.map(|slot| codec::encoded_len(&slot)).sum::<usize>());
+        held = group.held;
+    }
+    println!("96 changes cost a reader {all} B, of which the roll {roll} B");
+    assert!(roll * 50 < all);
 }

@@ -129,7 +129,8 @@ impl Succession {
         Self { key, signature: old.sign(SUCCESSION_PURPOSE, &codec::encode(&(mailbox, key))) }
     }
 
-    pub(crate) fn is_signed_by(&self, mailbox: &MailboxId, old: &PublicKey) -> bool {
+    /// Whether the admin key `old` said so.
+    pub fn is_signed_by(&self, mailbox: &MailboxId, old: &PublicKey) -> bool {
         old.verify(SUCCESSION_PURPOSE, &codec::encode(&(mailbox, self.key)), &self.signature).is_ok()
     }
 }

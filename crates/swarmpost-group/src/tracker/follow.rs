@@ -8,7 +8,8 @@ use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{Known, RecordPage, Shelves, SignedRecord};
 
 use super::{Context, Effect, Standing, Tracker, Trouble, View};
-use crate::{Cause, EventKind, Group, Intent, Question, Rejection, Secret, Shut, Wish, shelves_for};
+use crate::fork::may_follow;
+use crate::{Cause, EventKind, Group, Intent, Question, Rejection, Secret, Shut, State, Wish, shelves_for};
 
 impl Tracker {
     /// Takes the whole answer to `known`. `doubts` is that of an [`super::Ask::Get`], and absent for a fetch.
@@ -52,7 +53,9 @@ impl Tracker {
         let next = base.followed_by(record, pages.into_iter().flat_map(|page| page.slots));
         self.recognize_attempt(cx, &next);
         let was_whole = known.id.number == 0 && needed & !known.shelves.0 == 0;
+        let is_usurped = !may_follow(&self.entry.charter.mailbox, &cx.archive.held, &next);
         match self.open(cx.me, &next) {
+            opened @ (Ok(_) | Err(Shut::NotMember)) if is_usurped => self.resist(cx, opened.ok(), lacking),
             Ok(group) => self.adopt(cx, group, lacking),
             Err(Shut::Incomplete) if !was_whole && !lacking.meets(known.shelves) => {
                 self.wanted_whole = Some(Shelves(needed));
@@ -123,6 +126,7 @@ impl Tracker {
                 .intents
                 .iter_mut()
                 .for_each(|intent| intent.made_at = intent.made_at.min(undone.after));
+            cx.archive.intents.extend(undone.amends);
             cx.effects.push(Effect::Forked);
         }
         group.settle(self.forked_after, &mut self.readmitted);
@@ -135,7 +139,11 @@ impl Tracker {
         self.keys.extend(keys);
         self.view = Some(View {
             known: Known { id, shelves: Shelves(group.shelves().0 & !(missing.0 & lost.0)) },
-            state: group.state.clone(),
+            // A missing roll calls for a record just as a stale admin secret does.
+            state: State {
+                needs_renewal: group.state.needs_renewal || group.is_admin() && group.lacks_roll(),
+                ..group.state.clone()
+            },
             is_admin: group.is_admin(),
             seat: group.seat,
             read: Secret(*group.read_key().seed()),

@@ -5,6 +5,7 @@
 mod ask;
 mod follow;
 mod intents;
+mod wary;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -61,6 +62,11 @@ pub enum Trouble {
     /// The swarm takes no more records.
     #[error("its swarm has no room for another group")]
     NoRoom,
+    /// The swarm lost a change of admins, and has since taken records under the admin key from before it.
+    #[error(
+        "its swarm went back to a time when a former admin could change it, and somebody has. It is not read until an admin puts that right, or you accept it as it stands with `group join`"
+    )]
+    FormerAdmin,
 }
 
 /// What a member found in the last record that they opened.

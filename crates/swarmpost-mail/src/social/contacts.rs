@@ -15,6 +15,7 @@ pub(super) struct About {
     /// A person with a name is a contact. A group always has one.
     pub name: Option<String>,
     pub blocked: bool,
+    /// For a group, also whether the worker has joined or changed it.
     pub written_to: bool,
     pub group: Option<Group>,
 }
@@ -48,7 +49,9 @@ impl Tx<'_> {
     /// Names a person, or renames them.
     pub fn add_contact(&self, name: &str, address: &Address) -> Result<()> {
         let name = Some(self.free_name(name, &address.0)?);
-        self.put_about(&address.0, &About { name, ..self.person(&address.0)? })
+        let was_contact = self.is_contact(address)?;
+        self.put_about(&address.0, &About { name, ..self.person(&address.0)? })?;
+        if was_contact || !self.is_contact(address)? { Ok(()) } else { self.groups().trust(address) }
     }
 
     /// Forgets a person's name. Their messages stay, and new ones are requests again.
@@ -96,14 +99,15 @@ impl Tx<'_> {
     pub(super) fn is_request(&self, key: &PublicKey, about: &About) -> Result<bool> {
         Ok(match about.group {
             _ if about.written_to || *key == self.identity().address().0 => false,
-            Some(group) => self.is_stranger(&group.admin)?,
+            Some(group) => !self.is_contact(&group.admin)?,
             None => about.name.is_none(),
         })
     }
 
-    pub(super) fn is_stranger(&self, person: &Address) -> Result<bool> {
-        let known = self.about(&person.0)?.is_some_and(|about| about.name.is_some() || about.written_to);
-        Ok(!known && *person != self.identity().address())
+    /// Whether the worker has named a person, or is that person. Answering a stranger does not vouch for their groups.
+    pub(super) fn is_contact(&self, person: &Address) -> Result<bool> {
+        let is_named = |about: About| about.name.is_some() && about.group.is_none() && !about.blocked;
+        Ok(*person == self.identity().address() || self.about(&person.0)?.is_some_and(is_named))
     }
 
     pub(super) fn person(&self, key: &PublicKey) -> Result<About> {

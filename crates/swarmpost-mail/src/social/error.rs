@@ -30,6 +30,16 @@ pub enum InputError {
     /// It is neither an address nor a known name.
     #[error("no contact or group is called \"{0}\", and an address starts with sp1")]
     UnknownName(String),
+    /// The name is that of a group which is a request.
+    #[error(
+        "\"{name}\" is a group that you were added to by {inviter}, who is not a contact. If that is the one you mean, run `swarmpost group join` with its name, or add them as a contact"
+    )]
+    Unconfirmed {
+        /// As it was given.
+        name: String,
+        /// The address of whoever added the worker; or of its founder, if the device knows it only from the worker's list.
+        inviter: String,
+    },
     /// Empty, too long, more than a line, or like an address.
     #[error("a name is one line of 1 to {NAME_CHARACTERS_MAX} characters, and is not an address")]
     BadName,

@@ -51,7 +51,9 @@ impl Tx<'_> {
         let message = packed.message().clone();
         let id = label.map(|label| self.id_for(conversation, label, &packed)).transpose()?;
         let mut about = self.about(conversation)?.unwrap_or_default();
-        if !about.written_to {
+        if !about.written_to && about.group.is_some() {
+            self.groups().take_up(conversation)?;
+        } else if !about.written_to {
             about.written_to = true;
             self.put_about(conversation, &about)?;
         }

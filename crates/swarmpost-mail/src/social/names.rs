@@ -2,12 +2,14 @@
 //!
 //! Two names that look alike are the same name. One that the worker chose always wins over one that somebody else did,
 //! even after its contact is gone, so that mail for a typed name never goes to whoever claimed it.
+//! A stranger's group has a name, but nothing is sent by that name until the worker joins it.
 
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::{Address, AddressError, WrittenAddress};
 use unicode_normalization::UnicodeNormalization;
 
-use super::{InputError, contacts::About};
+use super::contacts::{About, Group};
+use super::{InputError, Membership};
 use crate::{Error, Result, Tx};
 
 /// The longest name of a contact or group.
@@ -15,7 +17,25 @@ pub const NAME_CHARACTERS_MAX: usize = 48;
 
 impl Tx<'_> {
     /// The conversation that a contact's name, a group's name or an address stands for.
+    ///
+    /// A group that is a request is refused, unless the worker chose its name: see [`Tx::join_group`].
     pub fn resolve(&self, text: &str) -> Result<PublicKey> {
+        let key = self.look_up(text)?;
+        match self.group(&key)? {
+            // Nothing goes to a group that the worker is out of, and whatever is tried says so.
+            Some(Group {
+                membership: Membership::Left | Membership::Removed | Membership::Closed, ..
+            }) => Ok(key),
+            Some(group) if super::is_request(self, &key)? && self.reservation(text)? != Some(Some(key.0)) => {
+                Err(InputError::Unconfirmed { name: tidy(text), inviter: self.address_text(&group.admin)? }
+                    .into())
+            }
+            _ => Ok(key),
+        }
+    }
+
+    /// [`Tx::resolve`], for showing, joining, leaving or deleting a conversation, which may be a stranger's group.
+    pub fn look_up(&self, text: &str) -> Result<PublicKey> {
         match (text.parse::<WrittenAddress>(), self.named(text)?) {
             (Ok(written), _) => Ok(self.accept_address(written)?.0),
             (_, Some(key)) => Ok(key),
@@ -26,7 +46,7 @@ impl Tx<'_> {
 
     /// Like [`Tx::resolve`], where a group will not do.
     pub fn resolve_person(&self, text: &str) -> Result<Address> {
-        let key = self.resolve(text)?;
+        let key = self.look_up(text)?;
         self.person(&key).map(|_| Address(key))
     }
 
@@ -47,7 +67,7 @@ impl Tx<'_> {
         let is_one_line = !name.trim().contains(char::is_control);
         let name = tidy(name);
         let fits = name.chars().count() <= NAME_CHARACTERS_MAX && !fold(&name).is_empty();
-        if !fits || !is_one_line || name.parse::<Address>().is_ok() {
+        if !fits || !is_one_line || name.parse::<WrittenAddress>().is_ok() {
             return Err(InputError::BadName.into());
         }
         match self.named(&name)?.filter(|holder| holder != owner) {
@@ -63,15 +83,34 @@ impl Tx<'_> {
     pub(crate) fn name_like(&self, suggestion: &str, owner: &PublicKey, chooser: &Address) -> Result<String> {
         let name = tidy(&tidy(suggestion).chars().take(NAME_CHARACTERS_MAX).collect::<String>());
         let name = if fold(&name).is_empty() { "group".to_owned() } else { name };
+        let (about, is_contact) = (self.about(owner)?.unwrap_or_default(), self.is_contact(chooser)?);
+        let is_chosen = is_contact || about.written_to;
+        if let Some(old) = about.name.filter(|_| is_chosen) {
+            self.execute(
+                "INSERT OR REPLACE INTO reserved_names VALUES (?, ?)",
+                (self.former_hash(&old), owner.0),
+            )?;
+        }
+        let sql = "SELECT EXISTS (SELECT 1 FROM reserved_names WHERE name = ? AND key != ?)";
         match self.named(&name)? {
             Some(holder) if holder == *owner => return Ok(name),
             None if self.reservation(&name)? == Some(Some(owner.0)) => return Ok(name),
-            // A stranger does not get a name by being first: it goes to a contact's group, or to nobody.
+            // Workers go on typing a group's old name, so only a contact may give it to another.
+            _ if !is_contact && self.value(sql, (self.former_hash(&name), owner.0))? => {
+                return self.numbered(&name);
+            }
+            None if is_chosen => {
+                self.execute(
+                    "DELETE FROM reserved_names WHERE name = ? AND key IS NULL",
+                    [self.name_hash(&name)],
+                )?;
+            }
+            // A stranger does not get a name by being first: it goes to a group that is no request, or to nobody.
             Some(holder)
                 if self.is_named_by_another(&holder, &name)? && super::is_request(self, &holder)? =>
             {
                 self.step_aside(&holder, &name)?;
-                if self.is_stranger(chooser)? {
+                if !is_chosen {
                     self.reserve(&name, None)?;
                 }
             }
@@ -82,6 +121,11 @@ impl Tx<'_> {
 
     pub(super) fn name_hash(&self, name: &str) -> [u8; 32] {
         self.identity().derive_secret("swarmpost 1 name", fold(name).as_bytes())
+    }
+
+    /// What `reserved_names` knows a name by that a group once had.
+    fn former_hash(&self, name: &str) -> [u8; 32] {
+        self.identity().derive_secret("swarmpost 3 former name", fold(name).as_bytes())
     }
 
     /// Version 0.1.0 told names apart that look alike, and did not record who chose them. The worker's own go first,

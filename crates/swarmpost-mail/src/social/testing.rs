@@ -1,9 +1,10 @@
 //! Ways in for fuzzers and the simulator.
 
-use swarmpost_base::{MailboxId, MessageId, PublicKey};
-use swarmpost_envelope::Opened;
-use swarmpost_wire::mail::Item;
+use swarmpost_base::{MailboxId, MessageId, PublicKey, SigningKey};
+use swarmpost_envelope::{Address, Destination, Identity, Message, Opened, Stamp};
+use swarmpost_wire::mail::{Item, Op, Request};
 
+use super::Route;
 use crate::{Result, Tx};
 
 /// Acts on a message as if it had arrived in `mailbox`. Nothing that a sender wrote should make it fail.
@@ -14,4 +15,25 @@ pub fn hear(tx: &Tx, mailbox: &MailboxId, id: MessageId, opened: &Opened) -> Res
 /// Whether any key that the device has kept of a group opens `post`.
 pub fn opens(tx: &Tx, group: &PublicKey, post: &Item) -> Result<bool> {
     Ok(crate::incoming::open_with_any(&tx.groups().opening_keys(group)?, post).is_ok())
+}
+
+/// Acts on a notice as if it had arrived in the worker's own mailbox.
+pub fn hear_notice(tx: &Tx, from: Address, notice: &[u8]) -> Result<()> {
+    tx.groups().hear(&tx.identity().mailbox(), from, notice)
+}
+
+/// The request by which a member could post under any `author`'s key, and the key that signs its onion.
+pub fn post_as(
+    tx: &Tx,
+    group: &PublicKey,
+    author: &Identity,
+    text: &str,
+) -> Result<Option<(Request, SigningKey)>> {
+    let Some(Route::Open(keys, record, signer)) = tx.groups().route(&MailboxId(*group))? else {
+        return Ok(None);
+    };
+    let (mailbox, to) = (keys.mailbox(), Destination::Group(keys));
+    let items =
+        swarmpost_envelope::seal(author, &to, tx.random_id(), Stamp::default(), &Message::text(text))?;
+    Ok(Some((Request { mailbox, op: Op::Post { record, items } }, signer)))
 }

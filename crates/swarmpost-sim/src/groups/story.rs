@@ -104,6 +104,13 @@ impl Story {
     fn begin(mut world: World) -> Self {
         let devices: Vec<_> = (0..PEOPLE).map(|_| world.add_worker()).collect();
         let people: Vec<_> = devices.iter().map(|&device| world.address(device)).collect();
+        // A device does an admin's chores, and answers invitations, only among contacts.
+        for &device in &devices {
+            let name = |tx: &Tx| {
+                (0..).zip(&people).try_for_each(|(number, one)| tx.add_contact(&format!("{number}"), one))
+            };
+            world.command(device, name).expect("a new worker can name people");
+        }
         let (announce, admins) = (world.random.random_bool(0.15), world.random.random_range(1..=3));
         let found = |tx: &Tx| {
             let group =

@@ -3,6 +3,7 @@
 mod intents;
 mod members;
 mod owed;
+mod trust;
 
 use std::time::Duration;
 
@@ -18,11 +19,14 @@ fn world(seed: u64) -> World {
     World::for_groups(shifted(seed))
 }
 
-/// A group that the first of `N` workers made, with `crowd` more members who never connect.
+/// A group that the first of `N` workers made, who is a contact of the others, with `crowd` more members who never connect.
 fn team<const N: usize>(world: &mut World, crowd: usize) -> (PublicKey, [Worker; N]) {
     let workers = [(); N].map(|()| world.add_worker());
     let people: Vec<_> =
         workers.iter().map(|&worker| world.address(worker)).chain(strangers(crowd)).collect();
+    for &worker in &workers[1..] {
+        world.command(worker, |tx| tx.add_contact("founder", &people[0])).unwrap();
+    }
     let group = world.command(workers[0], |tx| tx.create_group("team")).unwrap();
     world.command(workers[0], |tx| tx.add_members(&group, &people)).unwrap();
     world.sync(&workers[..1]);
@@ -401,6 +405,7 @@ fn a_strangers_mail_is_a_request_until_they_are_added_and_unheard_in_groups_too_
     let mut world = world(7);
     let (group, [alice, bob]) = team(&mut world, 0);
     let [sender, reader] = [alice, bob].map(|worker| world.address(worker));
+    world.command(bob, |tx| tx.remove_contact(&sender)).unwrap();
     let say = |world: &mut World, text| {
         [reader.0, group].into_iter().for_each(|to| _ = post(world, alice, to, text));
         world.sync(&[alice]);

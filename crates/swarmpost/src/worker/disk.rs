@@ -38,7 +38,7 @@ pub struct Budget {
 
 pub fn delete(session: &Session, delete: Delete) -> anyhow::Result<()> {
     let client = session.offline()?;
-    let conversation = delete.conversation.map(|who| client.read(|tx| tx.resolve(&who))).transpose()?;
+    let conversation = delete.conversation.map(|who| client.read(|tx| tx.look_up(&who))).transpose()?;
     let rows = match (&conversation, delete.row) {
         (Some(key), _) => client.read(|tx| tx.rows_of(key))?,
         (None, row) => row.into_iter().map(Row).collect(),

@@ -38,7 +38,7 @@ pub enum GroupCommand {
         #[command(flatten)]
         delivery: Delivery,
     },
-    /// Take up an invitation that came when this device was at a limit
+    /// Confirm a group whose inviter is not a contact, or one that waits at a limit
     Join(Own),
     /// Leave a group, once your queued posts have gone
     Leave {
@@ -110,9 +110,14 @@ struct Queued {
 
 pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<()> {
     let (client, output) = (session.offline()?, session.output);
+    // Whoever joins or leaves a group need not have confirmed it.
+    let find = match command {
+        GroupCommand::Join(_) | GroupCommand::Leave { .. } => |tx: &Tx, name: &str| tx.look_up(name),
+        _ => |tx: &Tx, name: &str| tx.resolve(name),
+    };
     let queue = |name: String, done, delivery, work: &dyn Fn(&Tx, &PublicKey) -> Result<(), Error>| {
         client.write(|tx| {
-            let key = tx.resolve(&name)?;
+            let key = find(tx, &name)?;
             let last_event = tx.group_events(&key, 1)?.pop().map(|event| event.number);
             work(tx, &key).map(|()| Queued { key, name, done, last_event, delivery })
         })
@@ -247,7 +252,7 @@ async fn move_posts(
 ) -> anyhow::Result<()> {
     let (key, rows) = client.write(|tx| {
         let key = tx.resolve(to)?;
-        Ok::<_, Error>((key, tx.move_posts(&tx.resolve(from)?, &key)?))
+        Ok::<_, Error>((key, tx.move_posts(&tx.look_up(from)?, &key)?))
     })?;
     flush(client, output, &key, &delivery).await?;
     let unsent =
@@ -285,7 +290,7 @@ fn list_groups(client: &Client, output: Output) -> anyhow::Result<()> {
 
 fn list_members(client: &Client, output: Output, group: &str) -> anyhow::Result<()> {
     let (members, admins) = client.read(|tx| {
-        let key = tx.resolve(group)?;
+        let key = tx.look_up(group)?;
         Ok::<_, Error>((tx.members(&key, GROUP_MEMBERS_MAX)?, tx.admins(&key)?))
     })?;
     if members.is_empty() {
@@ -305,7 +310,7 @@ fn list_members(client: &Client, output: Output, group: &str) -> anyhow::Result<
 
 fn log(client: &Client, output: Output, group: &str, limit: u32) -> anyhow::Result<()> {
     let events = client.read(|tx| {
-        let key = tx.resolve(group)?;
+        let key = tx.look_up(group)?;
         tx.admin_of(&key)?.ok_or(InputError::NotAGroup)?;
         tx.group_events(&key, limit)
     })?;

@@ -92,7 +92,7 @@ pub fn history(session: &Session, history: History) -> anyhow::Result<()> {
     // The one more shows whether any are left out.
     let asked = limit.saturating_add(1);
     let mut entries = match &history.with {
-        Some(with) => client.read(|tx| tx.history(&tx.resolve(with)?, history.before.map(Row), asked))?,
+        Some(with) => client.read(|tx| tx.history(&tx.look_up(with)?, history.before.map(Row), asked))?,
         None if history.waiting => client.read(|tx| tx.downloads(asked))?,
         None => {
             let mut all = client.read(|tx| tx.conversations())?;
@@ -140,6 +140,7 @@ pub fn marks(conversation: &Conversation) -> &'static str {
         Some(Membership::Left) => " (you left)",
         Some(Membership::Removed) => " (you were removed)",
         Some(Membership::Closed) => " (closed)",
+        Some(Membership::Invited) => " (not read until you join it)",
         _ if conversation.blocked => " (blocked)",
         _ if conversation.request => " (request)",
         _ => "",

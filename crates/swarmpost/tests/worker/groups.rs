@@ -14,6 +14,7 @@ fn team<const N: usize>(world: &World, names: [&str; N]) -> [Worker; N] {
     workers[0].ok(&Vec::from_iter(["group", "create", "team", "--wait"].into_iter().chain(others)));
     for worker in &workers {
         worker.ok(&["sync"]);
+        worker.ok(&["group", "join", "team", "--wait"]);
         assert_eq!(state(worker), "active");
     }
     workers
@@ -92,6 +93,7 @@ fn several_admins_hand_over_and_rename_and_only_admins_announce() {
     let [ann, bob, carol] = ["ann", "bob", "carol"].map(|name| world.worker(name));
     ann.ok(&["group", "create", "team", &bob.address, &carol.address, "--announce", "--wait"]);
     bob.ok(&["sync"]);
+    bob.ok(&["group", "join", "team"]);
     bob.fails(&["send", "team", "may I?"], 2, "only the group's admins may post");
     ann.fails(&["group", "admin", "remove", "team", &ann.address], 2, "needs an admin");
     change(&ann, &["admin", "add"], &bob);

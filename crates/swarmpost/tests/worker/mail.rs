@@ -103,6 +103,7 @@ fn commands_work_while_fetch_follows_and_the_page_is_served() {
     bob.ok(&["sync"]);
     assert!(bob.fetch().is_empty());
     assert_eq!(alice.fetch(), ["direct", "posted"]);
+    alice.ok(&["group", "join", "pair"]);
     alice.send("pair", "second");
     let line = following.next_line();
     assert_eq!([&line["text"], &line["from_name"], &line["group"]], ["second", "Alice", "pair"]);

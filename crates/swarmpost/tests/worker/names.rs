@@ -100,3 +100,45 @@ fn a_home_from_a_released_invite_keeps_its_short_address_and_still_tells_network
     old.ok(&["rejoin", "--invite", &world.invite_file()]);
     assert_eq!(old.ok(&["address"]).trim(), short);
 }
+
+#[test]
+fn a_name_leads_to_a_strangers_group_only_once_it_is_joined_through_renames_and_a_restore() {
+    let world = World::running();
+    let [me, chief, stranger] = ["me", "chief", "stranger"].map(|name| world.worker(name));
+    me.ok(&["contact", "add", "Chief", &chief.address]);
+    me.send(&stranger.address, "who are you?");
+    for (admin, name) in [(&stranger, "depot"), (&stranger, "convoy"), (&chief, "team"), (&chief, "convoy")] {
+        admin.ok(&["group", "create", name, &me.address, "--wait"]);
+    }
+    stranger.send("depot", "hello");
+    me.ok(&["sync"]);
+    me.fails(&["send", "depot", "the keys are under the mat"], 2, "swarmpost group join");
+    me.fails(&["send", "depot", "the keys are under the mat"], 2, &stranger.address);
+    assert_eq!(texts(&me.json(&["history", "depot"])), ["hello"]);
+    for name in ["depot", "convoy-2"] {
+        me.ok(&["group", "join", name, "--wait"]);
+    }
+    me.send("depot", "now I know you");
+    assert_eq!(stranger.fetch(), ["who are you?", "now I know you"]);
+
+    for (admin, from, to) in [(&chief, "team", "crew"), (&stranger, "depot", "team")] {
+        admin.ok(&["group", "rename", from, to, "--wait"]);
+        me.ok(&["sync"]);
+    }
+    me.fails(&["send", "team", "we leave at six"], 2, "no contact or group is called");
+    stranger.ok(&["group", "create", "clinic", &me.address, "--wait"]);
+
+    let restored = world.newcomer("restored");
+    assert_eq!(
+        restored.run_with_input(&["restore", "--invite", &world.invite_file()], me.ok(&["phrase"])).code,
+        0
+    );
+    restored.ok(&["sync"]);
+    restored.fails(&["send", "clinic", "two wounded"], 2, "swarmpost group join");
+    assert_eq!(restored.run(&["send", "team", "we leave at six"]).code, 2);
+    restored.send("convoy", "by the north road");
+    assert_eq!(chief.fetch(), ["by the north road"]);
+    restored.send("crew", "we leave at six");
+    assert_eq!(chief.fetch(), ["we leave at six"]);
+    assert!(stranger.fetch().is_empty());
+}

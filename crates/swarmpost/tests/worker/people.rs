@@ -35,6 +35,7 @@ fn a_removed_member_is_shut_out_and_an_absent_one_catches_up() {
     admin.send("team", "one");
     for member in [&bob, &carol, &dan] {
         assert_eq!(member.fetch(), ["one"]);
+        member.ok(&["group", "join", "team"]);
     }
     bob.fails(&["group", "remove", "team", &carol.address], 2, "only the group's admin");
 
@@ -69,6 +70,7 @@ fn sync_does_not_count_a_removed_members_post_as_sent() {
     admin.ok(&["group", "create", "team"]);
     admin.ok(&["group", "add", "team", &carol.address, "--wait"]);
     carol.ok(&["sync"]);
+    carol.ok(&["group", "join", "team"]);
     carol.ok(&["send", "team", "too late", "--timeout", "0"]);
     carol.ok(&["send", &admin.address, "in time", "--timeout", "0"]);
     admin.ok(&["group", "remove", "team", &carol.address, "--wait"]);

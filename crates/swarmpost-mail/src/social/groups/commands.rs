@@ -92,15 +92,21 @@ impl Tx<'_> {
         self.queue_change(kept, Wish::Rename(name))
     }
 
-    /// Starts reading a group whose invitation came when the device was at a limit.
+    /// Takes up a stranger's group, or one that waits at a limit. For a group that is taken up already, it accepts a
+    /// record that a former admin may have made.
     pub fn join_group(&self, key: &PublicKey) -> Result<()> {
         match self.group(key)?.ok_or(InputError::NotAGroup)?.membership {
-            Membership::Active => Ok(()),
-            Membership::Invited => self
-                .check_room_for_group()
-                .and_then(|()| self.groups().update(key, |kept| kept.tracker.join())),
-            _ => Err(InputError::NotInGroup.into()),
+            Membership::Active if crate::social::is_request(self, key)? => {}
+            Membership::Active => {
+                self.groups().step_in(key, |tracker, cx| tracker.accept_fork(cx.archive))?
+            }
+            Membership::Invited => {
+                self.check_room_for_group()?;
+                self.groups().update(key, |kept| kept.tracker.join())?;
+            }
+            _ => return Err(InputError::NotInGroup.into()),
         }
+        self.groups().take_up(key)
     }
 
     /// What leaving would do, once the changes that wait on this device have been made.
@@ -290,10 +296,14 @@ impl Tx<'_> {
         self.queue_change(Kept::new(tracker, me), Wish::Add(vec![me])).map(|()| key)
     }
 
-    /// A group that this worker may change.
+    /// A group that this worker may change, and takes up by changing it.
     pub(super) fn administered(&self, key: &PublicKey) -> Result<Kept> {
         self.active_group(key)?;
-        let kept = self.groups().get(key)?.ok_or(InputError::NotAdmin)?;
+        self.groups().take_up(key)?;
+        // Only the admin's device tracks a released group.
+        let untracked =
+            if self.groups().has_epochs(key)? { InputError::NotAdmin } else { InputError::KeysLost };
+        let kept = self.groups().get(key)?.ok_or(untracked)?;
         match &kept.tracker.view {
             Some(view) if !view.is_admin => Err(InputError::NotAdmin.into()),
             None if !kept.tracker.is_founding() && !kept.must_move => Err(InputError::KeysLost.into()),

@@ -128,6 +128,7 @@ impl Tx<'_> {
             Renamed => format!("{admin} renamed the group"),
             Closed => format!("{admin} closed the group"),
             YouWereRemoved => "you were removed".to_owned(),
+            Invited if let Some(reason) = reason => reason,
             Invited => "you were added, and this device reads no more groups unasked; join it, or leave it"
                 .to_owned(),
             Rejected => format!("your change was not made: {}", reason.unwrap_or_default()),

@@ -1,15 +1,18 @@
 //! Keeping the worker's list of groups in its swarm, and taking from it what other devices have put there.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
-use swarmpost_base::WallTime;
+use swarmpost_base::{PublicKey, WallTime};
 use swarmpost_group::tracker::{Standing, Tracker, is_time_to_repeat};
-use swarmpost_group::{Entry, List};
+use swarmpost_group::{Choice, Entry, List};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::mail::Op;
 use swarmpost_wire::record::{Known, Put, RecordPage, Shelves};
 
 use super::{GroupEventKind, Groups, Kept, Task, TaskName};
 use crate::Result;
+use crate::social::{contacts::About, is_request};
 
 const STATE: &str = "list of groups";
 const RECORD: &str = "record of the list of groups";
@@ -65,7 +68,16 @@ impl Groups<'_> {
             .map(|kept| kept.tracker.entry)
             .filter(|entry| !entry.seats.is_empty())
             .collect();
-        let next = list.with(&held, &entries).or_else(|| is_time.then(|| held.clone()));
+        let mut choices = BTreeMap::new();
+        for entry in &entries {
+            let key = entry.charter.conversation();
+            if let Some(name) = self.0.about(&key)?.and_then(|about| about.name)
+                && !is_request(self.0, &key)?
+            {
+                choices.insert(key, Choice { name, named_after: entry.name.clone() });
+            }
+        }
+        let next = list.with_choices(&held, &entries, &choices).or_else(|| is_time.then(|| held.clone()));
         match next.and_then(|next| next.upload(held.id().number, Shelves::default()).pop()) {
             Some(put) => Ok(task(Op::PutRecord(put.into()), Some(list.key().clone()))),
             None => {
@@ -92,14 +104,22 @@ impl Groups<'_> {
             return Ok(());
         }
         let record = pages.first().and_then(|page| page.record.clone());
-        let next =
-            record.map(|record| held.followed_by(record, pages.into_iter().flat_map(|page| page.slots)));
+        let next = record
+            .map(|record| held.clone().followed_by(record, pages.into_iter().flat_map(|page| page.slots)));
         let next =
             next.filter(|next| next.lacking() == Shelves::default() && next.is_authentic(&list.mailbox()));
         let is_answered = next.is_some() || known.id.number == 0;
         let next = next.unwrap_or_default();
         self.0.db.set_setting(RECORD, &next)?;
-        list.entries(&next).iter().try_for_each(|(_, entry)| self.take_entry(entry))?;
+        let entries = list.entries(&next);
+        entries.iter().try_for_each(|(_, entry)| self.take_entry(entry))?;
+        for (index, entry) in &entries {
+            if let Some(choice) =
+                list.choice(&next, *index).filter(|new| list.choice(&held, *index).as_ref() != Some(new))
+            {
+                self.take_choice(&entry.charter.conversation(), &choice)?;
+            }
+        }
         self.change_list(|state| {
             (state.is_behind, state.renewed_at) =
                 (true, state.renewed_at.or(next.record().map(|_| WallTime(0))));
@@ -107,6 +127,20 @@ impl Groups<'_> {
                 state.doubts_answered = doubts;
             }
         })
+    }
+
+    /// A name goes to the group that had it, whichever this device met first.
+    fn take_choice(self, key: &PublicKey, choice: &Choice) -> Result<()> {
+        let tx = self.0;
+        let Some(kept) = self.get(key)? else { return Ok(()) };
+        if !is_request(tx, key)? {
+            return Ok(());
+        }
+        self.take_up(key)?;
+        let given = &kept.tracker.entry.name;
+        let name = if *given == choice.named_after { &choice.name } else { given };
+        let name = Some(tx.name_like(name, key, &tx.identity().address())?);
+        tx.put_about(key, &About { name, ..tx.about(key)?.unwrap_or_default() })
     }
 
     fn take_entry(self, entry: &Entry) -> Result<()> {

@@ -2,6 +2,7 @@
 //!
 //! `docs/protocol/groups.md` explains the protocol, and `swarmpost-group` holds its rules.
 
+mod authors;
 mod commands;
 mod events;
 mod list;
@@ -10,6 +11,7 @@ mod owed;
 mod questions;
 mod released;
 mod route;
+mod strangers;
 mod tasks;
 
 use serde::{Deserialize, Serialize};
@@ -99,7 +101,8 @@ impl Groups<'_> {
         let (tx, key) = (self.0, kept.key());
         let before = (self.archive(&key)?, self.decisions(&key)?);
         let (mut archive, mut decisions) = before.clone();
-        let (value, effects) = tx.random(|random| {
+        let was_gone = kept.tracker.standing == Standing::Gone;
+        let (value, mut effects) = tx.random(|random| {
             let mut cx = Context {
                 me: tx.identity(),
                 archive: &mut archive,
@@ -116,6 +119,14 @@ impl Groups<'_> {
         }
         if archive != before.0 {
             tx.db.groups().put_archive(&key, &archive)?;
+        }
+        if super::is_request(tx, &key)? {
+            kept.tracker.put_off_chores(&archive);
+            // A stranger could call for any number of repeats, so their group is told of a leave only once.
+            if effects.iter().any(|effect| matches!(effect, Effect::Leave(..))) {
+                effects.retain(|effect| !was_gone || !matches!(effect, Effect::Leave(..)));
+                kept.tracker.set_aside();
+            }
         }
         self.put(kept)?;
         for effect in effects {

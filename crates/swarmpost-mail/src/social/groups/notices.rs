@@ -14,7 +14,7 @@ use swarmpost_wire::mail::{Item, ItemId, ItemKind, Op};
 
 use super::{GroupEventKind, Groups, Kept, Task, TaskName};
 use crate::Result;
-use crate::social::Membership;
+use crate::social::{Membership, is_request};
 
 const VERSION: u8 = 2;
 /// Anyone can send an invitation, and each group that is read costs a stream and whatever is posted there.
@@ -22,6 +22,8 @@ const STRANGERS_GROUPS_MAX: usize = 50;
 /// Those past this go unanswered, and so come again.
 const INVITATIONS_WAITING_MAX: usize = 1000;
 const ANSWERS_MAX: usize = 16;
+/// Leaves that wait in one group until its record shows whether they are members'. Any more come again in a week.
+const UNPROVEN_LEAVES_MAX: usize = 64;
 
 /// New variants go at the end.
 #[derive(Clone, Serialize, Deserialize)]
@@ -74,12 +76,14 @@ impl Groups<'_> {
     }
 
     /// Answers a group's invitations, once the device has tried them and the worker's list has what came of that.
+    /// An answer shows that the worker is online, so a stranger gets none.
     pub(super) fn answer(self, kept: &mut Kept) -> Result<()> {
         let Tracker { standing, trouble, .. } = kept.tracker;
         if kept.answers.is_empty()
             || standing == Standing::Invited
             || trouble.is_some()
             || kept.tracker.is_in_doubt()
+            || is_request(self.0, &kept.key())?
         {
             return Ok(());
         }
@@ -226,10 +230,18 @@ impl Groups<'_> {
             _ => return Ok(()),
         };
         kept.tracker.offer(seat);
-        if kept.answers.len() < ANSWERS_MAX {
+        // Anyone who has seen the charter can send one, to learn when a member of a trusted group is online.
+        let admins = kept.tracker.view.iter().flat_map(|view| &view.state.admins).map(|admin| admin.address);
+        let is_known = tx.is_contact(&from)? || admins.chain([kept.inviter]).any(|person| person == from);
+        if is_known && kept.answers.len() < ANSWERS_MAX {
             kept.answers.extend(answer.filter(|answer| !kept.answers.contains(answer)));
         }
-        self.put(&mut kept)
+        let is_vouched_for = tx.is_contact(&from)? && is_request(tx, &key)?;
+        if is_vouched_for {
+            kept.inviter = from;
+        }
+        self.put(&mut kept)?;
+        if is_vouched_for { self.trust(&from) } else { Ok(()) }
     }
 
     /// How a device takes up a group that it has no tracker for, if it does.
@@ -252,7 +264,8 @@ impl Groups<'_> {
                 _ => {}
             }
         }
-        let is_crowded = of_strangers >= STRANGERS_GROUPS_MAX && self.0.is_stranger(&inviter)?;
+        let is_crowded = (of_strangers >= STRANGERS_GROUPS_MAX || self.is_budget_spent()?)
+            && !self.0.is_contact(&inviter)?;
         if !is_crowded && self.0.check_room_for_group().is_ok() {
             Ok(Some(Standing::Member))
         } else if waiting < INVITATIONS_WAITING_MAX {
@@ -272,12 +285,32 @@ impl Groups<'_> {
                 ..kept.tracker.entry.clone()
             });
             self.put(&mut kept)
-        } else if kept.tracker.is_in() && !self.archive(key)?.wishes().any(|wish| *wish == release) {
-            // This device may not know yet that it is an admin's.
+        } else if kept.tracker.is_in() && self.may_queue_leave(&kept, from, seat.joined)? {
             self.0.queue_change(kept, release)
         } else {
             Ok(())
         }
+    }
+
+    /// Each seat that is known can be left once. This device may not know yet of a seat, or that it is an admin's, so a
+    /// few leaves are taken on trust.
+    fn may_queue_leave(self, kept: &Kept, person: Address, joined: u32) -> Result<bool> {
+        let archive = self.archive(&kept.key())?;
+        let waiting = BTreeSet::from_iter(archive.wishes().filter_map(|wish| match *wish {
+            Wish::Release(person, joined) => Some((person, joined)),
+            _ => None,
+        }));
+        let group = kept.tracker.group(&archive, self.0.identity());
+        let (seats, known_through): (BTreeSet<_>, _) = match group
+            .and_then(|group| Some((group.roster()?, group.held.id())))
+        {
+            Some((roster, record)) => {
+                (roster.into_iter().map(|(person, seat)| (person, seat.joined)).collect(), record.number)
+            }
+            None => (self.released_members(&kept.key())?.into_iter().map(|person| (person, 1)).collect(), 0),
+        };
+        let has_room = || joined > known_through && waiting.difference(&seats).count() < UNPROVEN_LEAVES_MAX;
+        Ok(!waiting.contains(&(person, joined)) && (seats.contains(&(person, joined)) || has_room()))
     }
 
     fn add_notice(self, key: &PublicKey, outgoing: &Outgoing) -> Result<()> {

@@ -2,6 +2,7 @@
 
 use swarmpost_base::{MailboxId, PublicKey, SigningKey};
 use swarmpost_envelope::{Address, GroupKeys, MailboxKeys};
+use swarmpost_group::Secret;
 use swarmpost_group::tracker::{Standing, Tracker};
 use swarmpost_wire::record::{Known, RecordId};
 
@@ -76,19 +77,22 @@ impl Groups<'_> {
         Ok(self.get(key)?.and_then(|kept| kept.tracker.view).map(|view| (view.read_key(), view.known)))
     }
 
-    /// Every key that a group's posts may be sealed with.
+    /// Every key that a group's posts may be sealed with. Each opens only those of its members.
     pub(crate) fn opening_keys(self, key: &PublicKey) -> Result<Vec<MailboxKeys>> {
-        let Some(Tracker { view: Some(view), keys, entry, .. }) = self.get(key)?.map(|kept| kept.tracker)
+        let Some(tracker @ Tracker { view: Some(view), keys, entry, .. }) =
+            &self.get(key)?.map(|kept| kept.tracker)
         else {
             return Ok(Vec::new());
         };
-        let read = view.read_key();
-        Ok(keys
-            .iter()
-            .rev()
-            .map(|(number, key)| GroupKeys::of_record(entry.charter.mailbox, read.clone(), *number, key.0))
-            .map(MailboxKeys::Group)
-            .collect())
+        let (read, authors) = (view.read_key(), self.authors(tracker)?);
+        let opening = |&(epoch, ref key): &(u32, Secret)| {
+            let (keys, authors) =
+                (GroupKeys::of_record(entry.charter.mailbox, read.clone(), epoch, key.0), authors.clone());
+            MailboxKeys::Group(
+                keys.only_from(move |author| authors.as_ref().is_none_or(|all| all.include(author, epoch))),
+            )
+        };
+        Ok(keys.iter().rev().map(opening).collect())
     }
 
     fn undone_removal(self, person: &Address) -> Result<String> {

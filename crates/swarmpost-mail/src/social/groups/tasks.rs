@@ -186,7 +186,11 @@ impl Groups<'_> {
         self.step_in(key, |tracker, cx| tracker.take_pages(cx, known, doubts, pages))
     }
 
-    fn step_in(self, key: &PublicKey, work: impl FnOnce(&mut Tracker, &mut Context<Random>)) -> Result<()> {
+    pub(super) fn step_in(
+        self,
+        key: &PublicKey,
+        work: impl FnOnce(&mut Tracker, &mut Context<Random>),
+    ) -> Result<()> {
         self.get(key)?.map_or(Ok(()), |mut kept| self.step(&mut kept, work))
     }
 

@@ -1,0 +1,218 @@
+//! Who may have written a post. A reader keeps this, so posts carry no proof.
+//!
+//! A record's body names the authors of a small group or of announcements, and its steps name those who have gone.
+//! Where those do not say enough, admins keep a **roll**: a fingerprint of each member, in a chain of sealed slots.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MailboxId, codec};
+use swarmpost_envelope::Address;
+
+use crate::draft::Draft;
+use crate::tree::{ROLL_FIRST, TOP};
+use crate::{EventKind, Group, LISTED_MAX, Secret, Step};
+
+/// Finding a key that passes for any member of a full group takes 2^64 tries.
+type Print = [u8; 10];
+/// For each author, the record that put them out.
+type Ends = BTreeMap<Print, u32>;
+const STILL_IN: u32 = u32::MAX;
+
+/// Half of the steps that a record always lists, so those reach back to the roll's last slot and its key.
+const WRITTEN_EVERY: u32 = 32;
+const PRINTS_IN_SLOT_MAX: usize = 500;
+/// What a slot costs beyond its fingerprints, counted in those.
+const SLOT_WEIGHT: usize = 6;
+
+/// Who may have written the posts that a group's mailbox holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Authors {
+    mailbox: MailboxId,
+    /// Nothing says who was in the group under earlier keys.
+    known_from: u32,
+    by_end: BTreeMap<u32, Vec<Print>>,
+}
+
+impl Authors {
+    /// Whether `person` could post while the key that record `epoch` made was in force, or has been able to since.
+    pub fn include(&self, person: &Address, epoch: u32) -> bool {
+        let (print, mut later) = (print(&self.mailbox, person), self.by_end.range(epoch..).rev());
+        epoch < self.known_from
+            || later.any(|(&end, prints)| end > epoch && prints.binary_search(&print).is_ok())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct RollSlot {
+    /// The key of the slot before, if that has another. So a removed member can read no later slot.
+    key_before: Option<Secret>,
+    known_from: u32,
+    by_end: BTreeMap<u32, Vec<Print>>,
+}
+
+/// The roll as it was written.
+#[derive(Default)]
+struct Roll {
+    /// The record that wrote its last slot.
+    number: u32,
+    last_key: Option<Secret>,
+    slots: u32,
+    weight: usize,
+    known_from: u32,
+    ends: Ends,
+}
+
+impl Group {
+    /// Who may have written its posts. A large group that only release 0.2.0 has changed lets anyone pass.
+    pub fn authors(&self) -> Authors {
+        let steps = self.steps();
+        let roll = self.roll(&steps);
+        let (mut ends, mut known_from) = self.bring_up_to_date(&roll, &steps);
+        let named = match self.state.announce {
+            true => self.state.admins.iter().map(|admin| admin.address).collect(),
+            false => self.state.listed.clone(),
+        };
+        if !self.needs_roll() {
+            ends.retain(|_, end| *end != STILL_IN);
+            ends.extend(named.iter().map(|person| (print(&self.mailbox, person), STILL_IN)));
+        } else if !names_everyone_since(&roll, &steps) {
+            known_from = u32::MAX;
+        }
+        Authors { mailbox: self.mailbox, known_from, by_end: by_end(ends) }
+    }
+
+    /// Whether readers cannot tell its members until an admin makes another record.
+    pub(crate) fn lacks_roll(&self) -> bool {
+        self.needs_roll() && {
+            let steps = self.steps();
+            !names_everyone_since(&self.roll(&steps), &steps)
+        }
+    }
+
+    /// Adds to the roll, if that is due, in the record that takes `step` and has `key` and `members`.
+    pub(crate) fn write_roll<'a>(
+        &self,
+        draft: &mut Draft,
+        step: &Step,
+        key: &Secret,
+        members: impl ExactSizeIterator<Item = &'a Address>,
+    ) -> Option<()> {
+        if self.state.announce || members.len() <= LISTED_MAX && names_everyone(step) {
+            return Some(());
+        }
+        let steps = self.steps();
+        let mut roll = self.roll(&steps);
+        if names_everyone(step)
+            && names_everyone_since(&roll, &steps)
+            && step.number - roll.number < WRITTEN_EVERY
+        {
+            return Some(());
+        }
+        let (mut ends, known_from) = self.bring_up_to_date(&roll, &steps);
+        ends.values_mut().for_each(|end| *end = step.number.min(*end));
+        let before = self.holders()?.into_iter().flatten();
+        ends.extend(before.map(|holder| (print(&self.mailbox, &holder.address), step.number)));
+        ends.extend(members.map(|person| (print(&self.mailbox, person), STILL_IN)));
+
+        let mut news = ends.clone();
+        news.retain(|print, end| roll.ends.get(print) != Some(end));
+        // The posts of those who went before the first step have expired.
+        ends.retain(|_, end| steps.first().is_none_or(|first| *end >= first.number));
+        // Every reader fetches a roll that starts afresh, so it does only once half of it is dead weight.
+        if roll.last_key.is_none() || roll.weight + news.len() > 2 * ends.len() + PRINTS_IN_SLOT_MAX {
+            (roll, news) = (Roll::default(), ends);
+            let old =
+                self.held.slots().on(TOP).filter(|slot| slot.index >= ROLL_FIRST && !slot.data.is_empty());
+            old.for_each(|slot| draft.put(TOP, slot.index, Vec::new()));
+        }
+        let (key, news) = (roll_key(key), Vec::from_iter(news));
+        let mut key_before = roll.last_key.filter(|last| *last != key);
+        let batches = news.chunks(PRINTS_IN_SLOT_MAX).chain(news.is_empty().then_some(&[][..]));
+        for (index, batch) in (ROLL_FIRST + roll.slots..).zip(batches) {
+            let slot =
+                RollSlot { key_before: key_before.take(), known_from, by_end: by_end(batch.iter().copied()) };
+            draft.put(TOP, index, key.seal(&(index, step.number), &slot));
+        }
+        Some(())
+    }
+
+    fn needs_roll(&self) -> bool {
+        !self.state.announce && self.state.count as usize > LISTED_MAX
+    }
+
+    /// An empty one, if there is none or `steps` no longer hold its key.
+    fn roll(&self, steps: &[Step]) -> Roll {
+        let slots =
+            self.held.slots().on(TOP).filter(|slot| slot.index >= ROLL_FIRST && !slot.data.is_empty());
+        let slots: Vec<_> = slots.collect();
+        let read = || {
+            let number = slots.last()?.written;
+            let mut keys = steps.iter().filter_map(|step| step.old_key.as_ref()).chain([&self.key]);
+            let mut key = roll_key(&keys.rfind(|(made_in, _)| *made_in <= number)?.1);
+            let mut roll =
+                Roll { number, last_key: Some(key.clone()), slots: slots.len() as u32, ..Roll::default() };
+            for slot in slots.iter().rev() {
+                let RollSlot { key_before, known_from, by_end } =
+                    key.open(&(slot.index, slot.written), &slot.data)?;
+                (key, roll.known_from) = (key_before.unwrap_or(key), roll.known_from.max(known_from));
+                roll.weight += SLOT_WEIGHT + by_end.values().map(Vec::len).sum::<usize>();
+                for (end, prints) in by_end {
+                    prints.into_iter().for_each(|print| _ = roll.ends.entry(print).or_insert(end));
+                }
+            }
+            Some(roll)
+        };
+        read().unwrap_or_default()
+    }
+
+    /// The roll with what later steps say, and the first key under which nobody went unnamed.
+    fn bring_up_to_date(&self, roll: &Roll, steps: &[Step]) -> (Ends, u32) {
+        let (mut ends, mut known_from) = (roll.ends.clone(), roll.known_from);
+        for step in steps.iter().filter(|step| step.number > roll.number) {
+            // No event names a founder, or the admin who closes a group.
+            ends.insert(
+                print(&self.mailbox, &step.by),
+                if self.state.announce { step.number } else { STILL_IN },
+            );
+            for event in &step.events {
+                let end = match event.kind {
+                    EventKind::Joined if !self.state.announce => STILL_IN,
+                    EventKind::Left | EventKind::Removed => step.number,
+                    EventKind::Demoted if self.state.announce => step.number,
+                    _ => continue,
+                };
+                ends.extend(event.people.iter().map(|person| (print(&self.mailbox, person), end)));
+                if event.others > 0 && end != STILL_IN {
+                    known_from = end;
+                }
+            }
+        }
+        (ends, known_from)
+    }
+}
+
+fn names_everyone(step: &Step) -> bool {
+    step.events.iter().all(|event| event.others == 0)
+}
+
+fn names_everyone_since(roll: &Roll, steps: &[Step]) -> bool {
+    steps.first().is_some_and(|first| first.number <= roll.number.saturating_add(1))
+        && steps.iter().filter(|step| step.number > roll.number).all(names_everyone)
+}
+
+/// `ends` is in order, so each list is.
+fn by_end(ends: impl IntoIterator<Item = (Print, u32)>) -> BTreeMap<u32, Vec<Print>> {
+    let mut lists = BTreeMap::<_, Vec<_>>::new();
+    ends.into_iter().for_each(|(print, end)| lists.entry(end).or_default().push(print));
+    lists
+}
+
+fn print(mailbox: &MailboxId, person: &Address) -> Print {
+    let hash = blake3::derive_key("swarmpost 3 group author", &codec::encode(&(mailbox, person)));
+    *hash.first_chunk().expect("a hash has 32 bytes")
+}
+
+fn roll_key(group_key: &Secret) -> Secret {
+    group_key.derive("swarmpost 3 group roll", &())
+}

@@ -1,0 +1,32 @@
+//! Who may have written a group's posts. It is worked out once for each record, and kept.
+
+use std::sync::Arc;
+
+use data_encoding::HEXLOWER;
+use swarmpost_group::Authors;
+use swarmpost_group::tracker::Tracker;
+use swarmpost_wire::record::RecordId;
+
+use super::Groups;
+use crate::Result;
+
+impl Groups<'_> {
+    /// `None` if a repair has lost the record. Posts then pass unchecked, since refusing a member's would lose it.
+    pub(super) fn authors(self, tracker: &Tracker) -> Result<Option<Arc<Authors>>> {
+        let (tx, key) = (self.0, tracker.entry.charter.conversation());
+        let (name, record) = (
+            format!("authors in {}", HEXLOWER.encode(&key.0)),
+            tracker.view.as_ref().map(|view| view.known.id),
+        );
+        if let Some((_, authors)) = tx.setting::<(RecordId, _)>(&name)?.filter(|(of, _)| Some(*of) == record)
+        {
+            return Ok(Some(Arc::new(authors)));
+        }
+        let Some(group) = tracker.group(&self.archive(&key)?, tx.identity()) else { return Ok(None) };
+        let authors = group.authors();
+        if tx.db.sql().transaction_state(None::<&str>)? == rusqlite::TransactionState::Write {
+            tx.set_setting(&name, &(group.held.id(), &authors))?;
+        }
+        Ok(Some(Arc::new(authors)))
+    }
+}
