@@ -1,14 +1,17 @@
 //! The real sockets beyond a worker's emulated link.
 
 use std::{
-    io,
+    io::{self, IoSliceMut},
     net::{IpAddr, SocketAddr, UdpSocket},
+    pin::Pin,
     sync::Arc,
+    task::{Context, Poll},
 };
 
-use quinn::{AsyncUdpSocket, Runtime, TokioRuntime};
+use quinn::{
+ AsyncUdpSocket, UdpPoller, udp::{RecvMeta, Transmit}};
 use swarmpost_link::{ByteStream, Connecting, Sockets};
-use tokio::net::TcpSocket;
+use tokio::{io::ReadBuf, net::TcpSocket};
 
 /// Sockets that send from this address.
 pub struct RealSockets(pub IpAddr);
@@ -18,7 +21,8 @@ impl Sockets for RealSockets {
         let socket = UdpSocket::bind((self.0, 0))?;
         // A worker's process may be busy for a moment, and the kernel must not add loss of its own.
         rustix::net::sockopt::set_socket_recv_buffer_size(&socket, 4 << 20)?;
-        TokioRuntime.wrap_udp_socket(socket)
+        socket.set_nonblocking(true)?;
+        Ok(Arc::new(PlainSocket(tokio::net::UdpSocket::from_std(socket)?)))
     }
 
     fn connect(&self, guard: SocketAddr) -> Connecting {
@@ -32,5 +36,42 @@ impl Sockets for RealSockets {
             stream.set_nodelay(true)?;
             Ok(Box::new(stream) as Box<dyn ByteStream>)
         })
+    }
+}
+
+/// quinn's own socket probes the kernel's offloads as it opens, and Linux then rewrites its code on every core. In a
+/// waking crowd that is a tenth of the workers' CPU.
+#[derive(Debug)]
+struct PlainSocket(tokio::net::UdpSocket);
+
+impl AsyncUdpSocket for PlainSocket {
+    fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
+        Box::pin(Writable(self))
+    }
+
+    fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
+        self.0.try_send_to(transmit.contents, transmit.destination).map(drop)
+    }
+
+    fn poll_recv(&self, cx: &mut Context, buffers: &mut [IoSliceMut<'_>], meta: &mut [RecvMeta]) -> Poll<io::Result<usize>> {
+        let mut buffer = ReadBuf::new(&mut buffers[0]);
+        self.0.poll_recv_from(cx, &mut buffer).map_ok(|addr| {
+            let len = buffer.filled().len();
+            meta[0] = RecvMeta { addr, len, stride: len, ..RecvMeta::default() };
+            1
+        })
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+}
+
+#[derive(Debug)]
+struct Writable(Arc<PlainSocket>);
+
+impl UdpPoller for Writable {
+    fn poll_writable(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.0.0.poll_send_ready(cx)
     }
 }
