@@ -9,7 +9,9 @@ use std::{
 };
 
 use quinn::{
- AsyncUdpSocket, UdpPoller, udp::{RecvMeta, Transmit}};
+    AsyncUdpSocket, UdpPoller,
+    udp::{RecvMeta, Transmit},
+};
 use swarmpost_link::{ByteStream, Connecting, Sockets};
 use tokio::{io::ReadBuf, net::TcpSocket};
 
@@ -53,7 +55,12 @@ impl AsyncUdpSocket for PlainSocket {
         self.0.try_send_to(transmit.contents, transmit.destination).map(drop)
     }
 
-    fn poll_recv(&self, cx: &mut Context, buffers: &mut [IoSliceMut<'_>], meta: &mut [RecvMeta]) -> Poll<io::Result<usize>> {
+    fn poll_recv(
+        &self,
+        cx: &mut Context,
+        buffers: &mut [IoSliceMut<'_>],
+        meta: &mut [RecvMeta],
+    ) -> Poll<io::Result<usize>> {
         let mut buffer = ReadBuf::new(&mut buffers[0]);
         self.0.poll_recv_from(cx, &mut buffer).map_ok(|addr| {
             let len = buffer.filled().len();

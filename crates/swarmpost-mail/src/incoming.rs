@@ -316,8 +316,12 @@ impl Tx<'_> {
         Incoming(self, Source::Waiting)
     }
 
-    /// Reads a mailbox from now on, from its start or from where the device left off.
-    pub fn start_reading(&self, keys: &MailboxKeys) -> Result<()> {
+    /// Reads a person's mailbox from now on, from its start or from where the device left off.
+    pub fn start_reading(&self, owner: &Identity) -> Result<()> {
+        self.read_with(&MailboxKeys::Person(owner.clone()))
+    }
+
+    pub(crate) fn read_with(&self, keys: &MailboxKeys) -> Result<()> {
         self.changes.borrow_mut().mailboxes = true;
         Ok(self.db.mailboxes().start(&Mailbox::new(keys.mailbox(), stored::keys(keys)))?)
     }

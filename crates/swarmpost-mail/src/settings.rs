@@ -3,7 +3,6 @@
 use rand::RngExt;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use swarmpost_base::WallTime;
-use swarmpost_envelope::MailboxKeys;
 use swarmpost_map::Invite;
 use swarmpost_store::{Keys, Mailbox};
 
@@ -113,7 +112,7 @@ impl Tx<'_> {
     pub(crate) fn start_afresh(&self) -> Result<()> {
         self.set_setting(DEVICE, &self.random(|random| random.random::<u32>()))?;
         self.db.seen().restart_sequences()?;
-        self.start_reading(&MailboxKeys::Person(self.identity().clone()))
+        self.start_reading(self.identity())
     }
 
     pub(crate) fn device(&self) -> Result<u32> {

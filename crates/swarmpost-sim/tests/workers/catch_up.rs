@@ -1,6 +1,6 @@
 //! Coming back to a backlog.
 
-use swarmpost_client::{MailboxKeys, Tx};
+use swarmpost_client::Tx;
 use swarmpost_map::NodeRole;
 use swarmpost_wire::link::Priority;
 
@@ -214,12 +214,12 @@ fn a_dead_swarms_files_hold_up_none_from_a_swarm_that_is_up() {
     let others: Vec<_> = (0..20).map(|_| writer(&mut world)).collect();
     let is_apart = |other: &Worker| !members(&world, bob).contains(&members(&world, *other)[0]);
     let office = others.into_iter().find(is_apart).unwrap();
-    let keys = MailboxKeys::Person(world.engine(office).store().identity().clone());
+    let owner = world.engine(office).store().identity().clone();
     let write = |world: &mut World, work: &dyn Fn(&Tx) -> swarmpost_client::Result<()>| {
         world.with_engine(bob, |engine, now| engine.write(now.wall, work)).unwrap()
     };
 
-    write(&mut world, &|tx| tx.set_low_data(true).and_then(|()| tx.start_reading(&keys)));
+    write(&mut world, &|tx| tx.set_low_data(true).and_then(|()| tx.start_reading(&owner)));
     file(&mut world, alice, office, 6_000_000);
     let held = |world: &World| world.engine(bob).store().read(world.wall(), |tx| tx.summary()).unwrap().held;
     wait(&mut world, "the large file's head", 2 * MINUTE, |world| held(world) == 1);

@@ -266,7 +266,7 @@ impl Groups<'_> {
         if let Some(sealed) = tx.column(sql, (key.0, CLOSED))?.pop() {
             let keys: GroupKeys = tx.unseal(sealed)?;
             tx.execute("UPDATE epochs SET stage = ? WHERE mailbox = ?", (OPEN, keys.mailbox().as_bytes()))?;
-            tx.start_reading(&MailboxKeys::Group(keys))?;
+            tx.read_with(&MailboxKeys::Group(keys))?;
         } else {
             let sql = "SELECT row FROM unechoed JOIN messages USING (row) WHERE unechoed.conversation = ? AND phase = 1 ORDER BY row";
             tx.column(sql, [key.0])?.into_iter().try_for_each(|row| self.requeue(key, row))?;
