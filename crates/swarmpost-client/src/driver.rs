@@ -1,18 +1,17 @@
 //! Gives the engine real links and clocks.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use swarmpost_base::{Moment, Now};
-use swarmpost_link::{Dialer, GuardEvent, GuardLink, LinkStatus};
+use swarmpost_link::GuardEvent;
 use swarmpost_wire::link::LinkId;
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 
-use crate::engine::{Engine, Input, Output};
+use crate::engine::{Engine, Output};
 use crate::sharing::Sharing;
-use crate::{Event, Observer, Options, Result, Usage, WallClock};
+use crate::{Event, GuardLinks, Observer, Options, Result, Usage, WallClock};
 
 /// The data used is recorded this often while it is worth a write, and otherwise seldom.
 const USAGE_INTERVAL: Duration = Duration::from_secs(5);
@@ -60,9 +59,7 @@ pub(crate) async fn run(driver: Weak<Mutex<Driver>>, mut inbox: Inbox, wake: Arc
 
 pub(crate) struct Driver {
     pub engine: Engine,
-    dialer: Dialer,
-    links: BTreeMap<LinkId, GuardLink>,
-    link_events: mpsc::Sender<(LinkId, GuardEvent)>,
+    links: GuardLinks,
     sharing: Option<Sharing>,
     foreign_version: i64,
     online: bool,
@@ -92,9 +89,7 @@ impl Driver {
         let mut driver = Self {
             engine,
             usage_recorded: options.dialer.bytes(),
-            dialer: options.dialer,
-            links: BTreeMap::new(),
-            link_events,
+            links: GuardLinks::new(options.dialer, link_events),
             sharing,
             foreign_version,
             online: false,
@@ -135,7 +130,7 @@ impl Driver {
     /// Ends all work at once, as a crash would.
     pub(crate) fn stop(&mut self) {
         self.stopped = true;
-        self.links.clear();
+        self.links.close_all();
     }
 
     /// Runs the engine once, and returns when to run it again.
@@ -146,13 +141,9 @@ impl Driver {
         }
         self.watch_others();
         for (link, event) in events {
-            self.engine.handle(now.moment, link, input(event));
+            self.engine.handle(now.moment, link, GuardLinks::input(event));
         }
-        for (&id, link) in &self.links {
-            let LinkStatus { rtt, silent_for, bytes_received: received_bytes, is_tcp: tcp, .. } =
-                link.status();
-            self.engine.handle(now.moment, id, Input::Status { rtt, silent_for, received_bytes, tcp });
-        }
+        self.links.statuses().for_each(|(link, status)| self.engine.handle(now.moment, link, status));
         let mut outputs = Vec::new();
         self.engine.tick(now.moment, &mut outputs);
         outputs.drain(..).for_each(|output| self.act(output));
@@ -170,39 +161,12 @@ impl Driver {
     }
 
     fn act(&mut self, output: Output) {
-        match output {
-            Output::Dial { link, target, hello, twice, tcp } => {
-                if tcp {
-                    self.dialer.expect_tcp();
-                }
-                self.links.insert(
-                    link,
-                    self.dialer.dial_with(link, target, hello, twice, self.link_events.clone()),
-                );
-            }
-            Output::Knock { link, target, tcp } => {
-                self.dialer.knock(link, target, tcp, self.link_events.clone())
-            }
-            Output::Probe { link } => self.links.get(&link).into_iter().for_each(GuardLink::probe),
-            Output::Open { link, stream, onion } => {
-                if let Some(link) = self.links.get(&link) {
-                    link.open(stream, onion);
-                }
-            }
-            Output::Cancel { link, stream } => {
-                if let Some(link) = self.links.get(&link) {
-                    link.cancel(stream);
-                }
-            }
-            Output::Close { link } => drop(self.links.remove(&link)),
-            Output::Event(event) => {
-                if let Some(observer) = &self.observer {
-                    observer(&event);
-                }
-                if let Some(events) = &self.events {
-                    events.send(event).ok();
-                }
-            }
+        let Some(event) = self.links.act(output) else { return };
+        if let Some(observer) = &self.observer {
+            observer(&event);
+        }
+        if let Some(events) = &self.events {
+            events.send(event).ok();
         }
     }
 
@@ -225,7 +189,7 @@ impl Driver {
     }
 
     fn record_usage(&mut self, now: Now) {
-        let (sent, received) = self.dialer.bytes();
+        let (sent, received) = self.links.bytes();
         let more = Usage {
             sent_bytes: sent - self.usage_recorded.0,
             received_bytes: received - self.usage_recorded.1,
@@ -242,20 +206,6 @@ impl Driver {
         self.usage_recorded_at = now.moment;
         if self.engine.write(now.wall, |tx| tx.add_usage(more)).is_ok() {
             self.usage_recorded = (sent, received);
-        }
-    }
-}
-
-fn input(event: GuardEvent) -> Input {
-    match event {
-        GuardEvent::Up { rtt } => Input::Up { rtt },
-        GuardEvent::Notice(notice) => Input::Notice(notice),
-        GuardEvent::Delivered(stream) => Input::Delivered(stream),
-        GuardEvent::Down(stream, down) => Input::Down(stream, down),
-        GuardEvent::Echo => Input::Echo,
-        GuardEvent::Closed(obstacle) => {
-            tracing::debug!(%obstacle, "a link to a guard ended");
-            Input::Closed(obstacle)
         }
     }
 }

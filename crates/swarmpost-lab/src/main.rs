@@ -15,6 +15,7 @@ mod link;
 mod node;
 mod plan;
 mod process;
+mod rehearsal;
 mod run;
 mod scenario;
 mod workers;
@@ -64,6 +65,8 @@ enum Command {
         #[arg(long, value_name = "A..B", value_parser = seed_range)]
         seeds: Range<u64>,
     },
+    /// Time a scenario's returning workers on the real transport and a simulated clock
+    Rehearse(rehearsal::Arguments),
     /// See how well each node alone can pair senders with recipients, and addresses with swarms
     Curious(curious::Arguments),
     #[command(hide = true)]
@@ -88,6 +91,7 @@ fn main() -> ExitCode {
         Command::VersusNats(arguments) => block_on(capacity::versus_nats(arguments)),
         Command::Cost(command) => block_on(cost::main(command)),
         Command::Sim { seeds } => Ok(simulate(seeds)),
+        Command::Rehearse(arguments) => rehearsal::main(arguments),
         Command::Curious(arguments) => Ok(curious::main(arguments)),
         Command::Pinned { core, command } => process::become_pinned(&core, &command),
         Command::Check { history, json } => check(&history, json),

@@ -41,13 +41,22 @@ struct State {
     plugged: bool,
     /// Up, and down.
     passes_udp: [bool; 2],
+    /// Where it was made, and when, for the trace of its packets.
+    span: tracing::Span,
+    made: Instant,
 }
 
 impl Link {
     /// It starts unplugged.
     pub fn new(spec: LinkSpec, passes_udp: bool, random: Random) -> Self {
         let shaper = Shaper::new(spec, random, Instant::now());
-        Self(Arc::new(Mutex::new(State { shaper, plugged: false, passes_udp: [passes_udp; 2] })))
+        Self(Arc::new(Mutex::new(State {
+            shaper,
+            plugged: false,
+            passes_udp: [passes_udp; 2],
+            span: tracing::Span::current(),
+            made: Instant::now(),
+        })))
     }
 
     /// Sockets whose packets cross this link on their way to and from those of `far`.
@@ -96,7 +105,14 @@ impl Link {
         if !state.plugged {
             return Err(io::ErrorKind::NetworkDown.into());
         }
-        Ok(state.shaper.offer(direction, bytes, Instant::now()))
+        let (now, _in_span) = (Instant::now(), state.span.clone().entered());
+        let arrival = state.shaper.offer(direction, bytes, now);
+        tracing::trace!(
+            "{:.3?} {direction:?} {bytes}, arrives {:.3?}",
+            now - state.made,
+            arrival.map(|at| at - state.made)
+        );
+        Ok(arrival)
     }
 
     fn offer_datagram(&self, direction: Direction, bytes: usize) -> Option<Instant> {

@@ -147,6 +147,11 @@ impl LinkSpec {
         self.mtu.unwrap_or(1500)
     }
 
+    /// How long `bytes` take on their way down, at the stated rate.
+    pub fn seconds_to_download(&self, bytes: usize) -> f64 {
+        Self { up_kbit: 0.0, ..*self }.seconds_for(bytes)
+    }
+
     /// How long `bytes` take in the slower direction.
     pub fn seconds_for(&self, bytes: usize) -> f64 {
         let limited = [self.up_kbit, self.down_kbit].into_iter().filter(|&kbit| kbit > 0.0);

@@ -43,9 +43,10 @@ pub use groups::HomeBackup;
 pub use losses::NetworkBackup;
 pub use mail::{Fetched, Mailbox, Sent};
 pub use probe::Exchange;
-pub use radio::{Profile, Traffic};
+pub use radio::Traffic;
 pub use seeds::{Outcome, Summary, Totals, run_group_seeds, run_seed, run_seeds};
 pub use sightings::{Sighted, Sighting};
+pub use swarmpost_radio::{Direction, LinkSpec, Profile};
 pub use worker::Worker;
 pub use world::{Layout, World};
 

@@ -374,7 +374,7 @@ impl World {
                 self.send_frame(id, self.machine_for(id, to), channel, frame, witness);
             }
             Action::Peers(peers) => self.set_peers(id, peers),
-            Action::Link(link, action) => self.guard_acts(link, action, witness),
+            Action::Link(link, action) => self.guard_acts(id, link, action, witness),
             Action::Job(job, work) => {
                 self.process(id).map(|process| process.jobs.insert(job, work));
                 self.schedule_job(id, job);

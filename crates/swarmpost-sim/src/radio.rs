@@ -1,55 +1,35 @@
-//! A worker's slow and lossy link, packet by packet, for tests that are about the link.
+//! The real transport, QUIC and TCP, under workers that are put on a bad link.
 //!
-//! All of a worker's connections share it, in the real transport's order of streams. A lost packet takes its time on
-//! the link again, and delays its frame by a round trip. There is no congestion control.
+//! It runs on a tokio runtime whose clock is paused and follows the world's, to the millisecond. A world in which no
+//! worker has a profile never starts one, and pays nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rand::RngExt;
-use swarmpost_base::NodeId;
-use swarmpost_map::Duty;
-use swarmpost_wire::link::{LinkId, Onion, PULSE_GAP, StreamId};
+use bytes::Bytes;
+use rand::SeedableRng;
+use swarmpost_base::{NodeId, Random};
+use swarmpost_client::GuardLinks;
+use swarmpost_client::engine::{Input, Output};
+use swarmpost_link::transport::quic::Port;
+use swarmpost_link::{Dialer, GuardEvent, tls};
+use swarmpost_map::NodeRole;
+use swarmpost_net::WorkerLinks;
+use swarmpost_radio::{Direction, Host, Link, LinkSpec, MemoryNetwork, Power};
+use swarmpost_service::{Event, LinkAction, LinkEvent};
+use swarmpost_wire::link::{Down, LinkId, Obstacle, Onion};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, advance, timeout_at};
+use tokio_rustls::TlsAcceptor;
 
+use crate::copies::Witness;
 use crate::{Worker, World};
 
-const PACKET_BYTES: usize = 1360;
-const HEADER_BYTES: usize = 60;
-/// Frames up to this size go before all others.
-const SMALL_BYTES: usize = 2048;
-const KEEP_ALIVE_GAP: Duration = Duration::from_secs(90);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-const SEND_IDLE_TIMEOUT: Duration = Duration::from_hours(2);
-/// When a handshake's first packet is sent, in seconds. It is given up at the last.
-const HANDSHAKE_TRIES: [u64; 5] = [0, 1, 3, 7, 12];
-const HANDSHAKE_PACKETS: i32 = 4;
-const PROBE_BYTES: u64 = 54;
-const KNOCK_BYTES: u64 = 71;
-
-/// The nature of a link.
-#[derive(Clone, Copy, Debug)]
-pub struct Profile {
-    /// The round trip.
-    pub rtt: Duration,
-    /// The rate toward the guard.
-    pub up_kbit: u32,
-    /// The rate toward the worker.
-    pub down_kbit: u32,
-    /// The share of packets lost each way.
-    pub loss: f64,
-}
-
-impl Profile {
-    /// A good cellular link.
-    pub const MOBILE: Self =
-        Self { rtt: Duration::from_millis(120), up_kbit: 1000, down_kbit: 4000, loss: 0.005 };
-    /// A geostationary satellite.
-    pub const GEO: Self = Self { rtt: Duration::from_millis(650), up_kbit: 256, down_kbit: 512, loss: 0.01 };
-    /// A 2G link.
-    pub const EDGE: Self = Self { rtt: Duration::from_millis(500), up_kbit: 60, down_kbit: 120, loss: 0.03 };
-    /// The worst that is supported.
-    pub const AWFUL: Self = Self { rtt: Duration::from_millis(1500), up_kbit: 20, down_kbit: 40, loss: 0.1 };
-}
+/// A guard's numbers for these links start here, clear of the plain links'.
+const FIRST_LINK: u64 = 1 << 40;
+const EVENTS_MAX: usize = 32;
+const TCP_LINKS_MAX: usize = 1024;
 
 /// What a worker has put on its link.
 #[derive(Clone, Copy, Debug, Default)]
@@ -64,63 +44,140 @@ pub struct Traffic {
     pub down_bytes: u64,
 }
 
-type Arrive = Box<dyn FnOnce(&mut World)>;
 type OnionFilter = Box<dyn FnMut(NodeId, &Onion) -> bool>;
 
+/// A worker's end.
 pub(crate) struct Radio {
-    pub profile: Profile,
-    pub traffic: Traffic,
-    pub bulk: BTreeSet<(LinkId, StreamId)>,
-    /// Streams that have not ended, for which the guard sends pulses.
-    pub open: BTreeSet<(LinkId, StreamId)>,
-    pub keeps_onion: Option<OnionFilter>,
+    link: Link,
+    /// The present process's sockets and links.
+    host: Host,
+    links: GuardLinks,
+    traffic: Traffic,
+    keeps_onion: Option<OnionFilter>,
     /// Whether the transport says what it has received, as a browser's does not.
-    pub has_statistics: bool,
-    is_dark: bool,
-    /// Down, then up.
-    directions: [Direction; 2],
-    /// When each link last brought a packet, and how many bytes it has brought.
-    heard: BTreeMap<LinkId, (Duration, u64)>,
+    has_statistics: bool,
 }
 
-#[derive(Default)]
-struct Direction {
-    frames: Vec<Frame>,
-    is_sending: bool,
-    /// When each stream's last frame arrives.
-    arrivals: BTreeMap<(LinkId, Option<StreamId>), Duration>,
+/// All that the radios share.
+pub(crate) struct Airwaves {
+    runtime: Runtime,
+    /// The runtime's time when the world's was `began_at`.
+    origin: Instant,
+    began_at: Duration,
+    /// The world's time that the runtime has reached.
+    reached: Duration,
+    network: MemoryNetwork,
+    guards: BTreeMap<NodeId, Guard>,
+    news: mpsc::UnboundedReceiver<News>,
+    newsdesk: mpsc::UnboundedSender<News>,
+    /// A guard never learns who a worker is, so the world knows each onion by its first header.
+    senders: BTreeMap<Bytes, Worker>,
+    /// Those of the replies that are on their way.
+    witnesses: BTreeMap<Bytes, Witness>,
 }
 
-struct Frame {
-    link: LinkId,
-    stream: Option<StreamId>,
-    class: u8,
-    bytes_left: usize,
-    not_before: Duration,
-    arrive: Arrive,
+struct Guard {
+    /// The process, by its node's number of starts.
+    starts: u64,
+    host: Host,
+    links: WorkerLinks,
+    workers: BTreeMap<LinkId, Worker>,
+}
+
+/// Each with the process that it is for, by its number of crashes or starts.
+enum News {
+    Worker(Worker, u64, LinkId, GuardEvent),
+    Guard(NodeId, u64, Event),
+}
+
+impl Airwaves {
+    fn new(now: Duration) -> Self {
+        let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
+        let runtime = runtime.expect("a runtime without I/O needs nothing of the system");
+        let (origin, (newsdesk, news)) =
+            (runtime.block_on(async { Instant::now() }), mpsc::unbounded_channel());
+        let (network, guards, senders, witnesses) = Default::default();
+        Self {
+            runtime,
+            origin,
+            began_at: now,
+            reached: now,
+            network,
+            guards,
+            news,
+            newsdesk,
+            senders,
+            witnesses,
+        }
+    }
+
+    /// A channel whose events come to the world as news.
+    fn channel<T: Send + 'static>(&self, wrap: impl Fn(T) -> News + Send + 'static) -> mpsc::Sender<T> {
+        let ((sender, mut events), newsdesk) = (mpsc::channel(EVENTS_MAX), self.newsdesk.clone());
+        self.runtime.spawn(async move {
+            while let Some(event) = events.recv().await {
+                newsdesk.send(wrap(event)).ok();
+            }
+        });
+        sender
+    }
+
+    /// Runs until there is news, or else until the last whole millisecond before `until`.
+    fn next_news(&mut self, until: Duration) -> Option<News> {
+        let since = Duration::from_millis((until - self.began_at).as_millis() as u64);
+        if self.began_at + since <= self.reached {
+            return self.news.try_recv().ok();
+        }
+        let (news, now) = self
+            .runtime
+            .block_on(async { (timeout_at(self.origin + since, self.news.recv()).await, Instant::now()) });
+        self.reached = self.began_at + (now - self.origin);
+        news.ok()?
+    }
+
+    /// Moves the runtime's clock on at once.
+    pub(crate) fn leap(&mut self, duration: Duration) {
+        let duration = Duration::from_millis(duration.as_millis() as u64);
+        self.runtime.block_on(advance(duration));
+        self.origin += duration;
+    }
 }
 
 impl World {
-    /// Puts a worker that has no link open on a link of this nature, or changes the nature of the one it is on.
-    pub fn set_profile(&mut self, worker: Worker, profile: Profile) {
-        let new = || Radio {
-            profile,
+    /// Puts a worker on a link of this nature, with the real transport, or changes the nature of the one it is on.
+    pub fn set_profile(&mut self, worker: Worker, spec: impl Into<LinkSpec>) {
+        let now = self.elapsed;
+        let runtime = self.airwaves.get_or_insert_with(|| Airwaves::new(now)).runtime.handle().clone();
+        let _in_runtime = runtime.enter();
+        if let Some(radio) = &self.devices[worker.0].radio {
+            return radio.link.set_spec(spec.into());
+        }
+        self.cut_links(worker);
+        let _span = tracing::info_span!("link", worker = worker.0).entered();
+        let link = Link::new(spec.into(), true, self.random.fork());
+        link.set_plugged(true);
+        let (host, links) = self.new_links(worker, &link);
+        self.devices[worker.0].radio = Some(Radio {
+            link,
+            host,
+            links,
             traffic: Traffic::default(),
-            bulk: BTreeSet::new(),
-            open: BTreeSet::new(),
             keeps_onion: None,
             has_statistics: true,
-            is_dark: false,
-            directions: Default::default(),
-            heard: BTreeMap::new(),
-        };
-        self.devices[worker.0].radio.get_or_insert_with(new).profile = profile;
+        });
     }
 
     /// Drops all of a worker's packets, or stops doing so. Neither end is told.
     pub fn set_dark(&mut self, worker: Worker, is_dark: bool) {
         self.note(format_args!("{worker:?} dark: {is_dark}"));
-        self.radio(worker).is_dark = is_dark;
+        [Direction::Up, Direction::Down]
+            .into_iter()
+            .for_each(|way| self.link_of(worker).set_dark(way, is_dark));
+    }
+
+    /// A worker's link, for any other trouble: one way dark, or UDP blocked.
+    pub fn link_of(&mut self, worker: Worker) -> &Link {
+        &self.radio(worker).link
     }
 
     /// Keeps from the worker's engine all that its transport knows of packets.
@@ -130,8 +187,13 @@ impl World {
 
     /// Breaks a worker's connections, and tells both ends.
     pub fn cut_links(&mut self, worker: Worker) {
-        let links: Vec<_> = self.devices[worker.0].links.values().flatten().copied().collect();
-        links.into_iter().for_each(|link| self.break_link(link));
+        let Some(radio) = &mut self.devices[worker.0].radio else {
+            let links: Vec<_> = self.devices[worker.0].links.values().flatten().copied().collect();
+            return links.into_iter().for_each(|link| self.break_link(link));
+        };
+        for link in radio.links.close_all() {
+            self.tell_worker(worker, link, Input::Closed(Obstacle::HungUp), None);
+        }
     }
 
     /// Has guards take, and then ignore, each of this worker's onions for which `keeps` is false.
@@ -141,186 +203,158 @@ impl World {
 
     /// What a worker has put on its link since [`World::set_profile`].
     pub fn traffic(&mut self, worker: Worker) -> Traffic {
-        self.radio(worker).traffic
+        let [up_bytes, down_bytes] = self.link_of(worker).carried_bytes();
+        Traffic { up_bytes, down_bytes, ..self.radio(worker).traffic }
     }
 
-    pub(crate) fn radio(&mut self, worker: Worker) -> &mut Radio {
+    fn radio(&mut self, worker: Worker) -> &mut Radio {
         self.devices[worker.0].radio.as_mut().expect("the worker has been given a profile")
     }
 
-    /// Runs a handshake, and tells `done` whether it succeeded.
-    pub(crate) fn radio_dial(
-        &mut self,
-        worker: Worker,
-        guard: NodeId,
-        done: impl FnOnce(&mut Self, bool) + 'static,
-    ) {
-        self.radio(worker).traffic.attempts += 1;
-        self.try_handshake(worker, guard, 0, Box::new(done));
+    fn airwaves(&mut self) -> &mut Airwaves {
+        self.airwaves.as_mut().expect("the first profile has started them")
     }
 
-    #[expect(clippy::type_complexity, reason = "it is one callback")]
-    fn try_handshake(
-        &mut self,
-        worker: Worker,
-        guard: NodeId,
-        number: usize,
-        done: Box<dyn FnOnce(&mut Self, bool)>,
-    ) {
-        let Some(next) = HANDSHAKE_TRIES.get(number + 1) else { return done(self, false) };
-        let Profile { rtt, loss, .. } = self.radio(worker).profile;
-        if !self.radio(worker).is_dark
-            && self.is_awake(guard)
-            && self.random.random_bool((1.0 - loss).powi(HANDSHAKE_PACKETS))
-        {
-            return self.after(rtt, move |world| done(world, true));
-        }
-        let wait = Duration::from_secs(next - HANDSHAKE_TRIES[number]);
-        self.after(wait, move |world| world.try_handshake(worker, guard, number + 1, done));
+    fn new_links(&mut self, worker: Worker, link: &Link) -> (Host, GuardLinks) {
+        let (crashes, random) = (self.devices[worker.0].crashes, self.random.fork());
+        let events = self.airwaves().channel(move |(id, event)| News::Worker(worker, crashes, id, event));
+        let host = self.airwaves().network.host();
+        (host.clone(), GuardLinks::new(Dialer::with_random(link.before(host), random), events))
     }
 
-    /// Whether a knock and its answer get through.
-    pub(crate) fn radio_knock(&mut self, worker: Worker) -> bool {
-        let radio = self.radio(worker);
-        radio.traffic.up_bytes += KNOCK_BYTES;
-        let (is_dark, loss) = (radio.is_dark, radio.profile.loss);
-        !is_dark && self.random.random_bool((1.0 - loss).powi(2))
+    /// The worker's process has died, without a word on any link.
+    pub(crate) fn restart_radio(&mut self, worker: Worker) {
+        let Some(radio) = self.devices[worker.0].radio.take() else { return };
+        radio.host.set_power(Power::Ended);
+        let (host, links) = self.new_links(worker, &radio.link);
+        self.devices[worker.0].radio = Some(Radio { host, links, ..radio });
     }
 
-    /// Runs `echo` when a probe has been there and back, unless it is lost.
-    pub(crate) fn radio_probe(
-        &mut self,
-        worker: Worker,
-        link: LinkId,
-        echo: impl FnOnce(&mut Self) + 'static,
-    ) {
-        let radio = self.radio(worker);
-        radio.traffic.up_bytes += PROBE_BYTES;
-        let Profile { rtt, loss, .. } = radio.profile;
-        if self.is_clear(worker, link) && self.random.random_bool((1.0 - loss).powi(2)) {
-            self.after(rtt, move |world| {
-                if !world.radio(worker).is_dark {
-                    world.radio(worker).traffic.down_bytes += PROBE_BYTES;
-                    world.hear(worker, link, 0);
-                    echo(world);
-                }
-            });
-        }
-    }
-
-    /// Sends a link's pulses and keep-alives, and times it out.
-    pub(crate) fn keep_alive(&mut self, worker: Worker, link: LinkId, duty: Duty) {
-        let (now, is_clear) = (self.elapsed, self.is_clear(worker, link));
-        let radio = self.radio(worker);
-        let (heard_at, _) = *radio.heard.entry(link).or_insert((now, 0));
-        let (loss, is_open) = (radio.profile.loss, radio.open.iter().any(|open| open.0 == link));
-        let is_due = is_open || duty == Duty::Read && now - heard_at >= KEEP_ALIVE_GAP;
-        if is_clear && is_due && !self.random.random_bool(loss) {
-            self.hear(worker, link, 0);
-        }
-        if now - heard_at >= if duty == Duty::Read { IDLE_TIMEOUT } else { SEND_IDLE_TIMEOUT } {
-            self.break_link(link);
-        } else if self.guard_of(link).is_some() {
-            self.after(PULSE_GAP, move |world| world.keep_alive(worker, link, duty));
-        }
-    }
-
-    fn hear(&mut self, worker: Worker, link: LinkId, bytes: u64) {
-        let now = self.elapsed;
-        self.radio(worker).heard.entry(link).and_modify(|heard| *heard = (now, heard.1 + bytes));
-    }
-
-    /// How long a link has been silent, and how many bytes it has brought.
-    pub(crate) fn radio_health(&self, worker: Worker, link: LinkId) -> Option<(Duration, u64)> {
-        let (heard_at, bytes) = self.devices[worker.0].radio.as_ref()?.heard.get(&link)?;
-        Some((self.elapsed - *heard_at, *bytes))
-    }
-
-    /// Queues a frame, and runs `arrive` when all of it has crossed.
-    pub(crate) fn radio_send(
-        &mut self,
-        worker: Worker,
-        link: LinkId,
-        (up, stream): (bool, Option<StreamId>),
-        bytes: usize,
-        arrive: Arrive,
-    ) {
-        let radio = self.radio(worker);
-        let class = match stream {
-            _ if bytes <= SMALL_BYTES => 0,
-            Some(stream) if radio.bulk.contains(&(link, stream)) => 3,
-            Some(_) => 1,
-            None => 2,
+    pub(crate) fn radio_acts(&mut self, worker: Worker, output: Output) {
+        let (Some(airwaves), Some(radio)) = (&mut self.airwaves, &mut self.devices[worker.0].radio) else {
+            return;
         };
-        let direction = &mut radio.directions[usize::from(up)];
-        let ahead = direction.frames.iter().filter(|frame| (frame.link, frame.stream) == (link, stream));
-        let class = ahead.map(|frame| frame.class).fold(class, u8::max);
-        direction.frames.push(Frame {
-            link,
-            stream,
-            class,
-            bytes_left: bytes,
-            not_before: Duration::ZERO,
-            arrive,
-        });
-        if !std::mem::replace(&mut direction.is_sending, true) {
-            self.send_packet(worker, up);
+        match &output {
+            Output::Dial { .. } => radio.traffic.attempts += 1,
+            Output::Open { onion, .. } => {
+                radio.traffic.onions += 1;
+                airwaves.senders.extend(onion.routes.first().map(|route| (route.header.clone(), worker)));
+            }
+            _ => {}
         }
+        let _in_runtime = airwaves.runtime.enter();
+        radio.links.act(output);
     }
 
-    /// Drops what is queued in one direction for a stream that has been given up.
-    pub(crate) fn withdraw(&mut self, worker: Worker, link: LinkId, up: bool, stream: StreamId) {
-        self.radio(worker).open.remove(&(link, stream));
-        let frames = &mut self.radio(worker).directions[usize::from(up)].frames;
-        frames.retain(|frame| (frame.link, frame.stream) != (link, Some(stream)));
+    /// `None` if the worker has no radio.
+    pub(crate) fn radio_statuses(&self, worker: Worker) -> Option<Vec<(LinkId, Input)>> {
+        let (radio, _in_runtime) =
+            (self.devices[worker.0].radio.as_ref()?, self.airwaves.as_ref()?.runtime.enter());
+        Some(radio.links.statuses().filter(|_| radio.has_statistics).collect())
     }
 
-    fn is_clear(&self, worker: Worker, link: LinkId) -> bool {
-        let is_dark = self.devices[worker.0].radio.as_ref().is_some_and(|radio| radio.is_dark);
-        !is_dark && self.guard_of(link).is_some_and(|guard| self.is_awake(guard))
+    /// Lets the transport run towards `until`, and stops at the first thing that it has to tell. Returns whether it had any.
+    pub(crate) fn run_airwaves(&mut self, until: Duration) -> bool {
+        if self.airwaves.is_none() {
+            return false;
+        }
+        self.follow_guards();
+        let Some(news) = self.airwaves().next_news(until) else { return false };
+        self.elapsed = self.elapsed.max(self.airwaves().reached);
+        match news {
+            News::Worker(worker, crashes, link, event) if self.devices[worker.0].crashes == crashes => {
+                let witness = self.take_witness(&event);
+                self.tell_worker(worker, link, GuardLinks::input(event), witness);
+            }
+            News::Guard(guard, starts, Event::Link(link, event)) if self.node(guard).starts == starts => {
+                self.reach_guard(guard, link, event);
+            }
+            _ => {}
+        }
+        true
     }
 
-    fn send_packet(&mut self, worker: Worker, up: bool) {
-        let mut direction = std::mem::take(&mut self.radio(worker).directions[usize::from(up)]);
-        let (now, Profile { rtt, up_kbit, down_kbit, loss }) = (self.elapsed, self.radio(worker).profile);
-        direction.frames.retain(|frame| self.guard_of(frame.link).is_some());
-        let clear =
-            direction.frames.iter().enumerate().filter(|(_, frame)| self.is_clear(worker, frame.link));
-        let next = clear.min_by_key(|(_, frame)| (frame.class, frame.stream)).map(|(place, _)| place);
-        let mut busy_for = rtt;
-        if let Some(place) = next {
-            let frame = &mut direction.frames[place];
-            let (link, payload) = (frame.link, frame.bytes_left.min(PACKET_BYTES));
-            let bytes = (payload + HEADER_BYTES) as u64;
-            busy_for = Duration::from_micros(bytes * 8000 / u64::from(if up { up_kbit } else { down_kbit }));
-            let traffic = &mut self.radio(worker).traffic;
-            *(if up { &mut traffic.up_bytes } else { &mut traffic.down_bytes }) += bytes;
-            if self.random.random_bool(loss) {
-                frame.not_before = now + busy_for + rtt.mul_f64(1.65);
-            } else {
-                // A packet going up is heard of by its acknowledgment.
-                let (delay, brought) = if up { (rtt, 0) } else { (rtt / 2, bytes) };
-                self.after(busy_for + delay, move |world| world.hear(worker, link, brought));
-                frame.bytes_left -= payload;
-                if frame.bytes_left == 0 {
-                    let Frame { stream, not_before, arrive, .. } = direction.frames.remove(place);
-                    direction.arrivals.retain(|_, at| *at >= now);
-                    // Nothing overtakes the hello, or an earlier frame of its own stream.
-                    let before =
-                        [(link, stream), (link, None)].map(|lane| direction.arrivals.get(&lane).copied());
-                    let at = before
-                        .into_iter()
-                        .flatten()
-                        .fold(not_before.max(now + busy_for + rtt / 2), Duration::max);
-                    direction.arrivals.insert((link, stream), at);
-                    self.after(at - now, arrive);
-                }
+    fn take_witness(&mut self, event: &GuardEvent) -> Option<Witness> {
+        let GuardEvent::Down(_, Down::Reply { sealed, .. }) = event else { return None };
+        self.airwaves().witnesses.remove(sealed)
+    }
+
+    fn reach_guard(&mut self, guard: NodeId, link: LinkId, event: LinkEvent) {
+        let id = LinkId(FIRST_LINK + link.0);
+        if let LinkEvent::Onion(_, onion) = &event
+            && let Some(worker) =
+                onion.routes.first().and_then(|route| self.airwaves().senders.remove(&route.header))
+        {
+            self.airwaves().guards.entry(guard).and_modify(|guard| _ = guard.workers.insert(link, worker));
+            if self.radio(worker).keeps_onion.as_mut().is_some_and(|keeps| !keeps(guard, onion)) {
+                return;
+            }
+            self.watch_request(worker, guard, &event);
+        }
+        self.deliver(guard, Event::Link(id, event), None);
+    }
+
+    /// Gives the action back unless it is for one of the real transport's links.
+    pub(crate) fn radio_guard_acts(
+        &mut self,
+        node: NodeId,
+        link: LinkId,
+        action: LinkAction,
+        witness: Option<Witness>,
+    ) -> Option<(LinkAction, Option<Witness>)> {
+        let Some(link) = link.0.checked_sub(FIRST_LINK).map(LinkId) else { return Some((action, witness)) };
+        if let Some(&worker) = self.airwaves().guards[&node].workers.get(&link) {
+            self.watch_reply(worker, node, &action);
+        }
+        if let (LinkAction::Down(_, Down::Reply { sealed, .. }), Some(witness)) = (&action, witness) {
+            self.airwaves().witnesses.insert(sealed.clone(), witness);
+        }
+        self.airwaves().guards[&node].links.act(link, action);
+        None
+    }
+
+    /// Gives each relay's process a port, which stops when the process does.
+    fn follow_guards(&mut self) {
+        for place in 0..self.nodes.len() {
+            let node = &self.nodes[place];
+            let (id, starts) = (node.id, node.starts);
+            let power = match &node.process {
+                _ if node.card.role != NodeRole::Relay => continue,
+                Some(process) if process.paused => Power::Paused,
+                Some(_) => Power::Running,
+                None if node.powered => Power::Ended,
+                None => Power::Off,
+            };
+            match self.airwaves().guards.get(&id).filter(|guard| guard.starts == starts) {
+                Some(guard) if guard.host.power() == power => {}
+                Some(guard) => guard.host.set_power(power),
+                None => self.open_port(id, power),
             }
         }
-        direction.is_sending = next.is_some() || !direction.frames.is_empty();
-        if direction.is_sending {
-            self.after(busy_for, move |world| world.send_packet(worker, up));
+    }
+
+    fn open_port(&mut self, id: NodeId, power: Power) {
+        let (random, node) = (Random::from_rng(&mut self.random), self.node(id));
+        let (key, address, starts) = (node.key.clone(), node.card.contact.address, node.starts);
+        let airwaves = self.airwaves();
+        let (host, _in_runtime) = (airwaves.network.host(), airwaves.runtime.enter());
+        host.set_power(power);
+        let (socket, mut connections) = host.listen(address);
+        let port = Port::new(&key, socket, random).expect("the settings are sound");
+        let events = airwaves.channel(move |event| News::Guard(id, starts, event));
+        let links = WorkerLinks::on_port(port, TCP_LINKS_MAX, events);
+        let (acceptor, greeter) =
+            (TlsAcceptor::from(tls::Identity::new(&key).server_config(tls::Purpose::Worker)), links.clone());
+        tokio::spawn(async move {
+            while let Some(stream) = connections.recv().await {
+                let (handshake, links) = (acceptor.accept(stream), greeter.clone());
+                tokio::spawn(async move { links.greet_tcp(handshake.await?).await });
+            }
+        });
+        if let Some(old) = airwaves.guards.insert(id, Guard { starts, host, links, workers: BTreeMap::new() })
+        {
+            old.host.set_power(Power::Ended);
+            old.links.close_all();
         }
-        self.radio(worker).directions[usize::from(up)] = direction;
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use swarmpost_base::NodeId;
 use swarmpost_map::NodeRole;
 use swarmpost_service::{LinkAction, LinkEvent};
-use swarmpost_wire::link::{Down, LinkId};
+use swarmpost_wire::link::Down;
 use swarmpost_wire::peer::{Back, PeerFrame};
 
 use crate::{Worker, World};
@@ -45,16 +45,14 @@ impl World {
         self.links.sightings.as_deref().unwrap_or_default()
     }
 
-    pub(crate) fn watch_request(&mut self, link: LinkId, event: &LinkEvent) {
-        if let (LinkEvent::Onion(_, onion), Some((worker, guard))) = (event, self.ends_of(link)) {
+    pub(crate) fn watch_request(&mut self, worker: Worker, guard: NodeId, event: &LinkEvent) {
+        if let LinkEvent::Onion(_, onion) = event {
             self.sight(guard, Sighted::RequestFrom(worker), onion.payload.len());
         }
     }
 
-    pub(crate) fn watch_reply(&mut self, link: LinkId, action: &LinkAction) {
-        if let (LinkAction::Down(_, Down::Reply { sealed, .. }), Some((worker, guard))) =
-            (action, self.ends_of(link))
-        {
+    pub(crate) fn watch_reply(&mut self, worker: Worker, guard: NodeId, action: &LinkAction) {
+        if let LinkAction::Down(_, Down::Reply { sealed, .. }) = action {
             self.sight(guard, Sighted::ReplyTo(worker), sealed.len());
         }
     }

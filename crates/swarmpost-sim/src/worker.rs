@@ -171,6 +171,7 @@ impl World {
         let store = device.engine.take().expect("a crash ends with a new engine").into_store();
         device.crashes += 1;
         std::mem::take(&mut device.links).into_values().flatten().for_each(|link| self.silence_link(link));
+        self.restart_radio(worker);
         self.start_engine(worker, store);
     }
 

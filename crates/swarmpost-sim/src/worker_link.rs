@@ -1,4 +1,4 @@
-//! The driver between a worker's engine and its links.
+//! The driver between a worker's engine and its plain links.
 
 use std::time::Duration;
 
@@ -13,6 +13,9 @@ use crate::{Worker, World, copies::Witness, network::CONNECT_WAIT};
 
 impl World {
     pub(crate) fn worker_acts(&mut self, worker: Worker, output: Output) {
+        if self.devices[worker.0].radio.is_some() {
+            return self.radio_acts(worker, output);
+        }
         let links = &mut self.devices[worker.0].links;
         let (open, event) = match output {
             Output::Dial { link, target, hello, .. } => {
@@ -52,20 +55,14 @@ impl World {
     /// What the transport would say of each of the worker's links.
     pub(crate) fn link_statuses(&self, worker: Worker) -> Vec<(LinkId, Input)> {
         let status = |(own, link): (&LinkId, &Option<LinkId>)| {
-            let (silent_for, received_bytes) =
-                self.radio_health(worker, (*link)?).or(self.link_health((*link)?))?;
+            let (silent_for, received_bytes) = self.link_health((*link)?)?;
             Some((
                 *own,
-                Input::Status {
-                    rtt: Some(self.link_round_trip(worker)),
-                    silent_for,
-                    received_bytes,
-                    tcp: false,
-                },
+                Input::Status { rtt: Some(self.link_round_trip()), silent_for, received_bytes, tcp: false },
             ))
         };
-        let has_statistics = self.devices[worker.0].radio.as_ref().is_none_or(|radio| radio.has_statistics);
-        self.devices[worker.0].links.iter().filter(|_| has_statistics).filter_map(status).collect()
+        self.radio_statuses(worker)
+            .unwrap_or_else(|| self.devices[worker.0].links.iter().filter_map(status).collect())
     }
 
     pub(crate) fn reach_worker(
@@ -89,16 +86,15 @@ impl World {
         self.tell_worker(worker, own, input, witness);
     }
 
-    fn link_round_trip(&self, worker: Worker) -> Duration {
-        let plain = self.layout.link_delay.start + self.layout.link_delay.end;
-        self.devices[worker.0].radio.as_ref().map_or(plain, |radio| radio.profile.rtt)
+    fn link_round_trip(&self) -> Duration {
+        self.layout.link_delay.start + self.layout.link_delay.end
     }
 
     /// A paused relay's host still answers by TCP.
     fn knock(&mut self, worker: Worker, link: LinkId, relay: NodeId, tcp: bool) {
-        let (rtt, crashes) = (self.link_round_trip(worker), self.devices[worker.0].crashes);
+        let (rtt, crashes) = (self.link_round_trip(), self.devices[worker.0].crashes);
         let is_there = if tcp { self.is_running(relay) } else { self.is_awake(relay) };
-        if (self.devices[worker.0].radio.is_none() || self.radio_knock(worker)) && is_there {
+        if is_there {
             self.after(rtt, move |world| {
                 if world.devices[worker.0].crashes == crashes {
                     world.tell_worker(worker, link, Input::Echo, None);
@@ -108,14 +104,13 @@ impl World {
     }
 
     fn dial_guard(&mut self, worker: Worker, own: LinkId, guard: NodeId, hello: Hello) {
-        let (rtt, crashes) = (self.link_round_trip(worker), self.devices[worker.0].crashes);
-        let done = move |world: &mut Self, connected: bool| {
+        let (rtt, crashes) = (self.link_round_trip(), self.devices[worker.0].crashes);
+        let done = move |world: &mut Self| {
             let device = &world.devices[worker.0];
             if device.crashes != crashes || !device.links.contains_key(&own) {
                 return;
             }
-            let link = (connected && world.is_awake(guard))
-                .then(|| world.open_link(Owner::Worker(worker), guard, hello));
+            let link = world.is_awake(guard).then(|| world.open_link(Owner::Worker(worker), guard, hello));
             world.devices[worker.0].links.insert(own, link);
             world.tell_worker(
                 worker,
@@ -124,10 +119,6 @@ impl World {
                 None,
             );
         };
-        match self.devices[worker.0].radio {
-            Some(_) => self.radio_dial(worker, guard, done),
-            None => self
-                .after(if self.is_awake(guard) { rtt } else { CONNECT_WAIT }, move |world| done(world, true)),
-        }
+        self.after(if self.is_awake(guard) { rtt } else { CONNECT_WAIT }, done);
     }
 }

@@ -10,7 +10,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::{
     calls::Calls, clones::Clones, ledger::Ledger, links::Links, maps::Maps, network::Wires, node::Node,
-    operator::Operator, probe::Probe, worker::Device,
+    operator::Operator, probe::Probe, radio::Airwaves, worker::Device,
 };
 
 /// The true date when a world begins.
@@ -18,6 +18,8 @@ const BEGINNING: WallTime = WallTime(1_800_000_000_000);
 const FOUNDING_TIME_MAX: Duration = Duration::from_secs(60);
 /// How often [`World::run_until`] looks.
 const LOOK_GAP: Duration = Duration::from_millis(1);
+/// The longest between two looks, where the real transport may have something to say.
+const RADIO_LOOK_GAP: Duration = Duration::from_millis(10);
 
 /// What a world starts with. Nodes are numbered from 1: the directory, then relays, then storage, each on its own host.
 #[derive(Clone, Debug)]
@@ -76,6 +78,7 @@ pub struct World {
     pub(crate) wires: Wires,
     pub(crate) calls: Calls,
     pub(crate) links: Links,
+    pub(crate) airwaves: Option<Airwaves>,
     pub(crate) operator: Operator,
     pub(crate) probes: Vec<Probe>,
     pub(crate) devices: Vec<Device>,
@@ -141,6 +144,7 @@ impl World {
             wires: Wires::default(),
             calls: Calls::default(),
             links: Links::default(),
+            airwaves: None,
             probes: Vec::new(),
             devices: Vec::new(),
             elapsed: Duration::ZERO,
@@ -181,9 +185,11 @@ impl World {
     /// Lets `duration` pass.
     pub fn run(&mut self, duration: Duration) {
         let end = self.elapsed + duration;
-        while self.failure.is_none()
-            && let Some(next) = self.queue.first_entry().filter(|next| next.key().0 <= end)
-        {
+        while self.failure.is_none() {
+            if self.run_airwaves(self.next_due(end)) {
+                continue;
+            }
+            let Some(next) = self.queue.first_entry().filter(|next| next.key().0 <= end) else { break };
             let ((at, number), happening) = next.remove_entry();
             self.elapsed = at;
             self.trace_digest =
@@ -200,10 +206,18 @@ impl World {
             if self.elapsed >= end || self.failure.is_some() {
                 return false;
             }
-            let next = self.queue.first_key_value().map_or(end, |((at, _), _)| end.min(*at));
+            let next = self.next_due(if self.airwaves.is_some() {
+                end.min(self.elapsed + RADIO_LOOK_GAP)
+            } else {
+                end
+            });
             self.run(next.saturating_sub(self.elapsed).max(LOOK_GAP));
         }
         true
+    }
+
+    fn next_due(&self, at_latest: Duration) -> Duration {
+        self.queue.first_key_value().map_or(at_latest, |((at, _), _)| at_latest.min(*at))
     }
 
     /// As [`World::run_until`], but running out of time is a failure.
@@ -217,6 +231,7 @@ impl World {
     pub fn leap(&mut self, duration: Duration) {
         self.note(format_args!("leap {duration:?}"));
         self.leapt += duration;
+        self.airwaves.iter_mut().for_each(|airwaves| airwaves.leap(duration));
         self.nodes.iter_mut().for_each(|node| node.has_stalled = true);
         self.machines().into_iter().for_each(|node| self.schedule_step(node, Duration::ZERO));
         self.workers().for_each(|worker| self.schedule_worker(worker, Duration::ZERO));

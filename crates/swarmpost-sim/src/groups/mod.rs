@@ -91,6 +91,14 @@ impl World {
         HomeBackup(copy(self.engine(worker).store(), &mut random))
     }
 
+    /// The same, less all that the device has learnt of its guards and its link, so that each copy finds its own.
+    pub fn back_up_new_device(&mut self, worker: Worker) -> HomeBackup {
+        let backup = self.back_up_home(worker);
+        let forget = "DELETE FROM settings WHERE name IN ('guards', 'round trip')";
+        assert_eq!(backup.0.database().connection().execute(forget, []), Ok(2));
+        backup
+    }
+
     /// Adds a worker whose home is a copy of `backup`. It is offline, and fetches only when asked.
     pub fn restore_home(&mut self, backup: &HomeBackup) -> Worker {
         let store = copy(&backup.0, &mut self.random);

@@ -5,12 +5,9 @@ use swarmpost_map::NodeRole;
 
 use super::*;
 
-/// A handshake that the simulated link does not count.
-const DIAL_BYTES: u64 = 10_000;
-
 fn spent(world: &mut World, worker: Worker) -> u64 {
     let traffic = world.traffic(worker);
-    traffic.up_bytes + traffic.down_bytes + u64::from(traffic.attempts) * DIAL_BYTES
+    traffic.up_bytes + traffic.down_bytes
 }
 
 /// Runs 61 minutes, with `meddle` once a second.
