@@ -22,6 +22,7 @@ mod copies;
 mod faults;
 mod groups;
 mod healing;
+mod ideal;
 mod ledger;
 mod links;
 mod losses;

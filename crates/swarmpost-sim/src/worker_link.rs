@@ -1,4 +1,4 @@
-//! The driver between a worker's engine and its plain links.
+//! The driver between a worker's engine and its links.
 
 use std::time::Duration;
 
@@ -54,15 +54,24 @@ impl World {
 
     /// What the transport would say of each of the worker's links.
     pub(crate) fn link_statuses(&self, worker: Worker) -> Vec<(LinkId, Input)> {
+        if let Some(statuses) = self.radio_statuses(worker) {
+            return statuses;
+        }
         let status = |(own, link): (&LinkId, &Option<LinkId>)| {
-            let (silent_for, received_bytes) = self.link_health((*link)?)?;
+            let (silent_for, received_bytes) =
+                self.radio_health(worker, (*link)?).or(self.link_health((*link)?))?;
             Some((
                 *own,
-                Input::Status { rtt: Some(self.link_round_trip()), silent_for, received_bytes, tcp: false },
+                Input::Status {
+                    rtt: Some(self.link_round_trip(worker)),
+                    silent_for,
+                    received_bytes,
+                    tcp: false,
+                },
             ))
         };
-        self.radio_statuses(worker)
-            .unwrap_or_else(|| self.devices[worker.0].links.iter().filter_map(status).collect())
+        let has_statistics = self.devices[worker.0].ideal.as_ref().is_none_or(|radio| radio.has_statistics);
+        self.devices[worker.0].links.iter().filter(|_| has_statistics).filter_map(status).collect()
     }
 
     pub(crate) fn reach_worker(
@@ -86,15 +95,16 @@ impl World {
         self.tell_worker(worker, own, input, witness);
     }
 
-    fn link_round_trip(&self) -> Duration {
-        self.layout.link_delay.start + self.layout.link_delay.end
+    fn link_round_trip(&self, worker: Worker) -> Duration {
+        let plain = self.layout.link_delay.start + self.layout.link_delay.end;
+        self.devices[worker.0].ideal.as_ref().map_or(plain, |radio| radio.profile.rtt)
     }
 
     /// A paused relay's host still answers by TCP.
     fn knock(&mut self, worker: Worker, link: LinkId, relay: NodeId, tcp: bool) {
-        let (rtt, crashes) = (self.link_round_trip(), self.devices[worker.0].crashes);
+        let (rtt, crashes) = (self.link_round_trip(worker), self.devices[worker.0].crashes);
         let is_there = if tcp { self.is_running(relay) } else { self.is_awake(relay) };
-        if is_there {
+        if (self.devices[worker.0].ideal.is_none() || self.radio_knock(worker)) && is_there {
             self.after(rtt, move |world| {
                 if world.devices[worker.0].crashes == crashes {
                     world.tell_worker(worker, link, Input::Echo, None);
@@ -104,13 +114,14 @@ impl World {
     }
 
     fn dial_guard(&mut self, worker: Worker, own: LinkId, guard: NodeId, hello: Hello) {
-        let (rtt, crashes) = (self.link_round_trip(), self.devices[worker.0].crashes);
-        let done = move |world: &mut Self| {
+        let (rtt, crashes) = (self.link_round_trip(worker), self.devices[worker.0].crashes);
+        let done = move |world: &mut Self, connected: bool| {
             let device = &world.devices[worker.0];
             if device.crashes != crashes || !device.links.contains_key(&own) {
                 return;
             }
-            let link = world.is_awake(guard).then(|| world.open_link(Owner::Worker(worker), guard, hello));
+            let link = (connected && world.is_awake(guard))
+                .then(|| world.open_link(Owner::Worker(worker), guard, hello));
             world.devices[worker.0].links.insert(own, link);
             world.tell_worker(
                 worker,
@@ -119,6 +130,10 @@ impl World {
                 None,
             );
         };
-        self.after(if self.is_awake(guard) { rtt } else { CONNECT_WAIT }, done);
+        match self.devices[worker.0].ideal {
+            Some(_) => self.radio_dial(worker, guard, done),
+            None => self
+                .after(if self.is_awake(guard) { rtt } else { CONNECT_WAIT }, move |world| done(world, true)),
+        }
     }
 }
