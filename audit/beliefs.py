@@ -49,6 +49,8 @@ class Memory:
     rows: dict[int, str] = field(default_factory=dict)
     lines: dict[str, Json] = field(default_factory=dict)
     printed: Counter[str] = field(default_factory=Counter)
+    # `save` prints a long text, and `fetch` then need not.
+    saved: set[str] = field(default_factory=set)
     wrote: list[str] = field(default_factory=list)
     deleted: set[str] = field(default_factory=set)
     removing: dict[str, int] = field(default_factory=dict)
@@ -86,7 +88,7 @@ class Beliefs:
             # A long text comes with the file, so until then only its ID and its size tell.
             under_id = (mail for mail in self.mail.values() if mail.label == line["id"])
             size = line["file"]["bytes"]
-            if mail := next((m for m in under_id if len(m.text.encode() + m.data) == size), None):
+            if mail := next((m for m in under_id if size == len(m.data or m.text.encode())), None):
                 return mail
         mail = self.mail.get(line["text"].partition(" ")[0])
         self.expect(mail and mail.text == line["text"], "unchanged", f"{device} has {line}")
@@ -162,7 +164,7 @@ class Beliefs:
                 self.expect(state in ("here", "deleted"), "saved", f"{what}'s file: {state}")
         for name, line in memory.lines.items():
             is_whole = not line["file"] or line["file"]["state"] == "here"
-            if line["state"] == "received" and not line["file"]:
+            if line["state"] == "received" and not line["file"] and name not in memory.saved:
                 self.expect(memory.printed[name], "printed", f"{device} never printed {name}")
             elif not is_whole:
                 is_over = line["file"]["state"] in ("lost", "deleted")

@@ -142,6 +142,7 @@ class Slips:
 
     def save_file(self, laptop: Laptop, mail: Mail, line: Json) -> None:
         for said in laptop.run("save", line["row"], "--timeout", 15).lines:
+            laptop.memory.saved.add(mail.name)
             is_whole = not said.get("path") or laptop.read(said["path"]) == mail.data
             self.beliefs.expect(is_whole, "unchanged", f"{laptop.name} saved {mail.name} wrongly")
 
