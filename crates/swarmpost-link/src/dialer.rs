@@ -15,7 +15,7 @@ use tokio::task::AbortHandle;
 
 use crate::frame::Deframer;
 use crate::knock::knock;
-use crate::meter::Meter;
+use crate::meter::{Device, Meter};
 use crate::proxy::ProxySockets;
 use crate::transport::{CONTROL_STREAM, Class, MuxEvent, Wire};
 use crate::ways::{Connected, Dial, obstacle};
@@ -28,7 +28,7 @@ const DOWN_BYTES_MAX: usize = REPLY_FRAME_BYTES_MAX + 64;
 #[derive(Clone)]
 pub struct Dialer {
     sockets: Arc<dyn Sockets>,
-    totals: Arc<Mutex<(u64, u64)>>,
+    device: Arc<Mutex<Device>>,
     expects_tcp: Arc<AtomicBool>,
     random: Arc<Mutex<Random>>,
 }
@@ -101,7 +101,7 @@ impl Dialer {
 
     /// The same, so that a simulation replays. Keys do not come from `random`.
     pub fn with_random(sockets: Arc<dyn Sockets>, random: Random) -> Self {
-        Self { sockets, totals: Arc::default(), expects_tcp: Arc::default(), random: Arc::new(random.into()) }
+        Self { sockets, device: Arc::default(), expects_tcp: Arc::default(), random: Arc::new(random.into()) }
     }
 
     /// Starts to dial, by QUIC and then by TCP too if UDP is silent. Events are tagged with `id`.
@@ -126,7 +126,7 @@ impl Dialer {
         events: mpsc::Sender<(LinkId, GuardEvent)>,
     ) -> GuardLink {
         let (commands, inbox) = mpsc::unbounded_channel();
-        let meter = Arc::new(Meter::new(self.totals.clone()));
+        let meter = Arc::new(Meter::new(self.device.clone()));
         let dial = Dial {
             sockets: self.sockets.clone(),
             meter: meter.clone(),
@@ -158,7 +158,7 @@ impl Dialer {
     /// An answer is a [`GuardEvent::Echo`] tagged with `id`, and silence is no event.
     pub fn knock(&self, id: LinkId, target: Target, tcp: bool, events: mpsc::Sender<(LinkId, GuardEvent)>) {
         let packet = (!tcp).then(|| lock(&self.random).random());
-        let answer = knock(self.sockets.clone(), Arc::new(Meter::new(self.totals.clone())), target, packet);
+        let answer = knock(self.sockets.clone(), Arc::new(Meter::new(self.device.clone())), target, packet);
         tokio::spawn(async move {
             if answer.await {
                 events.send((id, GuardEvent::Echo)).await.ok();
@@ -173,7 +173,8 @@ impl Dialer {
 
     /// Bytes sent and received on all of this dialler's links, counted as in [`LinkStatus`].
     pub fn bytes(&self) -> (u64, u64) {
-        *lock(&self.totals)
+        let device = lock(&self.device);
+        (device.sent, device.received)
     }
 }
 
@@ -202,7 +203,7 @@ impl GuardLink {
             bytes_sent: readings.sent,
             bytes_received: readings.received,
             is_tcp: readings.is_tcp,
-            rates: Rates::default(),
+            rates: lock(&self.meter.device).gauge.rates(),
         }
     }
 }
@@ -236,8 +237,12 @@ impl Session {
         self.wire.outbox.push(CONTROL_STREAM, Class::Small, &hello, 0);
         let mut news = vec![GuardEvent::Up { rtt: self.wire.mux.rtt() }];
         let mut outcome = Ok(());
+        lock(&meter.device).gauge.note_handshake(self.wire.mux.first_rates());
         loop {
             lock(&meter.link).rtt = Some(self.wire.mux.rtt());
+            if let Some(rate) = self.wire.mux.sending_rate() {
+                lock(&meter.device).gauge.note_upload(rate);
+            }
             for event in std::mem::take(&mut news) {
                 self.wire.meanwhile(events.send((id, event))).await.ok();
             }

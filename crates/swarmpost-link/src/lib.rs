@@ -5,6 +5,7 @@
 
 mod dialer;
 pub mod frame;
+mod gauge;
 mod knock;
 mod meter;
 mod proxy;

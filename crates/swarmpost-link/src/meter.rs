@@ -12,13 +12,22 @@ use quinn::{AsyncUdpSocket, UdpPoller};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
+use crate::gauge::Gauge;
 use crate::lock;
 
 /// One link's readings. Its bytes also count towards its dialler's.
 #[derive(Debug)]
 pub struct Meter {
     pub link: Mutex<Readings>,
-    totals: Arc<Mutex<(u64, u64)>>,
+    pub device: Arc<Mutex<Device>>,
+}
+
+/// What all of a dialler's links share.
+#[derive(Debug, Default)]
+pub struct Device {
+    pub sent: u64,
+    pub received: u64,
+    pub gauge: Gauge,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -31,7 +40,7 @@ pub struct Readings {
 }
 
 impl Meter {
-    pub fn new(totals: Arc<Mutex<(u64, u64)>>) -> Self {
+    pub fn new(device: Arc<Mutex<Device>>) -> Self {
         Self {
             link: Mutex::new(Readings {
                 sent: 0,
@@ -40,20 +49,22 @@ impl Meter {
                 rtt: None,
                 is_tcp: false,
             }),
-            totals,
+            device,
         }
     }
 
     fn sent(&self, bytes: usize) {
         lock(&self.link).sent += bytes as u64;
-        lock(&self.totals).0 += bytes as u64;
+        lock(&self.device).sent += bytes as u64;
     }
 
     fn received(&self, bytes: usize) {
         let mut link = lock(&self.link);
         link.received += bytes as u64;
         link.heard = Instant::now();
-        lock(&self.totals).1 += bytes as u64;
+        let mut device = lock(&self.device);
+        device.received += bytes as u64;
+        device.gauge.note_arrival(link.heard, bytes);
     }
 }
 

@@ -31,7 +31,7 @@ const PARTIAL_BYTES_MAX: usize = 2 << 20;
 const ALL_PARTIAL_BYTES_MAX: usize = 256 << 20;
 const PARTIAL_BYTES_ASSURED: usize = 16 * 1024;
 /// Replies and notices that one link has not taken. Credit keeps a worker that reads at all below this.
-const UNSENT_BYTES_MAX: usize = 32 << 20;
+const UNSENT_BYTES_MAX: usize = 128 << 20;
 /// How long a closing link may take to read its last notices.
 const LINGER: Duration = Duration::from_secs(10);
 /// Links that were never let in, and are given that time. Any more are closed at once.

@@ -14,7 +14,8 @@ use swarmpost_wire::peer::{Back, CircuitId, Forward};
 use crate::circuits::{Leg, forward, legs_with};
 use crate::{NEVER, links::Allowance, peers::Peers, spare_timer::SpareTimer};
 
-const STREAMS_PER_LINK_MAX: usize = 256;
+/// A worker opens 512 at most, and some that it has given up may not have ended here.
+const STREAMS_PER_LINK_MAX: usize = 768;
 const UNANSWERED_MAX: usize = 32_768;
 const UNANSWERED_BYTES_MAX: usize = 64 << 20;
 /// Past this, the link with the most waiting is closed, so slow readers cannot exhaust the relay.

@@ -374,8 +374,8 @@ fn credit_follows_the_link_and_is_enforced() {
 #[test]
 fn a_link_past_its_stream_limit_is_pushed_back() {
     let mut bench = Bench::new();
-    (0..256).for_each(|stream| assert!(bench.ask(stream, &[7]).downs.is_empty()));
-    assert!(matches!(bench.ask(256, &[7]).downs[..], [Down::Broken(Breakage::Busy { .. })]));
+    (0..768).for_each(|stream| assert!(bench.ask(stream, &[7]).downs.is_empty()));
+    assert!(matches!(bench.ask(768, &[7]).downs[..], [Down::Broken(Breakage::Busy { .. })]));
 }
 
 #[test]

@@ -135,10 +135,10 @@ pub struct Onion {
     pub payload: Bytes,
 }
 
-/// Which streams have a link first: texts, the newest, the backlog, parts. Within each, the oldest stream.
+/// Which streams have a link first: texts, the newest, groups, the backlog, parts. Within each, the oldest stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Priority {
-    /// The newest mail of a mailbox and all that follows it, and what is needed to open it.
+    /// The worker's own newest mail, and all that follows it.
     Newest,
     /// Parts of attachments, and housekeeping. Last of all.
     Part,
@@ -146,6 +146,8 @@ pub enum Priority {
     Text,
     /// Older heads. After the newest, and before parts.
     Backlog,
+    /// The newest posts of groups, and their records. After the worker's own newest mail.
+    Group,
 }
 
 impl Priority {
@@ -154,8 +156,9 @@ impl Priority {
         match self {
             Self::Text => 0,
             Self::Newest => 1,
-            Self::Backlog => 2,
-            Self::Part => 3,
+            Self::Group => 2,
+            Self::Backlog => 3,
+            Self::Part => 4,
         }
     }
 }

@@ -14,13 +14,14 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use swarmpost_wire::link::Rates;
 
 pub use outbox::Class;
 use outbox::Outbox;
 pub use tcp::TcpMux;
 
 /// Onions that one link carries at a time. More wait their turn at the worker.
-pub const STREAMS_MAX: usize = 128;
+pub const STREAMS_MAX: usize = 512;
 /// The stream of the hello and the notices.
 pub const CONTROL_STREAM: u64 = 0;
 /// Long enough for a keep-alive to be sent again several times.
@@ -52,6 +53,14 @@ pub trait Mux: Send {
     fn probe(&mut self);
     /// The smoothed round trip.
     fn rtt(&self) -> Duration;
+    /// What the handshake showed of the link.
+    fn first_rates(&self) -> Rates {
+        Rates::default()
+    }
+    /// Bytes a second, if this end has sent as fast as it could since the last call, and the transport can tell.
+    fn sending_rate(&self) -> Option<u64> {
+        None
+    }
     /// The worker has shown a good pass, and may now have more on its way.
     fn welcome(&mut self) {}
 }

@@ -18,6 +18,8 @@ pub enum Class {
     Text,
     /// See [`Priority::Newest`].
     Newest,
+    /// See [`Priority::Group`].
+    Group,
     /// Notices, which may hold a whole map.
     Notice,
     /// See [`Priority::Backlog`].
@@ -31,6 +33,7 @@ impl From<Priority> for Class {
         match priority {
             Priority::Text => Self::Text,
             Priority::Newest => Self::Newest,
+            Priority::Group => Self::Group,
             Priority::Backlog => Self::Backlog,
             Priority::Part => Self::Part,
         }

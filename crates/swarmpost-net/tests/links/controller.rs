@@ -205,3 +205,22 @@ async fn the_window_opens_again_after_outages_that_swallow_cancelled_streams() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_rates_are_known_from_the_handshake_and_follow_the_link() {
+    let is_near =
+        |rate: Option<u64>, kbit: f64| (0.75..1.25).contains(&(rate.unwrap() as f64 / (kbit * 125.0)));
+    for profile in [GEO, EDGE, AWFUL].map(|profile| LinkSpec { loss: 0.0, ..profile }) {
+        let (link, mut worker) = bad_link::start(profile, 1);
+        worker.take_event().await;
+        let rates = worker.link.status().rates;
+        assert!(is_near(rates.up, profile.up_kbit) && is_near(rates.down, profile.down_kbit), "{rates:?}");
+        link.set_spec(LinkSpec { up_kbit: 100.0, down_kbit: 200.0, ..profile });
+        for (up_bytes, down_bytes) in [(256, 500_000), (140_000, 1), (140_000, 1)] {
+            let stream = worker.ask(up_bytes, down_bytes, true);
+            worker.answer(stream).await;
+        }
+        let rates = worker.link.status().rates;
+        assert!(is_near(rates.up, 100.0) && is_near(rates.down, 200.0), "{rates:?}");
+    }
+}

@@ -112,7 +112,7 @@ impl Worker {
                 (0..).zip(early).for_each(|(stream, onion)| self.link.open(StreamId(stream), onion.clone()));
             }
             event @ (GuardEvent::Down(..) | GuardEvent::Closed(_)) => {
-                panic!("{event:?} after {:?}", self.replies)
+                panic!("{event:?}")
             }
             _ => {}
         }

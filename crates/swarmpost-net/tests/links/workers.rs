@@ -59,7 +59,7 @@ async fn more_onions_than_streams_are_all_answered_and_every_byte_is_reported_dr
     for udp in [true, false] {
         let (dialer, guard, mut endings) = start(udp);
         let mut worker = Worker::dial(&dialer, guard, PASS);
-        let count = 8 * STREAMS_MAX;
+        let count = 2 * STREAMS_MAX;
         for number in 0..count {
             worker.ask(128 + number % 10 * 15_000, 1 + number as u32 * 50, number % 3 == 0);
         }

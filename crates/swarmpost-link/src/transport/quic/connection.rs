@@ -9,10 +9,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn::{AsyncUdpSocket, UdpPoller};
-use quinn_proto::{Connection, ConnectionError, Event, Side, Transmit, VarInt};
-use swarmpost_wire::link::{KEEP_ALIVE_GAP, PULSE_GAP};
+use quinn_proto::{Connection, ConnectionError, Event, Side, StreamEvent, Transmit, VarInt};
+use swarmpost_wire::link::{KEEP_ALIVE_GAP, PULSE_GAP, Rates};
 use tokio::time::{Sleep, sleep};
 
+use super::first_rates::FirstRates;
 use super::port::{self, Source};
 use super::streams::{Streams, Written};
 use super::{Copier, Flight, now, settings};
@@ -45,6 +46,7 @@ pub struct QuicMux {
     pulse_at: Option<Instant>,
     /// When the first packet came.
     heard_at: Option<Instant>,
+    first_rates: Rates,
     failure: Option<ConnectionError>,
     /// What happened together with the handshake's end.
     early: Vec<MuxEvent>,
@@ -78,6 +80,7 @@ impl QuicMux {
             timer: Box::pin(sleep(PULSE_GAP)),
             pulse_at: None,
             heard_at: None,
+            first_rates: Rates::default(),
             failure: None,
             early: Vec::new(),
         }
@@ -86,9 +89,12 @@ impl QuicMux {
     /// The worker's last packet of the handshake has yet to leave, so that its hello can share it.
     pub(super) async fn shake_hands(mut self) -> io::Result<Wire> {
         let (mut outbox, mut events) = (Outbox::default(), Vec::new());
+        let (mut first_rates, mut received) = (FirstRates::default(), 0);
         poll_fn(|cx| {
             let now = now();
             self.take_in(cx, now, &mut events)?;
+            let before = std::mem::replace(&mut received, self.connection.stats().udp_rx.bytes);
+            first_rates.note(now, received - before);
             if let Some(failure) = self.failure.take() {
                 return Poll::Ready(Err(io::Error::from(failure)));
             }
@@ -104,7 +110,7 @@ impl QuicMux {
             Poll::Pending
         })
         .await?;
-        self.early = events;
+        (self.early, self.first_rates) = (events, first_rates.rates());
         Ok(Wire::new(self))
     }
 
@@ -116,7 +122,13 @@ impl QuicMux {
         self.connection.handle_timeout(now);
         while let Some(event) = self.connection.poll() {
             match event {
-                Event::Stream(event) => self.streams.handle(&mut self.connection, event, events),
+                Event::Stream(event) => {
+                    let is_new = matches!(event, StreamEvent::Opened { .. });
+                    self.streams.handle(&mut self.connection, event, events);
+                    if is_new {
+                        settings::allow_streams(&mut self.connection);
+                    }
+                }
                 Event::ConnectionLost { reason } => self.failure = Some(reason),
                 _ => {}
             }
@@ -268,6 +280,14 @@ impl Mux for QuicMux {
 
     fn rtt(&self) -> Duration {
         self.connection.rtt()
+    }
+
+    fn first_rates(&self) -> Rates {
+        self.first_rates
+    }
+
+    fn sending_rate(&self) -> Option<u64> {
+        self.flight.state().controller.measured_rate.take()
     }
 
     fn welcome(&mut self) {

@@ -35,6 +35,8 @@ const PACE_GAIN: f64 = 1.25;
 
 /// Busy rounds over which the best rate is remembered.
 const RATE_ROUNDS: usize = 10;
+/// The same, for the rate that others are told.
+const REPORTED_ROUNDS: usize = 3;
 /// Busy rounds until the base round trip is measured afresh: while it is in doubt, and otherwise.
 const PROBE_SOON_ROUNDS: u32 = 6;
 const PROBE_ROUNDS: u32 = 40;
@@ -46,6 +48,8 @@ pub struct RateController {
     end: End,
     /// Whether data is waiting for its turn.
     pub has_more: bool,
+    /// The link's rate, if a busy round has shown it since this was last taken.
+    pub measured_rate: Option<u64>,
     /// From the other end, in this round.
     received_bytes: u64,
     /// Rounds for which the link still counts as busy in both directions.
@@ -122,6 +126,7 @@ impl RateController {
         Self {
             end,
             has_more: false,
+            measured_rate: None,
             received_bytes: 0,
             two_way_rounds: 0,
             unaged_rounds: 0,
@@ -263,6 +268,7 @@ impl RateController {
                 if queueing || flat_rounds == 2 { Phase::Cruise } else { Phase::Startup { flat_rounds } };
             return;
         }
+        self.measured_rate = Some(best(&self.rates[..=REPORTED_ROUNDS]) as u64);
         // Either the link has slowed or its round trip has grown, and only a probe can tell which.
         if rate < best_before * 0.7 {
             self.rounds_until_probe = self.rounds_until_probe.min(PROBE_SOON_ROUNDS);

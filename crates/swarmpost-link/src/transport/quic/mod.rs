@@ -6,6 +6,7 @@
 mod connection;
 mod controller;
 mod copier;
+mod first_rates;
 mod flight;
 mod port;
 mod settings;

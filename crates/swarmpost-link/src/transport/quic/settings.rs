@@ -39,8 +39,10 @@ const RECEIVE_WINDOW_BYTES: u32 = 2 << 20;
 const STRANGER_WINDOW_BYTES: u32 = 64 * 1024;
 /// Likewise. Each stream may keep 32 KiB of packets for the sake of a few bytes.
 const STRANGER_STREAMS: u32 = 16;
+/// Each stream that is allowed costs the guard memory, so more are allowed only to a worker that uses half of these.
+const WELCOME_STREAMS: u32 = 160;
 /// quinn announces freed streams an eighth at a time, so this leaves room for that and for the control stream.
-const WELCOME_STREAMS: u32 = (STREAMS_MAX + STREAMS_MAX / 4) as u32;
+const BUSY_STREAMS: u32 = (STREAMS_MAX + STREAMS_MAX / 4) as u32;
 /// A lost packet keeps all that follows it in the send buffer for a round trip or two.
 const SEND_BUFFER_BYTES: u64 = 2 << 20;
 const HANDSHAKES_QUEUED_MAX: usize = 8192;
@@ -79,6 +81,13 @@ pub fn transport(flight: &Flight, end: End, is_reader: bool) -> Arc<TransportCon
 pub fn welcome(connection: &mut Connection) {
     connection.set_receive_window(RECEIVE_WINDOW_BYTES.into());
     connection.set_max_concurrent_streams(Dir::Bi, WELCOME_STREAMS.into());
+}
+
+/// Lifts a welcome worker's limit on streams, if it is near.
+pub fn allow_streams(connection: &mut Connection) {
+    if connection.streams().remote_open_streams(Dir::Bi) > u64::from(WELCOME_STREAMS / 2) {
+        connection.set_max_concurrent_streams(Dir::Bi, BUSY_STREAMS.into());
+    }
 }
 
 /// A guard's endpoint, and the settings that each of its connections starts from.
