@@ -8,6 +8,7 @@
  * @property {"here" | "fetching" | "waiting" | "lost" | "deleted"} state
  * @property {number | null} expires_at In milliseconds since 1970, like every time here.
  * @property {boolean} preview
+ * @property {string | null} reason Why it is lost, if that is known.
  *
  * @typedef {object} Entry One message.
  * @property {number} row

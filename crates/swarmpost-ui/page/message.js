@@ -54,7 +54,7 @@ export function drawMessage({ row, from, from_name, text, written_at, state, rea
  * @param {number} row
  * @param {Attachment} file
  */
-function drawFile(row, { name, bytes, done_bytes, state, expires_at, preview }) {
+function drawFile(row, { name, bytes, done_bytes, state, expires_at, preview, reason }) {
   const title = [make("bdi", {}, name), ` (${size(bytes)})`];
   const box = make("div", { className: "file" });
   const href = `api/files/${row}`;
@@ -73,7 +73,8 @@ function drawFile(row, { name, bytes, done_bytes, state, expires_at, preview }) 
   } else if (state === "deleted") {
     box.append(...title, make("p", {}, "Deleted from this device"));
   } else {
-    box.append(...title, make("p", { className: "warning" }, "No longer available. Ask for it to be sent again."));
+    const why = `No longer available${reason ? `: ${reason}` : ""}. Ask for it to be sent again.`;
+    box.append(...title, make("p", { className: "warning" }, why));
   }
   return box;
 }
