@@ -37,10 +37,11 @@ async function drawPhoto() {
   await canvas.setContent(`<body style="margin:0;background:linear-gradient(#8cc4e6,#f6e3b9)"><svg width=360 height=170>
     <circle cx=290 cy=45 r=20 fill=#fff6d0 /><path d="M0 115Q70 60 150 108T360 92V170H0" fill=#c2a06b />
     <path d="M0 140Q180 112 360 136V170H0" fill=#a98450 /><path d="M120 142V78M120 92H148V104M120 78L82 62"
-    fill=none stroke=#35504a stroke-width=8 stroke-linecap=round /><path d="M148 110V142" stroke=#4aa3df stroke-width=5 /></svg>`);
+    fill=none stroke=#35504a stroke-width=8 stroke-linecap=round /><path d="M148 110V142" stroke=#4aa3df stroke-width=5 />
+    <filter id=grain><feTurbulence baseFrequency=0.9 /></filter><rect width=360 height=170 filter=url(#grain) opacity=0.4 /></svg>`);
   const path = join(world.folder, "pump.png");
-  // Bytes after a PNG's end are ignored, and make it large enough to travel in parts.
-  writeFileSync(path, Buffer.concat([await canvas.screenshot(), randomBytes(120_000)]));
+  writeFileSync(path, await canvas.screenshot());
+  assert.ok(readFileSync(path).length > 65_536, "its grain makes it large enough to travel in parts");
   await canvas.close();
   return path;
 }
@@ -95,7 +96,7 @@ test("a group is made, and shows photos and right-to-left text", async () => {
   for (const name of ["Amina", "Jonas"]) {
     await page.getByLabel("Add a member").fill(name);
     await button("Add member").click();
-    await page.locator("#details li", { hasText: name }).waitFor();
+    await page.locator("#details-body li", { hasText: name }).waitFor();
   }
   await screenshot("members");
   await page.keyboard.press("Escape");
@@ -104,6 +105,7 @@ test("a group is made, and shows photos and right-to-left text", async () => {
   me.run("sync");
 
   assert.deepEqual([fetched(amina), fetched(jonas)].flat(), Array(2).fill("How is the pump at the north well?"));
+  [amina, jonas].forEach((member) => member.run("group", "join", "Well team"));
   jonas.run("send", "Well team", "Running again since this morning.", "--file", photo, "--wait");
   await page.waitForFunction(() => [...document.images].some((image) => image.naturalWidth === 360));
   amina.run("send", "Well team", "ممتاز! سأحضر الفلاتر يوم الخميس.", "--wait");
@@ -141,7 +143,7 @@ test("a stray click or Enter removes and blocks nobody", async () => {
   await button("Details").click();
   await page.keyboard.press("Enter");
   await button("Details").click();
-  await page.locator("#details li", { hasText: "Jonas" }).getByRole("button", { name: "Remove" }).click();
+  await page.locator("#details-body li", { hasText: "Jonas" }).getByRole("button", { name: "Remove" }).click();
   await page.getByRole("alertdialog").getByText("Jonas").waitFor();
   await screenshot("question");
   await page.keyboard.press("Enter");
@@ -168,7 +170,7 @@ test("an announcement group is renamed and gets a second admin, and its readers 
   await button("Details").click();
   await page.getByLabel("Add a member").fill("Amina");
   await button("Add member").click();
-  const member = page.locator("#details li", { hasText: "Amina" });
+  const member = page.locator("#details-body li", { hasText: "Amina" });
   await member.waitFor();
   await page.locator("#subtitle", { hasText: /^2 members · announcements$/ }).waitFor();
 
