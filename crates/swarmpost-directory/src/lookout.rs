@@ -16,12 +16,13 @@ const SURVEYS_MAX: usize = 8;
 pub(crate) struct Lookout(Vec<(RollCall, Fleet)>);
 
 impl Lookout {
-    pub fn start(&mut self, cx: &mut Context<'_>, asked: Asked) {
+    /// The map has none of its `shard_count` shards until the founding, which may come before the survey ends.
+    pub fn start(&mut self, cx: &mut Context<'_>, asked: Asked, shard_count: u32) {
         if self.0.len() >= SURVEYS_MAX {
             return answer(cx, asked.call, &Answer::Elsewhere(None));
         }
         let roster = &cx.network.roster;
-        let fleet = Fleet::new(cx.now.moment, roster, roster.shards.len() as u32);
+        let fleet = Fleet::new(cx.now.moment, roster, shard_count);
         self.0.push((RollCall::start(cx, asked, roster.nodes.keys().copied()), fleet));
     }
 

@@ -211,7 +211,11 @@ impl Seat {
                 Answer::Good(Response::Done)
             }
             (request @ Request::Survey, None) => {
-                return self.lookout.start(cx, Asked { call, caller, request });
+                return self.lookout.start(
+                    cx,
+                    Asked { call, caller, request },
+                    self.genesis.ledger.shard_count,
+                );
             }
             (_, None) => Answer::Elsewhere(
                 leader.and_then(|leader| Some(cx.network.roster.nodes.get(&leader)?.contact)),

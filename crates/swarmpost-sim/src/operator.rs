@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use swarmpost_base::{NodeId, SigningKey};
+use swarmpost_base::{NodeId, PublicKey, SigningKey};
 use swarmpost_directory::admin::{AdminError, Request, Response, Status};
 use swarmpost_map::{History, NodeRole, NodeState, PassRecord};
 
@@ -29,6 +29,11 @@ impl Operator {
 }
 
 impl World {
+    /// The key that the network was founded with.
+    pub fn operator_key(&self) -> PublicKey {
+        self.operator.key.public()
+    }
+
     /// Queues a request for the directory. No time passes.
     pub fn order(&mut self, request: Request) {
         if let Request::SetPolicy { retention: Some(retention), .. } = request {

@@ -61,6 +61,21 @@ fn a_new_network_is_ready_within_two_seconds() {
 }
 
 #[test]
+fn a_survey_that_began_before_the_shards_were_placed_ends_after() {
+    let mut world = World::unstarted(1, layout(5, 2));
+    let (follower, relay) = (world.nodes(NodeRole::Directory)[2], world.nodes(NodeRole::Relay)[0]);
+    // Its roll call waits for this relay.
+    world.partition(&[follower], &[relay]);
+    world.all_nodes().into_iter().for_each(|node| world.start(node));
+    world.run(Duration::from_millis(30));
+    assert!(world.network().map.shards.is_empty());
+    let (call, caller, request) = (CallId(u64::MAX), world.operator_key(), Request::Survey.to_call());
+    world.inject(follower, Event::Called { call, caller, request });
+    world.run(Duration::from_secs(3));
+    settle(&mut world);
+}
+
+#[test]
 fn founding_goes_ahead_without_a_node_that_never_starts_and_takes_it_in_later() {
     let mut world = World::unstarted(2, layout(6, 4));
     let late = NodeId(15);
