@@ -44,7 +44,7 @@ The 67,000 messages of `homecoming-fast` now take 32 to 46 s on five machines, w
 
 ## Cores
 
-With a waking crowd on the same cores, the newest 50 of `homecoming-real` were published as 7.3 / 15.5 s. With the crowd kept off a few cores, and with seven machines in place of five, they are 4.3 / 9.0 s, now with real groups.
+With a waking crowd on the same cores, the newest 50 of `homecoming-real` were published as 7.3 / 15.5 s. With the crowd kept off a few cores, and with seven machines in place of five, they are 4.3 s, and 8.4 to 9.6 s at p99, now with real groups.
 
 The old warning fired only when a process had no idle time for 3 s, and named no class. Now a task in each process times its own turns. The threshold of 25 ms is judgement.
 
