@@ -23,7 +23,7 @@ use swarmpost_member::{FjallIndex, Member};
 use swarmpost_onion::{Hop, Keyring, MiddleCircuit, Path as OnionPath, ReplyReader};
 use swarmpost_replica::Settings;
 use swarmpost_service::{Action, Context, Disks, Event, JobId, Role};
-use swarmpost_wire::mail::{Fetch, Item, ItemKind, Lane, Op, Reply, Request};
+use swarmpost_wire::mail::{Fetch, Item, ItemKind, Op, Reply, Request};
 use swarmpost_wire::peer::{Back, CircuitId, Forward, PeerFrame};
 use swarmpost_wire::report::Order;
 
@@ -146,7 +146,7 @@ impl Worker {
     }
 
     fn catch_up(&mut self, owner: usize, count: u32) -> Sealed {
-        self.seal(owner, Op::Fetch(Fetch { lane: Lane::Main, limit: Some(count), ..Fetch::default() }))
+        self.seal(owner, Op::Fetch(Fetch { limit: Some(count), ..Fetch::default() }))
     }
 
     fn seal(&mut self, owner: usize, op: Op) -> Sealed {

@@ -8,7 +8,7 @@ use swarmpost_map::Duty;
 use swarmpost_onion::{Hop, Path, ReadError, ReplyReader};
 use swarmpost_service::LinkEvent;
 use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, StreamId, duty_of};
-use swarmpost_wire::mail::{Fetch, Item, ItemKind, Lane, NotSaved, Op, Refusal, Reply, Request};
+use swarmpost_wire::mail::{Fetch, Item, ItemKind, NotSaved, Op, Refusal, Reply, Request};
 
 use crate::ledger::{Reading, Verdict};
 use crate::links::{Arrival, Owner};
@@ -155,7 +155,7 @@ impl World {
                 saved.try_for_each(|(item, _)| self.ledger.saved(mailbox, item.id, witness))
             }
             (_, Reply::Page(page)) if witness.is_from_before_loss(&mailbox, page.end) => Ok(()),
-            (Op::Fetch(fetch @ Fetch { lane: Lane::Main, .. }), Reply::Page(page)) => {
+            (Op::Fetch(fetch), Reply::Page(page)) => {
                 let cursor = probe.replies.last().and_then(next_of).unwrap_or(fetch.cursor.number);
                 if page.after != cursor {
                     return Err(format!("ordered: a page after {} answered cursor {cursor}", page.after));
@@ -171,7 +171,7 @@ impl World {
                     .page(mailbox, &Reading { after, expired, messages: &messages, end, time: witness.time })
             }
             (
-                Op::Fetch(Fetch { lane: Lane::Main, cursor, .. }) | Op::Drop { cursor, .. },
+                Op::Fetch(Fetch { cursor, .. }) | Op::Drop { cursor, .. },
                 Reply::Declined(Refusal::Diverged),
             ) if self.ledger.mailboxes[&mailbox].cursor(cursor.number) == *cursor => {
                 Err(format!("ordered: cursor {} was handed out, and is now said to diverge", cursor.number))

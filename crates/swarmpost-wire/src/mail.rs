@@ -46,7 +46,7 @@ pub enum Op {
     Send(Vec<Item>),
     /// Asks which items are saved already. Answered by [`Reply::Probed`].
     Probe(Vec<ItemId>),
-    /// Reads a lane. Answered by [`Reply::Page`]s. Owner only.
+    /// Reads the main lane. Answered by [`Reply::Page`]s. Owner only.
     Fetch(Fetch),
     /// Reads parts by name. Answered by one [`Reply::Part`] for each, in the order asked. Owner only.
     Parts(Vec<PartRange>),
@@ -210,11 +210,19 @@ impl Cursor {
     }
 }
 
-/// A read of one lane. The default reads all of the main lane, once.
+/// The one lane that can be fetched. Parts are asked for by name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FetchedLane {
+    /// See [`Lane::Main`].
+    #[default]
+    Main,
+}
+
+/// A read of the main lane. The default reads all of it, once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fetch {
-    /// The lane.
-    pub lane: Lane,
+    /// Its byte on the wire.
+    pub lane: FetchedLane,
     /// Where to resume.
     pub cursor: Cursor,
     /// Ends the stream after this many items.

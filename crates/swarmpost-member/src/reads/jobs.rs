@@ -26,8 +26,8 @@ const JOB_ENTRIES_MAX: usize = 32;
 pub enum Want {
     /// The slots with these numbers.
     Slots(Lane, u64, u64),
-    /// The items with these numbers, of which the first's slot is known.
-    Items(Lane, u64, u64),
+    /// The heads with these numbers, of which the first's slot is known.
+    Heads(u64, u64),
     /// Where these parts are.
     Places(Vec<ItemId>),
     /// These parts.
@@ -37,7 +37,8 @@ pub enum Want {
 impl Want {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Slots(lane, ..) | Self::Items(lane, ..) => *lane,
+            Self::Slots(lane, ..) => *lane,
+            Self::Heads(..) => Lane::Main,
             Self::Places(_) | Self::Parts(_) => Lane::Bulk,
         }
     }
@@ -82,7 +83,8 @@ impl Source<'_> {
             Want::Slots(lane, from, through) => self.read_slots(lane, from, through),
             Want::Places(parts) => self.read_places(parts),
             Want::Parts(parts) => self.read_entries(&self.worth_reading(parts.into_iter())),
-            Want::Items(lane, from, through) => {
+            Want::Heads(from, through) => {
+                let lane = Lane::Main;
                 let slots =
                     (from..=through).map_while(|number| Some((number, self.known_slot(lane, number)?)));
                 let items =

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use swarmpost_replica::Freshness;
-use swarmpost_wire::mail::{Cursor, Fetch, Page, Refusal, Reply, Span, Tag};
+use swarmpost_wire::mail::{Cursor, Fetch, Lane, Page, Refusal, Reply, Span, Tag};
 
 use super::jobs::Want;
 use super::source::{Source, Stored};
@@ -36,8 +36,7 @@ impl Pages {
     }
 
     pub fn next(&mut self, source: &mut Source<'_>) -> Result<Next, Failure> {
-        let lane = self.fetch.lane;
-        let sequence = source.ledger.mailbox(source.mailbox).map(|mailbox| &mailbox.lanes[lane]);
+        let sequence = source.ledger.mailbox(source.mailbox).map(|mailbox| &mailbox.lanes.main);
         let (dropped, gone, last) = sequence.map_or((0, 0, 0), |lane| (lane.dropped, lane.gone, lane.last));
         match self.generation {
             Some(generation) if generation == source.ledger.generation() => {}
@@ -57,10 +56,11 @@ impl Pages {
         let gone_through = gone.clamp(after, through);
         let wanted_through = through.min(gone_through + u64::from(self.left));
         let slots = self.slots(source, gone_through, wanted_through)?;
-        let stored = Vec::from_iter(slots.iter().map(|&(number, slot)| Stored::in_slot(lane, number, slot)));
-        let items = stored.iter().map(|item| {
-            source.item(item)?.ok_or(Failure::Cold(Want::Items(lane, item.number, wanted_through)))
-        });
+        let stored =
+            Vec::from_iter(slots.iter().map(|&(number, slot)| Stored::in_slot(Lane::Main, number, slot)));
+        let items = stored
+            .iter()
+            .map(|item| source.item(item)?.ok_or(Failure::Cold(Want::Heads(item.number, wanted_through))));
         let items = items.collect::<Result<_, _>>()?;
         let next = gone_through + slots.len() as u64;
 
@@ -75,7 +75,7 @@ impl Pages {
             }
         }
 
-        let (age, life) = slots.first().map(|(_, slot)| source.age_and_life(lane, slot)).unwrap_or_default();
+        let (age, life) = slots.first().map(|(_, slot)| source.age_and_life(slot)).unwrap_or_default();
         let seconds = |time: Duration| time.as_secs().try_into().unwrap_or(u32::MAX);
         let passed = if next == cursor.number { cursor.tag } else { Tag::default() };
         let dropped_through = dropped.clamp(after, gone_through);
@@ -101,7 +101,7 @@ impl Pages {
     }
 
     fn is_of_this_history(&self, source: &Source<'_>) -> Result<bool, Failure> {
-        let accepts = |cursor| source.accepts(self.fetch.lane, cursor);
+        let accepts = |cursor| source.accepts(Lane::Main, cursor);
         let held = if let Span::Before(held) = self.fetch.span { accepts(held.through)? } else { true };
         Ok(held && accepts(self.fetch.cursor)?)
     }
@@ -119,7 +119,7 @@ impl Pages {
     fn slots(&self, source: &Source<'_>, after: u64, through: u64) -> Result<Vec<(u64, Slot)>, Failure> {
         let (mut slots, mut bytes) = (Vec::new(), 0);
         for number in after + 1..=through {
-            let slot = source.slot(self.fetch.lane, number, through)?;
+            let slot = source.slot(Lane::Main, number, through)?;
             bytes += slot.bytes.max(ITEM_BYTES_MIN);
             if bytes > PAGE_BYTES && !slots.is_empty() {
                 break;

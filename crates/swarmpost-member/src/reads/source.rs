@@ -86,10 +86,13 @@ impl Source<'_> {
         }
     }
 
-    /// How long an item has waited at least, and how long its lane keeps one.
-    pub fn age_and_life(&self, lane: Lane, slot: &Slot) -> (Duration, Duration) {
+    /// How long a head has waited at least, and how long one is kept.
+    pub fn age_and_life(&self, slot: &Slot) -> (Duration, Duration) {
         let age = self.ledger.calendar().stored_by(slot.index).map(|stored| self.time - stored);
-        (age.unwrap_or_default(), self.ledger.rules().map(|rules| rules.lifetime(lane)).unwrap_or_default())
+        (
+            age.unwrap_or_default(),
+            self.ledger.rules().map(|rules| rules.lifetime(Lane::Main)).unwrap_or_default(),
+        )
     }
 
     pub fn known_slot(&self, lane: Lane, number: u64) -> Option<Slot> {

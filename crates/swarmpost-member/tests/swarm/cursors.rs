@@ -1,7 +1,7 @@
 //! A cursor or a drop means something only in its own history.
 
 use swarmpost_base::NodeId;
-use swarmpost_wire::mail::{Cursor, Fetch, Lane, Op, Refusal, Reply};
+use swarmpost_wire::mail::{Cursor, Fetch, Op, Refusal, Reply};
 
 use crate::fleet::{Fleet, SECOND, nodes};
 use crate::worker::{Mail, Owner, head, part, texts};
@@ -18,12 +18,11 @@ fn assert_diverged(fleet: &mut Fleet, owner: &Owner, cursor: Cursor) {
 }
 
 #[test]
-fn a_cursor_of_another_mailbox_or_lane_or_of_none_neither_reads_nor_drops() {
+fn a_cursor_of_another_mailbox_or_of_none_neither_reads_nor_drops() {
     let (mut fleet, ada, other, mail) =
         (Fleet::new(5), Owner::new(1), Owner::new(2), [part(1, 0), head(1, 1)]);
     [&ada, &other].into_iter().for_each(|owner| fleet.store(LEADER, owner, &mail));
-    let bulk = fleet.pages(LEADER, &ada, Fetch { lane: Lane::Bulk, ..ada.fetch() }).unwrap()[0].cursor();
-    for cursor in [fleet.cursor(&other, 1), bulk, Cursor::untagged(1)] {
+    for cursor in [fleet.cursor(&other, 1), Cursor::untagged(1)] {
         assert_diverged(&mut fleet, &ada, cursor);
     }
     let cursor = fleet.cursor(&ada, 1);

@@ -56,17 +56,14 @@ fn a_backlog_stops_at_the_window_and_resumes_with_credit() {
 }
 
 #[test]
-fn the_bulk_lane_has_its_own_order_and_cursor() {
+fn parts_take_no_place_among_the_heads_and_cannot_be_fetched_by_number() {
     let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
     fleet.store(LEADER, &ada, &[part(1, 1), text(2), part(1, 0), head(1, 2)]);
-    let first = Fetch { lane: Lane::Bulk, limit: Some(1), ..ada.fetch() };
-    let bulk = Fetch {
-        lane: Lane::Bulk,
-        cursor: fleet.pages(LEADER, &ada, first).unwrap()[0].cursor(),
-        ..ada.fetch()
-    };
-    assert_eq!(fleet.pages(FOLLOWER, &ada, bulk).unwrap()[0].items, [part(1, 0)]);
-    assert_eq!(fleet.pages(FOLLOWER, &ada, Fetch { lane: Lane::Main, ..bulk }), Err(Refusal::Diverged));
+    let page = fleet.pages(FOLLOWER, &ada, ada.fetch()).unwrap().remove(0);
+    assert_eq!((page.next(), page.items), (2, vec![text(2), head(1, 2)]));
+    let mut bytes = swarmpost_base::codec::encode(&ada.fetch()).to_vec();
+    assert_eq!(std::mem::replace(&mut bytes[0], Lane::Bulk as u8), Lane::Main as u8);
+    assert!(swarmpost_base::codec::decode::<Fetch>(&bytes).is_err());
 }
 
 #[test]

@@ -9,7 +9,7 @@ use swarmpost_link::{Dialer, GuardEvent, GuardLink};
 use swarmpost_map::{Contact, Duty, Network, NodeRole, Pass};
 use swarmpost_onion::{Hop, MiddleFailure, Path, ReadError, ReplyReader};
 use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Onion, StreamId};
-use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemKind, Lane, Op, Refusal, Reply, Request};
+use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemKind, Op, PartRange, Refusal, Reply, Request};
 use swarmpost_wire::report::{Call, encode_call};
 use tokio::{sync::mpsc, time::timeout};
 
@@ -109,8 +109,8 @@ fn send(number: u8) -> Op {
     Op::Send(vec![Item { id: id(number), kind: ItemKind::Head { parts: 0 }, body: vec![0; 128].into() }])
 }
 
-fn fetch(lane: Lane) -> Op {
-    Op::Fetch(Fetch { lane, ..Fetch::default() })
+fn fetch() -> Op {
+    Op::Fetch(Fetch::default())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -128,7 +128,7 @@ async fn a_worker_gets_nowhere_without_the_pass_the_mailboxs_key_a_fresh_onion_a
     assert_eq!(link.ask(onion).await, Down::Broken(Breakage::Lost), "a replay");
 
     for signer in [None, Some(&eve)] {
-        for op in [fetch(Lane::Main), Op::Drop { through: 1, cursor: Cursor::untagged(1) }] {
+        for op in [fetch(), Op::Drop { through: 1, cursor: Cursor::untagged(1) }] {
             let replies = link.replies(seal(path, &bob, op, signer)).await;
             assert_eq!(replies, Ok(vec![Reply::Declined(Refusal::NotOwner)]));
         }
@@ -148,7 +148,7 @@ async fn a_worker_gets_nowhere_without_the_pass_the_mailboxs_key_a_fresh_onion_a
     oversized.open(Onion { payload: vec![0; 64 << 20].into(), ..seal(path, &bob, send(5), None).0 });
     oversized.notices_until_closed().await;
 
-    let replies = link.replies(seal(path, &bob, fetch(Lane::Main), Some(&bob))).await.unwrap();
+    let replies = link.replies(seal(path, &bob, fetch(), Some(&bob))).await.unwrap();
     let [Reply::Page(page), ..] = &replies[..] else { panic!("{replies:?}") };
     assert_eq!(page.items.iter().map(|item| item.id).collect::<Vec<_>>(), [id(2)]);
 }
@@ -175,14 +175,15 @@ async fn readers_that_take_nothing_are_shed_and_exhaust_neither_their_guard_nor_
     const STREAMS: usize = 128;
     let (mut rig, bob, eve) = (Rig::start().await, person(2), person(3));
     let file = Draft::to(eve.address(), Message::file("large", swarmpost_base::testing::noise(7, 4 << 20)));
-    save(&rig.fleet.client(&eve), &file).await;
+    save(&rig.fleet.client(&eve), &file.with_id(id(1))).await;
+    let parts = PartRange { id: id(1), first: 0, count: 128, skip_bytes: 0 };
 
     // Together they ask for 16 GiB.
     let (guard, member, mut links) = (rig.guard, rig.path.member.node, Vec::new());
     for _ in 0..LINKS {
         let mut link = rig.dial();
         for _ in 0..STREAMS {
-            link.open(seal(rig.path, &eve, fetch(Lane::Bulk), Some(&eve)).0);
+            link.open(seal(rig.path, &eve, Op::Parts(vec![parts]), Some(&eve)).0);
         }
         // A link that is not read sends nothing either, so it is read until the guard has every onion, and then never.
         let mut arrived = BTreeSet::new();

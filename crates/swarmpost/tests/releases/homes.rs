@@ -6,7 +6,7 @@ use swarmpost_base::WallTime;
 use swarmpost_client::social::InputError;
 use swarmpost_client::{Error, Home, Message, Result, Row, State, Store, StoreMode, Tx};
 use swarmpost_map::NodeRole;
-use swarmpost_wire::mail::{Item, ItemKind, Lane, Page};
+use swarmpost_wire::mail::{Item, ItemKind, Page};
 use tempfile::TempDir;
 
 use crate::{nodes::Nodes, unpack};
@@ -84,8 +84,11 @@ fn receive(bob: &Store, heads: &[Item], parts: &[Item]) {
 fn assert_that_bob_gets_everything(folder: &TempDir) {
     let [ann, bob] = ["ann", "bob"].map(|name| home(folder, name).store(StoreMode::Shared).unwrap());
     let mut nodes = Nodes::open(&folder.path().join("network"), NodeRole::Storage);
-    let [mut heads, mut parts] =
-        [Lane::Main, Lane::Bulk].map(|lane| nodes.fetch(nodes.all()[0], bob.identity(), lane));
+    let member = nodes.all()[0];
+    let mut heads = nodes.fetch(member, bob.identity());
+    let unsent = write(&ann, |tx| tx.outbox(99)).into_iter().map(|entry| entry.id);
+    let ids = Vec::from_iter(heads.iter().map(|head| head.id).chain(unsent));
+    let mut parts = nodes.parts(member, bob.identity(), &ids);
     let parts_sent = send(&ann, &mut heads, &mut parts);
     assert!(
         (1..5).contains(&parts_sent),

@@ -11,7 +11,7 @@ use swarmpost_client::{Client, Home, MailboxKeys, Message, Options};
 use swarmpost_directory::admin::{Request, Response};
 use swarmpost_envelope::Content;
 use swarmpost_map::{Duty, NodeRole, PassRecord};
-use swarmpost_wire::mail::{Item, Lane};
+use swarmpost_wire::mail::Item;
 use tempfile::TempDir;
 
 use crate::nodes::Nodes;
@@ -69,7 +69,8 @@ fn every_storage_node_serves_its_mail_with_its_old_onion_key() {
         let mut nodes = Nodes::open(&folder.path().join("network"), NodeRole::Storage);
         let bob = bob(&folder).identity().clone();
         for member in nodes.all() {
-            let parts = nodes.fetch(member, &bob, Lane::Bulk);
+            let mail = nodes.fetch(member, &bob);
+            let parts = nodes.parts(member, &bob, &Vec::from_iter(mail.iter().map(|head| head.id)));
             let open = |head: &Item| {
                 let opened = swarmpost_envelope::open(&MailboxKeys::Person(bob.clone()), head).unwrap();
                 let Content::Chat { mut message, manifest, .. } = opened.content else { return None };
@@ -81,7 +82,6 @@ fn every_storage_node_serves_its_mail_with_its_old_onion_key() {
                 }
                 Some(message)
             };
-            let mail = nodes.fetch(member, &bob, Lane::Main);
             let chat: Vec<_> = mail.iter().filter_map(open).collect();
             assert_eq!(chat, from_ann());
             for loss in [

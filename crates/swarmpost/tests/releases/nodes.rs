@@ -6,7 +6,7 @@ use std::{path::Path, sync::Arc};
 
 use rand::SeedableRng;
 use swarmpost_agent::Agent;
-use swarmpost_base::{Moment, NodeId, Now, Random, WallTime};
+use swarmpost_base::{MessageId, Moment, NodeId, Now, Random, WallTime};
 use swarmpost_client::Identity;
 use swarmpost_directory::{Directory, admin};
 use swarmpost_disk::{Disk, MemoryDisk, RealDisk};
@@ -17,7 +17,7 @@ use swarmpost_node::Config;
 use swarmpost_onion::{Hop, Keyring};
 use swarmpost_relay::Relay;
 use swarmpost_service::{Action, CallId, Disks, Event, Service};
-use swarmpost_wire::mail::{Fetch, Item, Lane, Op, Reply, Request};
+use swarmpost_wire::mail::{Fetch, Item, ItemKind, Op, PartRange, Reply, Request};
 use swarmpost_wire::peer::{Back, CircuitId, Forward, PeerFrame};
 
 const STEP: Duration = Duration::from_millis(5);
@@ -88,13 +88,22 @@ impl Nodes {
     }
 
     /// Everything in one lane. The test plays the middle.
-    pub fn fetch(&mut self, member: NodeId, owner: &Identity, lane: Lane) -> Vec<Item> {
+    pub fn fetch(&mut self, member: NodeId, owner: &Identity) -> Vec<Item> {
+        self.read(member, owner, Op::Fetch(Fetch::default()))
+    }
+
+    /// What a member holds of these messages' parts. No fixture's message has more than eight.
+    pub fn parts(&mut self, member: NodeId, owner: &Identity, ids: &[MessageId]) -> Vec<Item> {
+        let range = |&id| Op::Parts(vec![PartRange { id, first: 0, count: 8, skip_bytes: 0 }]);
+        ids.iter().flat_map(|id| self.read(member, owner, range(id))).collect()
+    }
+
+    fn read(&mut self, member: NodeId, owner: &Identity, op: Op) -> Vec<Item> {
         let (mailbox, random) = (owner.mailbox(), &mut Random::seed_from_u64(self.now.moment.0));
         let mut keyring = Keyring::open(MemoryDisk::new().shared(), random).unwrap();
         let middle = Hop { node: *self.network.map.relays.keys().next().unwrap(), key: keyring.newest() };
         let path =
             swarmpost_onion::Path { middle, member: Hop::from_map(&self.network.map, member).unwrap() };
-        let op = Op::Fetch(Fetch { lane, ..Fetch::default() });
         let sealed = swarmpost_onion::seal(
             &Request { mailbox, op },
             Some(owner.signing_key()),
@@ -110,8 +119,13 @@ impl Nodes {
         for action in self.run(Duration::from_secs(1)) {
             let Action::Send(_, _, PeerFrame::Back(_, Back::Reply { sealed, .. })) = action else { continue };
             for reply in reader.read(0, &peeled.circuit.wrap(&sealed)).unwrap() {
-                let Reply::Page(page) = reply else { panic!("{reply:?}") };
-                items.extend(page.items);
+                match reply {
+                    Reply::Page(page) => items.extend(page.items),
+                    Reply::Part { id, index, body } => {
+                        items.extend(body.map(|body| Item { id, kind: ItemKind::Part { index }, body }));
+                    }
+                    other => panic!("{other:?}"),
+                }
             }
         }
         assert!(reader.ended());

@@ -8,7 +8,7 @@ use swarmpost_directory::admin;
 use swarmpost_map::{NodeRole, PassRecord};
 use swarmpost_service::{CallId, Event};
 use swarmpost_sim::{Layout, Mailbox, World};
-use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemId, ItemKind, Lane, Op, PartRange, Reply, Request};
+use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemId, ItemKind, Op, PartRange, Reply, Request};
 use swarmpost_wire::peer::PeerFrame;
 use swarmpost_wire::report::{Call, encode_call};
 
@@ -163,15 +163,14 @@ impl Target for Requests {
     fn samples() -> Vec<Vec<u8>> {
         let (id, cursor) = (MessageId([1; 16]), Cursor::untagged);
         let item = |kind| Item { id, kind, body: Bytes::new() };
-        let fetch = |lane| Op::Fetch(Fetch { lane, cursor: cursor(0), limit: Some(5), ..Fetch::default() });
+        let fetch = || Op::Fetch(Fetch { cursor: cursor(0), limit: Some(5), ..Fetch::default() });
         let ops = [
             Op::Send(vec![item(ItemKind::Part { index: 0 }), item(ItemKind::Head { parts: 1 })]),
             Op::Probe(vec![ItemId { id, part: Some(0) }]),
-            fetch(Lane::Main),
-            fetch(Lane::Bulk),
+            fetch(),
             Op::Parts(vec![PartRange { id, first: 0, count: 1, skip_bytes: 5 }]),
             Op::Drop { through: 2, cursor: cursor(2) },
-            fetch(Lane::Main),
+            fetch(),
         ];
         vec![script(&(0u8..).zip(ops).map(|(member, op)| (member, true, op)).collect::<Vec<_>>())]
     }
