@@ -44,6 +44,8 @@ pub struct Opened {
     pub from: Address,
     /// Where and when they wrote it.
     pub stamp: Stamp,
+    /// For a post, the number of the group's record that its author had, if they say. Otherwise 0.
+    pub record: u32,
     /// What it says.
     pub content: Content,
 }
@@ -73,6 +75,18 @@ pub fn seal_head(
     stamp: Stamp,
     content: &Content,
 ) -> Result<Item, SealError> {
+    seal_post(sender, to, 0, id, stamp, content)
+}
+
+/// The same, with an [`Opened::record`].
+pub fn seal_post(
+    sender: &Identity,
+    to: &Destination,
+    record: u32,
+    id: MessageId,
+    stamp: Stamp,
+    content: &Content,
+) -> Result<Item, SealError> {
     content.check()?;
     let (clear, overhead) = match to {
         Destination::Person(_) => (vec![FIRST_BYTE], hpke::OVERHEAD_BYTES),
@@ -80,7 +94,7 @@ pub fn seal_head(
         Destination::Members(_) => return Err(SealError::BadRecipient),
     };
     let overhead = clear.len() + overhead + SIGNATURE_BYTES;
-    let (mut letter, is_compressed) = letter::encode(&sender.address(), stamp, content);
+    let (mut letter, is_compressed) = letter::encode(&sender.address(), stamp, record, content);
     // The finer steps would show more of a text that is not compressed.
     let pad = if is_compressed { stored_len } else { padded_len };
     letter.resize(pad(letter.len() + overhead) - overhead, 0);

@@ -82,7 +82,7 @@ struct FirstVersion {
 }
 
 /// Returns the letter, and whether it is compressed.
-pub(crate) fn encode(from: &Address, stamp: Stamp, content: &Content) -> (Vec<u8>, bool) {
+pub(crate) fn encode(from: &Address, stamp: Stamp, record: u32, content: &Content) -> (Vec<u8>, bool) {
     let heading = Heading {
         from: from.0,
         device: stamp.device.to_le_bytes(),
@@ -112,7 +112,9 @@ pub(crate) fn encode(from: &Address, stamp: Stamp, content: &Content) -> (Vec<u8
     let is_compressed = said[0] >= PLAIN_KINDS;
     said[0] |= if stamp.has_checked_address { HAS_CHECKED_ADDRESS } else { 0 };
     said[0] |= if urgent { IS_URGENT } else { 0 };
-    ([codec::encode(&heading), said].concat(), is_compressed)
+    // Padding reads as 0, so that need not be written.
+    let record = if record > 0 { codec::encode(&record) } else { Vec::new() };
+    ([codec::encode(&heading), said, record].concat(), is_compressed)
 }
 
 /// The sender that a letter names.
@@ -124,11 +126,13 @@ pub(crate) fn sender(bytes: &[u8]) -> Result<PublicKey, OpenError> {
 pub(crate) fn decode(bytes: &[u8]) -> Result<Opened, OpenError> {
     let ((heading, flagged_kind), fields) = decode_prefix::<(Heading, u8)>(bytes)?;
     let kind = flagged_kind & !(HAS_CHECKED_ADDRESS | IS_URGENT);
-    let mut content = Said::decode(&[&[kind], fields].concat())?.content(false)?;
+    let bytes = [&[kind], fields].concat();
+    let (said, rest) = Said::decode(&bytes)?;
+    let (mut content, record) = (said.content(false)?, decode_prefix(rest).map_or(0, |(record, _)| record));
     if let Content::Chat { message, .. } = &mut content {
         message.urgent = flagged_kind & IS_URGENT != 0;
     }
-    Ok(heading.opened(flagged_kind & HAS_CHECKED_ADDRESS != 0, content))
+    Ok(Opened { record, ..heading.opened(flagged_kind & HAS_CHECKED_ADDRESS != 0, content) })
 }
 
 /// Reads a letter of version 1 that was sealed for `key_epoch`, and returns what follows it too.
@@ -164,10 +168,10 @@ impl Said {
         compressed.map(|said| codec::encode(&said)).filter(|said| said.len() < plain.len()).unwrap_or(plain)
     }
 
-    fn decode(bytes: &[u8]) -> Result<Self, OpenError> {
+    fn decode(bytes: &[u8]) -> Result<(Self, &[u8]), OpenError> {
         match bytes.first() {
             Some(KINDS..) => Err(OpenError::Unsupported),
-            _ => Ok(decode_prefix(bytes)?.0),
+            _ => decode_prefix(bytes),
         }
     }
 
@@ -193,7 +197,7 @@ impl Said {
                 let text = String::from_utf8(text.unpack()?).or(Err(OpenError::Malformed))?;
                 Self::Text { label: None, text }.content(true)?
             }
-            Self::Compressed(said) => Self::decode(&said.unpack()?)?.content(true)?,
+            Self::Compressed(said) => Self::decode(&said.unpack()?)?.0.content(true)?,
         })
     }
 }
@@ -228,6 +232,6 @@ impl Heading {
             written_at,
             has_checked_address,
         };
-        Opened { from: Address(self.from), stamp, content }
+        Opened { from: Address(self.from), stamp, record: 0, content }
     }
 }

@@ -36,7 +36,7 @@ fn items(to: &Destination, message: &Message) -> Vec<Item> {
 
 fn read(keys: &MailboxKeys, items: &[Item]) -> Result<Message, OpenError> {
     let (head, parts) = items.split_last().unwrap();
-    let Opened { from, stamp, content: Content::Chat { mut message, manifest, .. } } = open(keys, head)?
+    let Opened { from, stamp, content: Content::Chat { mut message, manifest, .. }, .. } = open(keys, head)?
     else {
         panic!()
     };
@@ -67,6 +67,22 @@ fn the_fullest_head_fits_and_holds_8000_bytes() {
         let items = seal(&alice(), &bob().0, ID, stamp, &message).unwrap();
         assert_eq!(items.len(), count);
         assert!(items[count - 1].body.len() <= HEAD_BYTES_MAX);
+    }
+}
+
+#[test]
+fn a_post_names_its_groups_record_even_in_the_fullest_head() {
+    let ((to, keys), stamp) =
+        (group(1), Stamp { sequence: u64::MAX, written_at: WallTime(u64::MAX), ..STAMP });
+    let file = Message::file("n".repeat(FILE_NAME_BYTES_MAX), vec![0; 1 << 22]);
+    let fullest = Message { text: "x".repeat(8000), ..file }.with_label(&"l".repeat(LABEL_BYTES_MAX));
+    for message in (0..300).map(|bytes| Message::text("x".repeat(bytes))).chain([fullest]) {
+        let (content, _) =
+            Packed::with_compression(&message, false).unwrap().seal_parts(&alice(), &to.mailbox().0, ID);
+        for record in [0, 1, u32::MAX] {
+            let head = seal_post(&alice(), &to, record, ID, stamp, &content).unwrap();
+            assert!(head.body.len() <= HEAD_BYTES_MAX && open(&keys, &head).unwrap().record == record);
+        }
     }
 }
 

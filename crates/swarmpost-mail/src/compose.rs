@@ -129,7 +129,7 @@ impl Tx<'_> {
         let origin = (self.device()?, self.db.seen().next_sequence(&draft.to.mailbox())?);
         let listed = self.add_outgoing(draft, packed, id, origin)?;
         if matches!(draft.to, Destination::Members(_)) {
-            self.db.sent().expect_echo(listed.row, &draft.conversation)?;
+            self.db.sent().expect_echo(&draft.conversation, id)?;
         }
         self.enter_outbox(&listed, false).map(|()| listed.row)
     }

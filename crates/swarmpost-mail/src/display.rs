@@ -2,6 +2,7 @@
 //!
 //! A sender's clock may say anything, so a received message is kept close to when its swarm got it, in its mailbox's
 //! order, and after anything that it may be the answer to. A file stands before the texts that overtook it.
+//! A group's event stands between the posts of the records before and after it.
 
 use std::time::Duration;
 

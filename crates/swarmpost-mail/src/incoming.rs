@@ -10,6 +10,7 @@ use swarmpost_wire::record::Known;
 
 use crate::ahead::Awaited;
 use crate::display::Timing;
+use crate::sent::echoes_of;
 use crate::take::Arrival;
 use crate::{Event, Result, Tx, stored};
 
@@ -258,8 +259,8 @@ impl Incoming<'_> {
             [page.dropped, page.gone()].map(|count| page.after.saturating_add(count).saturating_sub(counted));
         mailbox.dropped = mailbox.dropped.saturating_add(dropped);
         mailbox.expired = mailbox.expired.saturating_add(gone - dropped);
-        if let (Keys::Group(group), expired @ 1..) = (mailbox.keys, gone - dropped) {
-            self.0.db.sent().presume_expired(&group, expired)?;
+        if let expired @ 1.. = gone - dropped {
+            self.0.db.sent().presume_expired(&echoes_of(mailbox), expired)?;
         }
         if page.gone() > 0 {
             self.lose_gone_files(&mailbox.name, page)?;
@@ -273,9 +274,7 @@ impl Incoming<'_> {
     fn note_loss(&self, mailbox: &mut Mailbox) -> Result<()> {
         mailbox.losses += 1;
         self.0.emit(Event::Loss { mailbox: mailbox.name });
-        if let Keys::Group(group) = mailbox.keys {
-            self.0.db.sent().give_up_echoes(&group)?;
-        }
+        self.0.db.sent().give_up_echoes(&echoes_of(mailbox))?;
         self.0.groups().check_list()
     }
 

@@ -148,7 +148,7 @@ impl Outgoing<'_> {
         let Some(queued) = self.0.db.outbox().at(place)? else { return Ok(None) };
         let has_checked_address = self.0.is_written_with_check(&self.0.identity().address())?;
         let group = match self.0.groups().route(mailbox)? {
-            Some(Route::Open(keys, ..)) => Some(Destination::Group(keys)),
+            Some(Route::Open(keys, record, _)) => Some((Destination::Group(keys), record.number)),
             Some(_) => return Ok(None),
             None => None,
         };
@@ -172,19 +172,19 @@ impl Outgoing<'_> {
         Ok(item.map(|item| Parcel { place, row, item, tried }))
     }
 
-    fn seal(&self, record: &Record, group: Option<Destination>, has_checked_address: bool) -> Option<Item> {
+    /// A post is sealed for a `group`'s keys, and names its record.
+    fn seal(
+        &self,
+        record: &Record,
+        group: Option<(Destination, u32)>,
+        has_checked_address: bool,
+    ) -> Option<Item> {
         if let Body::Sealed { parts, head } = &record.body {
             return Some(Item { id: record.id, kind: ItemKind::Head { parts: *parts }, body: head.clone()? });
         }
-        let (to, content) = group.or_else(|| stored::destination(record)).zip(stored::content(record))?;
-        swarmpost_envelope::seal_head(
-            self.0.identity(),
-            &to,
-            record.id,
-            stored::stamp(record, has_checked_address),
-            &content,
-        )
-        .ok()
+        let (to, group_record) = group.or_else(|| Some((stored::destination(record)?, 0)))?;
+        let (stamp, content) = (stored::stamp(record, has_checked_address), stored::content(record)?);
+        swarmpost_envelope::seal_post(self.0.identity(), &to, group_record, record.id, stamp, &content).ok()
     }
 
     fn unless_damaged(
@@ -250,22 +250,24 @@ impl Outgoing<'_> {
         match (tx.db.outbox().at(parcel.place)?, parcel.item.kind) {
             (Some(_), ItemKind::Part { index }) => Ok(tx.db.outbox().part_saved(row, index)?),
             (Some(_), ItemKind::Head { .. }) => {
-                self.end(row, Phase::Done, State::Saved).and_then(|()| self.note_saved(row))
+                self.end(row, Phase::Done, State::Saved).and_then(|()| self.note_saved(parcel))
             }
             // It was cancelled too late.
             (None, ItemKind::Head { .. })
                 if tx.listed(row).is_ok_and(|listed| listed.phase == Phase::Abandoned) =>
             {
                 tx.db.messages().set_phase(row, Phase::Done)?;
-                self.note_saved(row)
+                self.note_saved(parcel)
             }
             (None, _) => Ok(()),
         }
     }
 
-    fn note_saved(&self, row: Row) -> Result<()> {
-        self.0.db.sent().saved(row)?;
-        self.0.may_be_answered(row)
+    fn note_saved(&self, parcel: &Parcel) -> Result<()> {
+        if let Some(conversation) = self.0.db.messages().conversation(parcel.row)? {
+            self.0.db.sent().saved(&conversation, parcel.item.id)?;
+        }
+        self.0.may_be_answered(parcel.row)
     }
 
     /// Shows a refusal on these parcels' messages, and on the mail that waits behind them.

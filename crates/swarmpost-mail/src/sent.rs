@@ -2,7 +2,7 @@
 
 use swarmpost_base::{MessageId, PublicKey, codec};
 use swarmpost_envelope::{Message, Packed};
-use swarmpost_store::{Body, Meaning, Record};
+use swarmpost_store::{Body, Keys, Mailbox, Meaning, Record};
 
 use crate::take::short_hash;
 use crate::{Result, Row, Tx, stored};
@@ -48,8 +48,13 @@ impl Tx<'_> {
         let Some(row) = remembered.map_or_else(|| self.find(group, id, true), |row| Ok(Some(row)))? else {
             return Ok(false);
         };
-        Ok(self.db.sent().echoed(row).map(|()| true)?)
+        Ok(self.db.sent().echoed(group, id, Some(row)).map(|()| true)?)
     }
+}
+
+/// The key under which a mailbox's echoes are expected.
+pub(crate) fn echoes_of(mailbox: &Mailbox) -> PublicKey {
+    if let Keys::Group(group) = mailbox.keys { group } else { mailbox.name.0 }
 }
 
 /// Whether `message` is what an ID stands for, whatever their labels, and however either is packed.

@@ -4,8 +4,9 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use swarmpost_base::WallTime;
 use swarmpost_map::Invite;
-use swarmpost_store::{Keys, Mailbox};
+use swarmpost_store::Mailbox;
 
+use crate::sent::echoes_of;
 use crate::{Error, Result, Tx};
 
 const DEVICE: &str = "device";
@@ -47,7 +48,7 @@ pub struct Summary {
     pub held: u64,
     /// When the first of those expires, by the device's clock.
     pub held_expires_at: Option<WallTime>,
-    /// Messages that expired before they were fetched, other than this device's own posts.
+    /// Messages that expired before they were fetched, other than this device's own posts and notices.
     pub expired: u64,
     /// Messages that another device dropped before this one fetched them.
     pub dropped: u64,
@@ -79,9 +80,7 @@ impl Tx<'_> {
             (files.wanted_totals()?, files.held_totals()?);
         let mut expired = sum(|mailbox| mailbox.expired);
         for mailbox in mailboxes.iter().filter(|mailbox| mailbox.expired > 0) {
-            if let Keys::Group(group) = mailbox.keys {
-                expired = expired.saturating_sub(self.db.sent().expired_count(&group)?);
-            }
+            expired = expired.saturating_sub(self.db.sent().expired_count(&echoes_of(mailbox))?);
         }
         Ok(Summary {
             outbox: outbox.count()?,

@@ -36,7 +36,10 @@ impl Tx<'_> {
         if arrival.awaited.any && self.pass_if_resent(arrival)? {
             return Ok(());
         }
-        let is_new = self.first_sight(&mailbox, id)?;
+        if mailbox == self.identity().mailbox() && opened.from == self.identity().address() {
+            self.db.sent().echoed(&mailbox.0, id, None)?;
+        }
+        let (is_new, group_record) = (self.first_sight(&mailbox, id)?, opened.record);
         match &opened.content {
             _ if arrival.passed && !is_new => return Ok(()),
             Content::Group(event) if arrival.repeated || !is_new => {
@@ -57,7 +60,7 @@ impl Tx<'_> {
         let Some((conversation, row)) = conversation.zip(row) else {
             return Ok(self.db.seen().add(&name(&mailbox, id), None)?);
         };
-        self.add_received(arrival, row, &conversation, &record, false)?;
+        self.add_received(arrival, row, &conversation, &record, group_record, false)?;
         if overtaken {
             self.show_where_written(row, &conversation, &record)?;
         }
@@ -72,10 +75,10 @@ impl Tx<'_> {
         {
             return Ok(());
         }
-        let digest = opened.content.digest();
+        let (digest, group_record) = (opened.content.digest(), opened.record);
         let (conversation, record) = self.admit(arrival, opened)?;
         let Some(conversation) = self.unless_repeat(conversation, &record)? else { return Ok(()) };
-        self.add_received(arrival, row, &conversation, &record, true)?;
+        self.add_received(arrival, row, &conversation, &record, group_record, true)?;
         Ok(self.db.ahead().mark_early(row, &arrival.mailbox, &digest)?)
     }
 
@@ -86,7 +89,7 @@ impl Tx<'_> {
             self.write_plainly_if_new(&opened.from)?;
         }
         let conversation = self.unless_rejected(|| social::admit(self, &mailbox, id, &opened))?.flatten();
-        let Opened { from, stamp, content } = opened;
+        let Opened { from, stamp, content, .. } = opened;
         let (body, device, sequence, written_at, stored_at) =
             (stored::body(content), stamp.device, stamp.sequence, stamp.written_at, self.wall());
         let record =
@@ -131,11 +134,15 @@ impl Tx<'_> {
         row: Row,
         conversation: &PublicKey,
         record: &Record,
+        group_record: u32,
         is_early: bool,
     ) -> Result<()> {
         let (time, has_parts) =
             (self.time_for(arrival, row, conversation, record)?, stored::parts(record) > 0);
         self.db.messages().add(row, time, conversation, record)?;
+        if arrival.mailbox != self.identity().mailbox() {
+            self.db.display().sort_events(conversation, group_record, row, time)?;
+        }
         if !is_early {
             self.db.mailboxes().pass_time(&arrival.mailbox, time)?;
         }

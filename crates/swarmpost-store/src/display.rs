@@ -67,6 +67,38 @@ impl Display<'_> {
         self.0.run(sql, (other, places, row))
     }
 
+    /// Moves a group's events that came with records up to a post's before it, and those of later records after it.
+    /// A post that names no record has 0, and is only known to follow the first.
+    pub fn sort_events(&self, group: &PublicKey, record: u32, post: Row, time: Time) -> Result<()> {
+        let values = (group.0, record, time.display(post));
+        self.0.run(
+            "UPDATE group_events INDEXED BY group_events_by_display SET display = ?3 - 1
+             WHERE conversation = ?1 AND display >= ?3 AND record <= max(?2, 1)",
+            values,
+        )?;
+        self.0.run(
+            "UPDATE group_events INDEXED BY group_events_by_record SET display = ?3 + 1
+             WHERE conversation = ?1 AND ?2 > 0 AND record > ?2 AND display <= ?3",
+            values,
+        )
+    }
+
+    /// Leaves a group's events where they are for good, since its records' numbers will be used again.
+    pub fn pin_events(&self, group: &PublicKey) -> Result<()> {
+        self.0.run("UPDATE group_events SET record = NULL WHERE conversation = ?", [group.0])
+    }
+
+    /// The message that a group's event follows. An event of version 3 names the one that it `was_after`.
+    pub fn before_event(&self, group: &PublicKey, place: i64, was_after: Option<Row>) -> Result<Option<Row>> {
+        let stored: Option<i64> =
+            self.0.value("SELECT display FROM group_events WHERE place = ?", [place])?;
+        let named = || was_after.map(|row| self.position_in(group, row)).transpose();
+        let display = stored.map_or_else(named, |display| Ok(Some(display)))?;
+        let sql =
+            "SELECT row FROM messages WHERE conversation = ? AND display <= ? ORDER BY display DESC LIMIT 1";
+        Ok(self.0.column(sql, (group.0, display))?.pop())
+    }
+
     /// Notes that an outgoing message has been saved. Those that are saved less than `gap` apart make one run.
     pub fn note_saved(&self, row: Row, now: Time, gap: Duration) -> Result<()> {
         let written = self.time(row)?.unwrap_or(now);

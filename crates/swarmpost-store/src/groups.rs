@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Serialize, de::DeserializeOwned};
 use swarmpost_base::{PublicKey, WallTime};
 
-use crate::{Result, Transaction};
+use crate::{Result, Time, Transaction};
 
 /// Anyone's group can make events, so each keeps only its latest.
 const EVENTS_MAX: u32 = 1000;
@@ -53,9 +53,18 @@ impl Groups<'_> {
         self.0.run("INSERT OR REPLACE INTO group_archives VALUES (?, ?)", (key.0, self.0.seal(archive)))
     }
 
-    /// Adds to what has happened in a group.
-    pub fn add_event(&self, key: &PublicKey, is_new: bool, event: &impl Serialize) -> Result<()> {
-        self.0.run("INSERT INTO group_events VALUES (NULL, ?, ?, ?)", (key.0, is_new, self.0.seal(event)))?;
+    /// Adds to what has happened in a group, after all that its conversation has `now`. See [`crate::Display::sort_events`].
+    pub fn add_event(
+        &self,
+        key: &PublicKey,
+        is_new: bool,
+        record: Option<u32>,
+        now: Time,
+        event: &impl Serialize,
+    ) -> Result<()> {
+        let display = now.display(self.0.messages().next_row()?) - 1;
+        let values = (key.0, is_new, self.0.seal(event), record, display);
+        self.0.run("INSERT INTO group_events VALUES (NULL, ?, ?, ?, ?, ?)", values)?;
         let sql = "DELETE FROM group_events WHERE place IN (
                        SELECT place FROM group_events WHERE conversation = ? ORDER BY place DESC LIMIT -1 OFFSET ?
                    )";

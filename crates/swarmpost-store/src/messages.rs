@@ -99,6 +99,11 @@ impl Messages<'_> {
         Ok(self.0.column("SELECT id FROM messages WHERE row = ?", [row])?.pop().map(MessageId))
     }
 
+    /// A message's conversation, likewise.
+    pub fn conversation(&self, row: Row) -> Result<Option<PublicKey>> {
+        Ok(self.0.column("SELECT conversation FROM messages WHERE row = ?", [row])?.pop().map(PublicKey))
+    }
+
     /// Every row, in order.
     pub fn rows(&self) -> Result<Vec<Row>> {
         self.0.column("SELECT row FROM messages ORDER BY row", [])

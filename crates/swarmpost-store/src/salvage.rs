@@ -98,7 +98,7 @@ impl Transaction<'_> {
         let sql = "SELECT coalesce(max(row), 0) FROM (
                        SELECT row FROM messages UNION ALL SELECT row FROM outbox
                        UNION ALL SELECT row FROM seen UNION ALL SELECT row FROM parts
-                       UNION ALL SELECT last_row FROM reserved UNION ALL SELECT row FROM echoes
+                       UNION ALL SELECT last_row FROM reserved
                    )";
         self.messages().use_rows_after(self.value::<i64>(sql, [])? + lost)?;
         let found: i64 = self.value("SELECT coalesce(max(delivery), 0) FROM messages", [])?;

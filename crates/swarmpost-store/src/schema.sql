@@ -147,13 +147,16 @@ CREATE TABLE sent (
     sum AS (checksum('sent', name, sealed)) STORED
 ) WITHOUT ROWID;
 
--- This device's posts that it has not met in their group's mailbox. They stay here if the message is deleted.
+-- What this device has sent to a mailbox that it reads, and has not met there: posts, and notices for the worker's
+-- other devices. `conversation` is the group's key, or the worker's.
 CREATE TABLE echoes (
-    row INTEGER PRIMARY KEY,
+    place INTEGER PRIMARY KEY,
     conversation BLOB NOT NULL,
+    id BLOB NOT NULL,
     -- 0 not yet saved, 1 saved, 2 taken to have expired.
     stage INTEGER NOT NULL,
-    sum AS (checksum('echoes', row, conversation, stage)) STORED
+    sum AS (checksum('echoes', place, conversation, id, stage)) STORED,
+    UNIQUE (conversation, id)
 );
 
 -- For each label of a message in parts, the ID that it was first given on this device.
@@ -289,8 +292,14 @@ CREATE TABLE group_events (
     -- Not yet handed to a program.
     new INTEGER NOT NULL,
     sealed BLOB NOT NULL,
-    sum AS (checksum('group_events', place, conversation, new, sealed)) STORED
+    -- The number of the group's record that it came with, if any.
+    record INTEGER,
+    -- Where it stands among the conversation's messages. Version 3 kept that in `sealed`.
+    display INTEGER,
+    sum AS (checksum('group_events', place, conversation, new, sealed, record, display)) STORED
 );
+CREATE INDEX group_events_by_record ON group_events (conversation, record, display);
+CREATE INDEX group_events_by_display ON group_events (conversation, display, record);
 CREATE INDEX group_events_by_conversation ON group_events (conversation, place);
 CREATE INDEX group_events_new ON group_events (place) WHERE new;
 

@@ -1,7 +1,7 @@
 //! What the device remembers of the IDs that it has sent under, even after their messages are deleted.
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::PublicKey;
+use swarmpost_base::{MessageId, PublicKey};
 
 use crate::{Result, Row, Transaction};
 
@@ -35,37 +35,39 @@ impl Sent<'_> {
         self.0.run(sql, (name, self.0.seal(meaning)))
     }
 
-    /// Notes a new post, which the device will meet in its group's mailbox.
-    pub fn expect_echo(&self, row: Row, group: &PublicKey) -> Result<()> {
-        self.0.run("INSERT INTO echoes VALUES (?, ?, 0)", (row, group.0))
+    /// Notes a new item, which the device will meet in the mailbox that it reads for a conversation.
+    pub fn expect_echo(&self, conversation: &PublicKey, id: MessageId) -> Result<()> {
+        self.0.run("INSERT OR IGNORE INTO echoes VALUES (NULL, ?, ?, 0)", (conversation.0, id.0))
     }
 
-    /// Notes that a message has been saved, in case it is such a post.
-    pub fn saved(&self, row: Row) -> Result<()> {
-        self.0.run("UPDATE echoes SET stage = 1 WHERE row = ? AND stage = 0", [row])
+    /// Notes that an item has been saved, in case it is such a one.
+    pub fn saved(&self, conversation: &PublicKey, id: MessageId) -> Result<()> {
+        let sql = "UPDATE echoes SET stage = 1 WHERE conversation = ? AND id = ? AND stage = 0";
+        self.0.run(sql, (conversation.0, id.0))
     }
 
-    /// Notes that a post has been met.
-    pub fn echoed(&self, row: Row) -> Result<()> {
+    /// Notes that an item has been met. A post has a `row`, even if it is deleted.
+    pub fn echoed(&self, conversation: &PublicKey, id: MessageId, row: Option<Row>) -> Result<()> {
         self.0.run("DELETE FROM unechoed WHERE row = ?", [row])?;
-        self.0.run("DELETE FROM echoes WHERE row = ?", [row])
+        self.0.run("DELETE FROM echoes WHERE conversation = ? AND id = ?", (conversation.0, id.0))
     }
 
-    /// Takes a group's oldest posts that have not been met to be among `count` that have expired, unless they turn up.
-    pub fn presume_expired(&self, group: &PublicKey, count: u64) -> Result<()> {
-        let sql = "UPDATE echoes SET stage = 2
-                   WHERE row IN (SELECT row FROM echoes WHERE conversation = ? AND stage = 1 ORDER BY row LIMIT ?)";
-        self.0.run(sql, (group.0, i64::try_from(count).unwrap_or(i64::MAX)))
+    /// Takes the oldest that have not been met to be among `count` items that have expired, unless they turn up.
+    pub fn presume_expired(&self, conversation: &PublicKey, count: u64) -> Result<()> {
+        let sql = "UPDATE echoes SET stage = 2 WHERE place IN (
+                       SELECT place FROM echoes WHERE conversation = ? AND stage = 1 ORDER BY place LIMIT ?
+                   )";
+        self.0.run(sql, (conversation.0, i64::try_from(count).unwrap_or(i64::MAX)))
     }
 
-    /// Stops waiting for a group's saved posts, since its swarm may have lost them.
-    pub fn give_up_echoes(&self, group: &PublicKey) -> Result<()> {
-        self.0.run("DELETE FROM echoes WHERE conversation = ? AND stage = 1", [group.0])
+    /// Stops waiting for those that were saved, since the swarm may have lost them.
+    pub fn give_up_echoes(&self, conversation: &PublicKey) -> Result<()> {
+        self.0.run("DELETE FROM echoes WHERE conversation = ? AND stage = 1", [conversation.0])
     }
 
-    /// How many of the items that expired unread in a group's mailbox were this device's own posts.
-    pub fn expired_count(&self, group: &PublicKey) -> Result<u64> {
+    /// How many of the items that expired unread were this device's own.
+    pub fn expired_count(&self, conversation: &PublicKey) -> Result<u64> {
         let sql = "SELECT count(*) FROM echoes WHERE conversation = ? AND stage = 2";
-        Ok(self.0.value::<i64>(sql, [group.0])? as u64)
+        Ok(self.0.value::<i64>(sql, [conversation.0])? as u64)
     }
 }

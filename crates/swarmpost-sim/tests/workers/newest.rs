@@ -175,6 +175,36 @@ fn rough_homecoming(seed: u64) {
     }
 }
 
+/// A short backlog can join up with the pages ahead before the swarm says that the last of those is lost.
+#[test]
+fn a_fetch_succeeds_though_the_swarm_lost_the_end_of_what_was_shown() {
+    for seed in 90..98 {
+        let mut world = world(seed, 8, 5);
+        let (alice, bob) = (worker_on(&mut world, Profile::GEO), writer(&mut world));
+        world.set_online(alice, false);
+        let to = world.address(alice);
+        let write = |world: &mut World, count| {
+            let sent = Vec::from_iter((0..count).map(|_| world.queue(bob, to, Message::text("short"))));
+            await_outbox(world, bob, MINUTE);
+            sent
+        };
+        let mut sent = write(&mut world, 101);
+        let backups = world.back_up_swarms();
+        sent.extend(write(&mut world, 2));
+        world.set_online(alice, true);
+        wait(&mut world, "the newest", MINUTE, |world| shown(world, alice).contains(&sent[102]));
+        world.set_online(alice, false);
+        // The ledger knows of no restore, so it would take the numbers that are used again for a fault.
+        world.allow_groups();
+        world.restore_swarms(&backups);
+        sent.extend(write(&mut world, 2));
+        world.set_online(alice, true);
+        world.with_engine(alice, |engine, now| engine.fetch(now.moment));
+        wait(&mut world, "the end", MINUTE, |world| world.engine(alice).is_fetched().unwrap());
+        assert_eq!((delivered(&world, alice), world.look(alice, |tx| tx.summary()).losses), (sent, 1));
+    }
+}
+
 #[test]
 fn what_was_shown_from_a_history_that_a_restore_undid_is_delivered_between_what_survived_and_what_is_new() {
     for seed in 80..84 {

@@ -55,3 +55,39 @@ fn blind_posters(tx: &Transaction) -> Result<()> {
     }
     tx.erase_after_commit()
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use swarmpost_base::Random;
+
+    use super::*;
+    use crate::migrations::MIGRATIONS;
+    use crate::{Database, Row, Vault};
+
+    #[test]
+    fn a_catch_up_that_was_cut_short_keeps_its_pages_and_the_rows_and_places_set_aside() {
+        let (connection, mailbox) = (rusqlite::Connection::open_in_memory().unwrap(), mailbox_id([1; 32]));
+        let database =
+            Database::new(connection, Vault::new(&[0; 32]), &mut Random::seed_from_u64(1)).unwrap();
+        let tx = database.write().unwrap();
+        MIGRATIONS[1].to.create(tx.sql()).unwrap();
+        // Item 19 has been shown in row 9, between two messages of the worker's.
+        let values = (mailbox.as_bytes(), tx.seal("page"));
+        tx.run("INSERT INTO pages_ahead VALUES (?, 20, 9, 10, ?)", values.clone()).unwrap();
+        tx.run("INSERT INTO early VALUES (9, ?, ?)", values.clone()).unwrap();
+        for row in [1, 9, 11] {
+            let sql = "INSERT INTO messages VALUES (?3, ?1, ?3 != 9, x'', 0, NULL, ?3 * 65536, 0, 0, ?2, 0)";
+            tx.run(sql, (values.0, &values.1, row)).unwrap();
+        }
+        tx.migrate().and_then(|()| tx.check_integrity()).unwrap();
+
+        assert_eq!(tx.ahead().last::<String>(&mailbox).unwrap().as_deref(), Some("page"));
+        assert_eq!(tx.ahead().row_for(&mailbox, 18).unwrap(), Some(Row(8)));
+        let [_, latest] = tx.ahead().times_around(&mailbox, Row(8)).unwrap();
+        let shown: Vec<i64> = tx.column("SELECT display FROM messages ORDER BY row", []).unwrap();
+        let now = tx.display().now(Default::default()).unwrap();
+        let order = [shown[0], latest.unwrap().display(Row(8)), shown[1], shown[2], now.display(Row(12))];
+        assert!(order.is_sorted_by(|one, next| one < next), "{order:?}");
+    }
+}

@@ -2,11 +2,13 @@
 
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::{os::unix::fs::OpenOptionsExt, path::Path, path::PathBuf, sync::Arc, time::Duration};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::{path::Path, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
-use serde::Serialize;
-use swarmpost_client::{Client, Downloads, Entry, Error, Home, State, social::Line};
+use serde::{Deserialize, Serialize};
+use swarmpost_base::{MessageId, codec};
+use swarmpost_client::{Client, Downloads, Entry, Error, Home, Row, State, Tx, social::Line};
 use tokio::{sync::watch, task::JoinSet, time::Instant};
 
 use super::{files, session::Session, words};
@@ -16,6 +18,8 @@ use crate::output::{self, Output};
 const BATCH_MESSAGES: u32 = 256;
 const BATCH_TEXT_BYTES: usize = 32 * 1024;
 const LOCK_FILE: &str = "printing.lock";
+/// Enough for a batch of [`Mark`]s.
+const LOCK_FILE_BYTES: usize = 32 * BATCH_MESSAGES as usize;
 const LOCK_RETRY: Duration = Duration::from_millis(20);
 /// After a signal, how long the batch under way has to be printed and marked.
 const LAST_BATCH_WAIT: Duration = Duration::from_secs(2);
@@ -36,8 +40,9 @@ impl Printer {
         downloads: Option<PathBuf>,
         turn_wait: Duration,
     ) -> anyhow::Result<Self> {
+        let mut options = File::options();
         let lock =
-            File::options().append(true).create(true).mode(0o600).open(session.folder.join(LOCK_FILE))?;
+            options.read(true).write(true).create(true).mode(0o600).open(session.folder.join(LOCK_FILE))?;
         let (client, home) = (client.clone(), session.folder.clone());
         let writer = Arc::new(Writer { client, output: session.output, home, downloads, lock });
         Ok(Self { writer, turn_wait, under_way: JoinSet::new(), printed: 0 })
@@ -109,6 +114,7 @@ struct Writer {
     /// The folder that was asked for.
     downloads: Option<PathBuf>,
     /// Keeps two `fetch`es from printing the same batch, without holding up the store while a pipe is full.
+    /// It also keeps the marks that a full disk has kept out of the store, in room that it took beforehand.
     lock: File,
 }
 
@@ -119,9 +125,50 @@ struct Printed {
     path: Option<String>,
 }
 
+/// That a message was printed, and in what state.
+#[derive(Serialize, Deserialize)]
+struct Mark {
+    row: Row,
+    id: MessageId,
+    is_whole: bool,
+    is_lost: bool,
+}
+
+impl Mark {
+    fn of(entry: &Entry) -> Self {
+        let (is_whole, is_lost) = (entry.state == State::Delivered, entry.state == State::Lost);
+        Self { row: entry.row, id: entry.id, is_whole, is_lost }
+    }
+
+    fn store(&self, tx: &Tx) -> Result<(), Error> {
+        match self.is_whole {
+            true => tx.mark_shown(self.row).map(drop),
+            false => Ok(tx.tables().messages().note(self.row, self.is_lost)?),
+        }
+    }
+}
+
 impl Writer {
+    /// Stores the marks that an earlier batch could not, and makes sure of room for the next.
+    fn store_kept_marks(&self) -> anyhow::Result<()> {
+        let mut kept = vec![0; LOCK_FILE_BYTES];
+        if self.lock.read_exact_at(&mut kept, 0).is_ok() {
+            let marks: Vec<Mark> = codec::decode_prefix(&kept).map(|(marks, _)| marks).unwrap_or_default();
+            if marks.is_empty() {
+                return Ok(());
+            }
+            self.client.write(|tx| {
+                // The store may have been replaced since.
+                let is_there = |mark: &&Mark| tx.entry(mark.row).is_ok_and(|entry| entry.id == mark.id);
+                marks.iter().filter(is_there).try_for_each(|mark| mark.store(tx))
+            })?;
+        }
+        self.lock.write_all_at(&[0; LOCK_FILE_BYTES], 0).context("cannot write in the home")
+    }
+
     /// Returns how many were printed.
     fn print_batch(&self) -> anyhow::Result<usize> {
+        self.store_kept_marks()?;
         let mut entries = self.client.read(|tx| {
             Ok::<_, Error>([tx.new_messages(BATCH_MESSAGES)?, tx.unnoted_files(BATCH_MESSAGES)?].concat())
         })?;
@@ -138,12 +185,11 @@ impl Writer {
             return Ok(0);
         }
         output::print_line(&lines.join("\n"))?;
-        self.client.write(|tx| {
-            entries[..lines.len()].iter().try_for_each(|entry| match entry.state {
-                State::Delivered => tx.mark_shown(entry.row).map(drop),
-                _ => tx.note_file(entry),
-            })
-        })?;
+        let marks = Vec::from_iter(entries[..lines.len()].iter().map(Mark::of));
+        if let Err(error) = self.client.write(|tx| marks.iter().try_for_each(|mark| mark.store(tx))) {
+            self.lock.write_all_at(&codec::encode(&marks), 0).and_then(|()| self.lock.sync_data()).ok();
+            return Err(error.into());
+        }
         Ok(lines.len())
     }
 

@@ -14,5 +14,6 @@ mod oversized;
 mod people;
 mod pictures;
 mod printing;
+mod remembering;
 mod routes;
 mod upgrade;

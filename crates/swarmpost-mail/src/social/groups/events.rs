@@ -52,6 +52,7 @@ struct Logged {
     people: Vec<Address>,
     others: u32,
     reason: Option<String>,
+    /// Only in events that release 0.2.0 stored.
     after: Option<Row>,
     at: WallTime,
 }
@@ -75,9 +76,9 @@ pub struct GroupEvent {
     pub others: u32,
     /// All that in a sentence. It holds names: escape it before showing it.
     pub text: String,
-    /// The conversation's last message when this device heard of it.
+    /// The message that it follows in [`Tx::history`], unless it is before all.
     pub after_row: Option<Row>,
-    /// When that was, by the device's clock.
+    /// When this device heard of it, by the device's clock.
     pub at: WallTime,
 }
 
@@ -144,7 +145,7 @@ impl Tx<'_> {
             people: people.iter().map(|person| self.address_text(person)).collect::<Result<_>>()?,
             others,
             text,
-            after_row: after,
+            after_row: self.db.display().before_event(&key, number, after)?,
             at,
         })
     }
@@ -152,7 +153,10 @@ impl Tx<'_> {
 
 impl Groups<'_> {
     pub(super) fn log(self, key: &PublicKey, kind: GroupEventKind, reason: Option<String>) -> Result<()> {
-        self.add_event(key, Logged { reason, ..self.event(key, kind)? })
+        if kind == GroupEventKind::Undone {
+            self.0.db.display().pin_events(key)?;
+        }
+        self.add_event(key, None, Logged { reason, ..self.event(kind) })
     }
 
     pub(super) fn log_step(self, key: &PublicKey, step: Step) -> Result<()> {
@@ -167,19 +171,20 @@ impl Groups<'_> {
                 EventKind::Renamed => GroupEventKind::Renamed,
                 EventKind::Closed => GroupEventKind::Closed,
             };
-            self.add_event(key, Logged { by: Some(step.by), people, others, ..self.event(key, kind)? })?;
+            let logged = Logged { by: Some(step.by), people, others, ..self.event(kind) };
+            self.add_event(key, Some(step.number), logged)?;
         }
         Ok(())
     }
 
-    fn event(self, key: &PublicKey, kind: GroupEventKind) -> Result<Logged> {
-        let after = self.0.value("SELECT max(row) FROM messages WHERE conversation = ?", [key.0])?;
-        Ok(Logged { kind, by: None, people: Vec::new(), others: 0, reason: None, after, at: self.0.wall() })
+    fn event(self, kind: GroupEventKind) -> Logged {
+        Logged { kind, by: None, people: Vec::new(), others: 0, reason: None, after: None, at: self.0.wall() }
     }
 
-    fn add_event(self, key: &PublicKey, logged: Logged) -> Result<()> {
+    fn add_event(self, key: &PublicKey, record: Option<u32>, logged: Logged) -> Result<()> {
         // What the worker did themselves is no news to them.
         let is_new = logged.by != Some(self.0.identity().address()) || logged.kind == GroupEventKind::Left;
-        Ok(self.0.db.groups().add_event(key, is_new, &logged)?)
+        let now = self.0.db.display().now(self.0.wall())?;
+        Ok(self.0.db.groups().add_event(key, is_new, record, now, &logged)?)
     }
 }

@@ -72,7 +72,11 @@ impl Groups<'_> {
     }
 
     pub(super) fn notify(self, key: &PublicKey, to: Address, notice: Notice) -> Result<()> {
-        self.add_notice(key, &Outgoing::Notice(to, self.0.random_id(), notice.into()))
+        let id = self.0.random_id();
+        if to == self.0.identity().address() {
+            self.0.db.sent().expect_echo(&to.0, id)?;
+        }
+        self.add_notice(key, &Outgoing::Notice(to, id, notice.into()))
     }
 
     /// Answers a group's invitations, once the device has tried them and the worker's list has what came of that.
@@ -126,7 +130,11 @@ impl Groups<'_> {
 
     pub(super) fn notice_answered(self, place: i64, is_saved: bool) -> Result<()> {
         let groups = self.0.db.groups();
-        Ok(match groups.notice::<Outgoing>(place)? {
+        let notice = groups.notice::<Outgoing>(place)?;
+        if is_saved && let Some((_, Outgoing::Notice(to, id, _))) = &notice {
+            self.0.db.sent().saved(&to.0, *id)?;
+        }
+        Ok(match notice {
             Some(_) if !is_saved => groups.refuse_notice(place),
             Some((_, outgoing)) if outgoing.invitation().is_some() => {
                 groups.notice_sent(place, self.0.wall())

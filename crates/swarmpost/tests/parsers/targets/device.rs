@@ -132,8 +132,12 @@ impl Target for GroupNotices {
         let hear_all = |tx: &swarmpost_client::Tx| {
             for (number, (epoch, data)) in (0u128..).zip(notices) {
                 let mailbox = epoch.map_or(READER.mailbox(), |epoch| group_keys(epoch.into()).mailbox());
-                let opened =
-                    Opened { from: SENDER.address(), stamp: Stamp::default(), content: Content::Group(data) };
+                let opened = Opened {
+                    from: SENDER.address(),
+                    stamp: Stamp::default(),
+                    record: 0,
+                    content: Content::Group(data),
+                };
                 social::testing::hear(tx, &mailbox, MessageId(number.to_le_bytes()), &opened)?;
             }
             tx.conversations()?;
