@@ -1,4 +1,4 @@
-//! Fetches attachments, oldest first, on bulk streams that yield to text.
+//! Fetches attachments, oldest first, on streams that yield to all others.
 //!
 //! Several requests are open at once, and the guard serves them in turn, so the link stays full while one of them is
 //! lost, answered slowly or replaced. Asking ahead costs nothing on the link, since only what is sent can be wasted.
@@ -9,12 +9,13 @@ use std::time::Duration;
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, PART_BYTES_MAX};
 use swarmpost_base::{MailboxId, MessageId, Moment};
 use swarmpost_mail::{Result, Row, Tx};
+use swarmpost_wire::link::Priority;
 use swarmpost_wire::mail::{Op, PartRange, Refusal, Reply, Request};
 
 use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
-use crate::requests::{Class, News, Owner, Report};
+use crate::requests::{News, Owner, Report};
 use crate::retry::{Failure, Retry};
 
 /// Another mailbox's retries do not count, or one dead swarm would hold up the files from all the others.
@@ -71,11 +72,6 @@ impl Downloads {
 
     pub(crate) fn timers(&self) -> impl Iterator<Item = Moment> {
         self.jobs.values().filter_map(|job| job.exchange.due_at())
-    }
-
-    /// Has the open requests made again. The guard serves older streams first, so they then yield to those made since.
-    pub(crate) fn give_way(&mut self, network: &mut Network) {
-        self.jobs.values_mut().for_each(|job| job.exchange.close(network));
     }
 
     pub(crate) fn advance(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<()> {
@@ -225,8 +221,7 @@ impl Job {
             owner: Owner::Downloads(id),
             request: Request { mailbox: self.mailbox, op: Op::Parts(ranges) },
             key: key.as_ref(),
-            class: Class::Bulk,
-            bulk: true,
+            priority: Priority::Part,
             aim: Aim::Any,
             spare: true,
         };

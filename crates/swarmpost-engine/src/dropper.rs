@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use swarmpost_base::{MailboxId, Moment};
 use swarmpost_mail::{DropPoint, Error, Result, Tx};
+use swarmpost_wire::link::Priority;
 use swarmpost_wire::mail::{Fetch, Op, Refusal, Reply, Request};
 
 use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
-use crate::requests::{Class, Owner, Report};
+use crate::requests::{Owner, Report};
 use crate::retry::{Failure, is_final};
 
 /// How often a device that stays connected asks after held files whose time is up.
@@ -72,16 +73,15 @@ impl Dropper {
         let mailbox = tx.identity().mailbox();
         let gone = if let Stage::Dropping { gone, .. } = self.stage { gone } else { None };
         let point = tx.incoming().drop_point(&mailbox, gone.unwrap_or(0))?;
-        let (op, class) = if gone.is_none() && point.through < point.cursor.number {
+        let (op, priority) = if gone.is_none() && point.through < point.cursor.number {
             self.stage = Stage::Looking;
-            (Op::Fetch(what_is_gone()), Class::Mail)
+            (Op::Fetch(what_is_gone()), Priority::Newest)
         } else {
             self.stage = Stage::Dropping { gone, point: Some(point) };
-            (Op::Drop { through: point.through, cursor: point.cursor }, Class::Write)
+            (Op::Drop { through: point.through, cursor: point.cursor }, Priority::Text)
         };
         let (request, key) = (Request { mailbox, op }, Some(tx.identity().signing_key()));
-        let ask =
-            Ask { owner: Owner::Dropper, request, key, class, bulk: false, aim: Aim::Leader, spare: true };
+        let ask = Ask { owner: Owner::Dropper, request, key, priority, aim: Aim::Leader, spare: true };
         self.exchange.ask(network, now, ask);
         Ok(())
     }
@@ -157,8 +157,7 @@ impl Lookout {
             let request =
                 Request { mailbox, op: Op::Fetch(Fetch { record: stored.record, ..what_is_gone() }) };
             let (owner, key) = (Owner::Reader(mailbox), Some(&stored.key));
-            let ask =
-                Ask { owner, request, key, class: Class::Mail, bulk: false, aim: Aim::Any, spare: false };
+            let ask = Ask { owner, request, key, priority: Priority::Part, aim: Aim::Any, spare: false };
             self.exchanges.entry(mailbox).or_default().ask(network, now, ask);
         }
         Ok(())

@@ -6,13 +6,14 @@ use std::time::Duration;
 use swarmpost_base::Moment;
 use swarmpost_mail::social::{Answered, Task, TaskName, Urgency};
 use swarmpost_mail::{Result, Tx};
+use swarmpost_wire::link::Priority;
 use swarmpost_wire::mail::{Op, Reply};
 use swarmpost_wire::record::RecordPage;
 
 use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
-use crate::requests::{Class, Owner, Report};
+use crate::requests::{Owner, Report};
 use crate::retry::{Failure, Retry};
 
 /// Few enough that a person's mail never finds much ahead of it on the link.
@@ -242,7 +243,7 @@ impl Job {
             network.hurry();
         }
         // A large group's tree goes behind a person's mail, as files do.
-        let bulk = match &request.op {
+        let is_large = match &request.op {
             Op::PutRecord(put) => put.piece > 0 || !put.last,
             Op::GetRecord(known) => {
                 known.id.number == 0
@@ -255,12 +256,7 @@ impl Job {
             owner: Owner::Keeper(name),
             request: request.clone(),
             key: key.as_ref(),
-            class: match is_read {
-                true if bulk => Class::Bulk,
-                true => Class::Mail,
-                false => Class::Write,
-            },
-            bulk,
+            priority: if is_large { Priority::Part } else { Priority::Group },
             aim: if is_read { Aim::Any } else { Aim::Leader },
             spare: !is_notice(&name),
         };

@@ -480,8 +480,8 @@ impl Work {
         }
         // In this order, so that the small requests that start a download are ahead of any upload.
         let may_fetch = room_needed.is_none();
-        if may_fetch && reader.advance(tx, network, now, *transfers)? {
-            downloads.give_way(network);
+        if may_fetch {
+            reader.advance(tx, network, now, *transfers)?;
         }
         dropper.advance(tx, network, now)?;
         if *transfers {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use swarmpost_base::limits::PART_BYTES_MAX;
 use swarmpost_base::{MailboxId, Moment, NodeId, Random, SigningKey, codec};
 use swarmpost_map::{Duty, WorkerMap};
-use swarmpost_wire::link::{Down, LinkId, Notice, Obstacle, StreamId, TWICE_BYTES_MAX, duty_of};
+use swarmpost_wire::link::{Down, LinkId, Notice, Obstacle, Priority, StreamId, TWICE_BYTES_MAX, duty_of};
 use swarmpost_wire::mail::{self, Refusal};
 
 use crate::budget::{Budget, REQUEST_BYTES};
@@ -14,7 +14,7 @@ use crate::discretion::Discretion;
 use crate::link::Owed;
 use crate::map_cache::MapCache;
 use crate::paths::{Aim, Paths, Trip};
-use crate::requests::{Answered, Class, Owner, Report, Request, Requests};
+use crate::requests::{Answered, Owner, Report, Request, Requests};
 use crate::retry::{Failure, Relief, Retries, Retry};
 use crate::slots::{GuardSlots, place};
 use crate::timing::REST;
@@ -35,9 +35,7 @@ pub(crate) struct Ask<'a> {
     pub request: mail::Request,
     /// The mailbox's key, for what only its owner may do.
     pub key: Option<&'a SigningKey>,
-    pub class: Class,
-    /// Whether it yields the link to other streams.
-    pub bulk: bool,
+    pub priority: Priority,
     pub aim: Aim,
     /// Whether to give the guard a second route.
     pub spare: bool,
@@ -296,9 +294,12 @@ impl Network {
         if self.takes_uploads() { self.batch_bytes } else { BATCH_BYTES_MIN }
     }
 
-    /// How many bulk uploads have yet to reach the guard.
+    /// How many uploads of parts have yet to reach the guard.
     pub(crate) fn unsent_uploads(&self) -> usize {
-        self.requests[place(Duty::Send)].unsent_requests().filter(|request| request.bulk).count()
+        self.requests[place(Duty::Send)]
+            .unsent_requests()
+            .filter(|request| request.priority == Priority::Part)
+            .count()
     }
 
     /// Sends an onion, by the link for its kind. If it must wait its turn, or has no path, this sets when it is next due and
@@ -329,7 +330,7 @@ impl Network {
         };
         let paths = self.paths.choose(now, &trip, retry, &mut self.random);
         let Ok((mut onion, reader)) =
-            swarmpost_onion::seal(&ask.request, ask.key, &paths, ask.bulk, &mut self.random)
+            swarmpost_onion::seal(&ask.request, ask.key, &paths, false, &mut self.random)
         else {
             self.retries.fail(now, retry, &Failure::Busy(REST / 2), &mut self.random);
             return None;
@@ -337,21 +338,22 @@ impl Network {
         if duty == Duty::Read {
             self.discretion.note_read(now, mailbox, paths[0].member.node, &mut self.random);
         }
-        let requests = &mut self.requests[place(duty)];
+        let (requests, is_read) = (&mut self.requests[place(duty)], ask.request.op.is_read());
+        onion.priority = ask.priority;
         // A copy of a routine poll would double its cost, and one behind other requests would hold them up.
-        let is_awaited = ask.class == Class::Write || !link.has_answered;
+        let is_awaited = !is_read || !link.has_answered;
         let is_alone = requests.unsent_requests().next().is_none();
         onion.twice =
             is_awaited && is_alone && onion.payload.len() <= TWICE_BYTES_MAX && self.memory.copies_pay();
         let request = Request {
             owner: ask.owner,
             mailbox: *mailbox,
-            class: ask.class,
-            bulk: ask.bulk,
+            is_read,
+            priority: ask.priority,
             bytes: onion.payload.len(),
             routes: paths.iter().map(|path| [path.middle.node, path.member.node]).collect(),
             reader,
-            wait: requests.wait(ask.class, onion.payload.len(), retry.silences()),
+            wait: requests.wait(is_read, onion.payload.len(), retry.silences()),
             started: now,
         };
         self.streams_made += 1;

@@ -1,10 +1,10 @@
 //! Follows the main lane of each mailbox: says which are read, and when. [`Reading`] reads one.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use rand::RngExt;
 use swarmpost_base::{MailboxId, Moment};
+use swarmpost_mail::social::GROUPS_MAX;
 use swarmpost_mail::{Error, Result, Tx};
 
 use crate::Receive;
@@ -14,10 +14,10 @@ use crate::network::Network;
 use crate::reading::Reading;
 use crate::requests::Report;
 use crate::retry::Retry;
+use crate::timing::TRY_GAP_MAX;
 
-/// Mailboxes past this many are polled even with push, which leaves streams on the link for everything else.
-const SUBSCRIPTIONS_MAX: usize = 48;
-const OVERFLOW_POLL_INTERVAL: Duration = Duration::from_secs(60);
+/// Every group that a worker may be in has a subscription. Only a program can read more mailboxes, and those are polled.
+const SUBSCRIPTIONS_MAX: usize = GROUPS_MAX + 6;
 /// How many of the worker's own messages go before the backlog. More delay the newest screen; fewer leave the link idle
 /// while the backlog is asked for.
 const NEWEST_OWN: u32 = 100;
@@ -107,29 +107,23 @@ impl Reader {
 
     fn mode(&self, place: usize, reading: &Reading) -> Receive {
         let overflows = place >= SUBSCRIPTIONS_MAX && reading.shared;
-        if self.receive == Receive::Push && overflows {
-            Receive::Poll(OVERFLOW_POLL_INTERVAL)
-        } else {
-            self.receive
-        }
+        if self.receive == Receive::Push && overflows { Receive::Poll(TRY_GAP_MAX) } else { self.receive }
     }
 
-    /// Makes the requests that are due. Returns whether one is for a backlog, which parts must let pass.
-    ///
-    /// Of the processes on one home, only one `may_read_ahead`.
+    /// Makes the requests that are due. Of the processes on one home, only one `may_read_ahead`.
     pub(crate) fn advance(
         &mut self,
         tx: &Tx,
         network: &mut Network,
         now: Moment,
         may_read_ahead: bool,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         if std::mem::take(&mut self.stale) {
             self.reload(tx, network, now)?;
         }
         // What has just been heard may end a reading, and the next run then knows.
         if network.link().is_none() || tx.incoming().has_changed() {
-            return Ok(false);
+            return Ok(());
         }
         let modes: Vec<_> =
             self.readings.values().enumerate().map(|(place, reading)| self.mode(place, reading)).collect();
@@ -148,14 +142,12 @@ impl Reader {
                 reading.ask(tx, network, now, *mode == Receive::Push, newest)?;
             }
         }
-        let mut has_asked = false;
         for (reading, _) in readings {
             if reading.backlog_due_at().is_some_and(|at| at <= now) {
-                has_asked |= reading.ask_for_backlog(tx, network, now)?;
+                reading.ask_for_backlog(tx, network, now)?;
             }
         }
-        self.lookout.advance(tx, network, now, self.receive != Receive::Manual)?;
-        Ok(has_asked)
+        self.lookout.advance(tx, network, now, self.receive != Receive::Manual)
     }
 
     fn reload(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<()> {

@@ -1,14 +1,14 @@
 //! Reads one mailbox, on two streams.
 //!
 //! The front stream brings the newest mail, and with push all that comes after it. If it starts past the cursor, its
-//! pages are kept ahead, and a bulk stream brings the backlog before them. So the guard sends every mailbox's newest
+//! pages are kept ahead, and a stream of lower priority brings the backlog before them. So the guard sends every mailbox's newest
 //! mail, and live mail, before any backlog.
 
 use std::time::Duration;
 
 use swarmpost_base::{MailboxId, Moment};
 use swarmpost_mail::{Digests, Event, Followed, PageSeen, Result, Source, Tx};
-use swarmpost_wire::link::LinkId;
+use swarmpost_wire::link::{LinkId, Priority};
 use swarmpost_wire::mail::{Cursor, Fetch, Op, Page, Refusal, Reply, Request, Span};
 use swarmpost_wire::record::RecordPage;
 
@@ -16,7 +16,7 @@ use crate::Receive;
 use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
-use crate::requests::{Class, Owner, Report};
+use crate::requests::{Owner, Report};
 use crate::retry::{Failure, Retry, is_final};
 
 /// Each hop watches the next, but a subscription is still opened again after this much silence, in case one has only dropped it.
@@ -186,13 +186,12 @@ impl Reading {
         Ok(())
     }
 
-    /// Returns whether a request was made.
-    pub(crate) fn ask_for_backlog(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<bool> {
+    pub(crate) fn ask_for_backlog(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<()> {
         let Some((stored, ahead)) =
             tx.incoming().mailbox(&self.mailbox)?.zip(tx.incoming().ahead(&self.mailbox)?)
         else {
             self.end_backlog(now);
-            return Ok(false);
+            return Ok(());
         };
         let fetch = Fetch {
             cursor: stored.cursor,
@@ -201,7 +200,7 @@ impl Reading {
             ..Fetch::default()
         };
         self.backlog.ask(network, now, &stored, fetch, true);
-        Ok(self.backlog.open.is_some())
+        Ok(())
     }
 
     /// The end that the front stream reached is old by now, so it is sought again.
@@ -298,13 +297,16 @@ fn next_poll(last: Moment, interval: Duration, phase: f64) -> Moment {
 
 impl Stream {
     fn ask(&mut self, network: &mut Network, now: Moment, stored: &Followed, fetch: Fetch, spare: bool) {
-        let (mailbox, bulk) = (stored.mailbox, matches!(fetch.span, Span::Before(_)));
+        let (mailbox, is_backlog) = (stored.mailbox, matches!(fetch.span, Span::Before(_)));
         let ask = Ask {
             owner: Owner::Reader(mailbox),
             request: Request { mailbox, op: Op::Fetch(fetch) },
             key: Some(&stored.key),
-            class: if bulk { Class::Bulk } else { Class::Mail },
-            bulk,
+            priority: match (is_backlog, stored.shared) {
+                (true, _) => Priority::Backlog,
+                (false, true) => Priority::Group,
+                (false, false) => Priority::Newest,
+            },
             aim: if stored.shared { Aim::Any } else { Aim::Leader },
             spare,
         };

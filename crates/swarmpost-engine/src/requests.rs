@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use swarmpost_base::{MailboxId, MessageId, Moment, NodeId};
 use swarmpost_onion::{MiddleFailure, ReadError, ReplyReader};
-use swarmpost_wire::link::{Breakage, Down, StreamId};
+use swarmpost_wire::link::{Breakage, Down, Priority, StreamId};
 use swarmpost_wire::mail::Reply;
 use swarmpost_wire::peer::QUEUE_WAIT_MAX;
 
@@ -45,17 +45,6 @@ pub(crate) enum Owner {
     Keeper(swarmpost_mail::social::TaskName),
 }
 
-/// What a request's answer is like, in the order in which the guard serves answers.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Class {
-    /// One small answer, to a request that may be large.
-    Write,
-    /// Pages.
-    Mail,
-    /// Parts.
-    Bulk,
-}
-
 /// News of one request.
 pub(crate) struct Report {
     pub stream: StreamId,
@@ -82,8 +71,9 @@ pub(crate) enum News {
 pub(crate) struct Request {
     pub owner: Owner,
     pub mailbox: MailboxId,
-    pub class: Class,
-    pub bulk: bool,
+    /// Otherwise it is a write: one small answer, to a request that may be large.
+    pub is_read: bool,
+    pub priority: Priority,
     pub bytes: usize,
     pub routes: Vec<[NodeId; 2]>,
     pub reader: ReplyReader,
@@ -141,18 +131,18 @@ pub(crate) struct Answered {
 pub(crate) struct Requests {
     flights: BTreeMap<StreamId, Flight>,
     pub reports: VecDeque<(Owner, Report)>,
-    /// For reads, and for writes, which also wait for replication.
+    /// For writes, which also wait for replication, and for reads.
     timers: [AnswerTimer; 2],
 }
 
 impl Requests {
     /// How long to wait for a first answer.
-    pub(crate) fn wait(&self, class: Class, bytes: usize, silences: u32) -> Duration {
-        let timer = &self.timers[usize::from(class == Class::Write)];
-        match class {
+    pub(crate) fn wait(&self, is_read: bool, bytes: usize, silences: u32) -> Duration {
+        let timer = &self.timers[usize::from(is_read)];
+        match is_read {
             // A late write stays open beside its retry, so one early retry costs only its bytes.
-            Class::Write => timer.wait(silences.saturating_sub(1)) * if bytes > SMALL_BYTES { 2 } else { 1 },
-            Class::Mail | Class::Bulk => timer.wait(silences).max(READ_WAIT_MIN * (1 << silences.min(3))),
+            false => timer.wait(silences.saturating_sub(1)) * if bytes > SMALL_BYTES { 2 } else { 1 },
+            true => timer.wait(silences).max(READ_WAIT_MIN * (1 << silences.min(3))),
         }
     }
 
@@ -163,8 +153,7 @@ impl Requests {
             && !link.tcp
             && now > link.busy_at + link.rtt
             && self.unsent_requests().next().is_none();
-        let is_lone =
-            is_idle && is_first_try && request.class == Class::Write && request.bytes <= PACKET_PAYLOAD_BYTES;
+        let is_lone = is_idle && is_first_try && !request.is_read && request.bytes <= PACKET_PAYLOAD_BYTES;
         let (stage, clock) = if is_lone { (Stage::Asked, now + link.rtt) } else { (Stage::Unsent, now) };
         let awaits_receipt = is_lone && request.routes.len() > 1;
         self.flights.insert(
@@ -264,8 +253,7 @@ impl Requests {
                 flight.spares += 1;
                 // The guard, which has seen far more requests, waited longer than the worker did.
                 if flight.stage == Stage::Late && flight.request.bytes <= SMALL_BYTES {
-                    self.timers[usize::from(flight.request.class == Class::Write)]
-                        .observe(now - flight.clock);
+                    self.timers[usize::from(flight.request.is_read)].observe(now - flight.clock);
                 }
                 if matches!(flight.stage, Stage::Unsent | Stage::Asked) {
                     (flight.stage, flight.clock, flight.overtaken) = (Stage::Asked, now, 0);
@@ -324,20 +312,20 @@ impl Requests {
         };
         if flight.request.reader.is_queued() && !last {
             // No middle gets to hold up a write.
-            if flight.request.class != Class::Write {
+            if flight.request.is_read {
                 (flight.stage, flight.clock) = (Stage::Queued, now);
             }
             return None;
         }
-        let (Request { class, bytes, mailbox, started, .. }, alone) = (&flight.request, flight.spares == 0);
-        let (class, answered) = (
-            *class,
-            Answered { mailbox: *mailbox, hops: flight.request.routes[flight.route], started: *started },
-        );
+        let (Request { is_read, priority, bytes, mailbox, started, .. }, alone) =
+            (&flight.request, flight.spares == 0);
+        let (is_read, priority) = (*is_read, *priority);
+        let answered =
+            Answered { mailbox: *mailbox, hops: flight.request.routes[flight.route], started: *started };
         let timely =
             alone && *bytes <= SMALL_BYTES && sealed.len() <= SMALL_BYTES / 8 && link.busy_at <= *started;
         if timely && was_delivered && matches!(flight.stage, Stage::Asked | Stage::Late) {
-            self.timers[usize::from(class == Class::Write)].observe(now - flight.clock);
+            self.timers[usize::from(is_read)].observe(now - flight.clock);
         }
         (flight.stage, flight.clock, flight.overtaken) = (Stage::Flowing, now, 0);
         flight.excuse.trickle_bytes = 0;
@@ -351,7 +339,7 @@ impl Requests {
             self.end(stream, Failure::Unsettled, false);
         }
         if sealed.len() >= SMALL_BYTES {
-            self.note_overtaking(now, class, stream);
+            self.note_overtaking(now, priority, stream);
         }
         for (_, other) in self.flights.iter_mut().filter(|(other, _)| **other != stream) {
             let is_trickle = is_pushed || (sealed.len() < SMALL_BYTES && answered.started > other.clock);
@@ -373,9 +361,11 @@ impl Requests {
         }
     }
 
-    fn note_overtaking(&mut self, now: Moment, class: Class, stream: StreamId) {
+    fn note_overtaking(&mut self, now: Moment, priority: Priority, stream: StreamId) {
         for (&other, flight) in &mut self.flights {
-            if (flight.request.class, other) < (class, stream) && now > flight.clock + flight.request.wait {
+            if (flight.request.priority, other) < (priority, stream)
+                && now > flight.clock + flight.request.wait
+            {
                 flight.overtaken = flight.overtaken.saturating_add(1);
             }
         }
@@ -418,17 +408,8 @@ impl Requests {
 
 impl Flight {
     fn report(&self, stream: StreamId, news: News) -> (Owner, Report) {
-        let Request { owner, started, routes, class, .. } = &self.request;
-        (
-            *owner,
-            Report {
-                stream,
-                started: *started,
-                hops: routes[self.route],
-                is_read: *class != Class::Write,
-                news,
-            },
-        )
+        let Request { owner, started, routes, is_read, .. } = &self.request;
+        (*owner, Report { stream, started: *started, hops: routes[self.route], is_read: *is_read, news })
     }
 
     fn deadline(&self, link: &Link) -> Option<Moment> {
@@ -442,11 +423,11 @@ impl Flight {
                 self.clock.max(link.busy_at.min(self.clock + LATE_GRACE)) + wait + 3 * link.rtt + LATE_GRACE,
             ),
             // Nobody waits on one part, and the others keep the link full meanwhile.
-            Stage::Asked if self.request.class == Class::Write && self.request.bulk => {
+            Stage::Asked if !self.request.is_read && self.request.priority == Priority::Part => {
                 Some(self.clock + wait + 2 * link.rtt)
             }
             Stage::Asked if self.awaits_receipt && self.delivered => Some(self.clock + RECEIPT_WAIT + queued),
-            Stage::Asked if self.request.class == Class::Write => Some(self.clock + wait + queued),
+            Stage::Asked if !self.request.is_read => Some(self.clock + wait + queued),
             _ if self.overtaken >= OVERTAKING_FRAMES => Some(self.clock),
             Stage::Asked => Some(self.clock.max(self.excuse.until) + wait + 2 * queued),
             Stage::Flowing => Some(self.clock.max(self.excuse.until) + wait + 2 * link.rtt),

@@ -1,20 +1,20 @@
 //! Empties the outbox.
 //!
 //! Each mailbox has one job at a time for its heads, which always starts with the oldest, so that no retry can change
-//! their order. Parts go in jobs of their own, on bulk streams, enough at once to keep the link full.
+//! their order. Parts go in jobs of their own, behind all text, enough at once to keep the link full.
 //! A mailbox with urgent mail goes before all others.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, PART_BYTES_MAX};
 use swarmpost_base::{MailboxId, Moment};
-use swarmpost_wire::link::StreamId;
+use swarmpost_wire::link::{Priority, StreamId};
 use swarmpost_wire::mail::{NotSaved, Refusal, Reply};
 
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
 use crate::reader::Reader;
-use crate::requests::{Class, News, Owner, Report};
+use crate::requests::{News, Owner, Report};
 use crate::retry::{Failure, Retry};
 use swarmpost_mail::{Parcel, Verdict, Way};
 use swarmpost_mail::{Result, Tx};
@@ -131,8 +131,8 @@ impl Sender {
             .map(|(&id, job)| (id, job.mailbox, job.parts.is_some()))
             .collect();
         due.sort_by_key(|(_, mailbox, _)| !urgent.contains(mailbox));
-        for (id, mailbox, bulk) in due {
-            if self.has_room(network, &urgent, &mailbox, bulk) {
+        for (id, mailbox, is_parts) in due {
+            if self.has_room(network, &urgent, &mailbox, is_parts) {
                 self.try_job(tx, network, now, id)?;
             }
         }
@@ -186,19 +186,20 @@ impl Sender {
         network: &Network,
         urgent: &BTreeSet<MailboxId>,
         mailbox: &MailboxId,
-        bulk: bool,
+        is_parts: bool,
     ) -> bool {
-        let flying = || self.jobs.values().filter(|job| job.parts.is_some() == bulk && job.is_in_flight());
+        let flying =
+            || self.jobs.values().filter(|job| job.parts.is_some() == is_parts && job.is_in_flight());
         let is_urgent = |job: &&Job| urgent.contains(&job.mailbox);
         let in_flight = match urgent.contains(mailbox) {
-            true if !bulk => flying().filter(is_urgent).count(),
+            true if !is_parts => flying().filter(is_urgent).count(),
             // The link takes small onions before larger ones, so they would pass an urgent one that takes texts with it.
-            false if !bulk && flying().filter(is_urgent).any(|job| job.retry.failures() == 0) => {
+            false if !is_parts && flying().filter(is_urgent).any(|job| job.retry.failures() == 0) => {
                 return false;
             }
             _ => flying().count(),
         };
-        match bulk {
+        match is_parts {
             true => {
                 network.takes_uploads()
                     && in_flight < PART_JOBS_IN_FLIGHT
@@ -285,8 +286,7 @@ impl Sender {
             owner: Owner::Sender(id),
             request,
             key: key.as_ref(),
-            class: Class::Write,
-            bulk: job.parts.is_some() && !probe,
+            priority: if job.parts.is_some() && !probe { Priority::Part } else { Priority::Text },
             aim: Aim::Leader,
             spare: true,
         };

@@ -3,6 +3,7 @@
 mod commands;
 mod disks;
 mod fleet;
+mod floods;
 mod folders;
 mod guards;
 mod mailboxes;
