@@ -63,6 +63,7 @@ class Corners:
         places = [*(reader.address for reader in readers), "same"]
         for sender in senders:
             sender.must("sync")
+            sender.must("group", "join", "same")
             for place in places:
                 sender.must("send", place, f"{sender.name} to {place}", "--id", "same", "--wait")
         time.sleep(VISIBLE_SECONDS)
@@ -98,6 +99,7 @@ class Corners:
         admin.must("group", "create", group, *(member.address for member in members), "--wait")
         for member in members:
             member.must("sync")
+            member.must("group", "join", group)
         reader.must("contact", "block", blocked.address)
         admin.must("group", "remove", group, removed.address, "--wait")
         late = Letter(group, f"m{next(self.crew.labels)}", "after the removal")
@@ -154,6 +156,7 @@ class Corners:
         admin.must("group", "create", "race", *(d.address for p in pairs for d in p), "--wait")
         for poster, removed in pairs:
             poster.must("sync")
+            poster.must("group", "join", "race")
             removal = [*admin.line, "group", "remove", "race", removed.address, "--wait"]
             with subprocess.Popen(removal, stdout=subprocess.DEVNULL):
                 time.sleep(self.draw.uniform(0, 0.01))

@@ -264,8 +264,18 @@ class Person:
     def has(self, letter: Letter) -> bool:
         return any(sight.label == letter.label for sight in self.sights)
 
+    def know(self, inviter: "Person") -> None:
+        """A group's name works only once its inviter is a contact."""
+        contacts = self.must("contact", "list").lines
+        if not any(one["address"] == inviter.address and one["name"] for one in contacts):
+            self.must("contact", "add", inviter.owner, inviter.address)
+
     def group(self, *words: "str | Person", seconds: int = 30) -> Answer:
         line = [word if isinstance(word, str) else word.address for word in words]
+        if words[0] in ("create", "add") and self.owner != "stranger":
+            for member in words:
+                if isinstance(member, Person) and member.owner != self.owner:
+                    member.know(self)
         return self.run("group", *line, "--wait", "--timeout", seconds)
 
     def change(self, *words: "str | Person") -> None:

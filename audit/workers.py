@@ -149,6 +149,7 @@ class Crew:
         self.admin.must("group", "create", GROUP, *(m.address for m in self.members), "--wait")
         for member in (self.admin, *self.members):
             member.must("sync")
+            member.must("group", "join", GROUP)
             member.mailboxes += (GROUP,)
 
     def guest(self, kind: str) -> Device:

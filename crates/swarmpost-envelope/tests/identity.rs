@@ -19,7 +19,7 @@ fn an_address_survives_spaces_line_breaks_case_and_quotes() {
         &text[20..40],
         &text[40..]
     );
-    assert_eq!(pasted.parse(), Ok(address));
+    assert_eq!(pasted.parse(), Ok(address.written(None)));
 }
 
 #[test]
@@ -28,17 +28,17 @@ fn every_single_typo_in_an_address_is_caught() {
     for at in 3..text.len() {
         for typo in ('a'..='z').chain('0'..='9').filter(|typo| !text[at..].starts_with(*typo)) {
             assert_eq!(
-                format!("{}{typo}{}", &text[..at], &text[at + 1..]).parse::<Address>(),
+                format!("{}{typo}{}", &text[..at], &text[at + 1..]).parse::<WrittenAddress>(),
                 Err(AddressError::Typo)
             );
         }
     }
-    assert_eq!(text[..50].parse::<Address>(), Err(AddressError::Length { found: 50 }));
+    assert_eq!(text[..50].parse::<WrittenAddress>(), Err(AddressError::Length { found: 50 }));
 }
 
 #[test]
 fn an_address_that_nobody_could_own_is_refused() {
-    assert_eq!(Address(PublicKey([0; 32])).to_string().parse::<Address>(), Err(AddressError::NotAKey));
+    assert_eq!(Address(PublicKey([0; 32])).to_string().parse::<WrittenAddress>(), Err(AddressError::NotAKey));
 }
 
 #[test]
@@ -126,13 +126,13 @@ proptest! {
     #[test]
     fn any_identity_comes_back_from_its_address_and_phrase(seed: [u8; 32]) {
         let identity = Identity::from_seed(seed);
-        prop_assert_eq!(identity.address().to_string().parse(), Ok(identity.address()));
+        prop_assert_eq!(identity.address().to_string().parse(), Ok(identity.address().written(None)));
         prop_assert_eq!(Identity::from_phrase(&identity.phrase()).unwrap().address(), identity.address());
     }
 
     #[test]
     fn stray_text_is_refused(text in "(sp1)?\\PC{0,80}") {
-        prop_assert!(text.parse::<Address>().is_err() && Identity::from_phrase(&text).is_err());
+        prop_assert!(text.parse::<WrittenAddress>().is_err() && Identity::from_phrase(&text).is_err());
         prop_assert!(Identity::from_key_file(text.as_bytes(), None).is_err());
     }
 }

@@ -83,7 +83,7 @@ impl Group {
     }
 
     /// Whether readers cannot tell its members until an admin makes another record.
-    pub(crate) fn lacks_roll(&self) -> bool {
+    pub fn lacks_roll(&self) -> bool {
         self.needs_roll() && {
             let steps = self.steps();
             !names_everyone_since(&self.roll(&steps), &steps)

@@ -59,11 +59,15 @@ impl Tx<'_> {
         if self.network()?.is_some_and(|ours| written.is_foreign(ours)) {
             return Err(InputError::ForeignAddress.into());
         }
-        // A look-up that only reads must not wait for the store's write lock.
-        if !written.has_check() && self.db.sql().transaction_state(None::<&str>)? == TransactionState::Write {
+        if !written.has_check() && self.is_writing()? {
             self.write_plainly_if_new(&written.address)?;
         }
         Ok(written.address)
+    }
+
+    /// A look-up that only reads must not wait for the store's write lock.
+    pub(super) fn is_writing(&self) -> Result<bool> {
+        Ok(self.db.sql().transaction_state(None::<&str>)? == TransactionState::Write)
     }
 
     pub(crate) fn is_written_with_check(&self, address: &Address) -> Result<bool> {

@@ -37,3 +37,8 @@ pub fn post_as(
         swarmpost_envelope::seal(author, &to, tx.random_id(), Stamp::default(), &Message::text(text))?;
     Ok(Some((Request { mailbox, op: Op::Post { record, items } }, signer)))
 }
+
+/// What a group's ID is made from, with its founder's address.
+pub fn nonce(tx: &Tx, group: &PublicKey) -> Result<Option<[u8; 16]>> {
+    Ok(tx.group(group)?.map(|group| group.nonce))
+}

@@ -75,7 +75,8 @@ impl Story {
 
     fn release_posts(&mut self, device: Worker, held: &[Owed]) {
         let people = held.iter().flat_map(|owed| &owed.people);
-        let people: Vec<Address> = people.map(|text| text.parse().expect("it is an address")).collect();
+        let people: Vec<Address> =
+            people.map(|text| self.world.look(device, |tx| tx.resolve_person(text))).collect();
         let author = self.world.address(device);
         for post in self.posts.iter_mut().filter(|post| post.author == author) {
             let waited = post.behind.len();

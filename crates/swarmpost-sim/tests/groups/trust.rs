@@ -241,3 +241,19 @@ fn a_stranger_who_makes_a_worker_admin_of_thousands_costs_them_no_more_than_the_
     world.sync(&[bob]);
     assert!(summaries(&world, bob)[0].you_are_admin && texts(&world, bob, group) == ["welcome"]);
 }
+
+#[test]
+fn a_removed_founder_cannot_bring_a_mailbox_of_the_first_release_into_the_group() {
+    let mut world = world(38);
+    let (group, [founder, bob]) = team(&mut world, 0);
+    let [former, heir] = [founder, bob].map(|worker| world.address(worker));
+    world.command(founder, |tx| tx.add_admins(&group, &[heir])).unwrap();
+    world.sync(&[founder]);
+    world.sync(&[bob]);
+    remove(&mut world, bob, group, founder);
+    let (keys, nonce) = ((1u32, [1u8; 32], [2u8; 32]), world.look(bob, |tx| testing::nonce(tx, &group)));
+    let mailbox = Identity::from_seed(keys.1).mailbox();
+    let welcome = codec::encode(&(1u8, 0u8, nonce.unwrap(), "team", keys, true));
+    world.command(bob, |tx| testing::hear_notice(tx, former, &welcome)).unwrap();
+    assert!(world.look(bob, |tx| tx.incoming().mailboxes()).iter().all(|one| one.mailbox != mailbox));
+}

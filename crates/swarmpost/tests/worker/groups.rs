@@ -2,7 +2,8 @@
 
 use std::process::Command;
 
-use swarmpost_client::{Address, Identity};
+use swarmpost_client::Identity;
+use swarmpost_envelope::WrittenAddress;
 use swarmpost_map::Policy;
 
 use crate::harness::*;
@@ -66,7 +67,7 @@ fn an_admins_backup_cannot_fork_a_group() {
         assert_eq!(device.json(&["group", "members", "team"]).len(), 2);
     }
     let log = bob.json(&["group", "log", "team"]);
-    let address = |text: &str| text.parse::<Address>().unwrap();
+    let address = |text: &str| text.parse::<WrittenAddress>().unwrap().address;
     let removals = log.iter().filter(|event| event["event"] == "removed");
     let removed: Vec<_> = removals.map(|event| address(event["people"][0].as_str().unwrap())).collect();
     assert_eq!(removed, [&carol, &dan].map(|worker| address(&worker.address)));

@@ -104,6 +104,10 @@ impl Ran {
 }
 
 impl Worker {
+    pub fn key(&self) -> swarmpost_client::Address {
+        self.address.parse::<swarmpost_envelope::WrittenAddress>().unwrap().address
+    }
+
     fn spawn(&self, arguments: &[&str], stderr: Stdio) -> Child {
         let mut command = Command::new(PROGRAM);
         command.arg("--home").arg(&self.home).args(arguments).env_remove("SWARMPOST_PASSPHRASE_FILE");

@@ -92,10 +92,7 @@ fn a_reader_whose_swarm_is_restored_is_told_drops_nothing_unseen_and_gets_all_ne
 fn mail_from_a_later_release_is_kept_and_what_cannot_be_is_never_dropped() {
     let world = World::running();
     let (alice, bob) = (world.worker("alice"), world.worker("bob"));
-    let (store, to) = (
-        Home::unlock(&alice.home, None).unwrap().store(StoreMode::Shared).unwrap(),
-        bob.address.parse().unwrap(),
-    );
+    let (store, to) = (Home::unlock(&alice.home, None).unwrap().store(StoreMode::Shared).unwrap(), bob.key());
     let queue_later_heads = |tx: &Tx| {
         for _ in 0..=UNOPENED_HEADS_MAX {
             let (row, outbox) = (tx.queue(&Draft::to(to, Message::text("")))?, tx.tables().outbox());

@@ -89,7 +89,7 @@ fn a_senders_text_cannot_steer_the_terminal_or_leave_the_download_folder() {
                 .unwrap();
         for name in names {
             let message = Message { text: text.into(), ..Message::file(name, name.to_owned()) };
-            sender.send(&Draft::to(bob.address.parse().unwrap(), message.with_label(text))).unwrap();
+            sender.send(&Draft::to(bob.key(), message.with_label(text))).unwrap();
         }
         sender.sync().await.unwrap();
     });

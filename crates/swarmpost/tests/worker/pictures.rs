@@ -76,7 +76,7 @@ fn a_file_that_cannot_be_unpacked_costs_only_itself() {
     let store = Home::unlock(&mallory.home, None).unwrap().store(StoreMode::Shared).unwrap();
     // Each head claims that its parts, which are no such thing, unpack with one of the codecs.
     for (codec, text_bytes) in [(0, 0), (1, 0), (0, 9000)] {
-        let draft = Draft::to(bob.address.parse().unwrap(), Message::file("bomb", vec![0; 20_000]));
+        let draft = Draft::to(bob.key(), Message::file("bomb", vec![0; 20_000]));
         let lie = store.write(WallTime(0), |tx| {
             let row = tx.queue(&draft.uncompressed())?;
             tx.cancel(row)?;

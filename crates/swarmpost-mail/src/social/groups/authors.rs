@@ -24,8 +24,12 @@ impl Groups<'_> {
         }
         let Some(group) = tracker.group(&self.archive(&key)?, tx.identity()) else { return Ok(None) };
         let authors = group.authors();
-        if tx.db.sql().transaction_state(None::<&str>)? == rusqlite::TransactionState::Write {
+        if tx.is_writing()? {
             tx.set_setting(&name, &(group.held.id(), &authors))?;
+            if group.is_admin() && group.lacks_roll() {
+                // Release 0.2.0 opened this record. Opening it again has the roll written.
+                self.doubt(&key)?;
+            }
         }
         Ok(Some(Arc::new(authors)))
     }

@@ -204,7 +204,13 @@ impl Groups<'_> {
         let is_anothers = tx.db.mailboxes().find(&keys.mailbox())?.is_some()
             && about.group.is_none()
             && !self.has_epochs(&key)?;
-        if !may_join || is_anothers || self.epoch_at(&keys.mailbox())?.is_some_and(|(of, ..)| of != key) {
+        // Nothing checks the authors in a released mailbox, so a founder who is no longer an admin opens none.
+        let is_former = about.group.is_some() && !tx.admins(&key)?.contains(&admin);
+        if !may_join
+            || is_former
+            || is_anothers
+            || self.epoch_at(&keys.mailbox())?.is_some_and(|(of, ..)| of != key)
+        {
             return Ok(());
         }
         if !is_tracked {
