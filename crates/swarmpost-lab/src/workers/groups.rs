@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use swarmpost_base::{MailboxId, SigningKey, system_random};
 use swarmpost_client::Client;
 use swarmpost_envelope::{Address, Identity};
-use swarmpost_group::{Charter, Entry, Group, Intent, List, Seat, Wish};
+use swarmpost_group::{Charter, Choice, Entry, Group, Intent, List, Seat, Wish};
 use swarmpost_wire::{
     held::Held,
     mail::{Op, Reply, Request},
@@ -135,7 +135,11 @@ impl Groups {
             Entry { charter: *charter, name, seats, left: BTreeSet::new() }
         };
         let (list, entries) = (List::of(member), Vec::from_iter(groups.iter().map(entry)));
-        let next = |held: &Held| list.with(held, &entries);
+        let choice = |Entry { charter, name, .. }: &Entry| {
+            (charter.conversation(), Choice { name: name.clone(), named_after: name.clone() })
+        };
+        let choices = entries.iter().map(choice).collect();
+        let next = |held: &Held| list.with_choices(held, &entries, &choices);
         let records = std::iter::successors(next(&Held::default()), next).collect();
         (list, records)
     }
