@@ -33,6 +33,10 @@ so a forger would simply leave it out. With the roll, posts did not change, and 
 | When is it written? | With every change | About 67 B a change, by arithmetic |
 | | **With every 32nd, or one whose step cannot name everyone** | Steps already name who came and went. Over 96 changes to a group of 2,000 it was 1,242 B of a reader's 116,298 |
 
+## What failed
+- A founder who had been removed could still send a notice of 0.1.0, and so attach a mailbox with no check to the group. Such a notice now counts only from an admin.
+- An admin who upgraded wrote no roll until something had them open the record again. Their first read now does.
+
 ## What is left
 - A post names its key, not its record. So the test is "a member while that key was in force, or since". Every removal makes a key, so nothing is lost for those who went.
   But a member who holds a removed person's secret key can seal under an old group key in their name, for as long as the record lists that removal. That is one name, and a block holds.

@@ -10,6 +10,8 @@ Anyone can add a worker to a group, and the device then treated it as the worker
 | Cost megabytes | Make the worker an admin, who fetches the whole tree |
 | Fill an admin's queue | Send leaves under fresh keys |
 
+A stranger who made a worker an admin of 5,000 cost them 1,476,774 B in low-data mode, on a simulated satellite link. It is now 162,345 B: the budget, and what was in flight when it ran out.
+
 ## One rule
 Names had rules about who steps aside, and files had one about requests. Now there is one: a group is a **request** until its inviter is a contact, or the worker joins, posts to or changes it.
 Having written to its inviter no longer counts, since "who are you?" vouches for nothing.
@@ -28,6 +30,10 @@ Having written to its inviter no longer counts, since "who are you?" vouches for
 | | **All of theirs, with 8 kB that each keeps** | |
 | Which leaves are queued? | Those of known seats | A device that is behind would drop honest ones |
 | | **Those, and 64 more for seats that it cannot know yet** | |
+
+## Another network's address
+`text.parse::<Address>()` dropped the address's check, so the library saved mail that nobody would read. An `Address` is a key, and comparing two must not depend on how they were written, so it cannot carry the check.
+A draft that took either form would not have helped a program that parses first. So `Address` can no longer be parsed: such a program stops compiling, and `Tx::resolve_person` takes its place.
 
 ## A fork by a former admin
 After a swarm's restore, an admin whose demotion was lost still holds the key that the swarm accepts. Members who had seen the demotion followed their records.

@@ -12,7 +12,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let [home, address, text] = &arguments[..] else { return Err("usage: send HOME ADDRESS TEXT".into()) };
 
     let client = Client::open(&Home::unlock(home, None)?, Options::default())?;
-    // Unlike `parse`, this refuses an address of another network.
+    // This takes a contact's name too, and refuses an address of another network.
     let to = client.read(|tx| tx.resolve_person(address))?;
     let row = client.send(&Draft::to(to, Message::text(text)))?;
     match client.wait_saved(row, Duration::from_secs(30)).await? {

@@ -15,6 +15,12 @@ const CHECKED_VERSION: u8 = 2;
 const CHECKED_CHARACTERS: usize = 69;
 
 /// Where to send mail, written `sp1…`. It is the key that signs its owner's mail, and names their mailbox.
+///
+/// It cannot be parsed, since that would drop the check of its network: use the client's `Tx::resolve_person`.
+///
+/// ```compile_fail,E0277
+/// let _ = "sp1".parse::<swarmpost_envelope::Address>();
+/// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Address(pub PublicKey);
 
@@ -54,19 +60,10 @@ impl fmt::Display for Address {
     }
 }
 
-/// Reads a [`WrittenAddress`], and does not check its network.
-impl FromStr for Address {
-    type Err = AddressError;
-
-    fn from_str(text: &str) -> Result<Self, AddressError> {
-        text.parse().map(|written: WrittenAddress| written.address)
-    }
-}
-
 /// An address as text, which may say what network it belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WrittenAddress {
-    /// Whose it is.
+    /// Whose it is. Write to it only after [`WrittenAddress::is_foreign`].
     pub address: Address,
     check: Option<[u8; 4]>,
 }

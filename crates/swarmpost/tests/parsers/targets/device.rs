@@ -28,7 +28,7 @@ impl Target for Identities {
     fn run(input: &[u8]) -> bool {
         let text = String::from_utf8_lossy(input);
         let identity = Identity::from_phrase(&text).ok().or(Identity::from_key_file(input, None).ok());
-        let address = text.parse().ok().or(identity.map(|identity| identity.address()));
+        let address = text.parse().ok().or(identity.map(|identity| identity.address().written(None)));
         address.inspect(|address| assert_eq!(address.to_string().parse(), Ok(*address))).is_some()
     }
 }
