@@ -38,8 +38,8 @@ pub use home::Home;
 pub use options::{Observer, Options, WallClock};
 pub use swarmpost_engine as engine;
 pub use swarmpost_envelope::{
-    Address, Destination, Identity, MailboxKeys, Message, PHOTO_FILE_BYTES_MAX, Packed, PhotoError,
-    abort_on_other_panics, holds_location,
+    Address, Destination, Identity, Message, PHOTO_FILE_BYTES_MAX, Packed, PhotoError, abort_on_other_panics,
+    holds_location,
 };
 pub use swarmpost_mail::{
     DiskBudget, Draft, Dropped, Entry, Error, Event, FREE_BYTES_MIN, Loss, OUTBOX_MESSAGES_MAX, PageSeen,

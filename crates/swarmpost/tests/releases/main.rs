@@ -7,9 +7,10 @@ use std::path::Path;
 use std::process::Command;
 
 use swarmpost_client::social::LineState;
-use swarmpost_client::{Client, Home, MailboxKeys, Message, Options};
+use swarmpost_client::{Client, Home, Message, Options};
 use swarmpost_directory::admin::{Request, Response};
 use swarmpost_envelope::Content;
+use swarmpost_envelope::MailboxKeys;
 use swarmpost_map::{Duty, NodeRole, PassRecord};
 use swarmpost_wire::mail::Item;
 use tempfile::TempDir;
