@@ -62,6 +62,11 @@ allowed in any entry from before the history began, and an empty item stands in.
 
 The status first spoke of damage only after ten seconds without a repair. The clumsy operator restarted the node every eight, and never heard of it.
 
+The new disaster then lost mail in 52 of 255,000 seeds, in two ways that no directed test had. A bad sector in the founder's tail failed the write that
+begins the history; the log was opened again, cut, and founded on all the same. And a survivor that the plan had no place for was dropped before it was asked for repairs.
+The directory now withholds the order from a founder that has shrunk below another member. It does not choose again by itself, since the first order may still be on its way.
+All 52 pass on the same build with both changes. The clumsy operator found that a shard with no copy at all was stranded without the status naming the remedy.
+
 ## Evictions
 
 An evicted leader sent the signed map to itself, left, and told nobody; with a second node down, nobody could sign it again. It now sends the map to all first.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use swarmpost_base::{Moment, NodeId, Now, ShardId};
 use swarmpost_map::{Network, NodeState, Roster, ShardPlan};
-use swarmpost_wire::report::{NodeReport, ShardReport, report_interval};
+use swarmpost_wire::report::{CopyHealth, NodeReport, ShardReport, report_interval};
 
 const LOAD_MEMORY: Duration = Duration::from_secs(60);
 /// A load is lasting once it has held for a whole one of these, and since. No storm is that long.
@@ -34,6 +34,9 @@ pub(crate) struct Fleet {
     load_period_began: Moment,
 }
 
+/// A history, and the term and index of the last entry that a new one could keep.
+pub(crate) type LogEnd = (u64, (u64, u64));
+
 pub(crate) struct Sighting {
     /// Its shards are in order.
     pub report: NodeReport,
@@ -43,6 +46,8 @@ pub(crate) struct Sighting {
     pub version_sent: u64,
     /// Since when it has called each of these copies stranded, without a break.
     stranded_since: BTreeMap<ShardId, Moment>,
+    /// The best log that it has reported of each shard that has been stranded, until that copy counts again.
+    best_stranded: BTreeMap<ShardId, LogEnd>,
     heard: Moment,
     /// When it last reported with a disk that worked.
     heard_sound: Moment,
@@ -85,6 +90,15 @@ impl Fleet {
         };
         let stranded = report.shards.iter().filter(|copy| copy.health.is_stranded() && !is_renewed(copy));
         let stranded_since = stranded.map(|copy| (copy.shard, since(copy.shard))).collect();
+        let mut best_stranded =
+            self.sightings.get(&node).map(|old| old.best_stranded.clone()).unwrap_or_default();
+        for copy in &report.shards {
+            if copy.health == CopyHealth::Current {
+                best_stranded.remove(&copy.shard);
+            } else if let Some(end) = log_end(copy).filter(|_| copy.health.is_stranded()) {
+                best_stranded.entry(copy.shard).and_modify(|best| *best = end.max(*best)).or_insert(end);
+            }
+        }
         let heard_sound =
             if report.disk_failure().is_some() { self.last_heard_sound(node) } else { now.moment };
         let sighting = Sighting {
@@ -92,6 +106,7 @@ impl Fleet {
             clock_offset_ms,
             version_sent,
             stranded_since,
+            best_stranded,
             heard: now.moment,
             heard_sound,
             connected: true,
@@ -218,6 +233,17 @@ impl Fleet {
         Some(sighting.heard - *sighting.stranded_since.get(&shard)?)
     }
 
+    /// How far the log of a node that is up reaches.
+    pub fn log(&self, node: NodeId, shard: ShardId) -> Option<LogEnd> {
+        log_end(self.copy(node, shard)?)
+    }
+
+    /// Whether a stranded copy has lost some of its log since this leader heard of it.
+    pub fn has_shrunk(&self, node: NodeId, shard: ShardId) -> bool {
+        self.log(node, shard)
+            < self.sightings.get(&node).and_then(|seen| seen.best_stranded.get(&shard).copied())
+    }
+
     /// Whether a lost node has spoken since it was declared so. A report alone may be a dead node's last, delayed.
     pub fn has_returned(&self, node: NodeId) -> bool {
         self.report(node)
@@ -309,6 +335,10 @@ impl ShardView<'_> {
     pub fn votes(&self, node: NodeId) -> bool {
         self.config.is_some_and(|config| config.voters.contains(&node))
     }
+}
+
+fn log_end(copy: &ShardReport) -> Option<LogEnd> {
+    Some((copy.history, copy.last_usable?))
 }
 
 fn find_copy(report: &NodeReport, shard: ShardId) -> Option<&ShardReport> {

@@ -11,9 +11,9 @@ impl Draft {
     pub fn accept_loss(&mut self, shard: ShardId, fleet: &Fleet) -> Result<(), String> {
         let plan =
             self.roster.shards.get_mut(shard.0 as usize).ok_or_else(|| format!("there is no {shard}"))?;
-        let log = |node| fleet.copy(node, shard).and_then(|copy| Some((copy.history, copy.last_usable?)));
+        let log = |node| fleet.log(node, shard);
         let is_under_way = match plan.founder {
-            Some(Founder::FromCopy(node)) => log(node).is_some(),
+            Some(Founder::FromCopy(node)) => log(node).is_some() && !is_outdone(fleet, shard, plan, node),
             Some(Founder::Empty(node)) => fleet.is_up(node),
             None => false,
         };
@@ -50,6 +50,7 @@ pub(crate) fn orders(roster: &Roster, fleet: &Fleet, node: NodeId) -> Vec<Order>
                 .members()
                 .filter_map(|node| fleet.last_copy(node, *shard))
                 .all(|copy| copy.history < plan.history)
+            && !is_outdone(fleet, *shard, plan, node)
             && fleet.has_listened(roster)
     };
     (0..)
@@ -58,6 +59,12 @@ pub(crate) fn orders(roster: &Roster, fleet: &Fleet, node: NodeId) -> Vec<Order>
         .filter(is_due)
         .map(|(shard, _)| Order::AcceptLoss { shard })
         .collect()
+}
+
+/// Whether damage has cut the founder's log since it was chosen, so that another member's is better.
+fn is_outdone(fleet: &Fleet, shard: ShardId, plan: &ShardPlan, founder: NodeId) -> bool {
+    fleet.has_shrunk(founder, shard)
+        && plan.members().any(|node| fleet.log(node, shard) > fleet.log(founder, shard))
 }
 
 /// The number of a log's next history. The clock keeps it above any that a restore has made everyone forget.

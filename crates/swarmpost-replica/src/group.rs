@@ -119,6 +119,7 @@ impl Group {
             shown: None,
         };
         group.configure(node, membership);
+        group.note_survivors(node);
         group.advance_watermark(node);
         group.find_changes();
         group.lose_leader(node);

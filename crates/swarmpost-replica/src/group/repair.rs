@@ -26,7 +26,7 @@ pub struct Repair {
     snapshot_due: Moment,
     /// The damaged entries that have been asked for since the last tick.
     fetching: BTreeSet<u64>,
-    /// Nodes that have spoken for an earlier history. They set that log aside, and it may hold what is damaged here.
+    /// Nodes that held an earlier history. They set that log aside, and it may hold what is damaged here.
     pub former_holders: BTreeSet<NodeId>,
     /// Since when no damaged entry has been repaired, and how many passes of the scrub have ended since.
     stalled: Option<(Moment, u32)>,
@@ -72,6 +72,13 @@ impl Group {
             self.raft.mut_store().log.repair(&blank)?;
         }
         Ok(())
+    }
+
+    /// A new history begins with the other survivors as learners, but the plan may have no place for them.
+    pub(super) fn note_survivors(&mut self, node: &Node) {
+        if !self.has_enough_voters(node) {
+            self.repair.former_holders.extend(self.others());
+        }
     }
 
     /// Those that should have this log. The damage may hide the very entries that name the present members.

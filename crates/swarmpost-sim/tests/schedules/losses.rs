@@ -1,8 +1,11 @@
 //! Losses that are accepted while the last copies are half filled, or damaged.
 
+use std::collections::BTreeSet;
+
+use swarmpost_base::codec;
 use swarmpost_directory::admin::Request;
 use swarmpost_map::{NodeRole, Policy};
-use swarmpost_wire::mail::Item;
+use swarmpost_wire::{mail::Item, peer::PeerFrame, report::Control};
 
 use crate::*;
 
@@ -108,4 +111,40 @@ fn entries_that_no_survivor_can_read_are_named_and_a_second_acceptance_gives_up_
         let is_there = Vec::from_iter(letters.iter().map(|letter| fetched.ids.contains(&letter.id)));
         assert_eq!(is_there, [true, false, true, true, false]);
     }
+}
+
+#[test]
+fn a_survivor_for_whom_the_plan_has_no_place_is_still_asked_for_a_damaged_entry() {
+    let (mut world, mailbox, letters, survivors @ [best, other]) = two_survivors();
+    world.join(NodeRole::Storage);
+    world.kill(other);
+    world.insist(Request::DeclareLost(vec![other]));
+    world.insist(Request::Retire(vec![other]));
+    world.start(other);
+    world.run(seconds(15));
+    world.give_up(&[SHARD], &survivors);
+    assert!(world.damage(best, &letters[2].body));
+    world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
+    world.heal();
+    assert!(world.read(best, &mailbox).ids.contains(&letters[2].id));
+}
+
+#[test]
+fn a_founder_whose_log_is_cut_after_it_was_chosen_gives_way_to_a_better_one() {
+    let (mut world, mailbox, letters, survivors @ [best, _]) = two_survivors();
+    world.give_up(&[SHARD], &survivors);
+    let is_order = |frame: &PeerFrame| matches!(frame, PeerFrame::Control(bytes) if matches!(codec::decode(bytes), Ok(Control::Noted(orders)) if !orders.is_empty()));
+    world.filter_frames(move |_, to, frame| to != best || !is_order(frame));
+    world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
+    world.kill(best);
+    let segments =
+        world.disk(best).files().into_iter().map(|(path, _)| path).filter(|path| path.ends_with(".segment"));
+    BTreeSet::from_iter(segments).iter().rev().take(2).for_each(|path| world.delete_files(best, path));
+    world.heal_network();
+    world.start(best);
+    world.run(seconds(10));
+    assert_eq!(world.copy(best, SHARD).unwrap().history, 0);
+    world.insist(Request::AcceptLoss(vec![SHARD]));
+    world.heal();
+    assert!(world.read(best, &mailbox).ids.contains(&letters[4].id));
 }

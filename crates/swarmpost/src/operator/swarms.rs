@@ -66,6 +66,9 @@ impl Swarm<'_> {
             Some(CopyHealth::Waiting(reason)) => Some(format!("{} says: {reason}", copy.node)),
             _ => None,
         });
+        let is_stranded = self.with(&[Outlook::Stranded]).next().is_some();
+        let no_copy = "no copy is left; if no disk can be restored, the operator must accept the loss";
+        let said = said.or(is_stranded.then(|| no_copy.to_owned()));
         let failing = copies.iter().filter(|copy| matches!(copy.health, Some(CopyHealth::Failing(_))));
         let failing: BTreeSet<_> = failing.map(|copy| copy.node).collect();
         let failing = (!failing.is_empty()).then(|| format!("failing disks on {}", words::some(failing)));
