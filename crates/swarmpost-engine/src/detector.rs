@@ -38,6 +38,12 @@ enum Witness {
     Relay { key: RelayKey, tcp: bool },
 }
 
+struct Answers {
+    count: u32,
+    first_at: Moment,
+    last_at: Moment,
+}
+
 /// Whom a round may ask.
 pub(crate) struct Round<'a> {
     pub suspect: Option<&'a Link>,
@@ -60,8 +66,7 @@ pub(crate) struct Inquiry {
     turns: usize,
     has_knocked_by_tcp: bool,
     knocks: BTreeMap<LinkId, (Witness, Moment)>,
-    /// How often each has answered, and when it first did.
-    answers: BTreeMap<Witness, (u32, Moment)>,
+    answers: BTreeMap<Witness, Answers>,
     /// The first round since a relay's own process last answered. Its host's system alone answers a knock by TCP.
     unanswered_since: Option<Moment>,
 }
@@ -113,7 +118,7 @@ impl Inquiry {
 
     /// The rounds that are known to have got through.
     pub(crate) fn most_answers(&self) -> u32 {
-        self.answers.values().map(|(count, _)| *count).max().unwrap_or(0)
+        self.answers.values().map(|answers| answers.count).max().unwrap_or(0)
     }
 
     /// Whether a relay that was knocked at all along, and is silent, must be dead. The first answer may be to a round
@@ -126,13 +131,13 @@ impl Inquiry {
     pub(crate) fn answered_at(&self, key: RelayKey) -> Option<Moment> {
         [false, true]
             .into_iter()
-            .filter_map(|tcp| Some(self.answers.get(&Witness::Relay { key, tcp })?.1))
+            .filter_map(|tcp| Some(self.answers.get(&Witness::Relay { key, tcp })?.first_at))
             .max()
     }
 
-    /// Whether a relay's own process is known to run.
-    pub(crate) fn is_alive(&self, key: RelayKey) -> bool {
-        self.answers.contains_key(&Witness::Relay { key, tcp: false })
+    /// When a relay last answered a knock of that kind. Only one by UDP shows that its own process runs.
+    pub(crate) fn last_answer_at(&self, key: RelayKey, tcp: bool) -> Option<Moment> {
+        Some(self.answers.get(&Witness::Relay { key, tcp })?.last_at)
     }
 
     /// Whether TCP gets through and UDP does not. One answer may be chance.
@@ -202,9 +207,10 @@ impl Inquiry {
         if !matches!(witness, Witness::Relay { tcp: true, .. }) {
             self.unanswered_since = None;
         }
-        let (count, _) = self.answers.entry(witness).or_insert((0, now));
-        *count += 1;
-        if *count < 2 * ANSWERS_TO_CONVICT {
+        let answers =
+            self.answers.entry(witness).or_insert(Answers { count: 0, first_at: now, last_at: now });
+        (answers.count, answers.last_at) = (answers.count + 1, now);
+        if answers.count < 2 * ANSWERS_TO_CONVICT {
             self.round_at = self.round_at.min(self.last_round_at + PROBE_GAP);
         }
     }

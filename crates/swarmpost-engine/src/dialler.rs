@@ -15,7 +15,7 @@ use swarmpost_wire::link::{Hello, LinkId, Target};
 
 use crate::Output;
 use crate::budget::{Claim, DIAL_BYTES};
-use crate::context::{Context, RelayKey, key_of};
+use crate::context::{Context, RelayKey, key_of, relay_of};
 use crate::detector::Inquiry;
 use crate::link::Link;
 use crate::timing::{self, HOLD, PATIENCE, TRY_GAP_MAX};
@@ -160,11 +160,13 @@ impl Dialler {
         let Need { ref hello, inquiry, rtt, twice, .. } = *need;
         self.search.is_decided = false;
         let (target, at, claim) = self.choose(cx, need)?;
-        if has_stranger && !cx.is_guard(hello.duty, key_of(&target)) {
+        let key = key_of(&target);
+        if has_stranger && !cx.is_guard(hello.duty, key) {
             return None;
         }
         let is_first = self.last_at < inquiry.since && inquiry.cut_off_at(rtt).is_none();
-        self.search.is_decided = is_first || inquiry.is_alive(key_of(&target));
+        self.search.is_decided =
+            is_first || cx.has_duty(hello.duty, key) && self.has_answered_since_try(inquiry, key, false);
         let at = at.max(self.busy_until(inquiry, rtt));
         if at > cx.now {
             return Some(at);
@@ -178,8 +180,8 @@ impl Dialler {
         if let Err(at) = cx.budget.spend(cx.now, DIAL_BYTES, claim) {
             return Some(sure_at.filter(|&at| at > cx.now).map_or(at, |sure_at| at.min(sure_at)));
         }
-        let (link, key) = (cx.new_link_id(), key_of(&target));
-        if inquiry.answered_at(key).is_some() {
+        let link = cx.new_link_id();
+        if self.is_there(inquiry, key) {
             self.note_try(cx, key, rtt);
         } else {
             self.search.blind_dials += 1;
@@ -212,8 +214,14 @@ impl Dialler {
             return Some((guard.clone(), Moment::default(), Claim::Fresh));
         }
         let are_guards_out = self.are_guards_ruled_out(cx, need);
-        let strangers = self.search.knocked.iter().filter(|it| are_guards_out && !cx.is_held(key_of(it)));
-        let there = guards.iter().chain(strangers).filter(|it| inquiry.answered_at(key_of(it)).is_some());
+        let is_of_use = |key| {
+            !cx.is_held(key)
+                && (cx.has_duty(duty, key)
+                    || !cx.memory.is_any_relay_answering
+                    || relay_of(cx.map_cache, key).is_none())
+        };
+        let strangers = self.search.knocked.iter().filter(|it| are_guards_out && is_of_use(key_of(it)));
+        let there = guards.iter().chain(strangers).filter(|it| self.is_there(inquiry, key_of(it)));
         let best = there
             .filter(is_idle)
             .min_by_key(|it| (self.tried.get(&key_of(it)), !cx.has_duty(duty, key_of(it))));
@@ -237,6 +245,15 @@ impl Dialler {
             false => (from - inquiry.since).max(if is_link_down { HOLD + PATIENCE } else { PATIENCE }),
         };
         Some((target, self.next_at.max(from + gap.min(TRY_GAP_MAX + HOLD)), Claim::Stale))
+    }
+
+    /// One that answered may have died since, so each dial takes a new answer.
+    fn is_there(&self, inquiry: &Inquiry, key: RelayKey) -> bool {
+        [false, true].into_iter().any(|tcp| self.has_answered_since_try(inquiry, key, tcp))
+    }
+
+    fn has_answered_since_try(&self, inquiry: &Inquiry, key: RelayKey, tcp: bool) -> bool {
+        inquiry.last_answer_at(key, tcp) > self.tried.get(&key).copied()
     }
 
     fn is_untried_and_there(&self, inquiry: &Inquiry, target: &Target) -> bool {

@@ -409,3 +409,21 @@ fn a_send_guard_that_hung_long_ago_does_not_make_a_dead_read_guard_look_like_an_
         wait(&mut world, "the message", 5 * SECOND, |world| delivered(world, alice) == [id]);
     }
 }
+
+#[test]
+fn a_relay_of_another_duty_that_came_back_first_does_not_hide_a_guards_return() {
+    for seed in 840..850 {
+        let mut world = world(seed, 6, 5);
+        let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+        [alice, bob].into_iter().for_each(|worker| world.set_online(worker, false));
+        let [read, send] = Duty::GUARDS.map(|duty| relays(&world, duty));
+        read.iter().chain(&send).for_each(|&guard| world.power_cut(guard));
+        let id = text(&mut world, alice, bob);
+        world.set_online(alice, true);
+        for (guard, pause) in [(read[0], 3 * SECOND), (send[0], 2 * MINUTE)] {
+            world.run(pause);
+            world.start(guard);
+        }
+        wait(&mut world, "the send", 15 * SECOND, |world| is_saved(world, alice, id));
+    }
+}
