@@ -31,12 +31,21 @@ These were reasoned through. Only the chosen ones were built.
 
 A device's later intents reckon with its earlier ones, so its own steps do not count. Steps by the same *person* do: their other device is as good as another admin.
 
+Holding the last admin's leave did not make a handover safe. The member's leave lay unread in the admin's mailbox, so the admin got out and the member was kept in. Stepping down now waits until
+that mailbox has been read, and an admin who is leaving still hears leaves.
+
+The first version held a leave that 0.2.0 had queued, although that was its documented way to close a group. Opening such a store now records the consent.
+
+With the new rules taken out, 13 of 200 random stories fail. With them, 4,000 passed.
+
 ## Work that waits
 The keeper called work done after five misses or five refusals, so that a command need not wait. Then `sync` succeeded on a restored device with no groups. Now only a swarm's refusal ends the wait, and
 whatever is left is listed by one function, which `status`, `outbox`, `sync` and `send` share.
 
 Its own back-off existed because a refused write is followed by a read, whose success cleared the `Retry`. Reads and writes now have a `Retry` each, and it is gone.
-It had also hidden a loop: with more than 64 refused invitations, each left the keeper's view when refused, and came back with no back-off.
+By reading, it had also hidden a loop: with more than 64 refused invitations, each left the keeper's view when refused, and came back with no back-off.
+
+A device that was restored while its swarm had lost the list of groups found none, and never looked again. It now looks at each fetch, as one that has a list does.
 
 ## The tests that had been loosened
 The fork test and the random stories had been given up to 30 s and 18 s more after a power cut. The cause was the keeper's giving up. Both are as they first were.

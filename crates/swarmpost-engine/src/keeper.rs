@@ -13,6 +13,7 @@ use swarmpost_wire::record::RecordPage;
 use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
+use crate::reader::Reader;
 use crate::requests::{Owner, Report};
 use crate::retry::{Failure, Retry};
 
@@ -105,6 +106,7 @@ impl Keeper {
         &mut self,
         tx: &Tx,
         network: &mut Network,
+        reader: &mut Reader,
         now: Moment,
         is_mail_leaving: bool,
     ) -> Result<()> {
@@ -133,7 +135,11 @@ impl Keeper {
         }
         for (name, job) in &mut self.jobs {
             let room = &mut room[usize::from(is_notice(name))];
-            if *room > 0 && job.due_at().is_some_and(|at| at <= now) {
+            if job.urgency == Urgency::AfterMail
+                && !reader.freshen_one(network, now, &tx.identity().mailbox())
+            {
+                ask_for_read_link(network, &mut job.has_asked_for_link);
+            } else if *room > 0 && job.due_at().is_some_and(|at| at <= now) {
                 job.ask(tx, network, now, *name)?;
                 self.revision += 1;
                 *room -= usize::from(job.is_open());
@@ -239,8 +245,8 @@ impl Job {
             }
         }
         let is_read = request.op.is_read();
-        if is_read && network.link().is_none() && !std::mem::replace(&mut self.has_asked_for_link, true) {
-            network.hurry();
+        if is_read {
+            ask_for_read_link(network, &mut self.has_asked_for_link);
         }
         // A large group's tree goes behind a person's mail, as files do.
         let is_large = match &request.op {
@@ -263,6 +269,12 @@ impl Job {
         let exchange = if is_read { &mut self.reads } else { &mut self.writes };
         exchange.ask(network, now, ask);
         Ok(())
+    }
+}
+
+fn ask_for_read_link(network: &mut Network, has_asked: &mut bool) {
+    if network.link().is_none() && !std::mem::replace(has_asked, true) {
+        network.hurry();
     }
 }
 

@@ -490,7 +490,7 @@ impl Work {
             }
             sender.advance(tx, network, reader, now)?;
         }
-        keeper.advance(tx, network, now, sender.is_sending_heads())
+        keeper.advance(tx, network, reader, now, sender.is_sending_heads())
     }
 
     fn forget(&mut self, now: Moment) -> (usize, Moment) {

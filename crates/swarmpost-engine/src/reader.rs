@@ -81,6 +81,12 @@ impl Reader {
         is_fresh
     }
 
+    /// The same for one mailbox.
+    pub(crate) fn freshen_one(&mut self, network: &Network, now: Moment, mailbox: &MailboxId) -> bool {
+        let reading = self.readings.get_mut(mailbox).filter(|reading| reading.stuck.is_none());
+        reading.is_none_or(|reading| reading.freshen(network, now)) && !self.stale
+    }
+
     /// Starts afresh from the store, which may be behind what has been heard.
     pub(crate) fn forget(&mut self, now: Moment) {
         self.stale = true;

@@ -61,7 +61,8 @@ impl Wish {
         matches!(self, Self::Remove(_) | Self::Release(..) | Self::Close(..))
     }
 
-    pub(crate) fn unseats(&self, admin: &Address) -> bool {
+    /// Whether it ends the term of `admin`.
+    pub fn unseats(&self, admin: &Address) -> bool {
         (self.shuts_out() || matches!(self, Self::Demote(_))) && self.people().contains(admin)
     }
 }

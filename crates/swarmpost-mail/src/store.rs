@@ -58,6 +58,9 @@ impl Store {
         if store.read(WallTime(0), |tx| tx.setting::<()>(DERIVED))?.is_none() {
             store.write(WallTime(0), |tx| tx.derive())?;
         }
+        if !store.read(WallTime(0), |tx| tx.groups().has_decisions())? {
+            store.write(WallTime(0), |tx| tx.groups().adopt_leaves())?;
+        }
         Ok(store)
     }
 
@@ -190,6 +193,7 @@ impl Tx<'_> {
     pub fn create(&self) -> Result<()> {
         self.db.create()?;
         self.set_setting(DERIVED, &())?;
+        self.groups().adopt_leaves()?;
         self.start_afresh()
     }
 

@@ -1,6 +1,6 @@
 //! A device's own changes, from when they are queued until each is in force, rejected, or given up by its author.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -109,6 +109,12 @@ impl Tracker {
                     }
                     None => cx.effects.push(Effect::Rejected(Rejection::NotAdmin)),
                 },
+                (Ok(()), Wish::Remove(mut people)) => {
+                    // A copy of this device may have removed them long ago, and they may be back.
+                    let seated = BTreeMap::from_iter(group.and_then(Group::roster).into_iter().flatten());
+                    people.retain(|person| !seated.contains_key(person));
+                    cx.effects.push(Effect::Uninvite(people));
+                }
                 // Another admin will see to a release, and a leaver's seat shows what became of their own.
                 (Ok(()), _) | (_, Wish::Release(..) | Wish::Close(..)) => {}
                 (Err(rejection), wish) => {

@@ -183,6 +183,8 @@ pub struct Context<'a, R> {
 pub enum Effect {
     /// Tell someone of their seat, until they answer.
     Invite(Address, Seat),
+    /// Stop telling these people, whom the worker has removed.
+    Uninvite(Vec<Address>),
     /// Ask these admins to free a seat.
     Leave(Vec<Address>, Seat),
     /// Show a change that is in force.

@@ -176,6 +176,30 @@ fn of_two_admins_who_each_leave_the_second_stays_and_is_asked() {
 }
 
 #[test]
+fn handing_over_to_a_member_who_has_just_left_changes_nothing() {
+    for (seed, steps_down) in [(33, false), (34, true)] {
+        let mut world = world(seed);
+        let (group, [ann, bob, carol]) = team(&mut world, 0);
+        world.set_receive(ann, Receive::Manual);
+        world.set_online(ann, false);
+        world.command(bob, |tx| tx.leave_group(&group)).unwrap();
+        world.sync(&[bob]);
+        queue(&mut world, ann, PROMOTE, group, &[bob]);
+        match steps_down {
+            true => queue(&mut world, ann, DEMOTE, group, &[ann]),
+            false => world.command(ann, |tx| tx.leave_group(&group)).unwrap(),
+        }
+        // As a command does, which fetches nothing of its own accord.
+        world.set_online(ann, true);
+        world.run(Duration::from_secs(20));
+        world.sync(&[ann, bob, carol]);
+        let states = [ann, bob, carol].map(|worker| summary(&world, worker).state);
+        assert_eq!(states, [Membership::Active, Membership::Left, Membership::Active]);
+        assert_eq!(world.look(carol, |tx| tx.admins(&group)), [world.address(ann)]);
+    }
+}
+
+#[test]
 fn what_leaving_would_do_reckons_with_the_changes_that_wait() {
     let (mut world, group, [ann, bob, carol, dan]) = two_admins(35);
     assert_eq!([ann, dan].map(|worker| summary(&world, worker).leaving), [Leaving::Leaves; 2]);

@@ -43,9 +43,10 @@ fn a_restored_device_has_not_synced_while_its_list_of_groups_is_out_of_reach() {
             break (bob, map.members(lists).to_vec());
         }
     };
-    world.run(Duration::from_secs(5));
-    world.leap(30 * DAY);
-    world.run(Duration::from_secs(5));
+    // Only the list is then left to find the group by.
+    world.sync(&[bob]);
+    world.with_engine(bob, |engine, _| engine.drop_fetched());
+    world.wait_for("the drop", Duration::from_secs(10), |world| world.engine(bob).is_dropped().unwrap());
     down.iter().for_each(|&node| world.kill(node));
 
     let restored = world.restore_from_phrase(bob);
@@ -54,7 +55,10 @@ fn a_restored_device_has_not_synced_while_its_list_of_groups_is_out_of_reach() {
     assert!(
         !world.run_until(Duration::from_secs(60), says_done) && !world.engine(restored).is_flushed().unwrap()
     );
-    assert_eq!(world.look(restored, |tx| tx.owed(None))[0].kind, OwedKind::List);
+    assert_eq!(
+        Vec::from_iter(world.look(restored, |tx| tx.owed(None)).iter().map(|one| one.kind)),
+        [OwedKind::List]
+    );
     down.iter().for_each(|&node| world.start(node));
     world.sync(&[restored]);
     assert_eq!(summaries(&world, restored).len(), 1);
@@ -88,4 +92,24 @@ fn many_refused_invitations_each_back_off_and_a_sync_ends() {
     world.run(Duration::from_secs(60));
     // A full mailbox is left alone for 2 s at least.
     assert!(writes(&world, admin, seen).len() <= 101 * 30);
+
+    let group = world.look(admin, |tx| tx.resolve("team"));
+    world.command(admin, |tx| tx.remove_members(&group, &Vec::from_iter(strangers(99)))).unwrap();
+    world.sync(&[admin]);
+    assert_eq!(world.look(admin, |tx| tx.owed(None))[0].people.len(), 1);
+}
+
+#[test]
+fn a_device_that_was_restored_while_the_list_was_lost_finds_its_groups_once_that_is_put_back() {
+    let mut world = world(44);
+    let backups = world.back_up_swarms();
+    let (_, [admin, bob]) = team(&mut world, 0);
+    [admin, bob].into_iter().for_each(|worker| world.set_online(worker, false));
+    world.restore_swarms(&backups);
+    let restored = world.restore_from_phrase(bob);
+    world.sync(&[restored]);
+    assert!(summaries(&world, restored).is_empty());
+    world.sync(&[bob]);
+    world.sync(&[restored]);
+    assert_eq!(summaries(&world, restored)[0].member_count, 2);
 }

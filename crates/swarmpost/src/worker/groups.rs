@@ -1,9 +1,13 @@
 //! The `group` commands.
 
+use std::collections::BTreeSet;
+
 use clap::{Args, Subcommand};
 use serde_json::json;
 use swarmpost_base::PublicKey;
-use swarmpost_client::social::{GROUP_MEMBERS_MAX, GroupEvent, GroupEventKind, InputError, OwedKind};
+use swarmpost_client::social::{
+    GROUP_MEMBERS_MAX, GroupEvent, GroupEventKind, InputError, Membership, parse_key,
+};
 use swarmpost_client::{Address, Client, Error, Tx};
 
 use super::people::{list, marks, title};
@@ -105,7 +109,39 @@ struct Queued {
     done: &'static str,
     /// The group's last event before it.
     last_event: Option<i64>,
+    /// Present if earlier changes were waiting, whose failure says nothing of this one.
+    goal: Option<Goal>,
     delivery: Delivery,
+}
+
+/// Queues a change to a group.
+type Work<'a> = dyn Fn(&Tx, &PublicKey) -> Result<Option<Goal>, Error> + 'a;
+
+/// How a group stands once a change is in force.
+enum Goal {
+    /// These are all members, or none is.
+    Members(Vec<Address>, bool),
+    Admins(Vec<Address>, bool),
+    Named(String),
+    Out,
+}
+
+impl Goal {
+    fn is_met(&self, tx: &Tx, key: &PublicKey) -> Result<bool, Error> {
+        let agrees = |list: Vec<Address>, people: &[Address], wanted: bool| {
+            let list = BTreeSet::from_iter(list);
+            !list.is_empty() && people.iter().all(|person| list.contains(person) == wanted)
+        };
+        Ok(match self {
+            Self::Members(people, wanted) => agrees(tx.members(key, GROUP_MEMBERS_MAX)?, people, *wanted),
+            Self::Admins(people, wanted) => agrees(tx.admins(key)?, people, *wanted),
+            Self::Named(name) => tx.look_up(name).is_ok_and(|named| named == *key),
+            Self::Out => tx.conversations()?.iter().any(|one| {
+                parse_key(&one.key).is_ok_and(|of| of == *key)
+                    && one.group.as_ref().is_some_and(|group| group.state != Membership::Active)
+            }),
+        })
+    }
 }
 
 pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<()> {
@@ -115,16 +151,22 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
         GroupCommand::Join(_) | GroupCommand::Leave { .. } => |tx: &Tx, name: &str| tx.look_up(name),
         _ => |tx: &Tx, name: &str| tx.resolve(name),
     };
-    let queue = |name: String, done, delivery, work: &dyn Fn(&Tx, &PublicKey) -> Result<(), Error>| {
+    let queue = |name: String, done, delivery, work: &Work| {
         client.write(|tx| {
             let key = find(tx, &name)?;
             let last_event = tx.group_events(&key, 1)?.pop().map(|event| event.number);
-            work(tx, &key).map(|()| Queued { key, name, done, last_event, delivery })
+            let is_alone = tx.unfinished_changes(&key)?[0] == 0;
+            let goal = work(tx, &key)?.filter(|_| !is_alone);
+            Ok(Queued { key, name, done, last_event, goal, delivery })
         })
     };
-    let change = |change: Change, done, work: fn(&Tx, &PublicKey, &[Address]) -> Result<(), Error>| {
+    let change = |change: Change,
+                  done,
+                  goal: fn(Vec<Address>) -> Goal,
+                  work: fn(&Tx, &PublicKey, &[Address]) -> Result<(), Error>| {
         queue(change.group, done, change.delivery, &|tx, key| {
-            work(tx, key, &tx.resolve_people(&change.people)?)
+            let people = tx.resolve_people(&change.people)?;
+            work(tx, key, &people).map(|()| Some(goal(people)))
         })
     };
     let queued = match command {
@@ -139,34 +181,50 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
             if !people.is_empty() {
                 tx.add_members(&key, &tx.resolve_people(&people)?)?;
             }
-            Ok(Queued { key, name, done: "Created", last_event: None, delivery })
+            Ok(Queued { key, name, done: "Created", last_event: None, goal: None, delivery })
         }),
-        GroupCommand::Add(it) => change(it, "Added to", |tx, key, people| tx.add_members(key, people)),
-        GroupCommand::Remove(it) => {
-            change(it, "Removed from", |tx, key, people| tx.remove_members(key, people))
-        }
-        GroupCommand::Admin(AdminCommand::Add(it)) => {
-            change(it, "Made admin of", |tx, key, people| tx.add_admins(key, people))
-        }
-        GroupCommand::Admin(AdminCommand::Remove(it)) => {
-            change(it, "No longer admin of", |tx, key, people| tx.remove_admins(key, people))
-        }
-        GroupCommand::Rename { group, name, delivery } => {
-            queue(group, "Renamed", delivery, &|tx, key| tx.rename_group(key, &name))
-        }
+        GroupCommand::Add(it) => change(
+            it,
+            "Added to",
+            |people| Goal::Members(people, true),
+            |tx, key, people| tx.add_members(key, people),
+        ),
+        GroupCommand::Remove(it) => change(
+            it,
+            "Removed from",
+            |people| Goal::Members(people, false),
+            |tx, key, people| tx.remove_members(key, people),
+        ),
+        GroupCommand::Admin(AdminCommand::Add(it)) => change(
+            it,
+            "Made admin of",
+            |people| Goal::Admins(people, true),
+            |tx, key, people| tx.add_admins(key, people),
+        ),
+        GroupCommand::Admin(AdminCommand::Remove(it)) => change(
+            it,
+            "No longer admin of",
+            |people| Goal::Admins(people, false),
+            |tx, key, people| tx.remove_admins(key, people),
+        ),
+        GroupCommand::Rename { group, name, delivery } => queue(group, "Renamed", delivery, &|tx, key| {
+            tx.rename_group(key, &name).map(|()| Some(Goal::Named(name.clone())))
+        }),
         GroupCommand::Join(Own { group, delivery }) => {
-            queue(group, "Joined", delivery, &|tx, key| tx.join_group(key))
+            queue(group, "Joined", delivery, &|tx, key| tx.join_group(key).map(|()| None))
         }
         GroupCommand::Leave { own: Own { group, delivery }, close } => {
             let leave =
                 |tx: &Tx, key: &PublicKey| if close { tx.close_group(key) } else { tx.leave_group(key) };
-            queue(group, "Left", delivery, &leave)
+            queue(group, "Left", delivery, &|tx, key| leave(tx, key).map(|()| Some(Goal::Out)))
         }
         GroupCommand::Confirm(Own { group, delivery }) => {
-            queue(group, "Changed", delivery, &|tx, key| tx.confirm_changes(key))
+            queue(group, "Changed", delivery, &|tx, key| tx.confirm_changes(key).map(|()| None))
         }
         GroupCommand::Cancel(Own { group, delivery }) => {
-            queue(group, "Gave up the held changes to", delivery, &|tx, key| tx.cancel_changes(key))
+            queue(group, "Gave up the held changes to", delivery, &|tx, key| {
+                tx.cancel_changes(key).map(|()| None)
+            })
         }
     };
     let queued = queued.map_err(|error| match error {
@@ -178,15 +236,20 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
 
 /// Tells a person, beside a command's own output, what has happened in their groups.
 pub fn tell_news(client: &Client, output: Output) -> Result<(), Error> {
+    tell_events(client, output)?;
+    owed::ask(client, output)?;
+    for one in client.read(|tx| tx.groups_in_trouble())? {
+        output.note(format!("Warning: {}: {}.", one.0, one.1));
+    }
+    Ok(())
+}
+
+fn tell_events(client: &Client, output: Output) -> Result<(), Error> {
     for event in client.write(|tx| tx.take_group_events())? {
         // A question is put until it is answered, and not only when it is new.
         if event.event != GroupEventKind::Held {
             output.note(format!("{}: {}.", event.group.as_deref().unwrap_or("A group"), event.text));
         }
-    }
-    owed::ask(client, output)?;
-    for one in client.read(|tx| tx.groups_in_trouble())? {
-        output.note(format!("Warning: {}: {}.", one.0, one.1));
     }
     Ok(())
 }
@@ -205,9 +268,9 @@ async fn flush(client: &Client, output: Output, key: &PublicKey, delivery: &Deli
 }
 
 async fn carry_out(client: &Client, output: Output, queued: Queued) -> anyhow::Result<()> {
-    let Queued { key, name, done, last_event, delivery } = queued;
+    let Queued { key, name, done, last_event, goal, delivery } = queued;
     flush(client, output, &key, &delivery).await?;
-    let ([changes, notices, _], mut events, owed) = client.read(|tx| {
+    let ([changes, notices, refused], mut events, owed) = client.read(|tx| {
         Ok::<_, Error>((tx.unfinished_changes(&key)?, tx.group_events(&key, u32::MAX)?, tx.owed(Some(&key))?))
     })?;
     events.retain(|event| Some(event.number) > last_event);
@@ -215,7 +278,12 @@ async fn carry_out(client: &Client, output: Output, queued: Queued) -> anyhow::R
         |event: &&GroupEvent| matches!(event.event, GroupEventKind::Rejected | GroupEventKind::Held);
     if let Some(failure) = events.iter().rfind(has_failed) {
         owed::ask(client, output)?;
-        return Err(Exit::Refused.because(&failure.text));
+        let is_anothers =
+            |goal: Goal| Ok::<_, Error>(changes > 0 || client.read(|tx| goal.is_met(tx, &key))?);
+        if !goal.map_or(Ok(false), is_anothers)? {
+            return Err(Exit::Refused.because(&failure.text));
+        }
+        tell_events(client, output)?;
     }
     let is_closed = client.read(|tx| tx.admins(&key))?.is_empty();
     let text = match (changes, notices) {
@@ -232,14 +300,13 @@ async fn carry_out(client: &Client, output: Output, queued: Queued) -> anyhow::R
     if changes == 0 {
         owed::warn_of_invitations(output, &owed);
     }
-    // Somebody who has been added is a member, invited or not. A leave is nothing until its admins hear of it.
-    let is_leave_untold = done == "Left" && owed.iter().any(|one| one.kind == OwedKind::Notices);
+    // Somebody whose mailbox is full has been added all the same. A leave is nothing until its admins hear of it.
+    let is_told = refused == notices && (done != "Left" || notices == 0);
     match changes {
-        1.. if delivery.wait => Err(Exit::Unknown.because("the change is not in force yet")),
-        _ if delivery.wait && is_leave_untold => {
-            Err(Exit::Unknown.because("the admins have not all been told yet"))
-        }
-        _ => Ok(()),
+        _ if !delivery.wait => Ok(()),
+        0 if is_told => Ok(()),
+        0 => Err(Exit::Unknown.because(format!("{} not saved yet", count(notices, "notice")))),
+        _ => Err(Exit::Unknown.because("the change is not in force yet")),
     }
 }
 

@@ -280,3 +280,15 @@ fn a_stale_change_and_a_post_behind_a_failed_removal_wait_for_an_answer() {
     ann.ok(&["group", "cancel", "team", "--wait"]);
     assert_eq!(carol.fetch(), ["not for carol"]);
 }
+
+#[test]
+fn a_command_answers_for_its_own_change_and_not_for_an_earlier_one_that_is_held() {
+    let world = World::running();
+    let [ann, bob, carol, dan] = team(&world, ["ann", "bob", "carol", "dan"]);
+    change(&ann, &["admin", "add"], &bob);
+    bob.ok(&["sync"]);
+    ann.ok(&["group", "add", "team", &carol.address, "--timeout", "0"]);
+    change(&bob, &["remove"], &carol);
+    change(&ann, &["remove"], &dan);
+    assert!(ann.json(&["outbox"])[0]["held"] == true && ann.json(&["group", "members", "team"]).len() == 2);
+}

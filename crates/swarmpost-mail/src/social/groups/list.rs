@@ -34,9 +34,11 @@ impl Groups<'_> {
         self.change_list(|state| state.doubts = state.doubts.wrapping_add(1))
     }
 
-    /// Has the list fetched, and so put back if a swarm has lost it, unless the worker has none.
+    /// Has the list fetched, and so put back if a swarm has lost it, unless this device has never had cause to look.
+    /// One that looked and found none goes on looking, since another device may yet put it back.
     pub(crate) fn check_list(self) -> Result<()> {
-        if self.list_state()?.renewed_at.is_some() { self.read_list_again() } else { Ok(()) }
+        let state = self.list_state()?;
+        if state.renewed_at.is_some() || state.doubts > 0 { self.read_list_again() } else { Ok(()) }
     }
 
     pub(super) fn list_is_behind(self) -> Result<()> {

@@ -139,6 +139,7 @@ impl Groups<'_> {
                         self.notify(&key, person, Notice::Leave { group: key, seat })
                     })?;
                 }
+                Effect::Uninvite(people) => self.withdraw_invitations(&key, &people)?,
                 Effect::Show(step) if kept.tracker.is_in() => self.log_step(&key, step)?,
                 Effect::Show(_) => {}
                 Effect::Rejected(why) => self.log(&key, GroupEventKind::Rejected, Some(why.to_string()))?,

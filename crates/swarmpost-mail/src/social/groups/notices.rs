@@ -286,6 +286,8 @@ impl Groups<'_> {
     pub(super) fn hear_leave(self, from: Address, key: &PublicKey, seat: Seat) -> Result<()> {
         let Some(mut kept) = self.get(key)? else { return Ok(()) };
         let release = Wish::Release(from, seat.joined);
+        // An admin who is on their way out may be handing over to this very person.
+        let cares = kept.tracker.is_in() || kept.tracker.view.as_ref().is_some_and(|view| view.is_admin);
         if from == self.0.identity().address() {
             kept.tracker.merge(&Entry {
                 seats: [seat].into(),
@@ -293,7 +295,7 @@ impl Groups<'_> {
                 ..kept.tracker.entry.clone()
             });
             self.put(&mut kept)
-        } else if kept.tracker.is_in() && self.may_queue_leave(&kept, from, seat.joined)? {
+        } else if cares && self.may_queue_leave(&kept, from, seat.joined)? {
             self.0.queue_change(kept, release)
         } else {
             Ok(())

@@ -35,6 +35,8 @@ pub struct Owed {
 pub enum OwedKind {
     /// A change to a group that is not in force.
     Change,
+    /// Fetching a group's keys, putting back ones that its swarm lost, or locking out an admin who has stepped down.
+    Keys,
     /// Invitations that are not saved. Until one is, that person does not know of the group.
     Invitations,
     /// Word of a leave, or answers to invitations.
@@ -77,6 +79,9 @@ impl Tx<'_> {
                             false => add(OwedKind::Change, false, 1, wish.people(), self.wish_text(wish)?)?,
                         }
                     }
+                }
+                if kept.owes_keys() {
+                    add(OwedKind::Keys, false, 1, &[], "bringing its keys up to date".to_owned())?;
                 }
                 if kept.tracker.is_leave_waiting() {
                     add(OwedKind::Change, false, 1, &[], "leaving".to_owned())?;
@@ -124,7 +129,7 @@ impl Tx<'_> {
         let (mut queued, mut held) =
             (self.db.groups().unsent_notices(None)?.0 + u64::from(groups.is_list_owed()?), 0);
         for kept in groups.all()? {
-            queued += u64::from(kept.tracker.changes_waiting());
+            queued += u64::from(kept.tracker.changes_waiting()) + u64::from(kept.owes_keys());
             let questions = decisions.remove(&kept.key()).unwrap_or_default().questions;
             held += groups.open_questions(&kept, questions)?.len() as u64;
         }
@@ -132,7 +137,26 @@ impl Tx<'_> {
     }
 }
 
+impl Kept {
+    /// A change that waits sees to the keys as well.
+    fn owes_keys(&self) -> bool {
+        let tracker = &self.tracker;
+        let is_able = tracker.standing == Standing::Member && !self.must_move;
+        is_able && tracker.changes_waiting() == 0 && (tracker.holds_up_reading() || tracker.is_changing())
+    }
+}
+
 impl Groups<'_> {
+    /// Takes back the unsent invitations of people whom the worker removes. A full mailbox would keep them owed.
+    pub(super) fn withdraw_invitations(self, key: &PublicKey, people: &[Address]) -> Result<()> {
+        for place in self.0.db.groups().unsent_notices_of(key)? {
+            if self.invitee(place)?.is_some_and(|person| people.contains(&person)) {
+                self.0.db.groups().remove_notice(place)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Somebody who is out of a group need answer only if their posts hang on it.
     fn open_questions(self, kept: &Kept, mut questions: Vec<Question>) -> Result<Vec<Question>> {
         let is_out = kept.tracker.standing != Standing::Member;

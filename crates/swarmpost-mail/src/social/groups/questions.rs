@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use swarmpost_base::PublicKey;
-use swarmpost_group::tracker::Decisions;
+use swarmpost_group::tracker::{Decisions, Standing};
 use swarmpost_group::{Cause, Question, Wish};
 
-use super::Groups;
+use super::{Groups, Leaving};
 use crate::social::InputError;
 use crate::{Result, Tx};
 
@@ -77,6 +77,24 @@ impl Tx<'_> {
 }
 
 impl Groups<'_> {
+    /// Whether [`Groups::adopt_leaves`] has run.
+    pub(crate) fn has_decisions(self) -> Result<bool> {
+        Ok(self.0.db.setting::<BTreeMap<PublicKey, Decisions>>(DECISIONS)?.is_some())
+    }
+
+    /// Until 0.3.0, leaving as the only admin was how one asked to close a group.
+    pub(crate) fn adopt_leaves(self) -> Result<()> {
+        let mut all = BTreeMap::new();
+        for kept in self.all()? {
+            let (key, is_leaving) =
+                (kept.key(), matches!(kept.tracker.standing, Standing::Leaving | Standing::Left));
+            if is_leaving && self.0.group(&key)?.is_some() && self.0.leaving(&key)? == Leaving::Closes {
+                all.insert(key, Decisions { may_close: true, ..Decisions::default() });
+            }
+        }
+        Ok(self.0.db.set_setting(DECISIONS, &all)?)
+    }
+
     pub(super) fn decisions(self, key: &PublicKey) -> Result<Decisions> {
         Ok(self.all_decisions()?.remove(key).unwrap_or_default())
     }

@@ -1,6 +1,7 @@
 //! The requests that groups need besides posts and fetches. The engine makes them, and knows nothing of what they mean.
 
 use swarmpost_base::{MailboxId, PublicKey, Random, SigningKey};
+use swarmpost_group::Wish;
 use swarmpost_group::tracker::{Ask, Context, Standing, Tracker};
 use swarmpost_store::Keys;
 use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply, Request};
@@ -32,6 +33,9 @@ pub enum Urgency {
     Plain,
     /// A fetch, which is not complete without it.
     Reading,
+    /// As [`Urgency::Plain`], but the worker's own mailbox is read first. It hands a group over, perhaps to somebody
+    /// whose leave lies there.
+    AfterMail,
 }
 
 /// What a reply did for a request.
@@ -79,6 +83,7 @@ impl Groups<'_> {
                 let urgency = match &kept.tracker {
                     tracker if tracker.is_stuck() => Urgency::Stuck,
                     tracker if tracker.holds_up_reading() => Urgency::Reading,
+                    _ if self.is_handing_over(&kept)? => Urgency::AfterMail,
                     _ => Urgency::Plain,
                 };
                 tasks.push((TaskName::Group(kept.key()), urgency));
@@ -202,6 +207,16 @@ impl Groups<'_> {
             }
             Ask::Put(put, key) => Task::new(name, mailbox, Op::PutRecord(put), Some(key)),
         }))
+    }
+
+    /// A removal never waits for that.
+    fn is_handing_over(self, kept: &Kept) -> Result<bool> {
+        if !kept.tracker.is_changing() {
+            return Ok(false);
+        }
+        let (archive, me) = (self.archive(&kept.key())?, self.0.identity().address());
+        Ok(archive.wishes().any(|wish| wish.unseats(&me))
+            && !archive.wishes().any(|wish| matches!(wish, Wish::Remove(_))))
     }
 
     /// Whether a leaver has no change left to make, and no post that will go.
