@@ -26,6 +26,7 @@ The samples are drawn and tagged by those tools. No file from a real iPhone was 
 
 ## Photos
 A photo is the scaled picture only if that is under four fifths of the original without its metadata. The margin is there because Lepton gains more on a camera's file than on one that is already lean.
-The short side stays at 720, so 4:3, 3:2 and 16:9 are as before, and the screenshot arrives 720 by 5,600. The corpus's 17 photographs are all still scaled.
+The first rule kept every short side at 720 or more. Three of the corpus's ten chat photos are wider than 16:9, and were then hardly scaled, while 720 is still too little for a desktop's page.
+Now shapes up to 2.4 to 1 are as before, and a longer picture gets the width of a page: the screenshot arrives 960 by 7,466.
 
 The JPEG decoder keeps two bytes for each coefficient of a progressive file, outside the limit that it is given, and the WebP and GIF decoders keep a canvas. Those are now reserved before decoding.

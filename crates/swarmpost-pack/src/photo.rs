@@ -13,8 +13,10 @@ use crate::without_metadata;
 
 /// The long side of a photo. At this size 8-point print on a whole page can still be read.
 pub const PHOTO_PIXELS: u32 = 1280;
-/// A long picture, such as a screenshot of a whole page, is not made narrower than this.
-const SHORT_SIDE_MIN: u32 = 720;
+/// No camera's frame or phone's screen is longer for its width.
+const SHAPE_MAX: f64 = 2.4;
+/// A longer picture, such as a screenshot of a whole site, is many pages, and gets the width of one.
+const PAGE_WIDTH: u32 = PHOTO_PIXELS * 3 / 4;
 /// The longest side that every program opens.
 const LONG_SIDE_MAX: u32 = 65_500;
 /// The first of these that fits [`BYTES_WANTED`] is taken, or else the last.
@@ -81,8 +83,8 @@ fn scaled(file: &[u8]) -> Result<Option<Photo>, PhotoError> {
 
 fn long_side((width, height): (u32, u32)) -> u32 {
     let (long, short) = (width.max(height), width.min(height).max(1));
-    let keeps_its_width = u64::from(long) * u64::from(SHORT_SIDE_MIN) / u64::from(short);
-    keeps_its_width.max(PHOTO_PIXELS.into()).min(long.into()) as u32
+    let shape = f64::from(long) / f64::from(short);
+    long.min(if shape > SHAPE_MAX { (shape * f64::from(PAGE_WIDTH)) as u32 } else { PHOTO_PIXELS })
 }
 
 fn is_animated(file: &[u8], format: ImageFormat) -> bool {

@@ -55,7 +55,8 @@ fn a_small_picture_is_not_enlarged_and_transparency_is_kept() {
 
 #[test]
 fn a_long_screenshot_stays_wide_enough_to_read() {
-    assert_eq!(pixels(&photo(&picture(1080, 8400)).unwrap()).dimensions(), (720, 5600));
+    assert_eq!(pixels(&photo(&picture(1080, 8400)).unwrap()).dimensions(), (960, 7466));
+    assert_eq!(pixels(&photo(&picture(1080, 2400)).unwrap()).dimensions(), (576, 1280));
     assert_eq!(pixels(&photo(&picture(9000, 2)).unwrap()).dimensions(), (9000, 2));
 }
 
