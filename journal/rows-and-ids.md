@@ -22,7 +22,8 @@ After a loss the mailbox is read in order, into the rows set aside, until an ite
 sender's device numbered it after a text that was shown. All that was shown is then delivered, and the rest get new rows. A new message from somebody else can still take a row
 before a lost one. Only a clock could tell, and a wrong clock would then misorder mail that survived.
 
-An item that was shown is no longer opened again when the cursor passes it, and a page with nothing ahead skips two look-ups for each item.
+An item that was shown is no longer opened again when the cursor passes it, and a page with nothing ahead skips two look-ups for each item. That pays for the order of display:
+fifteen catch-ups of 2,500 texts into a store in memory, the last 100 ahead, took 39.76 billion instructions at `cc3b85f` and 40.08 at its parent (cachegrind, test profile).
 
 A wrong guess: that a discarded page always comes with `Diverged`. A process that reads in order has a good cursor, discards the page by reading into it, and nobody is told of the loss.
 A test of every cut, told and untold, found that. The rows now remember whether their loss has been told.
@@ -58,6 +59,7 @@ so repeating a 25 MiB file costs one onion. The price is that a repeat needs the
 
 ## Reasons
 - **A held file that is gone.** Its `expires_at` is that of its page's first item, and a swarm that is off does not age, so the device's clock would give up files that are still there. The swarm is asked, with a fetch of no items.
+- **A file of a group that one has left** was held, and so waited for good. The clumsy worker found that. It is lost once the swarm refuses it, and taken up again if the worker is added back.
 - **Own posts among the expired.** A page gives only a count. The oldest posts that the device has saved and not met are presumed to be in it, and are taken back if they turn up.
   The test then still counted one too many: a founder's invitation to their own other devices. Those notices are now tracked too.
 - **`fetch` on a full disk.** With 700 kB free, 29 of 151 messages were printed by each of five runs: the print worked, and the mark did not. The marks now fall back on 8 kB that the lock file took beforehand.

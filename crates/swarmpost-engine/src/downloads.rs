@@ -170,7 +170,7 @@ impl Downloads {
         if matches!(failure, Some(Failure::Declined(Refusal::NotOwner)))
             && !tx.incoming().key_refused(&job.mailbox)?
         {
-            job.parts.drain(..).try_for_each(|part| tx.downloading().hold(part.row))?;
+            job.parts.drain(..).try_for_each(|part| tx.downloading().bar(part.row))?;
         }
         if job.parts.is_empty() {
             self.finish(now, id, asked_at);

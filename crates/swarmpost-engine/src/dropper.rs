@@ -152,6 +152,7 @@ impl Lookout {
         for mailbox in Vec::from_iter(due.map(|(mailbox, _)| *mailbox)) {
             let Some(stored) = tx.incoming().mailbox(&mailbox)? else {
                 self.exchanges.remove(&mailbox);
+                tx.incoming().bar_files(&mailbox)?;
                 continue;
             };
             let request =
@@ -178,11 +179,11 @@ impl Lookout {
         let exchange = self.exchanges.entry(mailbox).or_default();
         let failure = exchange.hear(network, now, report, |reply| match reply {
             Reply::Page(page) => tx.incoming().lose_gone_files(&mailbox, &page).map(|()| Heard::Last),
-            // The group has changed, and the next round will have its keys.
-            Reply::Record(_) => Ok(Heard::Last),
+            Reply::Record(_) => tx.incoming().bar_files(&mailbox).map(|()| Heard::Last),
             _ => Ok(Heard::Wrong),
         })?;
         let is_over = match failure {
+            Some(Failure::Declined(Refusal::NotOwner)) => tx.incoming().bar_files(&mailbox).map(|()| true)?,
             Some(Failure::Declined(refusal)) => is_final(&refusal),
             Some(_) => false,
             None => !exchange.is_open(),

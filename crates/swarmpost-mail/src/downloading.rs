@@ -48,8 +48,13 @@ impl Downloading<'_> {
         Ok(None)
     }
 
+    /// Gives up a message's parts, since the worker may no longer read its mailbox.
+    pub fn bar(&self, row: Row) -> Result<()> {
+        if self.is_wanted(row)? { self.0.lose(row, Loss::Barred) } else { Ok(()) }
+    }
+
     /// Leaves a message's parts in the swarm, until they are asked for again.
-    pub fn hold(&self, row: Row) -> Result<()> {
+    fn hold(&self, row: Row) -> Result<()> {
         self.0.changes.borrow_mut().downloads = true;
         Ok(self.0.db.files().remove_parts(row).and_then(|()| self.0.db.files().hold(row))?)
     }
@@ -138,8 +143,8 @@ impl Tx<'_> {
     }
 
     pub(crate) fn lose(&self, row: Row, loss: Loss) -> Result<()> {
-        self.drop_parts(row)?;
-        Ok(self.db.messages().lose(row, loss)?)
+        self.db.messages().lose(row, loss)?;
+        self.drop_parts(row)
     }
 
     /// Removes a message's parts, and ends their download.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use swarmpost_base::MailboxId;
-use swarmpost_store::{Keys, Loss};
+use swarmpost_store::{Keys, Loss, Phase};
 use swarmpost_wire::mail::{Cursor, Page};
 
 use crate::incoming::cursor_of;
@@ -57,12 +57,13 @@ impl Incoming<'_> {
     }
 
     /// The mailboxes where a file that is held back may be gone by now: because its time is up, or, unless
-    /// `only_overdue`, because another device can drop it.
+    /// `only_overdue`, because another device can drop it or the worker has left its group.
     pub fn doubtful_files(&self, only_overdue: bool) -> Result<Vec<MailboxId>> {
-        let mut doubtful = Vec::new();
-        for (name, expires_at) in self.0.db.mailboxes().holding()? {
-            let is_own = matches!(self.0.db.mailboxes().get(&name)?.keys, Keys::Person(_));
-            doubtful.extend((expires_at <= self.0.wall() || (is_own && !only_overdue)).then_some(name));
+        let (mailboxes, mut doubtful) = (self.0.db.mailboxes(), Vec::new());
+        for (name, expires_at) in mailboxes.holding()? {
+            let is_open =
+                matches!(mailboxes.get(&name)?.keys, Keys::Group(_)) && mailboxes.is_reading(&name)?;
+            doubtful.extend((expires_at <= self.0.wall() || !(is_open || only_overdue)).then_some(name));
         }
         Ok(doubtful)
     }
@@ -80,6 +81,28 @@ impl Incoming<'_> {
     /// At a mailbox's end, gives up those that were in an earlier history of it and have not been met again.
     pub(crate) fn lose_unmet_files(&self, name: &MailboxId) -> Result<()> {
         self.lose_held(name, u64::MAX, u64::MAX, Loss::GivenUp)
+    }
+
+    /// Hears that a mailbox cannot be read with the key in hand. If no other will come, gives up its held files.
+    pub fn bar_files(&self, name: &MailboxId) -> Result<()> {
+        if self.key_refused(name)? { Ok(()) } else { self.lose_held(name, 1, u64::MAX, Loss::Barred) }
+    }
+
+    /// Takes up again the files that the worker had lost the right to.
+    pub(crate) fn unbar_files(&self, name: &MailboxId) -> Result<()> {
+        let tx = self.0;
+        // Release 0.2.0 held them instead.
+        tx.db
+            .mailboxes()
+            .held_within(name, 1..=u64::MAX)?
+            .into_iter()
+            .try_for_each(|row| tx.want_if_it_fits(row))?;
+        for (row, number, expires_at) in tx.db.messages().barred(name)? {
+            let Some(record) = tx.intact(row)? else { continue };
+            tx.db.messages().set_phase(row, Phase::UnderWay)?;
+            tx.await_parts(row, &record, number, expires_at)?;
+        }
+        Ok(())
     }
 
     fn lose_held(&self, name: &MailboxId, first: u64, last: u64, loss: Loss) -> Result<()> {

@@ -223,10 +223,9 @@ impl Mailboxes<'_> {
         self.0.column(sql, (name.as_bytes(), first, last))
     }
 
-    /// The mailboxes being read that have such messages, each with when the first of them may expire.
+    /// The mailboxes that have such messages, each with when the first of them may expire.
     pub fn holding(&self) -> Result<Vec<(MailboxId, WallTime)>> {
-        let sql = "SELECT mailbox, min(expires_at) FROM downloads JOIN mailboxes USING (mailbox)
-                   WHERE NOT wanted AND reading GROUP BY mailbox";
+        let sql = "SELECT mailbox, min(expires_at) FROM downloads WHERE NOT wanted GROUP BY mailbox";
         self.0
             .rows(sql, [], |found| Ok((mailbox_id(found.get(0)?), WallTime(found.get::<_, i64>(1)? as u64))))
     }

@@ -5,7 +5,7 @@ use std::fmt;
 use rusqlite::Params;
 use rusqlite::types::{Assign, FromSql, FromSqlResult, ToSql, ValueRef};
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{MessageId, PublicKey};
+use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
 
 use crate::{Record, Result, Time, Transaction};
 
@@ -65,6 +65,8 @@ pub enum Loss {
     Wrong = 4,
     /// This device's store was damaged.
     Damaged = 5,
+    /// The worker is no longer in their group. They are fetched if the worker is added again in time.
+    Barred = 6,
 }
 
 /// One row of the table.
@@ -210,16 +212,28 @@ impl Messages<'_> {
         Ok(self.0.execute(sql, (delivery, row))? > 0)
     }
 
-    /// Fails a received message, since its parts cannot be had.
+    /// Fails a received message, since its parts cannot be had. Its download, which is to end, is remembered.
     pub fn lose(&self, row: Row, loss: Loss) -> Result<()> {
         self.set_phase(row, Phase::Failed)?;
-        self.0.run("INSERT INTO lost VALUES (?1, ?2) ON CONFLICT DO UPDATE SET why = ?2", (row, loss as u8))
+        let sql = "INSERT OR REPLACE INTO lost
+                   SELECT ?1, ?2, mailbox, number, expires_at FROM (SELECT 1) LEFT JOIN downloads ON row = ?1";
+        self.0.run(sql, (row, loss as u8))
+    }
+
+    /// A mailbox's messages that are [`Loss::Barred`], each with its head's number and when it may expire.
+    pub fn barred(&self, mailbox: &MailboxId) -> Result<Vec<(Row, u64, WallTime)>> {
+        let sql = "SELECT row, number, expires_at FROM lost JOIN messages USING (row)
+                   WHERE mailbox = ? AND why = ? AND phase = 3";
+        self.0.rows(sql, (mailbox.as_bytes(), Loss::Barred as u8), |found| {
+            let (row, number, expires_at) = <(_, i64, i64)>::try_from(found)?;
+            Ok((row, number as u64, WallTime(expires_at as u64)))
+        })
     }
 
     /// Why that was.
     pub fn loss(&self, row: Row) -> Result<Loss> {
         let why: Option<u8> = self.0.column("SELECT why FROM lost WHERE row = ?", [row])?.pop();
-        let known = [Loss::Expired, Loss::Dropped, Loss::GivenUp, Loss::Wrong, Loss::Damaged];
+        let known = [Loss::Expired, Loss::Dropped, Loss::GivenUp, Loss::Wrong, Loss::Damaged, Loss::Barred];
         Ok(known.into_iter().find(|loss| Some(*loss as u8) == why).unwrap_or(Loss::Gone))
     }
 

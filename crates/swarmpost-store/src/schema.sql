@@ -137,7 +137,11 @@ INSERT INTO tally VALUES ('clock', 0), ('clock wall', 0), ('run from', 0), ('run
 CREATE TABLE lost (
     row INTEGER PRIMARY KEY,
     why INTEGER NOT NULL,
-    sum AS (checksum('lost', row, why)) STORED
+    -- If they may be had again: what `downloads` said of them.
+    mailbox BLOB,
+    number INTEGER,
+    expires_at INTEGER,
+    sum AS (checksum('lost', row, why, mailbox, number, expires_at)) STORED
 );
 
 -- What each ID stands for that was chosen, or whose message is deleted, under a hash of it and its conversation. Never pruned.

@@ -303,6 +303,7 @@ impl File {
                 Loss::Dropped => "another of your devices dropped it",
                 Loss::GivenUp => "its swarm gave it up after a failure",
                 Loss::Wrong => "it is not what its sender announced",
+                Loss::Barred => "you are no longer in that group",
                 Loss::Damaged => "it was damaged on this device",
             }),
             expires_at,

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail};
 use clap::Args;
 use serde_json::json;
-use swarmpost_client::social::{FileState, Membership, parse_key};
+use swarmpost_client::social::FileState;
 use swarmpost_client::{Client, Downloads, Error, FREE_BYTES_MIN, Home, Options, Row, State};
 
 use super::link::{self, Patience};
@@ -50,15 +50,7 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
         None => session.output.result("message", &line, words::message(&line, None))?,
         Some(file) if file.state == FileState::Waiting => {
             client.read(|tx| tx.check_room_for(row))?;
-            let all = client.read(|tx| tx.conversations())?;
-            let own =
-                all.into_iter().find(|one| parse_key(&one.key).is_ok_and(|key| key == entry.conversation));
-            match own.and_then(|one| one.group).map(|group| group.state) {
-                Some(Membership::Removed | Membership::Left | Membership::Closed) => bail!(
-                    "you are no longer in that group, so its swarm does not give you the file; ask a member for it"
-                ),
-                _ => bail!("the file was held back again, and is still in the swarm; try once more"),
-            }
+            bail!("the file was held back again, and is still in the swarm; try once more")
         }
         Some(file) if file.state != FileState::Here => {
             let why = file.reason.map(|why| format!(": {why}")).unwrap_or_default();

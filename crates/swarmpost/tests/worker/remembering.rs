@@ -218,3 +218,19 @@ fn a_groups_events_stand_among_its_posts_for_a_member_who_was_away() {
     log.retain(|event| event["event"] != "created");
     assert_eq!(Vec::from_iter(log.iter().map(|event| event["after_row"].clone())), rows);
 }
+
+#[test]
+fn a_removed_members_file_stops_waiting_and_comes_if_they_are_added_again() {
+    let world = World::running();
+    let ([alice, bob], (file, data)) = (team(&world), world.file("map.bin", 100_000));
+    bob.ok(&["low-data", "on"]);
+    alice.ok(&["send", "team", "--file", &file, "--wait"]);
+    let held = bob.json(&["fetch"]).remove(0);
+    alice.ok(&["group", "remove", "team", &bob.address, "--wait"]);
+    bob.ok(&["sync"]);
+    assert_eq!(bob.json(&["fetch"])[0]["file"]["reason"], "you are no longer in that group");
+    assert_eq!(bob.status()["files_waiting"], 0);
+    alice.ok(&["group", "add", "team", &bob.address, "--wait"]);
+    bob.ok(&["sync"]);
+    assert!(contents(&bob.json(&["save", &row(&held)])[0]) == data);
+}

@@ -179,11 +179,7 @@ impl Groups<'_> {
         if !kept.tracker.is_in() {
             self.close_epochs(&key)?;
         } else if old.as_ref().is_some_and(|old| !old.tracker.is_in()) {
-            // Files that the worker had lost the right to can be fetched again.
-            let sql = "SELECT row FROM downloads WHERE mailbox = ? AND NOT wanted";
-            tx.column(sql, [entry.charter.mailbox.as_bytes()])?
-                .into_iter()
-                .try_for_each(|row| tx.want_if_it_fits(row))?;
+            tx.incoming().unbar_files(&entry.charter.mailbox)?;
         }
         if old.as_ref().is_none_or(|old| old.tracker.entry != *entry) {
             self.list_is_behind()?;
