@@ -55,9 +55,9 @@ impl GuardLinks {
     /// What the engine is to be told of each link before a flush.
     pub fn statuses(&self) -> impl Iterator<Item = (LinkId, Input)> {
         self.open.iter().map(|(&id, link)| {
-            let LinkStatus { rtt, silent_for, bytes_received: received_bytes, is_tcp: tcp, .. } =
+            let LinkStatus { rtt, silent_for, bytes_received: received_bytes, is_tcp: tcp, rates, .. } =
                 link.status();
-            (id, Input::Status { rtt, silent_for, received_bytes, tcp })
+            (id, Input::Status { rtt, silent_for, received_bytes, tcp, rates })
         })
     }
 

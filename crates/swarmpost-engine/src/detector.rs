@@ -65,7 +65,9 @@ pub(crate) struct Inquiry {
     vain_rounds: usize,
     turns: usize,
     has_knocked_by_tcp: bool,
-    knocks: BTreeMap<LinkId, (Witness, Moment)>,
+    knocks: BTreeMap<LinkId, (Witness, Moment, Target)>,
+    /// Where each relay answered. The invite may know other addresses for it than the map does.
+    doors: BTreeMap<RelayKey, Target>,
     answers: BTreeMap<Witness, Answers>,
     /// The first round since a relay's own process last answered. Its host's system alone answers a knock by TCP.
     unanswered_since: Option<Moment>,
@@ -84,6 +86,7 @@ impl Inquiry {
             turns: 0,
             has_knocked_by_tcp: false,
             knocks: BTreeMap::new(),
+            doors: BTreeMap::new(),
             answers: BTreeMap::new(),
             unanswered_since: None,
         }
@@ -140,6 +143,11 @@ impl Inquiry {
         Some(self.answers.get(&Witness::Relay { key, tcp })?.last_at)
     }
 
+    /// The same relay, at the addresses where it has answered, if it has.
+    pub(crate) fn door_of(&self, target: Target) -> Target {
+        self.doors.get(&key_of(&target)).cloned().unwrap_or(target)
+    }
+
     /// Whether TCP gets through and UDP does not. One answer may be chance.
     pub(crate) fn is_udp_blocked(&self) -> bool {
         self.most_answers() > 1 && !self.has_udp_answer()
@@ -176,7 +184,7 @@ impl Inquiry {
             (asked, self.vain_rounds) = (first, self.vain_rounds + 1);
         }
         suspect.into_iter().for_each(|link| probe(cx, link.id));
-        self.knocks.retain(|_, (_, at)| now < *at + PATIENCE);
+        self.knocks.retain(|_, (_, at, _)| now < *at + PATIENCE);
         for (witness, target) in asked {
             match (witness, target) {
                 (Witness::Relay { tcp, .. }, Some(target)) => self.knock(cx, witness, target.clone(), tcp),
@@ -200,7 +208,9 @@ impl Inquiry {
     /// Hears an answer to a knock, or from another link than the suspect's, which is `tcp` or not.
     pub(crate) fn on_echo(&mut self, now: Moment, id: LinkId, tcp: Option<bool>) {
         let witness = tcp.map(|tcp| Witness::Link { id, tcp });
-        let Some(witness) = witness.or_else(|| Some(self.knocks.remove(&id)?.0)) else { return };
+        let knock = self.knocks.remove(&id);
+        let Some(witness) = witness.or(knock.as_ref().map(|knock| knock.0)) else { return };
+        self.doors.extend(knock.map(|(.., target)| (key_of(&target), target)));
         if self.answers.is_empty() {
             self.quick_rounds = ANSWERS_TO_CONVICT - 1;
         }
@@ -230,7 +240,7 @@ impl Inquiry {
         let addresses = if let Target::Relay { addresses, .. } = &target { addresses.len() } else { 1 };
         cx.budget.spend_anyway(cx.now, addresses * KNOCK_BYTES[usize::from(tcp)]);
         let link = cx.new_link_id();
-        self.knocks.insert(link, (witness, cx.now));
+        self.knocks.insert(link, (witness, cx.now, target.clone()));
         self.has_knocked_by_tcp |= tcp;
         cx.out.push(Output::Knock { link, target, tcp });
     }

@@ -180,7 +180,7 @@ impl Dialler {
         if let Err(at) = cx.budget.spend(cx.now, DIAL_BYTES, claim) {
             return Some(sure_at.filter(|&at| at > cx.now).map_or(at, |sure_at| at.min(sure_at)));
         }
-        let link = cx.new_link_id();
+        let (link, target) = (cx.new_link_id(), inquiry.door_of(target));
         if self.is_there(inquiry, key) {
             self.note_try(cx, key, rtt);
         } else {

@@ -31,7 +31,7 @@ use std::time::Duration;
 
 use swarmpost_base::{Moment, NodeId, Now, Random, WallTime};
 use swarmpost_map::{Contact, Duty, WorkerMap};
-use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Obstacle, Onion, StreamId, Target};
+use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Obstacle, Onion, Rates, StreamId, Target};
 
 use downloads::Downloads;
 use dropper::Dropper;
@@ -77,6 +77,8 @@ pub enum Input {
         received_bytes: u64,
         /// Whether it is TCP, on which an upload is acknowledged in larger steps.
         tcp: bool,
+        /// What the device's link carries, which all of its links to guards share.
+        rates: Rates,
     },
     /// The link ended, or the dial failed.
     Closed(Obstacle),

@@ -5,7 +5,9 @@ use std::time::Duration;
 use swarmpost_base::limits::PART_BYTES_MAX;
 use swarmpost_base::{MailboxId, Moment, NodeId, Random, SigningKey, codec};
 use swarmpost_map::{Duty, WorkerMap};
-use swarmpost_wire::link::{Down, LinkId, Notice, Obstacle, Priority, StreamId, TWICE_BYTES_MAX, duty_of};
+use swarmpost_wire::link::{
+    Down, LinkId, Notice, Obstacle, Priority, Rates, StreamId, TWICE_BYTES_MAX, duty_of,
+};
 use swarmpost_wire::mail::{self, Refusal};
 
 use crate::budget::{Budget, REQUEST_BYTES};
@@ -66,7 +68,8 @@ pub(crate) struct Network {
     is_store_failing: bool,
     random: Random,
     out: Vec<Output>,
-    batch_bytes: usize,
+    /// The one estimate of what the link carries, which sizes batches and downloads.
+    rates: Rates,
     revision: u64,
 }
 
@@ -96,7 +99,7 @@ impl Network {
             is_store_failing: false,
             random,
             out: Vec::new(),
-            batch_bytes: BATCH_BYTES_MAX / 2,
+            rates: Rates::default(),
             revision: 0,
         })
     }
@@ -111,9 +114,6 @@ impl Network {
             let (link, requests) =
                 (self.slots.link(duty).map(|link| link.id), &mut self.requests[place(duty)]);
             if std::mem::replace(&mut self.carriers[place(duty)], link) != link {
-                if requests.unsent_requests().any(|request| 2 * request.bytes >= self.batch_bytes) {
-                    self.batch_bytes = (self.batch_bytes / 2).max(BATCH_BYTES_MIN);
-                }
                 requests.on_link_lost();
                 self.retries.relief.has_way = true;
                 if duty == Duty::Read {
@@ -157,7 +157,8 @@ impl Network {
                     self.update_map(now, id, &update);
                 }
             }
-            (Input::Status { rtt, silent_for, received_bytes, tcp }, _) => {
+            (Input::Status { rtt, silent_for, received_bytes, tcp, rates }, _) => {
+                self.rates = Rates { up: rates.up.or(self.rates.up), down: rates.down.or(self.rates.down) };
                 let Some(link) = self.slots.find(id) else { return };
                 (link.rtt, link.tcp) = (rtt.unwrap_or(link.rtt), tcp);
                 link.note_status(now, silent_for, received_bytes);
@@ -173,12 +174,8 @@ impl Network {
 
     fn on_delivered(&mut self, now: Moment, duty: Duty, stream: StreamId) {
         let Some(link) = self.slots.link_mut(duty) else { return };
-        let Some(request) = self.requests[place(duty)].on_delivered(now, stream) else { return };
-        link.note_delivery(now);
-        if 2 * request.bytes >= self.batch_bytes {
-            let fitting = request.bytes as f64 * BATCH_TIME.as_secs_f64()
-                / (now - request.started).as_secs_f64().max(0.001);
-            self.batch_bytes = (fitting as usize).clamp(BATCH_BYTES_MIN, BATCH_BYTES_MAX);
+        if self.requests[place(duty)].on_delivered(now, stream) {
+            link.note_delivery(now);
         }
     }
 
@@ -291,7 +288,13 @@ impl Network {
 
     /// How much one onion should carry on the send link.
     pub(crate) fn batch_bytes(&self) -> usize {
-        if self.takes_uploads() { self.batch_bytes } else { BATCH_BYTES_MIN }
+        let fitting =
+            self.rates().up.map_or(BATCH_BYTES_MAX / 2, |rate| (rate * BATCH_TIME.as_secs()) as usize);
+        if self.takes_uploads() { fitting.clamp(BATCH_BYTES_MIN, BATCH_BYTES_MAX) } else { BATCH_BYTES_MIN }
+    }
+
+    pub(crate) fn rates(&self) -> Rates {
+        self.rates
     }
 
     /// How many uploads of parts have yet to reach the guard.

@@ -215,14 +215,16 @@ impl Requests {
         self.flights.values().filter(|flight| !flight.delivered).map(|flight| &flight.request)
     }
 
-    /// Returns the request, if this is news.
-    pub(crate) fn on_delivered(&mut self, now: Moment, stream: StreamId) -> Option<&Request> {
-        let flight = self.flights.get_mut(&stream).filter(|flight| !flight.delivered)?;
+    /// Returns whether this is news.
+    pub(crate) fn on_delivered(&mut self, now: Moment, stream: StreamId) -> bool {
+        let Some(flight) = self.flights.get_mut(&stream).filter(|flight| !flight.delivered) else {
+            return false;
+        };
         flight.delivered = true;
         if flight.stage != Stage::Late {
             (flight.stage, flight.clock) = (Stage::Asked, now);
         }
-        Some(&flight.request)
+        true
     }
 
     pub(crate) fn on_down(

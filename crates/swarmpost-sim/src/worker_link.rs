@@ -67,6 +67,7 @@ impl World {
                     silent_for,
                     received_bytes,
                     tcp: false,
+                    rates: Default::default(),
                 },
             ))
         };
