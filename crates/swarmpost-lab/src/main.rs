@@ -54,6 +54,8 @@ enum Command {
     },
     /// Measure the most that one swarm of the shipped binary can do, and its CPU for each request
     Capacity(capacity::Arguments),
+    /// Wake a crowd of readers through one guard of the shipped binary, and measure each role's CPU for a reader
+    Storm(capacity::storm::Arguments),
     /// Measure one swarm and a NATS JetStream cluster in turn, on the same cores
     VersusNats(capacity::VersusArguments),
     /// Measure what deep stores, idle nodes, copies and old maps cost the shipped binary
@@ -88,6 +90,7 @@ fn main() -> ExitCode {
         Command::Workers => block_on(async { workers::main().await.map(|()| true) }),
         Command::Run(arguments) => block_on(run::main(arguments)),
         Command::Capacity(arguments) => block_on(capacity::main(arguments)),
+        Command::Storm(arguments) => block_on(capacity::storm::main(arguments)),
         Command::VersusNats(arguments) => block_on(capacity::versus_nats(arguments)),
         Command::Cost(command) => block_on(cost::main(command)),
         Command::Sim { seeds } => Ok(simulate(seeds)),

@@ -7,6 +7,7 @@ mod nats;
 mod overdue;
 mod resets;
 pub mod rig;
+pub mod storm;
 
 use std::path::PathBuf;
 
