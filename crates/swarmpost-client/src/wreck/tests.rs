@@ -397,7 +397,7 @@ fn an_admin_whose_group_tables_are_lost_is_told_changes_nothing_blindly_and_can_
     let owner = open();
     let remove = |tx: &crate::Tx| tx.remove_members(&tx.resolve("Mine")?, &[crate::Address(key(ANN))]);
     // The group's keys and members are in its swarm's record, and nothing left on the device leads to them.
-    assert!(matches!(owner.attempt(remove), Err(Error::Input(InputError::KeysLost | InputError::NotAdmin))));
+    assert!(matches!(owner.attempt(remove), Err(Error::Input(InputError::KeysLost))));
     owner.sync();
     assert_eq!(owner.run(|tx| tx.members(&scene.groups[1], 10)).len(), 2);
     owner.run(remove);

@@ -8,6 +8,7 @@ use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_envelope::{Address, Destination};
 use swarmpost_group::tracker::{Standing, Tracker};
 use swarmpost_group::{ADMINS_MAX, Cause, Charter, LISTED_MAX, Rejection, Wish};
+use swarmpost_store::Keys;
 
 use super::Kept;
 use crate::social::contacts::{About, Group};
@@ -300,10 +301,18 @@ impl Tx<'_> {
     pub(super) fn administered(&self, key: &PublicKey) -> Result<Kept> {
         self.active_group(key)?;
         self.groups().take_up(key)?;
-        // Only the admin's device tracks a released group.
-        let untracked =
-            if self.groups().has_epochs(key)? { InputError::NotAdmin } else { InputError::KeysLost };
-        let kept = self.groups().get(key)?.ok_or(untracked)?;
+        let Some(kept) = self.groups().get(key)? else {
+            // Only the admin's device tracks a released group, until it has a mailbox with a record.
+            let has_moved = self
+                .db
+                .mailboxes()
+                .all()?
+                .iter()
+                .any(|one| matches!(one.keys, Keys::Group(of) if of == *key));
+            let is_founder = self.group(key)?.is_some_and(|group| group.admin == self.identity().address());
+            let is_anothers = self.groups().has_epochs(key)? && !has_moved && !is_founder;
+            return Err(if is_anothers { InputError::NotAdmin } else { InputError::KeysLost }.into());
+        };
         match &kept.tracker.view {
             Some(view) if !view.is_admin => Err(InputError::NotAdmin.into()),
             None if !kept.tracker.is_founding() && !kept.must_move => Err(InputError::KeysLost.into()),
