@@ -52,7 +52,9 @@ pub(crate) struct Link {
     pub id: LinkId,
     pub key: RelayKey,
     pub dialled_at: Moment,
+    /// The smoothed round trip, with its queues, and the least that it has been.
     pub rtt: Duration,
+    pub least_rtt: Duration,
     pub tcp: bool,
     /// Whether the relay itself has said anything, and not only its transport.
     pub spoke: bool,
@@ -88,6 +90,7 @@ impl Link {
             key,
             dialled_at: now,
             rtt: Duration::ZERO,
+            least_rtt: Duration::ZERO,
             tcp: false,
             spoke: false,
             is_welcome: false,
@@ -108,7 +111,7 @@ impl Link {
 
     /// The link that a dial has become.
     pub(crate) fn come_up(self, now: Moment, rtt: Duration) -> Self {
-        Self { rtt, dialled_at: self.dialled_at, ..Self::new(self.id, self.key, now) }
+        Self { rtt, least_rtt: rtt, dialled_at: self.dialled_at, ..Self::new(self.id, self.key, now) }
     }
 
     /// What a link that has ended brought for nothing, beyond the price of its dial.

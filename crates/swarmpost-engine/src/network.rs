@@ -161,6 +161,7 @@ impl Network {
                 self.rates = Rates { up: rates.up.or(self.rates.up), down: rates.down.or(self.rates.down) };
                 let Some(link) = self.slots.find(id) else { return };
                 (link.rtt, link.tcp) = (rtt.unwrap_or(link.rtt), tcp);
+                link.least_rtt = link.least_rtt.min(link.rtt);
                 link.note_status(now, silent_for, received_bytes);
                 if let Some(duty) = duty {
                     self.requests[place(duty)].note_traffic(link);
@@ -291,6 +292,12 @@ impl Network {
         let fitting =
             self.rates().up.map_or(BATCH_BYTES_MAX / 2, |rate| (rate * BATCH_TIME.as_secs()) as usize);
         if self.takes_uploads() { fitting.clamp(BATCH_BYTES_MIN, BATCH_BYTES_MAX) } else { BATCH_BYTES_MIN }
+    }
+
+    /// What the send link carries in one round trip.
+    pub(crate) fn round_trip_bytes(&self) -> usize {
+        let rtt = self.slots.link(Duty::Send).map_or(self.memory.rtt, |link| link.least_rtt);
+        self.rates.up.map_or(usize::MAX, |rate| (rate as f64 * rtt.as_secs_f64()) as usize)
     }
 
     pub(crate) fn rates(&self) -> Rates {

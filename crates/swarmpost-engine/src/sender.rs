@@ -27,7 +27,7 @@ const UNSENT_UPLOADS: usize = 3;
 const JOBS_MAX: usize = 4096;
 /// A late attempt is kept beside its retry, and the first answer wins.
 const ATTEMPTS_OPEN: usize = 2;
-/// Past this, asking whether a body was saved is cheaper than sending it again.
+/// Past this, or what the link carries in a round trip, asking whether a body was saved beats sending it again.
 const PROBE_ABOVE_BYTES: usize = 12 * 1024;
 
 pub(crate) struct Sender {
@@ -280,7 +280,8 @@ impl Sender {
         let in_doubt = parcels.iter().filter(|parcel| parcel.tried || is_doubtful);
         let bytes: usize = in_doubt.map(|parcel| parcel.item.body.len()).sum();
         let worth_asking = if job.retry.is_persistent() { PROBE_ABOVE_BYTES / 4 } else { PROBE_ABOVE_BYTES };
-        let probe = !job.just_probed && bytes > worth_asking;
+        let probe =
+            !job.just_probed && bytes > network.round_trip_bytes().clamp(PROBE_ABOVE_BYTES / 4, worth_asking);
         let (request, key) = tx.outgoing().request(&job.mailbox, &parcels, probe)?;
         let ask = Ask {
             owner: Owner::Sender(id),
