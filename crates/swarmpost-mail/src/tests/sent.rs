@@ -83,6 +83,24 @@ fn the_same_message_really_goes_again_as_it_went_and_is_never_called_refused() {
 }
 
 #[test]
+fn an_id_that_an_earlier_release_used_keeps_its_meaning_too() {
+    for is_deleted_by_it in [false, true] {
+        let (device, (first, second)) = (Device::new(), pairs()[1].clone());
+        let row = device.post(&first).unwrap();
+        let forget = |tx: &Tx| Ok(tx.db.execute("DELETE FROM sent", []).map(drop)?);
+        device.with(|tx| forget(tx).and_then(|()| tx.delete(row)));
+        if is_deleted_by_it {
+            device.with(forget);
+        }
+        assert!(matches!(
+            device.post(&second),
+            Err(Error::Input(InputError::IdReused(_) | InputError::IdRetired))
+        ));
+        device.post(&first).unwrap();
+    }
+}
+
+#[test]
 fn a_long_text_is_no_file_to_delete_and_programs_get_all_of_it() {
     let device = Device::new();
     let mut parts = device.letter(1, &long_text());

@@ -57,6 +57,20 @@ fn released_keys_are_read_one_set_at_a_time_however_many_come() {
     assert_eq!(device.with(|tx| tx.incoming().mailboxes()).len(), 2);
 }
 
+#[test]
+fn whoever_has_lost_a_group_that_was_carried_over_is_not_told_that_they_are_no_admin() {
+    let (device, keys) =
+        (Device::new(), swarmpost_envelope::GroupKeys::generate(0, &mut Random::seed_from_u64(1)));
+    device.receive(0, &[device.notice(1, codec::encode(&(1u8, 0u8, [0u8; 16], "old", keys, true)))]);
+    let group = device.with(|tx| tx.look_up("old"));
+    let refusal = || device.refusal(|tx| tx.remove_members(&group, &[peer().address()]));
+    assert!(matches!(refusal(), Error::Input(InputError::NotAdmin)));
+    // Its new mailbox is all that damage has left of the move.
+    let moved = swarmpost_store::Mailbox::new(peer().mailbox(), swarmpost_store::Keys::Group(group));
+    device.with(|tx| Ok(tx.db.mailboxes().start(&moved)?));
+    assert!(matches!(refusal(), Error::Input(InputError::KeysLost)));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 64, rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 
