@@ -1,7 +1,6 @@
 //! The envelope: a small message, or the head of a large one.
 
 use swarmpost_base::crypto::{Nonce, TAG_BYTES};
-use swarmpost_base::padding::{padded_len, stored_len};
 use swarmpost_base::{MailboxId, MessageId, PublicKey, Signature, SigningKey, codec, hpke};
 use swarmpost_wire::mail::{Item, ItemKind};
 
@@ -94,10 +93,7 @@ pub fn seal_post(
         Destination::Members(_) => return Err(SealError::BadRecipient),
     };
     let overhead = clear.len() + overhead + SIGNATURE_BYTES;
-    let (mut letter, is_compressed) = letter::encode(&sender.address(), stamp, record, content);
-    // The finer steps would show more of a text that is not compressed.
-    let pad = if is_compressed { stored_len } else { padded_len };
-    letter.resize(pad(letter.len() + overhead) - overhead, 0);
+    let mut letter = letter::encode(&sender.address(), stamp, record, content, overhead);
     let context = context(&clear, &to.mailbox(), id);
     let mut plaintext =
         codec::encode(&sender.signing_key().sign(SIGNATURE_PURPOSE, &[&context[..], &letter].concat()));

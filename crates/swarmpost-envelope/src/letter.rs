@@ -2,17 +2,21 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use swarmpost_base::padding::{padded_len, stored_len};
 use swarmpost_base::{PublicKey, WallTime, codec, limits::HEAD_BYTES_MAX};
 use swarmpost_pack::{Codec, Dictionary, is_preview};
 
 use crate::{Address, Content, Manifest, Message, OpenError, Opened, Packing, Stamp};
 
 /// How many variants [`Said`] has.
-const KINDS: u8 = 6;
+const KINDS: u8 = 8;
 /// How many of them come before the compressed ones.
 const PLAIN_KINDS: u8 = 4;
 /// The kinds, dictionaries and codecs that this release knows. A head with a later one is kept for a release that does.
 pub(crate) const FORMS: u8 = KINDS + Dictionary::COUNT + Codec::ALL.len() as u8;
+
+/// The most that PPMd is expected to save over zstd.
+const SQUEEZE_PERCENT_MAX: usize = 35;
 
 /// What starts every letter.
 #[derive(Serialize, Deserialize)]
@@ -53,11 +57,21 @@ enum Said {
     CompressedText(Compressed),
     /// One of the first three kinds.
     Compressed(Compressed),
+    /// As the two before, by PPMd.
+    SqueezedText(Squeezed),
+    Squeezed(Squeezed),
 }
 
 #[derive(Serialize, Deserialize)]
 struct Compressed {
     dictionary: u8,
+    block: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Squeezed {
+    dictionary: u8,
+    bytes: u16,
     block: Bytes,
 }
 
@@ -81,14 +95,23 @@ struct FirstVersion {
     parts: Option<Parts>,
 }
 
-/// Returns the letter, and whether it is compressed.
-pub(crate) fn encode(from: &Address, stamp: Stamp, record: u32, content: &Content) -> (Vec<u8>, bool) {
-    let heading = Heading {
+/// Returns the letter, padded so that with `overhead` more bytes it has a size that can be stored.
+pub(crate) fn encode(
+    from: &Address,
+    stamp: Stamp,
+    record: u32,
+    content: &Content,
+    overhead: usize,
+) -> Vec<u8> {
+    let heading = codec::encode(&Heading {
         from: from.0,
         device: stamp.device.to_le_bytes(),
         sequence: stamp.sequence,
         written_at_seconds: stamp.written_at.0 / 1000,
-    };
+    });
+    // Padding reads as 0, so that need not be written.
+    let record = if record > 0 { codec::encode(&record) } else { Vec::new() };
+    let around = overhead + heading.len() + record.len();
     let (mut said, urgent) = match content.clone() {
         Content::Chat {
             message: Message { label, text, file_name, data, urgent },
@@ -105,16 +128,17 @@ pub(crate) fn encode(from: &Address, stamp: Stamp, record: u32, content: &Conten
                 None if file_name.is_none() && data.is_empty() => Said::Text { label, text },
                 None => Said::Data { label, text, file_name, data },
             };
-            (if compress { said.shortest() } else { codec::encode(&said) }, urgent)
+            (if compress { said.shortest(around, urgent) } else { codec::encode(&said) }, urgent)
         }
         Content::Group(event) => (codec::encode(&Said::Group(event)), false),
     };
-    let is_compressed = said[0] >= PLAIN_KINDS;
+    // The finer steps would show more of a text that is not compressed.
+    let stored = if said[0] >= PLAIN_KINDS { stored_len } else { padded_len }(around + said.len());
     said[0] |= if stamp.has_checked_address { HAS_CHECKED_ADDRESS } else { 0 };
     said[0] |= if urgent { IS_URGENT } else { 0 };
-    // Padding reads as 0, so that need not be written.
-    let record = if record > 0 { codec::encode(&record) } else { Vec::new() };
-    ([codec::encode(&heading), said, record].concat(), is_compressed)
+    let mut letter = [heading, said, record].concat();
+    letter.resize(stored - overhead, 0);
+    letter
 }
 
 /// The sender that a letter names.
@@ -158,14 +182,33 @@ pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(
 }
 
 impl Said {
-    /// Its encoding, compressed if that is shorter.
-    fn shortest(&self) -> Vec<u8> {
-        let plain = codec::encode(self);
-        let compressed = match self {
-            Self::Text { label: None, text } => Compressed::of(text.as_bytes()).map(Self::CompressedText),
-            _ => Compressed::of(&plain).map(Self::Compressed),
-        };
-        compressed.map(|said| codec::encode(&said)).filter(|said| said.len() < plain.len()).unwrap_or(plain)
+    /// Its encoding, compressed if that is shorter. The head has so many bytes `around` it.
+    fn shortest(&self, around: usize, is_urgent: bool) -> Vec<u8> {
+        let whole = codec::encode(self);
+        let text = if let Self::Text { label: None, text } = self { Some(text.as_bytes()) } else { None };
+        let plain = text.unwrap_or(&whole);
+        let Some((dictionary, block)) = Dictionary::pack(plain) else { return whole };
+        let hoped_gain = block.len() * SQUEEZE_PERCENT_MAX / 100;
+        let compressed = Compressed { dictionary: dictionary.number(), block: block.into() };
+        let quick =
+            codec::encode(&if text.is_some() { Self::CompressedText } else { Self::Compressed }(compressed));
+        if quick.len() >= whole.len() {
+            return whole;
+        }
+        // PPMd costs every reader time, so it must save a step of the padding. And release 0.2.0 cannot open it.
+        let saves_a_step = |bytes: usize| stored_len(around + bytes) < stored_len(around + quick.len());
+        let block =
+            (!is_urgent && saves_a_step(quick.len() - hoped_gain)).then(|| dictionary.pack_slowly(plain));
+        let slow = block.flatten().map(|block| {
+            let squeezed =
+                Squeezed { dictionary: dictionary.number(), bytes: plain.len() as u16, block: block.into() };
+            codec::encode(&if text.is_some() { Self::SqueezedText } else { Self::Squeezed }(squeezed))
+        });
+        slow.filter(|slow| saves_a_step(slow.len())).unwrap_or(quick)
+    }
+
+    fn of_text(text: Vec<u8>) -> Result<Self, OpenError> {
+        Ok(Self::Text { label: None, text: String::from_utf8(text).or(Err(OpenError::Malformed))? })
     }
 
     fn decode(bytes: &[u8]) -> Result<(Self, &[u8]), OpenError> {
@@ -193,26 +236,28 @@ impl Said {
             ),
             _ if compress => return Err(OpenError::Malformed),
             Self::Group(event) => Content::Group(event),
-            Self::CompressedText(text) => {
-                let text = String::from_utf8(text.unpack()?).or(Err(OpenError::Malformed))?;
-                Self::Text { label: None, text }.content(true)?
-            }
+            Self::CompressedText(text) => Self::of_text(text.unpack()?)?.content(true)?,
+            Self::SqueezedText(text) => Self::of_text(text.unpack()?)?.content(true)?,
             Self::Compressed(said) => Self::decode(&said.unpack()?)?.0.content(true)?,
+            Self::Squeezed(said) => Self::decode(&said.unpack()?)?.0.content(true)?,
         })
     }
 }
 
 impl Compressed {
-    fn of(plain: &[u8]) -> Option<Self> {
-        let (dictionary, block) = Dictionary::pack(plain)?;
-        Some(Self { dictionary: dictionary.number(), block: block.into() })
-    }
-
     fn unpack(&self) -> Result<Vec<u8>, OpenError> {
         let dictionary = Dictionary::numbered(self.dictionary).ok_or(OpenError::Unsupported)?;
         let mut plain = dictionary.unpack(&self.block, HEAD_BYTES_MAX).ok_or(OpenError::Malformed)?;
         plain.shrink_to_fit();
         Ok(plain)
+    }
+}
+
+impl Squeezed {
+    fn unpack(&self) -> Result<Vec<u8>, OpenError> {
+        let dictionary = Dictionary::numbered(self.dictionary).ok_or(OpenError::Unsupported)?;
+        let bytes = Some(usize::from(self.bytes)).filter(|&bytes| bytes <= HEAD_BYTES_MAX);
+        bytes.and_then(|bytes| dictionary.unpack_slowly(&self.block, bytes)).ok_or(OpenError::Malformed)
     }
 }
 

@@ -86,12 +86,12 @@ impl Rest {
         let room = HEAD_CONTENT_BYTES_MAX - PACKING_BYTES_MAX - preview.as_ref().map_or(0, Bytes::len);
         let text_bytes = if message.text.len() > room { message.text.len() as u32 } else { 0 };
         let plain = message.for_parts(text_bytes > 0);
-        let codecs = match (compress, text_bytes) {
-            (false, _) => &[][..],
-            (true, 0) => &[Codec::Lepton, Codec::Zstd],
-            (true, _) => &[Codec::Zstd],
+        let packed = match (compress, text_bytes) {
+            (false, _) => None,
+            (true, 0) => Codec::smallest(&plain),
+            (true, _) => Codec::Zstd.pack(&plain).map(|packed| (Codec::Zstd, packed)),
         };
-        let (plaintext, packing) = match codecs.iter().find_map(|&codec| Some((codec, codec.pack(&plain)?))) {
+        let (plaintext, packing) = match packed {
             Some((codec, packed)) => {
                 let (bytes, digest) = (plain.len() as u32, blake3::hash(&plain).into());
                 (packed.into(), Some(Packing { codec: codec as u8, bytes, digest }))

@@ -1,12 +1,14 @@
 //! Lossless packing of what goes in parts.
 
-use crate::lepton;
+use crate::{lepton, ppmd::Model};
 
 /// Nothing unpacks to more than this many times its size, so a sender pays for the work that they cause.
 pub const RATIO_MAX: usize = 64;
 
-/// Up to here zstd does its best, at about 0.4 s a megabyte.
+/// Up to here zstd does its best, at about 0.4 s a megabyte, and PPMd is allowed, which is about as slow both ways.
 const THOROUGH_BYTES_MAX: usize = 2 << 20;
+
+const PPMD: Model = Model { order: 6, memory_bytes: 32 << 20 };
 
 /// How bytes were packed. The numbers travel, and are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,15 +17,28 @@ pub enum Codec {
     Zstd = 0,
     /// A JPEG file in Lepton's format.
     Lepton = 1,
+    /// Up to 2 MiB by PPMd.
+    Ppmd = 2,
 }
 
 impl Codec {
     /// All that this release knows, in the order of their numbers.
-    pub const ALL: [Self; 2] = [Self::Zstd, Self::Lepton];
+    pub const ALL: [Self; 3] = [Self::Zstd, Self::Lepton, Self::Ppmd];
 
     /// The codec with this number, unless it is of a later release.
     pub fn numbered(number: u8) -> Option<Self> {
         Self::ALL.get(usize::from(number)).copied()
+    }
+
+    /// Packs a file with the codec that makes it smallest, if any does.
+    pub fn smallest(plain: &[u8]) -> Option<(Self, Vec<u8>)> {
+        let with = |codec: Self| Some((codec, codec.pack(plain)?));
+        with(Self::Lepton).or_else(|| {
+            let quick = with(Self::Zstd)?;
+            // What zstd can hardly shrink is no text, and PPMd is at its slowest on that.
+            let slow = (quick.1.len() < plain.len() / 4 * 3).then(|| with(Self::Ppmd)).flatten();
+            slow.filter(|slow| slow.1.len() < quick.1.len()).or(Some(quick))
+        })
     }
 
     /// Packs `plain`, if this codec makes it smaller and gives back every byte.
@@ -31,6 +46,8 @@ impl Codec {
         let packed = match self {
             Self::Zstd => zstd(plain),
             Self::Lepton => lepton::pack(plain),
+            Self::Ppmd if plain.len() <= THOROUGH_BYTES_MAX => PPMD.primed(&[]).pack(plain),
+            Self::Ppmd => None,
         };
         packed.filter(|packed| {
             packed.len() < plain.len() && self.unpack(packed, plain.len()).is_some_and(|again| again == plain)
@@ -50,6 +67,8 @@ impl Codec {
                 zstd_safe::decompress(&mut plain, frame).ok().map(|_| plain)
             }
             Self::Lepton => lepton::unpack(packed, bytes),
+            Self::Ppmd if bytes <= THOROUGH_BYTES_MAX => PPMD.primed(&[]).unpack(packed, bytes),
+            Self::Ppmd => None,
         };
         plain.filter(|plain| plain.len() == bytes)
     }

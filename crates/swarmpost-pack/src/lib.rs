@@ -12,6 +12,7 @@ mod location;
 mod metadata;
 mod photo;
 mod pixels;
+mod ppmd;
 mod preview;
 pub mod testing;
 

@@ -32,13 +32,16 @@ fn each_language_takes_its_own_dictionary_and_loses_a_quarter() {
         assert!(block.len() < text.len() * 3 / 4, "{} for {text}", block.len());
         assert_eq!(dictionary.unpack(&block, text.len()).unwrap(), text.as_bytes());
         assert_eq!(dictionary.unpack(&block, text.len() - 1), None);
+        let slow = dictionary.pack_slowly(text.as_bytes()).unwrap();
+        assert!(slow.len() < block.len(), "{} for {text}", slow.len());
+        assert_eq!(dictionary.unpack_slowly(&slow, text.len()).unwrap(), text.as_bytes());
     }
 }
 
 #[test]
 fn noise_is_not_packed() {
     assert_eq!(Dictionary::pack(&noise(1, 3000)), None);
-    assert_eq!(Codec::ALL.map(|codec| codec.pack(&noise(1, 50_000))), [None, None]);
+    assert_eq!(Codec::ALL.map(|codec| codec.pack(&noise(1, 50_000))), [None, None, None]);
 }
 
 #[test]
@@ -77,7 +80,7 @@ fn a_lepton_header_cannot_ask_for_gigabytes_or_a_vast_picture() {
     assert_eq!(unpack(&|header| header.extend_from_within(partition..partition + 19)), None);
 }
 
-/// Files stay packed on a device for good. These are as release 0.2.0 packed them.
+/// Files stay packed on a device for good. These are as the first release with each codec packed them.
 #[test]
 fn what_a_release_packed_still_unpacks() {
     let sample =
@@ -86,6 +89,7 @@ fn what_a_release_packed_still_unpacks() {
         (Codec::Lepton, "baseline.jpg", "baseline.lepton"),
         (Codec::Lepton, "progressive.jpg", "progressive.lepton"),
         (Codec::Zstd, "plain.tif", "plain.zstd"),
+        (Codec::Ppmd, "plain.tif", "plain.ppmd"),
     ] {
         assert!(codec.unpack(&sample(packed), sample(name).len()) == Some(sample(name)), "{packed}");
     }
@@ -94,4 +98,19 @@ fn what_a_release_packed_still_unpacks() {
         Dictionary::numbered(1).unwrap().unpack(&sample("english.block"), text.len()).unwrap(),
         text.as_bytes()
     );
+    let slow = Dictionary::numbered(1).unwrap().unpack_slowly(&sample("english.ppmd"), text.len());
+    assert_eq!(slow.unwrap(), text.as_bytes());
+}
+
+#[test]
+fn a_file_takes_its_best_codec_and_ppmd_has_a_limit() {
+    let row = |row: usize| format!("well {row},{},{}\n", ["working", "dry"][row % 7 / 5], row * row % 977);
+    let report: String = (0..3000).map(row).collect();
+    let repeated = noise(1, 9000).repeat(9);
+    let chosen =
+        [report.as_bytes(), &repeated, &picture(320, 240)].map(|file| Codec::smallest(file).unwrap().0);
+    assert_eq!(chosen, [Codec::Ppmd, Codec::Zstd, Codec::Lepton]);
+    let large = report.repeat(40);
+    assert!(large.len() > 2 << 20 && Codec::Ppmd.pack(large.as_bytes()).is_none());
+    assert_eq!(Codec::Ppmd.unpack(&noise(1, 1 << 20), large.len()), None);
 }
