@@ -14,6 +14,7 @@ mod photo;
 mod pixels;
 mod ppmd;
 mod preview;
+mod recipe;
 pub mod testing;
 
 pub use codec::{Codec, RATIO_MAX};

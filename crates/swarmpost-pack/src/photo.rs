@@ -9,6 +9,7 @@ use mozjpeg_rs::Subsampling;
 
 use crate::guard::guarded;
 use crate::pixels::{self, PhotoError};
+use crate::recipe::Recipe;
 use crate::without_metadata;
 
 /// The long side of a photo. At this size 8-point print on a whole page can still be read.
@@ -19,10 +20,10 @@ const SHAPE_MAX: f64 = 2.4;
 const PAGE_WIDTH: u32 = PHOTO_PIXELS * 3 / 4;
 /// The longest side that every program opens.
 const LONG_SIDE_MAX: u32 = 65_500;
-/// The first of these that fits [`BYTES_WANTED`] is taken, or else the last.
-const QUALITIES: [u8; 3] = [55, 45, 35];
-/// For a picture of ordinary shape. Lepton takes this to about 65 kB.
-const BYTES_WANTED: usize = 80_000;
+/// The first of these that fits [`BYTES_WANTED`] is taken, or else the last, which is what a page of print comes to.
+const RECIPES: [Recipe; 3] = [Recipe::Smooth(44), Recipe::Smooth(37), Recipe::Sharp(35)];
+/// For a picture of ordinary shape. Lepton takes this to about 60 kB.
+const BYTES_WANTED: usize = 76_000;
 /// The largest file that the commands and the page read in order to make a photo.
 pub const PHOTO_FILE_BYTES_MAX: usize = 100 << 20;
 
@@ -72,8 +73,8 @@ fn scaled(file: &[u8]) -> Result<Option<Photo>, PhotoError> {
     let colours = if format == ImageFormat::Png { Subsampling::S444 } else { Subsampling::S420 };
     let bytes_wanted = BYTES_WANTED * long_side(size).max(PHOTO_PIXELS) as usize / PHOTO_PIXELS as usize;
     let (pixels, mut bytes) = (pixels::on_white(&pixels), Vec::new());
-    for quality in QUALITIES {
-        bytes = pixels::jpeg(&pixels, quality, colours)?;
+    for recipe in RECIPES {
+        bytes = recipe.encode(&pixels, colours)?;
         if bytes.len() <= bytes_wanted {
             break;
         }

@@ -1,11 +1,10 @@
-//! Decoding a picture within a bound on memory, scaling it, and encoding it again.
+//! Decoding a picture within a bound on memory, and scaling it.
 
 use std::io::Cursor;
 
 use image::imageops::FilterType;
 use image::{DynamicImage, ImageDecoder, ImageError, ImageFormat, ImageReader, Limits, Rgb, RgbImage};
 use moxcms::{ColorProfile, DataColorSpace, Layout, TransformOptions};
-use mozjpeg_rs::{Encoder, QuantTableIdx, Subsampling};
 
 use crate::jpeg;
 
@@ -97,10 +96,4 @@ pub(crate) fn on_white(pixels: &image::RgbaImage) -> RgbImage {
         let [red, green, blue, alpha] = pixels.get_pixel(x, y).0.map(u16::from);
         Rgb([red, green, blue].map(|value| (255 - (255 - value) * alpha / 255) as u8))
     })
-}
-
-pub(crate) fn jpeg(pixels: &RgbImage, quality: u8, colours: Subsampling) -> Result<Vec<u8>, PhotoError> {
-    let encoder = Encoder::baseline_optimized().quality(quality).force_baseline(true);
-    let encoder = encoder.quant_tables(QuantTableIdx::Robidoux).subsampling(colours);
-    encoder.encode_rgb(pixels, pixels.width(), pixels.height()).or(Err(PhotoError::Damaged))
 }

@@ -2,7 +2,7 @@
 
 use mozjpeg_rs::Subsampling;
 
-use crate::{guard::guarded, jpeg, pixels};
+use crate::{guard::guarded, jpeg, pixels, recipe::Recipe};
 
 /// The first long side and quality that fit [`BYTES_WANTED`] are taken, or else the last.
 const STEPS: [(u32, u8); 5] = [(160, 30), (128, 30), (112, 30), (96, 30), (96, 15)];
@@ -16,9 +16,8 @@ pub fn preview(file: &[u8]) -> Option<Vec<u8>> {
     let work = || {
         let (picture, mut encoded) = (pixels::decode(file, |_| 2 * STEPS[0].0).ok()?.picture, Vec::new());
         for (side, quality) in STEPS {
-            encoded =
-                pixels::jpeg(&pixels::on_white(&pixels::scaled(&picture, side)), quality, Subsampling::S420)
-                    .ok()?;
+            let pixels = pixels::on_white(&pixels::scaled(&picture, side));
+            encoded = Recipe::Sharp(quality).encode(&pixels, Subsampling::S420).ok()?;
             if encoded.len() <= BYTES_WANTED {
                 break;
             }
