@@ -59,3 +59,36 @@ A report of 15 kB that packs to 1.5 kB pays about 200 bytes and a request for th
 - It writes the commit that it was built in into each file. That would have named the sender's build and changed parts' keys, so it is zeroed.
 - A message that is cancelled and queued again may have parts in the swarm already. Packing it otherwise would leave a mixture that nobody can open, so it gets the packing that it had.
 - 150 s of libFuzzer each found nothing: 844,000 packed inputs, 122,000 pictures and 153,000 envelopes. That is a short search.
+
+## PPMd after all, where it saves a step
+Once the link is full only fewer bytes shorten a catch-up, so PPMd was built and measured with `ppmd-rust`. The coder of variant I has no carries, so what it has written by the end of
+the material never changes. A reader puts that before the message, and no coder has to be resumed. The model still cannot be copied, so each message replays its material.
+
+| 150 texts of 40 to 400 bytes in each of seven languages | packed | stored | to unpack, on a busy core |
+|---|---|---|---|
+| zstd with its dictionary | 100 | 296 | microseconds |
+| PPMd, order 3; 4; 6 | 80; 78; 77 | 279; 277; 277 | 0.8; 0.9; 1.0 ms |
+| variant H | the same, within a byte | | |
+
+A millisecond for each text is 2 s of a three-day catch-up, but it would about triple what a waking client costs, and a fortnight's mail on a fast link would wait for the processor.
+Yet only the padded size counts, and 22 bytes cross a step of 64 about a third of the time. So **PPMd is used only when it saves a step**. That keeps all of the stored gain for about a third of the work.
+Two of the coder's last four bytes are guessed and not sent.
+
+| each alone, by the example `sizes` | before | after | of a three-day catch-up, computed |
+|---|---|---|---|
+| a text, stored; the bits that its size shows | 295 B; 1.38 | 276 B; 0.86 | 38 kB, or 3.4% of the overview |
+| a report of 1 to 6 kB, packed; primed, order 6 | 886 B | 808 B | about 20 kB, or 2% of the overview |
+| a report of 15 to 60 kB, packed | 7,902 B | 6,769 B | 112 kB, or 1.3% of everything |
+
+Release 0.2.0 keeps such a message unopened until it is upgraded, so an urgent one never takes this form. PPMd in parts is limited to 2 MiB, is unpacked only when the file is read, and never holds a text.
+
+Not built:
+
+| | would save | why not |
+|---|---|---|
+| steps of 64 from 224 | 10 B a text, by an earlier estimate | nodes of 0.2.0 refuse such sizes |
+| a dictionary with the preview's fixed header | an estimated 120 B a picture: 1.2% of the overview | at the edge of what is worth a format, and 0.2.0 could then open no photo |
+| AV1 previews | 54 kB | a decoder of strangers' pixels, or a container that takes back half of the gain |
+| small reports as parts | about 215 kB, or 3.4 s of the overview; 0.7% more on everything | text would overtake them in `fetch`, where programs get them in order today. A live one would cost its reader a round trip, and each a random read on a cold disk |
+
+The last is the largest gain left. It wants another shape: one item whose sealed tail a member leaves out of a backlog's first pass, and sends with it when it is live.

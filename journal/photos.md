@@ -52,3 +52,32 @@ A node is killed every 20 s, and two guards lose power 10 s into the catch-up. E
 | `edge`, every byte kept | 7.2, 20 | 24, 32 | 0.81, 0.91 |
 
 The worst overview on `geo` missed 30 s both times. By the stored sizes its heads come to about 1.2 MB, or 20 s of the link; where the rest went was not traced.
+
+## Better tables, before a new codec
+AVIF saves 11 to 18% at the same SSIMULACRA2 score, but only with libaom, which needs CMake and an assembler, and every reader would have to turn it back into a JPEG. In Rust, `ravif` was
+no better than JPEG with Lepton. So the JPEG's own knobs were tried first. Sizes are after Lepton, over today's, with each of ten photographs matched to its own score. The method gives 1.008 for no change.
+
+| | size | PSNR, from 33.0 dB |
+|---|---|---|
+| the standard's tables; Ahumada's; Peterson's | 1.13; 1.25; 1.11 | |
+| no trellis; colour at every pixel | 1.08; 1.15 | |
+| a stronger or weaker trellis, or none on the means | 1.00 to 1.02 | |
+| Klein's table | 0.938 | 32.5 |
+| and flatter; steeper | 0.944; 0.926 | 32.8; 32.1 |
+| and finer colour | 0.927 | 32.5 |
+| and a finer step for each block's mean | 0.902 | 32.2 |
+| today's table, with only that finer mean | 0.918 | 32.5 |
+| **Klein's, a little flatter, with finer colour and means** | **0.900** | 32.4 |
+
+Most of the gain is the mean's step: the score, like the eye, minds blocks in a sky, and Lepton predicts means well. PSNR falls, since the bytes come from fine texture.
+
+The first steps, 43, 35 and 28, saved 10.6% on those ten at a better score. But six photographs that the tables were not chosen on lost 0.4 points, and a drawn page of print lost 8, with visibly
+more ringing. So the steps were raised, and the last, which is what print comes to, stays as it was.
+
+| mean score; kB | before | after |
+|---|---|---|
+| the ten | 59.5; 48.6 | 61.1; 45.7 |
+| the six others | 61.5; 20.3 | 61.6; 19.1 |
+| the page | 59.9; 104 | the same |
+
+That is 6% for no new format, or about 350 kB of a three-day catch-up. Single photographs move by -2 to +3.6 points. The judgments by eye are a model's, from crops side by side.
