@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::detector::{self, Inquiry, Round, Verdict};
 use crate::dialler::{Dialler, Need};
 use crate::link::{Link, Owed, Trouble};
-use crate::timing::{self, HOLD, PATIENCE, PAUSE, SLACK};
+use crate::timing::{self, HOLD, PATIENCE, SLACK};
 
 pub(crate) struct GuardSlot {
     duty: Duty,
@@ -207,9 +207,8 @@ impl GuardSlot {
         let verdict = silent.map_or(Verdict::GuardDead, |link| inquiry.verdict(now, link));
         let hello =
             Hello { pass: cx.map_cache.invite.pass, duty: self.duty, map_version: setting.map_version };
-        // Only on waking: after a failure, the dial may well go into an outage. On a longer round trip QUIC repeats its
-        // first flight by itself.
-        let twice = !self.has_dialled && setting.is_awaited && cx.memory.copies_pay() && rtt < 2 * PAUSE;
+        // Only on waking: after a failure, the dial may well go into an outage.
+        let twice = !self.has_dialled && setting.is_awaited && !cx.memory.is_low_data;
         let need = Need {
             hello,
             inquiry: &inquiry,

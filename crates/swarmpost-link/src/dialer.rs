@@ -14,8 +14,9 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 use crate::frame::Deframer;
+use crate::gauge::Gauge;
 use crate::knock::knock;
-use crate::meter::{Device, Meter};
+use crate::meter::Meter;
 use crate::proxy::ProxySockets;
 use crate::transport::{CONTROL_STREAM, Class, MuxEvent, Wire};
 use crate::ways::{Connected, Dial, obstacle};
@@ -28,7 +29,7 @@ const DOWN_BYTES_MAX: usize = REPLY_FRAME_BYTES_MAX + 64;
 #[derive(Clone)]
 pub struct Dialer {
     sockets: Arc<dyn Sockets>,
-    device: Arc<Mutex<Device>>,
+    device: Arc<Mutex<Gauge>>,
     expects_tcp: Arc<AtomicBool>,
     random: Arc<Mutex<Random>>,
 }
@@ -174,7 +175,7 @@ impl Dialer {
     /// Bytes sent and received on all of this dialler's links, counted as in [`LinkStatus`].
     pub fn bytes(&self) -> (u64, u64) {
         let device = lock(&self.device);
-        (device.sent, device.received)
+        (device.sent_bytes, device.received_bytes)
     }
 }
 
@@ -203,7 +204,7 @@ impl GuardLink {
             bytes_sent: readings.sent,
             bytes_received: readings.received,
             is_tcp: readings.is_tcp,
-            rates: lock(&self.meter.device).gauge.rates(),
+            rates: lock(&self.meter.device).rates(),
         }
     }
 }
@@ -234,15 +235,12 @@ impl Session {
         id: LinkId,
         events: &mpsc::Sender<(LinkId, GuardEvent)>,
     ) -> io::Error {
-        self.wire.outbox.push(CONTROL_STREAM, Class::Small, &hello, 0);
+        self.wire.outbox.push(CONTROL_STREAM, Class::Text, &hello, 0);
         let mut news = vec![GuardEvent::Up { rtt: self.wire.mux.rtt() }];
         let mut outcome = Ok(());
-        lock(&meter.device).gauge.note_handshake(self.wire.mux.first_rates());
+        self.wire.mux.share(meter.device.clone());
         loop {
             lock(&meter.link).rtt = Some(self.wire.mux.rtt());
-            if let Some(rate) = self.wire.mux.sending_rate() {
-                lock(&meter.device).gauge.note_upload(rate);
-            }
             for event in std::mem::take(&mut news) {
                 self.wire.meanwhile(events.send((id, event))).await.ok();
             }

@@ -19,15 +19,7 @@ use crate::lock;
 #[derive(Debug)]
 pub struct Meter {
     pub link: Mutex<Readings>,
-    pub device: Arc<Mutex<Device>>,
-}
-
-/// What all of a dialler's links share.
-#[derive(Debug, Default)]
-pub struct Device {
-    pub sent: u64,
-    pub received: u64,
-    pub gauge: Gauge,
+    pub device: Arc<Mutex<Gauge>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +32,7 @@ pub struct Readings {
 }
 
 impl Meter {
-    pub fn new(device: Arc<Mutex<Device>>) -> Self {
+    pub fn new(device: Arc<Mutex<Gauge>>) -> Self {
         Self {
             link: Mutex::new(Readings {
                 sent: 0,
@@ -55,16 +47,14 @@ impl Meter {
 
     fn sent(&self, bytes: usize) {
         lock(&self.link).sent += bytes as u64;
-        lock(&self.device).sent += bytes as u64;
+        lock(&self.device).sent_bytes += bytes as u64;
     }
 
     fn received(&self, bytes: usize) {
         let mut link = lock(&self.link);
         link.received += bytes as u64;
         link.heard = Instant::now();
-        let mut device = lock(&self.device);
-        device.received += bytes as u64;
-        device.gauge.note_arrival(link.heard, bytes);
+        lock(&self.device).note_arrival(link.heard, bytes);
     }
 }
 
@@ -96,6 +86,7 @@ impl AsyncUdpSocket for Metered<Arc<dyn AsyncUdpSocket>> {
     ) -> Poll<io::Result<usize>> {
         let count = ready!(self.0.poll_recv(cx, buffers, meta))?;
         self.1.received(meta[..count].iter().map(|meta| wire_bytes(meta.addr, meta.len, meta.stride)).sum());
+        lock(&self.1.device).udp_heard_at = Some(Instant::now());
         Poll::Ready(Ok(count))
     }
 

@@ -69,6 +69,16 @@ impl Dial {
                 None if readings.received > 0 => DIAL_WAIT,
                 None => SILENCE_MAX.saturating_sub(started - began).max(STALLED_AFTER),
             };
+            // While UDP is heard it is not blocked, and TCP would only win a place in a full queue and keep it full.
+            let wait = match (ways.peek(), lock(&self.meter.device).udp_heard_at) {
+                (Some((_, Way::Tcp(_))), Some(heard)) if !expects_tcp && !running.is_empty() => {
+                    if began.elapsed() >= if readings.received > 0 { DIAL_WAIT } else { SILENCE_MAX } {
+                        return Err(Obstacle::Silence);
+                    }
+                    wait.max(heard + TCP_AFTER - started)
+                }
+                _ => wait,
+            };
             if started.elapsed() >= wait {
                 let Some((_, way)) = ways.next() else { return Err(Obstacle::Silence) };
                 running.spawn(self.clone().connect(way));
@@ -91,8 +101,9 @@ impl Dial {
                 let socket = self.sockets.packet_socket(guard.address).map_err(|_| Obstacle::NoRoute)?;
                 let socket = Arc::new(Metered(socket, self.meter.clone()));
                 let random = lock(&self.random).fork();
-                let wire =
+                let (wire, rates) =
                     quic::connect(socket, guard, self.duty, self.twice, random).await.map_err(obstacle)?;
+                lock(&self.meter.device).note_handshake(rates, wire.mux.rtt());
                 Ok(Connected { wire, key: guard.key, is_tcp: false })
             }
             Way::Tcp(guard) => self.tls(self.sockets.connect(guard.address), Some(guard.key)).await,

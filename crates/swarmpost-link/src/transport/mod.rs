@@ -10,14 +10,16 @@ mod tcp;
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use swarmpost_wire::link::Rates;
+
+use crate::gauge::Gauge;
 
 pub use outbox::Class;
-use outbox::Outbox;
+use outbox::{Outbox, Turn};
 pub use tcp::TcpMux;
 
 /// Onions that one link carries at a time. More wait their turn at the worker.
@@ -53,14 +55,8 @@ pub trait Mux: Send {
     fn probe(&mut self);
     /// The smoothed round trip.
     fn rtt(&self) -> Duration;
-    /// What the handshake showed of the link.
-    fn first_rates(&self) -> Rates {
-        Rates::default()
-    }
-    /// Bytes a second, if this end has sent as fast as it could since the last call, and the transport can tell.
-    fn sending_rate(&self) -> Option<u64> {
-        None
-    }
+    /// Joins a worker's end to what its device knows of the link, so that both ends start at the right rate.
+    fn share(&mut self, _gauge: Arc<Mutex<Gauge>>) {}
     /// The worker has shown a good pass, and may now have more on its way.
     fn welcome(&mut self) {}
 }

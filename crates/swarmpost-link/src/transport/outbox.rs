@@ -1,5 +1,6 @@
 //! What waits for the link, in the order in which it may have it.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
@@ -12,14 +13,14 @@ use crate::frame;
 /// The first goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
-    /// An onion's stream with little waiting: a text, an acknowledgment, a poll, a request for parts.
-    Small,
     /// See [`Priority::Text`].
     Text,
     /// See [`Priority::Newest`].
     Newest,
     /// See [`Priority::Group`].
     Group,
+    /// Any lower stream while it has little waiting: an acknowledgment, a request, a small file.
+    Small,
     /// Notices, which may hold a whole map.
     Notice,
     /// See [`Priority::Backlog`].
@@ -40,13 +41,22 @@ impl From<Priority> for Class {
     }
 }
 
-/// The most that a [`Class::Small`] stream has waiting.
+/// The most that a small stream has waiting.
 const SMALL_BYTES_MAX: usize = 3 * 1024;
 
 #[derive(Default)]
 pub struct Outbox {
     streams: BTreeMap<u64, Waiting>,
     bytes: usize,
+    pushes: u64,
+}
+
+/// A stream's place in the order.
+pub struct Turn {
+    pub class: Class,
+    pub stream: u64,
+    /// Whether it is a short text or push, which may pass a full window.
+    pub is_urgent: bool,
 }
 
 struct Waiting {
@@ -54,6 +64,11 @@ struct Waiting {
     messages: VecDeque<Message>,
     bytes: usize,
     last: bool,
+    is_small: bool,
+    /// Whether a reply has gone since the stream last had nothing waiting.
+    has_had_turn: bool,
+    /// The number of the last push.
+    fed: u64,
 }
 
 struct Message {
@@ -64,16 +79,15 @@ struct Message {
 }
 
 impl Outbox {
-    /// Queues `message`. The stream counts as small until enough waits on it.
+    /// Queues `message`.
     pub fn push(&mut self, stream: u64, class: Class, message: &impl Serialize, credit: u32) {
         let bytes = Bytes::from(frame::encode(message));
-        self.bytes += bytes.len();
+        (self.bytes, self.pushes) = (self.bytes + bytes.len(), self.pushes + 1);
+        let fed = self.pushes;
         let waiting = self.waiting(stream);
-        waiting.bytes += bytes.len();
+        (waiting.class, waiting.fed, waiting.bytes) = (class, fed, waiting.bytes + bytes.len());
+        waiting.is_small &= waiting.bytes <= SMALL_BYTES_MAX;
         waiting.messages.push_back(Message { bytes, credit, twice: false });
-        if class == Class::Notice || waiting.bytes > SMALL_BYTES_MAX {
-            waiting.class = class;
-        }
     }
 
     /// Has the packets of the stream's newest message sent twice, where the transport can.
@@ -95,6 +109,9 @@ impl Outbox {
             messages: VecDeque::new(),
             bytes: 0,
             last: false,
+            is_small: true,
+            has_had_turn: false,
+            fed: 0,
         })
     }
 
@@ -107,11 +124,19 @@ impl Outbox {
     }
 
     /// Streams with something to send: by class, and oldest first, so that one message is finished before the next begins.
-    pub fn turns(&self) -> Vec<(Class, u64)> {
-        let mut turns: Vec<_> =
-            self.streams.iter().map(|(&stream, waiting)| (waiting.class, stream)).collect();
-        turns.sort_unstable();
-        turns
+    ///
+    /// Groups differ. Each has its first reply before any has more, and a subscription that was fed last goes first. So a
+    /// live post does not wait for every other group's backlog.
+    pub fn turns(&self) -> Vec<Turn> {
+        let mut streams = Vec::from_iter(self.streams.iter().map(|(&stream, waiting)| {
+            let &Waiting { class, is_small, has_had_turn, last, fed, .. } = waiting;
+            let class = if is_small && class > Class::Notice { Class::Small } else { class };
+            let among_groups =
+                (class == Class::Group).then_some((has_had_turn, Reverse(if last { 0 } else { fed })));
+            (class, among_groups, stream, is_small && class <= Class::Newest)
+        }));
+        streams.sort_unstable();
+        streams.into_iter().map(|(class, _, stream, is_urgent)| Turn { class, stream, is_urgent }).collect()
     }
 
     /// Offers the stream's messages to `write`, each with whether it is worth a copy, until it leaves something. It removes
@@ -133,6 +158,7 @@ impl Outbox {
                 break;
             }
             credit += *worth;
+            waiting.has_had_turn |= *worth > 0;
             waiting.messages.pop_front();
         }
         if credit > 0 {

@@ -15,7 +15,7 @@ use swarmpost_wire::link::{KEEP_ALIVE_GAP, TCP_BATCH_BYTES};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::{CONTROL_STREAM, End, Mux, MuxEvent, Outbox, SILENCE_MAX, STREAMS_MAX};
+use super::{CONTROL_STREAM, End, Mux, MuxEvent, Outbox, SILENCE_MAX, STREAMS_MAX, Turn};
 use crate::frame::{self, Deframer};
 use crate::violation;
 
@@ -182,7 +182,7 @@ impl<S: AsyncBufRead + AsyncWrite + Send + Unpin> TcpMux<S> {
         if std::mem::take(&mut self.count_owed) {
             frame::append(&Slice::Read(self.slices_up), &mut batch);
         }
-        for (_, stream) in outbox.turns() {
+        for Turn { stream, .. } in outbox.turns() {
             let room = TCP_BATCH_BYTES.saturating_sub(batch.len());
             if room == 0 {
                 break;

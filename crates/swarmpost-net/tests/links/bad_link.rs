@@ -23,8 +23,13 @@ pub fn start(spec: LinkSpec, seed: u64) -> (Link, Worker) {
     start_for(Duty::Read, false, spec, seed)
 }
 
-/// The guard answers by QUIC alone.
 pub fn start_for(duty: Duty, twice: bool, spec: LinkSpec, seed: u64) -> (Link, Worker) {
+    let (link, dial) = start_guard(spec, seed);
+    (link, dial(duty, twice))
+}
+
+/// Returns the link, and what dials over it. The guard answers by QUIC alone.
+pub fn start_guard(spec: LinkSpec, seed: u64) -> (Link, impl Fn(Duty, bool) -> Worker) {
     let (network, mut random) = (MemoryNetwork::default(), Random::seed_from_u64(seed));
     let (address, (sender, events)) = (SocketAddr::from(([127, 0, 0, 1], 1)), mpsc::channel(64));
     let port = Port::new(&key(1), network.host().listen(address).0, random.fork()).unwrap();
@@ -32,5 +37,7 @@ pub fn start_for(duty: Duty, twice: bool, spec: LinkSpec, seed: u64) -> (Link, W
     let link = Link::new(spec, true, random.fork());
     link.set_plugged(true);
     let dialer = Dialer::with_random(link.before(network.host()), random);
-    (link, Worker::dial_for(duty, twice, &dialer, Contact { key: key(1).public(), address }, PASS))
+    (link, move |duty, twice| {
+        Worker::dial_for(duty, twice, &dialer, Contact { key: key(1).public(), address }, PASS)
+    })
 }

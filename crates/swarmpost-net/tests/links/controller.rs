@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use swarmpost_map::Duty;
 use swarmpost_radio::{LinkSpec, Span};
 use swarmpost_wire::link::StreamId;
 use tokio::time::{Instant, sleep, timeout};
@@ -166,14 +167,12 @@ async fn an_upload_and_a_download_leave_each_other_most_of_the_link() {
     for (name, profile) in [("mobile", MOBILE), ("geo", GEO), ("edge", EDGE)] {
         // Returns how long the longer transfer took, as a multiple of its floor.
         let both_ways = async |down_seconds: u64, up_seconds: u64, seed| {
-            let (start, (_link, mut worker)) = (Instant::now(), bad_link::start(profile, seed));
-            let down = worker.ask(256, (profile.down_kbit as u64 * 125 * down_seconds) as u32, true);
-            let up = (0..up_seconds).map(|_| worker.ask(profile.up_kbit as usize * 125, 128, true)).last();
-            if down_seconds > up_seconds {
-                worker.answer(down).await;
-            } else {
-                worker.answer(up.unwrap()).await;
-            }
+            // As in the product, each has a connection of its own.
+            let (start, (_link, dial)) = (Instant::now(), bad_link::start_guard(profile, seed));
+            let (mut reader, mut sender) = (dial(Duty::Read, false), dial(Duty::Send, false));
+            let down = reader.ask(256, (profile.down_kbit as u64 * 125 * down_seconds) as u32, true);
+            let up = (0..up_seconds).map(|_| sender.ask(profile.up_kbit as usize * 125, 128, true)).last();
+            tokio::join!(reader.answer(down), sender.answer(up.unwrap()));
             times_floor(start, down_seconds.max(up_seconds), profile)
         };
         check_median(&format!("90 s down beside 45 s up, {name}"), 1.15, async |seed| {

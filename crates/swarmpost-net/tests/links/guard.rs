@@ -8,7 +8,9 @@ use swarmpost_link::{Dialer, GuardEvent, GuardLink};
 use swarmpost_map::{Contact, Duty, Pass};
 use swarmpost_net::WorkerLinks;
 use swarmpost_service::{Event, LinkAction, LinkEvent};
-use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Obstacle, Onion, Priority, Route, StreamId};
+use swarmpost_wire::link::{
+    Down, Hello, LinkId, Notice, Obstacle, Onion, Priority, Route, StreamId, TWICE_BYTES_MAX,
+};
 use tokio::sync::mpsc;
 
 use crate::next;
@@ -85,7 +87,12 @@ impl Worker {
         payload.resize(up_bytes, 0);
         let routes = vec![Route { middle: NodeId(1), header: vec![0; 135].into() }];
         let priority = if bulk { Priority::Part } else { Priority::Newest };
-        let onion = Onion { priority, twice: self.twice, routes, payload: payload.into() };
+        let onion = Onion {
+            priority,
+            twice: self.twice && up_bytes <= TWICE_BYTES_MAX,
+            routes,
+            payload: payload.into(),
+        };
         self.early.iter_mut().for_each(|early| early.push(onion.clone()));
         self.link.open(StreamId(self.replies.len() as u64), onion);
         self.replies.push((0, false));

@@ -1,36 +1,35 @@
 //! One QUIC connection: its packets in, its timers, and its packets out.
 
-use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::sync::{Arc, Mutex};
+use std::task::Context;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn::{AsyncUdpSocket, UdpPoller};
 use quinn_proto::{Connection, ConnectionError, Event, Side, StreamEvent, Transmit, VarInt};
-use swarmpost_wire::link::{KEEP_ALIVE_GAP, PULSE_GAP, Rates};
-use tokio::time::{Sleep, sleep};
+use swarmpost_wire::link::{KEEP_ALIVE_GAP, PULSE_GAP};
 
-use super::first_rates::FirstRates;
+use super::copier::Copier;
+use super::handshake::Handshake;
 use super::port::{self, Source};
 use super::streams::{Streams, Written};
-use super::{Copier, Flight, now, settings};
-use crate::transport::{Class, End, Mux, MuxEvent, Outbox, Wire};
+use super::{Flight, Timer, now, settings};
+use crate::gauge::Gauge;
+use crate::lock;
+use crate::transport::{End, Mux, MuxEvent, Outbox};
 
 const PROBE: Bytes = Bytes::from_static(&[0]);
 /// A datagram beside QUIC, which says only that its sender is still there. Nothing acknowledges it, so it costs a quarter
 /// of a keep-alive. It is the start of a long header, so that no QUIC stack takes it for a packet of the connection.
 const PULSE: &[u8] = &[0xc0];
-/// What small messages may add to a full window, where they could otherwise wait most of a round trip.
-const SMALL_EXTRA_PACKETS: u64 = 4;
+/// What a short text or push may add to a full window.
+const URGENT_EXTRA_PACKETS: u64 = 1;
 /// A little more than the headers and tag of one packet, so that what is meant for a packet does not spill into a second.
 const PACKET_OVERHEAD_BYTES: u64 = 40;
 /// The most packets that go to the kernel at once.
 const SEGMENTS_MAX: usize = 32;
-/// A worker's answer to half of the guard's handshake is padded to a whole packet, so it waits this long for the rest.
-const HANDSHAKE_HOLD: Duration = Duration::from_millis(400);
 
 pub struct QuicMux {
     connection: Connection,
@@ -39,17 +38,14 @@ pub struct QuicMux {
     source: Source,
     flight: Flight,
     copier: Copier,
+    /// A worker's, with how much it had downloaded at the last look.
+    gauge: Option<(Arc<Mutex<Gauge>>, u64)>,
     streams: Streams,
     blocked: Option<Blocked>,
-    timer: Pin<Box<Sleep>>,
+    timer: Timer,
     /// `None` while no onion is open.
     pulse_at: Option<Instant>,
-    /// When the first packet came.
-    heard_at: Option<Instant>,
-    first_rates: Rates,
     failure: Option<ConnectionError>,
-    /// What happened together with the handshake's end.
-    early: Vec<MuxEvent>,
 }
 
 /// Packets that the socket had no room for.
@@ -65,7 +61,6 @@ impl QuicMux {
         socket: Arc<dyn AsyncUdpSocket>,
         source: Source,
         flight: Flight,
-        copier: Copier,
     ) -> Self {
         let end = if connection.side() == Side::Client { End::Worker } else { End::Guard };
         Self {
@@ -74,51 +69,23 @@ impl QuicMux {
             socket,
             source,
             flight,
-            copier,
+            copier: Copier::default(),
             streams: Streams::new(end),
+            gauge: None,
             blocked: None,
-            timer: Box::pin(sleep(PULSE_GAP)),
+            timer: Timer::new(),
             pulse_at: None,
-            heard_at: None,
-            first_rates: Rates::default(),
             failure: None,
-            early: Vec::new(),
         }
     }
 
-    /// The worker's last packet of the handshake has yet to leave, so that its hello can share it.
-    pub(super) async fn shake_hands(mut self) -> io::Result<Wire> {
-        let (mut outbox, mut events) = (Outbox::default(), Vec::new());
-        let (mut first_rates, mut received) = (FirstRates::default(), 0);
-        poll_fn(|cx| {
-            let now = now();
-            self.take_in(cx, now, &mut events)?;
-            let before = std::mem::replace(&mut received, self.connection.stats().udp_rx.bytes);
-            first_rates.note(now, received - before);
-            if let Some(failure) = self.failure.take() {
-                return Poll::Ready(Err(io::Error::from(failure)));
-            }
-            if !self.connection.is_handshaking() {
-                return Poll::Ready(Ok(()));
-            }
-            let held_until = self.heard_at.filter(|_| self.end == End::Worker).map(|at| at + HANDSHAKE_HOLD);
-            let next = match held_until.filter(|until| now < *until) {
-                None => self.send(cx, now, &mut outbox, &mut events)?,
-                held_until => held_until,
-            };
-            self.wake_at(cx, next);
-            Poll::Pending
-        })
-        .await?;
-        (self.early, self.first_rates) = (events, first_rates.rates());
-        Ok(Wire::new(self))
+    pub(super) fn handshake(&mut self) -> Handshake<'_> {
+        let Self { connection, socket, source, timer, .. } = self;
+        Handshake { connection, socket: &**socket, source, timer }
     }
 
     fn take_in(&mut self, cx: &mut Context<'_>, now: Instant, events: &mut Vec<MuxEvent>) -> io::Result<()> {
         self.source.feed(cx, &*self.socket, &mut self.connection)?;
-        if self.heard_at.is_none() && self.connection.stats().udp_rx.datagrams > 0 {
-            self.heard_at = Some(now);
-        }
         self.connection.handle_timeout(now);
         while let Some(event) = self.connection.poll() {
             match event {
@@ -145,9 +112,12 @@ impl QuicMux {
         events: &mut Vec<MuxEvent>,
     ) -> io::Result<Option<Instant>> {
         let mut bytes = Vec::new();
+        if let Some(sent) = self.flight.state().acknowledged_through {
+            self.copier.settle_tail(sent);
+        }
         while self.unblock(cx)? {
             while let Some(copy) = self.copier.take_due(now) {
-                self.send_beside(&copy);
+                port::send_beside(&*self.socket, &self.connection, &copy);
             }
             let (paced, owes_resends) = {
                 let flight = self.flight.state();
@@ -172,7 +142,12 @@ impl QuicMux {
             flight.controller.has_more |= written.is_full;
             flight.note_sent(now, transmit.size, has_data);
             for packet in bytes[..transmit.size].chunks(transmit.segment_size.unwrap_or(transmit.size)) {
-                self.copier.note_sent(now, packet, written.twice, self.connection.is_handshaking());
+                self.copier.note_sent(now, packet, written.twice);
+                if has_data && !written.is_full {
+                    self.copier.keep_tail(now, packet, self.connection.rtt());
+                } else if has_data {
+                    self.copier.settle_tail(now);
+                }
             }
             self.pulse_at = None;
             // Any other failure is like a loss.
@@ -186,13 +161,13 @@ impl QuicMux {
 
     /// Hands over as much as the window takes, and at most `packets`.
     fn write(&mut self, packets: u64, outbox: &mut Outbox, events: &mut Vec<MuxEvent>) -> Written {
-        let [small, others] = {
+        let [urgent, others] = {
             let flight = self.flight.state();
             let data_bytes = flight.controller.packet_bytes - PACKET_OVERHEAD_BYTES;
-            [SMALL_EXTRA_PACKETS, 0]
+            [URGENT_EXTRA_PACKETS, 0]
                 .map(|extra| (flight.free_packets(extra).min(packets) * data_bytes) as usize)
         };
-        let room = |class| if class == Class::Small { small } else { others };
+        let room = |is_urgent| if is_urgent { urgent } else { others };
         self.streams.write(&mut self.connection, outbox, events, room)
     }
 
@@ -209,35 +184,15 @@ impl QuicMux {
         Ok(true)
     }
 
-    /// Sends a copy or a pulse. One that does not leave is like one that is lost.
-    fn send_beside(&self, packet: &[u8]) {
-        let (destination, src_ip) = (self.connection.remote_address(), self.connection.local_ip());
-        let transmit = Transmit { destination, ecn: None, size: packet.len(), segment_size: None, src_ip };
-        port::send(&*self.socket, &transmit, packet).ok();
-    }
-
     /// A worker's pulses hold its NAT open for the guard's. A link with no onion open needs neither.
     fn pulse(&mut self, now: Instant) -> Option<Instant> {
         // Pulses must not reassure a worker whose acknowledgments no longer arrive.
         if self.pulse_at.take_if(|at| *at <= now).is_some() && self.flight.state().is_all_acknowledged() {
-            self.send_beside(PULSE);
+            port::send_beside(&*self.socket, &self.connection, PULSE);
         }
         let gap = if self.end == End::Guard { PULSE_GAP } else { KEEP_ALIVE_GAP };
         self.pulse_at = self.streams.has_onions().then(|| self.pulse_at.unwrap_or(now + gap));
         self.pulse_at
-    }
-
-    fn wake_at(&mut self, cx: &mut Context<'_>, at: Option<Instant>) {
-        let copy_at = self.copier.next_at().filter(|at| *at > now());
-        let Some(at) = [at, self.connection.poll_timeout(), copy_at].into_iter().flatten().min() else {
-            return;
-        };
-        if self.timer.deadline() != at.into() {
-            self.timer.as_mut().reset(at.into());
-        }
-        if self.timer.as_mut().poll(cx).is_ready() {
-            cx.waker().wake_by_ref();
-        }
     }
 }
 
@@ -254,18 +209,28 @@ impl Mux for QuicMux {
         may_read: bool,
     ) -> io::Result<()> {
         let now = now();
-        events.append(&mut self.early);
         self.take_in(cx, now, events)?;
         if may_read {
-            while self.connection.datagrams().recv().is_some() {
-                events.push(MuxEvent::Probe);
+            while let Some(datagram) = self.connection.datagrams().recv() {
+                match datagram[..].try_into().map(u32::from_le_bytes) {
+                    Ok(rate) => {
+                        self.flight.state().controller.start_at(Some(rate.into()), self.connection.rtt())
+                    }
+                    Err(_) => events.push(MuxEvent::Probe),
+                }
             }
-            let bytes = self.streams.read(&mut self.connection, events);
-            self.flight.state().controller.note_received(bytes);
+            self.streams.read(&mut self.connection, events);
+        }
+        if let Some((gauge, seen)) = &mut self.gauge {
+            let (mut gauge, controller) = (lock(gauge), &mut self.flight.state().controller);
+            controller
+                .note_download(gauge.downloaded_bytes - std::mem::replace(seen, gauge.downloaded_bytes));
+            controller.measured_rate.take().into_iter().for_each(|rate| gauge.note_upload(rate));
         }
         let next = self.send(cx, now, outbox, events)?;
         let pulse_at = self.pulse(now);
-        self.wake_at(cx, next.into_iter().chain(pulse_at).min());
+        let copy_at = self.copier.next_at().filter(|at| *at > now);
+        self.timer.wake_at(cx, [next, pulse_at, copy_at, self.connection.poll_timeout()]);
         // What arrived before the connection ended can still be read.
         self.failure.take_if(|_| !self.streams.has_unread()).map_or(Ok(()), |failure| Err(failure.into()))
     }
@@ -282,12 +247,15 @@ impl Mux for QuicMux {
         self.connection.rtt()
     }
 
-    fn first_rates(&self) -> Rates {
-        self.first_rates
-    }
-
-    fn sending_rate(&self) -> Option<u64> {
-        self.flight.state().controller.measured_rate.take()
+    fn share(&mut self, gauge: Arc<Mutex<Gauge>>) {
+        let device = lock(&gauge);
+        let rates = device.rates();
+        self.gauge = Some((gauge.clone(), device.downloaded_bytes));
+        let rtt = device.rtt_before_download(now()).unwrap_or(Duration::MAX).min(self.connection.rtt());
+        self.flight.state().controller.start_at(rates.up, rtt);
+        if let Some(rate) = rates.down.and_then(|rate| u32::try_from(rate).ok()) {
+            self.connection.datagrams().send(Bytes::copy_from_slice(&rate.to_le_bytes()), true).ok();
+        }
     }
 
     fn welcome(&mut self) {
@@ -298,7 +266,7 @@ impl Mux for QuicMux {
 /// Hangs up, unless the other end has never answered.
 impl Drop for QuicMux {
     fn drop(&mut self) {
-        if self.end == End::Guard || self.heard_at.is_some() {
+        if self.end == End::Guard || self.connection.stats().udp_rx.datagrams > 0 {
             let mut bytes = Vec::new();
             self.connection.close(now(), VarInt::from_u32(0), Bytes::new());
             if let Some(transmit) = self.connection.poll_transmit(now(), 1, &mut bytes) {

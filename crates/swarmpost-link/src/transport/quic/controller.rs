@@ -1,42 +1,50 @@
 //! Congestion control for links that lose packets at random.
 //!
-//! The window is a gain times the best recent delivery rate times the round trip of an empty link. Loss does not shrink
-//! it, unless it is heavy or total. A round ends when a packet sent in it is acknowledged.
+//! The window is a gain times the best recent delivery rate times the round trip of an empty link. The gain is high while
+//! no queue shows, and low once one does, so that live mail and sends wait little. Loss does not shrink the window, unless
+//! it is heavy or total. A round ends when a packet sent in it is acknowledged.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
-
-use crate::transport::End;
 
 const INITIAL_PACKETS: u64 = 10;
 const PACKETS_MIN: u64 = 4;
 /// Covers delayed acknowledgments, and the time that a full packet takes on a slow link.
 const SPARE_PACKETS: u64 = 2;
-const WINDOW_BYTES_MAX: u64 = 1 << 20;
+const WINDOW_BYTES_MAX: u64 = 4 << 20;
 /// Below this a round trip measures the two ends' scheduling more than the link.
 const BASE_RTT_MIN: Duration = Duration::from_millis(10);
+/// The most that a link is believed to hold before it has been seen to.
+const FIRST_FLIGHT_PACKETS_MAX: u64 = 48;
+/// On a shorter link the search costs little, and jitter spoils the handshake's measure.
+const FIRST_RATE_RTT_MIN: Duration = Duration::from_millis(200);
+/// After this many rounds in a row of rising rates and no queue, the link is much faster than it seemed.
+const RISING_ROUNDS_MAX: u8 = 4;
+/// Busy rounds for which the handshake's rate counts. Until then the measured ones are of a link that is still filling.
+const FIRST_RATE_ROUNDS: u8 = 2;
 
-const STARTUP_GAIN: f64 = 2.5;
-const CRUISE_GAIN: f64 = 1.5;
+/// Each gain is for the window, and for the pace.
+const STARTUP_GAINS: (f64, f64) = (2.5, 3.0);
+const RISING_GAINS: (f64, f64) = (1.35, 1.6);
+const QUEUEING_GAINS: (f64, f64) = (1.25, 1.15);
 /// Used while more than [`HEAVY_LOSS`] of the bytes are lost, as they are behind a shallow queue or a policer.
-const LOSSY_GAIN: f64 = 1.15;
+const LOSSY_GAINS: (f64, f64) = (1.15, 1.25);
 const HEAVY_LOSS: f64 = 0.25;
-/// With data going both ways the two ends share one round trip, and whichever is greedier starves the other. So the
-/// queue is kept on the way down, where it is quicker and where a returning worker is waiting.
-const TWO_WAY_DOWN_GAIN: f64 = 1.8;
-const TWO_WAY_UP_GAIN: f64 = 1.3;
-/// Packets from the other end, within one round, that make the link count as two-way.
-const TWO_WAY_PACKETS: u64 = 2;
-/// The other end's queue slows this one, so in two-way rounds the best rates age this many times more slowly.
-const TWO_WAY_AGEING: u8 = 8;
-const PROBE_GAIN: f64 = 0.85;
-/// A window leaves in a little less than a round trip.
-const PACE_GAIN: f64 = 1.25;
+/// An upload and a download share one round trip, and each takes the other's queue for part of the link. If both made up
+/// for it, both queues would fill. So an upload keeps its measures of the idle link, and leaves the queue to the download.
+const YIELDING_GAINS: (f64, f64) = (1.2, 1.15);
+const DRAIN_GAINS: (f64, f64) = (0.85, 1.25);
+/// Rounds for which an upload yields, after one in which more than a few packets came down.
+const YIELDING_ROUNDS: u8 = 3;
+const DOWNLOAD_PACKETS_MIN: u64 = 2;
+/// A round trip shows a queue if it is this many times the base, and a packet's time more. A download's own is allowed for.
+const QUEUE_SIGN: f64 = 1.05;
+const QUEUE_SIGN_BESIDE_DOWNLOAD: f64 = 1.3;
 
 /// Busy rounds over which the best rate is remembered.
 const RATE_ROUNDS: usize = 10;
-/// The same, for the rate that others are told.
-const REPORTED_ROUNDS: usize = 3;
+/// The same behind a queue, where a lower rate is the link's own and no accident.
+const QUEUEING_RATE_ROUNDS: usize = 5;
 /// Busy rounds until the base round trip is measured afresh: while it is in doubt, and otherwise.
 const PROBE_SOON_ROUNDS: u32 = 6;
 const PROBE_ROUNDS: u32 = 40;
@@ -45,23 +53,24 @@ const STALE_AFTER: Duration = Duration::from_secs(20);
 const HISTORY_MAX: usize = 48;
 
 pub struct RateController {
-    end: End,
     /// Whether data is waiting for its turn.
     pub has_more: bool,
     /// The link's rate, if a busy round has shown it since this was last taken.
     pub measured_rate: Option<u64>,
-    /// From the other end, in this round.
-    received_bytes: u64,
-    /// Rounds for which the link still counts as busy in both directions.
-    two_way_rounds: u8,
-    /// Busy two-way rounds since the best rates last aged.
-    unaged_rounds: u8,
+    /// What has come down a worker's link in this round, on any connection.
+    downloaded_bytes: u64,
+    yielding_rounds: u8,
+    rising_rounds: u8,
     pub packet_bytes: u64,
     phase: Phase,
     /// The least mean round trip of a round since the last probe. A mean, so that jitter counts as part of the link.
     base_rtt: Option<Duration>,
     /// Bytes a second: the best of each recent busy round, the present one first.
     rates: [f64; RATE_ROUNDS],
+    /// The rate that the handshake showed, and for how many more busy rounds it counts.
+    first_rate: Option<(f64, u8)>,
+    /// Whether the last busy round showed a queue.
+    is_queueing: bool,
     loss: f64,
     rounds_until_probe: u32,
     round: Round,
@@ -80,9 +89,7 @@ enum Phase {
     },
     Cruise,
     /// The queue is being emptied, so that the next round's packets will see none.
-    Drain {
-        rate: f64,
-    },
+    Drain,
     /// Those packets are being timed.
     Measure,
 }
@@ -122,18 +129,19 @@ impl Round {
 }
 
 impl RateController {
-    pub fn new(end: End, now: Instant, packet_bytes: u64) -> Self {
+    pub fn new(now: Instant, packet_bytes: u64) -> Self {
         Self {
-            end,
             has_more: false,
             measured_rate: None,
-            received_bytes: 0,
-            two_way_rounds: 0,
-            unaged_rounds: 0,
+            downloaded_bytes: 0,
+            yielding_rounds: 0,
+            rising_rounds: 0,
             packet_bytes,
             phase: Phase::Startup { flat_rounds: 0 },
             base_rtt: None,
             rates: [0.0; RATE_ROUNDS],
+            first_rate: None,
+            is_queueing: false,
             loss: 0.0,
             rounds_until_probe: PROBE_SOON_ROUNDS,
             round: Round::new(now),
@@ -144,29 +152,56 @@ impl RateController {
         }
     }
 
+    /// Skips the search for the link's rate, unless that has begun. The other end may lie, so there is a limit.
+    pub fn start_at(&mut self, rate: Option<u64>, rtt: Duration) {
+        if self.delivered > INITIAL_PACKETS * self.packet_bytes || self.first_rate.is_some() {
+            return;
+        }
+        let rtt = *self.base_rtt.insert(self.base_rtt.unwrap_or(rtt).min(rtt).max(BASE_RTT_MIN));
+        let most = (FIRST_FLIGHT_PACKETS_MAX * self.packet_bytes) as f64 / rtt.as_secs_f64();
+        let rate = rate.filter(|_| rtt >= FIRST_RATE_RTT_MIN);
+        self.first_rate = rate.map(|rate| (most.min(rate as f64), FIRST_RATE_ROUNDS));
+        if rate.is_some() {
+            (self.phase, self.is_queueing) = (Phase::Cruise, true);
+        }
+    }
+
+    /// Bytes a second.
+    fn rate(&self) -> f64 {
+        let rounds = if self.is_queueing { QUEUEING_RATE_ROUNDS } else { RATE_ROUNDS };
+        let first = self.first_rate.filter(|(_, rounds)| *rounds > 0).map_or(0.0, |(rate, _)| rate);
+        best(&self.rates[..rounds]).max(first)
+    }
+
+    /// The gains, and the packets to spare.
+    fn gains(&self) -> ((f64, f64), u64) {
+        match self.phase {
+            Phase::Startup { .. } => (STARTUP_GAINS, SPARE_PACKETS),
+            Phase::Drain => (DRAIN_GAINS, 1),
+            _ if self.loss > HEAVY_LOSS => (LOSSY_GAINS, SPARE_PACKETS),
+            _ if self.is_queueing && self.yielding_rounds > 0 => (YIELDING_GAINS, 1),
+            _ if self.is_queueing => (QUEUEING_GAINS, SPARE_PACKETS),
+            _ => (RISING_GAINS, SPARE_PACKETS),
+        }
+    }
+
     pub fn window_bytes(&self) -> u64 {
-        let (rate, spare, least) = match self.phase {
-            Phase::Startup { .. } => (STARTUP_GAIN * best(&self.rates), SPARE_PACKETS, INITIAL_PACKETS),
-            Phase::Drain { rate } => (PROBE_GAIN * rate, 1, PACKETS_MIN),
-            _ if self.loss > HEAVY_LOSS => (LOSSY_GAIN * best(&self.rates), SPARE_PACKETS, PACKETS_MIN),
-            _ if self.two_way_rounds > 0 => match self.end {
-                End::Guard => (TWO_WAY_DOWN_GAIN * best(&self.rates), SPARE_PACKETS, PACKETS_MIN),
-                End::Worker => (TWO_WAY_UP_GAIN * best(&self.rates), 1, PACKETS_MIN),
-            },
-            _ => (CRUISE_GAIN * best(&self.rates), SPARE_PACKETS, PACKETS_MIN),
-        };
-        let bytes = (rate * self.base_rtt.unwrap_or_default().as_secs_f64()) as u64;
+        let ((gain, _), spare) = self.gains();
+        let least = if matches!(self.phase, Phase::Startup { .. }) { INITIAL_PACKETS } else { PACKETS_MIN };
+        let bytes = (gain * self.rate() * self.base_rtt.unwrap_or_default().as_secs_f64()) as u64;
         (bytes + spare * self.packet_bytes).clamp(least * self.packet_bytes, WINDOW_BYTES_MAX)
     }
 
     /// Bytes a second, once the round trip is known and if it is long enough to spread packets over.
     pub fn pace(&self) -> Option<f64> {
         let rtt = self.base_rtt.filter(|rtt| *rtt > BASE_RTT_MIN)?;
-        Some(PACE_GAIN * self.window_bytes() as f64 / rtt.as_secs_f64())
+        let least =
+            if matches!(self.phase, Phase::Startup { .. }) { 2 * INITIAL_PACKETS } else { PACKETS_MIN };
+        Some((self.gains().0.1 * self.rate()).max((least * self.packet_bytes) as f64 / rtt.as_secs_f64()))
     }
 
-    pub fn note_received(&mut self, bytes: usize) {
-        self.received_bytes += bytes as u64;
+    pub fn note_download(&mut self, bytes: u64) {
+        self.downloaded_bytes += bytes;
     }
 
     pub fn note_sent(&mut self, now: Instant) {
@@ -202,7 +237,7 @@ impl RateController {
     pub fn note_lost(&mut self, now: Instant, bytes: u64, is_persistent: bool) {
         self.round.lost_bytes += bytes;
         if is_persistent {
-            *self = Self { base_rtt: self.base_rtt, ..Self::new(self.end, now, self.packet_bytes) };
+            *self = Self { base_rtt: self.base_rtt, ..Self::new(now, self.packet_bytes) };
         }
     }
 
@@ -234,10 +269,12 @@ impl RateController {
         let rtt = (round.rtt_sum / round.rtt_count.max(1)).max(BASE_RTT_MIN);
         let base_rtt = self.base_rtt.map_or(rtt, |base| base.min(rtt));
         self.base_rtt = Some(base_rtt);
-        let two_way = std::mem::take(&mut self.received_bytes) > TWO_WAY_PACKETS * self.packet_bytes;
-        self.two_way_rounds = if two_way { 3 } else { self.two_way_rounds.saturating_sub(1) };
+        let is_downloading =
+            std::mem::take(&mut self.downloaded_bytes) > DOWNLOAD_PACKETS_MIN * self.packet_bytes;
+        self.yielding_rounds =
+            if is_downloading { YIELDING_ROUNDS } else { self.yielding_rounds.saturating_sub(1) };
         match self.phase {
-            Phase::Drain { .. } => self.phase = Phase::Measure,
+            Phase::Drain => self.phase = Phase::Measure,
             Phase::Measure => {
                 let moved = rtt > base_rtt.mul_f64(1.25);
                 self.rounds_until_probe = if moved { PROBE_SOON_ROUNDS } else { PROBE_ROUNDS };
@@ -250,14 +287,16 @@ impl RateController {
     }
 
     fn end_busy_round(&mut self, round: &Round, base_rtt: Duration) {
+        let sign = if self.yielding_rounds > 0 { QUEUE_SIGN_BESIDE_DOWNLOAD } else { QUEUE_SIGN };
+        let packet_time = Duration::from_secs_f64(self.packet_bytes as f64 / self.rate().max(1.0));
+        self.is_queueing = round.rtt_sum / round.rtt_count.max(1) > base_rtt.mul_f64(sign) + packet_time;
         let loss = round.lost_bytes as f64 / (round.lost_bytes + round.acked_bytes).max(1) as f64;
         self.loss += (loss - self.loss) / 8.0;
-        if self.phase == Phase::Cruise && self.two_way_rounds > 0 {
-            self.unaged_rounds = (self.unaged_rounds + 1) % TWO_WAY_AGEING;
-            if self.unaged_rounds > 0 {
-                return;
-            }
+        // Only a queue that overflows shows that the way up has slowed.
+        if self.phase == Phase::Cruise && self.yielding_rounds > 0 && loss < HEAVY_LOSS {
+            return;
         }
+        self.first_rate.iter_mut().for_each(|(_, rounds)| *rounds = rounds.saturating_sub(1));
         let (rate, best_before) = (self.rates[0], best(&self.rates[1..]));
         self.rates.rotate_right(1);
         self.rates[0] = 0.0;
@@ -268,14 +307,20 @@ impl RateController {
                 if queueing || flat_rounds == 2 { Phase::Cruise } else { Phase::Startup { flat_rounds } };
             return;
         }
-        self.measured_rate = Some(best(&self.rates[..=REPORTED_ROUNDS]) as u64);
+        self.measured_rate = Some(best(&self.rates[..QUEUEING_RATE_ROUNDS]) as u64);
+        self.rising_rounds =
+            if rate > best_before * 1.15 && !self.is_queueing { self.rising_rounds + 1 } else { 0 };
+        if self.rising_rounds == RISING_ROUNDS_MAX {
+            (self.phase, self.rising_rounds) = (Phase::Startup { flat_rounds: 0 }, 0);
+            return;
+        }
         // Either the link has slowed or its round trip has grown, and only a probe can tell which.
         if rate < best_before * 0.7 {
             self.rounds_until_probe = self.rounds_until_probe.min(PROBE_SOON_ROUNDS);
         }
         self.rounds_until_probe = self.rounds_until_probe.saturating_sub(1);
-        if self.rounds_until_probe == 0 {
-            self.phase = Phase::Drain { rate };
+        if self.rounds_until_probe == 0 && self.yielding_rounds == 0 {
+            self.phase = Phase::Drain;
         }
     }
 }

@@ -16,6 +16,7 @@ const PACKET_TIMES: std::ops::Range<Duration> = Duration::from_millis(3)..Durati
 /// Few links are more than this many times as fast down as up, and few are faster up.
 const ASYMMETRY_MAX: u32 = 4;
 const ASYMMETRY_USUAL: u32 = 2;
+const FULL_PACKETS_MAX: usize = 8;
 
 #[derive(Default)]
 pub struct FirstRates {
@@ -24,17 +25,20 @@ pub struct FirstRates {
 }
 
 impl FirstRates {
-    /// `bytes` have come since the last call.
-    pub fn note(&mut self, now: Instant, bytes: u64) {
-        match bytes / u64::from(FIRST_PACKET_BYTES) {
-            0 if bytes > 0 && self.full.is_empty() => drop(self.acknowledged.get_or_insert(now)),
-            packets => self.full.extend((0..packets).map(|_| now)),
+    pub fn note(&mut self, now: Instant, datagram_bytes: usize) {
+        if datagram_bytes >= FIRST_PACKET_BYTES.into() {
+            self.full.truncate(FULL_PACKETS_MAX);
+            self.full.push(now);
+        } else if datagram_bytes > 0 && self.full.is_empty() {
+            self.acknowledged.get_or_insert(now);
         }
     }
 
     pub fn rates(&self) -> Rates {
-        let [first, second, ..] = self.full[..] else { return Rates::default() };
-        let all = self.acknowledged.map(|at| second - at).filter(|all| *all < 2 * PACKET_TIMES.end);
+        // If there are more, one was lost, and the last two are the guard's repeat.
+        let [ref earlier @ .., first, second] = self.full[..] else { return Rates::default() };
+        let acknowledged = self.acknowledged.filter(|_| earlier.is_empty());
+        let all = acknowledged.map(|at| second - at).filter(|all| *all < 2 * PACKET_TIMES.end);
         // Jitter can close the gap between two packets, but seldom all of the longer time too.
         let down = (second - first).max(all.unwrap_or_default() / (ASYMMETRY_MAX + 2));
         let down = all.map_or(down, |all| down.min(all / 3));

@@ -17,10 +17,9 @@ use super::controller::RateController;
 use super::now;
 use super::settings::FIRST_PACKET_BYTES;
 use crate::lock;
-use crate::transport::End;
 
 /// What may leave in one burst, after a pause: this many packets, or more on a link too fast for a timer to keep up with.
-const BURST_PACKETS: f64 = 10.0;
+const BURST_PACKETS: f64 = 2.0;
 const BURST_TIME: Duration = Duration::from_millis(2);
 
 /// Shared with quinn, which takes it for a congestion controller.
@@ -28,18 +27,19 @@ const BURST_TIME: Duration = Duration::from_millis(2);
 pub struct Flight(Arc<Mutex<State>>);
 
 pub struct State {
-    end: End,
     pub controller: RateController,
     bytes: u64,
     /// Whether quinn may hold lost data, which goes before any new.
     pub owes_resends: bool,
+    /// When the newest packet that has been acknowledged left.
+    pub acknowledged_through: Option<Instant>,
     /// When all that has been sent would have left, at the controller's pace.
     paced_until: Instant,
 }
 
 impl Flight {
-    pub fn new(end: End) -> Self {
-        Self(Arc::new(Mutex::new(State::new(end, now(), FIRST_PACKET_BYTES))))
+    pub fn new() -> Self {
+        Self(Arc::new(Mutex::new(State::new(now(), FIRST_PACKET_BYTES))))
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {
@@ -48,9 +48,9 @@ impl Flight {
 }
 
 impl State {
-    fn new(end: End, now: Instant, packet_bytes: u16) -> Self {
-        let controller = RateController::new(end, now, packet_bytes.into());
-        Self { end, controller, bytes: 0, owes_resends: false, paced_until: now }
+    fn new(now: Instant, packet_bytes: u16) -> Self {
+        let controller = RateController::new(now, packet_bytes.into());
+        Self { controller, bytes: 0, owes_resends: false, acknowledged_through: None, paced_until: now }
     }
 
     /// Room in the window, if it is widened by `extra_packets`.
@@ -90,7 +90,7 @@ impl State {
 impl ControllerFactory for Flight {
     fn build(self: Arc<Self>, now: Instant, packet_bytes: u16) -> Box<dyn Controller> {
         let mut state = self.state();
-        *state = State::new(state.end, now, packet_bytes);
+        *state = State::new(now, packet_bytes);
         self.clone_box()
     }
 }
@@ -101,7 +101,9 @@ impl Controller for Flight {
     }
 
     fn on_ack(&mut self, _now: Instant, sent: Instant, bytes: u64, _app_limited: bool, _: &RttEstimator) {
-        self.state().controller.note_acknowledged(sent, bytes);
+        let mut state = self.state();
+        state.acknowledged_through = state.acknowledged_through.max(Some(sent));
+        state.controller.note_acknowledged(sent, bytes);
     }
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, _app_limited: bool, _largest: Option<u64>) {

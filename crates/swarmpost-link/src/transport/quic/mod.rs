@@ -8,43 +8,72 @@ mod controller;
 mod copier;
 mod first_rates;
 mod flight;
+mod handshake;
 mod port;
 mod settings;
 mod streams;
 
+use std::future::poll_fn;
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::Context;
+use std::time::{Duration, Instant};
 
 use quinn::AsyncUdpSocket;
 use swarmpost_base::Random;
 use swarmpost_map::{Contact, Duty};
+use swarmpost_wire::link::Rates;
+use tokio::time::{Sleep, sleep};
 
-use super::{End, Wire};
+use super::Wire;
 use connection::QuicMux;
-use copier::Copier;
 use flight::Flight;
 pub use port::Port;
 use port::Source;
 
-/// Makes one handshake with `guard`. With `twice`, both ends send its packets twice.
+/// Makes one handshake with `guard`, and says what it showed of the link. With `twice`, both ends send its packets twice unless it is over quickly.
 pub async fn connect(
     socket: Arc<dyn AsyncUdpSocket>,
     guard: Contact,
     duty: Duty,
     twice: bool,
     mut random: Random,
-) -> io::Result<Wire> {
-    let flight = Flight::new(End::Worker);
+) -> io::Result<(Wire, Rates)> {
+    // A new socket takes nothing until the runtime has looked at it.
+    let mut poller = socket.clone().create_io_poller();
+    poll_fn(|cx| poller.as_mut().poll_writable(cx)).await?;
+    let flight = Flight::new();
     let mut endpoint = settings::worker_endpoint(duty, &*socket, &mut random)?;
-    let config = settings::client(guard.key, duty, twice, &flight, &mut random)?;
+    let config = settings::client(guard.key, duty, twice, &flight)?;
     let (handle, connection) = endpoint
         .connect(now(), config, guard.address, &crate::tls::UNUSED_NAME.to_string())
         .map_err(io::Error::other)?;
-    let source = Source::Own(Box::new(endpoint), handle);
-    QuicMux::new(connection, socket, source, flight, Copier::new(End::Worker, twice)).shake_hands().await
+    let mut mux = QuicMux::new(connection, socket, Source::Own(Box::new(endpoint), handle), flight);
+    let rates = mux.handshake().run_as_worker(twice).await?;
+    Ok((Wire::new(mux), rates))
+}
+
+struct Timer(Pin<Box<Sleep>>);
+
+impl Timer {
+    fn new() -> Self {
+        Self(Box::pin(sleep(Duration::ZERO)))
+    }
+
+    /// Has the task woken at the first of `times`.
+    fn wake_at(&mut self, cx: &mut Context<'_>, times: impl IntoIterator<Item = Option<Instant>>) {
+        let Some(at) = times.into_iter().flatten().min() else { return };
+        if self.0.deadline() != at.into() {
+            self.0.as_mut().reset(at.into());
+        }
+        if self.0.as_mut().poll(cx).is_ready() {
+            cx.waker().wake_by_ref();
+        }
+    }
 }
 
 /// The runtime's time, which tests can pause.
-fn now() -> std::time::Instant {
+fn now() -> Instant {
     tokio::time::Instant::now().into_std()
 }

@@ -11,14 +11,13 @@ use bytes::BytesMut;
 use quinn::AsyncUdpSocket;
 use quinn::udp::{self, RecvMeta};
 use quinn_proto::{
-    Connection, ConnectionEvent, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming,
-    ServerConfig, Transmit,
+    Connection, ConnectionEvent, ConnectionHandle, DEFAULT_SUPPORTED_VERSIONS, DatagramEvent, Endpoint,
+    EndpointEvent, FixedLengthConnectionIdParser, Incoming, PartialDecode, ServerConfig, Transmit,
 };
 use swarmpost_base::{Random, SigningKey};
 use tokio::sync::mpsc;
 
-use super::settings::{self, TWICE_CONNECTION_ID_BYTES};
-use super::{Copier, Flight, QuicMux, now};
+use super::{Flight, QuicMux, now, settings};
 use crate::lock;
 use crate::transport::{End, Wire};
 
@@ -69,8 +68,8 @@ impl Port {
                     Ok(retry) => drop(send(&*self.socket, &retry, &packet)),
                     Err(refusal) => switch.endpoint.ignore(refusal.into_incoming()),
                 }
-            } else if let Some(mux) = self.answer(incoming) {
-                return Ok(mux.shake_hands());
+            } else if let Some(mut mux) = self.answer(incoming) {
+                return Ok(async { mux.handshake().run_as_guard().await.map(|()| Wire::new(mux)) });
             }
             tokio::task::yield_now().await;
         }
@@ -79,27 +78,26 @@ impl Port {
     /// Workers who are already in come first, since a handshake is costly.
     fn poll_incoming(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Incoming>> {
         let Switch { endpoint, inboxes } = &mut *lock(&self.switch);
-        receive(cx, &*self.socket, endpoint, |event| match event {
-            DatagramEvent::ConnectionEvent(handle, event) if let Some(inbox) = inboxes.get(&handle) => {
+        receive(cx, &*self.socket, |meta, packet| match route(endpoint, &*self.socket, meta, packet) {
+            Some(DatagramEvent::ConnectionEvent(handle, event)) if let Some(inbox) = inboxes.get(&handle) => {
                 inbox.send(event).ok();
             }
-            DatagramEvent::NewConnection(incoming) => self.waiting.push_back(incoming),
+            Some(DatagramEvent::NewConnection(incoming)) => self.waiting.push_back(incoming),
             _ => {}
         })?;
         self.waiting.pop_front().map_or(Poll::Pending, |incoming| Poll::Ready(Ok(incoming)))
     }
 
     fn answer(&self, incoming: Incoming) -> Option<QuicMux> {
-        let (flight, mut server, mut packet) = (Flight::new(End::Guard), self.server.clone(), Vec::new());
-        server.transport_config(settings::transport(&flight, End::Guard, false));
-        let copier = Copier::new(End::Guard, incoming.orig_dst_cid().len() == TWICE_CONNECTION_ID_BYTES);
+        let (flight, mut server, mut packet) = (Flight::new(), self.server.clone(), Vec::new());
+        server.transport_config(Arc::new(settings::transport(&flight, End::Guard)));
         let mut switch = lock(&self.switch);
         match switch.endpoint.accept(incoming, now(), &mut packet, Some(Arc::new(server))) {
             Ok((handle, connection)) => {
                 let (sender, inbox) = mpsc::unbounded_channel();
                 switch.inboxes.insert(handle, sender);
                 let source = Source::Port(self.switch.clone(), handle, inbox);
-                Some(QuicMux::new(connection, self.socket.clone(), source, flight, copier))
+                Some(QuicMux::new(connection, self.socket.clone(), source, flight))
             }
             Err(refusal) => {
                 refusal.response.map(|response| send(&*self.socket, &response, &packet));
@@ -122,6 +120,13 @@ pub(super) enum Source {
     Port(Arc<Mutex<Switch>>, ConnectionHandle, mpsc::UnboundedReceiver<ConnectionEvent>),
 }
 
+/// One packet of a datagram.
+pub(super) struct Arrival {
+    pub first_byte: u8,
+    /// 0 for all but the datagram's first packet.
+    pub datagram_bytes: usize,
+}
+
 impl Source {
     /// Gives `connection` the packets that have come, and arranges to be woken for more.
     pub fn feed(
@@ -131,8 +136,9 @@ impl Source {
         connection: &mut Connection,
     ) -> io::Result<()> {
         match self {
-            Self::Own(endpoint, _) => receive(cx, socket, endpoint, |arrival| {
-                if let DatagramEvent::ConnectionEvent(_, event) = arrival {
+            Self::Own(endpoint, _) => receive(cx, socket, |meta, packet| {
+                if let Some(DatagramEvent::ConnectionEvent(_, event)) = route(endpoint, socket, meta, packet)
+                {
                     connection.handle_event(event);
                 }
             })?,
@@ -150,6 +156,33 @@ impl Source {
             }
         }
         Ok(())
+    }
+
+    /// The same at a worker, with a look after each of the packets that share a datagram.
+    pub fn feed_by_packet(
+        &mut self,
+        cx: &mut Context<'_>,
+        socket: &dyn AsyncUdpSocket,
+        connection: &mut Connection,
+        mut look: impl FnMut(&mut Connection, Arrival),
+    ) -> io::Result<()> {
+        let Self::Own(endpoint, _) = self else { return self.feed(cx, socket, connection) };
+        receive(cx, socket, |meta, mut datagram| {
+            let mut datagram_bytes = datagram.len();
+            let parser = FixedLengthConnectionIdParser::new(0);
+            while let Ok((first, _)) =
+                PartialDecode::new(datagram.clone(), &parser, DEFAULT_SUPPORTED_VERSIONS, true)
+            {
+                let packet = datagram.split_to(first.len());
+                let arrival =
+                    Arrival { first_byte: packet[0], datagram_bytes: std::mem::take(&mut datagram_bytes) };
+                if let Some(DatagramEvent::ConnectionEvent(_, event)) = route(endpoint, socket, meta, packet)
+                {
+                    connection.handle_event(event);
+                    look(connection, arrival);
+                }
+            }
+        })
     }
 
     fn tell(&mut self, event: EndpointEvent) -> Option<ConnectionEvent> {
@@ -170,18 +203,17 @@ impl Drop for Source {
     }
 }
 
-/// Reads what has come, and arranges to be woken for more. What belongs to no connection is answered here.
+/// Reads what has come, and arranges to be woken for more.
 fn receive(
     cx: &mut Context<'_>,
     socket: &dyn AsyncUdpSocket,
-    endpoint: &mut Endpoint,
-    mut take: impl FnMut(DatagramEvent),
+    mut take: impl FnMut(&RecvMeta, BytesMut),
 ) -> io::Result<()> {
     SCRATCH.with_borrow_mut(|scratch| {
         let mut chunks = scratch.chunks_mut(DATAGRAM_BYTES_MAX);
         let mut buffers: [_; BATCH] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
-        let (mut metas, mut answer) = ([RecvMeta::default(); BATCH], Vec::new());
+        let mut metas = [RecvMeta::default(); BATCH];
         for _ in 0..BATCHES_MAX {
             let count = match socket.poll_recv(cx, &mut buffers, &mut metas) {
                 Poll::Pending => return Ok(()),
@@ -189,27 +221,39 @@ fn receive(
                 Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::ConnectionReset => continue,
                 Poll::Ready(count) => count?,
             };
-            let now = now();
             for (meta, buffer) in metas.iter().zip(&buffers).take(count) {
-                for packet in buffer[..meta.len].chunks(meta.stride.max(1)) {
-                    answer.clear();
-                    match endpoint.handle(
-                        now,
-                        meta.addr,
-                        meta.dst_ip,
-                        None,
-                        BytesMut::from(packet),
-                        &mut answer,
-                    ) {
-                        Some(DatagramEvent::Response(response)) => drop(send(socket, &response, &answer)),
-                        event => event.into_iter().for_each(&mut take),
-                    }
-                }
+                buffer[..meta.len].chunks(meta.stride.max(1)).for_each(|packet| take(meta, packet.into()));
             }
         }
         cx.waker().wake_by_ref();
         Ok(())
     })
+}
+
+/// Finds a datagram's connection. One that has none may be answered here.
+fn route(
+    endpoint: &mut Endpoint,
+    socket: &dyn AsyncUdpSocket,
+    meta: &RecvMeta,
+    datagram: BytesMut,
+) -> Option<DatagramEvent> {
+    let mut answer = Vec::new();
+    let event = endpoint.handle(now(), meta.addr, meta.dst_ip, None, datagram, &mut answer);
+    if let Some(DatagramEvent::Response(response)) = &event {
+        send(socket, response, &answer).ok();
+    }
+    event
+}
+
+/// Sends one packet to a connection's other end. One that does not leave is like one that is lost.
+pub(super) fn send_beside(socket: &dyn AsyncUdpSocket, connection: &Connection, packet: &[u8]) {
+    let (destination, src_ip) = (connection.remote_address(), connection.local_ip());
+    send(
+        socket,
+        &Transmit { destination, ecn: None, size: packet.len(), segment_size: None, src_ip },
+        packet,
+    )
+    .ok();
 }
 
 /// No packet is marked for ECN: a mark promises to slow down as for a loss, and the controller slows for neither.

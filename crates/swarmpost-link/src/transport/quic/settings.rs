@@ -8,8 +8,8 @@ use aws_lc_rs::hmac;
 use quinn::AsyncUdpSocket;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
-    ClientConfig, Connection, ConnectionId, Dir, Endpoint, EndpointConfig, MtuDiscoveryConfig,
-    RandomConnectionIdGenerator, ServerConfig, TransportConfig, VarInt,
+    ClientConfig, Connection, Dir, Endpoint, EndpointConfig, MtuDiscoveryConfig, RandomConnectionIdGenerator,
+    ServerConfig, TransportConfig, VarInt,
 };
 use rand::RngExt;
 use swarmpost_base::{PublicKey, Random, SigningKey};
@@ -21,19 +21,22 @@ use crate::transport::{End, SILENCE_MAX, STREAMS_MAX};
 
 /// What every path carries.
 pub const FIRST_PACKET_BYTES: u16 = 1200;
-/// What one probe then tries: the most that fits IPv6 inside WireGuard. A search would cost more than it saves.
+/// What one probe from a read guard then tries: the most that fits IPv6 inside WireGuard. A search would cost more than it saves.
 const PACKET_BYTES: u16 = 1372;
 const PACKET_PROBE_GAP: Duration = Duration::from_hours(24);
 /// A send link has no keep-alive, and lasts this long in silence.
 const SEND_SILENCE_MAX: Duration = Duration::from_hours(2);
 /// QUIC does not count pulses as signs of life, so it needs a packet of its own within [`SILENCE_MAX`].
 const QUIC_KEEP_ALIVE_GAP: Duration = Duration::from_secs(90);
+/// QUIC sends a handshake's packets again after three times its guess. An end that has sent them twice waits longer, and
+/// a guard leaves it to the worker.
+const RTT_GUESS: Duration = Duration::from_millis(400);
+const PATIENT_RTT_GUESS: Duration = Duration::from_millis(700);
+const GUARD_RTT_GUESS: Duration = Duration::from_secs(1);
 /// Room for a few probes, and no more.
 const PROBE_BUFFER_BYTES: usize = 256;
 /// A guard tells its workers apart by this. A worker has a socket for each link, and needs none.
 const GUARD_CONNECTION_ID_BYTES: usize = 4;
-/// A first connection ID of this length asks the guard to send its half of the handshake twice.
-pub const TWICE_CONNECTION_ID_BYTES: usize = 19;
 const RECEIVE_WINDOW_BYTES: u32 = 2 << 20;
 /// Until it has shown a pass. quinn holds a whole window of whatever arrives behind a gap.
 const STRANGER_WINDOW_BYTES: u32 = 64 * 1024;
@@ -49,7 +52,7 @@ const HANDSHAKES_QUEUED_MAX: usize = 8192;
 const HANDSHAKE_QUEUE_BYTES_MAX: u64 = 32 << 20;
 
 /// The lesser of the two ends' timeouts holds, so a guard sets none of its own below a send link's.
-pub fn transport(flight: &Flight, end: End, is_reader: bool) -> Arc<TransportConfig> {
+pub fn transport(flight: &Flight, end: End) -> TransportConfig {
     let mut discovery = MtuDiscoveryConfig::default();
     discovery
         .upper_bound(PACKET_BYTES)
@@ -63,9 +66,9 @@ pub fn transport(flight: &Flight, end: End, is_reader: bool) -> Arc<TransportCon
     config
         .congestion_controller_factory(Arc::new(flight.clone()))
         .initial_mtu(FIRST_PACKET_BYTES)
-        .mtu_discovery_config((!is_reader).then_some(discovery))
-        .max_idle_timeout(if is_reader { SILENCE_MAX } else { SEND_SILENCE_MAX }.try_into().ok())
-        .keep_alive_interval(is_reader.then_some(QUIC_KEEP_ALIVE_GAP))
+        .mtu_discovery_config((end == End::Guard).then_some(discovery))
+        .max_idle_timeout(SEND_SILENCE_MAX.try_into().ok())
+        .initial_rtt(GUARD_RTT_GUESS)
         .max_concurrent_bidi_streams(VarInt::from_u32(streams))
         .max_concurrent_uni_streams(VarInt::from_u32(0))
         .stream_receive_window(RECEIVE_WINDOW_BYTES.into())
@@ -74,7 +77,7 @@ pub fn transport(flight: &Flight, end: End, is_reader: bool) -> Arc<TransportCon
         .datagram_receive_buffer_size(Some(PROBE_BUFFER_BYTES))
         .datagram_send_buffer_size(PROBE_BUFFER_BYTES)
         .allow_spin(false);
-    Arc::new(config)
+    config
 }
 
 /// Lifts a stranger's limits.
@@ -118,26 +121,23 @@ pub fn guard_endpoint(
 pub fn worker_endpoint(duty: Duty, socket: &dyn AsyncUdpSocket, random: &mut Random) -> io::Result<Endpoint> {
     let mut config = EndpointConfig::default();
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0)));
-    // Each link carries bulk one way only, and a probe the other way would be wasted.
+    // Nothing large comes down a send link, so a probe would be wasted.
     if duty == Duty::Send {
         config.max_udp_payload_size(FIRST_PACKET_BYTES).map_err(io::Error::other)?;
     }
     Ok(Endpoint::new(Arc::new(config), None, !socket.may_fragment(), Some(random.random())))
 }
 
-pub fn client(
-    guard: PublicKey,
-    duty: Duty,
-    twice: bool,
-    flight: &Flight,
-    random: &mut Random,
-) -> io::Result<ClientConfig> {
+pub fn client(guard: PublicKey, duty: Duty, twice: bool, flight: &Flight) -> io::Result<ClientConfig> {
     let crypto = QuicClientConfig::try_from(tls::client_config(Purpose::Worker, None, guard));
     let mut client = ClientConfig::new(Arc::new(crypto.map_err(io::Error::other)?));
-    client.transport_config(transport(flight, End::Worker, duty == Duty::Read));
-    if twice {
-        let id = ConnectionId::new(&random.random::<[u8; TWICE_CONNECTION_ID_BYTES]>());
-        client.initial_dst_cid_provider(Arc::new(move || id));
+    let mut transport = transport(flight, End::Worker);
+    transport.initial_rtt(if twice { PATIENT_RTT_GUESS } else { RTT_GUESS });
+    if duty == Duty::Read {
+        transport
+            .max_idle_timeout(SILENCE_MAX.try_into().ok())
+            .keep_alive_interval(Some(QUIC_KEEP_ALIVE_GAP));
     }
+    client.transport_config(Arc::new(transport));
     Ok(client)
 }

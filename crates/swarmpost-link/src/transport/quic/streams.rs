@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Buf;
 use quinn_proto::{Connection, Dir, ReadError, StreamEvent, StreamId, VarInt};
 
-use crate::transport::{Class, End, MuxEvent, Outbox};
+use crate::transport::{End, MuxEvent, Outbox, Turn};
 
 /// The most that is read in one pass, so that one link cannot hold up the thread.
 const READ_BYTES_MAX: usize = 256 * 1024;
@@ -77,8 +77,7 @@ impl Streams {
         }
     }
 
-    /// Returns how many bytes came.
-    pub fn read(&mut self, connection: &mut Connection, events: &mut Vec<MuxEvent>) -> usize {
+    pub fn read(&mut self, connection: &mut Connection, events: &mut Vec<MuxEvent>) {
         let mut bytes = 0;
         while bytes < READ_BYTES_MAX
             && let Some(number) = self.readable.pop_first()
@@ -113,20 +112,19 @@ impl Streams {
                 Err(ReadError::Blocked) => {}
             }
         }
-        bytes
     }
 
-    /// Hands quinn what is next in the outbox. `room` says how many bytes in all may have gone after a class's turn.
+    /// Hands quinn what is next in the outbox. `room` says how many bytes in all may have gone after a turn, by whether it is urgent.
     pub fn write(
         &mut self,
         connection: &mut Connection,
         outbox: &mut Outbox,
         events: &mut Vec<MuxEvent>,
-        room: impl Fn(Class) -> usize,
+        room: impl Fn(bool) -> usize,
     ) -> Written {
         let (mut written, mut used) = (Written::default(), 0);
-        for (class, number) in outbox.turns() {
-            let mut left = room(class).saturating_sub(used);
+        for Turn { class, stream: number, is_urgent } in outbox.turns() {
+            let mut left = room(is_urgent).saturating_sub(used);
             if left == 0 {
                 written.is_full = true;
                 break;

@@ -1,0 +1,135 @@
+//! Each end's half of the handshake, which is two full packets, and what is done when one of them is lost.
+//!
+//! QUIC alone waits a second or more, and acknowledges in packets that it pads to full size. Here the worker sends no such
+//! acknowledgment. If it is still waiting after a moment it repeats its packets, and the guard then repeats its own. On a
+//! quick link that happens only after a loss. On a long one it always does, but in time that would otherwise be idle.
+
+use std::future::poll_fn;
+use std::io;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use quinn::AsyncUdpSocket;
+use quinn_proto::{Connection, Event};
+use swarmpost_wire::link::Rates;
+
+use super::first_rates::FirstRates;
+use super::port::{self, Source};
+use super::settings::FIRST_PACKET_BYTES;
+use super::{Timer, now};
+
+/// Longer than a handshake on a good cellular link.
+const REPEAT_AFTER: Duration = Duration::from_millis(250);
+/// The two packets of one repeat come within this long, even on the slowest link.
+const REPEAT_SPAN: Duration = Duration::from_millis(800);
+const REPEATS_MAX: u32 = 5;
+/// How many times what it has received QUIC lets a guard send to an unproven address.
+const AMPLIFICATION_MAX: u64 = 3;
+const FULL_BYTES: u64 = FIRST_PACKET_BYTES as u64;
+/// A long header, with the type bits of an Initial packet.
+const TYPE_MASK: u8 = 0xb0;
+const INITIAL: u8 = 0x80;
+
+pub struct Handshake<'a> {
+    pub connection: &'a mut Connection,
+    pub socket: &'a dyn AsyncUdpSocket,
+    pub source: &'a mut Source,
+    pub timer: &'a mut Timer,
+}
+
+impl Handshake<'_> {
+    /// Returns what it showed of the link. The worker's last packet has yet to leave, so that its hello can share it.
+    pub async fn run_as_worker(self, repeats: bool) -> io::Result<Rates> {
+        let Self { connection, socket, source, timer } = self;
+        let (mut first_rates, mut flight) = (FirstRates::default(), Vec::new());
+        // How many repeats there have been, and when packets last left.
+        let mut asked = (0, now());
+        poll_fn(|cx| {
+            source.feed_by_packet(cx, socket, connection, |connection, arrival| {
+                first_rates.note(now(), arrival.datagram_bytes);
+                // All that it has to say is a padded acknowledgment.
+                if arrival.first_byte & TYPE_MASK == INITIAL && !connection.is_closed() {
+                    take_packets(connection);
+                }
+            })?;
+            if is_done(connection)? {
+                return Poll::Ready(Ok(first_rates.rates()));
+            }
+            let mut packets = take_packets(connection);
+            if packets.len() > 1 && connection.stats().frame_rx.acks == 0 {
+                flight.clone_from(&packets);
+            }
+            // A guard that has answered is there, and is asked again without waiting ever longer.
+            let due = match asked {
+                (0, at) if repeats => Some(at + REPEAT_AFTER),
+                (..REPEATS_MAX, at) if connection.stats().frame_rx.acks > 0 => {
+                    Some(at + (2 * connection.rtt()).max(REPEAT_SPAN))
+                }
+                _ => None,
+            };
+            if !packets.is_empty() {
+                asked.1 = now();
+            } else if due.is_some_and(|at| at <= now()) {
+                (packets, asked) = (flight.clone(), (asked.0 + 1, now()));
+            }
+            let repeat_at = if packets.is_empty() { due } else { Some(now()) };
+            packets.iter().for_each(|packet| port::send_beside(socket, connection, packet));
+            timer.wake_at(cx, [repeat_at, connection.poll_timeout()]);
+            Poll::Pending
+        })
+        .await
+    }
+
+    pub async fn run_as_guard(self) -> io::Result<()> {
+        let Self { connection, socket, source, timer } = self;
+        let (mut flight, mut sent, mut received, mut repeated_at) = (Vec::new(), 0, 0, None::<Instant>);
+        poll_fn(|cx| {
+            source.feed(cx, socket, connection)?;
+            if is_done(connection)? {
+                return Poll::Ready(Ok(()));
+            }
+            // quinn does not count the first packet.
+            let before = std::mem::replace(&mut received, FULL_BYTES + connection.stats().udp_rx.bytes);
+            let is_asked_again = received >= before + FULL_BYTES
+                && !flight.is_empty()
+                && repeated_at.is_none_or(|at| at + REPEAT_SPAN <= now());
+            let mut packets = take_packets(connection);
+            if flight.is_empty() && packets.iter().any(|packet| packet.len() as u64 >= FULL_BYTES) {
+                flight.clone_from(&packets);
+            } else if is_asked_again {
+                packets.extend_from_slice(&flight);
+                repeated_at = Some(now());
+            }
+            for packet in packets {
+                if sent + packet.len() as u64 <= AMPLIFICATION_MAX * received {
+                    sent += packet.len() as u64;
+                    port::send_beside(socket, connection, &packet);
+                }
+            }
+            timer.wake_at(cx, [connection.poll_timeout()]);
+            Poll::Pending
+        })
+        .await
+    }
+}
+
+/// Runs the timers. What a finished handshake has brought with it is left for the link.
+fn is_done(connection: &mut Connection) -> io::Result<bool> {
+    connection.handle_timeout(now());
+    while connection.is_closed()
+        && let Some(event) = connection.poll()
+    {
+        if let Event::ConnectionLost { reason } = event {
+            return Err(reason.into());
+        }
+    }
+    Ok(!connection.is_handshaking())
+}
+
+fn take_packets(connection: &mut Connection) -> Vec<Vec<u8>> {
+    let take = || {
+        let mut packet = Vec::new();
+        connection.poll_transmit(now(), 1, &mut packet).map(|_| packet)
+    };
+    std::iter::from_fn(take).collect()
+}
