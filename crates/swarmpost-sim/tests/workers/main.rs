@@ -20,13 +20,9 @@ const SECOND: Duration = Duration::from_secs(1);
 const MINUTE: Duration = Duration::from_secs(60);
 
 /// Tests whose limits the real transport does not meet yet. `SWARMPOST_REAL_LINKS=1` runs them on it all the same.
-const IDEALISED: [&str; 9] = [
-    "a_guard_that_loses_power_in_mid_download",
-    "a_slow_download_is_never_taken",
+const IDEALISED: [&str; 5] = [
     "text_comes_first",
     "w2_a_restored_key",
-    "in_25_groups_on_2g",
-    "in_25_groups_on_a_satellite",
     "a_send_is_put_off_only",
     "an_hour_of_outages",
     "no_guard_is_given_up_when_a_download",
