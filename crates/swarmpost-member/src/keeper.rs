@@ -7,13 +7,14 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{Moment, NetworkId, ShardId, codec};
 use swarmpost_service::{Context, JobId};
 
+use crate::checkpoints::{self, Checkpoints};
 use crate::index::Index;
 use crate::ledger::keys::{self, Generation};
 use crate::ledger::{Batch, Fault, Ledger, Saved, heads};
 
 /// Covers every row. An index of another version is cleared and rebuilt.
 const VERSION: u8 = 2;
-/// The most log that a restart reads again.
+/// The most log that a restart reads again if the checkpoint is lost.
 const UNSAVED_BYTES_MAX: u64 = 256 << 20;
 /// The heads that gather in memory for one batch. With fewer, a catch-up takes more reads.
 const UNSAVED_HEAD_BYTES_MAX: u64 = 24 << 20;
@@ -41,6 +42,7 @@ pub struct Keeper {
     unsaved_items: usize,
     unsaved_bytes: u64,
     unsaved_head_bytes: u64,
+    checkpoints: Checkpoints,
     job: Option<(JobId, Task)>,
     must_clear: bool,
     /// Whether some file of heads may be needed no more.
@@ -53,6 +55,7 @@ enum Task {
     Write { reached: BTreeMap<Generation, Saved>, items: usize },
     Clear,
     Sweep,
+    Checkpoint,
 }
 
 impl Keeper {
@@ -64,9 +67,10 @@ impl Keeper {
         let (last_generation, ledgers) = loaded.unwrap_or_default();
         let keeper = Self {
             network,
+            checkpoints: Checkpoints::new(index.batch_items()),
             index,
             last_generation,
-            unsaved_items: 0,
+            unsaved_items: ledgers.iter().map(|(_, ledger)| ledger.unsaved_items()).sum(),
             unsaved_bytes: 0,
             unsaved_head_bytes: 0,
             job: None,
@@ -88,6 +92,7 @@ impl Keeper {
         self.unsaved_items += items;
         self.unsaved_bytes += bytes;
         self.unsaved_head_bytes += head_bytes;
+        self.checkpoints.note_applied(items, bytes);
     }
 
     pub fn note_expired(&mut self) {
@@ -122,7 +127,8 @@ impl Keeper {
     }
 
     pub fn wake_at(&self) -> Option<Moment> {
-        self.retry_at.or(self.shrink_at).filter(|_| !self.is_busy())
+        let soonest = [self.shrink_at, self.checkpoints.due_at()].into_iter().flatten().min();
+        self.retry_at.or(soonest).filter(|_| !self.is_busy())
     }
 
     /// Whether [`Keeper::save`] is due.
@@ -147,6 +153,7 @@ impl Keeper {
         ledgers: impl Iterator<Item = (ShardId, &'a mut Ledger)>,
     ) {
         self.retry_at = None;
+        self.checkpoints.note_written(cx.now.moment);
         let index = self.index.clone();
         if std::mem::take(&mut self.must_clear) {
             self.job =
@@ -183,6 +190,28 @@ impl Keeper {
         (self.unsaved_bytes, self.unsaved_head_bytes, self.must_sweep) = (0, 0, true);
     }
 
+    /// Whether [`Keeper::checkpoint`] is due, if no batch is.
+    pub fn wants_checkpoint(&self, now: Moment) -> bool {
+        !self.is_busy() && self.retry_at.is_none() && self.checkpoints.due_at().is_some_and(|at| at <= now)
+    }
+
+    /// Starts a job that writes a checkpoint of all of the node's `ledgers`, or a batch if one has had none.
+    pub fn checkpoint<'a>(
+        &mut self,
+        cx: &mut Context<'_>,
+        ledgers: impl Iterator<Item = (ShardId, &'a mut Ledger)>,
+    ) {
+        let ledgers = Vec::from_iter(ledgers);
+        let Some(all) = ledgers.iter().map(|(_, ledger)| ledger.checkpoint()).collect::<Option<Vec<_>>>()
+        else {
+            return self.save(cx, ledgers.into_iter());
+        };
+        self.checkpoints.note_written(cx.now.moment);
+        let index = self.index.clone();
+        let job = cx.start_job(Box::new(move || checkpoints::write(&*index, &all).map(|()| Bytes::new())));
+        self.job = Some((job, Task::Checkpoint));
+    }
+
     /// If it is due, starts a job that deletes the files of heads that none of the node's `ledgers` needs.
     pub fn sweep<'a>(&mut self, cx: &mut Context<'_>, ledgers: impl Iterator<Item = &'a Ledger>) {
         // Batches go first, and a sweep follows each.
@@ -211,6 +240,9 @@ impl Keeper {
     ) {
         let Some((_, task)) = self.job.take() else { return };
         if let Err(error) = result {
+            if matches!(task, Task::Checkpoint) {
+                return tracing::warn!(%error, "could not write a checkpoint, so a restart would be slow");
+            }
             tracing::warn!(%error, "could not write the index; trying again soon");
             self.retry_at = Some(now + RETRY_WAIT);
         }
@@ -242,5 +274,13 @@ fn load(index: &Arc<dyn Index>, network: NetworkId) -> Result<(u32, Vec<(ShardId
         return Err(Fault::Mismatch);
     }
     let ledgers = catalog.shards.into_iter().map(|(shard, of)| Ok((shard, Ledger::load(index.clone(), of)?)));
-    Ok((catalog.last_generation, ledgers.collect::<Result<_, Fault>>()?))
+    let mut ledgers = ledgers.collect::<Result<Vec<_>, Fault>>()?;
+    for checkpoint in checkpoints::read(&**index) {
+        if let Some((_, ledger)) = ledgers.iter_mut().find(|(_, ledger)| ledger.is_base_of(&checkpoint))
+            && !ledger.resume(checkpoint)
+        {
+            *ledger = Ledger::load(index.clone(), ledger.generation())?;
+        }
+    }
+    Ok((catalog.last_generation, ledgers))
 }

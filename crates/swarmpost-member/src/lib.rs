@@ -15,6 +15,7 @@
 //! ```
 
 mod checked;
+mod checkpoints;
 mod circuit;
 mod clock;
 mod command;

@@ -285,8 +285,8 @@ impl Role for Member {
         self.reads.serve(cx, &mut self.shards, &mut self.totals);
         if self.shards.keeper.is_stranded() {
             self.end(cx, Exit::Failed("the index cannot be written".into()));
-        } else if self.life == Life::Serving && self.shards.keeper.wants_to_save(now) {
-            self.shards.save(cx);
+        } else if self.life == Life::Serving {
+            self.shards.save_if_due(cx);
         }
         self.shards.end_batch();
         let replicas =
@@ -336,6 +336,7 @@ impl Role for Member {
         let ledgers = self.shards.held.values().filter_map(|shard| shard.serving());
         let levels = [
             ("member_index_rebuilds_total", self.shards.rebuilds_total),
+            ("member_applied_bytes_total", self.shards.applied_bytes_total),
             (
                 "member_shards_from_index",
                 self.shards.held.values().filter(|shard| shard.loaded).count() as u64,

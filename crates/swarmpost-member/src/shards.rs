@@ -37,6 +37,7 @@ pub struct Shards {
     /// Whether some shard has a new leader since the member last looked.
     pub leader_found: bool,
     pub rebuilds_total: u64,
+    pub applied_bytes_total: u64,
     /// Shards to look at in the next flush.
     due: BTreeSet<ShardId>,
     /// Shards that may have proposed something since the last flush.
@@ -64,6 +65,7 @@ impl Shards {
             outcomes: Vec::new(),
             leader_found: false,
             rebuilds_total: 0,
+            applied_bytes_total: 0,
             due: BTreeSet::new(),
             proposing: BTreeSet::new(),
             next_round: now.moment,
@@ -101,6 +103,7 @@ impl Shards {
             self.settle_lead(cx, id);
             changed.push((id, step.recipients));
         }
+        self.applied_bytes_total += bytes as u64;
         self.keeper.sweep(cx, self.held.values().filter_map(|shard| shard.ledger.as_ref()));
         changed
     }
@@ -246,6 +249,15 @@ impl Shards {
 
     pub fn save(&mut self, cx: &mut Context<'_>) {
         self.keeper.save(cx, ledgers(&mut self.held));
+    }
+
+    /// Writes a batch or a checkpoint, if one is due.
+    pub fn save_if_due(&mut self, cx: &mut Context<'_>) {
+        if self.keeper.wants_to_save(cx.now.moment) {
+            self.save(cx);
+        } else if self.keeper.wants_checkpoint(cx.now.moment) {
+            self.keeper.checkpoint(cx, ledgers(&mut self.held));
+        }
     }
 
     pub fn save_done(&mut self, now: Moment, result: io::Result<Bytes>) {

@@ -24,6 +24,7 @@ const OPEN_FILES_MAX: usize = 64;
 const WRITES_PER_MERGE: u8 = 8;
 const BATCH_ITEMS: usize = 65_536;
 const FILES_FOLDER: &str = "heads";
+const CHECKPOINT_FILE: &str = "checkpoint";
 /// An fsync waits behind no larger a write.
 const WRITE_BYTES_MAX: usize = 128 << 10;
 const LOCK_IS_SOUND: &str = "no holder of the lock panics";
@@ -34,6 +35,7 @@ pub struct FjallIndex {
     /// The folder above, since a full disk may have no room even for the index's own.
     files: RealDisk,
     files_folder: String,
+    checkpoint_path: String,
     /// `None` while it is being cleared, or if that failed.
     open: RwLock<Option<(Keyspace, Database)>>,
     sweeper: Arc<Sweeper>,
@@ -49,6 +51,7 @@ impl FjallIndex {
             folder: folder.to_owned(),
             files: RealDisk::new(parent)?,
             files_folder: format!("{}/{FILES_FOLDER}", name.display()),
+            checkpoint_path: format!("{}/{CHECKPOINT_FILE}", name.display()),
             open: RwLock::default(),
             sweeper: Arc::default(),
         };
@@ -181,6 +184,14 @@ impl Index for FjallIndex {
             .iter()
             .filter(|name| !wanted(name))
             .try_for_each(|name| self.files.remove(&self.path_of(name)))
+    }
+
+    fn write_checkpoint(&self, bytes: &[u8]) -> io::Result<()> {
+        <dyn Disk>::replace(&self.files, &self.checkpoint_path, bytes)
+    }
+
+    fn read_checkpoint(&self) -> io::Result<Option<Vec<u8>>> {
+        <dyn Disk>::read(&self.files, &self.checkpoint_path)
     }
 
     fn clear(&self) -> io::Result<()> {

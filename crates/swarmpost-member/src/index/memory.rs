@@ -17,6 +17,7 @@ pub struct MemoryIndex(Mutex<Table>);
 struct Table {
     rows: BTreeMap<Vec<u8>, Bytes>,
     files: BTreeMap<String, Bytes>,
+    checkpoint: Option<Vec<u8>>,
     damaged: bool,
     full: bool,
 }
@@ -108,6 +109,15 @@ impl Index for MemoryIndex {
     fn retain_files(&self, wanted: &dyn Fn(&str) -> bool) -> io::Result<()> {
         self.table().files.retain(|name, _| wanted(name));
         Ok(())
+    }
+
+    fn write_checkpoint(&self, bytes: &[u8]) -> io::Result<()> {
+        self.writable()?.checkpoint = Some(bytes.to_vec());
+        Ok(())
+    }
+
+    fn read_checkpoint(&self) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.readable()?.checkpoint.clone())
     }
 
     fn clear(&self) -> io::Result<()> {

@@ -44,6 +44,10 @@ pub trait Index: Send + Sync {
     fn read_file(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>>;
     /// Deletes the files whose names are not `wanted`. Blocks.
     fn retain_files(&self, wanted: &dyn Fn(&str) -> bool) -> io::Result<()>;
+    /// Replaces the checkpoint, durably and all or none. Blocks.
+    fn write_checkpoint(&self, bytes: &[u8]) -> io::Result<()>;
+    /// The last checkpoint, if there is one. Blocks.
+    fn read_checkpoint(&self) -> io::Result<Option<Vec<u8>>>;
     /// Drops every row and file, even if the index is damaged. Blocks.
     fn clear(&self) -> io::Result<()>;
     /// How many items are worth one write.

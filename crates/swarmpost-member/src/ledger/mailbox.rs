@@ -36,6 +36,12 @@ impl Mailbox {
         }
     }
 
+    /// A copy with no slots or heads.
+    pub fn counters(&self) -> Self {
+        let counters = |lane| Sequence { recent: Vec::new(), heads: VecDeque::new(), ..self.lanes[lane] };
+        Self { lanes: Lanes::from_fn(counters), lease: self.lease.clone(), ..*self }
+    }
+
     /// What counts against its quota: heads, and the parts that they claim. An unfinished upload does not.
     pub fn bytes(&self) -> u64 {
         self.lanes.main.bytes

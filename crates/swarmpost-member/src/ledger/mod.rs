@@ -3,6 +3,7 @@
 //! Counters are in memory. Slots and IDs gather in memory too, and go to the index in large sorted batches.
 
 mod calendar;
+mod checkpoint;
 mod filed;
 pub mod heads;
 pub mod keys;
@@ -26,6 +27,7 @@ use swarmpost_wire::mail::{Cursor, Item, ItemId, Lane, Tag};
 use swarmpost_wire::report::FEATURE_LEVEL;
 
 pub use self::calendar::{Calendar, stamp_gap};
+pub use self::checkpoint::Checkpoint;
 pub use self::filed::Filed;
 use self::keys::Generation;
 pub use self::losses::stand_in;
@@ -97,7 +99,7 @@ struct Header {
 }
 
 /// The log index that a batch reached.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Saved(u64);
 
 impl Ledger {

@@ -98,7 +98,7 @@ pub fn slots_after(key: &[u8], value: &[u8], after: u64) -> Option<impl Iterator
 }
 
 /// Every change to a mailbox changes this.
-fn tally(mailboxes: &[Mailbox]) -> u64 {
+pub(super) fn tally(mailboxes: &[Mailbox]) -> u64 {
     let counters =
         |mailbox: &Mailbox| LANES.map(|lane| 1 + mailbox.lanes[lane].last + mailbox.lanes[lane].gone);
     let leases = mailboxes.iter().filter_map(|mailbox| mailbox.lease.as_ref());

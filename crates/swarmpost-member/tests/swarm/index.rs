@@ -5,7 +5,7 @@ use std::sync::Arc;
 use swarmpost_base::NodeId;
 use swarmpost_member::{Index, MemoryIndex};
 use swarmpost_service::Event;
-use swarmpost_wire::mail::{Fetch, ItemKind, Op, Refusal, Reply};
+use swarmpost_wire::mail::{Fetch, Item, ItemKind, Op, Refusal, Reply};
 
 use crate::fleet::{Fleet, SECOND, nodes};
 use crate::worker::{Mail, Owner, sized, text, texts};
@@ -137,4 +137,56 @@ fn a_member_with_no_room_for_an_index_serves_from_memory_and_writes_one_later() 
     fleet.run_for(6 * SECOND);
     assert!(fleet.node(LEADER).index.row_count() > mail.len());
     assert_eq!(fleet.read(LEADER, &ada, 0), Mail::of(mail));
+}
+
+/// A batch, and then less than one more, in several segments. A checkpoint has all but the last item.
+fn checkpointed() -> (Fleet, Owner, Vec<Item>) {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    let mail: Vec<_> = (1..=34).map(|number| sized(number, ItemKind::Head { parts: 0 }, 8192)).collect();
+    for run in [&mail[..4], &mail[4..33], &mail[33..]] {
+        fleet.store(LEADER, &ada, run);
+        fleet.run_for(6 * SECOND);
+    }
+    (fleet, ada, mail)
+}
+
+#[test]
+fn a_restart_replays_only_what_follows_the_checkpoint_and_a_spoiled_one_costs_only_time() {
+    let replayed = |spoil: fn(&mut Vec<u8>)| {
+        let (mut fleet, ada, mail) = checkpointed();
+        let index = MemoryIndex::clone(&fleet.node(LEADER).index);
+        let mut checkpoint = index.read_checkpoint().unwrap().unwrap();
+        spoil(&mut checkpoint);
+        index.write_checkpoint(&checkpoint).unwrap();
+        restart_with(&mut fleet, index);
+        let replayed = fleet.metric(LEADER, "member_applied_bytes_total") / 8192;
+        // Resends are known, and the next batch has what the checkpoint had.
+        let all = [mail, texts(35..=120)].concat();
+        fleet.store(LEADER, &ada, &all);
+        let index = MemoryIndex::clone(&fleet.node(LEADER).index);
+        assert_eq!(fleet.metric(LEADER, REBUILDS), 0);
+        restart_with(&mut fleet, index);
+        assert_eq!((fleet.read(LEADER, &ada, 0), fleet.metric(LEADER, REBUILDS)), (Mail::of(all), 0));
+        replayed
+    };
+    assert_eq!(replayed(|_| {}), 1);
+    assert_eq!(replayed(|bytes| bytes[100] ^= 1), 30);
+    assert_eq!(replayed(|bytes| bytes.truncate(100)), 30);
+}
+
+#[test]
+fn a_checkpoint_that_follows_another_batch_is_ignored() {
+    let (mut fleet, ada, mail) = checkpointed();
+    let old = MemoryIndex::clone(&fleet.node(LEADER).index);
+    let all = [mail, texts(35..=110)].concat();
+    fleet.store(LEADER, &ada, &all);
+    fleet.run_for(6 * SECOND);
+    let new = MemoryIndex::clone(&fleet.node(LEADER).index);
+    let checkpoints = [&old, &new].map(|index| index.read_checkpoint().unwrap().unwrap());
+    assert_ne!(checkpoints[0], checkpoints[1]);
+    for (index, checkpoint) in [new, old].into_iter().zip(checkpoints) {
+        index.write_checkpoint(&checkpoint).unwrap();
+        restart_with(&mut fleet, index);
+        assert_eq!((fleet.read(LEADER, &ada, 0), fleet.metric(LEADER, REBUILDS)), (Mail::of(all.clone()), 0));
+    }
 }

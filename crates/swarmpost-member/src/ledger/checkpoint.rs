@@ -1,0 +1,57 @@
+//! What a ledger has learned since its last batch, less the heads. With it, a restart need not read that log again.
+
+use serde::{Deserialize, Serialize};
+use swarmpost_wire::mail::ItemId;
+
+use super::keys::Generation;
+use super::saving::tally;
+use super::{Header, Ledger, Mailbox, Place, Saved, Slot};
+use crate::command::{LANES, Lanes};
+
+#[derive(Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The batch that it follows.
+    base: (Generation, Saved),
+    header: Header,
+    /// In the order of their places, each with the slots that the index lacks.
+    mailboxes: Vec<(Mailbox, Lanes<Vec<Slot>>)>,
+    ids: Vec<((u32, ItemId), Place)>,
+}
+
+impl Ledger {
+    /// `None` if it has had no batch. The last one must have been written.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        let changed = self.mailboxes.iter().filter(|mailbox| mailbox.changed);
+        let with_slots = |mailbox: &Mailbox| {
+            (mailbox.counters(), Lanes::from_fn(|lane| mailbox.lanes[lane].recent.clone()))
+        };
+        Some(Checkpoint {
+            base: (self.generation, self.saved?),
+            header: Header { tally: tally(&self.mailboxes), ..self.header.clone() },
+            mailboxes: changed.map(with_slots).collect(),
+            ids: self.recent_ids.iter().map(|(&id, &place)| (id, place)).collect(),
+        })
+    }
+
+    pub fn is_base_of(&self, checkpoint: &Checkpoint) -> bool {
+        Some(checkpoint.base) == self.saved.map(|saved| (self.generation, saved))
+    }
+
+    /// Moves a ledger that has just been loaded on to `checkpoint`. Says whether the two add up.
+    pub fn resume(&mut self, checkpoint: Checkpoint) -> bool {
+        for (mut mailbox, mut slots) in checkpoint.mailboxes {
+            for lane in LANES {
+                mailbox.lanes[lane].recent = std::mem::take(&mut slots[lane]);
+            }
+            let place = self.place_or_new(mailbox.id);
+            self.mailboxes[place as usize] = Mailbox { changed: true, ..mailbox };
+        }
+        (self.header, self.recent_ids) = (checkpoint.header, checkpoint.ids.into_iter().collect());
+        tally(&self.mailboxes) == self.header.tally
+    }
+
+    /// How many items the index lacks, once its last batch is written.
+    pub fn unsaved_items(&self) -> usize {
+        self.recent_ids.len()
+    }
+}
