@@ -15,6 +15,8 @@ from record import Violation, now
 
 VISIBLE_SECONDS = 5
 NEVER = float("inf")
+# The words that start a command, if they are not just the fleet's binary.
+Program = tuple[str | Path, ...]
 
 
 @dataclass(frozen=True)
@@ -147,10 +149,10 @@ class Town:
         self.names: dict[bytes, str] = {}
         self.checks = 0
 
-    def run(self, *words: object, text: str = "") -> Answer:
+    def run(self, *words: object, text: str = "", program: Program = ()) -> Answer:
         began, line = now(), [str(word) for word in words]
         done = subprocess.run(
-            [self.fleet.binary, "--json", *line],
+            [*(program or [self.fleet.binary]), "--json", *line],
             cwd=self.fleet.root,
             input=text,
             capture_output=True,
@@ -164,8 +166,8 @@ class Town:
         lines = [json.loads(each) for each in done.stdout.splitlines() if each[:1] == "{"]
         return Answer(done.returncode, lines, said)
 
-    def must(self, *words: object, text: str = "") -> Answer:
-        answer = self.run(*words, text=text)
+    def must(self, *words: object, text: str = "", program: Program = ()) -> Answer:
+        answer = self.run(*words, text=text, program=program)
         if answer.code:
             raise StuckError(f"{words}: {answer.code} {answer.said}")
         return answer
@@ -189,6 +191,7 @@ class Person:
         self.home = Path("homes", name)
         self.path = town.fleet.root / self.home
         self.address = ""
+        self.program: Program = ()
         # The mailboxes that each of its fetches must cover.
         self.boxes = {self.owner}
         self.sights = town.ledger.sights.setdefault(name, [])
@@ -201,10 +204,10 @@ class Person:
         return self
 
     def run(self, *words: object, text: str = "") -> Answer:
-        return self.town.run("--home", self.home, *words, text=text)
+        return self.town.run("--home", self.home, *words, text=text, program=self.program)
 
     def must(self, *words: object, text: str = "") -> Answer:
-        return self.town.must("--home", self.home, *words, text=text)
+        return self.town.must("--home", self.home, *words, text=text, program=self.program)
 
     def restored(self, suffix: str = "restored") -> "Person":
         phrase = self.must("phrase").lines[0]["phrase"]
@@ -249,12 +252,15 @@ class Person:
         began, boxes = now(), frozenset(self.boxes)
         answer = self.run("fetch", "--timeout", seconds)
         for line in answer.lines:
-            if line["type"] == "message" and line["text"].startswith(PLAINTEXT):
-                author = self.town.name(line["from"])
-                self.sights.append(Sight(line["id"], line["text"], author, now()))
+            self.see(line)
         if answer.code == 0:
             self.town.ledger.readings.append(Reading(self.name, boxes, began, now()))
         return answer
+
+    def see(self, line: Json) -> None:
+        if line["type"] == "message" and line["text"].startswith(PLAINTEXT):
+            author = self.town.name(line["from"])
+            self.sights.append(Sight(line["id"], line["text"], author, now()))
 
     def catch_up(self) -> Answer:
         answer = self.fetch()

@@ -8,9 +8,13 @@ import random
 import sys
 from pathlib import Path
 
+import story_budget
 import story_devices
+import story_followers
 import story_groups
+import story_intents
 import story_operators
+import story_rolling
 import story_storm
 import story_upgrade
 from fleet import Fleet
@@ -20,19 +24,32 @@ from sandbox import MEMORY, conclude, enter_sandbox, exit_with, noting_stuck, re
 
 STORIES = {
     story.__name__: story
-    for module in (story_storm, story_operators, story_groups, story_devices)
+    for module in (
+        story_storm,
+        story_operators,
+        story_groups,
+        story_intents,
+        story_devices,
+        story_followers,
+        story_budget,
+    )
     for story in module.STORIES
 }
 UPGRADES = {story.__name__: story for story in story_upgrade.STORIES}
+ROLLING = {story.__name__: story for story in story_rolling.STORIES}
 
 
-def play(binary: Path, released: Path | None, name: str, seed: int) -> int:
+def play(binary: Path, first: Path, name: str, seed: int) -> int:
+    """The network is founded by the program `first`."""
     root = enter_sandbox()
-    fleet = Fleet(released if released and name in UPGRADES else binary, root, MEMORY, Record())
+    fleet = Fleet(first, root, MEMORY, Record())
     town = Town(fleet)
     with noting_stuck(fleet):
         if name in UPGRADES:
             UPGRADES[name](town, binary)
+        elif name in ROLLING:
+            fleet.found()
+            ROLLING[name](town, binary, random.Random(seed))
         else:
             fleet.found()
             STORIES[name](town, random.Random(seed))
@@ -56,16 +73,23 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the swarmpost program")
     parser.add_argument("--released", type=Path, help="release 0.1.0's, for the upgrades")
+    parser.add_argument("--previous", type=Path, help="release 0.2.0's, for the rolling upgrade")
     parser.add_argument("--seed", type=int, default=1, help="picks faults and mail, not timing")
     parser.add_argument("--jobs", type=int, default=4, help="networks to run at once")
-    parser.add_argument("--only", nargs="+", choices=[*STORIES, *UPGRADES], metavar="STORY")
+    parser.add_argument(
+        "--only", nargs="+", choices=[*STORIES, *UPGRADES, *ROLLING], metavar="STORY"
+    )
     options = parser.parse_args()
-    names = options.only or [*STORIES, *(UPGRADES if options.released else ())]
-    if not options.released and UPGRADES.keys() & names:
-        parser.error("an upgrade needs --released")
+    founders = {
+        **dict.fromkeys(STORIES, options.binary),
+        **dict.fromkeys(UPGRADES, options.released),
+        **dict.fromkeys(ROLLING, options.previous),
+    }
+    names = options.only or [name for name, founder in founders.items() if founder]
+    if not all(founders[name] for name in names):
+        parser.error("an upgrade needs --released or --previous")
     if len(names) == 1:
-        released = options.released and options.released.resolve()
-        return play(options.binary.resolve(), released, names[0], options.seed)
+        return play(options.binary.resolve(), founders[names[0]].resolve(), names[0], options.seed)
     return side_by_side({name: [*sys.argv, "--only", name] for name in names}, options.jobs)
 
 

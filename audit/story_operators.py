@@ -7,6 +7,7 @@ from dataclasses import replace
 from functools import partial
 
 from fleet import Node, wait_until
+from followers import expect_promptly, following
 from ledger import NEVER, Person, Town
 from scenes import (
     add_swarm,
@@ -252,8 +253,51 @@ def empty_data(town: Town, _: random.Random) -> None:
     everyone_reads(ann, bob)
 
 
+def eviction_while_short(town: Town, draw: random.Random) -> None:
+    """With a directory node down, a member and a relay are evicted, and both stay running."""
+    fleet = town.fleet
+    fleet.enrol([fleet.create(role) for role in ("storage", "relay")], "admit")
+    fleet.settle()
+    ann, bob = town.people("ann bob")
+    absent, signer = draw.sample(fleet.of("directory"), 2)
+    seized = [draw.choice(fleet.of("storage")), fleet.of("relay")[-1]]
+    names, signers_name = [fleet.name(node) for node in seized], fleet.name(signer)
+    staying = [node for node in fleet.nodes if node not in (absent, *seized)]
+
+    def versions() -> list[float]:
+        return [node.gauges()["swarmpost_map_version"] for node in staying]
+
+    with fleet.killed([absent]):
+        write_to_all(ann, [bob])
+        refused = town.run("node", "evict", signers_name, "--yes")
+        town.expect(refused.code == 3, "the last majority of signers stays", refused)
+        is_listed = f'"{signer.address}"' in town.must("node", "list").said
+        town.expect(is_listed, "a refused eviction changes nothing")
+        before = max(versions())
+        evicting = partial(town.run, "node", "evict", *names, "--yes")
+        with following([bob]):
+            meanwhile = ann.send(bob, 0)
+            answer, _ = at_once(evicting, partial(ann.run, "sync"))
+            town.expect(answer.code == 0, "a majority of signers can evict", answer)
+            town.expect(min(versions()) > before, "every running node has the change", versions())
+            ann.flush(meanwhile)
+            expect_promptly([bob], [ann.deliver(bob) for _ in range(10)], "after an eviction")
+        for node in seized:
+            fleet.forget(node)
+    fleet.settle()
+    listed = town.must("node", "list").said
+    town.expect(all(f'"{n.address}"' not in listed for n in seized), "evicted nodes stay out")
+    # Four copies were enough to carry on, and the fifth has since been made.
+    with fleet.killed(draw.sample(fleet.of("storage"), 2)):
+        write_to_all(ann, [bob])
+        everyone_reads(bob, bob.restored())
+    for node in seized:
+        node.signal(signal.SIGKILL)
+
+
 STORIES = [
     restored_network,
+    eviction_while_short,
     swapped_disks,
     cloned_member,
     accepted_loss,
