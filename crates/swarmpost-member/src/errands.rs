@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use swarmpost_base::{Moment, NodeId, ShardId, codec};
 use swarmpost_onion::UncheckedRequest;
-use swarmpost_replica::Lead;
+use swarmpost_replica::{Lead, next_tick};
 use swarmpost_service::Context;
 use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply};
 
@@ -30,7 +30,7 @@ const ANSWER_WAIT_MAX: Duration = Duration::from_secs(4);
 const QUORUM_WAIT_MAX: Duration = Duration::from_secs(1);
 /// How long a member that has no copy waits on one node before it tries another.
 const STRANGER_WAIT_MAX: Duration = Duration::from_secs(1);
-/// How often waiting requests are looked at, if no news of a leader comes sooner.
+/// How soon a request that no node has is looked at again, if no news of a leader comes first. The rest wait for a tick.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
 /// Hints that one request follows at once. More than these are going round in a circle.
 const PROMPT_HINTS_MAX: u32 = 2;
@@ -104,8 +104,9 @@ impl Errands {
             return errand.give_up(cx, totals, refusal);
         }
         if self.open.is_empty() {
-            self.next_review = arrived + REVIEW_INTERVAL;
+            self.next_review = next_tick(arrived);
         }
+        self.next_review = self.next_review.min(errand.review_at(arrived));
         self.bytes += errand.bytes();
         self.open.insert(ticket, errand);
     }
@@ -120,6 +121,9 @@ impl Errands {
     ) {
         let Some(errand) = self.open.get_mut(&ticket).filter(|errand| errand.is_with(from)) else { return };
         errand.with = None;
+        if !matches!(outcome, Outcome::Done(_)) {
+            self.next_review = self.next_review.min(errand.review_at(cx.now.moment));
+        }
         match outcome {
             Outcome::NotLeader(hint) => {
                 errand.hint = hint;
@@ -150,6 +154,7 @@ impl Errands {
         self.open.retain(|_, errand| {
             if errand.is_with(peer) {
                 errand.take_back();
+                self.next_review = Moment(0);
             }
             let orphaned = errand.circuit.key.0 == peer;
             self.bytes -= if orphaned { errand.bytes() } else { 0 };
@@ -163,11 +168,12 @@ impl Errands {
         if self.open.is_empty() || !is_due {
             return;
         }
-        self.next_review = cx.now.moment + REVIEW_INTERVAL;
+        self.next_review = next_tick(cx.now.moment);
         let mut failed = Vec::new();
         for (&ticket, errand) in &mut self.open {
-            if let Err(refusal) = errand.review(cx, shards, totals, ticket) {
-                failed.push((ticket, refusal));
+            match errand.review(cx, shards, totals, ticket) {
+                Ok(()) => self.next_review = self.next_review.min(errand.review_at(cx.now.moment)),
+                Err(refusal) => failed.push((ticket, refusal)),
             }
         }
         for (ticket, refusal) in failed {
@@ -203,6 +209,12 @@ impl Errand {
             Op::Probe(items) => size_of_val(&items[..]),
             _ => 0,
         }
+    }
+
+    /// One that has been with a node for long is about to time out, which a tick would put off.
+    fn review_at(&self, now: Moment) -> Moment {
+        let is_routine = self.with.is_some() && next_tick(now) - self.arrived < QUORUM_WAIT_MAX;
+        if is_routine { next_tick(now) } else { now + REVIEW_INTERVAL }
     }
 
     fn is_with(&self, node: NodeId) -> bool {

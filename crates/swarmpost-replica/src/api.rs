@@ -1,7 +1,9 @@
 //! The values that pass between [`crate::Replicas`] and its owner.
 
+use std::ops::{BitAnd, BitOr};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use swarmpost_base::{Moment, NetworkId, NodeId, Now, ShardId, limits};
 use swarmpost_service::{Action, JobId};
 
@@ -37,6 +39,36 @@ impl Settings {
     pub fn new(me: NodeId, network: NetworkId) -> Self {
         let swarmpost_log::Config { segment_bytes } = swarmpost_log::Config::default();
         Self { me, network, voters_min: limits::SWARM_MEMBERS_MIN, reserve_bytes: 64 << 20, segment_bytes }
+    }
+}
+
+/// A set of things that readers follow. Many share each of its 64 bits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topics(u64);
+
+impl Topics {
+    /// The empty set.
+    pub const NONE: Self = Self(0);
+
+    /// The one topic with this hash.
+    pub fn of(hash: u8) -> Self {
+        Self(1 << (hash % 64))
+    }
+}
+
+impl BitOr for Topics {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl BitAnd for Topics {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
     }
 }
 

@@ -8,6 +8,8 @@ mod history;
 mod lead;
 mod leave;
 mod library;
+mod notices;
+mod peer_check;
 mod persist;
 mod read;
 mod reconcile;
@@ -60,6 +62,8 @@ pub struct Group {
     /// The commit index at the last two ticks, the older first. Whoever holds the older has caught up.
     commit_marks: [u64; 2],
     reads: read::Reads,
+    peer_checks: peer_check::PeerChecks,
+    following: notices::Following,
     departure: leave::Departure,
     repair: repair::Repair,
     /// Set when the copy cannot go on as it is.
@@ -94,7 +98,7 @@ impl Group {
     /// Takes up a log that has just been opened, or created.
     pub fn new(node: &mut Node, log: Log, recorded: Recorded, plan: Plan) -> Self {
         let (id, standing) = (recorded.identity.group, standing::at_start(node, &log, &recorded));
-        let membership = recorded.membership.clone();
+        let (membership, first_id) = (recorded.membership.clone(), node.random.random());
         let mut group = Self {
             id,
             me: node.settings.me,
@@ -112,7 +116,9 @@ impl Group {
             election: election::Election::default(),
             leader_heard_at: node.now,
             commit_marks: [0; 2],
-            reads: read::Reads::new(node.random.random()),
+            reads: read::Reads::new(first_id),
+            peer_checks: peer_check::PeerChecks::new(first_id),
+            following: notices::Following::default(),
             departure: leave::Departure::default(),
             repair: repair::Repair::default(),
             end: None,
@@ -132,7 +138,9 @@ impl Group {
         if self.is_superseded() && !matches!(note.body, Body::AskWhere(_) | Body::Where(_)) {
             return;
         }
-        self.observe_member(from, &note);
+        if !note.body.is_for_readers() {
+            self.observe_member(from, &note);
+        }
         match note.body {
             Body::Append(append) => self.on_append(node, from, append),
             Body::Heartbeat(heartbeat) => self.on_heartbeat(node, from, heartbeat),
@@ -144,6 +152,9 @@ impl Group {
             Body::Ballot(ballot) => self.on_ballot(node, from, note.standing, ballot),
             Body::AskRead { id } => self.on_ask_read(node, from, id),
             Body::ReadAt { id, commit } => self.on_read_at(id, commit),
+            Body::AskLast { id } => self.on_ask_last(node, from, id),
+            Body::Last { id, index } => self.on_last(from, note.standing, id, index),
+            Body::Follow(topics) => self.on_follow(node, from, topics),
             Body::AskWhere(theirs) => self.on_ask_where(node, from, theirs),
             Body::Diverged => self.on_diverged(from),
             Body::Where(whereabouts) => self.on_where(node, from, note.standing, whereabouts),
@@ -192,6 +203,7 @@ impl Group {
         } else {
             self.tick_follower(node);
         }
+        self.tick_peer_checks(node);
         self.tick_history(node);
         self.tick_departure(node);
         self.tick_disk(node);
@@ -312,14 +324,26 @@ impl Group {
     }
 
     fn send_on(&self, node: &mut Node, to: NodeId, channel: Channel, body: Body) {
-        let note = Note {
+        let note = self.note(node, body);
+        node.peers.queue(to, channel, note);
+    }
+
+    /// Sends `body` with the next frame to `to`, if that is live.
+    fn send_later(&self, node: &mut Node, to: NodeId, body: Body) {
+        if node.is_live(node.now, to) {
+            let note = self.note(node, body);
+            node.peers.queue_for_later(to, note);
+        }
+    }
+
+    fn note(&self, node: &Node, body: Body) -> Note {
+        Note {
             group: self.id,
             history: self.history(),
             standing: self.standing,
             declines_lead: self.declines_lead(node),
             lacks_voters: !self.has_enough_voters(node),
             body,
-        };
-        node.peers.queue(to, channel, note);
+        }
     }
 }

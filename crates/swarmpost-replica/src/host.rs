@@ -19,11 +19,11 @@ use swarmpost_wire::peer::PeerFrame;
 
 use crate::group::Group;
 use crate::node::{Node, Totals};
-use crate::peers::{Arrival, Peers, TICK};
+use crate::peers::{Arrival, Peers, TICK, next_tick};
 use crate::tombstone::Tombstone;
 use crate::watermark::Watermarks;
 use crate::wire::{self, Body};
-use crate::{GroupId, History, Io, Plan, ProposeError, Settings};
+use crate::{GroupId, History, Io, Plan, ProposeError, Settings, Topics};
 
 /// A node that is asked to stop gives its handovers this long.
 const STOP_MAX: Duration = Duration::from_secs(3);
@@ -200,8 +200,19 @@ impl Replicas {
 
     /// Appends an entry, and returns its index.
     pub fn propose(&mut self, now: Now, group: GroupId, data: Bytes) -> Result<u64, ProposeError> {
+        self.propose_about(now, group, data, None)
+    }
+
+    /// As [`Replicas::propose`]. Given a topic, only the members that follow it are told of the commit at once.
+    pub fn propose_about(
+        &mut self,
+        now: Now,
+        group: GroupId,
+        data: Bytes,
+        topic: Option<Topics>,
+    ) -> Result<u64, ProposeError> {
         self.node.now = now.moment;
-        self.with_group(group, |group, node| group.propose(node, data))
+        self.with_group(group, |group, node| group.propose(node, data, topic))
             .unwrap_or(Err(ProposeError::NotLeading))
     }
 
@@ -211,6 +222,14 @@ impl Replicas {
     pub fn compact(&mut self, group: GroupId, index: u64, snapshot: Bytes) {
         if snapshot.len() <= crate::SNAPSHOT_BYTES_MAX {
             self.with_group(group, |group, _| group.compact(index, snapshot));
+        }
+    }
+
+    /// Asks to hear at once when entries with these topics are committed. Say it again at each tick, while it holds.
+    pub fn follow(&mut self, now: Now, group: GroupId, topics: Topics) {
+        self.node.now = now.moment;
+        if let Some(group) = self.groups.get_mut(&group).filter(|group| group.end.is_none()) {
+            group.follow(&mut self.node, topics);
         }
     }
 
@@ -296,7 +315,9 @@ impl Replicas {
             let (id, history) = (note.group, note.history);
             if let Some(group) = self.groups.get_mut(&id) {
                 let is_admitted = group.end.is_none() && group.admits(&mut self.node, from, &note);
-                self.touch(id);
+                if !is_admitted || !note.body.is_for_readers() {
+                    self.touch(id);
+                }
                 if !is_admitted {
                     continue;
                 }
@@ -319,8 +340,7 @@ impl Replicas {
 
     fn tick(&mut self) {
         // Ticks keep their phase, whatever the lateness of this one.
-        let period = TICK.as_micros() as u64;
-        self.tick_due = Moment((self.node.now.0 / period + 1) * period);
+        self.tick_due = next_tick(self.node.now);
         self.node.peers.disk_full =
             self.data.free_bytes().is_ok_and(|free| free < self.node.settings.reserve_bytes);
         let mut wanted = BTreeSet::new();

@@ -27,6 +27,7 @@ mod wire;
 pub use api::*;
 pub use host::Replicas;
 pub use identity::History;
+pub use peers::next_tick;
 pub use swarmpost_log::{Entry, Snapshot};
 
 /// The [`Entry::kind`] of what the owner proposed. It skips entries of any other kind.

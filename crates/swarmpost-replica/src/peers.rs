@@ -20,6 +20,12 @@ const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 /// A frame is closed once it is this large.
 const FRAME_BYTES: usize = 1024 * 1024;
 
+/// When routine work is next done. An owner's timer that ends then costs no wake-up of its own.
+pub fn next_tick(now: Moment) -> Moment {
+    let period = TICK.as_micros() as u64;
+    Moment((now.0 / period + 1) * period)
+}
+
 /// Everyone that this node is exchanging notes with.
 pub struct Peers {
     boot: u64,
@@ -42,9 +48,17 @@ struct Peer {
     /// Whether it shares a group with this node.
     wanted: bool,
     sent_at: Option<Moment>,
+    /// Whether the next flush sends a frame, with whatever notes are waiting.
     pulse_due: bool,
     live_notes: Vec<Note>,
+    reader_notes: Vec<Note>,
     copy_notes: Vec<Note>,
+}
+
+impl Peer {
+    fn has_notes(&self) -> bool {
+        !self.live_notes.is_empty() || !self.reader_notes.is_empty()
+    }
 }
 
 /// What a frame's header meant.
@@ -153,8 +167,9 @@ impl Peers {
                 Some(header) => (peer.wanted || header.wants_pulses, TICK / 2),
                 None => (peer.wanted, RETRY),
             };
-            peer.pulse_due |= expects && peer.sent_at.is_none_or(|sent_at| now - sent_at >= period);
-            peer.wanted || peer.header.is_some() || !peer.live_notes.is_empty()
+            peer.pulse_due |=
+                (expects || peer.has_notes()) && peer.sent_at.is_none_or(|sent_at| now - sent_at >= period);
+            peer.wanted || peer.header.is_some() || peer.has_notes()
         });
     }
 
@@ -174,10 +189,25 @@ impl Peers {
     }
 
     pub fn queue(&mut self, to: NodeId, channel: Channel, note: Note) {
-        let peer = self.peers.entry(to).or_default();
         match channel {
-            Channel::Live => peer.live_notes.push(note),
-            Channel::Copy => peer.copy_notes.push(note),
+            Channel::Live => {
+                self.queue_for_later(to, note);
+                self.hurry(to);
+            }
+            Channel::Copy => self.peers.entry(to).or_default().copy_notes.push(note),
+        }
+    }
+
+    /// Adds a note to the next frame, which is a pulse at the latest.
+    pub fn queue_for_later(&mut self, to: NodeId, note: Note) {
+        let peer = self.peers.entry(to).or_default();
+        if note.body.is_for_readers() { &mut peer.reader_notes } else { &mut peer.live_notes }.push(note);
+    }
+
+    /// Has the next flush send the notes that are waiting.
+    pub fn hurry(&mut self, to: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&to) {
+            peer.pulse_due |= peer.has_notes();
         }
     }
 
@@ -198,9 +228,12 @@ impl Peers {
                 stopping: self.stopping,
                 disk_full: self.disk_full,
             };
-            if peer.pulse_due || !peer.live_notes.is_empty() {
+            if peer.pulse_due {
                 (peer.pulse_due, peer.sent_at) = (false, Some(now.moment));
                 send_frames(*to, Channel::Live, header, &mut peer.live_notes, out);
+                if !peer.reader_notes.is_empty() {
+                    send_frames(*to, Channel::Live, header, &mut peer.reader_notes, out);
+                }
             }
             if !peer.copy_notes.is_empty() {
                 send_frames(

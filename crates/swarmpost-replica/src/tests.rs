@@ -10,6 +10,7 @@ mod health;
 mod histories;
 mod late;
 mod moves;
+mod quiet;
 mod random;
 mod reads;
 mod released;

@@ -9,7 +9,7 @@ use crate::rule::Standing;
 use crate::seats::{Seat, Seating, Seats};
 use crate::{
     ENTRY_BYTES_MAX, GROUPS_MAX, GroupId, History, KIND_DATA, KIND_EMPTY, KIND_MEMBERSHIP, KIND_SEAT,
-    SNAPSHOT_BYTES_MAX,
+    SNAPSHOT_BYTES_MAX, Topics,
 };
 
 const VERSION: u8 = 2;
@@ -124,6 +124,16 @@ pub enum Body {
         offset: u64,
     },
     FetchedSnapshot(SnapshotPart),
+    AskLast {
+        id: u64,
+    },
+    /// The sender's log ends at `index`, committed or not.
+    Last {
+        id: u64,
+        index: u64,
+    },
+    /// The sender's readers wait for the commit of entries with these topics.
+    Follow(Topics),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -238,6 +248,11 @@ pub fn decode(bytes: &[u8]) -> Result<(Header, Vec<Note>), DecodeError> {
 }
 
 impl Body {
+    /// Whether it only concerns readers. Such notes change no log, and have a frame of their own, which release 0.2.0 drops.
+    pub fn is_for_readers(&self) -> bool {
+        matches!(self, Self::AskLast { .. } | Self::Last { .. } | Self::Follow(_))
+    }
+
     fn is_valid(&self) -> bool {
         let in_range = |numbers: &[u64]| numbers.iter().all(|number| (1..NUMBER_LIMIT).contains(number));
         match self {

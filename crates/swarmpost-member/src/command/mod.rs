@@ -13,6 +13,7 @@ use swarmpost_base::{
     limits::{HEAD_BYTES_MAX, PART_BYTES_MAX, PART_GRACE},
 };
 use swarmpost_map::Network;
+use swarmpost_replica::Topics;
 use swarmpost_wire::mail::{Item, ItemId, ItemKind, Lane, Tag};
 use swarmpost_wire::record::Put;
 
@@ -47,12 +48,22 @@ impl<'a> Command<'a> {
         codec::encode_versioned(VERSION, self).into()
     }
 
+    /// Only its mailbox's readers wait for mail. Any other command may change what every reader is told.
+    pub fn topic(&self) -> Option<Topics> {
+        if let Self::Mail(mail) = self { Some(topic(&mail.mailbox)) } else { None }
+    }
+
     pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         match bytes {
             [version1::VERSION, rest @ ..] => codec::decode::<version1::Entry<'_>>(rest).map(Self::from),
             _ => codec::decode_versioned(VERSION, bytes),
         }
     }
+}
+
+/// What a mailbox's readers follow.
+pub fn topic(mailbox: &MailboxId) -> Topics {
+    Topics::of(mailbox.0.0[0])
 }
 
 /// An item, and the place that the leader gave it.

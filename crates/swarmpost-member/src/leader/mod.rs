@@ -170,8 +170,10 @@ impl Desk<'_> {
     }
 
     fn propose(&mut self, command: &Command<'_>) -> Result<u64, Refusal> {
-        let index =
-            self.replicas.propose(self.now, self.shard, command.encode()).map_err(|error| match error {
+        let index = self
+            .replicas
+            .propose_about(self.now, self.shard, command.encode(), command.topic())
+            .map_err(|error| match error {
                 ProposeError::NotLeading => Refusal::NoQuorum,
                 ProposeError::Busy => Backlog::of(self.leader, self.now.moment).busy(),
                 ProposeError::DiskFull => Refusal::DiskFull,

@@ -10,11 +10,12 @@ mod stream;
 mod task;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::{mem, time::Duration};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::{iter::successors, mem, time::Duration};
 
 use swarmpost_base::{MailboxId, Moment, NodeId, ShardId};
 use swarmpost_onion::UncheckedRequest;
-use swarmpost_replica::Freshness;
+use swarmpost_replica::{Freshness, Topics, next_tick};
 use swarmpost_service::Context;
 use swarmpost_wire::mail::{Refusal, Reply};
 use swarmpost_wire::peer::CircuitId;
@@ -25,6 +26,7 @@ use self::reader::Reader;
 use self::stream::{Stream, unavailable};
 use self::task::Next;
 use crate::circuit::{self, Circuit, CircuitKey};
+use crate::command::topic;
 use crate::metrics::Totals;
 use crate::placement;
 use crate::shard::Shard;
@@ -41,7 +43,6 @@ const TURN_BYTES: usize = 2048;
 /// How long subscriptions last once a review has found their shard stale, which is within 2.25 s of a cut. It is enough for
 /// an election, or to recover from a stall, and leaves a reader 2 s of the promised 5 to get its mail elsewhere.
 const STALE_SUBSCRIPTION_MAX: Duration = Duration::from_millis(750);
-const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Reads {
@@ -54,6 +55,8 @@ pub struct Reads {
     disk: DiskQueue,
     /// Whether the last flush ran out before it had given out every turn at the disk.
     has_disk_turns: bool,
+    /// Subscriptions that the shard's leader has yet to hear of.
+    newly_followed: Vec<(ShardId, Topics)>,
     next_review: Moment,
 }
 
@@ -66,6 +69,15 @@ struct Audience {
     /// The newest read index when they began to wait: when it was asked for, and whether it had been applied.
     awaited: Option<(Moment, bool)>,
     stale_since: Option<Moment>,
+}
+
+impl Audience {
+    /// It takes one step for each mailbox, however many follow it.
+    fn topics(&self) -> Topics {
+        let after = |&(mailbox, _): &_| (mailbox, (NodeId(u32::MAX), CircuitId(u64::MAX)));
+        let next = |follower: &&_| self.followers.range((Excluded(after(*follower)), Unbounded)).next();
+        successors(self.followers.first(), next).fold(Topics::NONE, |all, (mailbox, _)| all | topic(mailbox))
+    }
 }
 
 impl Reads {
@@ -94,6 +106,7 @@ impl Reads {
         let (mailbox, reader) = (unchecked.request.mailbox, Reader::new(unchecked));
         if reader.follows() {
             self.audiences.entry(shard).or_default().followers.insert((mailbox, key));
+            self.newly_followed.push((shard, topic(&mailbox)));
         }
         let stream = Stream {
             circuit,
@@ -176,6 +189,7 @@ impl Reads {
 
     /// Gives streams their turns, until the flush's share is spent.
     pub fn serve(&mut self, cx: &mut Context<'_>, shards: &mut Shards, totals: &mut Totals) {
+        self.newly_followed.drain(..).for_each(|(shard, topic)| shards.replicas.follow(cx.now, shard, topic));
         if cx.now.moment >= self.next_review {
             self.review(cx, shards, totals);
         }
@@ -257,12 +271,13 @@ impl Reads {
     /// Keeps followed shards fresh, closes subscriptions where that fails, and lets waiting readers time out.
     fn review(&mut self, cx: &mut Context<'_>, shards: &mut Shards, totals: &mut Totals) {
         let now = cx.now.moment;
-        self.next_review = now + REVIEW_INTERVAL;
+        self.next_review = next_tick(now);
         self.audiences
             .retain(|_, audience| !audience.followers.is_empty() || !audience.awaiting_freshness.is_empty());
         let (mut woken, mut closed) = (Vec::new(), Vec::new());
         for (&shard, audience) in &mut self.audiences {
             woken.append(&mut audience.awaiting_freshness);
+            shards.replicas.follow(cx.now, shard, audience.topics());
             let applied = shards.held.get(&shard).and_then(Shard::serving).map(|ledger| ledger.applied());
             match applied.map(|applied| shards.replicas.freshness(cx.now, shard, applied)) {
                 Some(Freshness::Fresh) => audience.stale_since = None,

@@ -10,6 +10,7 @@ use super::cache::{Body, Cache, Key};
 use super::jobs::{Want, item_in};
 use super::task::{Failure, Next};
 use crate::clock::ShardTime;
+use crate::command::{Command, topic};
 use crate::ledger::{Fault, Ledger, Place, Slot};
 
 /// One mailbox, at a member that is current.
@@ -54,7 +55,14 @@ pub struct Cold;
 impl Source<'_> {
     /// The freshness rule: only `Fresh` lets a page say "that is the end".
     pub fn freshness(&mut self) -> Freshness {
-        self.replicas.freshness(self.now, self.shard, self.ledger.applied())
+        let is_wanted = |entry: &[u8]| matches!(Command::decode(entry), Ok(Command::Mail(mail)) if mail.mailbox == *self.mailbox);
+        self.replicas.freshness_about(
+            self.now,
+            self.shard,
+            self.ledger.applied(),
+            topic(self.mailbox),
+            is_wanted,
+        )
     }
 
     /// Whether this copy holds all that had been saved when the reader asked. If not yet, the reader should wait.

@@ -28,10 +28,13 @@ impl Group {
             }
             return;
         }
-        if !self.disk.takes_appends() {
+        let Append { term, previous, commit, mut entries } = append;
+        if self.disk.is_refusing {
+            // It can still find where its log meets the leader's, and so learn that what it holds is committed.
+            entries.clear();
+        } else if !self.disk.takes_appends() {
             return;
         }
-        let Append { term, previous, commit, entries } = append;
         let entries = entries
             .into_iter()
             .zip(previous.index + 1..)

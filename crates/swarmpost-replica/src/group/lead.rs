@@ -7,14 +7,14 @@ use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId};
 use swarmpost_log::Entry;
 
-use super::{Group, copy::Copying, handover::Handover, read::ReadRounds};
+use super::{Group, copy::Copying, handover::Handover, notices::Notices, read::ReadRounds};
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::peers::SILENCE;
 use crate::rule::{self, Answer, Standing};
 use crate::seats::Seats;
 use crate::wire::Body;
-use crate::{ENTRY_BYTES_MAX, KIND_DATA, Lead, ProposeError, store};
+use crate::{ENTRY_BYTES_MAX, KIND_DATA, Lead, ProposeError, READ_FRESHNESS, Topics, store};
 
 /// How often an idle group's members hear of it. Pulses between nodes do the rest.
 const IDLE_HEARTBEAT: Duration = Duration::from_secs(5);
@@ -46,6 +46,9 @@ pub struct Leadership {
     pub handover: Option<Handover>,
     pub next_handover_at: Moment,
     pub rounds: ReadRounds,
+    pub notices: Notices,
+    /// The last index at the last tick. A member that holds it is keeping up, and is asked nothing.
+    last_at_tick: u64,
 }
 
 /// What a leader knows of another member, besides the library's progress.
@@ -58,6 +61,9 @@ pub struct Member {
     pub barrier: Option<u64>,
     pub is_told_cleared: bool,
     pub told_commit: u64,
+    /// It is told of commits with these topics at once, and of all until `prompt_until`.
+    pub followed: Topics,
+    pub prompt_until: Moment,
     /// Its commit index when it last answered a heartbeat. That may not be fsynced, so it never counts as a copy.
     pub reported_commit: u64,
     /// When it was sent a heartbeat that it has not answered.
@@ -87,6 +93,8 @@ impl Group {
             handover: None,
             next_handover_at: node.now,
             rounds: ReadRounds::default(),
+            notices: Notices::default(),
+            last_at_tick: self.last_index(),
         });
         self.commit_marks = [self.last_index(); 2];
         self.track_members(node, &self.membership.clone());
@@ -130,7 +138,13 @@ impl Group {
         leadership.members.retain(|id, _| others.contains(id));
         for id in others {
             let answering_at = node.peers.heard_at(id).unwrap_or(node.now);
-            leadership.members.entry(id).or_insert_with(|| Member { answering_at, ..Member::default() });
+            // It has yet to say what it follows, and may hold a read index from the last leader.
+            let prompt_until = node.now + READ_FRESHNESS;
+            leadership.members.entry(id).or_insert_with(|| Member {
+                answering_at,
+                prompt_until,
+                ..Member::default()
+            });
         }
         for id in self.others().into_iter().filter(|id| !before.contains(*id)) {
             self.send_heartbeat(node, id);
@@ -201,7 +215,7 @@ impl Group {
         }
     }
 
-    pub fn propose(&mut self, node: &Node, data: Bytes) -> Result<u64, ProposeError> {
+    pub fn propose(&mut self, node: &Node, data: Bytes, topic: Option<Topics>) -> Result<u64, ProposeError> {
         if !(1..=ENTRY_BYTES_MAX).contains(&data.len()) {
             return Err(ProposeError::BadSize);
         }
@@ -223,6 +237,7 @@ impl Group {
         }
         leadership.uncommitted.push_back((index, data.len() + ENTRY_OVERHEAD_BYTES));
         leadership.uncommitted_bytes += data.len() + ENTRY_OVERHEAD_BYTES;
+        leadership.notices.note_proposed(index, topic);
         Ok(self.append(KIND_DATA, data))
     }
 
@@ -235,7 +250,7 @@ impl Group {
     }
 
     pub(super) fn tick_leader(&mut self, node: &mut Node) {
-        let (now, last, committed) = (node.now, self.last_index(), self.raft.raft_log.committed);
+        let (now, last) = (node.now, self.last_index());
         let has_quorum = self.is_quorum(node, now, |_| true);
         let is_confirming_reads = self.raft.pending_read_count() > 0;
         let Some(leadership) = &mut self.leadership else { return };
@@ -250,24 +265,28 @@ impl Group {
         if all_are_due {
             leadership.heartbeat_due = now + IDLE_HEARTBEAT;
         }
+        let (due, commit_due) =
+            (std::mem::replace(&mut leadership.last_at_tick, last), leadership.notices.for_all);
         let mut is_settled = leadership.handover.is_none() && leadership.rounds.is_empty();
         for id in self.others().into_iter().filter(|id| node.is_live(now, *id)).collect::<Vec<_>>() {
             let standing = self.answering(node, now, id);
-            let has_everything = self
+            let is_keeping_up = self
                 .progress(id)
-                .is_some_and(|progress| progress.matched == last && progress.committed_index >= committed);
+                .is_some_and(|progress| progress.matched >= due && progress.committed_index >= commit_due);
+            is_settled &= self.matched(id) == last;
             let Some(member) = self.member_mut(id) else { continue };
             member.answering_at = if standing.is_some() { now } else { member.answering_at };
             let is_at_rest =
-                has_everything && standing.is_some_and(Standing::is_current) && member.asked_at.is_none();
+                is_keeping_up && standing.is_some_and(Standing::is_current) && member.asked_at.is_none();
             is_settled &= is_at_rest;
             if all_are_due || !is_at_rest {
                 self.send_heartbeat(node, id);
             }
         }
-        if let Some(leadership) = &mut self.leadership {
-            leadership.is_settled = is_settled;
-        }
         self.advance_commit(node);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.is_settled =
+                is_settled && leadership.notices.are_taken_through(self.raft.raft_log.committed);
+        }
     }
 }

@@ -94,7 +94,7 @@ impl Writes {
     }
 
     pub fn takes_appends(&self) -> bool {
-        !self.is_refusing && self.unsynced.len() < UNSYNCED_WRITES_MAX
+        self.unsynced.len() < UNSYNCED_WRITES_MAX
     }
 
     /// The seats in as much of the log as has been searched.

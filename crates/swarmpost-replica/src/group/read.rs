@@ -14,6 +14,8 @@ use crate::{Freshness, Lead, READ_FRESHNESS, ReadIndex};
 
 /// A read index that is in use is renewed at this age, so that steady readers never wait.
 const RENEWAL_AGE: Duration = Duration::from_secs(1);
+/// The voters' word takes longer to come, so the leader is asked only once that is this old.
+const PEER_CHECK_OVERDUE: Duration = Duration::from_millis(1250);
 /// A request that has had no answer for this long is made again.
 const ASK_AGAIN: Duration = Duration::from_millis(750);
 /// A member whose readers have waited for this long says that it is unavailable.
@@ -94,7 +96,7 @@ impl Group {
         self.reads.must_ask
     }
 
-    pub fn freshness(&mut self, node: &Node, applied: u64, since: Moment) -> Freshness {
+    pub fn freshness(&mut self, node: &Node, applied: u64, since: Moment, lacks_notice: bool) -> Freshness {
         if !self.is_current() || !self.membership.contains(self.me) {
             return Freshness::Unavailable;
         }
@@ -103,9 +105,17 @@ impl Group {
         let last_asked_at = self.reads.open.back().map(|(_, asked_at)| *asked_at);
         let is_asking = last_asked_at.is_some_and(|asked_at| asked_at >= since && now - asked_at < ASK_AGAIN);
         let newest = self.reads.answers.back().filter(usable);
-        self.reads.should_renew |=
-            !is_asking && newest.is_some_and(|answer| now - answer.asked_at >= RENEWAL_AGE);
-        if self.reads.answers.iter().filter(usable).any(|answer| answer.index <= applied) {
+        let vouched = self
+            .vouched_by_peers(applied)
+            .map(|asked_at| ReadIndex { asked_at, index: applied })
+            .filter(|answer| usable(&answer) && !lacks_notice);
+        let renew_at = newest
+            .map(|answer| answer.asked_at + RENEWAL_AGE)
+            .max(vouched.map(|answer| answer.asked_at + PEER_CHECK_OVERDUE));
+        self.reads.should_renew |= !is_asking && renew_at.is_some_and(|at| now >= at);
+        self.peer_checks.is_wanted = true;
+        if vouched.is_some() || self.reads.answers.iter().filter(usable).any(|answer| answer.index <= applied)
+        {
             self.reads.waiting = None;
             return Freshness::Fresh;
         }
@@ -139,6 +149,7 @@ impl Group {
         match &mut self.leadership {
             Some(leadership) if self.membership.contains(from) => {
                 leadership.rounds.unstarted.insert(from, id);
+                self.notify_promptly(node, from);
             }
             Some(_) => self.tell_whereabouts(from),
             None => self.send(node, from, Body::Resigned { term: self.raft.term }),

@@ -14,6 +14,7 @@ impl Group {
     /// Sends each member the entries and the commit index that it lacks. The leader's own fsync runs meanwhile.
     pub(super) fn replicate(&mut self, node: &mut Node) {
         let (last, committed) = (self.last_index(), self.raft.raft_log.committed);
+        let topics = self.leadership.as_mut().and_then(|leadership| leadership.notices.take(committed));
         for id in self.others() {
             if !node.is_live(node.now, id) || self.start_copy_if_behind(node, id) {
                 continue;
@@ -32,7 +33,10 @@ impl Group {
             let commit = self.position(committed.min(sent));
             if let Some(member) = self.member_mut(id).filter(|member| member.told_commit < commit.index) {
                 member.told_commit = commit.index;
-                self.send(node, id, Body::Commit(commit));
+                self.send_later(node, id, Body::Commit(commit));
+                if self.awaits_notice(node, id, topics) {
+                    node.peers.hurry(id);
+                }
             }
         }
     }

@@ -8,7 +8,7 @@ use swarmpost_wire::report::{CopyHealth, ShardReport};
 use super::Replicas;
 use super::lifecycle::{Parked, SET_ASIDE};
 use crate::group::Group;
-use crate::{Freshness, GroupId, History, Lead, ReadError, ReadIndex};
+use crate::{Freshness, GroupId, History, Lead, ReadError, ReadIndex, Topics};
 
 impl Replicas {
     fn working(&self, group: GroupId) -> Option<&Group> {
@@ -73,13 +73,38 @@ impl Replicas {
         self.freshness_since(now, group, applied, Moment::default())
     }
 
+    /// As [`Replicas::freshness`], for a reader of `topic`. It also waits to hear how an entry has fared for which `is_wanted` holds.
+    pub fn freshness_about(
+        &mut self,
+        now: Now,
+        group: GroupId,
+        applied: u64,
+        topic: Topics,
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> Freshness {
+        let lacks_notice =
+            self.working(group).is_some_and(|group| group.may_lack_notice(applied, topic, is_wanted));
+        self.judge_freshness(now, group, applied, Moment::default(), lacks_notice)
+    }
+
     /// As [`Replicas::freshness`], but only a read index asked for at or after `since` will do.
     pub fn freshness_since(&mut self, now: Now, group: GroupId, applied: u64, since: Moment) -> Freshness {
+        self.judge_freshness(now, group, applied, since, false)
+    }
+
+    fn judge_freshness(
+        &mut self,
+        now: Now,
+        group: GroupId,
+        applied: u64,
+        since: Moment,
+        lacks_notice: bool,
+    ) -> Freshness {
         self.node.now = now.moment;
         let Some(copy) = self.groups.get_mut(&group).filter(|copy| copy.end.is_none()) else {
             return Freshness::Unavailable;
         };
-        let freshness = copy.freshness(&self.node, applied, since);
+        let freshness = copy.freshness(&self.node, applied, since, lacks_notice);
         if copy.must_ask_read() {
             self.dirty.insert(group);
         }

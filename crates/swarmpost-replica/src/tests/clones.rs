@@ -6,7 +6,7 @@ use crate::wire::{Body, Canvass, Note, Position};
 use crate::{Freshness, Lead};
 
 /// Node 1 is copied, and the copy is seated while the original is cut off with nodes 2 and 3.
-fn with_a_seated_clone() -> Cluster {
+pub fn with_a_seated_clone() -> Cluster {
     let mut cluster = Cluster::new(5, 5);
     cluster.plan(GROUP, 1..=5, Some(4));
     cluster.until("a handover", secs(2), |cluster| cluster.leader(GROUP) == Some(4));

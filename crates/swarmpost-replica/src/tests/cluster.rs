@@ -13,7 +13,7 @@ use swarmpost_wire::report::{CopyHealth, ShardReport};
 
 use crate::rule::Standing;
 use crate::wire::{self, Body, Header, Note};
-use crate::{Entry, Freshness, GroupId, Io, KIND_DATA, Lead, Plan, ProposeError, Replicas, Settings};
+use crate::{Entry, Freshness, GroupId, Io, KIND_DATA, Lead, Plan, ProposeError, Replicas, Settings, Topics};
 
 /// The group of tests that have only one.
 pub const GROUP: GroupId = ShardId(0);
@@ -73,6 +73,8 @@ pub struct Cluster {
     pub counts_copies: bool,
     /// Whether committed entries are read and checked at all.
     pub applies: bool,
+    /// Whether each proposal has a topic, which is its size.
+    pub has_topics: bool,
     pub sent_bytes: BTreeMap<Channel, u64>,
     pub sent_notes: u64,
     /// Copies of [`GROUP`] in earlier histories than this are not checked against the ledger.
@@ -130,6 +132,7 @@ impl Cluster {
             acknowledged: Vec::new(),
             counts_copies: voters_min >= 5,
             applies: true,
+            has_topics: false,
             sent_bytes: BTreeMap::new(),
             sent_notes: 0,
             voters_min,
@@ -460,7 +463,8 @@ impl Cluster {
         self.serial += 1;
         let mut data = format!("<entry {}>", self.serial).into_bytes();
         data.resize(bytes.max(data.len()), b'.');
-        let index = self.act(id, |replicas, now| replicas.propose(now, group, data.into()))?;
+        let topic = self.has_topics.then(|| Topics::of(bytes as u8));
+        let index = self.act(id, |replicas, now| replicas.propose_about(now, group, data.into(), topic))?;
         let term = self.node(id).term(group, index).unwrap();
         self.machine(id).proposed.insert((group, index), term);
         Ok(index)

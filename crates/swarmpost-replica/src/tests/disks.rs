@@ -507,3 +507,18 @@ fn a_damaged_entry_is_fetched_from_members_that_the_damage_hides() {
     cluster.start([5]);
     cluster.until("node 5", secs(10), |cluster| cluster.is_settled(GROUP, &ids(5..=9)));
 }
+
+#[test]
+fn a_leader_that_is_killed_and_starts_on_a_full_disk_learns_that_its_last_entry_was_committed() {
+    for (away, saved_meanwhile) in [(ms(0), 0), (ms(100), 0), (ms(100), 3), (secs(5), 0), (secs(5), 3)] {
+        let mut cluster = Cluster::new(5, 5);
+        let index = cluster.save();
+        cluster.kill([1]);
+        cluster.machines[&1].data.set_capacity(Some(cluster.machines[&1].data.used_bytes()));
+        cluster.run(away);
+        (0..saved_meanwhile).for_each(|_| _ = cluster.save());
+        cluster.start([1]);
+        let awaited = format!("the commit, after {away:?} and {saved_meanwhile} entries");
+        cluster.until(&awaited, secs(3), |cluster| cluster.node(1).committed(GROUP) >= Some(index));
+    }
+}

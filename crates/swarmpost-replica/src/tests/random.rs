@@ -11,7 +11,7 @@ use swarmpost_disk::MemoryDisk;
 use swarmpost_service::Event;
 
 use super::cluster::{Cluster, TWIN, ms, secs};
-use crate::GroupId;
+use crate::{GroupId, Topics};
 
 const NODES: u32 = 10;
 const GROUPS: [GroupId; 2] = [ShardId(0), ShardId(1)];
@@ -168,6 +168,19 @@ impl Run {
         }
     }
 
+    /// Nothing is proposed, so members that are cut off have only each other's word.
+    fn subscribe(&mut self) {
+        for _ in 0..12 {
+            for (id, group) in
+                self.cluster.running().into_iter().flat_map(|id| GROUPS.map(|group| (id, group)))
+            {
+                self.cluster.act(id, |replicas, now| replicas.follow(now, group, Topics::of(40)));
+                self.cluster.read(id, group);
+            }
+            self.cluster.run(ms(250));
+        }
+    }
+
     fn work(&mut self) {
         let cluster = &mut self.cluster;
         for id in cluster.running() {
@@ -219,17 +232,28 @@ impl Run {
     }
 }
 
-fn play(seed: u64, is_clumsy: bool) -> Cluster {
-    let mut run = Run::new(seed);
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mix {
+    Faults,
+    Blunders,
+    BlundersAndSubscribers,
+}
+
+fn play(seed: u64, mix: Mix) -> Cluster {
+    let (mut run, has_subscribers) = (Run::new(seed), mix == Mix::BlundersAndSubscribers);
+    run.cluster.has_topics = has_subscribers;
     for _ in 0..3 {
         for _ in 0..200 {
             if run.cluster.random.random_bool(0.3) {
                 run.fault();
             }
-            if is_clumsy && run.cluster.random.random_bool(0.12) {
+            if mix != Mix::Faults && run.cluster.random.random_bool(0.12) {
                 run.blunder();
             }
             run.work();
+            if has_subscribers && run.cluster.random.random_bool(0.05) {
+                run.subscribe();
+            }
         }
         run.heal();
     }
@@ -244,20 +268,25 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn nothing_committed_is_lost_or_changed_and_everything_heals() {
-    play_seeds(false);
+    play_seeds(Mix::Faults);
 }
 
 #[test]
 fn the_same_holds_with_clones_clean_stops_swapped_disks_deleted_files_and_passing_errors() {
-    play_seeds(true);
+    play_seeds(Mix::Blunders);
 }
 
-fn play_seeds(is_clumsy: bool) {
+#[test]
+fn no_subscriber_is_told_of_a_stale_end_through_all_that() {
+    play_seeds(Mix::BlundersAndSubscribers);
+}
+
+fn play_seeds(mix: Mix) {
     let runs: Vec<_> = seeds()
         .map(|seed| {
             (
                 seed,
-                catch_unwind(|| play(seed, is_clumsy).acknowledged.len())
+                catch_unwind(|| play(seed, mix).acknowledged.len())
                     .inspect_err(|_| println!("seed {seed} failed")),
             )
         })
@@ -271,6 +300,6 @@ fn play_seeds(is_clumsy: bool) {
 
 #[test]
 fn a_seed_replays_exactly() {
-    let [first, second] = [play(1, true), play(1, true)];
+    let [first, second] = [(); 2].map(|()| play(1, Mix::Blunders));
     assert_eq!((first.acknowledged, first.sent_bytes), (second.acknowledged, second.sent_bytes));
 }

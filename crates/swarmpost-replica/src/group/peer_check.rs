@@ -1,0 +1,114 @@
+//! Freshness without the leader: a member with readers asks the voters where their logs end.
+//!
+//! Questions and answers wait for frames that are sent anyway. `docs/replication.md` says why the count is safe.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use swarmpost_base::{Moment, NodeId};
+
+use super::Group;
+use crate::node::Node;
+use crate::rule::{self, Standing};
+use crate::wire::Body;
+use crate::{READ_FRESHNESS, Topics};
+
+/// How often a member asks while it has readers. It is two ticks, less room for a late one.
+const CHECK_PERIOD: Duration = Duration::from_millis(400);
+
+/// One copy's recent checks.
+pub struct PeerChecks {
+    /// Starts at random, so that no answer to an earlier process is taken for one to this.
+    last_id: u64,
+    /// Oldest first.
+    recent: VecDeque<Check>,
+    /// Whether a reader has been here since the last check.
+    pub is_wanted: bool,
+    /// When a leader was last heard. A member that has lost only the leader would get no mail, so its readers had better leave.
+    led_at: Moment,
+}
+
+struct Check {
+    id: u64,
+    asked_at: Moment,
+    /// What the leader was told that this member follows.
+    followed: Topics,
+    /// Each voter's standing and last index, as they were at some time after `asked_at`.
+    answers: BTreeMap<NodeId, (Standing, u64)>,
+}
+
+impl PeerChecks {
+    pub fn new(last_id: u64) -> Self {
+        Self { last_id, recent: VecDeque::new(), is_wanted: false, led_at: Moment::default() }
+    }
+
+    /// The topics that were followed at every recent check, so that the leader has long known of them.
+    pub fn long_followed(&self) -> Topics {
+        self.recent.iter().map(|check| check.followed).reduce(|all, next| all & next).unwrap_or_default()
+    }
+}
+
+impl Group {
+    pub(super) fn tick_peer_checks(&mut self, node: &mut Node) {
+        let now = node.now;
+        if let Some(leader) = self.leader() {
+            self.peer_checks.led_at =
+                node.peers.heard_at(leader).filter(|_| leader != self.me).unwrap_or(now);
+        }
+        self.peer_checks.recent.retain(|check| now - check.asked_at <= READ_FRESHNESS);
+        let is_due = self.peer_checks.recent.back().is_none_or(|check| now - check.asked_at >= CHECK_PERIOD);
+        if !is_due || !(std::mem::take(&mut self.peer_checks.is_wanted) || self.following.is_any()) {
+            return;
+        }
+        let (id, followed) = (self.peer_checks.last_id.wrapping_add(1), self.renew_following(node));
+        let answers = [(self.me, (self.standing, self.last_index()))].into();
+        self.peer_checks.last_id = id;
+        self.peer_checks.recent.push_back(Check { id, asked_at: now, followed, answers });
+        for voter in self.membership.all_voters().filter(|voter| *voter != self.me) {
+            self.send_later(node, voter, Body::AskLast { id });
+        }
+    }
+
+    pub(super) fn on_ask_last(&self, node: &mut Node, from: NodeId, id: u64) {
+        self.send_later(node, from, Body::Last { id, index: self.last_index() });
+    }
+
+    pub(super) fn on_last(&mut self, from: NodeId, standing: Standing, id: u64, index: u64) {
+        let check = self.peer_checks.recent.iter_mut().find(|check| check.id == id);
+        if let Some(check) = check.filter(|_| self.membership.votes(from)) {
+            check.answers.insert(from, (standing, index));
+        }
+    }
+
+    /// The latest moment by which, as the voters show, nothing past `applied` had been committed.
+    ///
+    /// Answers are weighed now, and not when they came: the entries up to `applied` may have changed seats or voters.
+    pub(super) fn vouched_by_peers(&self, applied: u64) -> Option<Moment> {
+        if !self.has_voters_of(applied) {
+            return None;
+        }
+        let holds_no_more = |check: &Check, voter| {
+            check
+                .answers
+                .get(&voter)
+                .is_some_and(|&(claim, last)| last <= applied && self.is_seated(voter, claim))
+        };
+        let mut newest_first = self.peer_checks.recent.iter().rev();
+        newest_first
+            .find(|check| rule::is_majority(&self.membership, |voter| holds_no_more(check, voter)))
+            .map(|check| check.asked_at.min(self.peer_checks.led_at))
+    }
+
+    /// Whether the configuration in force here is the last one up to `index`.
+    fn has_voters_of(&self, index: u64) -> bool {
+        self.membership.index <= index
+            && index <= self.disk.scanned
+            && self.disk.recorded.membership.index == self.membership.index
+            && self.disk.changes.is_empty()
+    }
+
+    /// A suspect may have forgotten entries, and a process that has lost its seat does not know what its twin holds.
+    fn is_seated(&self, voter: NodeId, claim: Standing) -> bool {
+        self.seats().judge(voter, claim).is_current()
+    }
+}
