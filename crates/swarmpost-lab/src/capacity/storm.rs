@@ -27,7 +27,7 @@ use swarmpost_wire::{
 };
 use tokio::{
     sync::{mpsc, watch},
-    time::{sleep, sleep_until},
+    time::{sleep, sleep_until, timeout},
 };
 
 use super::{
@@ -43,6 +43,8 @@ const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 const LOOK_GAP: Duration = Duration::from_millis(10);
 /// Time for the last acknowledgments, which are part of the cost.
 const SETTLING: Duration = Duration::from_millis(300);
+/// A waking reader that has heard nothing for this long dials again.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
 const PHASE_MAX: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
@@ -210,7 +212,7 @@ impl Storm {
             anyhow::Ok(())
         };
         let filled = try_join_all((0..FILLING_LINKS.min(self.mailboxes.len())).map(share));
-        tokio::time::timeout(PHASE_MAX, filled).await.context("the mailboxes could not be filled")?.map(drop)
+        timeout(PHASE_MAX, filled).await.context("the mailboxes could not be filled")?.map(drop)
     }
 
     async fn reader(self: Arc<Self>, number: usize) -> Result<Counts> {
@@ -244,24 +246,27 @@ impl Storm {
         let (mut got, mut ends) = (BTreeMap::<usize, u32>::new(), BTreeMap::new());
         let mut wanted = backlog;
         loop {
-            let (mailbox, pages) = match line.replies().await {
-                Ok((mailbox, Some(replies))) if replies.iter().all(|it| matches!(it, Reply::Page(_))) => {
-                    (mailbox, replies)
-                }
-                failed => {
-                    sleep(SETTLING).await;
-                    let lost = failed.as_ref().map_or_else(|_| chosen.clone().into_vec(), |it| vec![it.0]);
-                    if failed.is_err() {
-                        line = self.dial(&dialer, Duty::Read)?;
+            let patience = if wanted == backlog { SILENCE_MAX } else { Duration::MAX };
+            let (mailbox, pages) =
+                match timeout(patience, line.replies()).await.unwrap_or_else(|late| bail!(late)) {
+                    Ok((mailbox, Some(replies))) if replies.iter().all(|it| matches!(it, Reply::Page(_))) => {
+                        (mailbox, replies)
                     }
-                    for mailbox in lost {
-                        got.remove(&mailbox);
-                        self.asked_again.fetch_add(1, Relaxed);
-                        line.ask(mailbox, fetch(mailbox)?);
+                    failed => {
+                        sleep(SETTLING).await;
+                        let lost =
+                            failed.as_ref().map_or_else(|_| chosen.clone().into_vec(), |it| vec![it.0]);
+                        if failed.is_err() {
+                            line = self.dial(&dialer, Duty::Read)?;
+                        }
+                        for mailbox in lost {
+                            got.remove(&mailbox);
+                            self.asked_again.fetch_add(1, Relaxed);
+                            line.ask(mailbox, fetch(mailbox)?);
+                        }
+                        continue;
                     }
-                    continue;
-                }
-            };
+                };
             let got = got.entry(mailbox).or_default();
             for page in pages {
                 let Reply::Page(page) = page else { continue };
