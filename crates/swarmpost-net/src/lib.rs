@@ -9,11 +9,14 @@
 mod call;
 mod listener;
 mod lobby;
+mod nap;
 mod peer;
+mod tcp;
 mod workers;
 
 pub use call::{ANSWER_BYTES_MAX, Calls, REQUEST_BYTES_MAX, call, call_at};
 pub use listener::{Listener, Services};
+pub use nap::napping_runtime;
 pub use peer::PeerLinks;
 pub use workers::{WorkerLinks, read_as_guard};
 

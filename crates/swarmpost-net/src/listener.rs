@@ -12,6 +12,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_rustls::LazyConfigAcceptor;
 
 use crate::lobby::Lobby;
+use crate::tcp::Tcp;
 use crate::tls::{self, Identity, Purpose};
 use crate::{Calls, PeerLinks, WorkerLinks, peer, violation};
 
@@ -81,7 +82,7 @@ struct Door {
 impl Door {
     async fn greet(self: Arc<Self>, stream: TcpStream) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        let start = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), stream).await?;
+        let start = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), Tcp::new(stream)).await?;
         let (purpose, config) = start
             .client_hello()
             .alpn()
@@ -90,7 +91,7 @@ impl Door {
             .find_map(|asked| self.offers.iter().find(|(purpose, _)| purpose.alpn() == asked))
             .ok_or_else(|| violation("this node offers no such protocol"))?;
         let stream = start.into_stream(config.clone()).await?;
-        let (socket, session) = stream.get_ref();
+        let (Tcp { stream: socket, .. }, session) = stream.get_ref();
         match (purpose, &self.services) {
             (Purpose::Worker, Services { workers: Some(workers), .. }) => {
                 swarmpost_link::tune_for_bad_links(socket)?;

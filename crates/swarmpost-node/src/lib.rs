@@ -84,7 +84,7 @@ fn open_and_drive(config: &Config, seams: Seams) -> anyhow::Result<Exit> {
     let disks = (seams.disks)(Disks { keys, data, runtime })?;
 
     let clock = Clock::new(seams.wall_offset_ms);
-    let tokio = tokio::runtime::Builder::new_current_thread()
+    let tokio = swarmpost_net::napping_runtime()
         .max_blocking_threads(JOB_THREADS_MAX)
         .thread_name("disk")
         .enable_all()

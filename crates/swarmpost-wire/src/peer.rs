@@ -18,37 +18,84 @@ pub enum Channel {
 }
 
 /// One frame between two admitted nodes.
+pub type PeerFrame = FrameOf<Bytes>;
+/// Towards the member.
+pub type Forward = ForwardOf<Bytes>;
+/// Towards the worker.
+pub type Back = BackOf<Bytes>;
+
+/// A [`PeerFrame`] whose payload is held as a `P`, so that a link can read and write it in place.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum PeerFrame {
+pub enum FrameOf<P> {
     /// From a guard to a middle, or a middle to a member.
-    Forward(CircuitId, Forward),
+    Forward(CircuitId, ForwardOf<P>),
     /// The other way.
-    Back(CircuitId, Back),
+    Back(CircuitId, BackOf<P>),
     /// Asks for a [`PeerFrame::Pong`], to learn that a quiet peer is alive.
     Ping,
     /// See [`PeerFrame::Ping`].
     Pong,
     /// Raft traffic, in the replica crate's encoding.
-    Replica(Bytes),
+    Replica(P),
     /// Forwarded sends and the like, in the member crate's encoding.
-    Member(Bytes),
+    Member(P),
     /// Maps, reports and orders, in the encoding of [`crate::report`].
-    Control(Bytes),
+    Control(P),
+}
+
+impl<P> FrameOf<P> {
+    /// The same frame, with its payload converted if it has one.
+    pub fn map<Q>(self, convert: impl FnOnce(P) -> Q) -> FrameOf<Q> {
+        match self {
+            Self::Forward(circuit, frame) => FrameOf::Forward(
+                circuit,
+                match frame {
+                    ForwardOf::Open { header, payload, is_hedge } => {
+                        ForwardOf::Open { header, payload: convert(payload), is_hedge }
+                    }
+                    ForwardOf::Credit(bytes) => ForwardOf::Credit(bytes),
+                    ForwardOf::Close => ForwardOf::Close,
+                    ForwardOf::OpenSend { header, payload } => {
+                        ForwardOf::OpenSend { header, payload: convert(payload) }
+                    }
+                },
+            ),
+            Self::Back(circuit, frame) => FrameOf::Back(
+                circuit,
+                match frame {
+                    BackOf::Reply { sealed, last } => BackOf::Reply { sealed: convert(sealed), last },
+                    BackOf::Reset => BackOf::Reset,
+                    BackOf::Queued => BackOf::Queued,
+                    BackOf::Busy => BackOf::Busy,
+                },
+            ),
+            Self::Ping => FrameOf::Ping,
+            Self::Pong => FrameOf::Pong,
+            Self::Replica(payload) => FrameOf::Replica(convert(payload)),
+            Self::Member(payload) => FrameOf::Member(convert(payload)),
+            Self::Control(payload) => FrameOf::Control(convert(payload)),
+        }
+    }
+
+    /// How much of its encoding follows the payload: a flag, or nothing.
+    pub fn bytes_after_payload(&self) -> usize {
+        matches!(self, Self::Forward(_, ForwardOf::Open { .. }) | Self::Back(_, BackOf::Reply { .. })).into()
+    }
 }
 
 /// One onion's passage over one link, numbered by the node nearer the worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CircuitId(pub u64);
 
-/// Towards the member.
+/// A [`Forward`] within a [`FrameOf`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Forward {
+pub enum ForwardOf<P> {
     /// Starts a circuit, with [`swarmpost_base::limits::CIRCUIT_WINDOW_BYTES`] of credit.
     Open {
         /// Sealed to the receiver.
         header: Bytes,
         /// The request, under the layers that remain.
-        payload: Bytes,
+        payload: P,
         /// Whether the guard is still waiting for another route of the same onion. A middle passes on `false`.
         is_hedge: bool,
     },
@@ -61,17 +108,17 @@ pub enum Forward {
         /// Sealed to the member.
         header: Bytes,
         /// The request, under the member's layer.
-        payload: Bytes,
+        payload: P,
     },
 }
 
-/// Towards the worker.
+/// A [`Back`] within a [`FrameOf`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Back {
+pub enum BackOf<P> {
     /// One sealed frame.
     Reply {
         /// The frame.
-        sealed: Bytes,
+        sealed: P,
         /// Whether the circuit ends here.
         last: bool,
     },

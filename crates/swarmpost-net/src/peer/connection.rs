@@ -1,25 +1,31 @@
 //! Opening one connection to a peer, and moving frames over it.
 
 use std::future::poll_fn;
-use std::io;
+use std::io::{self, IoSlice};
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::sync::Mutex;
 use std::sync::atomic::Ordering;
+use std::task::ready;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use swarmpost_base::limits::PEER_FRAME_BYTES_MAX;
 use swarmpost_service::Event;
+use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
 
 use super::process::{DISPLACED_WAIT, Process, Remote};
 use super::{Link, Local, Queue};
 use crate::frame::{self, Deframer};
+use crate::tcp::Tcp;
 use crate::tls::{self, Purpose};
 use crate::{lock, within};
 
 pub const GREETING_BYTES_MAX: usize = 64;
+/// Enough to fill TLS's buffer, which looks at every piece that it is offered.
+const PIECES_MAX: usize = 128;
 const CONNECT_WAIT: Duration = Duration::from_secs(3);
 const HANDSHAKE_WAIT: Duration = Duration::from_secs(10);
 const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(30);
@@ -32,7 +38,7 @@ const LIVE_UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
 #[cfg(target_os = "linux")]
 const COPY_UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(15);
 
-pub type Stream = tokio_rustls::TlsStream<TcpStream>;
+pub type Stream = tokio_rustls::TlsStream<Tcp>;
 
 /// A stream that is read and written at once. `tokio::io::split` would hide its read buffer.
 pub struct Shared(pub Mutex<Box<Stream>>);
@@ -72,7 +78,7 @@ pub struct Open {
 impl Open {
     /// `dialled` is the address that this node dialled, if it did.
     pub fn new(stamp: Stamp, stream: Box<Stream>, dialled: Option<SocketAddr>) -> io::Result<Self> {
-        let from = stream.get_ref().0.peer_addr()?.ip();
+        let from = stream.get_ref().0.stream.peer_addr()?.ip();
         Ok(Self { stamp, remote: Remote { process: stamp.process, from, answered_at: dialled }, stream })
     }
 }
@@ -131,17 +137,27 @@ impl Link {
         socket.set_nodelay(true)?;
         keep_alive(&socket, purpose)?;
         let config = tls::client_config(purpose, Some(&self.local.identity), contact.key);
-        let stream = within(HANDSHAKE_WAIT, tls::connect(config, socket)).await?;
+        let stream = within(HANDSHAKE_WAIT, tls::connect(config, Tcp::new(socket))).await?;
         Ok((Box::new(stream.into()), contact.address))
     }
 
     /// Writes what is queued, as one batch.
     pub(super) async fn write_batch(&self, queue: &Queue, stream: &Shared) -> io::Result<()> {
-        let bytes = queue.take();
-        let mut rest = bytes.as_slice();
-        poll_fn(|cx| frame::poll_write_all(cx, &mut *lock(&stream.0), &mut rest)).await?;
+        let batch = queue.take();
+        let mut pieces = batch.pieces();
+        let mut rest = pieces.as_mut_slice();
+        poll_fn(|cx| {
+            let mut stream = lock(&stream.0);
+            while !rest.is_empty() {
+                let some = &rest[..rest.len().min(PIECES_MAX)];
+                let written = ready!(Pin::new(&mut *stream).poll_write_vectored(cx, some))?;
+                IoSlice::advance_slices(&mut rest, written);
+            }
+            Pin::new(&mut *stream).poll_flush(cx)
+        })
+        .await?;
         queue.written();
-        self.local.sent_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        self.local.sent_bytes.fetch_add(batch.len() as u64, Ordering::Relaxed);
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 //! A pair of nodes shares one live connection, whichever side dialled. Copies go one way, on a connection that the sender
 //! opens when it has some.
 
+mod batch;
 mod connection;
 mod copy;
 mod live;

@@ -7,7 +7,8 @@ use swarmpost_base::limits::PEER_FRAME_BYTES_MAX;
 use swarmpost_wire::peer::PeerFrame;
 use tokio::sync::Notify;
 
-use crate::{frame, lock};
+use super::batch::Batch;
+use crate::lock;
 
 /// Past this the connection is given up, which is how its user learns that frames were lost.
 const QUEUED_BYTES_MAX: usize = 4 * PEER_FRAME_BYTES_MAX;
@@ -21,7 +22,7 @@ pub struct Queue {
 
 #[derive(Default)]
 struct State {
-    bytes: Vec<u8>,
+    batch: Batch,
     writing: bool,
     overflowed: bool,
 }
@@ -30,15 +31,15 @@ impl Queue {
     pub fn push(&self, frame: &PeerFrame) {
         let mut state = lock(&self.state);
         // Nothing may follow a gap, even if there is room again.
-        if state.overflowed || state.bytes.len() > QUEUED_BYTES_MAX {
+        if state.overflowed || state.batch.len() > QUEUED_BYTES_MAX {
             state.overflowed = true;
             self.overflow.notify_one();
             return;
         }
-        if state.bytes.is_empty() {
+        if state.batch.is_empty() {
             self.filled.notify_one();
         }
-        frame::append(frame, &mut state.bytes);
+        state.batch.push(frame);
     }
 
     /// Returns once there is something to send.
@@ -57,10 +58,10 @@ impl Queue {
     }
 
     /// Takes everything. It counts as unflushed until [`Queue::written`].
-    pub fn take(&self) -> Vec<u8> {
+    pub fn take(&self) -> Batch {
         let mut state = lock(&self.state);
         state.writing = true;
-        std::mem::take(&mut state.bytes)
+        std::mem::take(&mut state.batch)
     }
 
     pub fn written(&self) {
@@ -69,15 +70,15 @@ impl Queue {
 
     /// Drops everything, and says whether there was anything.
     pub fn clear(&self) -> bool {
-        !std::mem::take(&mut *lock(&self.state)).bytes.is_empty()
+        !std::mem::take(&mut *lock(&self.state)).batch.is_empty()
     }
 
     pub fn is_empty(&self) -> bool {
-        lock(&self.state).bytes.is_empty()
+        lock(&self.state).batch.is_empty()
     }
 
     pub fn is_flushed(&self) -> bool {
         let state = lock(&self.state);
-        state.bytes.is_empty() && !state.writing
+        state.batch.is_empty() && !state.writing
     }
 }
