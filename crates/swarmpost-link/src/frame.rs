@@ -1,11 +1,12 @@
 //! Values on a byte stream: each is a varint length and that many bytes of postcard.
 
+use std::borrow::Cow;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::Buf;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use swarmpost_base::codec;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -70,7 +71,10 @@ pub async fn read<T: DeserializeOwned>(
 /// Cuts frames out of chunks as they arrive. It holds memory only while a frame is incomplete.
 #[derive(Default)]
 pub struct Deframer {
+    /// The start of a frame's length, or else of its bytes.
     partial: Vec<u8>,
+    /// That length, once it is whole.
+    len: Option<usize>,
 }
 
 impl Deframer {
@@ -81,25 +85,7 @@ impl Deframer {
         bytes_max: usize,
         mut take: impl FnMut(T),
     ) -> io::Result<()> {
-        let mut joined = std::mem::take(&mut self.partial);
-        let mut rest = if joined.is_empty() {
-            chunk
-        } else {
-            joined.extend_from_slice(chunk);
-            &joined
-        };
-        while let Some((len, after)) = split_length(rest, bytes_max)?
-            && let Some((frame, after)) = after.split_at_checked(len)
-        {
-            take(decode(frame)?);
-            rest = after;
-        }
-        self.partial = if rest.len() == joined.len() && rest.as_ptr() == joined.as_ptr() {
-            joined
-        } else {
-            rest.to_vec()
-        };
-        Ok(())
+        self.cut(chunk, bytes_max, |bytes| decode(&bytes).map(&mut take))
     }
 
     /// Feeds on the next chunk of `stream`. Its end is an error.
@@ -108,14 +94,25 @@ impl Deframer {
         cx: &mut Context<'_>,
         stream: &mut (impl AsyncBufRead + Unpin),
         bytes_max: usize,
-        take: impl FnMut(T),
+        mut take: impl FnMut(T),
+    ) -> Poll<io::Result<()>> {
+        self.poll_cut(cx, stream, bytes_max, |bytes| decode(&bytes).map(&mut take))
+    }
+
+    /// The same without decoding. A frame that came in several chunks is handed over in the buffer that gathered it.
+    pub fn poll_cut(
+        &mut self,
+        cx: &mut Context<'_>,
+        stream: &mut (impl AsyncBufRead + Unpin),
+        bytes_max: usize,
+        take: impl FnMut(Cow<'_, [u8]>) -> io::Result<()>,
     ) -> Poll<io::Result<()>> {
         let chunk = ready!(Pin::new(&mut *stream).poll_fill_buf(cx))?;
         let len = chunk.len();
         if len == 0 {
             return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
         }
-        self.feed(chunk, bytes_max, take)?;
+        self.cut(chunk, bytes_max, take)?;
         Pin::new(stream).consume(len);
         Poll::Ready(Ok(()))
     }
@@ -123,6 +120,42 @@ impl Deframer {
     /// The size of the incomplete frame.
     pub fn held_bytes(&self) -> usize {
         self.partial.len()
+    }
+
+    fn cut(
+        &mut self,
+        mut chunk: &[u8],
+        bytes_max: usize,
+        mut take: impl FnMut(Cow<'_, [u8]>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        loop {
+            let Some(len) = self.len else {
+                let Some(&byte) = chunk.split_off_first() else { return Ok(()) };
+                self.partial.push(byte);
+                self.len = split_length(&self.partial, bytes_max)?.map(|(len, _)| len);
+                if self.len.is_some() {
+                    self.partial = Vec::new();
+                }
+                continue;
+            };
+            let (held, piece);
+            (held, (piece, chunk)) =
+                (self.partial.len(), chunk.split_at(chunk.len().min(len - self.partial.len())));
+            if piece.len() == len {
+                take(piece.into())?;
+            } else {
+                // Room grows with what has come, and not with what the other end claims will come.
+                if held + piece.len() > self.partial.capacity() {
+                    self.partial.reserve_exact(len.min(2 * (held + piece.len())) - held);
+                }
+                self.partial.extend_from_slice(piece);
+                if self.partial.len() < len {
+                    return Ok(());
+                }
+                take(std::mem::take(&mut self.partial).into())?;
+            }
+            self.len = None;
+        }
     }
 }
 
@@ -134,7 +167,8 @@ fn split_length(bytes: &[u8], bytes_max: usize) -> io::Result<Option<(usize, &[u
     }
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+/// Decodes one frame's bytes.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> io::Result<T> {
     codec::decode(bytes).map_err(|_| violation("a frame is malformed"))
 }
 

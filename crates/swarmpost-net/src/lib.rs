@@ -7,11 +7,13 @@
 //! log line carries one. quinn's own tracing does, so a node's log must admit only this project's targets.
 
 mod call;
+mod lanes;
 mod listener;
 mod lobby;
 mod nap;
 mod peer;
 mod tcp;
+mod udp;
 mod workers;
 
 pub use call::{ANSWER_BYTES_MAX, Calls, REQUEST_BYTES_MAX, call, call_at};

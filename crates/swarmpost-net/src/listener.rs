@@ -57,7 +57,7 @@ impl Listener {
             .map(|purpose| (purpose, identity.server_config(purpose)))
             .collect();
         let door = Arc::new(Door { offers, services });
-        let mut lobby = Lobby::new(greetings_max);
+        let lobby = Lobby::new(greetings_max);
         loop {
             match self.0.accept().await {
                 Ok((stream, _)) => {

@@ -13,25 +13,31 @@ use crate::lock;
 const STAY_MAX: Duration = Duration::from_secs(40);
 
 /// A bounded set of greetings. When it is full the oldest goes, so abandoned connections cannot keep new ones out.
+#[derive(Clone)]
 pub struct Lobby {
     capacity: usize,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
     arrivals: u64,
-    waiting: Arc<Mutex<BTreeMap<u64, AbortHandle>>>,
+    waiting: BTreeMap<u64, AbortHandle>,
 }
 
 impl Lobby {
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, arrivals: 0, waiting: Arc::default() }
+        Self { capacity, state: Arc::default() }
     }
 
     pub fn is_crowded(&self) -> bool {
-        lock(&self.waiting).len() > self.capacity / 2
+        lock(&self.state).waiting.len() > self.capacity / 2
     }
 
-    pub fn enter(&mut self, greeting: impl Future<Output = io::Result<()>> + Send + 'static) {
-        self.arrivals += 1;
-        let (number, shared) = (self.arrivals, self.waiting.clone());
-        let mut waiting = lock(&self.waiting);
+    pub fn enter(&self, greeting: impl Future<Output = io::Result<()>> + Send + 'static) {
+        let State { arrivals, waiting } = &mut *lock(&self.state);
+        *arrivals += 1;
+        let (number, shared) = (*arrivals, self.state.clone());
         if waiting.len() >= self.capacity
             && let Some((_, oldest)) = waiting.pop_first()
         {
@@ -42,7 +48,7 @@ impl Lobby {
                 // The kind alone: the text of an error can be chosen by the other end.
                 tracing::trace!(kind = %error.kind(), "a connection ended in its greeting");
             }
-            lock(&shared).remove(&number);
+            lock(&shared).waiting.remove(&number);
         });
         waiting.insert(number, task.abort_handle());
     }

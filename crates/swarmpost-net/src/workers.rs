@@ -7,8 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use quinn::{AsyncUdpSocket, Runtime, TokioRuntime};
-use socket2::{Domain, Socket, Type};
+use quinn::AsyncUdpSocket;
 use swarmpost_base::limits::PAYLOAD_BYTES_MAX;
 use swarmpost_base::{Random, SigningKey};
 use swarmpost_link::frame::Deframer;
@@ -18,8 +17,8 @@ use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, StreamId, TWICE_B
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
-use crate::lobby::Lobby;
-use crate::{lock, violation};
+use crate::udp::{self, GuardSocket};
+use crate::{lanes, lock, violation};
 
 const HELLO_BYTES_MAX: usize = 256;
 const ONION_BYTES_MAX: usize = PAYLOAD_BYTES_MAX + 4096;
@@ -36,9 +35,6 @@ const UNSENT_BYTES_MAX: usize = 128 << 20;
 const LINGER: Duration = Duration::from_secs(10);
 /// Links that were never let in, and are given that time. Any more are closed at once.
 const LINGERING_STRANGERS_MAX: usize = 1024;
-const QUIC_GREETINGS_MAX: usize = 4096;
-/// Room for a few thousand handshakes that arrive in the same instant. The kernel may allow less.
-const SOCKET_BUFFER_BYTES: usize = 8 << 20;
 
 /// A relay's links to workers.
 #[derive(Clone)]
@@ -61,25 +57,16 @@ struct Table {
 impl WorkerLinks {
     /// Binds the UDP socket for [`WorkerLinks::new`].
     pub fn bind(address: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
-        let socket = Self::unbound_socket(address)?;
-        socket.bind(&address.into())?;
-        TokioRuntime.wrap_udp_socket(socket.into())
+        Ok(Arc::new(GuardSocket::bind(address)?))
     }
 
     /// The buffer that the kernel gives such a socket, and the one that it asks for, if that is larger.
     pub fn capped_buffer_bytes(address: SocketAddr) -> io::Result<Option<(u64, u64)>> {
-        let socket = Self::unbound_socket(address)?;
+        let socket = udp::unbound(address)?;
         // Linux doubles what it grants, for its own bookkeeping.
         let overhead = if cfg!(target_os = "linux") { 2 } else { 1 };
         let granted = socket.recv_buffer_size()?.min(socket.send_buffer_size()?) / overhead;
-        Ok((granted < SOCKET_BUFFER_BYTES).then_some((granted as u64, SOCKET_BUFFER_BYTES as u64)))
-    }
-
-    fn unbound_socket(address: SocketAddr) -> io::Result<Socket> {
-        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-        socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-        socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-        Ok(socket)
+        Ok((granted < udp::BUFFER_BYTES).then_some((granted as u64, udp::BUFFER_BYTES as u64)))
     }
 
     /// Starts to accept QUIC on `socket`. Links over TCP come by way of a [`crate::Listener`].
@@ -89,7 +76,8 @@ impl WorkerLinks {
         tcp_links_max: usize,
         events: mpsc::Sender<Event>,
     ) -> io::Result<Self> {
-        Ok(Self::on_port(Port::new(key, socket, rand::make_rng::<Random>())?, tcp_links_max, events))
+        let port = Port::with_lanes(key, socket, rand::make_rng::<Random>(), lanes::count())?;
+        Ok(Self::on_port(port, tcp_links_max, events))
     }
 
     /// The same on a port that has been set up already.
@@ -102,7 +90,7 @@ impl WorkerLinks {
             lingering_strangers: Arc::new(Semaphore::new(LINGERING_STRANGERS_MAX)),
             all_partial_bytes: Arc::default(),
         };
-        tokio::spawn(links.clone().accept_quic(port));
+        tokio::spawn(links.clone().serve_quic(port));
         links
     }
 
@@ -123,22 +111,18 @@ impl WorkerLinks {
         self.closing.notify_one();
     }
 
-    async fn accept_quic(self, mut port: Port) {
-        let mut lobby = Lobby::new(QUIC_GREETINGS_MAX);
-        loop {
-            let is_crowded = || lobby.is_crowded();
-            let handshake = tokio::select! {
-                biased;
-                () = self.closing.notified() => return,
-                accepted = port.accept(&is_crowded) => match accepted {
-                    Ok(handshake) => handshake,
-                    Err(error) => return tracing::error!(kind = %error.kind(), "the workers' UDP socket has failed"),
-                },
-            };
-            let links = self.clone();
-            lobby.enter(async move { links.greet(handshake.await?, None).await });
-            // A handshake is costly, and workers who are already in come first.
-            tokio::task::yield_now().await;
+    /// Whether links wait for the relay's thread to take their events.
+    pub(crate) fn is_relay_behind(&self) -> bool {
+        self.events.capacity() == 0
+    }
+
+    async fn serve_quic(self, port: Port) {
+        tokio::select! {
+            biased;
+            () = self.closing.notified() => {}
+            Err(error) = lanes::run(&self, port) => {
+                tracing::error!(kind = %error.kind(), "the workers' UDP socket has failed");
+            }
         }
     }
 
@@ -150,7 +134,7 @@ impl WorkerLinks {
         self.greet(Wire::new(TcpMux::new(stream, End::Guard, Duration::ZERO)), Some(&self.tcp_handles)).await
     }
 
-    async fn greet(&self, mut wire: Wire, handles: Option<&Arc<Semaphore>>) -> io::Result<()> {
+    pub(crate) async fn greet(&self, mut wire: Wire, handles: Option<&Arc<Semaphore>>) -> io::Result<()> {
         let (hello, early) = read_hello(&mut wire).await?;
         let handle = handles.map(|handles| handles.clone().try_acquire_owned());
         let handle = handle.transpose().map_err(io::Error::other)?;

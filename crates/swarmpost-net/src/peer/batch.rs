@@ -1,10 +1,11 @@
 //! Frames as bytes, with each large payload left where it is.
 
-use std::io::IoSlice;
+use std::borrow::Cow;
+use std::io::{self, IoSlice};
 
 use bytes::Bytes;
 use swarmpost_base::codec;
-use swarmpost_wire::peer::PeerFrame;
+use swarmpost_wire::peer::{FrameOf, PeerFrame};
 
 use crate::frame;
 
@@ -55,6 +56,17 @@ impl Batch {
     }
 }
 
+/// A frame that had to be gathered keeps its payload in that buffer.
+pub fn decode(bytes: Cow<'_, [u8]>) -> io::Result<PeerFrame> {
+    match bytes {
+        Cow::Borrowed(bytes) => frame::decode(bytes),
+        Cow::Owned(bytes) => {
+            let bytes = Bytes::from(bytes);
+            Ok(frame::decode::<FrameOf<&[u8]>>(&bytes)?.map(|payload| bytes.slice_ref(payload)))
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use swarmpost_wire::peer::{Back, CircuitId, Forward};
@@ -82,6 +94,7 @@ mod tests {
         for frame in frames {
             batch.push(&frame);
             frame::append(&frame, &mut plain);
+            assert_eq!(decode(codec::encode(&frame).into()).unwrap(), frame);
         }
         assert_eq!(Vec::from_iter(batch.pieces().iter().flat_map(|piece| piece.iter().copied())), plain);
         assert_eq!((batch.len(), batch.payloads.len()), (plain.len(), 6));

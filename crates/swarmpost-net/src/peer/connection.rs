@@ -17,7 +17,7 @@ use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
 
 use super::process::{DISPLACED_WAIT, Process, Remote};
-use super::{Link, Local, Queue};
+use super::{Link, Local, Queue, batch};
 use crate::frame::{self, Deframer};
 use crate::tcp::Tcp;
 use crate::tls::{self, Purpose};
@@ -168,7 +168,9 @@ impl Link {
             let mut frames = Vec::new();
             poll_fn(|cx| {
                 let mut stream = lock(&stream.0);
-                deframer.poll_feed(cx, &mut *stream, PEER_FRAME_BYTES_MAX, |frame| frames.push(frame))
+                deframer.poll_cut(cx, &mut *stream, PEER_FRAME_BYTES_MAX, |bytes| {
+                    batch::decode(bytes).map(|frame| frames.push(frame))
+                })
             })
             .await?;
             for frame in frames {

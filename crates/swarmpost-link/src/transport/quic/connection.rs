@@ -1,5 +1,6 @@
 //! One QUIC connection: its packets in, its timers, and its packets out.
 
+use std::cell::RefCell;
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
@@ -30,6 +31,11 @@ const URGENT_EXTRA_PACKETS: u64 = 1;
 const PACKET_OVERHEAD_BYTES: u64 = 40;
 /// The most packets that go to the kernel at once.
 const SEGMENTS_MAX: usize = 32;
+
+thread_local! {
+    /// Where packets are put together. quinn makes room for all that may leave, however little does.
+    static OUTGOING: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
 
 pub struct QuicMux {
     connection: Connection,
@@ -110,8 +116,8 @@ impl QuicMux {
         now: Instant,
         outbox: &mut Outbox,
         events: &mut Vec<MuxEvent>,
+        bytes: &mut Vec<u8>,
     ) -> io::Result<Option<Instant>> {
-        let mut bytes = Vec::new();
         if let Some(sent) = self.flight.state().acknowledged_through {
             self.copier.settle_tail(sent);
         }
@@ -130,7 +136,7 @@ impl QuicMux {
             let written = if owes_resends { Written::default() } else { self.write(packets, outbox, events) };
             let frames_before = self.connection.stats().frame_tx.stream;
             bytes.clear();
-            let Some(transmit) = self.connection.poll_transmit(now, packets as usize, &mut bytes) else {
+            let Some(transmit) = self.connection.poll_transmit(now, packets as usize, bytes) else {
                 if std::mem::take(&mut self.flight.state().owes_resends) {
                     continue;
                 }
@@ -151,9 +157,9 @@ impl QuicMux {
             }
             self.pulse_at = None;
             // Any other failure is like a loss.
-            if port::send(&*self.socket, &transmit, &bytes).is_err_and(would_block) {
+            if port::send(&*self.socket, &transmit, bytes).is_err_and(would_block) {
                 let poller = self.socket.clone().create_io_poller();
-                self.blocked = Some(Blocked { transmit, bytes: std::mem::take(&mut bytes), poller });
+                self.blocked = Some(Blocked { transmit, bytes: bytes.clone(), poller });
             }
         }
         Ok(None)
@@ -227,7 +233,7 @@ impl Mux for QuicMux {
                 .note_download(gauge.downloaded_bytes - std::mem::replace(seen, gauge.downloaded_bytes));
             controller.measured_rate.take().into_iter().for_each(|rate| gauge.note_upload(rate));
         }
-        let next = self.send(cx, now, outbox, events)?;
+        let next = OUTGOING.with_borrow_mut(|bytes| self.send(cx, now, outbox, events, bytes))?;
         let pulse_at = self.pulse(now);
         let copy_at = self.copier.next_at().filter(|at| *at > now);
         self.timer.wake_at(cx, [next, pulse_at, copy_at, self.connection.poll_timeout()]);

@@ -8,6 +8,7 @@ mod controller;
 mod copier;
 mod first_rates;
 mod flight;
+mod guard;
 mod handshake;
 mod port;
 mod settings;
@@ -29,7 +30,7 @@ use tokio::time::{Sleep, sleep};
 use super::Wire;
 use connection::QuicMux;
 use flight::Flight;
-pub use port::Port;
+pub use guard::{Lane, Port};
 use port::Source;
 
 /// Makes one handshake with `guard`, and says what it showed of the link. With `twice`, both ends send its packets twice unless it is over quickly.

@@ -1,8 +1,6 @@
 //! Where a connection's packets come from: a guard's one socket, or a worker's own.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
-use std::future::poll_fn;
 use std::io::{self, IoSliceMut};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
@@ -12,14 +10,12 @@ use quinn::AsyncUdpSocket;
 use quinn::udp::{self, RecvMeta};
 use quinn_proto::{
     Connection, ConnectionEvent, ConnectionHandle, DEFAULT_SUPPORTED_VERSIONS, DatagramEvent, Endpoint,
-    EndpointEvent, FixedLengthConnectionIdParser, Incoming, PartialDecode, ServerConfig, Transmit,
+    EndpointEvent, FixedLengthConnectionIdParser, PartialDecode, Transmit,
 };
-use swarmpost_base::{Random, SigningKey};
-use tokio::sync::mpsc;
 
-use super::{Flight, QuicMux, now, settings};
+use super::guard::Switch;
+use super::now;
 use crate::lock;
-use crate::transport::{End, Wire};
 
 /// Datagrams that one call takes from the kernel, and room for each: the kernel may join many packets into one.
 const BATCH: usize = 16;
@@ -32,92 +28,9 @@ thread_local! {
     static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; BATCH * DATAGRAM_BYTES_MAX]);
 }
 
-/// A guard's QUIC port. Dropping it closes every connection.
-pub struct Port {
-    socket: Arc<dyn AsyncUdpSocket>,
-    server: ServerConfig,
-    switch: Arc<Mutex<Switch>>,
-    waiting: VecDeque<Incoming>,
-}
-
-pub(super) struct Switch {
-    endpoint: Endpoint,
-    inboxes: BTreeMap<ConnectionHandle, mpsc::UnboundedSender<ConnectionEvent>>,
-}
-
-impl Port {
-    /// It answers nothing until [`Port::accept`] is awaited.
-    pub fn new(key: &SigningKey, socket: Arc<dyn AsyncUdpSocket>, mut random: Random) -> io::Result<Self> {
-        let (endpoint, server) = settings::guard_endpoint(key, &*socket, &mut random)?;
-        let switch = Arc::new(Mutex::new(Switch { endpoint, inboxes: BTreeMap::new() }));
-        Ok(Self { socket, server, switch, waiting: VecDeque::new() })
-    }
-
-    /// Passes packets to their connections until a new one comes, and returns the rest of its handshake.
-    /// While `is_crowded`, a forged address must not cost a handshake, so each is first asked to prove itself.
-    pub async fn accept(
-        &mut self,
-        is_crowded: &(dyn Fn() -> bool + Sync),
-    ) -> io::Result<impl Future<Output = io::Result<Wire>> + use<>> {
-        loop {
-            let incoming = poll_fn(|cx| self.poll_incoming(cx)).await?;
-            if is_crowded() && !incoming.remote_address_validated() {
-                let mut packet = Vec::new();
-                let mut switch = lock(&self.switch);
-                match switch.endpoint.retry(incoming, &mut packet) {
-                    Ok(retry) => drop(send(&*self.socket, &retry, &packet)),
-                    Err(refusal) => switch.endpoint.ignore(refusal.into_incoming()),
-                }
-            } else if let Some(mut mux) = self.answer(incoming) {
-                return Ok(async { mux.handshake().run_as_guard().await.map(|()| Wire::new(mux)) });
-            }
-            tokio::task::yield_now().await;
-        }
-    }
-
-    /// Workers who are already in come first, since a handshake is costly.
-    fn poll_incoming(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Incoming>> {
-        let Switch { endpoint, inboxes } = &mut *lock(&self.switch);
-        receive(cx, &*self.socket, |meta, packet| match route(endpoint, &*self.socket, meta, packet) {
-            Some(DatagramEvent::ConnectionEvent(handle, event)) if let Some(inbox) = inboxes.get(&handle) => {
-                inbox.send(event).ok();
-            }
-            Some(DatagramEvent::NewConnection(incoming)) => self.waiting.push_back(incoming),
-            _ => {}
-        })?;
-        self.waiting.pop_front().map_or(Poll::Pending, |incoming| Poll::Ready(Ok(incoming)))
-    }
-
-    fn answer(&self, incoming: Incoming) -> Option<QuicMux> {
-        let (flight, mut server, mut packet) = (Flight::new(), self.server.clone(), Vec::new());
-        server.transport_config(Arc::new(settings::transport(&flight, End::Guard)));
-        let mut switch = lock(&self.switch);
-        match switch.endpoint.accept(incoming, now(), &mut packet, Some(Arc::new(server))) {
-            Ok((handle, connection)) => {
-                let (sender, inbox) = mpsc::unbounded_channel();
-                switch.inboxes.insert(handle, sender);
-                let source = Source::Port(self.switch.clone(), handle, inbox);
-                Some(QuicMux::new(connection, self.socket.clone(), source, flight))
-            }
-            Err(refusal) => {
-                refusal.response.map(|response| send(&*self.socket, &response, &packet));
-                None
-            }
-        }
-    }
-}
-
-impl Drop for Port {
-    fn drop(&mut self) {
-        let mut switch = lock(&self.switch);
-        self.waiting.drain(..).for_each(|incoming| switch.endpoint.ignore(incoming));
-        switch.inboxes.clear();
-    }
-}
-
 pub(super) enum Source {
     Own(Box<Endpoint>, ConnectionHandle),
-    Port(Arc<Mutex<Switch>>, ConnectionHandle, mpsc::UnboundedReceiver<ConnectionEvent>),
+    Port(Arc<Mutex<Switch>>, ConnectionHandle),
 }
 
 /// One packet of a datagram.
@@ -142,10 +55,9 @@ impl Source {
                     connection.handle_event(event);
                 }
             })?,
-            Self::Port(_, _, inbox) => {
-                while let Poll::Ready(event) = inbox.poll_recv(cx) {
-                    connection.handle_event(event.ok_or(io::ErrorKind::ConnectionAborted)?);
-                }
+            Self::Port(switch, handle) => {
+                let events = lock(switch).collect(*handle, cx).ok_or(io::ErrorKind::ConnectionAborted)?;
+                events.into_iter().for_each(|event| connection.handle_event(event));
             }
         }
         // The endpoint forgets a connection once, when its source is dropped.
@@ -188,23 +100,21 @@ impl Source {
     fn tell(&mut self, event: EndpointEvent) -> Option<ConnectionEvent> {
         match self {
             Self::Own(endpoint, handle) => endpoint.handle_event(*handle, event),
-            Self::Port(switch, handle, _) => lock(switch).endpoint.handle_event(*handle, event),
+            Self::Port(switch, handle) => lock(switch).endpoint.handle_event(*handle, event),
         }
     }
 }
 
 impl Drop for Source {
     fn drop(&mut self) {
-        if let Self::Port(switch, handle, _) = self {
-            let mut switch = lock(switch);
-            switch.inboxes.remove(handle);
-            switch.endpoint.handle_event(*handle, EndpointEvent::drained());
+        if let Self::Port(switch, handle) = self {
+            lock(switch).remove(*handle);
         }
     }
 }
 
 /// Reads what has come, and arranges to be woken for more.
-fn receive(
+pub(super) fn receive(
     cx: &mut Context<'_>,
     socket: &dyn AsyncUdpSocket,
     mut take: impl FnMut(&RecvMeta, BytesMut),
@@ -231,7 +141,7 @@ fn receive(
 }
 
 /// Finds a datagram's connection. One that has none may be answered here.
-fn route(
+pub(super) fn route(
     endpoint: &mut Endpoint,
     socket: &dyn AsyncUdpSocket,
     meta: &RecvMeta,

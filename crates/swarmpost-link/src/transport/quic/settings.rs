@@ -8,8 +8,8 @@ use aws_lc_rs::hmac;
 use quinn::AsyncUdpSocket;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
-    ClientConfig, Connection, Dir, Endpoint, EndpointConfig, MtuDiscoveryConfig, RandomConnectionIdGenerator,
-    ServerConfig, TransportConfig, VarInt,
+    ClientConfig, Connection, ConnectionIdGenerator, Dir, Endpoint, EndpointConfig, MtuDiscoveryConfig,
+    RandomConnectionIdGenerator, ServerConfig, TransportConfig, VarInt,
 };
 use rand::RngExt;
 use swarmpost_base::{PublicKey, Random, SigningKey};
@@ -35,8 +35,6 @@ const PATIENT_RTT_GUESS: Duration = Duration::from_millis(700);
 const GUARD_RTT_GUESS: Duration = Duration::from_secs(1);
 /// Room for a few probes, and no more.
 const PROBE_BUFFER_BYTES: usize = 256;
-/// A guard tells its workers apart by this. A worker has a socket for each link, and needs none.
-const GUARD_CONNECTION_ID_BYTES: usize = 4;
 const RECEIVE_WINDOW_BYTES: u32 = 2 << 20;
 /// Until it has shown a pass. quinn holds a whole window of whatever arrives behind a gap.
 const STRANGER_WINDOW_BYTES: u32 = 64 * 1024;
@@ -97,13 +95,14 @@ pub fn allow_streams(connection: &mut Connection) {
 pub fn guard_endpoint(
     key: &SigningKey,
     socket: &dyn AsyncUdpSocket,
+    ids: impl ConnectionIdGenerator + Clone + 'static,
     random: &mut Random,
 ) -> io::Result<(Endpoint, ServerConfig)> {
     // A key that outlives the process lets a restarted guard tell its old workers at once that their links are gone.
     let reset_key = blake3::derive_key("swarmpost 1 QUIC stateless reset", key.seed());
     let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_key)));
     config
-        .cid_generator(|| Box::new(RandomConnectionIdGenerator::new(GUARD_CONNECTION_ID_BYTES)))
+        .cid_generator(move || Box::new(ids.clone()))
         // A reset also answers a knock, and everyone on a guard that has died knocks at once.
         .min_reset_interval(Duration::ZERO);
     let crypto = QuicServerConfig::try_from(Identity::new(key).server_config(Purpose::Worker));

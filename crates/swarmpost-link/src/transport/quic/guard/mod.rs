@@ -1,0 +1,130 @@
+//! A guard's QUIC port: one socket, whose packets are dealt to lanes that may each have a thread.
+//!
+//! A link stays in one lane for life, and lanes share nothing but the socket.
+
+mod lane;
+mod steering;
+mod switch;
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::task::Poll;
+
+use bytes::BytesMut;
+use quinn::AsyncUdpSocket;
+use quinn::udp::RecvMeta;
+use swarmpost_base::{Random, SigningKey};
+
+use super::{port, settings};
+use lane::Inlet;
+pub use lane::Lane;
+use steering::{Addressee, Newcomers, Steering};
+pub(super) use switch::Switch;
+
+/// A lane is filled before the next is used, since packets that come together cost less. This many links are about a
+/// tenth of a second of work for a post to them all.
+const FILL_LINKS: usize = 512;
+/// A lane with this many handshakes waiting is a few milliseconds behind, and counts as full.
+const FILL_HANDSHAKES: usize = 16;
+/// No worker sends a longer one.
+const PACKET_BYTES_MAX: usize = 1500;
+
+/// A guard's QUIC port. Dropping it closes every connection.
+pub struct Port {
+    key: SigningKey,
+    socket: Arc<dyn AsyncUdpSocket>,
+    random: Random,
+    steering: Steering,
+    newcomers: Newcomers,
+    /// The lanes that have been opened.
+    inlets: Vec<Inlet>,
+}
+
+impl Port {
+    /// A port with one lane. It answers nothing until [`Port::deal`] is awaited.
+    pub fn new(key: &SigningKey, socket: Arc<dyn AsyncUdpSocket>, random: Random) -> io::Result<Self> {
+        Self::with_lanes(key, socket, random, 1)
+    }
+
+    /// The same with up to `lanes`.
+    pub fn with_lanes(
+        key: &SigningKey,
+        socket: Arc<dyn AsyncUdpSocket>,
+        mut random: Random,
+        lanes: usize,
+    ) -> io::Result<Self> {
+        let steering = Steering::new(lanes);
+        // A fault in the settings shows now, and not when a lane is needed.
+        settings::guard_endpoint(key, &*socket, steering.generator(0), &mut random)?;
+        Ok(Self {
+            key: key.clone(),
+            socket,
+            random,
+            steering,
+            newcomers: Newcomers::default(),
+            inlets: Vec::new(),
+        })
+    }
+
+    /// Deals packets until the socket fails. Each lane goes to `run` with its number when it is first needed. Lane 0 is
+    /// meant for this thread, so it gets no more links than fill it.
+    pub async fn deal(mut self, mut run: impl FnMut(usize, Lane) -> io::Result<()>) -> io::Result<()> {
+        self.open_lane(&mut run)?;
+        let socket = self.socket.clone();
+        poll_fn(|cx| {
+            port::receive(cx, &*socket, |meta, packet| self.deal_one(meta, packet, &mut run))?;
+            Poll::Pending
+        })
+        .await
+    }
+
+    fn deal_one(
+        &mut self,
+        meta: &RecvMeta,
+        packet: BytesMut,
+        run: &mut impl FnMut(usize, Lane) -> io::Result<()>,
+    ) {
+        let lane = match self.steering.addressee(&packet).filter(|_| packet.len() <= PACKET_BYTES_MAX) {
+            None => return,
+            Some(Addressee::Lane(lane)) => lane,
+            Some(Addressee::Newcomer(name)) => self.newcomers.lane_of(name).unwrap_or_else(|| {
+                let lane = self.choose_lane(run);
+                self.inlets[lane].expect_newcomer();
+                self.newcomers.insert(name, lane);
+                lane
+            }),
+        };
+        // Any lane can tell a worker that its link is unknown.
+        self.inlets.get(lane).unwrap_or(&self.inlets[0]).offer(*meta, packet);
+    }
+
+    fn choose_lane(&mut self, run: &mut impl FnMut(usize, Lane) -> io::Result<()>) -> usize {
+        let loads = || self.inlets.iter().map(Inlet::load);
+        let with_room =
+            loads().position(|load| load.links + load.waiting < FILL_LINKS && load.waiting < FILL_HANDSHAKES);
+        let emptiest = loads().map(|load| load.links + load.waiting).zip(0..).skip(1).min();
+        match with_room {
+            Some(lane) => lane,
+            // Without another thread the guard is only slower.
+            None if self.inlets.len() < self.steering.lanes() && self.open_lane(run).is_ok() => {
+                self.inlets.len() - 1
+            }
+            None => emptiest.map_or(0, |(_, lane)| lane),
+        }
+    }
+
+    fn open_lane(&mut self, run: &mut impl FnMut(usize, Lane) -> io::Result<()>) -> io::Result<()> {
+        let number = self.inlets.len();
+        let (endpoint, server) = settings::guard_endpoint(
+            &self.key,
+            &*self.socket,
+            self.steering.generator(number),
+            &mut self.random,
+        )?;
+        let (lane, inlet) = Lane::new(self.socket.clone(), endpoint, server);
+        run(number, lane)?;
+        self.inlets.push(inlet);
+        Ok(())
+    }
+}
