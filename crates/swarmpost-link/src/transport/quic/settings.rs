@@ -35,7 +35,9 @@ const PATIENT_RTT_GUESS: Duration = Duration::from_millis(700);
 const GUARD_RTT_GUESS: Duration = Duration::from_secs(1);
 /// Room for a few probes, and no more.
 const PROBE_BUFFER_BYTES: usize = 256;
-const RECEIVE_WINDOW_BYTES: u32 = 2 << 20;
+const GUARD_WINDOW_BYTES: u32 = 2 << 20;
+/// On a fast link all that follows a lost packet waits here for a round trip or two.
+const WORKER_WINDOW_BYTES: u32 = 8 << 20;
 /// Until it has shown a pass. quinn holds a whole window of whatever arrives behind a gap.
 const STRANGER_WINDOW_BYTES: u32 = 64 * 1024;
 /// Likewise. Each stream may keep 32 KiB of packets for the sake of a few bytes.
@@ -45,7 +47,7 @@ const WELCOME_STREAMS: u32 = 160;
 /// quinn announces freed streams an eighth at a time, so this leaves room for that and for the control stream.
 const BUSY_STREAMS: u32 = (STREAMS_MAX + STREAMS_MAX / 4) as u32;
 /// A lost packet keeps all that follows it in the send buffer for a round trip or two.
-const SEND_BUFFER_BYTES: u64 = 2 << 20;
+const SEND_BUFFER_BYTES: u64 = 8 << 20;
 const HANDSHAKES_QUEUED_MAX: usize = 8192;
 const HANDSHAKE_QUEUE_BYTES_MAX: u64 = 32 << 20;
 
@@ -56,9 +58,9 @@ pub fn transport(flight: &Flight, end: End) -> TransportConfig {
         .upper_bound(PACKET_BYTES)
         .minimum_change(PACKET_BYTES - FIRST_PACKET_BYTES)
         .interval(PACKET_PROBE_GAP);
-    let (streams, receive_window) = match end {
-        End::Guard => (STRANGER_STREAMS, STRANGER_WINDOW_BYTES),
-        End::Worker => (0, RECEIVE_WINDOW_BYTES),
+    let (streams, receive_window, stream_window) = match end {
+        End::Guard => (STRANGER_STREAMS, STRANGER_WINDOW_BYTES, GUARD_WINDOW_BYTES),
+        End::Worker => (0, WORKER_WINDOW_BYTES, WORKER_WINDOW_BYTES),
     };
     let mut config = TransportConfig::default();
     config
@@ -69,7 +71,7 @@ pub fn transport(flight: &Flight, end: End) -> TransportConfig {
         .initial_rtt(GUARD_RTT_GUESS)
         .max_concurrent_bidi_streams(VarInt::from_u32(streams))
         .max_concurrent_uni_streams(VarInt::from_u32(0))
-        .stream_receive_window(RECEIVE_WINDOW_BYTES.into())
+        .stream_receive_window(stream_window.into())
         .receive_window(receive_window.into())
         .send_window(SEND_BUFFER_BYTES)
         .datagram_receive_buffer_size(Some(PROBE_BUFFER_BYTES))
@@ -80,7 +82,7 @@ pub fn transport(flight: &Flight, end: End) -> TransportConfig {
 
 /// Lifts a stranger's limits.
 pub fn welcome(connection: &mut Connection) {
-    connection.set_receive_window(RECEIVE_WINDOW_BYTES.into());
+    connection.set_receive_window(GUARD_WINDOW_BYTES.into());
     connection.set_max_concurrent_streams(Dir::Bi, WELCOME_STREAMS.into());
 }
 
