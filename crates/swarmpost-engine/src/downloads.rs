@@ -1,14 +1,13 @@
-//! Fetches attachments, oldest first, on streams that yield to all others.
+//! Fetches attachments: those that a person has asked for, then small ones, then the rest, each oldest first.
 //!
 //! Several requests are open at once, and the guard serves them in turn, so the link stays full while one of them is
 //! lost, answered slowly or replaced. Asking ahead costs nothing on the link, since only what is sent can be wasted.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, PART_BYTES_MAX};
 use swarmpost_base::{MailboxId, MessageId, Moment};
-use swarmpost_mail::{Result, Row, Tx};
+use swarmpost_mail::{MissingParts, Result, Row, Tx, WantedFile};
 use swarmpost_wire::link::Priority;
 use swarmpost_wire::mail::{Op, PartRange, Refusal, Reply, Request};
 
@@ -18,31 +17,34 @@ use crate::paths::Aim;
 use crate::requests::{News, Owner, Report};
 use crate::retry::{Failure, Retry};
 
-/// Another mailbox's retries do not count, or one dead swarm would hold up the files from all the others.
-const STREAMS: usize = 3;
+/// So many full jobs are asked for at once, and one more for each [`STREAM_RATE`] that the link carries.
+const STREAMS_MIN: usize = 3;
+const STREAMS_MAX: usize = 40;
+/// The bytes a second that one circuit brings from a distant member, between its request and its window.
+const STREAM_RATE: u64 = 400_000;
 /// Jobs that wait for another try leave their stream to others, up to this many for each mailbox.
-const JOBS_MAX: usize = 12;
-const JOB_BYTES_MIN: usize = 2 * PART_BYTES_MAX;
-const JOB_BYTES_FIRST: usize = 6 * PART_BYTES_MAX;
-const JOB_BYTES_MAX: usize = 32 * PART_BYTES_MAX;
-/// A job should last about this long, which is several times what it takes to replace one.
-const JOB_TIME: Duration = Duration::from_secs(6);
+const FAILING_JOBS_MAX: usize = 12;
+/// Each job costs a request and some padding. One that is cut short loses nothing, so slow links need no smaller ones.
+const JOB_BYTES: usize = 16 * PART_BYTES_MAX;
+/// A file of up to this size is most likely read as a message is, and goes next after the backlog.
+const SMALL_FILE_BYTES: u64 = 16 * 1024;
+/// On a link that brings more bytes a second, half a part is sooner fetched again than stored.
+const SCRAPS_RATE_MAX: u64 = 500_000;
 
 pub(crate) struct Downloads {
-    /// Whether the store may want parts that no job has.
+    /// Whether the store's list of wanted files may have changed.
     pub stale: bool,
+    /// Whether it has parts that no job has.
+    has_more: bool,
     jobs: BTreeMap<u64, Job>,
     jobs_made: u64,
-    job_bytes: usize,
-    last_done_at: Moment,
 }
 
 struct Job {
     mailbox: MailboxId,
-
+    priority: Priority,
     /// In the order in which they are asked for, and so will come.
     parts: VecDeque<Wanted>,
-    bytes: usize,
     exchange: Exchange,
 }
 
@@ -51,19 +53,14 @@ struct Wanted {
     row: Row,
     id: MessageId,
     index: u16,
+    bytes: usize,
     /// How much of it was here when it was last asked for.
     skip_bytes: u16,
 }
 
 impl Downloads {
     pub(crate) fn new() -> Self {
-        Self {
-            stale: true,
-            jobs: BTreeMap::new(),
-            jobs_made: 0,
-            job_bytes: JOB_BYTES_FIRST,
-            last_done_at: Moment::default(),
-        }
+        Self { stale: true, has_more: false, jobs: BTreeMap::new(), jobs_made: 0 }
     }
 
     pub(crate) fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
@@ -78,18 +75,22 @@ impl Downloads {
         if network.link().is_none() {
             return Ok(());
         }
-        for (&id, job) in &mut self.jobs {
-            // Low-data mode, or a deletion, stops a download at once.
-            if self.stale && !job.is_all_wanted(tx)? {
-                job.parts.clear();
-                job.exchange.close(network);
-            } else if job.exchange.is_due(now) {
-                job.ask(tx, network, now, id)?;
-            }
+        let (is_stale, lead) = (std::mem::take(&mut self.stale), lead_bytes(network));
+        let is_wanted = is_stale || (self.has_more && self.has_room(lead, Priority::Group, None));
+        let mut files = if is_wanted { tx.downloading().wanted()? } else { Vec::new() };
+        if is_stale {
+            self.drop_outdated(network, &files);
         }
-        self.jobs.retain(|_, job| !job.parts.is_empty());
-        while self.stale && self.streams(None) < STREAMS {
-            let Some(mut job) = self.next_job(tx)? else { break };
+        for (&id, job) in self.jobs.iter_mut().filter(|(_, job)| job.exchange.is_due(now)) {
+            job.ask(tx, network, now, id)?;
+        }
+        if !is_wanted {
+            return Ok(());
+        }
+        let failing =
+            BTreeSet::from_iter(self.jobs.values().filter(|job| job.is_failing()).map(|job| job.mailbox));
+        files.sort_by_key(|file| (failing.contains(&file.mailbox), priority(file)));
+        while let Some(mut job) = self.next_job(tx, lead, &files)? {
             self.jobs_made += 1;
             job.ask(tx, network, now, self.jobs_made)?;
             self.jobs.insert(self.jobs_made, job);
@@ -97,48 +98,86 @@ impl Downloads {
         Ok(())
     }
 
-    /// How many of the open requests stand in the way of one more for `mailbox`.
-    fn streams(&self, mailbox: Option<MailboxId>) -> usize {
-        let counts = |job: &&Job| !job.is_failing() || Some(job.mailbox) == mailbox;
-        self.jobs.values().filter(|job| job.exchange.is_open()).filter(counts).count()
-    }
-
-    /// The oldest parts that no job has, from a mailbox that has room for a job. Those that are failing come last.
-    fn next_job(&mut self, tx: &Tx) -> Result<Option<Job>> {
-        let jobs_of = |mailbox: MailboxId| self.jobs.values().filter(move |job| job.mailbox == mailbox);
-        let (mut mailboxes, mut passed_over) = (tx.downloading().mailboxes()?, false);
-        mailboxes.sort_by_cached_key(|mailbox| jobs_of(*mailbox).any(Job::is_failing));
-        for mailbox in mailboxes {
-            if self.streams(Some(mailbox)) >= STREAMS || jobs_of(mailbox).count() >= JOBS_MAX {
-                passed_over = true;
-            } else if let Some(job) = self.job_from(tx, mailbox)? {
-                return Ok(Some(job));
+    /// Low-data mode, or a deletion, stops a download at once. A file that is asked for leaves its place in the queue.
+    fn drop_outdated(&mut self, network: &mut Network, files: &[WantedFile]) {
+        self.jobs.retain(|_, job| {
+            let stays = |part: &Wanted| {
+                let file = files.binary_search_by_key(&part.row, |file| file.row).map(|place| &files[place]);
+                file.is_ok_and(|file| !file.is_requested || job.priority == priority(file))
+            };
+            let stays = job.parts.iter().all(stays);
+            if !stays {
+                job.exchange.close(network);
             }
-        }
-        self.stale = passed_over;
-        Ok(None)
+            stays
+        });
     }
 
-    fn job_from(&self, tx: &Tx, mailbox: MailboxId) -> Result<Option<Job>> {
-        let is_taken = |row, index| {
-            self.jobs.values().flat_map(|job| &job.parts).any(|part| part.row == row && part.index == index)
+    /// The open requests that stand in the way of one more. Another mailbox's retries do not, or one dead swarm would hold up
+    /// the files from all the others.
+    fn ahead_of(&self, priority: Priority, mailbox: Option<MailboxId>) -> impl Iterator<Item = &Job> {
+        let jobs = self.jobs.values().filter(move |job| job.exchange.is_open() && job.priority <= priority);
+        jobs.filter(move |job| !job.is_failing() || Some(job.mailbox) == mailbox)
+    }
+
+    fn has_room(&self, lead_bytes: usize, priority: Priority, mailbox: Option<MailboxId>) -> bool {
+        let (count, bytes) = self
+            .ahead_of(priority, mailbox)
+            .fold((0, 0), |(count, bytes), job| (count + 1, bytes + job.bytes()));
+        let failing = self.jobs.values().filter(|job| job.is_failing() && Some(job.mailbox) == mailbox);
+        count < STREAMS_MAX && bytes < lead_bytes && failing.count() < FAILING_JOBS_MAX
+    }
+
+    /// The first parts of `files` that no job has, from a mailbox that has room for a job.
+    fn next_job(&mut self, tx: &Tx, lead_bytes: usize, files: &[WantedFile]) -> Result<Option<Job>> {
+        let mut taken = BTreeMap::<Row, (u64, Vec<u16>)>::new();
+        for part in self.jobs.values().flat_map(|job| &job.parts) {
+            let (bytes, indexes) = taken.entry(part.row).or_default();
+            *bytes += part.bytes as u64;
+            indexes.push(part.index);
+        }
+        let unasked = |file: &WantedFile| {
+            file.bytes_left.saturating_sub(taken.get(&file.row).map_or(0, |(bytes, _)| *bytes))
         };
-        let (mut parts, mut bytes, mut row) = (VecDeque::new(), 0, Row(0));
-        'full: while let Some(missing) = tx.downloading().next(&mailbox, row)? {
-            row = missing.row;
-            for (index, part_bytes) in missing.parts.into_iter().filter(|&(index, _)| !is_taken(row, index)) {
-                bytes += part_bytes;
-                parts.push_back(Wanted { row, id: missing.id, index, skip_bytes: 0 });
-                if bytes >= self.job_bytes || parts.len() == BATCH_ITEMS_MAX {
-                    break 'full;
+        let files =
+            Vec::from_iter(files.iter().filter(|file| unasked(file) > 0 || !taken.contains_key(&file.row)));
+        self.has_more = !files.is_empty();
+        let mut tried = BTreeSet::new();
+        for (mailbox, priority) in
+            files.iter().map(|file| (file.mailbox, priority(file))).filter(|kind| tried.insert(*kind))
+        {
+            let alike =
+                || files.iter().filter(|file| (file.mailbox, self::priority(file)) == (mailbox, priority));
+            // Each request costs bytes both ways, so while more files are being named, each job is larger than all before it.
+            let asked: usize = self.ahead_of(priority, None).map(Job::bytes).sum();
+            let is_worthwhile =
+                alike().map(|file| unasked(file)).sum::<u64>() >= JOB_BYTES.min(2 * asked) as u64;
+            let may_wait = !is_worthwhile && priority != Priority::Group;
+            if !self.has_room(lead_bytes, priority, Some(mailbox))
+                || (may_wait && tx.downloading().expects_more(&mailbox)?)
+            {
+                continue;
+            }
+            let (mut parts, mut job_bytes) = (VecDeque::new(), 0);
+            'full: for file in alike() {
+                let Some(MissingParts { row, id, parts: missing }) = tx.downloading().missing(file.row)?
+                else {
+                    continue;
+                };
+                let is_taken = |index| taken.get(&row).is_some_and(|(_, indexes)| indexes.contains(&index));
+                for (index, bytes) in missing.into_iter().filter(|&(index, _)| !is_taken(index)) {
+                    job_bytes += bytes;
+                    parts.push_back(Wanted { row, id, index, bytes, skip_bytes: 0 });
+                    if job_bytes >= JOB_BYTES || parts.len() == BATCH_ITEMS_MAX {
+                        break 'full;
+                    }
                 }
             }
+            if !parts.is_empty() {
+                return Ok(Some(Job { mailbox, priority, parts, exchange: Exchange::default() }));
+            }
         }
-        if parts.is_empty() {
-            return Ok(None);
-        }
-
-        Ok(Some(Job { mailbox, parts, bytes, exchange: Exchange::default() }))
+        Ok(None)
     }
 
     pub(crate) fn hear(
@@ -152,10 +191,13 @@ impl Downloads {
         let Some(job) = self.jobs.get_mut(&id).filter(|job| job.exchange.awaits(&report)) else {
             return Ok(());
         };
-        let (Some(next), asked_at) = (job.parts.front().copied(), report.started) else { return Ok(()) };
+        let Some(next) = job.parts.front().copied() else { return Ok(()) };
         if let News::Scrap { id, index, body } = &report.news
             && (*id, *index) == (next.id, next.index)
         {
+            if network.rates().down > Some(SCRAPS_RATE_MAX) {
+                return Ok(());
+            }
             return tx.downloading().store_partial(next.row, next.index, &next.resume(tx, body)?);
         }
         let failure = job.exchange.hear(network, now, report, |reply| match reply {
@@ -173,21 +215,26 @@ impl Downloads {
             job.parts.drain(..).try_for_each(|part| tx.downloading().bar(part.row))?;
         }
         if job.parts.is_empty() {
-            self.finish(now, id, asked_at);
+            self.jobs.remove(&id);
         } else if matches!(failure, Some(Failure::Declined(_))) && job.exchange.retry.failures() > 1 {
             // A part that no member will serve must not hold up those behind it.
             job.parts.rotate_left(1);
         }
         Ok(())
     }
+}
 
-    fn finish(&mut self, now: Moment, id: u64, asked_at: Moment) {
-        let took = now - asked_at.max(self.last_done_at);
-        if self.jobs.remove(&id).is_some_and(|job| job.bytes >= self.job_bytes) {
-            let scale = (JOB_TIME.as_secs_f64() / took.as_secs_f64().max(0.001)).clamp(0.7, 2.0);
-            self.job_bytes = ((self.job_bytes as f64 * scale) as usize).clamp(JOB_BYTES_MIN, JOB_BYTES_MAX);
-        }
-        self.last_done_at = now;
+/// How many bytes may be asked for before another job is.
+fn lead_bytes(network: &Network) -> usize {
+    let more = (network.rates().down.unwrap_or(0) / STREAM_RATE).min((STREAMS_MAX - STREAMS_MIN) as u64);
+    (STREAMS_MIN - 1 + more as usize) * JOB_BYTES
+}
+
+fn priority(file: &WantedFile) -> Priority {
+    match file {
+        WantedFile { is_requested: true, .. } => Priority::Group,
+        WantedFile { bytes_left: ..=SMALL_FILE_BYTES, .. } => Priority::Backlog,
+        _ => Priority::Part,
     }
 }
 
@@ -196,10 +243,8 @@ impl Job {
         self.exchange.retry.failures() > 0
     }
 
-    fn is_all_wanted(&self, tx: &Tx) -> Result<bool> {
-        let mut rows: Vec<Row> = self.parts.iter().map(|part| part.row).collect();
-        rows.dedup();
-        rows.into_iter().try_fold(true, |all, row| Ok(all && tx.downloading().is_wanted(row)?))
+    fn bytes(&self) -> usize {
+        self.parts.iter().map(|part| part.bytes).sum()
     }
 
     fn ask(&mut self, tx: &Tx, network: &mut Network, now: Moment, id: u64) -> Result<()> {
@@ -221,7 +266,7 @@ impl Job {
             owner: Owner::Downloads(id),
             request: Request { mailbox: self.mailbox, op: Op::Parts(ranges) },
             key: key.as_ref(),
-            priority: Priority::Part,
+            priority: self.priority,
             aim: Aim::Any,
             spare: true,
         };

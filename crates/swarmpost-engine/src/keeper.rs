@@ -133,7 +133,10 @@ impl Keeper {
             job.note_cause(network, now);
             room[usize::from(is_notice(name))] = room[usize::from(is_notice(name))].saturating_sub(1);
         }
-        for (name, job) in &mut self.jobs {
+        let is_mail_coming = reader.is_mail_coming();
+        for (name, job) in
+            self.jobs.iter_mut().filter(|(_, job)| !is_mail_coming || job.urgency != Urgency::Routine)
+        {
             let room = &mut room[usize::from(is_notice(name))];
             if job.urgency == Urgency::AfterMail
                 && !reader.freshen_one(network, now, &tx.identity().mailbox())

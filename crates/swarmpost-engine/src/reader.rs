@@ -1,11 +1,13 @@
 //! Follows the main lane of each mailbox: says which are read, and when. [`Reading`] reads one.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use rand::RngExt;
 use swarmpost_base::{MailboxId, Moment};
 use swarmpost_mail::social::GROUPS_MAX;
 use swarmpost_mail::{Error, Result, Tx};
+use swarmpost_wire::mail::Span;
 
 use crate::Receive;
 use crate::dropper::Lookout;
@@ -18,13 +20,14 @@ use crate::timing::TRY_GAP_MAX;
 
 /// Every group that a worker may be in has a subscription. Only a program can read more mailboxes, and those are polled.
 const SUBSCRIPTIONS_MAX: usize = GROUPS_MAX + 6;
-/// How many of the worker's own messages go before the backlog. More delay the newest screen; fewer leave the link idle
-/// while the backlog is asked for.
-const NEWEST_OWN: u32 = 100;
-/// How many posts do, over all groups, since a group's live mail may wait behind them all.
-const NEWEST_POSTS: u32 = 100;
-/// The least for one group. A smaller backlog is not worth a request of its own.
-const NEWEST_POSTS_MIN: u32 = 4;
+/// How many of the worker's own messages go before all else: 50, and a few that may have come since it woke.
+const NEWEST_OWN: u16 = 53;
+/// What they usually come to.
+const NEWEST_OWN_BYTES: u32 = 20 * 1024;
+/// Live mail waits for what follows them. The least is in case more have come.
+const BEHIND_OWN_BYTES: RangeInclusive<u32> = 3 * 1024..=48 * 1024;
+/// A group's live mail may wait for this much, and a shorter backlog is not worth a request of its own.
+const NEWEST_POSTS: Span = Span::Latest { count: 1, behind_bytes: 12 * 1024 };
 
 pub(crate) struct Reader {
     /// Whether the store's list of mailboxes may have changed.
@@ -87,6 +90,11 @@ impl Reader {
         reading.is_none_or(|reading| reading.freshen(network, now)) && !self.stale
     }
 
+    /// Whether any mailbox is being read to its end. One whose reads are failing holds nothing up.
+    pub(crate) fn is_mail_coming(&self) -> bool {
+        self.readings.values().any(Reading::is_under_way)
+    }
+
     /// Starts afresh from the store, which may be behind what has been heard.
     pub(crate) fn forget(&mut self, now: Moment) {
         self.stale = true;
@@ -101,7 +109,8 @@ impl Reader {
 
     pub(crate) fn timers<'a>(&'a self, network: &'a Network) -> impl Iterator<Item = Moment> + 'a {
         let readings = self.readings.values().enumerate().filter(|_| network.link().is_some());
-        let looks = self.lookout.exchanges.values().filter(|_| network.link().is_some());
+        let looks =
+            self.lookout.exchanges.values().filter(|_| network.link().is_some() && !self.is_mail_coming());
         let reads = readings.flat_map(|(place, reading)| {
             reading
                 .due_at(network, self.mode(place, reading), self.poll_phase.unwrap_or_default())
@@ -140,11 +149,10 @@ impl Reader {
         let mut readings: Vec<_> = self.readings.values_mut().zip(modes).collect();
         // The guard serves older streams first.
         readings.sort_by_key(|(reading, _)| reading.shared);
-        let groups = readings.iter().filter(|(reading, _)| reading.shared).count() as u32;
-        let posts = (NEWEST_POSTS / groups.max(1)).max(NEWEST_POSTS_MIN);
         for (reading, mode) in &mut readings {
             if reading.due_at(network, *mode, poll_phase).is_some_and(|at| at <= now) {
-                let newest = may_read_ahead.then_some(if reading.shared { posts } else { NEWEST_OWN });
+                let newest =
+                    may_read_ahead.then_some(if reading.shared { NEWEST_POSTS } else { newest_own(network) });
                 reading.ask(tx, network, now, *mode == Receive::Push, newest)?;
             }
         }
@@ -152,6 +160,9 @@ impl Reader {
             if reading.backlog_due_at().is_some_and(|at| at <= now) {
                 reading.ask_for_backlog(tx, network, now)?;
             }
+        }
+        if self.is_mail_coming() {
+            return Ok(());
         }
         self.lookout.advance(tx, network, now, self.receive != Receive::Manual)
     }
@@ -185,4 +196,12 @@ impl Reader {
         }
         self.readings.get_mut(&mailbox).map_or(Ok(()), |reading| reading.hear(tx, network, now, report))
     }
+}
+
+/// A second of the link, which keeps it busy while the backlog is asked for.
+fn newest_own(network: &Network) -> Span {
+    let bytes = network.rates().down.map_or(u32::MAX, |rate| rate.try_into().unwrap_or(u32::MAX));
+    let behind_bytes =
+        bytes.saturating_sub(NEWEST_OWN_BYTES).clamp(*BEHIND_OWN_BYTES.start(), *BEHIND_OWN_BYTES.end());
+    Span::Latest { count: NEWEST_OWN, behind_bytes }
 }

@@ -1,15 +1,16 @@
 //! Reads one mailbox, on two streams.
 //!
-//! The front stream brings the newest mail, and with push all that comes after it. If it starts past the cursor, its
-//! pages are kept ahead, and a stream of lower priority brings the backlog before them. So the guard sends every mailbox's newest
-//! mail, and live mail, before any backlog.
+//! The front stream brings the newest mail, then a little of what lies behind it, and with push all that comes later.
+//! Its pages are kept ahead until the cursor reaches them. If a gap is left, a stream of lower priority fills it. So the
+//! guard sends every mailbox's newest mail, and live mail, before any backlog.
 
+use std::ops;
 use std::time::Duration;
 
 use swarmpost_base::{MailboxId, Moment};
 use swarmpost_mail::{Digests, Event, Followed, PageSeen, Result, Source, Tx};
 use swarmpost_wire::link::{LinkId, Priority};
-use swarmpost_wire::mail::{Cursor, Fetch, Op, Page, Refusal, Reply, Request, Span};
+use swarmpost_wire::mail::{Cursor, Fetch, Op, Page, Range, Refusal, Reply, Request, Span};
 use swarmpost_wire::record::RecordPage;
 
 use crate::Receive;
@@ -33,6 +34,8 @@ pub(crate) struct Reading {
     backlog: Stream,
     /// Whether the front stream is past a gap, which the other is to fill.
     is_ahead: bool,
+    /// Whether the front stream's run behind the newest has all of that gap.
+    is_covered: bool,
     /// Where the cursor was when this process last left the backlog to another.
     left_at: Option<Cursor>,
     /// It is to be read to its end by a request made at this moment or later.
@@ -56,6 +59,8 @@ struct Open {
     fetch: Fetch,
     /// The store's cursor, as far as this stream knows.
     cursor: Cursor,
+    /// What the stream has yet to bring from behind the newest, at most, as the numbers just before each item.
+    behind: Option<ops::Range<u64>>,
     /// When the last page came, once the stream has reached the end.
     resting_since: Option<Moment>,
     /// The pages so far of a group's record that has come in place of mail.
@@ -70,6 +75,7 @@ impl Reading {
             front: Stream::default(),
             backlog: Stream::default(),
             is_ahead: false,
+            is_covered: false,
             left_at: None,
             wanted_since,
             finished: None,
@@ -92,6 +98,14 @@ impl Reading {
 
     pub(crate) fn is_wanted(&self) -> bool {
         self.wanted_since.is_some() || self.is_ahead
+    }
+
+    pub(crate) fn is_under_way(&self) -> bool {
+        let is_flowing = |stream: &Stream| {
+            stream.open.as_ref().is_some_and(|open| open.resting_since.is_none())
+                && !stream.exchange.retry.is_persistent()
+        };
+        is_flowing(&self.front) || is_flowing(&self.backlog)
     }
 
     /// Whether it has been read to its end on the present link. If not, it soon will be.
@@ -154,25 +168,33 @@ impl Reading {
     }
 
     pub(crate) fn backlog_due_at(&self) -> Option<Moment> {
-        self.backlog.exchange.due_at().filter(|_| self.is_ahead)
+        self.backlog
+            .exchange
+            .due_at()
+            .filter(|_| self.is_ahead && !(self.is_covered && self.floor().is_some()))
     }
 
-    /// Asks on the front stream: for at most so many of the `newest` items, or else for all in order.
+    /// How far back the front stream has yet to reach.
+    fn floor(&self) -> Option<u64> {
+        Some(self.front.open.as_ref()?.behind.as_ref()?.start)
+    }
+
+    /// Asks on the front stream: for a span of the `newest` items, or else for all in order.
     pub(crate) fn ask(
         &mut self,
         tx: &Tx,
         network: &mut Network,
         now: Moment,
         follow: bool,
-        newest: Option<u32>,
+        newest: Option<Span>,
     ) -> Result<()> {
         let Some(stored) = tx.incoming().mailbox(&self.mailbox)? else { return Ok(()) };
         let mut fetch = Fetch { cursor: stored.cursor, follow, record: stored.record, ..Fetch::default() };
         let ahead = tx.incoming().ahead(&self.mailbox)?;
-        if let Some(count) = newest.filter(|_| !stored.in_order) {
+        if let Some(span) = newest.filter(|_| !stored.in_order) {
             fetch.cursor = ahead.map_or(stored.cursor, |ahead| ahead.last);
-            fetch.span = Span::Newest(count);
-            self.is_ahead = ahead.is_some();
+            fetch.span = span;
+            (self.is_ahead, self.is_covered) = (ahead.is_some(), false);
         } else if ahead.is_some() && self.left_at.replace(stored.cursor) != Some(stored.cursor) {
             self.front.close(network);
             self.front.exchange.retry.put_off(now + OTHER_PROCESS_WAIT);
@@ -193,19 +215,40 @@ impl Reading {
             self.end_backlog(now);
             return Ok(());
         };
-        let fetch = Fetch {
-            cursor: stored.cursor,
-            span: Span::Before(ahead.first),
-            record: stored.record,
-            ..Fetch::default()
-        };
-        self.backlog.ask(network, now, &stored, fetch, true);
+        let held = Range { after: ahead.first.after.min(self.floor().unwrap_or(u64::MAX)), ..ahead.first };
+        self.is_covered = held.after <= stored.cursor.number;
+        if !self.is_covered {
+            let fetch = Fetch {
+                cursor: stored.cursor,
+                span: Span::Before(held),
+                record: stored.record,
+                ..Fetch::default()
+            };
+            self.backlog.ask(network, now, &stored, fetch, true);
+        }
         Ok(())
     }
 
-    /// The end that the front stream reached is old by now, so it is sought again.
+    /// Any end that the front stream reached is old by now, so it is sought again.
     fn end_backlog(&mut self, now: Moment) {
-        (self.is_ahead, self.finished, self.wanted_since) = (false, None, Some(now));
+        self.is_ahead = false;
+        if self.front.open.as_ref().is_none_or(|open| open.resting_since.is_some()) {
+            (self.finished, self.wanted_since) = (None, Some(now));
+        }
+    }
+
+    /// A subscription vouches for its end for as long as it is open, so it need not be made again.
+    fn join_subscription(&mut self, tx: &Tx, network: &mut Network, backlog: &Open) -> Result<bool> {
+        let is_joined = |front: &&mut Open| {
+            front.resting_since.is_some()
+                && (front.fetch.cursor, front.fetch.record) == (backlog.cursor, backlog.fetch.record)
+        };
+        let Some(front) = self.front.open.as_mut().filter(is_joined) else { return Ok(false) };
+        let Cursor { number: after, tag } = backlog.cursor;
+        let (end, mut passed) = (Page { after, tag, end: true, ..Page::default() }, Vec::new());
+        self.is_ahead = !front.take_page(tx, self.mailbox, &end, &mut passed)?;
+        passed.into_iter().for_each(|page| network.emit(Event::Page(page)));
+        Ok(!self.is_ahead)
     }
 
     pub(crate) fn hear(&mut self, tx: &Tx, network: &mut Network, now: Moment, report: Report) -> Result<()> {
@@ -213,14 +256,19 @@ impl Reading {
             (self.mailbox, self.is_ahead, self.front.exchange.awaits(&report));
         let stream = if is_front { &mut self.front } else { &mut self.backlog };
         let Some(mut open) = stream.open.take_if(|_| stream.exchange.awaits(&report)) else { return Ok(()) };
-        let (mut passed, mut taken) = (Vec::new(), None);
+        let (started, mut passed, mut taken) = (report.started, Vec::new(), None);
         let failure = stream.exchange.hear(network, now, report, |reply| {
             let page = match reply {
                 Reply::Page(page) if open.is_answered_by(&page) => page,
                 Reply::Record(page) => return open.take_record(tx, &mailbox, *page),
                 _ => return Ok(Heard::Wrong),
             };
-            let keeps = is_front && (is_ahead || page.after > open.fetch.cursor.number);
+            let keeps = match open.is_behind(&page) {
+                true => {
+                    tx.incoming().mailbox(&mailbox)?.is_some_and(|stored| page.after > stored.cursor.number)
+                }
+                false => is_front && (is_ahead || page.after > open.fetch.cursor.number),
+            };
             let is_taken = if keeps {
                 tx.incoming().by(open.source()).keep_ahead(&mailbox, &page)?
             } else {
@@ -229,27 +277,32 @@ impl Reading {
             if !is_taken {
                 return Ok(Heard::Wrong);
             }
-            taken = Some((page.end, keeps));
+            taken = Some((page.end, keeps, open.is_behind(&page)));
             Ok(open.continue_after(&page))
         })?;
         passed.into_iter().for_each(|page| network.emit(Event::Page(page)));
         if let Some(failure) = failure {
             return self.fail(tx, network, now, &open, failure);
         }
-        let (started, is_open) = (open.started, stream.exchange.is_open());
-        if taken.is_some_and(|(end, _)| end || open.resting_since.is_some()) {
+        let is_open = stream.exchange.is_open();
+        if taken.is_some_and(|(end, ..)| end || open.resting_since.is_some()) {
             open.resting_since = Some(now);
             stream.exchange.rest(network);
         }
-        stream.open = is_open.then_some(open);
+        let mut open = Some(open);
+        stream.open = open.take_if(|_| is_open);
         match taken {
-            Some((end, is_kept)) => {
+            Some((end, is_kept, is_behind)) => {
                 (self.stuck, self.is_ahead) = (None, is_ahead || is_kept);
                 if end {
                     self.wanted_since.take_if(|since| *since <= started);
                     self.finished = network.link().map(|link| (link, started));
                 }
-                if !is_front && !is_open && tx.incoming().ahead(&mailbox)?.is_none() {
+                let backlog = open.filter(|_| !is_front);
+                if (backlog.is_some() || is_behind && !is_kept)
+                    && tx.incoming().ahead(&mailbox)?.is_none()
+                    && !backlog.map_or(Ok(false), |backlog| self.join_subscription(tx, network, &backlog))?
+                {
                     self.end_backlog(now);
                 }
             }
@@ -311,8 +364,14 @@ impl Stream {
             spare,
         };
         self.exchange.ask(network, now, ask);
-        let open =
-            Open { started: now, fetch, cursor: stored.cursor, resting_since: None, pages: Vec::new() };
+        let open = Open {
+            started: now,
+            fetch,
+            cursor: stored.cursor,
+            behind: None,
+            resting_since: None,
+            pages: Vec::new(),
+        };
         self.open = self.exchange.is_open().then_some(open);
     }
 
@@ -339,10 +398,14 @@ impl Open {
     fn is_answered_by(&self, page: &Page) -> bool {
         let position = self.fetch.cursor.number;
         match self.fetch.span {
-            Span::All => page.after == position,
-            Span::Newest(_) => page.after >= position,
+            Span::All => page.after == position || self.is_behind(page),
+            Span::Newest(_) | Span::Latest { .. } => page.after >= position,
             Span::Before(held) => page.after == position && page.next() <= held.after && !page.end,
         }
+    }
+
+    fn is_behind(&self, page: &Page) -> bool {
+        self.behind.as_ref().is_some_and(|run| run.start <= page.after && page.next() <= run.end && !page.end)
     }
 
     /// Moves the cursor past a page, and then past those that were kept ahead and join on to it.
@@ -353,11 +416,12 @@ impl Open {
         page: &Page,
         passed: &mut Vec<PageSeen>,
     ) -> Result<bool> {
-        let Some(digests) = tx.incoming().by(self.source()).take_page(&mailbox, page)? else {
+        let source = if self.is_behind(page) { Source::Backlog } else { self.source() };
+        let Some(digests) = tx.incoming().by(source).take_page(&mailbox, page)? else {
             return Ok(false);
         };
         passed.push(self.pass(mailbox, page, digests));
-        while matches!(self.fetch.span, Span::Before(_))
+        while source == Source::Backlog
             && let Some((page, digests)) = tx.incoming().pass_ahead(&mailbox, self.cursor.number)?
         {
             passed.push(self.pass(mailbox, &page, digests));
@@ -380,7 +444,16 @@ impl Open {
     }
 
     fn continue_after(&mut self, page: &Page) -> Heard {
-        self.fetch.cursor = page.cursor();
+        if let Span::Latest { count, .. } = self.fetch.span
+            && page.after > self.fetch.cursor.number
+        {
+            let behind = page.remaining.saturating_add(page.next() - page.after).saturating_sub(count.into());
+            self.behind = Some(page.after.saturating_sub(behind).max(self.fetch.cursor.number)..page.after);
+        }
+        if !self.is_behind(page) {
+            self.fetch.cursor = page.cursor();
+        }
+        self.behind.take_if(|_| page.remaining == 0);
         let is_last = if let Span::Before(held) = self.fetch.span {
             page.next() == held.after
         } else {

@@ -63,7 +63,7 @@ impl Tx<'_> {
         Ok(())
     }
 
-    /// Fetches an attachment that is held, whatever the budget. It fails if the disk has no room for it.
+    /// Fetches an attachment before any backlog or other file, and whatever the budget. It fails if the disk has no room for it.
     pub fn request_attachment(&self, row: Row) -> Result<()> {
         let listed = self.listed(row)?;
         let (Some(download), Some(manifest)) =
@@ -72,6 +72,7 @@ impl Tx<'_> {
             return Ok(());
         };
         self.check_room(download.bytes_left)?;
+        self.downloading().hurry(row)?;
         self.want(row, &listed.conversation, cost(manifest))
     }
 

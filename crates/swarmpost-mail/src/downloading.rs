@@ -6,6 +6,23 @@ use swarmpost_store::{Loss, Record};
 
 use crate::{Error, Result, Row, Tx, stored};
 
+/// The files that a person has asked for, the last first.
+const REQUESTED: &str = "requested files";
+const REQUESTED_MAX: usize = 16;
+
+/// A file whose parts are to be fetched.
+#[derive(Clone, Copy)]
+pub struct WantedFile {
+    /// Its message.
+    pub row: Row,
+    /// Where its parts are.
+    pub mailbox: MailboxId,
+    /// What they come to, without those that are here.
+    pub bytes_left: u64,
+    /// Whether a person has asked for it.
+    pub is_requested: bool,
+}
+
 /// What one message still lacks.
 pub struct MissingParts {
     /// The message.
@@ -25,27 +42,54 @@ impl Downloading<'_> {
         Ok(!self.0.db.files().is_any_wanted()?)
     }
 
-    /// The mailboxes with parts to fetch, longest waiting first.
-    pub fn mailboxes(&self) -> Result<Vec<MailboxId>> {
-        Ok(self.0.db.files().wanted_mailboxes()?)
+    /// The files with parts to fetch, oldest first.
+    pub fn wanted(&self) -> Result<Vec<WantedFile>> {
+        let requested = self.requested()?;
+        let file = |(row, mailbox, bytes_left)| WantedFile {
+            row,
+            mailbox,
+            bytes_left,
+            is_requested: requested.contains(&row),
+        };
+        Ok(self.0.db.files().wanted()?.into_iter().map(file).collect())
     }
 
-    /// Whether a message's parts are still to be fetched.
-    pub fn is_wanted(&self, row: Row) -> Result<bool> {
+    /// Whether a mailbox's backlog is still coming, and may name more.
+    pub fn expects_more(&self, mailbox: &MailboxId) -> Result<bool> {
+        Ok(self.0.db.ahead().has_pages(mailbox)?)
+    }
+
+    /// It only sets an order, so it is not worth an error.
+    fn requested(&self) -> Result<Vec<Row>> {
+        match self.0.setting::<Vec<i64>>(REQUESTED) {
+            Err(Error::Damaged(_)) => Ok(Vec::new()),
+            rows => Ok(rows?.into_iter().flatten().map(Row).collect()),
+        }
+    }
+
+    /// Has a file fetched before the others.
+    pub(crate) fn hurry(&self, row: Row) -> Result<()> {
+        let earlier = self.requested()?.into_iter().filter(|other| *other != row);
+        let rows = [row].into_iter().chain(earlier).take(REQUESTED_MAX);
+        self.0.set_setting(REQUESTED, &Vec::from_iter(rows.map(|row| row.0)))
+    }
+
+    fn is_wanted(&self, row: Row) -> Result<bool> {
         Ok(self.0.db.files().download(row)?.is_some_and(|download| download.wanted))
     }
 
-    /// What a mailbox's first wanted message after a row lacks.
-    pub fn next(&self, mailbox: &MailboxId, mut after: Row) -> Result<Option<MissingParts>> {
-        while let Some(row) = self.0.db.files().next_wanted(mailbox, after)? {
-            after = row;
-            let Some((record, manifest)) = self.may_go_on(row)? else { continue };
-            let held = self.0.db.files().indexes_held(row)?;
-            let missing = (0..manifest.parts()).filter(|index| held.binary_search(index).is_err());
-            let parts = missing.map(|index| (index, manifest.sealed_part_bytes(index))).collect();
-            return Ok(Some(MissingParts { row, id: record.id, parts }));
-        }
-        Ok(None)
+    /// What a message lacks, if that is wanted.
+    pub fn missing(&self, row: Row) -> Result<Option<MissingParts>> {
+        let Some((record, manifest)) = self.may_go_on(row)? else { return Ok(None) };
+        let held = self.0.db.files().indexes_held(row)?;
+        let missing = (0..manifest.parts()).filter(|index| held.binary_search(index).is_err());
+        let parts = missing.map(|index| (index, manifest.sealed_part_bytes(index))).collect();
+        Ok(Some(MissingParts { row, id: record.id, parts }))
+    }
+
+    /// The same for the oldest that is.
+    pub fn oldest(&self) -> Result<Option<MissingParts>> {
+        self.wanted()?.iter().find_map(|file| self.missing(file.row).transpose()).transpose()
     }
 
     /// Gives up a message's parts, since the worker may no longer read its mailbox.

@@ -30,7 +30,7 @@ mod urgent;
 pub use ahead::Ahead;
 pub use budget::{DiskBudget, FREE_BYTES_MIN};
 pub use compose::{Draft, OUTBOX_MESSAGES_MAX};
-pub use downloading::{Downloading, MissingParts};
+pub use downloading::{Downloading, MissingParts, WantedFile};
 pub use entry::{Entry, State, StillPacked};
 pub use error::{Error, Result};
 pub use event::{Event, PageSeen};

@@ -136,18 +136,12 @@ impl Files<'_> {
         self.0.column("SELECT row FROM downloads ORDER BY row LIMIT ?", [limit])
     }
 
-    /// The mailboxes with wanted downloads, longest waiting first.
-    pub fn wanted_mailboxes(&self) -> Result<Vec<MailboxId>> {
-        let keys = self
-            .0
-            .column("SELECT mailbox FROM downloads WHERE wanted GROUP BY mailbox ORDER BY min(row)", [])?;
-        Ok(keys.into_iter().map(mailbox_id).collect())
-    }
-
-    /// A mailbox's first wanted download after a row.
-    pub fn next_wanted(&self, mailbox: &MailboxId, after: Row) -> Result<Option<Row>> {
-        let sql = "SELECT min(row) FROM downloads WHERE wanted AND mailbox = ? AND row > ?";
-        self.0.value(sql, (mailbox.as_bytes(), after))
+    /// The wanted downloads, oldest first, each with its mailbox and the bytes that are left.
+    pub fn wanted(&self) -> Result<Vec<(Row, MailboxId, u64)>> {
+        self.0.rows("SELECT row, mailbox, bytes_left FROM downloads WHERE wanted ORDER BY row", [], |found| {
+            let (row, mailbox, bytes_left) = <(Row, _, i64)>::try_from(found)?;
+            Ok((row, mailbox_id(mailbox), bytes_left.max(0) as u64))
+        })
     }
 
     /// Wants a download, and counts its `bytes` in the budget.

@@ -58,8 +58,10 @@ function drawFile(row, { name, bytes, done_bytes, state, expires_at, preview, re
   const title = [make("bdi", {}, name), ` (${size(bytes)})`];
   const box = make("div", { className: "file" });
   const href = `api/files/${row}`;
+  const fetchNow = attempt(() => act("download", { row }));
   if (preview && state !== "here") {
-    box.append(make("img", { className: "preview", src: `${href}/preview`, alt: `Preview of ${name}` }));
+    const onclick = state === "fetching" ? fetchNow : null;
+    box.append(make("img", { className: "preview", src: `${href}/preview`, alt: `Preview of ${name}`, onclick }));
   }
   if (state === "here") {
     const photo = PHOTO.test(name) && make("img", { src: href, alt: name, loading: "lazy" });
@@ -67,8 +69,9 @@ function drawFile(row, { name, bytes, done_bytes, state, expires_at, preview, re
     box.append(make("a", { href, download: name }, photo, ...title));
   } else if (state === "fetching") {
     box.append(...title, make("progress", { value: done_bytes / bytes, ariaLabel: "Fetching" }));
+    box.append(make("button", { className: "quiet", onclick: fetchNow }, "Get this first"));
   } else if (state === "waiting") {
-    box.append(...title, make("button", { onclick: attempt(() => act("download", { row })) }, "Fetch"));
+    box.append(...title, make("button", { onclick: fetchNow }, "Fetch"));
     if (expires_at) box.append(make("p", { className: "warning" }, `Expires ${time(expires_at)}`));
   } else if (state === "deleted") {
     box.append(...title, make("p", {}, "Deleted from this device"));

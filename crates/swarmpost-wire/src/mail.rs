@@ -245,6 +245,13 @@ pub enum Span {
     Newest(u32),
     /// Those before some that the reader holds. The stream ends there, and never claims the lane's end.
     Before(Range),
+    /// As [`Span::Newest`], and next after those last items, some of those just behind them.
+    Latest {
+        /// How many go first.
+        count: u16,
+        /// The most that those behind them may come to. The nearest go first, so that `count` needs no margin.
+        behind_bytes: u32,
+    },
 }
 
 /// Consecutive items of one history.
@@ -314,7 +321,7 @@ pub enum NotSaved {
 /// A run of consecutive items.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
-    /// The number just before what this page covers. Only with [`Span::Newest`] may that be past the cursor.
+    /// The number just before what this page covers. Only a stream that starts with the newest may have that past the cursor.
     pub after: u64,
     /// How many items, next after `after`, the owner has dropped.
     pub dropped: u64,

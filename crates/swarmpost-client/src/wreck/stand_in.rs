@@ -14,7 +14,7 @@ use swarmpost_wire::held::Held;
 use swarmpost_wire::mail::{Item, ItemKind, Op, Page, Reply, Request};
 
 use crate::social::InputError;
-use crate::{Error, Result, Row, Store, Tx};
+use crate::{Error, Result, Store, Tx};
 
 /// Each mailbox's heads, and how many of them have expired; every part; and each mailbox's record.
 #[derive(Clone, Default)]
@@ -81,20 +81,18 @@ impl Device<'_> {
             self.run(|tx| tx.incoming().take_page(&name, &page));
         }
         self.run(|tx| {
-            for mailbox in tx.downloading().mailboxes()? {
-                while let Some(missing) = tx.downloading().next(&mailbox, Row(0))? {
-                    let parts = self.swarm.1.borrow();
-                    for (index, _) in missing.parts {
-                        let part = parts
-                            .iter()
-                            .find(|part| (part.id, part.kind) == (missing.id, ItemKind::Part { index }));
-                        tx.downloading().store_part(
-                            missing.row,
-                            index,
-                            part.map(|part| &part.body[..]),
-                            false,
-                        )?;
-                    }
+            while let Some(missing) = tx.downloading().oldest()? {
+                let parts = self.swarm.1.borrow();
+                for (index, _) in missing.parts {
+                    let part = parts
+                        .iter()
+                        .find(|part| (part.id, part.kind) == (missing.id, ItemKind::Part { index }));
+                    tx.downloading().store_part(
+                        missing.row,
+                        index,
+                        part.map(|part| &part.body[..]),
+                        false,
+                    )?;
                 }
             }
             Ok(news)

@@ -13,8 +13,12 @@ use crate::{Group, Intent, Rejection, Secret, Wish};
 impl Tracker {
     /// Whether [`Tracker::ask`] has anything to do.
     pub fn is_due(&self, now: WallTime) -> bool {
-        let is_busy = self.is_in_doubt() || self.is_changing() || self.trouble.is_some();
-        self.standing != Standing::Invited && (is_busy || self.upload.is_some() || self.is_time_to_renew(now))
+        self.standing != Standing::Invited && (self.is_busy() || self.is_time_to_renew(now))
+    }
+
+    /// Whether it has work besides what the calendar brings.
+    pub fn is_busy(&self) -> bool {
+        self.is_in_doubt() || self.is_changing() || self.trouble.is_some() || self.upload.is_some()
     }
 
     /// Whether this device has a record to make.

@@ -80,7 +80,7 @@ impl Device {
     }
 
     fn wanted(&self) -> Option<Row> {
-        self.with(|tx| tx.downloading().next(&self.mailbox(), Row(0))).map(|missing| missing.row)
+        self.with(|tx| tx.downloading().oldest()).map(|missing| missing.row)
     }
 
     fn refusal<T>(&self, work: impl FnOnce(&Tx) -> Result<T>) -> Error {

@@ -1,6 +1,6 @@
 //! The pages of one fetch.
 
-use std::time::Duration;
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use swarmpost_replica::Freshness;
 use swarmpost_wire::mail::{Cursor, Fetch, Lane, Page, Refusal, Reply, Span, Tag};
@@ -15,12 +15,21 @@ use crate::ledger::keys::Generation;
 const PAGE_BYTES: u32 = 8 * 1024;
 /// What an item takes of a page at least, since a released log may hold empty ones.
 const ITEM_BYTES_MIN: u32 = 64;
+/// What fits a stream's first frame, with the framing of its pages.
+const FIRST_FRAME_BYTES: u32 = 1792;
+const FIRST_FRAME_ITEMS: u64 = 8;
+/// How much of what lies behind the newest goes before the rest of it.
+const NEAREST_BYTES: u32 = 1280;
+/// So that one job finds their slots, with those of the newest.
+const BEHIND_ITEMS_MAX: u64 = 192;
 
 pub struct Pages {
     /// Its cursor moves with each page.
     fetch: Fetch,
     /// `None` until the reader's cursors are found to be of this history. Another ledger may have another.
     generation: Option<Generation>,
+    /// The newest items and then those behind them, as the numbers just before each. They go before any later mail.
+    runs: VecDeque<Range<u64>>,
     /// How many more items are wanted.
     left: u32,
     /// Whether the last page claimed the end.
@@ -32,7 +41,7 @@ pub struct Pages {
 impl Pages {
     pub fn new(fetch: Fetch) -> Self {
         let left = fetch.limit.unwrap_or(u32::MAX);
-        Self { fetch, generation: None, left, at_end: false, subscribed: false }
+        Self { fetch, generation: None, runs: VecDeque::new(), left, at_end: false, subscribed: false }
     }
 
     pub fn next(&mut self, source: &mut Source<'_>) -> Result<Next, Failure> {
@@ -42,20 +51,26 @@ impl Pages {
             Some(generation) if generation == source.ledger.generation() => {}
             Some(_) => return Err(Failure::Refused(Refusal::Damaged)),
             None if self.is_of_this_history(source)? => {
+                self.skip_backlog(source, gone, last)?;
                 self.generation = Some(source.ledger.generation());
-                self.skip_backlog(gone, last);
             }
             // The cursor may come from a member that was ahead of this one.
             None => return source.once_certain(Next::Last(Reply::Declined(Refusal::Diverged))),
         }
-        let (cursor, after) = (self.fetch.cursor, self.fetch.cursor.number);
-        let through = if let Span::Before(held) = self.fetch.span { held.after } else { last };
+        let (cursor, is_in_run) = (self.fetch.cursor, !self.runs.is_empty());
+        let (after, through) = match (self.runs.front(), self.fetch.span) {
+            (Some(run), _) => (run.start, run.end),
+            (None, Span::Before(held)) => (cursor.number, held.after),
+            (None, _) => (cursor.number, last),
+        };
         if after == last && self.at_end {
             return Ok(Next::AwaitMail);
         }
         let gone_through = gone.clamp(after, through);
         let wanted_through = through.min(gone_through + u64::from(self.left));
-        let slots = self.slots(source, gone_through, wanted_through)?;
+        // The first page lets the reader ask for the backlog.
+        let page_bytes = if after > cursor.number { FIRST_FRAME_BYTES } else { PAGE_BYTES };
+        let slots = slots(source, gone_through..wanted_through, page_bytes)?;
         let stored =
             Vec::from_iter(slots.iter().map(|&(number, slot)| Stored::in_slot(Lane::Main, number, slot)));
         let items = stored
@@ -65,7 +80,7 @@ impl Pages {
         let next = gone_through + slots.len() as u64;
 
         let mut end = false;
-        if next == last {
+        if next == last && !is_in_run {
             let freshness = source.freshness();
             end = freshness == Freshness::Fresh;
             // A poll's last page waits to claim the end. Mail is not held back from a subscriber, or for long.
@@ -86,17 +101,24 @@ impl Pages {
             expired: gone_through - dropped_through,
             items,
             tag: slots.last().map_or(passed, |(_, slot)| slot.tag),
-            remaining: through - next,
+            remaining: through - next + self.runs.iter().skip(1).map(|run| run.end - run.start).sum::<u64>(),
             end,
             loss: source.loss(),
             age_seconds: seconds(age),
             expires_in_seconds: seconds(life.saturating_sub(age)),
         };
-        self.fetch.cursor = page.cursor();
+        if next >= cursor.number {
+            self.fetch.cursor = page.cursor();
+        }
+        if let Some(run) = self.runs.front_mut() {
+            run.start = next;
+            self.runs.pop_front_if(|run| run.is_empty());
+        }
         self.left -= slots.len() as u32;
         self.at_end = end;
         self.subscribed |= end;
-        let is_last = self.left == 0 || (end && !self.fetch.follow) || (next == through && through < last);
+        let is_joined = matches!(self.fetch.span, Span::Before(_)) && next == through;
+        let is_last = self.left == 0 || (end && !self.fetch.follow) || is_joined;
         Ok(if is_last { Next::Last } else { Next::More }(Reply::Page(page)))
     }
 
@@ -106,26 +128,59 @@ impl Pages {
         Ok(held && accepts(self.fetch.cursor)?)
     }
 
-    fn skip_backlog(&mut self, gone: u64, last: u64) {
-        let Span::Newest(count) = self.fetch.span else { return };
+    fn skip_backlog(&mut self, source: &Source<'_>, gone: u64, last: u64) -> Result<(), Failure> {
+        let (count, behind_bytes) = match self.fetch.span {
+            Span::Newest(count) => (count, None),
+            Span::Latest { count, behind_bytes } => (count.into(), Some(behind_bytes)),
+            Span::All | Span::Before(_) => return Ok(()),
+        };
         // A page with no item would have no tag.
-        let older = last.saturating_sub(count.max(1).into());
-        if older > gone.max(self.fetch.cursor.number) {
-            self.fetch.cursor = Cursor::untagged(older);
+        let (older, bottom) = (last.saturating_sub(count.max(1).into()), gone.max(self.fetch.cursor.number));
+        if older <= bottom {
+            return Ok(());
         }
-    }
-
-    /// As many of the next items as fit in a page.
-    fn slots(&self, source: &Source<'_>, after: u64, through: u64) -> Result<Vec<(u64, Slot)>, Failure> {
-        let (mut slots, mut bytes) = (Vec::new(), 0);
-        for number in after + 1..=through {
-            let slot = source.slot(Lane::Main, number, through)?;
-            bytes += slot.bytes.max(ITEM_BYTES_MIN);
-            if bytes > PAGE_BYTES && !slots.is_empty() {
+        let Some(behind_bytes) = behind_bytes else {
+            self.fetch.cursor = Cursor::untagged(older);
+            return Ok(());
+        };
+        let lowest =
+            bottom.max(older.saturating_sub(BEHIND_ITEMS_MAX.min((behind_bytes / ITEM_BYTES_MIN).into())));
+        let size = |number| {
+            let slot = source.known_slot(Lane::Main, number);
+            slot.map(|slot| slot.bytes).ok_or(Failure::Cold(Want::Slots(Lane::Main, lowest + 1, last)))
+        };
+        let is_short = lowest == bottom && last - bottom <= FIRST_FRAME_ITEMS;
+        if is_short && (bottom + 1..=last).map(size).sum::<Result<u32, _>>()? <= FIRST_FRAME_BYTES {
+            return Ok(());
+        }
+        let (mut nearest, mut floor, mut bytes) = (older, older, 0);
+        while floor > lowest {
+            bytes += size(floor)?;
+            if bytes > behind_bytes {
                 break;
             }
-            slots.push((number, slot));
+            floor -= 1;
+            nearest = if bytes <= NEAREST_BYTES || nearest == older { floor } else { nearest };
         }
-        Ok(slots)
+        // What is gone is not worth a request of its own.
+        let [nearest, floor] =
+            [nearest, floor].map(|after| if after == bottom { self.fetch.cursor.number } else { after });
+        self.runs =
+            [older..last, nearest..older, floor..nearest].into_iter().filter(|run| !run.is_empty()).collect();
+        Ok(())
     }
+}
+
+/// As many of the items after these numbers as fit in a page.
+fn slots(source: &Source<'_>, after: Range<u64>, page_bytes: u32) -> Result<Vec<(u64, Slot)>, Failure> {
+    let (mut slots, mut bytes) = (Vec::new(), 0);
+    for number in after.start + 1..=after.end {
+        let slot = source.slot(Lane::Main, number, after.end)?;
+        bytes += slot.bytes.max(ITEM_BYTES_MIN);
+        if bytes > page_bytes && !slots.is_empty() {
+            break;
+        }
+        slots.push((number, slot));
+    }
+    Ok(slots)
 }

@@ -113,3 +113,44 @@ fn a_range_of_another_history_or_out_of_order_is_refused() {
         assert_eq!(replies, [Reply::Declined(refusal)]);
     }
 }
+
+/// Returns the numbers that come, and the one before the lowest, as the first page foretells it.
+fn latest(fleet: &mut Fleet, owner: &Owner, cursor: Cursor, count: u16, behind: u32) -> (Vec<u32>, u64) {
+    let span = Span::Latest { count, behind_bytes: behind * text(1).body.len() as u32 };
+    let pages = pages(&read(fleet, owner, FOLLOWER, Fetch { cursor, span, ..Fetch::default() }));
+    assert!(pages.iter().rev().enumerate().all(|(place, page)| page.end == (place == 0)));
+    let floor = (pages[0].next() - pages[0].after + pages[0].remaining).saturating_sub(count.into());
+    let floor = if pages[0].after > cursor.number { pages[0].after - floor } else { cursor.number };
+    assert_eq!(pages.iter().map(|page| page.after).min(), Some(floor));
+    (numbers(&pages), floor)
+}
+
+#[test]
+fn the_newest_are_followed_by_the_nearest_behind_them_and_then_by_the_rest_that_fits() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    fleet.store(LEADER, &ada, &texts(1..=300));
+    let nearest = 1280 / text(1).body.len() as u32;
+    let in_turn =
+        |floor: u32| Vec::from_iter((251..=300).chain(251 - nearest..=250).chain(floor + 1..=250 - nearest));
+    assert_eq!(latest(&mut fleet, &ada, Cursor::default(), 50, 30), (in_turn(220), 220));
+    assert_eq!(latest(&mut fleet, &ada, Cursor::default(), 50, 0), ((251..=300).collect(), 250));
+    for (cursor, numbers) in [(230, in_turn(230)), (250, (251..=300).collect()), (300, vec![])] {
+        let cursor = fleet.cursor(&ada, cursor);
+        assert_eq!(latest(&mut fleet, &ada, cursor, 50, 30), (numbers, cursor.number));
+    }
+    // What fits one frame comes in order.
+    let cursor = fleet.cursor(&ada, 297);
+    assert_eq!(latest(&mut fleet, &ada, cursor, 1, 30), (vec![298, 299, 300], 297));
+}
+
+#[test]
+fn a_stream_that_reaches_back_to_what_is_gone_counts_that_too() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    fleet.store(LEADER, &ada, &texts(1..=10));
+    fleet.age(DAY * 10);
+    fleet.store(LEADER, &ada, &texts(11..=70));
+    fleet.age(DAY * 5);
+    let (mut numbers, floor) = latest(&mut fleet, &ada, Cursor::default(), 20, 100);
+    numbers.sort_unstable();
+    assert_eq!((numbers, floor), ((11..=70).collect(), 0));
+}

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use swarmpost_base::PublicKey;
+use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_client::Row;
 
 use super::*;
@@ -230,5 +230,107 @@ fn what_was_shown_from_a_history_that_a_restore_undid_is_delivered_between_what_
         let by_row = world.look(alice, |tx| tx.new_messages(500)).into_iter().map(|entry| entry.id).collect();
         assert_eq!([delivered(&world, alice), by_row], [in_order.clone(), in_order]);
         assert_eq!(world.look(alice, |tx| tx.summary()).losses, 1);
+    }
+}
+
+/// The onions of a duty that were answered after the first `skip` events: where among them, and for which mailbox.
+fn answered(world: &World, worker: Worker, skip: usize, wanted: Duty) -> Vec<(usize, MailboxId)> {
+    let path = |(place, event): (usize, &Event)| match event {
+        Event::Path { mailbox, duty, .. } if *duty == wanted => Some((place, *mailbox)),
+        _ => None,
+    };
+    world.events(worker).iter().enumerate().skip(skip).filter_map(path).collect()
+}
+
+fn lossless(profile: Profile) -> Profile {
+    Profile { loss: 0.0, ..profile }
+}
+
+#[test]
+fn a_group_with_twenty_posts_costs_one_onion_a_backlog_one_more_and_leases_wait_for_both() {
+    let mut world = world(100, 8, 5);
+    let (alice, bob) = (world.add_worker(), writer(&mut world));
+    let groups = groups(&mut world, bob, alice, 6);
+    world.run(MINUTE);
+    world.set_online(alice, false);
+    world.set_profile(alice, lossless(Profile::GEO));
+    let mut all = write(&mut world, bob, alice, 1000);
+    all.extend(groups.iter().flat_map(|group| post(&mut world, bob, *group, 20)));
+    await_outbox(&mut world, bob, 5 * MINUTE);
+    let (later, skip) = (world.wall() + Duration::from_hours(8 * 24), world.events(alice).len());
+    world.set_device_clock(alice, later);
+    world.crash_worker(alice);
+    world.set_online(alice, true);
+    world.run(MINUTE);
+
+    assert_eq!(BTreeSet::from_iter(delivered(&world, alice)), BTreeSet::from_iter(all));
+    let (reads, own) = (answered(&world, alice, skip, Duty::Read), world.address(alice).mailbox());
+    assert_eq!((reads.len(), reads.iter().filter(|(_, mailbox)| *mailbox == own).count()), (6 + 2, 2));
+    let last =
+        world.events(alice).iter().rposition(|event| matches!(event, Event::Delivered { .. })).unwrap();
+    let leases = answered(&world, alice, skip, Duty::Send);
+    assert_eq!(leases.iter().filter(|(place, _)| *place > last).count(), 6, "{leases:?}");
+    assert!(world.look(alice, |tx| tx.summary()).last_sync >= Some(later));
+}
+
+#[test]
+fn the_newest_come_first_though_more_mail_pushes_them_back_while_the_worker_dials() {
+    let mut world = world(101, 8, 5);
+    let (alice, bob) = (worker_on(&mut world, lossless(Profile::EDGE)), writer(&mut world));
+    world.set_online(alice, false);
+    let sent = write(&mut world, bob, alice, 600 + 8);
+    await_outbox(&mut world, bob, MINUTE);
+    world.set_online(alice, true);
+    let newest = BTreeSet::from_iter(sent[550..].iter().copied());
+    wait(&mut world, "the newest", MINUTE, |world| shown(world, alice).is_superset(&newest));
+    assert!(shown(&world, alice).len() < 70);
+}
+
+#[test]
+fn a_file_that_is_asked_for_passes_the_backlog_and_small_files_pass_large_ones() {
+    let mut world = world(102, 8, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile::GEO), writer(&mut world));
+    world.set_online(alice, false);
+    let mut files = |count, bytes| {
+        let ids = Vec::from_iter((0..count).map(|_| file(&mut world, bob, alice, bytes).0));
+        await_outbox(&mut world, bob, MINUTE);
+        ids
+    };
+    let (large, small) = (files(8, 100_000), files(20, 10_000));
+    write(&mut world, bob, alice, 1500);
+    await_outbox(&mut world, bob, MINUTE);
+    let opened = file(&mut world, bob, alice, 60_000).0;
+    await_outbox(&mut world, bob, MINUTE);
+    world.set_online(alice, true);
+    world.run(5 * SECOND);
+    let conversation = world.address(bob).0;
+    let row = world.look(alice, |tx| tx.history(&conversation, None, 1))[0].row;
+    world.command(alice, |tx| tx.request_attachment(row)).unwrap();
+    let is_here =
+        |world: &World| world.engine(alice).store().read(world.wall(), |tx| tx.content(row)).is_ok();
+    // Two round trips, the queue, and a second for its bytes.
+    wait(&mut world, "the file", 4 * SECOND, is_here);
+    assert!(!delivered(&world, alice).contains(&opened), "it was to meet a backlog");
+    wait(&mut world, "everything", MINUTE, |world| delivered(world, alice).len() == 1529);
+    let order = delivered(&world, alice);
+    let last = |ids: &[MessageId]| order.iter().rposition(|id| ids.contains(id));
+    assert!(last(&small) < last(&large[..2]));
+}
+
+#[test]
+fn files_fill_a_fast_link_however_small_they_are() {
+    let town = Profile { rtt: SECOND / 20, up_kbit: 10_000, down_kbit: 50_000, loss: 0.0 };
+    for (profile, count, bytes) in [(town, 300, 200_000), (Profile::GEO, 200, 9000)] {
+        let mut world = world(103, 8, 5);
+        let (alice, bob) = (worker_on(&mut world, profile), writer(&mut world));
+        world.set_online(alice, false);
+        (0..count).for_each(|_| drop(file(&mut world, bob, alice, bytes)));
+        await_outbox(&mut world, bob, 10 * MINUTE);
+        world.set_online(alice, true);
+        let took = wait(&mut world, "the files", MINUTE, |world| delivered(world, alice).len() == count);
+        let floor = (count * bytes * 8) as f64 / (1000.0 * f64::from(profile.down_kbit))
+            + 2.0 * profile.rtt.as_secs_f64()
+            + 0.5;
+        assert!(took.as_secs_f64() < 1.25 * floor, "{took:?} for {floor}");
     }
 }

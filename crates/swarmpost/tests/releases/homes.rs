@@ -70,7 +70,7 @@ fn receive(bob: &Store, heads: &[Item], parts: &[Item]) {
         let page = Page { after, items: heads[after as usize..].to_vec(), end: true, ..Page::default() };
         tx.incoming().take_page(&mailbox, &page)?.unwrap();
         tx.set_low_data(false)?;
-        while let Some(missing) = tx.downloading().next(&mailbox, Row(0))? {
+        while let Some(missing) = tx.downloading().oldest()? {
             for (index, _) in missing.parts {
                 let part =
                     parts.iter().find(|part| (part.id, part.kind) == (missing.id, ItemKind::Part { index }));

@@ -31,6 +31,8 @@ pub enum Urgency {
     /// A sync, and a fetch for as long as its swarm answers.
     #[default]
     Plain,
+    /// As [`Urgency::Plain`], but only the calendar calls for it, so it waits while mail is on its way.
+    Routine,
     /// A fetch, which is not complete without it.
     Reading,
     /// As [`Urgency::Plain`], but the worker's own mailbox is read first. It hands a group over, perhaps to somebody
@@ -84,6 +86,7 @@ impl Groups<'_> {
                     tracker if tracker.is_stuck() => Urgency::Stuck,
                     tracker if tracker.holds_up_reading() => Urgency::Reading,
                     _ if self.is_handing_over(&kept)? => Urgency::AfterMail,
+                    tracker if !tracker.is_busy() => Urgency::Routine,
                     _ => Urgency::Plain,
                 };
                 tasks.push((TaskName::Group(kept.key()), urgency));
