@@ -71,6 +71,9 @@ def settle(slips: GroupSlips) -> None:
             laptop.sync()
     time.sleep(VISIBLE_SECONDS)
     views = {laptop.name: slips.check_members(laptop) for laptop in slips.laptops}
+    for laptop in slips.laptops:
+        is_due = laptop.owner in beliefs.steady
+        beliefs.expect(views[laptop.name] or not is_due, "closed", f"{laptop.name} has no group")
     beliefs.expect(len(set(views.values()) - {None}) <= 1, "agree", str(views))
     at_once(*(partial(take_everything, laptop) for laptop in slips.laptops))
 
