@@ -13,7 +13,7 @@ use swarmpost_wire::link::{LinkId, PULSE_GAP, Target};
 use crate::Output;
 use crate::context::{Context, RelayKey, key_of};
 use crate::link::Link;
-use crate::timing::{self, PATIENCE, PROBE_GAP, SMALL_TRY_GAP_MAX};
+use crate::timing::{self, HOLD, PATIENCE, PROBE_GAP, SMALL_TRY_GAP_MAX};
 
 /// One witness's answers that convict a guard. On the worst link, chance loses three probes in a row less than once in 100.
 const ANSWERS_TO_CONVICT: u32 = 3;
@@ -59,6 +59,8 @@ pub(crate) struct Inquiry {
     pub round_at: Moment,
     last_round_at: Moment,
     rounds: u32,
+    rounds_before_knocks: u32,
+    is_thrifty: bool,
     /// Rounds that are still to follow closely, without waiting for answers.
     quick_rounds: u32,
     /// Rounds that have knocked while nobody had answered.
@@ -81,6 +83,8 @@ impl Inquiry {
             round_at: now,
             last_round_at: now,
             rounds: 0,
+            rounds_before_knocks: 0,
+            is_thrifty,
             quick_rounds: if is_thrifty { 0 } else { ANSWERS_TO_CONVICT - 1 },
             vain_rounds: 0,
             turns: 0,
@@ -127,7 +131,16 @@ impl Inquiry {
     /// Whether a relay that was knocked at all along, and is silent, must be dead. The first answer may be to a round
     /// that left it out.
     pub(crate) fn is_conclusive(&self) -> bool {
-        self.most_answers() > ANSWERS_TO_CONVICT
+        self.witnessed_knocks() > ANSWERS_TO_CONVICT
+    }
+
+    /// The rounds with knocks that are known to have got through.
+    pub(crate) fn witnessed_knocks(&self) -> u32 {
+        let count = |(witness, answers): (&Witness, &Answers)| match witness {
+            Witness::Link { .. } => answers.count.saturating_sub(self.rounds_before_knocks),
+            Witness::Relay { .. } => answers.count,
+        };
+        self.answers.iter().map(count).max().unwrap_or(0)
     }
 
     /// When a relay began to answer knocks, or to answer them in one more way.
@@ -160,10 +173,12 @@ impl Inquiry {
 
     /// Sends a round, and sets when the next is due.
     pub(crate) fn ask(&mut self, cx: &mut Context, round: Round) {
-        let Round { suspect, links, relays, rtt, is_urgent } = round;
+        let Round { suspect, mut links, relays, rtt, is_urgent } = round;
         let (now, age) = (cx.now, cx.now - self.since);
         let is_tcp_due = !self.has_udp_answer() && self.vain_rounds > 0 && age >= timing::echo(rtt);
         let ways = [(false, !cx.memory.used_tcp), (true, cx.memory.used_tcp || is_tcp_due)];
+        // QUIC repeats what follows a lost probe, and nobody repeats a knock.
+        links.retain(|_| !self.is_thrifty || relays.is_empty() || !self.answers.is_empty() || age > HOLD);
         let mut asked: Vec<_> =
             links.into_iter().map(|(id, tcp)| (Witness::Link { id, tcp }, None)).collect();
         for (tcp, _) in ways.into_iter().filter(|(_, is_used)| *is_used) {
@@ -177,12 +192,16 @@ impl Inquiry {
                 self.has_been_asked(witness) && (suspect.is_some() || is_extra)
             };
             let (rest, mut first): (Vec<_>, Vec<_>) = asked.into_iter().partition(|(it, _)| takes_turns(it));
+            if self.is_thrifty && suspect.is_some() && !cx.memory.used_tcp && self.vain_rounds > 0 {
+                first.truncate(1);
+            }
             if first.is_empty() || suspect.is_none() {
                 first.extend(rest.get(self.turns % rest.len().max(1)));
                 self.turns += 1;
             }
             (asked, self.vain_rounds) = (first, self.vain_rounds + 1);
         }
+        self.rounds_before_knocks += u32::from(relays.is_empty() && self.rounds_before_knocks == self.rounds);
         suspect.into_iter().for_each(|link| probe(cx, link.id));
         self.knocks.retain(|_, (_, at, _)| now < *at + PATIENCE);
         for (witness, target) in asked {

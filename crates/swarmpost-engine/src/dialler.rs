@@ -18,7 +18,7 @@ use crate::budget::{Claim, DIAL_BYTES};
 use crate::context::{Context, RelayKey, key_of, relay_of};
 use crate::detector::Inquiry;
 use crate::link::Link;
-use crate::timing::{self, HOLD, PATIENCE, TRY_GAP_MAX};
+use crate::timing::{self, HOLD, PATIENCE, PROBE_GAP, TRY_GAP_MAX};
 
 const DIALS_AT_ONCE: usize = 3;
 const STRANGERS_PER_ROUND: usize = 2;
@@ -137,7 +137,8 @@ impl Dialler {
         doors.retain(|guard| need.suspect.is_none_or(|link| link.key != key_of(guard)));
         let has_hope = doors.iter().any(|guard| self.is_untried_and_there(inquiry, guard));
         let patience = if cx.is_flapping() { HOLD } else { timing::outage(need.rtt) };
-        if !has_hope && (doors.is_empty() || inquiry.most_answers() > 1 || cx.now >= inquiry.since + patience)
+        if !has_hope
+            && (doors.is_empty() || inquiry.witnessed_knocks() > 1 || cx.now >= inquiry.since + patience)
         {
             // One that has answered is the witness against the guards.
             let knocked = &self.search.knocked;
@@ -211,7 +212,12 @@ impl Dialler {
         let mut guards: Vec<_> = cx.free_guards(duty).collect();
         guards.sort_by_key(|guard| (is_suspect(guard), !is_idle(&guard)));
         if let Some(guard) = guards.iter().find(|guard| self.is_untried_and_there(inquiry, guard)) {
-            return Some((guard.clone(), Moment::default(), Claim::Fresh));
+            // The answer of one that is being dialled may be just behind.
+            let grace = inquiry
+                .answered_at(key_of(guard))
+                .filter(|_| !self.dials.is_empty())
+                .map(|at| at + PROBE_GAP);
+            return Some((guard.clone(), grace.unwrap_or_default(), Claim::Fresh));
         }
         let are_guards_out = self.are_guards_ruled_out(cx, need);
         let is_of_use = |key| {

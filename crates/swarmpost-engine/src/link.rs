@@ -8,12 +8,14 @@ use swarmpost_wire::link::{LinkId, TCP_BATCH_BYTES, pulse_missed_after};
 
 use crate::budget::DIAL_BYTES;
 use crate::context::RelayKey;
-use crate::timing::{self, PATIENCE, PAUSE};
+use crate::timing::{self, PATIENCE, PAUSE, PROBE_GAP};
 
 /// Requests in a row whose loss chance does not explain.
 const LOSSES_BY_CHANCE: u32 = 3;
 /// More than acknowledgments and keep-alives amount to between two looks.
 const BUSY_BYTES: u64 = 1000;
+/// A download that has missed this many bytes, four packets, has paused.
+const PAUSE_BYTES: f64 = 5600.0;
 /// Bytes a second that a TCP batch is allowed, since no probe can pass it: those of a 16 kbit/s link.
 const TCP_RATE_MIN: f64 = 2000.0;
 
@@ -67,6 +69,15 @@ pub(crate) struct Link {
     /// When the guard last showed that it hears the worker.
     pub reached_at: Moment,
     pub asked_at: Moment,
+    /// When the silence that is being probed began, and when the last that outlasted a probe ended.
+    pub doubted_since: Option<Moment>,
+    pub resumed_at: Moment,
+    /// When the transport last said what it has received.
+    status_at: Moment,
+    /// When the present download began.
+    flowing_since: Moment,
+    /// What a few packets take at the link's rate, if that is known.
+    packets_time: Option<Duration>,
     /// When data, and not only acknowledgments, last arrived on this link.
     pub flowed_at: Moment,
     /// The same on either link, since the two share their queues.
@@ -99,6 +110,11 @@ impl Link {
             heard_at: now,
             reached_at: now,
             asked_at: now,
+            doubted_since: None,
+            resumed_at: Moment::default(),
+            status_at: Moment::default(),
+            flowing_since: now,
+            packets_time: None,
             flowed_at: Moment::default(),
             busy_at: Moment::default(),
             received_bytes: None,
@@ -118,6 +134,14 @@ impl Link {
     pub(crate) fn wasted_bytes(&self) -> usize {
         let bytes = self.received_bytes.filter(|_| !self.has_answered).unwrap_or(0);
         (bytes as usize).saturating_sub(DIAL_BYTES / 2)
+    }
+
+    /// Says since when its silence is being probed, if it is.
+    pub(crate) fn note_doubt(&mut self, now: Moment, since: Option<Moment>) {
+        let ended = std::mem::replace(&mut self.doubted_since, since).filter(|_| since.is_none());
+        if ended.is_some_and(|since| now > since + timing::echo(self.rtt) + PAUSE) {
+            self.resumed_at = now;
+        }
     }
 
     pub(crate) fn note_word(&mut self, now: Moment) {
@@ -155,10 +179,19 @@ impl Link {
 
     /// One read has timed out again and again, by several routes. Unless other data flows, the guard's stream has stopped.
     pub(crate) fn note_stalled_read(&mut self, now: Moment, first_late_at: Moment) {
-        self.leaving |= self.dialled_at < first_late_at && self.flowed_at + PATIENCE < now;
+        self.leaving |=
+            self.has_statistics() && self.dialled_at < first_late_at && self.flowed_at + PATIENCE < now;
     }
 
-    pub(crate) fn note_status(&mut self, now: Moment, silent_for: Duration, received_bytes: u64) {
+    pub(crate) fn note_status(
+        &mut self,
+        now: Moment,
+        silent_for: Duration,
+        received_bytes: u64,
+        rate: Option<u64>,
+    ) {
+        self.status_at = now;
+        self.packets_time = rate.map(|rate| Duration::from_secs_f64(PAUSE_BYTES / rate.max(1) as f64));
         let heard_at = Moment(now.0.saturating_sub(silent_for.as_micros() as u64));
         // The handshake's bytes are no sign of a download.
         if self
@@ -166,6 +199,9 @@ impl Link {
             .replace(received_bytes)
             .is_some_and(|before| received_bytes >= before + BUSY_BYTES)
         {
+            if heard_at > self.flowed_at + 2 * PAUSE {
+                self.flowing_since = heard_at;
+            }
             (self.flowed_at, self.busy_at) = (self.flowed_at.max(heard_at), self.busy_at.max(heard_at));
         }
         self.heard_at = self.heard_at.max(heard_at);
@@ -194,7 +230,7 @@ impl Link {
 
     /// When each trouble begins, unless the guard does better first.
     pub(crate) fn troubles(&self, owed: Owed) -> impl Iterator<Item = (Moment, Trouble)> {
-        let paused_at = owed.mid_stream.then(|| self.heard_at + (self.rtt / 2).max(PAUSE));
+        let paused_at = owed.mid_stream.then(|| self.heard_at + self.pause());
         [
             (self.useless_at(owed), Trouble::Useless),
             (self.silent_at(owed), Trouble::Silent),
@@ -202,6 +238,22 @@ impl Link {
         ]
         .into_iter()
         .filter_map(|(at, trouble)| Some((at?, trouble)))
+    }
+
+    /// Without them, a slow frame looks like none.
+    pub(crate) fn has_statistics(&self) -> bool {
+        self.status_at >= self.heard_at
+    }
+
+    /// Whether the link was full until it fell silent. A download that is still gathering speed pauses by itself.
+    pub(crate) fn was_full(&self) -> bool {
+        let has_lasted = self.flowed_at >= self.flowing_since + 2 * self.least_rtt;
+        self.has_statistics() && !self.tcp && has_lasted && self.heard_at <= self.flowed_at + PROBE_GAP
+    }
+
+    fn pause(&self) -> Duration {
+        let usual = (self.rtt / 2).max(PAUSE);
+        self.packets_time.filter(|_| self.was_full()).map_or(usual, |time| time.max(2 * PROBE_GAP))
     }
 
     fn silent_at(&self, owed: Owed) -> Option<Moment> {

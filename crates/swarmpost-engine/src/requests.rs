@@ -16,22 +16,18 @@ use crate::Output;
 use crate::budget::REQUEST_BYTES;
 use crate::link::{Link, Owed};
 use crate::retry::{ANSWER_WAIT_MIN, AnswerTimer, Failure};
-use crate::timing::{FLEET_TRIP, HOLD, SLACK};
+use crate::timing::{self, FLEET_TRIP, HOLD, PROBE_GAP, SLACK};
 
 /// Payloads past this take time of their own beyond the guard, and teach the timer nothing.
 const SMALL_BYTES: usize = 8 * 1024;
 /// A payload that fits in one packet with its routes.
 const PACKET_PAYLOAD_BYTES: usize = 1024;
-/// Large frames of later streams that show an earlier one to be lost.
-const OVERTAKING_FRAMES: u8 = 3;
+/// A stream with no more than this waiting passes larger ones, whatever its priority.
+const PASSING_BYTES: usize = 3 * 1024;
 /// So much other data shows a full link, however large a burst of pushes came before it.
 const TRICKLE_MARGIN_BYTES: u64 = 3000;
-/// A late read is given up and started again, which only adds to the queues when a crowd has just woken.
+/// A late read is started again, which only adds to the queues when a crowd has just woken. So its tries are this far apart.
 const READ_WAIT_MIN: Duration = Duration::from_secs(1);
-/// How long a guard may take to say that it has passed a small send on, once its transport has it.
-const RECEIPT_WAIT: Duration = Duration::from_millis(200);
-/// What a worker adds to the guard's own timer, so that word of the spare route comes first.
-const SPARE_MARGIN: Duration = Duration::from_millis(20);
 /// How long a late request's answer is still welcome. A member answers a send within 4 s.
 const LATE_GRACE: Duration = Duration::from_secs(5);
 
@@ -92,7 +88,10 @@ struct Flight {
     awaits_receipt: bool,
     /// The last sign of life.
     clock: Moment,
-    overtaken: u8,
+    /// When a stream that the guard serves before it last brought waiting mail.
+    behind_at: Moment,
+    /// When streams that the guard would serve after it first passed it, and when they last did.
+    overtaken: Option<(Moment, Moment)>,
     /// Whether it is a subscription that has caught up, so that all it brings now is pushed.
     has_rested: bool,
     excuse: Excuse,
@@ -155,7 +154,8 @@ impl Requests {
             && self.unsent_requests().next().is_none();
         let is_lone = is_idle && is_first_try && !request.is_read && request.bytes <= PACKET_PAYLOAD_BYTES;
         let (stage, clock) = if is_lone { (Stage::Asked, now + link.rtt) } else { (Stage::Unsent, now) };
-        let awaits_receipt = is_lone && request.routes.len() > 1;
+        let awaits_receipt =
+            (is_lone || request.is_read && is_first_try && !link.tcp) && request.routes.len() > 1;
         self.flights.insert(
             stream,
             Flight {
@@ -166,7 +166,8 @@ impl Requests {
                 delivered: false,
                 awaits_receipt,
                 clock,
-                overtaken: 0,
+                behind_at: now,
+                overtaken: None,
                 has_rested: false,
                 excuse: Excuse { link_bytes: link.received_bytes.unwrap_or(0), ..Excuse::default() },
             },
@@ -242,9 +243,13 @@ impl Requests {
             Down::Taken { spare_after_ms } => {
                 if matches!(flight.stage, Stage::Unsent | Stage::Asked) {
                     // The guard's timer has seen far more requests than this worker's. Only a first try trusts it to be shorter.
-                    let least = if was_awaited { ANSWER_WAIT_MIN } else { flight.request.wait };
+                    let least = if was_awaited {
+                        flight.least_wait(link, ANSWER_WAIT_MIN)
+                    } else {
+                        flight.request.wait
+                    };
                     flight.request.wait =
-                        (Duration::from_millis(spare_after_ms.into()) + link.rtt / 16 + SPARE_MARGIN)
+                        (Duration::from_millis(spare_after_ms.into()) + link.rtt / 16 + SLACK / 2)
                             .clamp(least, HOLD.max(least));
                     (flight.stage, flight.clock) = (Stage::Asked, now);
                 }
@@ -253,12 +258,15 @@ impl Requests {
             Down::Reply { route, sealed, last } => (route, sealed, last),
             Down::Spare => {
                 flight.spares += 1;
+                if flight.request.is_read {
+                    flight.request.wait = flight.request.wait.max(READ_WAIT_MIN);
+                }
                 // The guard, which has seen far more requests, waited longer than the worker did.
                 if flight.stage == Stage::Late && flight.request.bytes <= SMALL_BYTES {
                     self.timers[usize::from(flight.request.is_read)].observe(now - flight.clock);
                 }
                 if matches!(flight.stage, Stage::Unsent | Stage::Asked) {
-                    (flight.stage, flight.clock, flight.overtaken) = (Stage::Asked, now, 0);
+                    (flight.stage, flight.clock, flight.overtaken) = (Stage::Asked, now, None);
                 }
                 self.reports.push_back(flight.report(stream, News::Spare));
                 return None;
@@ -329,7 +337,7 @@ impl Requests {
         if timely && was_delivered && matches!(flight.stage, Stage::Asked | Stage::Late) {
             self.timers[usize::from(is_read)].observe(now - flight.clock);
         }
-        (flight.stage, flight.clock, flight.overtaken) = (Stage::Flowing, now, 0);
+        (flight.stage, flight.clock, flight.overtaken) = (Stage::Flowing, now, None);
         flight.excuse.trickle_bytes = 0;
         self.reports
             .extend(replies.into_iter().map(|reply| flight.report(stream, News::Reply { reply, alone })));
@@ -340,10 +348,13 @@ impl Requests {
         if last {
             self.end(stream, Failure::Unsettled, false);
         }
-        if sealed.len() >= SMALL_BYTES {
+        if sealed.len() > PASSING_BYTES {
             self.note_overtaking(now, priority, stream);
         }
-        for (_, other) in self.flights.iter_mut().filter(|(other, _)| **other != stream) {
+        for (&later, other) in self.flights.iter_mut().filter(|(other, _)| **other != stream) {
+            if !is_pushed && !is_served_before((other.request.priority, later), (priority, stream)) {
+                other.behind_at = now;
+            }
             let is_trickle = is_pushed || (sealed.len() < SMALL_BYTES && answered.started > other.clock);
             if is_trickle && matches!(other.stage, Stage::Asked | Stage::Flowing) {
                 other.excuse.trickle_bytes += sealed.len() as u64;
@@ -365,10 +376,10 @@ impl Requests {
 
     fn note_overtaking(&mut self, now: Moment, priority: Priority, stream: StreamId) {
         for (&other, flight) in &mut self.flights {
-            if (flight.request.priority, other) < (priority, stream)
-                && now > flight.clock + flight.request.wait
+            if is_served_before((flight.request.priority, other), (priority, stream))
+                && now > flight.clock.max(flight.behind_at) + flight.request.wait
             {
-                flight.overtaken = flight.overtaken.saturating_add(1);
+                flight.overtaken = Some((flight.overtaken.map_or(now, |(first, _)| first), now));
             }
         }
     }
@@ -380,9 +391,8 @@ impl Requests {
     }
 
     pub(crate) fn run_timers(&mut self, now: Moment, link: &mut Link, out: &mut Vec<Output>) {
-        let is_due = |flight: &Flight| flight.deadline(link).is_some_and(|at| at <= now);
         let due: Vec<_> =
-            self.flights.iter().filter(|(_, flight)| is_due(flight)).map(|(&stream, _)| stream).collect();
+            self.deadlines(link).filter(|&(_, at)| at <= now).map(|(stream, _)| stream).collect();
         for stream in due {
             let Some(flight) = self.flights.get_mut(&stream) else { continue };
             if flight.stage == Stage::Late {
@@ -397,7 +407,16 @@ impl Requests {
     }
 
     pub(crate) fn next_timer(&self, link: &Link) -> Option<Moment> {
-        self.flights.values().filter_map(|flight| flight.deadline(link)).min()
+        self.deadlines(link).map(|(_, at)| at).min()
+    }
+
+    fn deadlines(&self, link: &Link) -> impl Iterator<Item = (StreamId, Moment)> {
+        self.flights.iter().filter_map(move |(&stream, flight)| {
+            let at = flight.deadline(link)?;
+            // Asking a silent guard again would only throw away what is on its way.
+            let is_futile = link.doubted_since.is_some_and(|since| at > since + timing::echo(link.rtt));
+            (!(is_futile && flight.request.is_read)).then_some((stream, at))
+        })
     }
 
     fn end(&mut self, stream: StreamId, failure: Failure, harmless: bool) {
@@ -408,31 +427,53 @@ impl Requests {
     }
 }
 
+/// Whether the guard is sure to serve `one` before `other`. Groups take turns among themselves.
+fn is_served_before(one: (Priority, StreamId), other: (Priority, StreamId)) -> bool {
+    one < other && (one.0, other.0) != (Priority::Group, Priority::Group)
+}
+
 impl Flight {
     fn report(&self, stream: StreamId, news: News) -> (Owner, Report) {
         let Request { owner, started, routes, is_read, .. } = &self.request;
         (*owner, Report { stream, started: *started, hops: routes[self.route], is_read: *is_read, news })
     }
 
+    fn least_wait(&self, link: &Link, least: Duration) -> Duration {
+        if self.request.is_read { least.max(READ_WAIT_MIN.saturating_sub(link.least_rtt)) } else { least }
+    }
+
     fn deadline(&self, link: &Link) -> Option<Moment> {
-        let wait = self.request.wait;
+        let Request { wait, is_read, priority, started, .. } = self.request;
+        let clock = if is_read { self.clock.max(link.resumed_at) } else { self.clock };
         // Behind other data, or in mid-stream, an answer also waits for queues and for packets sent again.
-        let queued = if link.busy_at > self.request.started { link.rtt } else { Duration::ZERO };
+        let queued = if link.busy_at > started { link.rtt } else { Duration::ZERO };
+        // Nothing holds up the small start of the worker's own newest mail, and somebody is waiting for it.
+        let is_first = priority <= Priority::Newest;
+        let resent = if is_first { queued } else { 2 * queued };
+        let is_receipt_due = self.awaits_receipt
+            && self.delivered
+            && link.spoke
+            && (is_first || queued.is_zero() || priority != Priority::Group);
+        let excused = clock.max(self.excuse.until);
         match self.stage {
             Stage::Unsent | Stage::Resting => None,
-            Stage::Queued => Some((self.clock + QUEUE_WAIT_MAX).max(self.excuse.until) + wait + 2 * link.rtt),
-            Stage::Late => Some(
-                self.clock.max(link.busy_at.min(self.clock + LATE_GRACE)) + wait + 3 * link.rtt + LATE_GRACE,
-            ),
-            // Nobody waits on one part, and the others keep the link full meanwhile.
-            Stage::Asked if !self.request.is_read && self.request.priority == Priority::Part => {
-                Some(self.clock + wait + 2 * link.rtt)
+            Stage::Queued => Some((clock + QUEUE_WAIT_MAX).max(excused) + wait + 2 * link.rtt),
+            Stage::Late => {
+                Some(clock.max(link.busy_at.min(clock + LATE_GRACE)) + wait + 3 * link.rtt + LATE_GRACE)
             }
-            Stage::Asked if self.awaits_receipt && self.delivered => Some(self.clock + RECEIPT_WAIT + queued),
-            Stage::Asked if !self.request.is_read => Some(self.clock + wait + queued),
-            _ if self.overtaken >= OVERTAKING_FRAMES => Some(self.clock),
-            Stage::Asked => Some(self.clock.max(self.excuse.until) + wait + 2 * queued),
-            Stage::Flowing => Some(self.clock.max(self.excuse.until) + wait + 2 * link.rtt),
+            // Nobody waits on one part, and the others keep the link full meanwhile.
+            Stage::Asked if !is_read && priority == Priority::Part => Some(clock + wait + 2 * link.rtt),
+            Stage::Asked if is_receipt_due => Some(clock + self.least_wait(link, PROBE_GAP) + resent),
+            Stage::Asked if !is_read => Some(clock + wait + queued),
+            Stage::Asked if is_first && link.has_statistics() && !self.awaits_receipt => {
+                Some(clock.max(self.behind_at) + wait + queued)
+            }
+            // A lost packet of its own would have come again by then.
+            _ if self.overtaken.is_some_and(|(first, last)| last > first.max(link.resumed_at) + resent) => {
+                Some(clock)
+            }
+            Stage::Asked => Some(excused + wait + 2 * queued),
+            Stage::Flowing => Some(excused + wait + 2 * link.rtt),
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::detector::{self, Inquiry, Round, Verdict};
 use crate::dialler::{Dialler, Need};
 use crate::link::{Link, Owed, Trouble};
-use crate::timing::{self, HOLD, PATIENCE, SLACK};
+use crate::timing::{self, HOLD, PATIENCE, PROBE_GAP, SLACK, TRY_GAP_MAX};
 
 pub(crate) struct GuardSlot {
     duty: Duty,
@@ -30,6 +30,8 @@ pub(crate) struct GuardSlot {
     /// The start of the last silence that a follower's probe has gone into.
     probed_silence: Option<Moment>,
     has_dialled: bool,
+    /// After a dial that a false alarm caused, the next waits for the verdict.
+    wary_until: Moment,
     pub timer: Option<Moment>,
 }
 
@@ -60,6 +62,7 @@ impl GuardSlot {
             dialler: Dialler::default(),
             probed_silence: None,
             has_dialled: false,
+            wary_until: Moment::default(),
             timer: None,
         }
     }
@@ -163,13 +166,22 @@ impl GuardSlot {
         if trouble.is_some() || self.link.is_none() && setting.is_wanted {
             self.search(cx, setting, trouble);
         } else {
-            let verdict =
-                self.inquiry.as_ref().zip(self.link.as_ref()).map(|(it, link)| it.was_outage(now, link));
-            if verdict == Some(true) {
-                cx.memory.outage_ended_at = Some(now);
+            if let Some((inquiry, link)) = self.inquiry.as_ref().zip(self.link.as_ref()) {
+                if self.dialler.last_at >= inquiry.since {
+                    self.wary_until = now + TRY_GAP_MAX;
+                }
+                if inquiry.was_outage(now, link) {
+                    cx.memory.outage_ended_at = Some(now);
+                }
             }
             self.end_search(cx);
             self.watch_pulse(cx, owed);
+        }
+        if let Some(link) = &mut self.link {
+            link.note_doubt(
+                now,
+                self.inquiry.as_ref().filter(|_| trouble != Some(Trouble::Useless)).map(|it| it.since),
+            );
         }
     }
 
@@ -207,8 +219,15 @@ impl GuardSlot {
         let verdict = silent.map_or(Verdict::GuardDead, |link| inquiry.verdict(now, link));
         let hello =
             Hello { pass: cx.map_cache.invite.pass, duty: self.duty, map_version: setting.map_version };
-        // Only on waking: after a failure, the dial may well go into an outage.
-        let twice = !self.has_dialled && setting.is_awaited && !cx.memory.is_low_data;
+        // On a calm link, a full download that stops dead has most likely lost its guard. The verdict still decides.
+        let dash_at = silent
+            .filter(|link| link.was_full() && !cx.is_flapping() && now >= self.wary_until)
+            .map(|_| inquiry.since + 2 * PROBE_GAP);
+        let is_dashing = dash_at.is_some_and(|at| at <= now);
+        // Copies are wasted on a dial that may well go into an outage.
+        let is_hopeful =
+            !self.has_dialled || self.dialler.vain_dials == 0 && (is_dashing || inquiry.most_answers() > 0);
+        let twice = is_hopeful && setting.is_awaited && !cx.memory.is_low_data;
         let need = Need {
             hello,
             inquiry: &inquiry,
@@ -219,7 +238,7 @@ impl GuardSlot {
             other_dialled_at: setting.other_dialled_at,
             twice,
         };
-        let mut timers = vec![cx.next_release()];
+        let mut timers = vec![cx.next_release(), dash_at];
 
         let mut has_successor = false;
         if let Some(standby) = &self.standby {
@@ -242,7 +261,8 @@ impl GuardSlot {
         }
 
         // A follower meets a missed pulse so often that chance would make it dial before the last answer.
-        let is_likely = owed.is_urgent() && silent.is_some_and(|link| inquiry.answers_lacking(link) <= 1);
+        let is_likely =
+            is_dashing || owed.is_urgent() && silent.is_some_and(|link| inquiry.answers_lacking(link) <= 1);
         let mut has_just_dialled = false;
         if !has_successor && (verdict != Verdict::Unsure || is_likely) {
             let dials = self.dialler.last_at;
@@ -256,7 +276,8 @@ impl GuardSlot {
             inquiry.round_at = now + timing::handshake(rtt);
         } else if inquiry.round_at <= now && (silent.is_some() || !is_settled) {
             // A member may be why a stream has paused, and other guards need not hear of that.
-            let is_early = trouble == Some(Trouble::Paused) && now < inquiry.since + timing::echo(rtt);
+            let is_early =
+                trouble == Some(Trouble::Paused) && now < inquiry.since + timing::echo(rtt) && !is_dashing;
             let relays = if is_early || is_settled { Vec::new() } else { self.dialler.doors(cx, &need) };
             let standby = self.standby.as_ref().map(|link| (link.id, link.tcp));
             let links = standby.into_iter().chain(setting.witness).collect();

@@ -72,3 +72,46 @@ fn a_follower_without_packet_statistics_still_has_mail_within_five_seconds_of_it
         wait(&mut world, "the message", 5 * SECOND, |world| delivered(world, alice) == [id]);
     }
 }
+
+/// Seconds from the death of `dead` read guards in mid-download, the one in use among them, to a reply by another.
+fn failovers(seed: u64, profile: Profile, dead: usize) -> Vec<f64> {
+    let mut world = world(seed, 15, 5);
+    let (alice, bob) = (worker_on(&mut world, profile), writer(&mut world));
+    let mut waits = Vec::new();
+    for _ in 0..10 {
+        let (id, _) = file(&mut world, bob, alice, profile.down_kbit as usize * 1000);
+        await_outbox(&mut world, bob, MINUTE);
+        let pause = world.random().random_range(3 * SECOND..5 * SECOND);
+        world.run(pause);
+        let readers: Vec<_> = world.network().map.relays_with(Duty::Read).map(|(node, _)| node).collect();
+        let mut guards = world.engine(alice).guards().to_vec();
+        guards.retain(|guard| readers.contains(guard));
+        guards.truncate(dead);
+        guards.iter().for_each(|&guard| world.set_paused(guard, true));
+        let seen = world.events(alice).len();
+        let is_new = |event: &Event| matches!(event, Event::Path { hops, .. } if !guards.contains(&hops[0]));
+        let took =
+            wait(&mut world, "a reply", MINUTE, |world| world.events(alice)[seen..].iter().any(is_new));
+        waits.push(took.as_secs_f64());
+        wait(&mut world, "the file", MINUTE, |world| delivered(world, alice).contains(&id));
+        guards.iter().for_each(|&guard| world.set_paused(guard, false));
+        world.run(MINUTE);
+    }
+    waits
+}
+
+#[test]
+#[ignore = "it only prints figures"]
+fn how_long_a_failover_takes() {
+    let cell = Profile { rtt: Duration::from_millis(650), up_kbit: 28, down_kbit: 70, loss: 0.02 };
+    for (name, profile) in [("geo", Profile::GEO), ("edge", Profile::EDGE), ("cell", cell)] {
+        for dead in 1..=3 {
+            let mut waits: Vec<_> = (760..764).flat_map(|seed| failovers(seed, profile, dead)).collect();
+            waits.sort_by(f64::total_cmp);
+            println!(
+                "{name}, {dead} dead: median {:.2}, p90 {:.2}, worst {:.2}",
+                waits[19], waits[35], waits[39]
+            );
+        }
+    }
+}
