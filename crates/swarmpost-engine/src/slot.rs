@@ -174,32 +174,7 @@ impl GuardSlot {
                     cx.memory.outage_ended_at = Some(now);
                 }
             }
-            let is_downloading =
-                self.link.as_ref().is_some_and(|link| now < link.flowed_at + HOLD) && self.duty == Duty::Read;
-            if !is_downloading {
-                self.end_search(cx);
-            } else {
-                self.inquiry = None;
-                if self.standby.is_none()
-                    && self.dialler.dials.is_empty()
-                    && self.link.as_ref().is_some_and(Link::was_full)
-                {
-                    let hello = Hello { pass: cx.map_cache.invite.pass, duty: self.duty, map_version: None };
-                    let inquiry = Inquiry::new(now, true);
-                    let need = Need {
-                        hello,
-                        inquiry: &inquiry,
-                        suspect: self.link.as_ref(),
-                        rtt: cx.memory.rtt,
-                        is_link_down: false,
-                        can_rest: false,
-                        other_dialled_at: None,
-                        twice: false,
-                    };
-                    self.dialler.end_search(cx);
-                    self.dialler.advance(cx, &need, false);
-                }
-            }
+            self.end_search(cx);
             self.watch_pulse(cx, owed);
         }
         if let Some(link) = &mut self.link {
@@ -272,17 +247,11 @@ impl GuardSlot {
                 !standby.leaving && (is_guard || standby.is_welcome && cx.has_duty(self.duty, standby.key));
             let busy_until = self.dialler.busy_until(&inquiry, rtt);
             has_successor = can_serve && (is_guard || self.dialler.are_guards_ruled_out(cx, &need));
-            if has_successor
-                && (verdict == Verdict::GuardDead || is_dashing && standby.dialled_at < inquiry.since)
-                && (is_guard || busy_until <= now)
-            {
+            if has_successor && verdict == Verdict::GuardDead && (is_guard || busy_until <= now) {
                 return self.adopt(cx, trouble);
             }
-            let last_sign = if can_serve {
-                standby.heard_at.max(inquiry.since)
-            } else {
-                standby.asked_at.max(standby.flowed_at)
-            };
+            let last_sign =
+                if can_serve { standby.heard_at } else { standby.asked_at.max(standby.flowed_at) };
             let given_up_at = last_sign + 4 * standby.rtt + PATIENCE;
             timers.extend([Some(given_up_at), Some(busy_until)]);
             if given_up_at <= now {
