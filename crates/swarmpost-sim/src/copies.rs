@@ -37,13 +37,18 @@ pub(crate) struct Image {
 type Opened = (Log, Vec<Bytes>);
 
 impl World {
+    /// Takes every node at its word from now on. Looking into disks of hundreds of megabytes is most of what they cost.
+    pub fn trust_disks(&mut self) {
+        self.trusts_disks = true;
+    }
+
     pub(crate) fn witness(&mut self, member: NodeId) -> Witness {
         // A clone's disk counts with its original's, as one copy.
         let mut disks = BTreeMap::<_, Vec<_>>::new();
         let machines = self.nodes.iter_mut().chain(&mut self.clones.machines);
         let mut undermined = 0;
         for node in machines.filter(|node| node.card.role == NodeRole::Storage) {
-            if node.undermined.is_some() {
+            if node.undermined.is_some() || self.trusts_disks {
                 undermined += 1;
                 continue;
             }

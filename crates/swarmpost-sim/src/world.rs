@@ -83,6 +83,7 @@ pub struct World {
     pub(crate) probes: Vec<Probe>,
     pub(crate) devices: Vec<Device>,
     pub(crate) ledger: Ledger,
+    pub(crate) trusts_disks: bool,
     pub(crate) maps: Maps,
     /// The shards whose first history the operator has given up.
     pub(crate) accepted_losses: Vec<ShardId>,
@@ -139,6 +140,7 @@ impl World {
             operator: Operator::new(operator),
             ledger: Ledger::new(layout.policy.retention),
             clones: Clones::default(),
+            trusts_disks: false,
             maps: Maps::default(),
             accepted_losses: Vec::new(),
             wires: Wires::default(),

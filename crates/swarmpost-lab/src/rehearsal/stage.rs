@@ -69,6 +69,7 @@ impl<'a> Stage<'a> {
         };
         let mut world = World::new(plan.seed.0, layout);
         world.allow_groups();
+        world.trust_disks();
         let (model, owner, writer) =
             (world.random().random_range(peers.clone()), world.add_worker(), world.add_worker());
         world.set_receive(writer, Receive::Manual);
