@@ -17,6 +17,17 @@ const PAUSE_MIN: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// Longer than one sample takes on the slowest link.
 const DOWNLOAD_LINGERS: Duration = Duration::from_secs(4);
+/// Handshakes that end closer together than this have shared the link.
+const HANDSHAKES_APART: Duration = Duration::from_secs(10);
+/// Below this rate up, a few packets are a long queue, and the device's connections must take turns.
+const THIN_RATE: u64 = 16_000;
+/// Until a handshake has shown otherwise.
+const THIN_RATE_GUESS: u64 = 5_000;
+/// The queue up is taken to empty a little faster than was measured, so that a link which has got faster is found out.
+const DRAIN_GAIN: f64 = 1.2;
+/// What may be queued ahead of a packet that can wait, and the most that any modem is taken to queue.
+const QUEUE_BYTES_MAX: f64 = 1300.0;
+const MODEM_BYTES: f64 = 10_000.0;
 /// The estimate is the best of this many.
 const SAMPLES: usize = 4;
 
@@ -33,6 +44,10 @@ pub struct Gauge {
     idle_rtt: Option<Duration>,
     /// What a connection has measured, or its handshake has shown.
     told: Rates,
+    /// When the last handshake ended, and the rate up that it showed.
+    handshake: Option<(Instant, Option<u64>)>,
+    /// How much is thought to have been waiting on the way up, and when.
+    queue: Option<(f64, Instant)>,
     samples: VecDeque<u64>,
     sampled_at: Option<Instant>,
     run: Option<Run>,
@@ -51,11 +66,39 @@ impl Gauge {
         Rates { down: self.samples.iter().copied().max().or(self.told.down), ..self.told }
     }
 
-    /// The other connections of a device share its link, so a handshake only fills in what is unknown.
+    /// A handshake that had the link to itself replaces what was known, since the device may have moved.
     pub fn note_handshake(&mut self, rates: Rates, rtt: Duration) {
-        self.idle_rtt =
-            Some(self.rtt_before_download(Instant::now().into_std()).map_or(rtt, |before| before.min(rtt)));
-        self.told = Rates { up: self.told.up.or(rates.up), down: self.told.down.or(rates.down) };
+        let now = Instant::now();
+        let before = self.rtt_before_download(now.into_std());
+        self.idle_rtt = Some(before.map_or(rtt, |before| before.min(rtt)));
+        if before.is_none() && self.handshake.is_none_or(|(at, _)| now >= at + HANDSHAKES_APART) {
+            (self.told, self.handshake) = (rates, Some((now, rates.up)));
+            self.samples.clear();
+        }
+    }
+
+    pub fn note_departure(&mut self, now: Instant, bytes: usize) {
+        self.sent_bytes += bytes as u64;
+        self.queue = Some((MODEM_BYTES.min(self.queued_bytes(now) + bytes as f64), now));
+    }
+
+    /// Until when packets that can wait should, so that a thin link has room for those that cannot.
+    pub fn busy_until(&self, now: Instant) -> Option<Instant> {
+        let excess = Some(self.queued_bytes(now) - QUEUE_BYTES_MAX).filter(|excess| *excess >= 1.0)?;
+        Some(now + Duration::from_secs_f64(excess / self.drain_rate()?))
+    }
+
+    fn queued_bytes(&self, now: Instant) -> f64 {
+        let left = |((bytes, at), rate): ((f64, Instant), f64)| bytes - rate * (now - at).as_secs_f64();
+        self.queue.zip(self.drain_rate()).map_or(0.0, left).max(0.0)
+    }
+
+    /// `None` unless the way up may be thin. An upload's measure is only its own share, so it cannot lower this.
+    fn drain_rate(&self) -> Option<f64> {
+        let rate = self
+            .handshake
+            .map_or(Some(THIN_RATE_GUESS), |(_, rate)| rate.map(|rate| rate.max(self.told.up.unwrap_or(0))));
+        rate.filter(|rate| *rate < THIN_RATE).map(|rate| DRAIN_GAIN * rate as f64)
     }
 
     /// While a download is under way, what the round trip was without its queue.

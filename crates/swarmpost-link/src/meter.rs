@@ -47,7 +47,7 @@ impl Meter {
 
     fn sent(&self, bytes: usize) {
         lock(&self.link).sent += bytes as u64;
-        lock(&self.device).sent_bytes += bytes as u64;
+        lock(&self.device).note_departure(Instant::now(), bytes);
     }
 
     fn received(&self, bytes: usize) {

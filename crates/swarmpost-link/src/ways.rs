@@ -102,7 +102,9 @@ impl Dial {
                 let socket = Arc::new(Metered(socket, self.meter.clone()));
                 let random = lock(&self.random).fork();
                 let (wire, rates) =
-                    quic::connect(socket, guard, self.duty, self.twice, random).await.map_err(obstacle)?;
+                    quic::connect(socket, guard, self.duty, self.twice, &self.meter.device, random)
+                        .await
+                        .map_err(obstacle)?;
                 lock(&self.meter.device).note_handshake(rates, wire.mux.rtt());
                 Ok(Connected { wire, key: guard.key, is_tcp: false })
             }

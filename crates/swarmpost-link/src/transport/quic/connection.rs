@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn::{AsyncUdpSocket, UdpPoller};
-use quinn_proto::{Connection, ConnectionError, Event, Side, StreamEvent, Transmit, VarInt};
+use quinn_proto::{Connection, ConnectionError, Event, FrameStats, Side, StreamEvent, Transmit, VarInt};
 use swarmpost_wire::link::{KEEP_ALIVE_GAP, PULSE_GAP};
 
 use super::copier::Copier;
@@ -49,6 +49,8 @@ pub struct QuicMux {
     streams: Streams,
     blocked: Option<Blocked>,
     timer: Timer,
+    probed_at: Option<Instant>,
+    data_sent_at: Option<Instant>,
     /// `None` while no onion is open.
     pulse_at: Option<Instant>,
     failure: Option<ConnectionError>,
@@ -78,6 +80,8 @@ impl QuicMux {
             copier: Copier::default(),
             streams: Streams::new(end),
             gauge: None,
+            probed_at: None,
+            data_sent_at: None,
             blocked: None,
             timer: Timer::new(),
             pulse_at: None,
@@ -133,17 +137,24 @@ impl QuicMux {
                 Ok(packets) => packets.min(self.socket.max_transmit_segments().min(SEGMENTS_MAX) as u64),
                 Err(until) => return Ok(Some(until)),
             };
-            let written = if owes_resends { Written::default() } else { self.write(packets, outbox, events) };
-            let frames_before = self.connection.stats().frame_tx.stream;
+            let held_until = self.gauge.as_ref().and_then(|(gauge, _)| lock(gauge).busy_until(now.into()));
+            let room = [packets, if held_until.is_some() { 0 } else { packets }];
+            let written = if owes_resends { Written::default() } else { self.write(room, outbox, events) };
+            let before = self.connection.stats().frame_tx;
             bytes.clear();
             let Some(transmit) = self.connection.poll_transmit(now, packets as usize, bytes) else {
                 if std::mem::take(&mut self.flight.state().owes_resends) {
                     continue;
                 }
                 self.flight.state().controller.has_more = written.is_full;
-                break;
+                return Ok(held_until.filter(|_| written.is_full).map(Into::into));
             };
-            let has_data = self.connection.stats().frame_tx.stream > frames_before;
+            let after = self.connection.stats().frame_tx;
+            let has_data = after.stream > before.stream;
+            if self.is_only_probing() && is_ping(&before, &after) {
+                continue;
+            }
+            self.data_sent_at = self.data_sent_at.max(has_data.then_some(now));
             let mut flight = self.flight.state();
             flight.controller.has_more |= written.is_full;
             flight.note_sent(now, transmit.size, has_data);
@@ -165,16 +176,22 @@ impl QuicMux {
         Ok(None)
     }
 
-    /// Hands over as much as the window takes, and at most `packets`.
-    fn write(&mut self, packets: u64, outbox: &mut Outbox, events: &mut Vec<MuxEvent>) -> Written {
+    /// Hands over as much as the window takes, and at most `packets`: of what is urgent, and of the rest.
+    fn write(&mut self, packets: [u64; 2], outbox: &mut Outbox, events: &mut Vec<MuxEvent>) -> Written {
         let [urgent, others] = {
             let flight = self.flight.state();
             let data_bytes = flight.controller.packet_bytes - PACKET_OVERHEAD_BYTES;
-            [URGENT_EXTRA_PACKETS, 0]
-                .map(|extra| (flight.free_packets(extra).min(packets) * data_bytes) as usize)
+            [(URGENT_EXTRA_PACKETS, packets[0]), (0, packets[1])]
+                .map(|(extra, packets)| (flight.free_packets(extra).min(packets) * data_bytes) as usize)
         };
         let room = |is_urgent| if is_urgent { urgent } else { others };
         self.streams.write(&mut self.connection, outbox, events, room)
+    }
+
+    /// Whether all that has gone unanswered is probes. Their owner sends the next, so QUIC need not ask after them.
+    fn is_only_probing(&self) -> bool {
+        let acknowledged = self.flight.state().acknowledged_through;
+        self.probed_at > acknowledged && self.data_sent_at <= acknowledged
     }
 
     /// Returns whether the socket has taken all that it was given. If not, it arranges to be woken.
@@ -200,6 +217,21 @@ impl QuicMux {
         self.pulse_at = self.streams.has_onions().then(|| self.pulse_at.unwrap_or(now + gap));
         self.pulse_at
     }
+}
+
+/// Whether a packet asks for an acknowledgment, and holds nothing that the other end is waiting for.
+fn is_ping(before: &FrameStats, after: &FrameStats) -> bool {
+    let asking = |frames: &FrameStats| frames.ping + frames.immediate_ack;
+    let telling = |frames: &FrameStats| {
+        frames.stream
+            + frames.datagram
+            + frames.reset_stream
+            + frames.stop_sending
+            + frames.max_data
+            + frames.max_stream_data
+            + frames.max_streams_bidi
+    };
+    asking(after) > asking(before) && telling(after) == telling(before)
 }
 
 fn would_block(error: io::Error) -> bool {
@@ -246,6 +278,7 @@ impl Mux for QuicMux {
     }
 
     fn probe(&mut self) {
+        self.probed_at = Some(now());
         self.connection.datagrams().send(PROBE, true).ok();
     }
 

@@ -12,7 +12,7 @@ use super::settings::FIRST_PACKET_BYTES;
 /// With IP and UDP.
 const FULL_BYTES: f64 = FIRST_PACKET_BYTES as f64 + 28.0;
 /// Shorter times measure the device's scheduling, and longer ones a packet that was sent again.
-const PACKET_TIMES: std::ops::Range<Duration> = Duration::from_millis(3)..Duration::from_millis(700);
+const PACKET_TIMES: std::ops::Range<Duration> = Duration::from_millis(3)..Duration::from_millis(900);
 /// Few links are more than this many times as fast down as up, and few are faster up.
 const ASYMMETRY_MAX: u32 = 4;
 const ASYMMETRY_USUAL: u32 = 2;
@@ -43,6 +43,7 @@ impl FirstRates {
         let down = (second - first).max(all.unwrap_or_default() / (ASYMMETRY_MAX + 2));
         let down = all.map_or(down, |all| down.min(all / 3));
         let up = all.map_or(ASYMMETRY_USUAL * down, |all| all.saturating_sub(2 * down).max(down));
+        let up = up.min(PACKET_TIMES.end - PACKET_TIMES.start);
         let rate =
             |time: Duration| PACKET_TIMES.contains(&time).then(|| (FULL_BYTES / time.as_secs_f64()) as u64);
         Rates { up: rate(up), down: rate(down) }

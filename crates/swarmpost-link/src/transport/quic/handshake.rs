@@ -6,6 +6,7 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::sync::Mutex;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,8 @@ use super::first_rates::FirstRates;
 use super::port::{self, Source};
 use super::settings::FIRST_PACKET_BYTES;
 use super::{Timer, now};
+use crate::gauge::Gauge;
+use crate::lock;
 
 /// Longer than a handshake on a good cellular link.
 const REPEAT_AFTER: Duration = Duration::from_millis(250);
@@ -39,11 +42,11 @@ pub struct Handshake<'a> {
 
 impl Handshake<'_> {
     /// Returns what it showed of the link. The worker's last packet has yet to leave, so that its hello can share it.
-    pub async fn run_as_worker(self, repeats: bool) -> io::Result<Rates> {
+    pub async fn run_as_worker(self, repeats: bool, gauge: &Mutex<Gauge>) -> io::Result<Rates> {
         let Self { connection, socket, source, timer } = self;
         let (mut first_rates, mut flight) = (FirstRates::default(), Vec::new());
         // How many repeats there have been, and when packets last left.
-        let mut asked = (0, now());
+        let (mut asked, mut has_begun) = ((0, now()), false);
         poll_fn(|cx| {
             source.feed_by_packet(cx, socket, connection, |connection, arrival| {
                 first_rates.note(now(), arrival.datagram_bytes);
@@ -67,6 +70,13 @@ impl Handshake<'_> {
                 }
                 _ => None,
             };
+            // Packets that are still in the device's own queue are not lost, and more would only push others out.
+            let busy_until = lock(gauge).busy_until(now().into()).filter(|_| has_begun).map(Into::into);
+            let due = due.map(|at| busy_until.map_or(at, |until: Instant| at.max(until)));
+            if busy_until.is_some() && connection.stats().frame_rx.acks > 0 {
+                packets.clear();
+            }
+            has_begun = true;
             if !packets.is_empty() {
                 asked.1 = now();
             } else if due.is_some_and(|at| at <= now()) {

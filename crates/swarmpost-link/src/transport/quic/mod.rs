@@ -17,7 +17,7 @@ mod streams;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::task::Context;
 use std::time::{Duration, Instant};
 
@@ -28,6 +28,7 @@ use swarmpost_wire::link::Rates;
 use tokio::time::{Sleep, sleep};
 
 use super::Wire;
+use crate::gauge::Gauge;
 use connection::QuicMux;
 use flight::Flight;
 pub use guard::{Lane, Port};
@@ -39,6 +40,7 @@ pub async fn connect(
     guard: Contact,
     duty: Duty,
     twice: bool,
+    gauge: &Mutex<Gauge>,
     mut random: Random,
 ) -> io::Result<(Wire, Rates)> {
     // A new socket takes nothing until the runtime has looked at it.
@@ -51,7 +53,7 @@ pub async fn connect(
         .connect(now(), config, guard.address, &crate::tls::UNUSED_NAME.to_string())
         .map_err(io::Error::other)?;
     let mut mux = QuicMux::new(connection, socket, Source::Own(Box::new(endpoint), handle), flight);
-    let rates = mux.handshake().run_as_worker(twice).await?;
+    let rates = mux.handshake().run_as_worker(twice, gauge).await?;
     Ok((Wire::new(mux), rates))
 }
 
