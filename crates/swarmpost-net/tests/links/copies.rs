@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use swarmpost_map::Duty;
-use swarmpost_radio::LinkSpec;
+use swarmpost_radio::{LinkSpec, Span};
 use tokio::time::{Instant, sleep};
 
 use crate::bad_link::{self, AWFUL, EDGE, GEO};
@@ -48,5 +48,23 @@ async fn copies_take_the_tail_off_small_requests_for_at_most_twice_the_bytes() {
         for (once, twice) in once.iter().zip(&twice).skip(usize::from(profile.rtt.low > 1.0)) {
             assert!(twice.0[1] < 0.8 * once.0[1] && twice.1 <= 2 * once.1, "{name}");
         }
+    }
+}
+
+/// A busy device reads the guard's answer and its repeat together, and so does one on a link with jitter.
+#[tokio::test(start_paused = true)]
+async fn a_handshake_whose_packets_come_in_a_bunch_takes_no_longer() {
+    for seed in 0..100 {
+        let jittery = LinkSpec { loss: 0.0, jitter: Span::fixed(0.4), ..GEO };
+        let (start, (_link, mut worker)) =
+            (Instant::now(), bad_link::start_for(Duty::Read, true, jittery, seed));
+        let stream = worker.ask(256, 128, false);
+        worker.answer(stream).await;
+        // Two round trips at their longest, and the packets' own time.
+        assert!(
+            start.elapsed().as_secs_f64() < 2.0 * (0.65 + 0.8) + 0.25,
+            "seed {seed}: {:?}",
+            start.elapsed()
+        );
     }
 }

@@ -50,8 +50,8 @@ impl Handshake<'_> {
         poll_fn(|cx| {
             source.feed_by_packet(cx, socket, connection, |connection, arrival| {
                 first_rates.note(now(), arrival.datagram_bytes);
-                // All that it has to say is a padded acknowledgment.
-                if arrival.first_byte & TYPE_MASK == INITIAL && !connection.is_closed() {
+                // Until the handshake is done, all that it has to say is a padded acknowledgment.
+                if arrival.first_byte & TYPE_MASK == INITIAL && connection.is_handshaking() {
                     take_packets(connection);
                 }
             })?;
