@@ -35,11 +35,16 @@ const UNSENT_BYTES_MAX: usize = 128 << 20;
 const LINGER: Duration = Duration::from_secs(10);
 /// Links that were never let in, and are given that time. Any more are closed at once.
 const LINGERING_STRANGERS_MAX: usize = 1024;
+/// When this many events wait, links stop reading.
+const EVENTS_QUEUED_MAX: usize = 4096;
+const EVENTS_A_TURN: usize = 256;
 
 /// A relay's links to workers.
 #[derive(Clone)]
 pub struct WorkerLinks {
+    /// The links' own queue, which leads into the node's.
     events: mpsc::Sender<Event>,
+    node_events: mpsc::WeakSender<Event>,
     closing: Arc<Notify>,
     table: Arc<Mutex<Table>>,
     /// Each link over TCP takes a file handle.
@@ -81,15 +86,18 @@ impl WorkerLinks {
     }
 
     /// The same on a port that has been set up already.
-    pub fn on_port(port: Port, tcp_links_max: usize, events: mpsc::Sender<Event>) -> Self {
+    pub fn on_port(port: Port, tcp_links_max: usize, node_events: mpsc::Sender<Event>) -> Self {
+        let (events, queued) = mpsc::channel(EVENTS_QUEUED_MAX);
         let links = Self {
             events,
+            node_events: node_events.downgrade(),
             closing: Arc::default(),
             table: Arc::default(),
             tcp_handles: Arc::new(Semaphore::new(tcp_links_max)),
             lingering_strangers: Arc::new(Semaphore::new(LINGERING_STRANGERS_MAX)),
             all_partial_bytes: Arc::default(),
         };
+        tokio::spawn(pass_on(queued, node_events));
         tokio::spawn(links.clone().serve_quic(port));
         links
     }
@@ -111,9 +119,9 @@ impl WorkerLinks {
         self.closing.notify_one();
     }
 
-    /// Whether links wait for the relay's thread to take their events.
+    /// Whether events wait for the relay's thread.
     pub(crate) fn is_relay_behind(&self) -> bool {
-        self.events.capacity() == 0
+        self.node_events.upgrade().is_some_and(|events| events.capacity() == 0)
     }
 
     async fn serve_quic(self, port: Port) {
@@ -200,6 +208,17 @@ impl WorkerLinks {
             linger(session.wire).await;
         }
         lock(&self.table).links.remove(&id);
+    }
+}
+
+/// All links together take one place among those who wait for the node. If each had its own, a crowd would keep the
+/// middles' replies from being read.
+async fn pass_on(mut queued: mpsc::Receiver<Event>, node: mpsc::Sender<Event>) {
+    let mut turn = Vec::new();
+    while queued.recv_many(&mut turn, EVENTS_A_TURN.min(node.max_capacity())).await > 0
+        && let Ok(places) = node.reserve_many(turn.len()).await
+    {
+        places.zip(turn.drain(..)).for_each(|(place, event)| place.send(event));
     }
 }
 

@@ -37,6 +37,9 @@ const LIVE_UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
 /// No request waits on a copy, and its reader may pause for its disk.
 #[cfg(target_os = "linux")]
 const COPY_UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(15);
+/// What waits in the kernel cannot be overtaken.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES_MAX: u32 = 256 * 1024;
 
 pub type Stream = tokio_rustls::TlsStream<Tcp>;
 
@@ -89,7 +92,7 @@ impl Local {
     }
 }
 
-/// Has the kernel notice a machine that vanished without closing its connections.
+/// Has the kernel notice a machine that vanished without closing its connections, and keep its queue short.
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
 pub fn keep_alive(socket: &TcpStream, purpose: Purpose) -> io::Result<()> {
     let socket = SockRef::from(socket);
@@ -99,6 +102,8 @@ pub fn keep_alive(socket: &TcpStream, purpose: Purpose) -> io::Result<()> {
     } else {
         COPY_UNACKNOWLEDGED_MAX
     }))?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE_AFTER).with_interval(KEEP_ALIVE_GAP))
 }
 

@@ -21,7 +21,7 @@ use swarmpost_link::ByteStream;
 use swarmpost_map::Contact;
 use swarmpost_service::{Event, Peers};
 use swarmpost_wire::machine::Machine;
-use swarmpost_wire::peer::{Channel, PeerFrame};
+use swarmpost_wire::peer::{Channel, Forward, PeerFrame};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::task::AbortHandle;
@@ -162,12 +162,18 @@ impl PeerLinks {
         }
     }
 
-    /// Queues a frame, dialling if need be. If a live frame is lost, an [`Event::PeerDown`] follows.
+    /// Queues a frame, dialling if need be. If a live frame is lost, an [`Event::PeerDown`] follows, or else its
+    /// circuit is closed at both ends.
     pub fn send(&self, to: NodeId, channel: Channel, frame: &PeerFrame) {
         let mut table = lock(&self.table);
         let entry = table.entry(&self.local, to);
         match channel {
-            Channel::Live => entry.link.live.push(frame),
+            Channel::Live => {
+                if let Some(circuit) = entry.link.live.push(frame) {
+                    let (link, close) = (entry.link.clone(), PeerFrame::Forward(circuit, Forward::Close));
+                    tokio::spawn(async move { link.report(Event::Peer(to, close)).await });
+                }
+            }
             Channel::Copy => {
                 entry.link.copy.push(frame);
                 entry.copy_out.get_or_insert_with(|| Task::spawn(copy::send(entry.link.clone())));

@@ -171,23 +171,29 @@ async fn a_storage_node_speaks_to_no_worker_and_tells_a_stranger_nothing() {
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn readers_that_take_nothing_are_shed_and_exhaust_neither_their_guard_nor_their_member() {
+    take_nothing(128).await;
+    take_nothing(swarmpost_link::STREAMS_MAX).await;
+}
+
+/// Opens so many `streams` on each of many links.
+#[cfg(target_os = "linux")]
+async fn take_nothing(streams: usize) {
     const LINKS: usize = 32;
-    const STREAMS: usize = 128;
     let (mut rig, bob, eve) = (Rig::start().await, person(2), person(3));
     let file = Draft::to(eve.address(), Message::file("large", swarmpost_base::testing::noise(7, 4 << 20)));
     save(&rig.fleet.client(&eve), &file.with_id(id(1))).await;
     let parts = PartRange { id: id(1), first: 0, count: 128, skip_bytes: 0 };
 
-    // Together they ask for 16 GiB.
+    // Together they ask for 16 GiB or more.
     let (guard, member, mut links) = (rig.guard, rig.path.member.node, Vec::new());
     for _ in 0..LINKS {
         let mut link = rig.dial();
-        for _ in 0..STREAMS {
+        for _ in 0..streams {
             link.open(seal(rig.path, &eve, Op::Parts(vec![parts]), Some(&eve)).0);
         }
         // A link that is not read sends nothing either, so it is read until the guard has every onion, and then never.
         let mut arrived = BTreeSet::new();
-        while arrived.len() < STREAMS {
+        while arrived.len() < streams {
             if let GuardEvent::Delivered(stream) | GuardEvent::Down(stream, _) = link.next().await {
                 arrived.insert(stream);
             }
@@ -197,7 +203,7 @@ async fn readers_that_take_nothing_are_shed_and_exhaust_neither_their_guard_nor_
         eventually("the member takes the requests", || is_served(&mut rig.fleet)).await;
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    let (fleet, readers) = (&mut rig.fleet, (LINKS * STREAMS) as u64);
+    let (fleet, readers) = (&mut rig.fleet, (LINKS * streams) as u64);
     eventually("every reader is passed on", || fleet.metric(guard, "guard_circuits_opened_total") >= readers)
         .await;
     eventually("the guard sheds a link", || fleet.metric(guard, "worker_links_turned_away_total") > 0).await;
