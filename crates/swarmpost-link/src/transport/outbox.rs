@@ -43,6 +43,8 @@ impl From<Priority> for Class {
 
 /// The most that a small stream has waiting.
 const SMALL_BYTES_MAX: usize = 3 * 1024;
+/// Longer messages wait in pieces. A full reply is a few bytes over 16 KiB, for which the allocator sets aside 24.
+const PIECE_BYTES: usize = 8 * 1024;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -87,7 +89,18 @@ impl Outbox {
         let waiting = self.waiting(stream);
         (waiting.class, waiting.fed, waiting.bytes) = (class, fed, waiting.bytes + bytes.len());
         waiting.is_small &= waiting.bytes <= SMALL_BYTES_MAX;
-        waiting.messages.push_back(Message { bytes, credit, twice: false });
+        if bytes.len() <= PIECE_BYTES {
+            return waiting.messages.push_back(Message { bytes, credit, twice: false });
+        }
+        let mut pieces = bytes.chunks(PIECE_BYTES).peekable();
+        while let Some(piece) = pieces.next() {
+            let credit = if pieces.peek().is_none() { credit } else { 0 };
+            waiting.messages.push_back(Message {
+                bytes: Bytes::copy_from_slice(piece),
+                credit,
+                twice: false,
+            });
+        }
     }
 
     /// Has the packets of the stream's newest message sent twice, where the transport can.
