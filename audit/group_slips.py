@@ -102,7 +102,10 @@ class GroupSlips(Slips):
             self.beliefs.standing.update(self.addresses.keys())
             is_closing = any("clos" in question for question in team["group"]["questions"])
             verb = "cancel" if is_closing else self.draw.choice(["confirm", "cancel"])
-            laptop.run("group", verb, team["name"], "--wait", "--timeout", 6)
+            rest = (team["name"], "--wait", "--timeout", 6)
+            # Somebody who is no longer an admin can only cancel.
+            if laptop.run("group", verb, *rest).code == 2 and not team["group"]["you_are_admin"]:
+                laptop.run("group", "cancel", *rest)
 
     def found_offline(self, laptop: Laptop) -> None:
         """A group is made offline, and its founder connects only to post once."""
