@@ -7,7 +7,7 @@ use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::crypto::{Ed25519, ed25519_verify};
+use crate::crypto::{Ed25519, ed25519_verify, ed25519_verify_all};
 
 /// A secret key. Clones share one copy, which is wiped with the last of them.
 #[derive(Clone)]
@@ -71,6 +71,19 @@ impl PublicKey {
             .then_some(())
             .ok_or(BadSignature)
     }
+
+    /// Whether [`PublicKey::verify`] would pass each of `all`. Together they cost less, unless one is bad.
+    pub fn verify_each(purpose: &'static str, all: &[(Self, Vec<u8>, Signature)]) -> Vec<bool> {
+        let bare = |(key, message, signature): &(Self, Vec<u8>, Signature)| {
+            let signature = signature.0.as_flattened().try_into().expect("two halves of 32 bytes");
+            (key.0, digest(purpose, message), signature)
+        };
+        let are_good = all.len() > 1 && ed25519_verify_all(&Vec::from_iter(all.iter().map(bare)));
+        let is_good = |(key, message, signature): &(Self, Vec<u8>, _)| {
+            are_good || key.verify(purpose, message, signature).is_ok()
+        };
+        all.iter().map(is_good).collect()
+    }
 }
 
 impl fmt::Debug for PublicKey {
@@ -107,6 +120,29 @@ mod tests {
             SigningKey::from_seed([2; 32]).public().verify("a", b"text", &signature),
             Err(BadSignature)
         );
+    }
+
+    #[test]
+    fn signatures_that_are_checked_together_are_judged_as_alone() {
+        let signed = |seed: u8| {
+            let key = SigningKey::from_seed([seed / 3; 32]);
+            (key.public(), vec![seed], key.sign("a", &[seed]))
+        };
+        let good = Vec::from_iter((0..7).map(signed));
+        assert_eq!(PublicKey::verify_each("a", &good), [true; 7]);
+        assert_eq!(PublicKey::verify_each("b", &good), [false; 7]);
+        let identity = std::array::from_fn(|place| u8::from(place == 0));
+        let (key, message, signature) = signed(4);
+        for bad in [
+            (key, vec![5], signature),
+            (signed(0).0, message.clone(), signature),
+            (key, message.clone(), Signature([signature.0[0], [255; 32]])),
+            (PublicKey(identity), message, Signature([identity, [0; 32]])),
+        ] {
+            let mut all = good.clone();
+            all[4] = bad;
+            assert_eq!(PublicKey::verify_each("a", &all), [true, true, true, true, false, true, true]);
+        }
     }
 
     #[test]

@@ -6,6 +6,7 @@ use swarmpost_base::PublicKey;
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::mail::{Op, Refusal, Request};
+use swarmpost_wire::record::Known;
 
 /// A request that is within the limits, and signed by whoever may make it.
 #[derive(Clone, Copy)]
@@ -37,6 +38,15 @@ impl<'a> CheckedRequest<'a> {
     /// resend is saved, and a stale request is told so, whoever signed.
     pub fn signer(&self) -> Option<PublicKey> {
         self.signer
+    }
+}
+
+/// What a reader knows of the record, if it is to be told the rest in place of any mail. That needs no signature.
+pub fn record_wanted(op: &Op, held: &Held) -> Option<Known> {
+    match op {
+        Op::GetRecord(known) => Some(*known),
+        Op::Fetch(fetch) => fetch.record.filter(|known| !held.is_current(known)),
+        _ => None,
     }
 }
 

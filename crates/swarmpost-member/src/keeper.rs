@@ -2,10 +2,9 @@
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{Moment, NetworkId, ShardId, codec};
-use swarmpost_service::{Context, JobId};
+use swarmpost_service::{Context, Running};
 
 use crate::checkpoints::{self, Checkpoints};
 use crate::index::Index;
@@ -43,7 +42,7 @@ pub struct Keeper {
     unsaved_bytes: u64,
     unsaved_head_bytes: u64,
     checkpoints: Checkpoints,
-    job: Option<(JobId, Task)>,
+    job: Option<(Running<io::Result<()>>, Task)>,
     must_clear: bool,
     /// Whether some file of heads may be needed no more.
     must_sweep: bool,
@@ -156,8 +155,7 @@ impl Keeper {
         self.checkpoints.note_written(cx.now.moment);
         let index = self.index.clone();
         if std::mem::take(&mut self.must_clear) {
-            self.job =
-                Some((cx.start_job(Box::new(move || index.clear().map(|()| Bytes::new()))), Task::Clear));
+            self.job = Some((cx.start_job(move || index.clear()), Task::Clear));
             return;
         }
         let mut catalog =
@@ -174,18 +172,15 @@ impl Keeper {
         }
         batches.sort_unstable_by_key(|&(generation, _)| generation);
         let shrink = self.shrink_at.take_if(|shrink_at| *shrink_at <= cx.now.moment).is_some();
-        let job = cx.start_job(Box::new(move || {
+        let job = cx.start_job(move || {
             batches.iter_mut().for_each(|(_, batch)| batch.write_heads(&*index));
             let catalog_row = (keys::CATALOG.to_vec(), codec::encode_versioned(VERSION, &catalog));
             let rows = batches.iter().map(|(_, batch)| batch).flat_map(Batch::rows);
             index.write(&mut [catalog_row].into_iter().chain(rows))?;
             // Only now: a restart from the ledgers that were saved before would still need these rows.
             index.forget(keys::obsolete(forgotten, Generation(catalog.last_generation + 1)));
-            if shrink {
-                index.shrink()?;
-            }
-            Ok(Bytes::new())
-        }));
+            if shrink { index.shrink() } else { Ok(()) }
+        });
         self.job = Some((job, Task::Write { reached, items: self.unsaved_items }));
         (self.unsaved_bytes, self.unsaved_head_bytes, self.must_sweep) = (0, 0, true);
     }
@@ -208,7 +203,7 @@ impl Keeper {
         };
         self.checkpoints.note_written(cx.now.moment);
         let index = self.index.clone();
-        let job = cx.start_job(Box::new(move || checkpoints::write(&*index, &all).map(|()| Bytes::new())));
+        let job = cx.start_job(move || checkpoints::write(&*index, &all));
         self.job = Some((job, Task::Checkpoint));
     }
 
@@ -224,21 +219,29 @@ impl Keeper {
                 .is_some_and(|(of, newest)| expired.get(&of).is_some_and(|&expired| newest > expired))
         };
         let index = self.index.clone();
-        let job = cx.start_job(Box::new(move || index.retain_files(&wanted).map(|()| Bytes::new())));
+        let job = cx.start_job(move || index.retain_files(&wanted));
         (self.job, self.must_sweep) = (Some((job, Task::Sweep)), false);
     }
 
-    pub fn owns(&self, job: JobId) -> bool {
-        self.job.as_ref().is_some_and(|(own, _)| *own == job)
-    }
-
-    pub fn job_done<'a>(
+    /// Takes in the end of its job, if that has come, and returns any error.
+    pub fn collect<'a>(
         &mut self,
         now: Moment,
-        result: &io::Result<Bytes>,
+        ledgers: impl Iterator<Item = (ShardId, &'a mut Ledger)>,
+    ) -> Option<io::Error> {
+        let result = self.job.as_mut()?.0.take()?;
+        let (_, task) = self.job.take()?;
+        self.job_done(now, task, &result, ledgers);
+        result.err()
+    }
+
+    fn job_done<'a>(
+        &mut self,
+        now: Moment,
+        task: Task,
+        result: &io::Result<()>,
         ledgers: impl Iterator<Item = (ShardId, &'a mut Ledger)>,
     ) {
-        let Some((_, task)) = self.job.take() else { return };
         if let Err(error) = result {
             if matches!(task, Task::Checkpoint) {
                 return tracing::warn!(%error, "could not write a checkpoint, so a restart would be slow");

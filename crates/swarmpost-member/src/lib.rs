@@ -26,6 +26,7 @@ mod leader;
 mod ledger;
 mod member;
 mod metrics;
+mod openers;
 mod peer;
 mod placement;
 mod queue;

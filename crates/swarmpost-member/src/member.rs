@@ -1,23 +1,25 @@
 //! The storage node's role: routing events to its parts, and running them in order.
 
-use std::{io, mem, sync::Arc, time::Duration};
+use std::{io, iter, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use swarmpost_base::{Moment, NodeId, Now, Random};
 use swarmpost_map::Founder;
 use swarmpost_map::NodeRole;
-use swarmpost_onion::{Opened, UncheckedRequest};
+use swarmpost_onion::{Opened, PeelError, UncheckedRequest};
 use swarmpost_replica::{Io, Replicas, Settings};
 use swarmpost_service::{Action, Context, Disks, Event, Exit, Role};
-use swarmpost_wire::mail::{Reply, Request};
+use swarmpost_wire::mail::Reply;
 use swarmpost_wire::peer::{Forward, PeerFrame};
 use swarmpost_wire::report::{CopyHealth, Order, RoleReport, ShardReport};
 
+use crate::checked;
 use crate::circuit::{self, Circuit};
 use crate::errands::Errands;
 use crate::index::Index;
 use crate::metrics::Totals;
+use crate::openers::Openers;
 use crate::peer::Message;
 use crate::placement;
 use crate::queue::{Line, Onion, Place, Queue};
@@ -33,8 +35,6 @@ const OUTCOME_BYTES_MAX: usize = 1024;
 
 // One turn's work on new onions, which takes a few milliseconds. Replication and pings are heard between turns.
 const SENDS_PEELED_PER_TURN: usize = 64;
-/// More than are started, so that a crowd is soon in its own line.
-const READS_PEELED_PER_TURN: usize = 48;
 const READS_STARTED_PER_TURN: usize = 16;
 /// While streams are left over from the last turn, new reads are better off in the queue, where they are told to wait.
 const READS_STARTED_PER_FULL_TURN: usize = 2;
@@ -44,6 +44,7 @@ pub struct Member {
     me: NodeId,
     shards: Shards,
     queue: Queue,
+    openers: Openers,
     /// In this turn.
     sends_peeled: usize,
     errands: Errands,
@@ -92,6 +93,7 @@ impl Member {
             me,
             shards: Shards::new(replicas, index, network, now, Random::from_rng(random)),
             queue: Queue::default(),
+            openers: Openers::default(),
             sends_peeled: 0,
             errands: Errands::new(random.random::<u64>() / 2),
             reads: Reads::default(),
@@ -103,10 +105,11 @@ impl Member {
     /// Sends are taken as they come, for as long as the turn's share lasts.
     fn peel_sends(&mut self, cx: &mut Context<'_>) {
         while self.sends_peeled < SENDS_PEELED_PER_TURN
-            && let Some(next) = self.queue.next_in(Line::Sends)
+            && let Some((place, Onion::Sealed { header, payload })) = self.queue.next_in(Line::Sends)
         {
             self.sends_peeled += 1;
-            self.advance(cx, next);
+            let peeled = cx.keyring.peel_member(&header, payload, cx.random);
+            self.sort(cx, place, peeled);
         }
     }
 
@@ -114,29 +117,44 @@ impl Member {
         self.queue.send_receipts(cx, &mut self.totals);
         self.peel_sends(cx);
         self.sends_peeled = 0;
-        for _ in 0..READS_PEELED_PER_TURN {
-            let Some(next) = self.queue.next_in(Line::Reads) else { break };
-            self.advance(cx, next);
+        for (number, header) in self.openers.advance(cx, &mut self.queue) {
+            if let Some((place, Onion::Sealed { payload, .. })) = self.queue.take(number) {
+                let peeled = cx.keyring.peel_opened(header, payload, cx.random);
+                self.sort(cx, place, peeled);
+            }
         }
-        let is_full = self.reads.wake_at(cx.now.moment) == Some(cx.now.moment);
-        for _ in 0..if is_full { READS_STARTED_PER_FULL_TURN } else { READS_STARTED_PER_TURN } {
-            let Some(next) = self.queue.next_read() else { break };
-            self.advance(cx, next);
-        }
+        self.start_reads(cx);
         self.queue.turn_overdue_away(cx, &mut self.totals);
     }
 
-    fn advance(&mut self, cx: &mut Context<'_>, (place, onion): (Place, Onion)) {
-        match onion {
-            Onion::Sealed { header, payload } => self.peel(cx, place, &header, payload),
-            Onion::Read(read) => self.start(cx, read.0, read.1),
+    /// Starts the turn's share of reads, and checks their signatures together.
+    fn start_reads(&mut self, cx: &mut Context<'_>) {
+        let is_full = self.reads.wake_at(cx.now.moment) == Some(cx.now.moment);
+        let share = if is_full { READS_STARTED_PER_FULL_TURN } else { READS_STARTED_PER_TURN };
+        let mut reads = Vec::from_iter(iter::from_fn(|| self.queue.next_read()).take(share));
+        UncheckedRequest::check_together(reads.iter_mut().filter_map(|(_, unchecked)| {
+            let request = &unchecked.request;
+            let ledger = self.shards.held.get(&cx.network.map.shard_of(&request.mailbox))?.serving()?;
+            let held = ledger.held(&request.mailbox);
+            let key =
+                checked::record_wanted(&request.op, held).is_none().then(|| held.reader(&request.mailbox))?;
+            Some((unchecked, key))
+        }));
+        for (circuit, unchecked) in reads {
+            let shard = cx.network.map.shard_of(&unchecked.request.mailbox);
+            if self.life == Life::Serving {
+                self.reads.start(cx, &mut self.totals, circuit, (shard, unchecked));
+            } else {
+                self.decline(cx, circuit, &Reply::Declined(placement::elsewhere(cx, shard)));
+            }
         }
     }
 
-    fn peel(&mut self, cx: &mut Context<'_>, place: Place, header: &[u8], payload: Bytes) {
+    /// Puts a read in its mailbox's line, and starts any other request.
+    fn sort(&mut self, cx: &mut Context<'_>, place: Place, peeled: Result<Opened, PeelError>) {
         let key = place.key;
         self.totals.onions += 1;
-        let Opened { request, writer } = match cx.keyring.peel_member(header, payload, cx.random) {
+        let Opened { request, writer } = match peeled {
             Ok(opened) => opened,
             Err(error) => {
                 self.totals.count_unpeeled(&error);
@@ -150,32 +168,15 @@ impl Member {
             Err(refusal) => return self.decline(cx, circuit, &Reply::Declined(refusal)),
         };
         let mailbox = unchecked.request.mailbox;
-        self.shards.count_request(cx.network.map.shard_of(&mailbox));
+        let shard = cx.network.map.shard_of(&mailbox);
+        self.shards.count_request(shard);
         if unchecked.request.op.is_read() {
             let read = Onion::Read(Box::new((circuit, unchecked)));
             self.queue.join(cx, &mut self.totals, place, Line::Mailbox(mailbox), read);
-        } else {
-            self.start(cx, circuit, unchecked);
-        }
-    }
-
-    fn start(&mut self, cx: &mut Context<'_>, circuit: Circuit, unchecked: UncheckedRequest) {
-        let request = &unchecked.request;
-        let shard = cx.network.map.shard_of(&request.mailbox);
-        if !self.takes(request) {
-            self.decline(cx, circuit, &Reply::Declined(placement::elsewhere(cx, shard)));
-        } else if request.op.is_read() {
-            self.reads.start(cx, &mut self.totals, circuit, (shard, unchecked));
-        } else {
+        } else if matches!(self.life, Life::Serving | Life::HandingOver) {
             self.errands.start(cx, &mut self.shards, &mut self.totals, circuit, (shard, unchecked));
-        }
-    }
-
-    fn takes(&self, request: &Request) -> bool {
-        match self.life {
-            Life::Serving => true,
-            Life::HandingOver => !request.op.is_read(),
-            Life::Draining(_) | Life::Saving | Life::Ended => false,
+        } else {
+            self.decline(cx, circuit, &Reply::Declined(placement::elsewhere(cx, shard)));
         }
     }
 
@@ -263,9 +264,6 @@ impl Role for Member {
                 self.errands.peer_down(peer);
                 self.reads.peer_down(peer);
             }
-            Some(Event::JobDone(job, result)) if self.shards.keeper.owns(job) => {
-                self.shards.save_done(cx.now.moment, result);
-            }
             Some(Event::Stop) if self.life == Life::Serving => {
                 self.life = Life::HandingOver;
                 self.reads.abandon(cx, &mut self.totals);
@@ -293,7 +291,7 @@ impl Role for Member {
             self.shards.replicas.flush(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
         self.wind_down(cx);
         let index = self.shards.keeper.wake_at().filter(|_| self.life == Life::Serving);
-        [(self.queue.len() > 0).then_some(now), self.errands.wake_at(), self.reads.wake_at(now), index]
+        [self.queue.wake_at(now), self.errands.wake_at(), self.reads.wake_at(now), index]
             .into_iter()
             .flatten()
             .fold(replicas.min(self.shards.wake_at(now)), Moment::min)

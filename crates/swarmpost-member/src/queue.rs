@@ -31,6 +31,8 @@ const RETRY_AFTER_MS: u32 = 2000;
 pub enum Line {
     /// Unpeeled, from send guards.
     Sends,
+    /// Reads whose headers are being opened.
+    Opening,
     /// Unpeeled, from read guards.
     Reads,
     Mailbox(MailboxId),
@@ -109,6 +111,10 @@ impl Queue {
         if ahead + waiter.place.bytes > BYTES_MAX - self.bytes {
             return waiter.turn_away(cx, totals);
         }
+        self.insert(waiter);
+    }
+
+    fn insert(&mut self, waiter: Waiter) {
         let line = self.lines.entry(waiter.line).or_default();
         line.numbers.insert(waiter.place.number);
         line.bytes += waiter.place.bytes;
@@ -118,15 +124,44 @@ impl Queue {
     }
 
     pub fn next_in(&mut self, line: Line) -> Option<(Place, Onion)> {
-        self.remove(self.first_in(line)?.place.number).map(|waiter| (waiter.place, waiter.onion))
+        self.take(self.first_in(line)?.place.number)
+    }
+
+    pub fn has_any_in(&self, line: Line) -> bool {
+        self.lines.contains_key(&line)
+    }
+
+    /// The headers of up to `count` unpeeled reads, with their numbers. The onions wait for [`Queue::take`].
+    pub fn lend_headers(&mut self, count: usize) -> Vec<(u64, Bytes)> {
+        let lend = || {
+            let (place, onion) = self.next_in(Line::Reads)?;
+            let Onion::Sealed { header, .. } = &onion else { unreachable!("that line is unpeeled") };
+            let header = header.clone();
+            self.insert(Waiter { place, line: Line::Opening, onion });
+            Some((place.number, header))
+        };
+        std::iter::from_fn(lend).take(count).collect()
+    }
+
+    /// `None` if the onion has left the queue.
+    pub fn take(&mut self, number: u64) -> Option<(Place, Onion)> {
+        self.remove(number).map(|waiter| (waiter.place, waiter.onion))
+    }
+
+    /// When there is next something to do, if no job ends before.
+    pub fn wake_at(&self, now: Moment) -> Option<Moment> {
+        let is_for_jobs = |line: &Line| matches!(line, Line::Opening | Line::Reads);
+        let wait = if self.lines.keys().all(is_for_jobs) { RECEIPT_AFTER } else { Duration::ZERO };
+        (self.len() > 0).then(|| now + wait)
     }
 
     /// The first read of the next mailbox in turn.
-    pub fn next_read(&mut self) -> Option<(Place, Onion)> {
+    pub fn next_read(&mut self) -> Option<(Circuit, UncheckedRequest)> {
         let after = |line| self.lines.range((Bound::Excluded(line), Bound::Unbounded)).next();
         let (&line, _) = self.last_served.and_then(after).or_else(|| after(Line::Reads))?;
         self.last_served = Some(line);
-        self.next_in(line)
+        let (_, Onion::Read(read)) = self.next_in(line)? else { unreachable!("those lines are peeled") };
+        Some(*read)
     }
 
     pub fn cancel(&mut self, key: CircuitKey) {

@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use rand::SeedableRng;
 use swarmpost_base::{MailboxId, Moment, NetworkId, Now, Random, ShardId};
 use swarmpost_onion::UncheckedRequest;
-use swarmpost_replica::{Lead, Replicas};
+use swarmpost_replica::{Lead, Replicas, next_tick};
 use swarmpost_service::Context;
 use swarmpost_wire::mail::Refusal;
 
@@ -21,9 +20,7 @@ use crate::shard::{Shard, Standing};
 
 /// Once a flush has applied this much, shards that are far behind wait for the next.
 const REPLAY_BYTES_PER_FLUSH: usize = 4 << 20;
-/// A busy shard does its chores no more often than this.
-const CHORES_INTERVAL_MIN: Duration = Duration::from_millis(250);
-/// An idle shard does them at least this often.
+/// An idle shard does its chores at least this often, and a busy one once in each tick.
 const CHORES_INTERVAL_MAX: Duration = Duration::from_secs(60);
 /// A log that is only being reopened is back before its ledger is thrown away.
 const ABSENCE_MAX: Duration = Duration::from_secs(30);
@@ -77,6 +74,7 @@ impl Shards {
 
     /// Brings the shards that have changed up to date. Returns them, each with the mailboxes that got mail.
     pub fn advance(&mut self, cx: &mut Context<'_>) -> Vec<(ShardId, BTreeSet<MailboxId>)> {
+        self.collect_save(cx.now.moment);
         if cx.now.moment >= self.next_round {
             self.start_round(cx);
         }
@@ -153,12 +151,12 @@ impl Shards {
         if matches!(lead, Lead::Here { .. }) && shard.ledger.as_ref().is_some_and(has_chores) {
             let is_due = cx.now.moment >= shard.next_chores;
             if is_due {
-                shard.next_chores = cx.now.moment + CHORES_INTERVAL_MIN;
+                shard.next_chores = next_tick(cx.now.moment);
             }
             // A refused proposal needs no handling but another try.
             if !(is_due && self.desk(cx, id).is_some_and(|mut desk| desk.do_chores() == Ok(Chores::Done))) {
                 self.unfinished.insert(id);
-                self.next_retry.get_or_insert(cx.now.moment + CHORES_INTERVAL_MIN);
+                self.next_retry.get_or_insert(next_tick(cx.now.moment));
             }
         }
     }
@@ -260,9 +258,9 @@ impl Shards {
         }
     }
 
-    pub fn save_done(&mut self, now: Moment, result: io::Result<Bytes>) {
-        self.keeper.job_done(now, &result, ledgers(&mut self.held));
-        if let Some(damage) = result.err().filter(|error| error.kind() == io::ErrorKind::InvalidData)
+    fn collect_save(&mut self, now: Moment) {
+        let error = self.keeper.collect(now, ledgers(&mut self.held));
+        if let Some(damage) = error.filter(|error| error.kind() == io::ErrorKind::InvalidData)
             && let Some(&any) = self.held.keys().next()
         {
             self.recover(now, any, &Fault::Index(damage));

@@ -11,7 +11,7 @@ use swarmpost_map::OnionKey;
 use zeroize::Zeroizing;
 
 use crate::PeelError;
-use crate::layer::{Cipher, Layer, TAG_BYTES, header_name};
+use crate::layer::{Cipher, Layer, MEMBER_INFO, TAG_BYTES, header_name};
 use crate::replay::ReplayRecord;
 
 const VERSION: u8 = 1;
@@ -38,7 +38,7 @@ pub struct Keyring {
 
 struct Key {
     secret: Zeroizing<[u8; 32]>,
-    opening: OpeningKey,
+    opening: Arc<OpeningKey>,
     public: OnionKey,
     seen: ReplayRecord,
     /// For how long the map has named this key or a later one.
@@ -47,7 +47,7 @@ struct Key {
 
 impl Key {
     fn new(serial: u8, secret: [u8; 32], seen: ReplayRecord) -> Self {
-        let opening = OpeningKey::from_secret(secret);
+        let opening = Arc::new(OpeningKey::from_secret(secret));
         Self {
             public: OnionKey { serial, key: opening.public() },
             secret: Zeroizing::new(secret),
@@ -55,6 +55,21 @@ impl Key {
             seen,
             age: Duration::ZERO,
         }
+    }
+}
+
+/// Does the costly half of peeling a member's layer, on any thread.
+pub struct HeaderOpener(Vec<(u8, Arc<OpeningKey>)>);
+
+/// A header with its contents, if a key opened it. It may yet prove to be a replay.
+pub struct OpenedHeader(pub(crate) Bytes, pub(crate) Option<Zeroizing<Vec<u8>>>);
+
+impl HeaderOpener {
+    /// The result is for [`Keyring::peel_opened`].
+    pub fn open(&self, header: Bytes) -> OpenedHeader {
+        let key = self.0.iter().find(|(serial, _)| header.first() == Some(serial));
+        let contents = key.and_then(|(_, key)| key.open(MEMBER_INFO, &header[1..]).ok());
+        OpenedHeader(header, contents.map(Zeroizing::new))
     }
 }
 
@@ -111,6 +126,11 @@ impl Keyring {
         now + AGE_WRITE_INTERVAL
     }
 
+    /// An opener with the keys of this moment.
+    pub fn member_opener(&self) -> HeaderOpener {
+        HeaderOpener(self.keys.iter().map(|key| (key.public.serial, key.opening.clone())).collect())
+    }
+
     /// Opens a header and its payload. Returns the layer, the rest of the header, and the inner payload.
     pub(crate) fn peel(
         &mut self,
@@ -118,14 +138,22 @@ impl Keyring {
         header: &[u8],
         payload: Bytes,
     ) -> Result<(Layer, Vec<u8>, Bytes), PeelError> {
+        self.peel_with(header, payload, |key| key.open(info, &header[1..]).ok().map(Zeroizing::new))
+    }
+
+    pub(crate) fn peel_with(
+        &mut self,
+        header: &[u8],
+        payload: Bytes,
+        open: impl FnOnce(&OpeningKey) -> Option<Zeroizing<Vec<u8>>>,
+    ) -> Result<(Layer, Vec<u8>, Bytes), PeelError> {
         let name = header_name(header).ok_or(PeelError::Unreadable)?;
         let key =
             self.keys.iter_mut().find(|key| key.public.serial == header[0]).ok_or(PeelError::Unreadable)?;
         if key.seen.contains(&name) {
             return Err(PeelError::Replayed);
         }
-        let plaintext =
-            Zeroizing::new(key.opening.open(info, &header[1..]).map_err(|_| PeelError::Unreadable)?);
+        let plaintext = open(&key.opening).ok_or(PeelError::Unreadable)?;
         let (seed, rest) = plaintext.split_first_chunk().ok_or(PeelError::Unreadable)?;
         let mut payload = BytesMut::from(payload);
         Cipher::for_payload(seed).open(&mut payload).ok_or(PeelError::Unreadable)?;

@@ -16,7 +16,7 @@ mod replay;
 mod worker;
 
 #[cfg(feature = "keyring")]
-pub use keyring::Keyring;
+pub use keyring::{HeaderOpener, Keyring, OpenedHeader};
 pub use member::{Opened, ReplyWriter, UncheckedRequest};
 pub use middle::{MiddleCircuit, MiddleFailure, Peeled};
 pub use worker::{Hop, Path, ReadError, ReplyReader, SealError, seal};

@@ -1,6 +1,8 @@
 //! The member's side: opening a request, and cutting replies into padded frames under flow control.
 
-use bytes::{Buf, Bytes, BytesMut};
+use std::collections::VecDeque;
+
+use bytes::Bytes;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, REPLY_FRAME_BYTES_MAX, ROUTES_MAX};
@@ -11,7 +13,7 @@ use swarmpost_wire::peer::Back;
 use crate::layer::{HeaderName, LayerSealer, MEMBER_INFO, OWNER_PURPOSE, reply_overhead};
 use crate::middle::middle_overhead;
 #[cfg(feature = "keyring")]
-use crate::{Keyring, PeelError};
+use crate::{Keyring, OpenedHeader, PeelError, layer::Layer};
 
 /// Set in a frame's length prefix when the stream ends with it.
 pub(crate) const LAST_FLAG: u16 = 1 << 15;
@@ -47,14 +49,36 @@ pub struct UncheckedRequest {
     /// What is asked.
     pub request: Request,
     proof: Option<OwnerProof>,
+    /// What was checked ahead of time, and whether it held.
+    #[serde(skip)]
+    checked: Option<Box<(Claim, bool)>>,
 }
+
+/// That a key made a signature of these bytes.
+type Claim = (PublicKey, Vec<u8>, Signature);
 
 impl UncheckedRequest {
     /// Whether `key` signed it.
     pub fn is_signed_by(&self, key: &PublicKey) -> bool {
-        self.proof.as_ref().is_some_and(|proof| {
-            key.verify(OWNER_PURPOSE, &signed_bytes(&proof.headers, &self.request), &proof.signature).is_ok()
+        self.claim(*key).is_some_and(|claim| match self.checked.as_deref() {
+            Some((checked, held)) if *checked == claim => *held,
+            _ => key.verify(OWNER_PURPOSE, &claim.1, &claim.2).is_ok(),
         })
+    }
+
+    /// Does the work of [`Self::is_signed_by`] ahead of time for each with its key. Together it costs less.
+    pub fn check_together<'a>(all: impl Iterator<Item = (&'a mut Self, PublicKey)>) {
+        let (claims, requests): (Vec<_>, Vec<_>) =
+            all.filter_map(|(unchecked, key)| Some((unchecked.claim(key)?, unchecked))).unzip();
+        let verdicts = PublicKey::verify_each(OWNER_PURPOSE, &claims);
+        for (unchecked, checked) in requests.into_iter().zip(claims.into_iter().zip(verdicts)) {
+            unchecked.checked = Some(checked.into());
+        }
+    }
+
+    fn claim(&self, key: PublicKey) -> Option<Claim> {
+        let proof = self.proof.as_ref()?;
+        Some((key, signed_bytes(&proof.headers, &self.request), proof.signature))
     }
 }
 
@@ -76,15 +100,34 @@ impl Keyring {
         random: &mut impl CryptoRng,
     ) -> Result<Opened, PeelError> {
         let (layer, _, payload) = self.peel(MEMBER_INFO, header, payload)?;
+        Ok(Opened::new(&layer, &payload, random))
+    }
+
+    /// As [`Keyring::peel_member`], with the header opened beforehand.
+    pub fn peel_opened(
+        &mut self,
+        OpenedHeader(header, contents): OpenedHeader,
+        payload: Bytes,
+        random: &mut impl CryptoRng,
+    ) -> Result<Opened, PeelError> {
+        let (layer, _, payload) = self.peel_with(&header, payload, |_| contents)?;
+        Ok(Opened::new(&layer, &payload, random))
+    }
+}
+
+#[cfg(feature = "keyring")]
+impl Opened {
+    fn new(layer: &Layer, payload: &[u8], random: &mut impl CryptoRng) -> Self {
         let writer = ReplyWriter {
-            sealer: LayerSealer::new(&layer, random),
-            pending: BytesMut::new(),
+            sealer: LayerSealer::new(layer, random),
+            sealed: VecDeque::new(),
+            pending: Vec::new(),
             sent_bytes: 0,
             allowed_bytes: CIRCUIT_WINDOW_BYTES.into(),
             is_in_burst: false,
             state: WriterState::Open,
         };
-        Ok(Opened { request: read_request(&payload, &layer.name), writer })
+        Self { request: read_request(payload, &layer.name), writer }
     }
 }
 
@@ -104,7 +147,9 @@ fn read_request(payload: &[u8], header: &HeaderName) -> Result<UncheckedRequest,
 /// of a backlog are full, and only the last one is padded.
 pub struct ReplyWriter {
     sealer: LayerSealer,
-    pending: BytesMut,
+    /// Full frames that have been charged, and not yet yielded.
+    sealed: VecDeque<Back>,
+    pending: Vec<u8>,
     sent_bytes: u64,
     allowed_bytes: u64,
     /// Whether the last frame left bytes behind.
@@ -120,16 +165,27 @@ enum WriterState {
 }
 
 impl ReplyWriter {
-    /// Queues a reply.
-    pub fn write(&mut self, reply: &Reply) {
-        self.write_encoded(&codec::encode(reply));
+    /// Queues a reply, and returns the size of its encoding.
+    pub fn write(&mut self, reply: &Reply) -> usize {
+        let len = codec::encoded_len(reply);
+        self.queue(len, |pending| codec::encode_onto(reply, pending));
+        len
     }
 
-    /// Queues a reply that `codec::encode` has encoded, so that many readers can share the work.
+    /// Queues any bytes as a reply's encoding.
     pub fn write_encoded(&mut self, encoded: &[u8]) {
-        assert!(self.state == WriterState::Open && encoded.len() < REPLY_BYTES_MAX);
-        self.pending.extend_from_slice(&codec::encode(&encoded.len()));
-        self.pending.extend_from_slice(encoded);
+        self.queue(encoded.len(), |pending| pending.extend_from_slice(encoded));
+    }
+
+    fn queue(&mut self, len: usize, append: impl FnOnce(&mut Vec<u8>)) {
+        assert!(self.state == WriterState::Open && len < REPLY_BYTES_MAX);
+        self.pending.reserve(size_of::<u32>() + len);
+        codec::encode_onto(&len, &mut self.pending);
+        append(&mut self.pending);
+        // While its bytes are still in the processor's cache, and so that `pending` stays small.
+        while let Some(frame) = self.seal_if_full() {
+            self.sealed.push_back(frame);
+        }
     }
 
     /// Ends the stream after what is queued.
@@ -159,7 +215,18 @@ impl ReplyWriter {
 
     /// As [`next_frame`](Self::next_frame), for a stream that has more coming: it keeps back what would need padding.
     pub fn next_full_frame(&mut self) -> Option<Back> {
-        (self.pending.len() > self.frame_room()).then(|| self.next_frame())?
+        self.sealed.pop_front().or_else(|| self.seal_if_full()).or_else(|| self.rest())
+    }
+
+    fn seal_if_full(&mut self) -> Option<Back> {
+        (self.pending.len() > self.frame_room()).then(|| self.seal())?
+    }
+
+    /// A stream that waits keeps no more memory than it needs.
+    fn rest(&mut self) -> Option<Back> {
+        self.pending.shrink_to_fit();
+        self.sealed.shrink_to_fit();
+        None
     }
 
     fn frame_room(&self) -> usize {
@@ -170,6 +237,10 @@ impl ReplyWriter {
 
     /// The next frame to send, if there is one and credit for it.
     pub fn next_frame(&mut self) -> Option<Back> {
+        self.sealed.pop_front().or_else(|| self.seal()).or_else(|| self.rest())
+    }
+
+    fn seal(&mut self) -> Option<Back> {
         let due = !self.pending.is_empty() || self.state == WriterState::Finishing;
         if !due || self.sent_bytes >= self.allowed_bytes {
             return None;
@@ -187,12 +258,8 @@ impl ReplyWriter {
             .sealer
             .seal([&prefix.to_le_bytes(), &self.pending[..used]], len_at_guard - middle_overhead(first));
         self.sent_bytes += len_at_guard as u64;
-        self.pending.advance(used);
+        self.pending.drain(..used);
         self.is_in_burst = !self.pending.is_empty();
-        if self.pending.is_empty() || self.sent_bytes >= self.allowed_bytes {
-            // A stream that waits must not keep the buffer of a whole window.
-            self.pending = BytesMut::from(&self.pending[..]);
-        }
         if last {
             self.state = WriterState::Done;
         }

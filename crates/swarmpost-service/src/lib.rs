@@ -3,6 +3,7 @@
 //! A [`Service`] takes [`Event`]s and emits [`Action`]s. The node process and the simulator drive the same ones, and the
 //! lab's faults are wrappers around one. A service is an agent, which every node has, around one [`Role`].
 
+mod job;
 mod role;
 
 use std::{collections::BTreeMap, io, sync::Arc};
@@ -16,6 +17,7 @@ use swarmpost_wire::machine::Machine;
 use swarmpost_wire::peer::{Channel, PeerFrame};
 use swarmpost_wire::report::RoleReport;
 
+pub use job::Running;
 pub use role::{Context, Role};
 
 /// A whole node's logic.

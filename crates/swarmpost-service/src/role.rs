@@ -8,7 +8,7 @@ use swarmpost_onion::Keyring;
 use swarmpost_wire::peer::{Channel, PeerFrame};
 use swarmpost_wire::report::{Order, RoleReport};
 
-use crate::{Action, Event, Job, JobId};
+use crate::{Action, Event, JobId, Running};
 
 /// A relay's or a storage node's logic. It is built once the node knows its number and has a map.
 pub trait Role {
@@ -48,10 +48,8 @@ impl Context<'_> {
         self.out.push(Action::Send(to, Channel::Live, frame));
     }
 
-    /// Starts a job, and returns the name that its [`Event::JobDone`] will carry.
-    pub fn start_job(&mut self, job: Job) -> JobId {
-        self.last_job.0 += 1;
-        self.out.push(Action::Job(*self.last_job, job));
-        *self.last_job
+    /// Runs `work` off the node's thread.
+    pub fn start_job<T: Send + 'static>(&mut self, work: impl FnOnce() -> T + Send + 'static) -> Running<T> {
+        Running::start(self.last_job, self.out, work)
     }
 }

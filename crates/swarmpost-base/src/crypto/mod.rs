@@ -7,6 +7,25 @@ mod backend;
 pub use backend::sha512;
 pub(crate) use backend::{Ed25519, HpkeSecret, ed25519_verify, hpke_seal};
 
+/// Whether every message has its signature, by a key that is not of small order. Sixteen take half the time of each alone.
+///
+/// Only the holder of a key can make a signature that passes here and fails alone.
+pub(crate) fn ed25519_verify_all(all: &[([u8; 32], [u8; 32], [u8; 64])]) -> bool {
+    use ed25519_dalek::{Signature, VerifyingKey, verify_batch};
+
+    // A crowd shares one key, which takes a third as long to parse as a signature does to check.
+    let mut keys = Vec::with_capacity(all.len());
+    for run in all.chunk_by(|one, next| one.0 == next.0) {
+        let Some(key) = VerifyingKey::from_bytes(&run[0].0).ok().filter(|key| !key.is_weak()) else {
+            return false;
+        };
+        keys.extend(std::iter::repeat_n(key, run.len()));
+    }
+    let messages = Vec::from_iter(all.iter().map(|(_, message, _)| &message[..]));
+    let signatures = Vec::from_iter(all.iter().map(|(.., signature)| Signature::from_bytes(signature)));
+    verify_batch(&messages, &signatures, &keys).is_ok()
+}
+
 /// What a [`Cipher`] adds to a plaintext.
 pub const TAG_BYTES: usize = 16;
 

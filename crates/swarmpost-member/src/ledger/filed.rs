@@ -31,11 +31,11 @@ impl Filed {
             let ((_, first), (_, last)) = (slots.first()?, slots.last()?);
             let (start, end) = (first.copy?, last.copy?.after(last));
             let name = heads::file_name(self.generation, start.file);
-            Some((start.offset, self.index.read_file(&name, start.offset..end.offset).ok()?))
+            Some((start.offset, self.index.read_file(&name, start.offset..end.offset).ok()?.into()))
         };
         let (start, bytes) = read().unwrap_or_default();
         let head = |(number, slot): &(u64, Slot)| {
-            heads::decode(mailbox, *number, slot, bytes.get((slot.copy?.offset - start) as usize..)?)
+            heads::decode(mailbox, *number, slot, &bytes, (slot.copy?.offset - start) as usize)
         };
         slots.iter().map(head).collect()
     }

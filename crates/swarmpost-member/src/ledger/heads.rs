@@ -52,14 +52,15 @@ pub fn encode(mailbox: &MailboxId, number: u64, slot: &Slot, head: &Item) -> Vec
     record
 }
 
-/// The head at the front of `bytes`, if it is intact and the one in `slot`.
-pub fn decode(mailbox: &MailboxId, number: u64, slot: &Slot, bytes: &[u8]) -> Option<Item> {
-    let (record, sum) = bytes.get(..OVERHEAD_BYTES as usize + slot.bytes as usize)?.split_last_chunk()?;
+/// The head at `offset`, if it is intact and the one in `slot`. Its body shares `read`.
+pub fn decode(mailbox: &MailboxId, number: u64, slot: &Slot, read: &Bytes, offset: usize) -> Option<Item> {
+    let (record, sum) =
+        read.get(offset..)?.get(..OVERHEAD_BYTES as usize + slot.bytes as usize)?.split_last_chunk()?;
     let (&id, mut rest) = record.split_first_chunk()?;
     let kind = ItemKind::Head { parts: rest.get_u16_le() };
     (checksum(mailbox, number, slot, record) == u64::from_le_bytes(*sum)).then(|| Item {
         id: MessageId(id),
         kind,
-        body: Bytes::copy_from_slice(rest),
+        body: read.slice_ref(rest),
     })
 }

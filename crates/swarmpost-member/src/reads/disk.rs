@@ -3,11 +3,9 @@
 //! A job has one operation in the disk's queue at a time, so a cap on jobs is a cap on what an fsync waits behind.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::mpsc::{self, TryRecvError};
 
-use bytes::Bytes;
 use swarmpost_base::{MailboxId, ShardId};
-use swarmpost_service::Context;
+use swarmpost_service::{Context, Running};
 use swarmpost_wire::mail::Lane;
 
 use super::jobs::{Found, Read};
@@ -23,7 +21,7 @@ const TURNS_PER_PART: u64 = 8;
 #[derive(Default)]
 pub struct DiskQueue {
     waiting: Lanes<Rota>,
-    running: Vec<(CircuitKey, ShardId, mpsc::Receiver<Found>)>,
+    running: Vec<(CircuitKey, ShardId, Running<Found>)>,
     turns: u64,
 }
 
@@ -84,23 +82,14 @@ impl DiskQueue {
     }
 
     pub fn start(&mut self, cx: &mut Context<'_>, key: CircuitKey, shard: ShardId, read: Read) {
-        let (sender, found) = mpsc::sync_channel(1);
-        cx.start_job(Box::new(move || {
-            sender.send(read()).ok();
-            Ok(Bytes::new())
-        }));
-        self.running.push((key, shard, found));
+        self.running.push((key, shard, cx.start_job(read)));
     }
 
-    /// The jobs that have ended: who asked, of which shard, and what was found. A flush follows the end of every job.
-    pub fn take_finished(&mut self) -> Vec<(CircuitKey, ShardId, Option<Found>)> {
+    /// The jobs that have ended: who asked, of which shard, and what was found.
+    pub fn take_finished(&mut self) -> Vec<(CircuitKey, ShardId, Found)> {
         let mut finished = Vec::new();
-        self.running.retain(|(key, shard, found)| match found.try_recv() {
-            Err(TryRecvError::Empty) => true,
-            found => {
-                finished.push((*key, *shard, found.ok()));
-                false
-            }
+        self.running.retain_mut(|(key, shard, job)| {
+            job.take().map(|found| finished.push((*key, *shard, found))).is_none()
         });
         finished
     }

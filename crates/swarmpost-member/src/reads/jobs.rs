@@ -58,9 +58,9 @@ impl Found {
     /// Says whether the shard's ledger can still be trusted.
     pub fn keep(self, now: Moment, shard: ShardId, shards: &mut Shards, cache: &mut Cache) -> bool {
         match self {
-            Self::Slots(slots) => slots.into_iter().for_each(|(key, slot)| cache.slots.insert(key, slot)),
-            Self::Places(places) => places.into_iter().for_each(|(key, at)| cache.places.insert(key, at)),
-            Self::Bodies(bodies) => bodies.into_iter().for_each(|(key, body)| cache.bodies.insert(key, body)),
+            Self::Slots(slots) => cache.slots.extend(slots),
+            Self::Places(places) => places.into_iter().for_each(|(key, at)| cache.places.insert(key, at, 1)),
+            Self::Bodies(bodies) => cache.bodies.extend(bodies),
             Self::Fault(generation, fault, item) => {
                 let ledger = shards.held.get(&shard).and_then(|shard| shard.ledger.as_ref());
                 let Some(ledger) = ledger.filter(|ledger| ledger.generation() == generation) else {

@@ -177,7 +177,7 @@ impl Reads {
     fn collect_jobs(&mut self, cx: &mut Context<'_>, shards: &mut Shards, totals: &mut Totals) -> usize {
         let (now, mut bytes) = (cx.now.moment, 0);
         for (key, shard, found) in self.disk.take_finished() {
-            let is_sound = found.is_some_and(|found| found.keep(now, shard, shards, &mut self.cache));
+            let is_sound = found.keep(now, shard, shards, &mut self.cache);
             let Some(stream) = self.streams.get_mut(&key) else { continue };
             if !is_sound && stream.reader.is_some() {
                 stream.write_last(totals, &Reply::Declined(Refusal::Damaged));

@@ -7,7 +7,7 @@ use swarmpost_wire::mail::{Op, Reply};
 
 use super::source::Source;
 use super::task::{Failure, Next, Task};
-use crate::checked::CheckedRequest;
+use crate::checked::{CheckedRequest, record_wanted};
 
 pub struct Reader {
     unchecked: UncheckedRequest,
@@ -42,13 +42,8 @@ impl Reader {
             return Ok(next(Reply::Record(page.into())));
         }
         let held = source.ledger.held(source.mailbox);
-        let news = match &self.unchecked.request.op {
-            Op::GetRecord(known) => Some(*known),
-            Op::Fetch(fetch) => fetch.record.filter(|known| !held.is_current(known)),
-            _ => None,
-        };
         // This copy may be behind the reader, so neither its record nor its refusal is given without a read index.
-        if let Some(known) = news {
+        if let Some(known) = record_wanted(&self.unchecked.request.op, held) {
             if !source.is_certain()? {
                 return Ok(Next::AwaitFreshness);
             }

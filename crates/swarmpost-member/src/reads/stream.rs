@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use swarmpost_base::{MailboxId, Moment, ShardId, codec};
+use swarmpost_base::{MailboxId, Moment, ShardId};
 use swarmpost_replica::Lead;
 use swarmpost_service::Context;
 use swarmpost_wire::mail::{Refusal, Reply};
@@ -91,11 +91,9 @@ impl Stream {
     }
 
     pub fn write(&mut self, totals: &mut Totals, reply: &Reply) -> usize {
-        let encoded = codec::encode(reply);
-        self.circuit.writer.write_encoded(&encoded);
         self.awaiting_freshness_since = None;
         totals.count_reply(reply);
-        encoded.len()
+        self.circuit.writer.write(reply)
     }
 
     pub fn write_last(&mut self, totals: &mut Totals, reply: &Reply) -> usize {

@@ -58,7 +58,7 @@ pub struct Node {
     /// After this many more jobs, one is held until [`Fleet::release_job`].
     pub holds_job_after: Option<u32>,
     pub held_job: Option<(JobId, Job)>,
-    /// How long a turn takes if it leaves work undone, as on a machine that is short of CPU.
+    /// How long a turn takes if it leaves work undone, and a job too, as on a machine that is short of CPU.
     pub full_turn: Duration,
     network: Arc<swarmpost_map::Network>,
     runtime: MemoryDisk,
@@ -281,7 +281,8 @@ impl Fleet {
 
     fn enqueue(&mut self, to: NodeId, work: Work) {
         self.queued += 1;
-        let at = self.now.max(self.nodes[&to].paused_until) + LATENCY;
+        let run_time = if matches!(work, Work::Job(..)) { self.nodes[&to].full_turn } else { Duration::ZERO };
+        let at = self.now.max(self.nodes[&to].paused_until) + LATENCY + run_time;
         self.queue.insert((at, self.queued), (to, self.nodes[&to].boots, work));
     }
 
