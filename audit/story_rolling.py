@@ -13,6 +13,8 @@ from record import now
 from scenes import at_once, everyone_reads, reboot, wipe
 from story_groups import agree
 
+BACKLOG = 150
+
 
 def rolling_upgrade(town: Town, new: Path, draw: random.Random) -> None:
     """Every send must be saved, every fetch succeed, and every follower keep to its 5 s."""
@@ -29,6 +31,11 @@ def rolling_upgrade(town: Town, new: Path, draw: random.Random) -> None:
     (fleet.root / "photo").write_bytes(photo)
     away.must("send", bob.address, "queued", "--file", "photo", "--timeout", 0)
     queued = away.send("team", 0)
+    # This device stays on 0.2.0, and meets the new nodes with a backlog that is read newest first.
+    sleeper = bob.restored()
+    sleeper.program = (old,)
+    boxes: list[Person | str] = [bob, "team"]
+    cat.flush(*(cat.send(box, 0) for _ in range(BACKLOG) for box in boxes))
 
     def work(person: Person, own: random.Random) -> None:
         others: list[Person | str] = [each for each in people if each is not person]
@@ -83,9 +90,9 @@ def rolling_upgrade(town: Town, new: Path, draw: random.Random) -> None:
     newcomer.catch_up()
     newcomer.boxes.add("team")
     twin = dan.restored()
-    everyone_reads(*people, newcomer, twin)
+    everyone_reads(*people, newcomer, twin, sleeper)
     agree(town, "team", "ann* away bob cat dan eve fay new", ann, bob, dan, eve, away, twin)
-    for device in (bob, away):
+    for device in (bob, sleeper, away):
         files = [path.read_bytes() for path in (device.path / "downloads").glob("*")]
         town.expect(files == [photo], "waiting and queued files arrive", device.name)
     town.must("check")
