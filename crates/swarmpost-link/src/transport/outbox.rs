@@ -67,8 +67,6 @@ struct Waiting {
     bytes: usize,
     last: bool,
     is_small: bool,
-    /// Whether a reply has gone since the stream last had nothing waiting.
-    has_had_turn: bool,
     /// The number of the last push.
     fed: u64,
 }
@@ -123,7 +121,6 @@ impl Outbox {
             bytes: 0,
             last: false,
             is_small: true,
-            has_had_turn: false,
             fed: 0,
         })
     }
@@ -138,14 +135,12 @@ impl Outbox {
 
     /// Streams with something to send: by class, and oldest first, so that one message is finished before the next begins.
     ///
-    /// Groups differ. Each has its first reply before any has more, and a subscription that was fed last goes first. So a
-    /// live post does not wait for every other group's backlog.
+    /// Among groups, the subscription that was fed last goes first, so a live post waits for no other group's backlog.
     pub fn turns(&self) -> Vec<Turn> {
         let mut streams = Vec::from_iter(self.streams.iter().map(|(&stream, waiting)| {
-            let &Waiting { class, is_small, has_had_turn, last, fed, .. } = waiting;
+            let &Waiting { class, is_small, last, fed, .. } = waiting;
             let class = if is_small && class > Class::Notice { Class::Small } else { class };
-            let among_groups =
-                (class == Class::Group).then_some((has_had_turn, Reverse(if last { 0 } else { fed })));
+            let among_groups = (class == Class::Group).then_some(Reverse(if last { 0 } else { fed }));
             (class, among_groups, stream, is_small && class <= Class::Newest)
         }));
         streams.sort_unstable();
@@ -171,7 +166,6 @@ impl Outbox {
                 break;
             }
             credit += *worth;
-            waiting.has_had_turn |= *worth > 0;
             waiting.messages.pop_front();
         }
         if credit > 0 {
