@@ -21,6 +21,10 @@ pub trait Disk: Send + Sync {
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>>;
     /// Creates an empty file, and its folders, replacing any that is there. Its name is durable after [`Disk::sync_folder`].
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>>;
+    /// An existing file's length.
+    fn size(&self, path: &str) -> io::Result<u64> {
+        self.open(path)?.size()
+    }
     /// The sorted names in `folder` (`""` is the root), or none if it is missing.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
     /// Replaces `to` with `from` atomically, and creates its folders. A whole folder may be moved to a name that is free.

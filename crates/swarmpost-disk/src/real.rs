@@ -45,6 +45,11 @@ impl Disk for RealDisk {
         )
     }
 
+    fn size(&self, path: &str) -> io::Result<u64> {
+        let path = self.root.join(path);
+        Ok(fs::metadata(&path).map_err(naming(&path))?.len())
+    }
+
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         let folder = self.root.join(folder);
         let entries = match fs::read_dir(&folder) {

@@ -101,7 +101,7 @@ impl Folder {
     /// Fails with `NotFound` unless the segment is there, with all its bytes and no more than `bytes_max`. An open file
     /// outlives its name.
     pub fn check_reaches(&self, segment: &Segment, bytes_max: u32) -> io::Result<()> {
-        match self.open(&segment.name()).and_then(|file| file.size()) {
+        match self.disk.size(&self.path(&segment.name())) {
             Ok(size) if (segment.size_bytes.into()..=bytes_max.into()).contains(&size) => Ok(()),
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
             _ => {

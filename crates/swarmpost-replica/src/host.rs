@@ -2,6 +2,7 @@
 
 mod background;
 mod closing;
+mod gathering;
 mod lifecycle;
 mod queries;
 mod salvage;
@@ -57,6 +58,7 @@ pub struct Replicas {
     campaign_due: Moment,
     stop_deadline: Option<Moment>,
     closing: Option<closing::Closing>,
+    gathering: gathering::Gathering,
     copier: background::Copier,
     scrub: background::Scrub,
     salvage: salvage::Salvage,
@@ -105,6 +107,7 @@ impl Replicas {
             stop_deadline: None,
             closing: None,
             failures: BTreeMap::new(),
+            gathering: gathering::Gathering::default(),
             copier: background::Copier::default(),
             scrub: background::Scrub::default(),
             salvage: salvage::Salvage::default(),
@@ -174,6 +177,7 @@ impl Replicas {
                 due.map(|(_, due)| due).filter(|due| *due > now).min().unwrap_or(Moment(u64::MAX));
         }
         self.found_groups();
+        self.dirty.append(&mut self.gathering.release(now));
         for id in std::mem::take(&mut self.dirty) {
             self.flush_group(id, io);
         }
@@ -182,7 +186,11 @@ impl Replicas {
         let copies_due = self.copier.pump(&mut self.node, &mut self.groups, io, self.readers_wait);
         self.node.totals.frames_sent += self.node.peers.send(io.now, io.out);
         if self.changed.is_empty() {
-            self.tick_due.min(self.campaign_due).min(self.node.peers.due()).min(copies_due)
+            self.tick_due
+                .min(self.campaign_due)
+                .min(self.node.peers.due())
+                .min(copies_due)
+                .min(self.gathering.due())
         } else {
             now
         }
@@ -376,7 +384,10 @@ impl Replicas {
             self.copier.groups.insert(id);
         }
         self.campaign_due = self.campaign_due.min(group.campaign_due().unwrap_or(self.campaign_due));
-        if let Some(job) = group.begin_sync(&mut self.node) {
+        if !(group.may_gather() && self.gathering.holds(self.node.now, id))
+            && let Some(job) = group.begin_sync(&mut self.node)
+        {
+            self.gathering.note_sync(self.node.now);
             self.start_job(io, id, job);
         }
     }

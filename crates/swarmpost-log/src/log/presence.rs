@@ -38,6 +38,8 @@ impl Log {
             self.folder.check_disk()?;
         }
         if self.file_checks % CHECKS_PER_LISTING == 1 && self.is_synced() {
+            // Its size alone does not show that the disk has become read-only.
+            self.segments.last().map(|tail| self.folder.open(&tail.name())).transpose()?;
             let names = self.folder.list()?;
             let mut closed = self.segments.iter().zip(self.starts.windows(2));
             let lost = closed.find(|(segment, starts)| {

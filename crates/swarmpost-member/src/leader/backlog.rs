@@ -11,8 +11,8 @@ use super::Leader;
 const COUNT_MAX: usize = 4096;
 /// The bodies that a node may have waiting, over all the shards that it leads. Each is also in a queue to every follower.
 const NODE_BYTES_MAX: u64 = 16 << 20;
-/// A shard is behind if its commits take this long and this many wait. Fewer are slow because a disk or a link is, and
-/// turning them away would speed nothing up.
+/// A shard is behind if this many wait, and its commits take this long besides two fsyncs. Otherwise they are slow because
+/// a disk or a link is, and turning requests away would speed nothing up.
 const BEHIND_WAIT: Duration = Duration::from_millis(500);
 const BEHIND_COUNT: usize = 64;
 /// With no commit for this long, new requests are turned away rather than left in doubt.
@@ -52,10 +52,10 @@ impl Backlog {
     }
 
     /// Whether the shard takes another request.
-    pub fn admit(&self, node: NodeBacklog) -> Result<(), Refusal> {
+    pub fn admit(&self, node: NodeBacklog, sync_time: Duration) -> Result<(), Refusal> {
         // Only shards that have their share give way, so stuck ones hold up no others. The total may thus reach double.
         let is_crowding = node.bytes >= NODE_BYTES_MAX && self.bytes * node.shards >= NODE_BYTES_MAX;
-        let is_behind = self.count >= BEHIND_COUNT && self.longest_wait > BEHIND_WAIT;
+        let is_behind = self.count >= BEHIND_COUNT && self.longest_wait > BEHIND_WAIT + 2 * sync_time;
         if self.longest_wait > STALL_MAX {
             Err(Refusal::NoQuorum)
         } else if self.count >= COUNT_MAX || is_crowding || is_behind {

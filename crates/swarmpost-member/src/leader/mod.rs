@@ -118,7 +118,8 @@ impl Desk<'_> {
         node: NodeBacklog,
     ) -> Result<Option<Outcome>, Fault> {
         let op = &unchecked.request.op;
-        let admitted = Backlog::of(self.leader, self.now.moment).admit(node);
+        let admitted = Backlog::of(self.leader, self.now.moment)
+            .admit(node, self.replicas.sync_time(self.now, self.shard));
         if let Err(refusal) = admitted.and_then(|()| self.adopt_rules()) {
             return Ok(Some(Outcome::Done(refused(op, refusal))));
         }

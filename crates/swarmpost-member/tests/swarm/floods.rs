@@ -97,3 +97,18 @@ fn slow_commits_push_back_only_if_many_wait_for_them() {
         assert_eq!(fleet.send(LEADER, &ada, vec![text(0)]), saved(1));
     }
 }
+
+#[test]
+fn sends_that_only_wait_for_slow_disks_push_nobody_back() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    fleet.store(LEADER, &ada, &[text(1000)]);
+    fleet.run_for(SECOND);
+    fleet.nodes.values_mut().for_each(|node| node.holds_job_after = Some(0));
+    let mut sends: Vec<_> =
+        (1..=100).map(|number| fleet.begin(LEADER, &ada, Op::Send(vec![text(number)]))).collect();
+    fleet.run_for(SECOND);
+    sends.push(fleet.begin(LEADER, &ada, Op::Send(vec![text(0)])));
+    fleet.run_for(SECOND / 5);
+    (1..=5).for_each(|id| fleet.release_job(NodeId(id)));
+    sends.into_iter().for_each(|circuit| assert_eq!(fleet.replies(circuit), [saved(1)]));
+}

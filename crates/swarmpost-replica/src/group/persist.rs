@@ -53,6 +53,8 @@ pub struct Writes {
     /// Whether the last write was refused for lack of space.
     pub is_refusing: bool,
     sync_started_at: Option<Moment>,
+    /// How long the last fsync took.
+    sync_time: Duration,
     /// When the running fsync was first seen to be behind the commit index.
     overtaken_at: Option<Moment>,
     files_checked_at: Moment,
@@ -62,6 +64,8 @@ pub struct Writes {
 
 struct Write {
     ticket: Ticket,
+    /// Whether an earlier fsync was running, so that this write had to wait for its own.
+    has_queued: bool,
     mark: Watermark,
     recorded: Option<Recorded>,
     held: Vec<(NodeId, Body)>,
@@ -83,6 +87,7 @@ impl Writes {
             held: Vec::new(),
             is_refusing: false,
             sync_started_at: None,
+            sync_time: Duration::ZERO,
             busy_at: Moment::default(),
             slow_until: Moment::default(),
         }
@@ -235,7 +240,8 @@ impl Group {
     fn await_sync(&mut self, ticket: Ticket) {
         let recorded = std::mem::take(&mut self.disk.must_record).then(|| self.disk.recorded.clone());
         let mark = mark_of(self.log(), &self.disk.recorded);
-        self.disk.unsynced.push_back(Write { ticket, mark, recorded, held: Vec::new() });
+        let has_queued = self.disk.sync_started_at.is_some();
+        self.disk.unsynced.push_back(Write { ticket, has_queued, mark, recorded, held: Vec::new() });
     }
 
     /// Searches new entries for configurations and seats.
@@ -315,6 +321,7 @@ impl Group {
     }
 
     pub fn end_sync(&mut self, node: &mut Node, result: io::Result<Bytes>) {
+        self.disk.sync_time = node.now - self.disk.sync_started_at.unwrap_or(node.now);
         (self.disk.sync_started_at, self.disk.overtaken_at, self.disk.busy_at) = (None, None, node.now);
         let cause = result.as_ref().err().map(|error| format!("an fsync failed: {error}"));
         let synced = match self.raft.mut_store().log.end_sync(result) {
@@ -351,8 +358,12 @@ impl Group {
             let is_slow = if !self.is_leader() {
                 node.now - started_at >= SLOW_SYNC
             } else {
+                // Disks that are equally slow are still out of step, by up to the fsync that the entry waited for.
+                let has_queued = self.disk.unsynced.front().is_some_and(|write| write.has_queued);
+                let head_start = if has_queued { self.disk.sync_time } else { Duration::ZERO };
                 self.raft.raft_log.committed > self.raft.raft_log.persisted
-                    && node.now - *self.disk.overtaken_at.get_or_insert(node.now) >= OVERTAKEN_MAX
+                    && node.now - *self.disk.overtaken_at.get_or_insert(node.now)
+                        >= OVERTAKEN_MAX + head_start
             };
             if is_slow {
                 self.disk.slow_until = node.now + SLOW_DISK_REST;
@@ -368,6 +379,16 @@ impl Group {
             let result = self.raft.mut_store().log.check_files();
             self.survive(result);
         }
+    }
+
+    /// How long an fsync takes at present: the last one, or the running one if that is longer already.
+    pub fn sync_time(&self, now: Moment) -> Duration {
+        self.disk.sync_time.max(now - self.disk.sync_started_at.unwrap_or(now))
+    }
+
+    /// Whether its next fsync may wait for more entries. That of an election never does.
+    pub fn may_gather(&self) -> bool {
+        !self.log().is_synced() && self.disk.sync_started_at.is_none() && self.raft.commit_to_current_term()
     }
 
     pub fn is_in_memory(&self, index: u64) -> bool {

@@ -1,5 +1,7 @@
 //! What the owner can ask about its groups.
 
+use std::time::Duration;
+
 use swarmpost_base::{Moment, NodeId, Now};
 use swarmpost_log::{Entry, Log, Snapshot};
 use swarmpost_wire::machine::DISK_STALL;
@@ -56,6 +58,11 @@ impl Replicas {
     /// Whether an fsync, or other work on a copy's files, is under way.
     pub fn is_syncing(&self) -> bool {
         !self.jobs.is_empty()
+    }
+
+    /// How long an fsync of this copy takes at present.
+    pub fn sync_time(&self, now: Now, group: GroupId) -> Duration {
+        self.working(group).map_or(Duration::ZERO, |group| group.sync_time(now.moment))
     }
 
     /// What stands for the log up to its index. An owner that has applied less starts again from it.

@@ -206,3 +206,14 @@ fn a_copy_that_is_opened_again_on_a_full_disk_is_reported_as_full_and_not_as_fai
     cluster.run(secs(3));
     assert_eq!(cluster.report(2, GROUP).unwrap().health, CopyHealth::Waiting("the disk is full".into()));
 }
+
+#[test]
+fn a_leader_whose_fsyncs_are_only_out_of_step_with_the_rest_keeps_the_lead() {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.one_way = ms(40);
+    cluster.machines.values_mut().for_each(|machine| machine.sync_time = ms(1200));
+    cluster.machine(1).sync_time = ms(1250);
+    cluster.counts_copies = false;
+    assert_eq!(time_in_the_lead(&mut cluster, 40), 40_000);
+    assert_eq!(cluster.total("handovers_total"), 0);
+}

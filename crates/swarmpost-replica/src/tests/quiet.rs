@@ -193,3 +193,24 @@ fn answers_that_were_long_on_their_way_vouch_for_nothing() {
     cluster.run(ms(1));
     assert_ne!(cluster.read(5, GROUP), Freshness::Fresh);
 }
+
+#[test]
+fn a_busy_node_gathers_its_fsyncs_and_a_quiet_one_does_not() {
+    let mut cluster = swarm();
+    cluster.counts_copies = false;
+    let before = cluster.metric(2, "syncs_total");
+    for _ in 0..2000 {
+        let index = cluster.propose_at(1, GROUP, OTHER).unwrap();
+        cluster.run(ms(1));
+        assert!(
+            cluster.node(1).committed(GROUP) >= Some(index.saturating_sub(2 * 16)),
+            "entry {index} waited long"
+        );
+    }
+    let syncs = cluster.metric(2, "syncs_total") - before;
+    assert!(syncs <= 1200, "{syncs} fsyncs");
+    cluster.run(secs(1));
+    let start = cluster.now;
+    cluster.save();
+    assert!(cluster.now - start <= ms(3));
+}
