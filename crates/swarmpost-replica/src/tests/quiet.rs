@@ -16,6 +16,14 @@ fn swarm() -> Cluster {
     cluster
 }
 
+/// No other comes for four seconds.
+fn pass_routine_heartbeat(cluster: &mut Cluster) {
+    let heartbeats = cluster.hold(|note| matches!(note.body, Body::Heartbeat(_)));
+    cluster.until("a routine heartbeat", secs(6), |_| !heartbeats.borrow().is_empty());
+    cluster.heal();
+    cluster.run(secs(1));
+}
+
 /// Does for `ticks` what an owner with a subscriber does, and says whether it could always vouch for the end.
 fn subscribe(cluster: &mut Cluster, id: u32, ticks: u32) -> bool {
     let tick = |_| {
@@ -44,10 +52,7 @@ fn poll_for(cluster: &mut Cluster, id: u32, index: u64) {
 fn an_entry_that_nobody_follows_costs_an_append_and_an_answer_for_each_member() {
     let mut cluster = swarm();
     cluster.one_way = ms(40);
-    let heartbeats = cluster.hold(|note| matches!(note.body, Body::Heartbeat(_)));
-    cluster.until("a routine heartbeat", secs(6), |_| !heartbeats.borrow().is_empty());
-    cluster.heal();
-    cluster.run(secs(1));
+    pass_routine_heartbeat(&mut cluster);
     let before = cluster.total("frames_sent_total");
     for _ in 0..30 {
         cluster.propose_at(1, GROUP, OTHER).unwrap();
@@ -117,6 +122,7 @@ fn a_poll_finds_what_was_saved_just_before_it_while_a_read_index_lasts() {
 #[test]
 fn a_lost_append_is_sent_again_within_two_ticks() {
     let mut cluster = swarm();
+    pass_routine_heartbeat(&mut cluster);
     cluster.lose(|_, to, note| to == 2 && matches!(note.body, Body::Append(_)));
     let index = cluster.save_many(GROUP, 1, OTHER);
     cluster.heal();
