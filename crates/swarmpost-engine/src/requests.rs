@@ -86,6 +86,8 @@ struct Flight {
     delivered: bool,
     /// Whether a receipt is expected soon after that, and has not come.
     awaits_receipt: bool,
+    /// Whether the guard itself has said anything of it.
+    has_word: bool,
     /// The last sign of life.
     clock: Moment,
     /// When a stream that the guard serves before it last brought waiting mail.
@@ -164,6 +166,7 @@ impl Requests {
                 spares: 0,
                 stage,
                 delivered: false,
+                has_word: false,
                 awaits_receipt,
                 clock,
                 behind_at: now,
@@ -238,6 +241,7 @@ impl Requests {
     ) -> Option<Answered> {
         let flight = self.flights.get_mut(&stream)?;
         let was_delivered = std::mem::replace(&mut flight.delivered, true);
+        flight.has_word = true;
         let was_awaited = std::mem::take(&mut flight.awaits_receipt);
         let (route, sealed, last) = match down {
             Down::Taken { spare_after_ms } => {
@@ -400,7 +404,9 @@ impl Requests {
                 self.end(stream, Failure::Silence, false);
             } else {
                 flight.stage = Stage::Late;
-                link.note_late_request(now);
+                if !flight.has_word {
+                    link.note_late_request(now);
+                }
                 self.reports.push_back(flight.report(stream, News::Late));
             }
         }
@@ -450,10 +456,9 @@ impl Flight {
         // Nothing holds up the small start of the worker's own newest mail, and somebody is waiting for it.
         let is_first = priority <= Priority::Newest;
         let resent = if is_first { queued } else { 2 * queued };
-        let is_receipt_due = self.awaits_receipt
-            && self.delivered
-            && link.spoke
-            && (is_first || queued.is_zero() || priority != Priority::Group);
+        // Another's receipt may wait behind all that is ahead of its answer.
+        let is_receipt_due =
+            self.awaits_receipt && self.delivered && link.spoke && (is_first || queued.is_zero());
         let excused = clock.max(self.excuse.until);
         match self.stage {
             Stage::Unsent | Stage::Resting => None,
@@ -463,7 +468,7 @@ impl Flight {
             }
             // Nobody waits on one part, and the others keep the link full meanwhile.
             Stage::Asked if !is_read && priority == Priority::Part => Some(clock + wait + 2 * link.rtt),
-            Stage::Asked if is_receipt_due => Some(clock + self.least_wait(link, PROBE_GAP) + resent),
+            Stage::Asked if is_receipt_due => Some(clock + self.least_wait(link, PROBE_GAP) + queued),
             Stage::Asked if !is_read => Some(clock + wait + queued),
             Stage::Asked if is_first && link.has_statistics() && !self.awaits_receipt => {
                 Some(clock.max(self.behind_at) + wait + queued)
