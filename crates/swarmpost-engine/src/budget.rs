@@ -15,6 +15,8 @@ pub(crate) const REQUEST_BYTES: usize = 900;
 /// What any try may spend. It holds one part of an attachment, and fills at this many bytes a second.
 const INCOME_MAX: f64 = 40_000.0;
 const INCOME_RATE: f64 = 180.0;
+/// A large try leaves this much, so that small ones can still see a fault end.
+const SMALL_TRIES: f64 = 6_000.0;
 /// What only a [`Claim::Fresh`] may, so that a lasting fault leaves enough to get round a new one.
 const RESERVE_MAX: f64 = 200_000.0;
 const RESERVE_RATE: f64 = 30.0;
@@ -26,7 +28,7 @@ pub(crate) enum Claim {
     Fresh,
     /// The same has failed again and again.
     Stale,
-    /// The like of it has just worked, or a person asks for it. It may be paid for afterwards, if nothing else is owed.
+    /// The like of it has just worked, or a person asks for it. It may be paid for afterwards, if little else is owed.
     Sure,
 }
 
@@ -48,8 +50,12 @@ impl Budget {
     pub(crate) fn spend(&mut self, now: Moment, bytes: usize, claim: Claim) -> Result<(), Moment> {
         self.fill(now);
         let reserve = if claim == Claim::Stale { 0.0 } else { self.reserve.max(0.0) };
-        let lacking = (bytes as f64).min(INCOME_MAX) - self.income - reserve;
-        let lacking = if claim == Claim::Sure { lacking.min(-self.income) } else { lacking };
+        let left = if bytes as f64 > SMALL_TRIES { SMALL_TRIES } else { 0.0 };
+        let lacking = (bytes as f64 + left).min(INCOME_MAX) - self.income - reserve;
+        if lacking > 0.0 && claim == Claim::Sure && self.reserve > -(DIAL_BYTES as f64) {
+            self.reserve -= bytes as f64;
+            return Ok(());
+        }
         if lacking > 0.0 {
             return Err(now + Duration::from_secs_f64((lacking + 1.0) / INCOME_RATE));
         }

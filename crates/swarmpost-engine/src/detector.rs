@@ -178,7 +178,13 @@ impl Inquiry {
         let is_tcp_due = !self.has_udp_answer() && self.vain_rounds > 0 && age >= timing::echo(rtt);
         let ways = [(false, !cx.memory.used_tcp), (true, cx.memory.used_tcp || is_tcp_due)];
         // QUIC repeats what follows a lost probe, and nobody repeats a knock.
-        links.retain(|_| !self.is_thrifty || relays.is_empty() || !self.answers.is_empty() || age > HOLD);
+        links.retain(|_| {
+            !self.is_thrifty
+                || suspect.is_none()
+                || relays.is_empty()
+                || !self.answers.is_empty()
+                || age > HOLD
+        });
         let mut asked: Vec<_> =
             links.into_iter().map(|(id, tcp)| (Witness::Link { id, tcp }, None)).collect();
         for (tcp, _) in ways.into_iter().filter(|(_, is_used)| *is_used) {

@@ -136,7 +136,11 @@ impl Dialler {
         let mut doors: Vec<_> = cx.free_guards(duty).collect();
         doors.retain(|guard| need.suspect.is_none_or(|link| link.key != key_of(guard)));
         let has_hope = doors.iter().any(|guard| self.is_untried_and_there(inquiry, guard));
-        let patience = if cx.is_flapping() { HOLD } else { timing::outage(need.rtt) };
+        let patience = if cx.is_flapping() && need.suspect.is_some_and(|link| link.doubted_since.is_some()) {
+            HOLD
+        } else {
+            timing::outage(need.rtt)
+        };
         if !has_hope
             && (doors.is_empty() || inquiry.witnessed_knocks() > 1 || cx.now >= inquiry.since + patience)
         {
@@ -172,7 +176,10 @@ impl Dialler {
         if at > cx.now {
             return Some(at);
         }
-        let sure_at = need.other_dialled_at.filter(|&at| at > self.last_at).map(|at| at + PATIENCE);
+        let sure_at = need
+            .other_dialled_at
+            .filter(|&at| at > self.last_at && need.suspect.is_none())
+            .map(|at| at + PATIENCE);
         let claim = match sure_at {
             Some(at) if at <= cx.now => Claim::Sure,
             _ if self.is_hurried => Claim::Fresh,

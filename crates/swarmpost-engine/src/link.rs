@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use swarmpost_base::{Moment, NodeId};
-use swarmpost_wire::link::{LinkId, TCP_BATCH_BYTES, pulse_missed_after};
+use swarmpost_wire::link::{LinkId, Rates, TCP_BATCH_BYTES, pulse_missed_after};
 
 use crate::budget::DIAL_BYTES;
 use crate::context::RelayKey;
@@ -14,8 +14,9 @@ use crate::timing::{self, PATIENCE, PAUSE, PROBE_GAP};
 const LOSSES_BY_CHANCE: u32 = 3;
 /// More than acknowledgments and keep-alives amount to between two looks.
 const BUSY_BYTES: u64 = 1000;
-/// A download that has missed this many bytes, four packets, has paused.
-const PAUSE_BYTES: f64 = 5600.0;
+/// A download that has missed this many packets has paused.
+const PAUSE_PACKETS: u32 = 4;
+const PACKET_BYTES: f64 = 1400.0;
 /// Bytes a second that a TCP batch is allowed, since no probe can pass it: those of a 16 kbit/s link.
 const TCP_RATE_MIN: f64 = 2000.0;
 
@@ -78,6 +79,8 @@ pub(crate) struct Link {
     flowing_since: Moment,
     /// What a few packets take at the link's rate, if that is known.
     packets_time: Option<Duration>,
+    /// What one takes on its way up.
+    packet_up_time: Duration,
     /// When data, and not only acknowledgments, last arrived on this link.
     pub flowed_at: Moment,
     /// The same on either link, since the two share their queues.
@@ -115,6 +118,7 @@ impl Link {
             status_at: Moment::default(),
             flowing_since: now,
             packets_time: None,
+            packet_up_time: Duration::ZERO,
             flowed_at: Moment::default(),
             busy_at: Moment::default(),
             received_bytes: None,
@@ -188,10 +192,12 @@ impl Link {
         now: Moment,
         silent_for: Duration,
         received_bytes: u64,
-        rate: Option<u64>,
+        rates: Rates,
     ) {
         self.status_at = now;
-        self.packets_time = rate.map(|rate| Duration::from_secs_f64(PAUSE_BYTES / rate.max(1) as f64));
+        let packet_time = |rate: u64| Duration::from_secs_f64(PACKET_BYTES / rate.max(1) as f64);
+        self.packets_time = rates.down.map(|rate| PAUSE_PACKETS * packet_time(rate));
+        self.packet_up_time = rates.up.map(packet_time).unwrap_or_default();
         let heard_at = Moment(now.0.saturating_sub(silent_for.as_micros() as u64));
         // The handshake's bytes are no sign of a download.
         if self
@@ -260,7 +266,10 @@ impl Link {
         let patience = timing::echo(self.rtt).max(PAUSE);
         let upload = owed.unsent.map(|(since, bytes)| {
             let batch = if self.tcp { bytes.min(TCP_BATCH_BYTES) } else { 0 };
-            since.max(self.heard_at) + patience + Duration::from_secs_f64(batch as f64 / TCP_RATE_MIN)
+            since.max(self.heard_at)
+                + patience
+                + self.packet_up_time
+                + Duration::from_secs_f64(batch as f64 / TCP_RATE_MIN)
         });
         let welcome = (!self.spoke).then(|| self.heard_at + patience);
         let pulse = self.pulse_missed_at(owed).map(|at| at + timing::echo(self.rtt));

@@ -162,7 +162,7 @@ impl Network {
                 let Some(link) = self.slots.find(id) else { return };
                 (link.rtt, link.tcp) = (rtt.unwrap_or(link.rtt), tcp);
                 link.least_rtt = link.least_rtt.min(link.rtt);
-                link.note_status(now, silent_for, received_bytes, rates.down);
+                link.note_status(now, silent_for, received_bytes, rates);
                 if let Some(duty) = duty {
                     self.requests[place(duty)].note_traffic(link);
                 }

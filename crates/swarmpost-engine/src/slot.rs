@@ -131,8 +131,10 @@ impl GuardSlot {
     }
 
     pub(crate) fn on_echo(&mut self, now: Moment, id: LinkId, tcp: Option<bool>) {
-        if let Some(inquiry) =
-            self.inquiry.as_mut().filter(|_| self.link.as_ref().is_none_or(|it| it.id != id))
+        if let Some(inquiry) = self
+            .inquiry
+            .as_mut()
+            .filter(|_| self.link.as_ref().is_none_or(|it| it.id != id || it.doubted_since.is_none()))
         {
             inquiry.on_echo(now, id, tcp);
         }
@@ -279,8 +281,9 @@ impl GuardSlot {
             let is_early =
                 trouble == Some(Trouble::Paused) && now < inquiry.since + timing::echo(rtt) && !is_dashing;
             let relays = if is_early || is_settled { Vec::new() } else { self.dialler.doors(cx, &need) };
-            let standby = self.standby.as_ref().map(|link| (link.id, link.tcp));
-            let links = standby.into_iter().chain(setting.witness).collect();
+            // A guard that is only of no use still shows that the worker's own link works.
+            let own = self.standby.iter().chain(self.link.iter().filter(|_| !is_silent));
+            let links = own.map(|link| (link.id, link.tcp)).chain(setting.witness).collect();
             tracing::debug!(duty = ?self.duty, ?trouble, ?verdict, knocks = relays.len(), "probing");
             inquiry.ask(cx, Round { suspect: silent, links, relays, rtt, is_urgent: owed.is_urgent() });
         }

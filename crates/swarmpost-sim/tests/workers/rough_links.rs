@@ -115,3 +115,24 @@ fn how_long_a_failover_takes() {
         }
     }
 }
+
+#[test]
+fn an_idle_hour_costs_40_kb_on_a_calm_link_and_300_on_one_that_keeps_dropping_out() {
+    for (seed, (is_flapping, limit)) in (750..).zip([(false, 40_000), (true, 300_000)]) {
+        let mut world = world(seed, 9, 5);
+        let alice = worker_on(&mut world, Profile::GEO);
+        world.run(10 * SECOND);
+        let (before, end) = (world.traffic(alice), world.time() + 60 * MINUTE);
+        while world.time() < end {
+            for (is_dark, spell) in [(true, 8 * SECOND..20 * SECOND), (false, 40 * SECOND..80 * SECOND)] {
+                let spell = world.random().random_range(spell).min(end.saturating_sub(world.time()));
+                world.set_dark(alice, is_dark && is_flapping);
+                world.run(spell);
+            }
+        }
+        let after = world.traffic(alice);
+        let bytes = after.up_bytes + after.down_bytes - before.up_bytes - before.down_bytes;
+        println!("{bytes} bytes");
+        assert!(bytes <= limit, "{bytes} bytes");
+    }
+}
