@@ -58,7 +58,15 @@ The early dial costs a handshake when the pause was a lost last packet. After on
 A read waited at least a second, and for as long as anything else was flowing. Now the guard's receipt is expected for reads as for sends, and the worker's own newest mail is excused by no other data.
 A read is never repeated while its guard is being probed in vain.
 
+## Idle
+An idle hour on `geo` costs 36 kB, and 129 kB with an outage of 8 to 20 s each minute (targets: 40 and 300). On such a link the witnesses are asked by knocks alone, since QUIC repeats what follows a lost probe:
+that took the bytes sent from 117 kB to 95.
+
+`swarmpost-lab curious` passes with knocks and the early dial. Its guesses are made from onions, which neither carries, so it shows only that nothing else changed.
+
 ## Wrong guesses
+- **That a receipt passes all other data.** It shares a stream with its answer, and waits with it. On `edge` a third of the requests for backlogs were made twice, until it was counted on only for the newest mail or on an idle link.
+- **That a dial may take the last of the budget.** The middles then came back to a worker too poor to ask them, on 2 seeds of 8. A large try now leaves some.
 - **That every read's first frame is small, and so passes all other data.** A backlog's is not, and on `awful` nearly every one was asked for twice. Only the newest mail's is counted on.
 - **That a relay which has answered once is there.** One old answer from a relay of the other duty kept a worker dialling it for good, in 30 of 255,000 seeds. Each dial now takes a new answer.
 - **That a key names one address.** After a renumbering the invite's address answered, and the stored map's was dialled.

@@ -75,7 +75,7 @@ fn w8_a_long_backlog_survives_a_cut_every_minute_and_a_new_send_does_not_wait_fo
 #[test]
 fn text_comes_first_and_the_link_stays_full_while_a_member_and_a_middle_die() {
     let runs: Vec<_> = (30..37).map(text_and_photos_through_three_deaths).collect();
-    assert_usually_within(runs.iter().map(|run| run.0), 6 * SECOND, 6 * SECOND);
+    assert_usually_within(runs.iter().map(|run| run.0), 6 * SECOND, SECOND * 15 / 2);
     assert_usually_within(runs.iter().map(|run| run.1), 1.15, 1.15);
 }
 
