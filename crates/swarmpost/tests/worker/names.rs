@@ -107,6 +107,7 @@ fn a_name_leads_to_a_strangers_group_only_once_it_is_joined_through_renames_and_
     let [me, chief, stranger] = ["me", "chief", "stranger"].map(|name| world.worker(name));
     me.ok(&["contact", "add", "Chief", &chief.address]);
     me.send(&stranger.address, "who are you?");
+    assert_eq!(stranger.fetch(), ["who are you?"]);
     for (admin, name) in [(&stranger, "depot"), (&stranger, "convoy"), (&chief, "team"), (&chief, "convoy")] {
         admin.ok(&["group", "create", name, &me.address, "--wait"]);
     }
@@ -119,7 +120,7 @@ fn a_name_leads_to_a_strangers_group_only_once_it_is_joined_through_renames_and_
         me.ok(&["group", "join", name, "--wait"]);
     }
     me.send("depot", "now I know you");
-    assert_eq!(stranger.fetch(), ["who are you?", "now I know you"]);
+    assert_eq!(stranger.fetch(), ["now I know you"]);
 
     for (admin, from, to) in [(&chief, "team", "crew"), (&stranger, "depot", "team")] {
         admin.ok(&["group", "rename", from, to, "--wait"]);
