@@ -33,7 +33,8 @@ pub trait Service {
 /// Something that happened.
 #[derive(Debug)]
 pub enum Event {
-    /// A frame from an admitted node. Between one `PeerUp` and `PeerDown`, live frames arrive in order and without gaps.
+    /// A frame from an admitted node. Between one `PeerUp` and `PeerDown`, live frames arrive in order and without gaps,
+    /// except that under load a circuit's replies may fall behind other frames, or end in a reset.
     Peer(NodeId, PeerFrame),
     /// The live connection to a node is open, whichever side dialled.
     PeerUp(NodeId),
