@@ -1,5 +1,7 @@
 //! The loop that feeds a service its events and carries out its actions.
 
+mod rest;
+
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,9 +17,10 @@ use swarmpost_service::{Action, Event, Exit, Service};
 use swarmpost_wire::report::RoleReport;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::rest::Rest;
 use crate::monitor::{self, Question};
 use crate::{Config, clock::Clock, log_queue, watch::Watch};
 
@@ -50,6 +53,8 @@ pub struct Driver {
     /// Ends only if the node must stop, with the reason.
     watch: JoinHandle<String>,
     signals: [Signal; 2],
+    /// A relay has none, since workers time their links by it.
+    rest: Option<Rest>,
     started: Moment,
     busy: Duration,
     events_total: u64,
@@ -107,6 +112,7 @@ impl Driver {
             questions,
             watch,
             signals,
+            rest: (config.role == NodeRole::Storage).then(Rest::default),
             busy: Duration::ZERO,
             events_total: 0,
         })
@@ -137,11 +143,13 @@ impl Driver {
                 tracing::warn!("stopping without having handed all work over");
                 break Exit::Stopped;
             }
+            timer.as_mut().reset(Instant::now() + SLEEP_MAX.min(wake - now));
             if batch_was_full || wake <= now {
                 // More work is ready, but what was just sent must get its turn to leave.
-                tokio::task::yield_now().await;
+                yield_now().await;
+            } else {
+                self.make_way().await;
             }
-            timer.as_mut().reset(Instant::now() + SLEEP_MAX.min(wake - now));
             let [terminate, interrupt] = &mut self.signals;
             tokio::select! {
                 _ = self.events.recv_many(&mut batch, BATCH_EVENTS_MAX) => {}
@@ -168,6 +176,21 @@ impl Driver {
         }
         self.drain().await;
         exit
+    }
+
+    /// Sleeps with the whole thread, so that no frame wakes it.
+    async fn make_way(&mut self) {
+        let Some((span, rest)) = self.rest.as_mut().and_then(|rest| Some((rest.due()?, rest))) else {
+            return;
+        };
+        // What was just sent leaves first.
+        yield_now().await;
+        let began = Instant::now();
+        std::thread::sleep(span);
+        rest.note_lateness(began.elapsed().saturating_sub(span));
+        // The runtime polls the sockets, and then their tasks read, so that the next turn has it all.
+        yield_now().await;
+        yield_now().await;
     }
 
     fn carry_out(&self, action: Action) -> Option<Exit> {
