@@ -31,6 +31,7 @@ mod peer;
 mod placement;
 mod queue;
 mod reads;
+mod respite;
 mod shard;
 mod shards;
 

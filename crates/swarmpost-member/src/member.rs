@@ -24,6 +24,7 @@ use crate::peer::Message;
 use crate::placement;
 use crate::queue::{Line, Onion, Place, Queue};
 use crate::reads::Reads;
+use crate::respite::Respite;
 use crate::shard::Standing;
 use crate::shards::Shards;
 
@@ -45,6 +46,7 @@ pub struct Member {
     shards: Shards,
     queue: Queue,
     openers: Openers,
+    respite: Respite,
     /// In this turn.
     sends_peeled: usize,
     errands: Errands,
@@ -94,6 +96,7 @@ impl Member {
             shards: Shards::new(replicas, index, network, now, Random::from_rng(random)),
             queue: Queue::default(),
             openers: Openers::default(),
+            respite: Respite::default(),
             sends_peeled: 0,
             errands: Errands::new(random.random::<u64>() / 2),
             reads: Reads::default(),
@@ -117,14 +120,24 @@ impl Member {
         self.queue.send_receipts(cx, &mut self.totals);
         self.peel_sends(cx);
         self.sends_peeled = 0;
+        let (now, no_quorum) = (cx.now.moment, self.totals.refused_no_quorum);
+        if self.respite.allows_reads(now, self.reads.is_stale(), no_quorum) {
+            self.peel_reads(cx);
+            self.start_reads(cx);
+            if self.queue.wake_at(now, now) == Some(now) {
+                self.respite.note_full_turn(now, no_quorum);
+            }
+        }
+        self.queue.turn_overdue_away(cx, &mut self.totals);
+    }
+
+    fn peel_reads(&mut self, cx: &mut Context<'_>) {
         for (number, header) in self.openers.advance(cx, &mut self.queue) {
             if let Some((place, Onion::Sealed { payload, .. })) = self.queue.take(number) {
                 let peeled = cx.keyring.peel_opened(header, payload, cx.random);
                 self.sort(cx, place, peeled);
             }
         }
-        self.start_reads(cx);
-        self.queue.turn_overdue_away(cx, &mut self.totals);
     }
 
     /// Starts the turn's share of reads, and checks their signatures together.
@@ -291,10 +304,15 @@ impl Role for Member {
             self.shards.replicas.flush(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
         self.wind_down(cx);
         let index = self.shards.keeper.wake_at().filter(|_| self.life == Life::Serving);
-        [self.queue.wake_at(now), self.errands.wake_at(), self.reads.wake_at(now), index]
-            .into_iter()
-            .flatten()
-            .fold(replicas.min(self.shards.wake_at(now)), Moment::min)
+        [
+            self.queue.wake_at(now, self.respite.ends_at()),
+            self.errands.wake_at(),
+            self.reads.wake_at(now),
+            index,
+        ]
+        .into_iter()
+        .flatten()
+        .fold(replicas.min(self.shards.wake_at(now)), Moment::min)
     }
 
     fn network_changed(&mut self, cx: &mut Context<'_>) {

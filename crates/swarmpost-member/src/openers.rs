@@ -11,8 +11,8 @@ use crate::queue::{Line, Queue};
 
 /// Fewer than this are opened in the turn, which can also start them all.
 const JOB_HEADERS_MIN: usize = 16;
-/// About 3 ms of work.
-const JOB_HEADERS_MAX: usize = 64;
+/// The node's thread finishes those of all jobs in one turn, which must stay short.
+const JOB_HEADERS_MAX: usize = 32;
 const JOBS_MAX: usize = 3;
 
 /// Headers, each with its onion's number in the queue.

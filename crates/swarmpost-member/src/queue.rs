@@ -148,11 +148,12 @@ impl Queue {
         self.remove(number).map(|waiter| (waiter.place, waiter.onion))
     }
 
-    /// When there is next something to do, if no job ends before.
-    pub fn wake_at(&self, now: Moment) -> Option<Moment> {
+    /// When there is next something to do, if no job ends before. No read is started until `reads_from`.
+    pub fn wake_at(&self, now: Moment, reads_from: Moment) -> Option<Moment> {
         let is_for_jobs = |line: &Line| matches!(line, Line::Opening | Line::Reads);
-        let wait = if self.lines.keys().all(is_for_jobs) { RECEIPT_AFTER } else { Duration::ZERO };
-        (self.len() > 0).then(|| now + wait)
+        let is_idle =
+            if now < reads_from { !self.has_any_in(Line::Sends) } else { self.lines.keys().all(is_for_jobs) };
+        (self.len() > 0).then(|| if is_idle { now + RECEIPT_AFTER } else { now })
     }
 
     /// The first read of the next mailbox in turn.

@@ -89,6 +89,11 @@ impl Reads {
         self.audiences.values().map(|audience| audience.followers.len()).sum()
     }
 
+    /// Whether the last review found a shard whose readers lack a read index.
+    pub fn is_stale(&self) -> bool {
+        self.audiences.values().any(|audience| audience.stale_since.is_some())
+    }
+
     pub fn start(
         &mut self,
         cx: &mut Context<'_>,

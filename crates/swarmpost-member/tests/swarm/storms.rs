@@ -115,3 +115,23 @@ fn the_queue_is_bounded_in_length_and_in_time_and_a_full_one_still_takes_others(
     assert!(readers.iter().all(|&reader| fleet.stream(reader).ended) && is_served(&fleet, readers[5000]));
     assert!(matches!(fleet.stream(readers[10_000]).replies[..], [Reply::Declined(Refusal::Busy { .. })]));
 }
+
+#[test]
+fn a_starved_member_with_no_quorum_keeps_its_crowd_waiting_and_a_healthy_one_sends_it_away() {
+    let served_after_a_cut = |turn| {
+        let (mut fleet, group) = starved();
+        fleet.node(LEADER).full_turn = turn;
+        fleet.isolated.insert(LEADER);
+        fleet.run_for(3 * SECOND);
+        let readers = Vec::from_iter((0..600).map(|_| fleet.begin(LEADER, &group, Op::Fetch(group.fetch()))));
+        fleet.run_for(6 * SECOND);
+        fleet.isolated.clear();
+        fleet.run_for(QUEUE_WAIT_MAX);
+        assert!(readers.iter().all(|&reader| fleet.stream(reader).ended));
+        readers.iter().filter(|&&reader| is_served(&fleet, reader)).count()
+    };
+    assert_eq!(served_after_a_cut(Duration::ZERO), 0);
+    // One turn's share is lost for each second of the cut and of the election, where it would be each turn's.
+    let served = served_after_a_cut(2 * TURN);
+    assert!(served >= 600 - 8 * 16, "{served}");
+}
