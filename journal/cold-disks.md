@@ -59,6 +59,16 @@ Sending what a stream had whenever it paused for the disk padded each short fram
 ## Still open
 - Appends, the scrub, replays, repairs, and the index's look-ups for sends, drops and expiry still wait for the disk on the thread. The lab charges a write to
   the thread that makes it, where a kernel would buffer it.
-- A crash replays up to 256 MiB. Smaller batches would shorten that and the runs of heads alike; it needs rows to be saved more often than heads.
+- A crash replayed up to 256 MiB. See [checkpoints](#checkpoints).
 - A store from 0.1.0 is not served until its index is rebuilt.
 - A spoiled file of heads is not written again until the index is.
+
+## Checkpoints
+A crash replayed up to 256 MiB. Smaller batches would scatter each mailbox's heads, and merge the index thirty times as often. Rows with no heads, rewritten later, would need runs of slots that overlap.
+So between batches one file holds what the rows lack, at about 50 bytes an item. It names the batch that it follows, and is ignored after any other.
+
+The `depth` example was given 18,000 messages of 11,400 bytes, and restarted without a clean stop. It read 44 MB with the checkpoint, and 130 MB with that file deleted.
+What is left is nearly all the logs' own recovery, which scans the last segment of each of twelve shards: 48 MB on average, or 4 s of a cheap disk, and twice that at worst. Smaller segments would cut it, and were not tried.
+
+The price is that the heads which were in memory never reach a file of heads. After the restart 50 of them took 33 reads, where a file takes 5. `cold-disks` was unchanged, in one run on several machines:
+1.45 s at p99 for the newest 50 against 1.64 s at 0.2.0, and 78 s for everything in both.
