@@ -10,7 +10,7 @@ use swarmpost_map::NodeRole;
 use swarmpost_onion::{Opened, PeelError, UncheckedRequest};
 use swarmpost_replica::{Io, Replicas, Settings};
 use swarmpost_service::{Action, Context, Disks, Event, Exit, Role};
-use swarmpost_wire::mail::Reply;
+use swarmpost_wire::mail::{Refusal, Reply};
 use swarmpost_wire::peer::{Forward, PeerFrame};
 use swarmpost_wire::report::{CopyHealth, Order, RoleReport, ShardReport};
 
@@ -30,6 +30,11 @@ use crate::shards::Shards;
 
 /// How long a stopping member goes on passing sends to the new leaders.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// A member that is this late for a turn has been stalled, and those who sent to it meanwhile have long gone elsewhere.
+const STALL: Duration = Duration::from_secs(10);
+/// It then takes no write for as long as its sockets need to empty. An old send could bring back mail that has expired since.
+const AFTER_STALL_MS: u32 = 1000;
 
 /// No leader's answer is longer. It goes to the worker whole, with no wait for credit.
 const OUTCOME_BYTES_MAX: usize = 1024;
@@ -53,6 +58,8 @@ pub struct Member {
     reads: Reads,
     totals: Totals,
     life: Life,
+    next_turn: Moment,
+    writes_from: Moment,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -102,6 +109,8 @@ impl Member {
             reads: Reads::default(),
             totals: Totals::default(),
             life: Life::Serving,
+            next_turn: now.moment,
+            writes_from: now.moment,
         })
     }
 
@@ -186,10 +195,18 @@ impl Member {
         if unchecked.request.op.is_read() {
             let read = Onion::Read(Box::new((circuit, unchecked)));
             self.queue.join(cx, &mut self.totals, place, Line::Mailbox(mailbox), read);
+        } else if cx.now.moment < self.writes_from {
+            self.decline(cx, circuit, &Reply::Declined(Refusal::Busy { retry_after_ms: AFTER_STALL_MS }));
         } else if matches!(self.life, Life::Serving | Life::HandingOver) {
             self.errands.start(cx, &mut self.shards, &mut self.totals, circuit, (shard, unchecked));
         } else {
             self.decline(cx, circuit, &Reply::Declined(placement::elsewhere(cx, shard)));
+        }
+    }
+
+    fn notice_stall(&mut self, now: Moment) {
+        if now - self.next_turn >= STALL {
+            self.writes_from = now + Duration::from_millis(AFTER_STALL_MS.into());
         }
     }
 
@@ -256,6 +273,7 @@ impl Member {
 
 impl Role for Member {
     fn handle(&mut self, cx: &mut Context<'_>, event: Event) {
+        self.notice_stall(cx.now.moment);
         match self.shards.replicas.handle(cx.now, event) {
             Some(Event::Peer(from, PeerFrame::Forward(circuit, forward))) => match forward {
                 Forward::Open { header, payload, .. } => {
@@ -287,6 +305,7 @@ impl Role for Member {
 
     fn flush(&mut self, cx: &mut Context<'_>) -> Moment {
         let now = cx.now.moment;
+        self.notice_stall(now);
         self.serve_queue(cx);
         for (shard, recipients) in self.shards.advance(cx) {
             self.reads.shard_changed(&self.shards, shard, &recipients);
@@ -304,7 +323,7 @@ impl Role for Member {
             self.shards.replicas.flush(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
         self.wind_down(cx);
         let index = self.shards.keeper.wake_at().filter(|_| self.life == Life::Serving);
-        [
+        self.next_turn = [
             self.queue.wake_at(now, self.respite.ends_at()),
             self.errands.wake_at(),
             self.reads.wake_at(now),
@@ -313,6 +332,8 @@ impl Role for Member {
         .into_iter()
         .flatten()
         .fold(replicas.min(self.shards.wake_at(now)), Moment::min)
+        .max(now);
+        self.next_turn
     }
 
     fn network_changed(&mut self, cx: &mut Context<'_>) {

@@ -243,3 +243,14 @@ fn a_node_without_the_shard_follows_a_hint_at_once_and_remembers_it() {
         assert_eq!(fleet.metric(stranger, "member_forwarded_total"), forwarded);
     }
 }
+
+#[test]
+fn a_send_that_waited_out_a_long_stall_in_a_socket_is_not_stored() {
+    let (mut fleet, ada, member) = (Fleet::new(5), Owner::new(1), NodeId(2));
+    fleet.pause(member, 30 * SECOND);
+    let stale = fleet.begin(member, &ada, Op::Send(vec![text(1)]));
+    assert!(matches!(fleet.replies(stale)[..], [Reply::Declined(Refusal::Busy { .. })]));
+    fleet.run_for(2 * SECOND);
+    assert_eq!(fleet.send(member, &ada, vec![text(2)]), saved(1));
+    assert_eq!(fleet.read(member, &ada, 0), Mail::of(vec![text(2)]));
+}
