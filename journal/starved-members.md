@@ -28,7 +28,6 @@ One run each, so the differences are only indications. Times are from the wake.
 | headers opened in jobs, signatures checked together, and the guards' and replicas' cuts | 9% | not in 110 s | stopped |
 | and quiet nodes rest | 26% | after 35 s | passed: catch-up 75 s, a post 60 s, a send 21 s at p99; 25% of fetches failed |
 | the same, seed 2 | 15 to 24% | after 65 s | stopped at 110 s, still serving |
-RESPITE
 
 - **Jobs.** HPKE needs nothing that the member knows, so 16 or more headers go to up to three threads. The onion stays in the queue meanwhile, where `Close`, receipts and the bounds treat it as before.
   Replays are judged afterwards, on the node's thread. At first eight were enough for a job, and ten readers then waited for it and got receipts.
