@@ -19,12 +19,13 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 const DOWNLOAD_LINGERS: Duration = Duration::from_secs(4);
 /// Handshakes that end closer together than this have shared the link.
 const HANDSHAKES_APART: Duration = Duration::from_secs(10);
+const WAKING: Duration = Duration::from_secs(5);
 /// Below this rate up, a few packets are a long queue, and the device's connections must take turns.
 const THIN_RATE: u64 = 16_000;
 /// Until a handshake has shown otherwise.
 const THIN_RATE_GUESS: u64 = 5_000;
-/// The queue up is taken to empty a little faster than was measured, so that a link which has got faster is found out.
-const DRAIN_GAIN: f64 = 1.2;
+/// The queue up is taken to empty a little faster than was measured, so that the link never idles.
+const DRAIN_GAIN: f64 = 1.1;
 /// What may be queued ahead of a packet that can wait, and the most that any modem is taken to queue.
 const QUEUE_BYTES_MAX: f64 = 1300.0;
 const MODEM_BYTES: f64 = 10_000.0;
@@ -86,6 +87,11 @@ impl Gauge {
     pub fn busy_until(&self, now: Instant) -> Option<Instant> {
         let excess = Some(self.queued_bytes(now) - QUEUE_BYTES_MAX).filter(|excess| *excess >= 1.0)?;
         Some(now + Duration::from_secs_f64(excess / self.drain_rate()?))
+    }
+
+    /// The same for data, just after a wake-up. Later the windows have found the link, and may find it faster.
+    pub fn holds_data_until(&self, now: Instant) -> Option<Instant> {
+        self.handshake.filter(|(at, _)| now < *at + WAKING).and_then(|_| self.busy_until(now))
     }
 
     fn queued_bytes(&self, now: Instant) -> f64 {

@@ -137,7 +137,8 @@ impl QuicMux {
                 Ok(packets) => packets.min(self.socket.max_transmit_segments().min(SEGMENTS_MAX) as u64),
                 Err(until) => return Ok(Some(until)),
             };
-            let held_until = self.gauge.as_ref().and_then(|(gauge, _)| lock(gauge).busy_until(now.into()));
+            let held_until =
+                self.gauge.as_ref().and_then(|(gauge, _)| lock(gauge).holds_data_until(now.into()));
             let room = [packets, if held_until.is_some() { 0 } else { packets }];
             let written = if owes_resends { Written::default() } else { self.write(room, outbox, events) };
             let before = self.connection.stats().frame_tx;
@@ -265,10 +266,16 @@ impl Mux for QuicMux {
                 .note_download(gauge.downloaded_bytes - std::mem::replace(seen, gauge.downloaded_bytes));
             controller.measured_rate.take().into_iter().for_each(|rate| gauge.note_upload(rate));
         }
+        let rtt = self.connection.rtt();
+        if self.flight.state().ask_at(rtt).is_some_and(|at| at <= now) {
+            self.flight.state().note_asked(now);
+            self.connection.ping();
+        }
         let next = OUTGOING.with_borrow_mut(|bytes| self.send(cx, now, outbox, events, bytes))?;
         let pulse_at = self.pulse(now);
+        let ask_at = self.flight.state().ask_at(rtt);
         let copy_at = self.copier.next_at().filter(|at| *at > now);
-        self.timer.wake_at(cx, [next, pulse_at, copy_at, self.connection.poll_timeout()]);
+        self.timer.wake_at(cx, [next, pulse_at, copy_at, ask_at, self.connection.poll_timeout()]);
         // What arrived before the connection ended can still be read.
         self.failure.take_if(|_| !self.streams.has_unread()).map_or(Ok(()), |failure| Err(failure.into()))
     }

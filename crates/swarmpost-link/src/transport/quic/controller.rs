@@ -20,6 +20,8 @@ const FIRST_FLIGHT_PACKETS_MAX: u64 = 48;
 const FIRST_RATE_RTT_MIN: Duration = Duration::from_millis(200);
 /// After this many rounds in a row of rising rates and no queue, the link is much faster than it seemed.
 const RISING_ROUNDS_MAX: u8 = 4;
+/// The same before any queue has shown, since a lost packet makes a handshake measure too little.
+const FIRST_RISING_ROUNDS_MAX: u8 = 2;
 /// Busy rounds for which the handshake's rate counts. Until then the measured ones are of a link that is still filling.
 const FIRST_RATE_ROUNDS: u8 = 2;
 
@@ -61,6 +63,7 @@ pub struct RateController {
     downloaded_bytes: u64,
     yielding_rounds: u8,
     rising_rounds: u8,
+    has_queued: bool,
     pub packet_bytes: u64,
     phase: Phase,
     /// The least mean round trip of a round since the last probe. A mean, so that jitter counts as part of the link.
@@ -136,6 +139,7 @@ impl RateController {
             downloaded_bytes: 0,
             yielding_rounds: 0,
             rising_rounds: 0,
+            has_queued: false,
             packet_bytes,
             phase: Phase::Startup { flat_rounds: 0 },
             base_rtt: None,
@@ -180,7 +184,7 @@ impl RateController {
             Phase::Drain => (DRAIN_GAINS, 1),
             _ if self.loss > HEAVY_LOSS => (LOSSY_GAINS, SPARE_PACKETS),
             _ if self.is_queueing && self.yielding_rounds > 0 => (YIELDING_GAINS, 1),
-            _ if self.is_queueing => (QUEUEING_GAINS, SPARE_PACKETS),
+            _ if self.is_queueing => (QUEUEING_GAINS, 1),
             _ => (RISING_GAINS, SPARE_PACKETS),
         }
     }
@@ -290,6 +294,7 @@ impl RateController {
         let sign = if self.yielding_rounds > 0 { QUEUE_SIGN_BESIDE_DOWNLOAD } else { QUEUE_SIGN };
         let packet_time = Duration::from_secs_f64(self.packet_bytes as f64 / self.rate().max(1.0));
         self.is_queueing = round.rtt_sum / round.rtt_count.max(1) > base_rtt.mul_f64(sign) + packet_time;
+        self.has_queued |= self.is_queueing;
         let loss = round.lost_bytes as f64 / (round.lost_bytes + round.acked_bytes).max(1) as f64;
         self.loss += (loss - self.loss) / 8.0;
         // Only a queue that overflows shows that the way up has slowed.
@@ -310,7 +315,7 @@ impl RateController {
         self.measured_rate = Some(best(&self.rates[..QUEUEING_RATE_ROUNDS]) as u64);
         self.rising_rounds =
             if rate > best_before * 1.15 && !self.is_queueing { self.rising_rounds + 1 } else { 0 };
-        if self.rising_rounds == RISING_ROUNDS_MAX {
+        if self.rising_rounds >= if self.has_queued { RISING_ROUNDS_MAX } else { FIRST_RISING_ROUNDS_MAX } {
             (self.phase, self.rising_rounds) = (Phase::Startup { flat_rounds: 0 }, 0);
             return;
         }

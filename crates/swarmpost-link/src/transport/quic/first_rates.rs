@@ -34,6 +34,11 @@ impl FirstRates {
         }
     }
 
+    /// What comes next may answer these packets, so the time since the acknowledgment says nothing.
+    pub fn note_sent(&mut self) {
+        self.acknowledged = None;
+    }
+
     pub fn rates(&self) -> Rates {
         // If there are more, one was lost, and the last two are the guard's repeat.
         let [ref earlier @ .., first, second] = self.full[..] else { return Rates::default() };

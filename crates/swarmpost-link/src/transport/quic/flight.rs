@@ -20,7 +20,16 @@ use crate::lock;
 
 /// What may leave in one burst, after a pause: this many packets, or more on a link too fast for a timer to keep up with.
 const BURST_PACKETS: f64 = 2.0;
-const BURST_TIME: Duration = Duration::from_millis(2);
+const BURST_TIME: Duration = Duration::from_millis(4);
+/// A system call costs several times what a packet does, so bulk leaves in steps. One is at most this part of the window,
+/// and takes at most this long at the pace, so a thin link still gets single packets.
+const STEPS_A_WINDOW: u64 = 8;
+const STEP_TIME: Duration = Duration::from_millis(12);
+const STEP_PACKETS_MAX: u64 = 16;
+
+const LARGE_WINDOW_BYTES: u64 = 32 * 1024;
+const ASKS_MAX: u8 = 12;
+const ASK_GAP_MIN: Duration = Duration::from_millis(200);
 
 /// Shared with quinn, which takes it for a congestion controller.
 #[derive(Clone)]
@@ -33,6 +42,8 @@ pub struct State {
     pub owes_resends: bool,
     /// When the newest packet that has been acknowledged left.
     pub acknowledged_through: Option<Instant>,
+    /// How often the other end has been asked since it last acknowledged anything, and when a packet last left.
+    asked: (u8, Instant),
     /// When all that has been sent would have left, at the controller's pace.
     paced_until: Instant,
 }
@@ -50,14 +61,39 @@ impl Flight {
 impl State {
     fn new(now: Instant, packet_bytes: u16) -> Self {
         let controller = RateController::new(now, packet_bytes.into());
-        Self { controller, bytes: 0, owes_resends: false, acknowledged_through: None, paced_until: now }
+        Self {
+            controller,
+            bytes: 0,
+            owes_resends: false,
+            acknowledged_through: None,
+            asked: (0, now),
+            paced_until: now,
+        }
     }
 
-    /// Room in the window, if it is widened by `extra_packets`.
+    /// Room in the window, if it is widened by `extra_packets`. Without those, less than a step counts as none.
     pub fn free_packets(&self, extra_packets: u64) -> u64 {
         let packet_bytes = self.controller.packet_bytes;
-        (self.controller.window_bytes() + extra_packets * packet_bytes).saturating_sub(self.bytes)
-            / packet_bytes
+        let free = (self.controller.window_bytes() + extra_packets * packet_bytes).saturating_sub(self.bytes)
+            / packet_bytes;
+        if extra_packets == 0 && free < self.step_packets() { 0 } else { free }
+    }
+
+    fn step_packets(&self) -> u64 {
+        let bytes = (self.controller.pace().unwrap_or(0.0) * STEP_TIME.as_secs_f64()) as u64;
+        let bytes = bytes.min(self.controller.window_bytes() / STEPS_A_WINDOW);
+        (bytes / self.controller.packet_bytes).clamp(1, STEP_PACKETS_MAX)
+    }
+
+    /// When to ask for an acknowledgment, if a large window has had none. One burst of loss can take all of its few, and
+    /// QUIC alone would wait twice as long after each try.
+    pub fn ask_at(&self, rtt: Duration) -> Option<Instant> {
+        let (count, sent_at) = self.asked;
+        (self.bytes >= LARGE_WINDOW_BYTES && count < ASKS_MAX).then(|| sent_at + (2 * rtt).max(ASK_GAP_MIN))
+    }
+
+    pub fn note_asked(&mut self, now: Instant) {
+        self.asked = (self.asked.0 + 1, now);
     }
 
     pub fn is_all_acknowledged(&self) -> bool {
@@ -67,16 +103,18 @@ impl State {
     /// How many packets the pace allows now, or else when it allows the next.
     pub fn paced_packets(&self, now: Instant) -> Result<u64, Instant> {
         let Some(packet_time) = self.time_for(self.controller.packet_bytes) else { return Ok(u64::MAX) };
-        let burst = packet_time.mul_f64(BURST_PACKETS).max(BURST_TIME);
+        let step = self.step_packets();
+        let burst = packet_time * (step as u32 - 1) + packet_time.mul_f64(BURST_PACKETS).max(BURST_TIME);
         let spare = burst.saturating_sub(self.paced_until.saturating_duration_since(now));
         match spare.div_duration_f64(packet_time) as u64 {
-            0 => Err(self.paced_until + packet_time - burst),
+            packets if packets < step => Err(self.paced_until + packet_time * step as u32 - burst),
             packets => Ok(packets),
         }
     }
 
     /// Counts packets that have left. Those with stream data take room in the window.
     pub fn note_sent(&mut self, now: Instant, bytes: usize, has_data: bool) {
+        self.asked.1 = now;
         self.bytes += if has_data { bytes as u64 } else { 0 };
         self.paced_until = self.paced_until.max(now) + self.time_for(bytes as u64).unwrap_or_default();
     }
@@ -108,7 +146,7 @@ impl Controller for Flight {
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, _app_limited: bool, _largest: Option<u64>) {
         let mut state = self.state();
-        state.bytes = in_flight;
+        (state.bytes, state.asked.0) = (in_flight, 0);
         state.controller.end_acknowledgments(now, in_flight);
     }
 

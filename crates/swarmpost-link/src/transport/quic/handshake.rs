@@ -83,7 +83,10 @@ impl Handshake<'_> {
                 (packets, asked) = (flight.clone(), (asked.0 + 1, now()));
             }
             let repeat_at = if packets.is_empty() { due } else { Some(now()) };
-            packets.iter().for_each(|packet| port::send_beside(socket, connection, packet));
+            for packet in &packets {
+                first_rates.note_sent();
+                port::send_beside(socket, connection, packet);
+            }
             timer.wake_at(cx, [repeat_at, connection.poll_timeout()]);
             Poll::Pending
         })

@@ -8,8 +8,8 @@ use aws_lc_rs::hmac;
 use quinn::AsyncUdpSocket;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
-    ClientConfig, Connection, ConnectionIdGenerator, Dir, Endpoint, EndpointConfig, MtuDiscoveryConfig,
-    RandomConnectionIdGenerator, ServerConfig, TransportConfig, VarInt,
+    AckFrequencyConfig, ClientConfig, Connection, ConnectionIdGenerator, Dir, Endpoint, EndpointConfig,
+    MtuDiscoveryConfig, RandomConnectionIdGenerator, ServerConfig, TransportConfig, VarInt,
 };
 use rand::RngExt;
 use swarmpost_base::{PublicKey, Random, SigningKey};
@@ -33,6 +33,9 @@ const QUIC_KEEP_ALIVE_GAP: Duration = Duration::from_secs(90);
 const RTT_GUESS: Duration = Duration::from_millis(400);
 const PATIENT_RTT_GUESS: Duration = Duration::from_millis(700);
 const GUARD_RTT_GUESS: Duration = Duration::from_secs(1);
+/// What a worker may let pass, within 25 ms, before it acknowledges. Each acknowledgment costs a guard more than a packet
+/// of data does, and more would leave a mobile link's window waiting.
+const UNACKNOWLEDGED_PACKETS_MAX: u32 = 4;
 /// Room for a few probes, and no more.
 const PROBE_BUFFER_BYTES: usize = 256;
 const GUARD_WINDOW_BYTES: u32 = 2 << 20;
@@ -62,6 +65,8 @@ pub fn transport(flight: &Flight, end: End) -> TransportConfig {
         End::Guard => (STRANGER_STREAMS, STRANGER_WINDOW_BYTES, GUARD_WINDOW_BYTES),
         End::Worker => (0, WORKER_WINDOW_BYTES, WORKER_WINDOW_BYTES),
     };
+    let mut acknowledgments = AckFrequencyConfig::default();
+    acknowledgments.ack_eliciting_threshold(UNACKNOWLEDGED_PACKETS_MAX.into());
     let mut config = TransportConfig::default();
     config
         .congestion_controller_factory(Arc::new(flight.clone()))
@@ -76,6 +81,7 @@ pub fn transport(flight: &Flight, end: End) -> TransportConfig {
         .send_window(SEND_BUFFER_BYTES)
         .datagram_receive_buffer_size(Some(PROBE_BUFFER_BYTES))
         .datagram_send_buffer_size(PROBE_BUFFER_BYTES)
+        .ack_frequency_config((end == End::Guard).then_some(acknowledgments))
         .allow_spin(false);
     config
 }
