@@ -28,14 +28,24 @@ One run each, so the differences are only indications. Times are from the wake.
 | headers opened in jobs, signatures checked together, and the guards' and replicas' cuts | 9% | not in 110 s | stopped |
 | and quiet nodes rest | 26% | after 35 s | passed: catch-up 75 s, a post 60 s, a send 21 s at p99; 25% of fetches failed |
 | the same, seed 2 | 15 to 24% | after 65 s | stopped at 110 s, still serving |
+| and respites, with the replicas' last cuts | 12 to 33% | after 40 s, in fits | the queue was empty at 110 s; stopped in the final check |
+| the same, seed 2 | 8 to 16% while sends lasted | after 115 s | the queue was nearly empty at 145 s; stopped |
 
 - **Jobs.** HPKE needs nothing that the member knows, so 16 or more headers go to up to three threads. The onion stays in the queue meanwhile, where `Close`, receipts and the bounds treat it as before.
   Replays are judged afterwards, on the node's thread. At first eight were enough for a job, and ten readers then waited for it and got receipts.
 - **Rests.** A thread cannot raise its priority, and cannot lower it for a while only. So a storage node times how late a sleep ends, and past 4 ms it sleeps up to 40 ms after each turn that leaves it idle.
-  A hot member is never idle. The rows above had a threshold of 2 ms; it was raised to keep rests off machines that are merely full.
+  A hot member is never idle. The first two runs with rests had a threshold of 2 ms; it was raised to keep rests off machines that are merely full.
   The quiet nodes' share fell only from 72% to 58%: most of it is the sends' own work.
-- **Respites.** Both runs with rests lost their first half minute or more to refusing every read that they started. A member whose full turn took 100 ms, while readers lacked a read index, now starts none for a second.
+- **Respites.** The first two runs with rests lost their first half minute or more to refusing every read that they started. A member whose full turn took 100 ms, while readers lacked a read index, now starts none for a second.
   Holding readers whenever a shard is stale was not built: a healthy member that is cut off must send them elsewhere at once.
+
+Respites did what they were for: refusals for lack of a quorum fell from about 200 a second for half a minute or more to under 50 within 15 s. **But the crowd was served later, not sooner.**
+The sends alone took 82% of those machines' core, against 67 and 84% in the two runs before, and the threshold for rests had been raised. Which of these explains it was not separated.
+
+## What is left
+The target of 25 s is missed by three to six times. The hot swarm serves about 25 backlogs a second for each percent of the core, so 20,000 in 25 s need a third of it throughout.
+The sends leave less than that, and a poll every 30 s from each waker takes some of the rest. While a line is over 20 s long, up to half of the peeling still goes to reads that are then refused.
+Cheaper sends, or one process for a host's nodes, come before any cheaper read.
 
 ## A cheaper proof
 Microseconds for each signature, the best of 300 tries on an AMD EPYC.
