@@ -55,8 +55,40 @@ device receives. The test has two connections, and the same limits.
 
 A wrong guess cost ten minutes: uploads seemed to take twice their floor under every setting, because the bench marked them to be sent twice.
 
+## Thin links, second round
+
+At 16 kbit/s up, two dials and their repeats are eight packets, which is the whole queue. The handshake's last packet and every request were dropped. The device now reckons its
+queue up from the handshake's rate. On the cell (100 workers, no faults) that gave little: the newest 50 took 8.8 / 17.8 with it and 8.8 / 19.6 without, and p90 of a send 11 against 17, which is near the noise.
+It holds data for 5 s only, since a rate that was measured too low otherwise capped an upload: 1.75 times its floor at worst.
+
+The traces also showed two faults of the first round. The handshake's last packet was discarded with the padded acknowledgments if a repeat arrived in the same read, and the link then waited
+3 s. And a repeat of the worker's own made the handshake measure a ninth of the rate, for 1.28 times the floor in one of 15 downloads, which is now 1.12.
+
+Giving each group its first reply before any had more made a live post wait for all of them: 3.75 s on `edge` in 25 groups, against 0.95 with the last fed first.
+
+In an outage QUIC followed each probe with two pings a timeout. Not sending those took an hour of outages from 114 kB up to 81.
+
+An acknowledgment every five packets spares the guard, but one burst of 20 losses then took a whole window's, and QUIC's doubling timer stalled for a minute. A large window now asks at a steady pace.
+That case costs 1.11 of the floor, against 1.05 with an acknowledgment every two.
+
+## Where it ended
+
+With the engine's and the reader's changes of the same round, so not this work alone. `homecoming-text` with its faults, 36 workers a class in three seeds, so p99 is the worst one.
+
+| | newest 50 | target | everything | target | live | target | send | target |
+|---|---|---|---|---|---|---|---|---|
+| `geo` | 2.30 / 4.0 | 5 | 19.0 / 25.2 | 32 | 0.55 / 3.2 | 6 | 1.24 / 4.4 | |
+| `edge` | 3.69 / 9.5 | 9 | 40.2 / 46.5 | 56 | 0.65 / 3.9 | 8 | 1.25 / 3.6 | 4.5 |
+| cell | 7.4 / 31.8 | 18 | 57.4 / 78.8 | 76 | | | 2.39 / 10.4 | 10 |
+
+The cell's tail was not traced. Without faults it was 18, so guards that pause just after it wakes are the suspect.
+
+Real processes agreed, in one run each on a busy machine: 16 nodes, 12 workers a class in 18 groups, no faults. The newest 50, median / worst, against 0.2.0:
+`geo` 2.3 / 3.9 against 3.5 / 5.6, `edge` 4.1 / 7.1 against 10.0 / 17.7, and the cell 10.1 / 14.3 against 17.0 / 22.9. The lab said that 0.2.0's waits were partly its own.
+
 ## Not done
 
 - **Parity over the newest 50.** Two fifths of `edge` workers lose a packet there, for about 0.6 s. It would be a code of our own beneath QUIC, and does little for p99, which is lost requests and failovers.
 - **The first read in the first flight** would save a round trip, and give up forward secrecy for the pass.
+- **Fuller packets.** By arithmetic, the 40 bytes kept free in each cost under 0.1%, and 1,452-byte packets would save 0.2%.
 - A real radio bunches packets, and none was tried. If they come together the rate is unknown, and the search runs as before.

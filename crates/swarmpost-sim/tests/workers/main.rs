@@ -20,13 +20,8 @@ const SECOND: Duration = Duration::from_secs(1);
 const MINUTE: Duration = Duration::from_secs(60);
 
 /// Tests whose limits the real transport does not meet yet. `SWARMPOST_REAL_LINKS=1` runs them on it all the same.
-const IDEALISED: [&str; 5] = [
-    "text_comes_first",
-    "w2_a_restored_key",
-    "a_send_is_put_off_only",
-    "an_hour_of_outages",
-    "no_guard_is_given_up_when_a_download",
-];
+const IDEALISED: [&str; 4] =
+    ["text_comes_first", "w2_a_restored_key", "a_send_is_put_off_only", "an_hour_of_outages"];
 
 /// A network whose nodes are 20 to 160 ms apart, with segments large enough for attachments.
 fn world(seed: u64, relays: usize, storage: usize) -> World {
