@@ -81,6 +81,13 @@ With the engine's and the reader's changes of the same round, so not this work a
 | `edge` | 3.69 / 9.5 | 9 | 40.2 / 46.5 | 56 | 0.65 / 3.9 | 8 | 1.25 / 3.6 | 4.5 |
 | cell | 7.4 / 31.8 | 18 | 57.4 / 78.8 | 76 | | | 2.39 / 10.4 | 10 |
 
+`homecoming-real`, likewise, with 24 workers a class:
+
+| | newest 50 | target | overview | target | live | target | send | target |
+|---|---|---|---|---|---|---|---|---|
+| `geo` | 2.26 / 3.95 | 3.5 | 20.4 / 27.0 | 25 | 0.59 / 2.3 | 2.5 | 1.21 / 4.7 | 2.5 |
+| `edge` | 4.09 / 6.0 | 7 | 16.9 / 26.4 | | 0.66 / 1.6 | 4 | 1.13 / 4.7 | 4 |
+
 The cell's tail was not traced. Without faults it was 18, so guards that pause just after it wakes are the suspect.
 
 Real processes agreed, in one run each on a busy machine: 16 nodes, 12 workers a class in 18 groups, no faults. The newest 50, median / worst, against 0.2.0:
