@@ -168,7 +168,7 @@ impl Link {
 
     /// Turns frames into events until the connection ends. It decodes in TLS's own buffer, so an idle link holds none.
     pub(super) async fn read_frames(&self, stream: &Shared) -> io::Result<()> {
-        let mut deframer = Deframer::default();
+        let (mut deframer, stalls) = (Deframer::default(), self.local.stalls.count());
         loop {
             let mut frames = Vec::new();
             poll_fn(|cx| {
@@ -178,6 +178,10 @@ impl Link {
                 })
             })
             .await?;
+            // A send that waited in the socket may since have been saved another way, and expired or been dropped.
+            if self.local.stalls.count() != stalls {
+                return Err(io::Error::other("this node stalled, and what waited is stale"));
+            }
             for frame in frames {
                 self.report(Event::Peer(self.peer, frame)).await;
             }

@@ -9,6 +9,7 @@ mod copy;
 mod live;
 mod process;
 mod queue;
+mod stalls;
 
 use std::collections::HashMap;
 use std::io;
@@ -30,6 +31,7 @@ pub(crate) use connection::keep_alive;
 use connection::{Open, Reception, Stream};
 use process::{Doubts, Process};
 use queue::Queue;
+use stalls::Stalls;
 
 use crate::tls::Identity;
 use crate::{frame, lock};
@@ -56,6 +58,7 @@ struct Local {
     warm_dials: Semaphore,
     sent_bytes: AtomicU64,
     connected: AtomicU64,
+    stalls: Stalls,
 }
 
 #[derive(Default)]
@@ -122,6 +125,7 @@ impl PeerLinks {
             doubts: Mutex::default(),
             dials: AtomicU64::new(0),
             warm_dials: Semaphore::new(WARM_DIALS_MAX),
+            stalls: Stalls::watch(),
             sent_bytes: AtomicU64::new(0),
             connected: AtomicU64::new(0),
         };

@@ -221,3 +221,21 @@ async fn only_the_operator_may_make_a_large_call() {
     let Event::Called { caller, .. } = next(&mut node.events).await else { panic!() };
     assert_eq!(caller, key(OPERATOR).public());
 }
+
+#[tokio::test]
+async fn frames_that_waited_through_a_long_stall_are_lost_with_their_connection() {
+    let (mut a, mut b) = pair(true);
+    a.expect_up().await;
+    b.expect_up().await;
+    a.links.send(b.id, Channel::Live, &numbered(1));
+    // Neither node's tasks run while the clock leaps.
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(35)).await;
+    tokio::time::resume();
+    for node in [&mut b, &mut a] {
+        node.expect_down().await;
+        node.expect_up().await;
+    }
+    a.links.send(b.id, Channel::Live, &numbered(2));
+    b.expect_frame(&numbered(2)).await;
+}
