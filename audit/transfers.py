@@ -209,6 +209,8 @@ class Transfers:
         rounds += zip(self.faults.swarm(), draw.sample(list(faults), 2), strict=False)
         cases = [Case(*way, size) for way, size in product(WAYS, (PHOTO_BYTES, VIDEO_BYTES))]
         with self.online(cases) as (transfers, pool):
+            # A device that has just woken may put a send off for as long as another file takes.
+            list(pool.map(lambda transfer: transfer.shown_at(transfer.send()), transfers))
             for node, how in rounds:
                 when, jobs = f"{node.folder.name} {how}", list(pool.map(Transfer.start, transfers))
                 with faults[how]([node]):
