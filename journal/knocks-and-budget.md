@@ -58,6 +58,17 @@ The early dial costs a handshake when the pause was a lost last packet. After on
 A read waited at least a second, and for as long as anything else was flowing. Now the guard's receipt is expected for reads as for sends, and the worker's own newest mail is excused by no other data.
 A read is never repeated while its guard is being probed in vain.
 
+## Together
+`homecoming-text` rehearsed, four seeds of 25 workers: p99 before the work on speed, after it, and the target. Most of the gain in the first seconds is the link's and the order of reading's.
+
+| | newest 50 | everything | live wait | a send meanwhile |
+|---|---|---|---|---|
+| `geo` | 8.9, 4.7 (5) | 32, 26 (32) | 5.8, 1.9 (6) | 5.3, 3.7 |
+| `edge` | 27, 7.5 (9) | 65, 49 (56) | 12.5, 5.5 (8) | 11.1, **6.3** (4.5) |
+| cell | 49, **28** (18) | 89, **77** (76) | | 18, **15** (10) |
+
+The slow sends that were traced began while the send link's handshake shared a thin uplink with twenty reads, or lost a packet there.
+
 ## Idle
 An idle hour on `geo` costs 36 kB, and 129 kB with an outage of 8 to 20 s each minute (targets: 40 and 300). On such a link the witnesses are asked by knocks alone, since QUIC repeats what follows a lost probe:
 that took the bytes sent from 117 kB to 95.
@@ -69,7 +80,8 @@ that took the bytes sent from 117 kB to 95.
 - **That a dial may take the last of the budget.** The middles then came back to a worker too poor to ask them, on 2 seeds of 8. A large try now leaves some.
 - **That every read's first frame is small, and so passes all other data.** A backlog's is not, and on `awful` nearly every one was asked for twice. Only the newest mail's is counted on.
 - **That a relay which has answered once is there.** One old answer from a relay of the other duty kept a worker dialling it for good, in 30 of 255,000 seeds. Each dial now takes a new answer.
+- **That an answer stays true.** On a link that works for five seconds a minute, old answers sent dials into the dark, and their back-off then missed every window for 18 minutes. Answers are now forgotten when the link drops out.
 - **That a key names one address.** After a renumbering the invite's address answered, and the stored map's was dialled.
 - **That three timeouts with no data mean a stopped stream.** On a link throttled to 20 kbit/s without packet statistics, 46 sound guards in 100 were left. The rule now needs the statistics.
 - **That four quick misses show a swarm to be down.** They can all be one middle's stale connections, and `sync` then ended with a refusal.
-- **That the engine would come out shorter.** The detector and the dialler are apart, and the durations are few, but knocks and the budget are new: the code for links grew by about 600 lines.
+- **That the engine would come out shorter.** The detector and the dialler are apart, and the durations are few, but knocks and the budget are new: the engine grew by over 1,000 lines.

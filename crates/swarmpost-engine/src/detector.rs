@@ -156,6 +156,19 @@ impl Inquiry {
         Some(self.answers.get(&Witness::Relay { key, tcp })?.last_at)
     }
 
+    /// Whether a relay has answered so lately that the worker's link is likely still to work.
+    pub(crate) fn has_just_answered(&self, now: Moment, key: RelayKey, rtt: Duration) -> bool {
+        let last = self.last_answer_at(key, false).max(self.last_answer_at(key, true));
+        last.is_some_and(|at| now < at + timing::outage(rtt) + 2 * rtt)
+    }
+
+    /// What was learned before the worker's link dropped out says nothing of when it is back.
+    pub(crate) fn forget_if_cut_off(&mut self, now: Moment, rtt: Duration) {
+        if self.has_udp_answer() && self.cut_off_at(rtt).is_some_and(|at| at <= now) {
+            self.answers.clear();
+        }
+    }
+
     /// The same relay, at the addresses where it has answered, if it has.
     pub(crate) fn door_of(&self, target: Target) -> Target {
         self.doors.get(&key_of(&target)).cloned().unwrap_or(target)

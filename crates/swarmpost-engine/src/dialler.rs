@@ -215,10 +215,13 @@ impl Dialler {
         let Need { inquiry, hello: Hello { duty, .. }, is_link_down, .. } = *need;
         let claim = if self.vain_dials < FRESH_DIALS { Claim::Fresh } else { Claim::Stale };
         let is_suspect = |target: &Target| need.suspect.is_some_and(|link| link.key == key_of(target));
+        let is_fresh = |target: &&Target| inquiry.has_just_answered(cx.now, key_of(target), need.rtt);
         let is_idle = |target: &&Target| self.dials.iter().all(|dial| dial.key != key_of(target));
         let mut guards: Vec<_> = cx.free_guards(duty).collect();
         guards.sort_by_key(|guard| (is_suspect(guard), !is_idle(&guard)));
-        if let Some(guard) = guards.iter().find(|guard| self.is_untried_and_there(inquiry, guard)) {
+        if let Some(guard) =
+            guards.iter().filter(is_fresh).find(|guard| self.is_untried_and_there(inquiry, guard))
+        {
             // The answer of one that is being dialled may be just behind.
             let grace = inquiry
                 .answered_at(key_of(guard))
@@ -236,6 +239,7 @@ impl Dialler {
         let strangers = self.search.knocked.iter().filter(|it| are_guards_out && is_of_use(key_of(it)));
         let there = guards.iter().chain(strangers).filter(|it| self.is_there(inquiry, key_of(it)));
         let best = there
+            .filter(is_fresh)
             .filter(is_idle)
             .min_by_key(|it| (self.tried.get(&key_of(it)), !cx.has_duty(duty, key_of(it))));
         if let Some(target) = best {

@@ -217,6 +217,7 @@ impl GuardSlot {
             self.known_guards = self.guards(cx);
             Inquiry::new(now, !is_silent || cx.is_flapping())
         });
+        inquiry.forget_if_cut_off(now, rtt);
         let silent = self.link.as_ref().filter(|_| is_silent);
         let verdict = silent.map_or(Verdict::GuardDead, |link| inquiry.verdict(now, link));
         let hello =
