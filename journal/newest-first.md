@@ -47,7 +47,7 @@ The second looks better, and is not shipped. It failed the test of a guard's dea
 the backlog with one item too took the other eight from 2.35 s to 2.2, and the worst to 4.35. Sending the new link's handshake twice changed nothing. That tail looks like
 lost packets during the failover, and was not traced further. It is the next thing to mend.
 
-Not built: sending the last 50 and then the 50 before them, which would fill that round trip at no cost to the newest.
+Sending the last 50 and then those before them came later: see [order-of-reads.md](order-of-reads.md).
 
 ## Where the seconds go
 `homecoming-real` at `ae34f7d`, cut down to 30 nodes, with 12 workers on `geo`; one run on a busy machine. Two of four read guards lose power 10 s into the catch-up.
