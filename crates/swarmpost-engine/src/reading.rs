@@ -63,6 +63,8 @@ struct Open {
     behind: Option<ops::Range<u64>>,
     /// When the last page came, once the stream has reached the end.
     resting_since: Option<Moment>,
+    /// Whether it took the place of a subscription at rest, so that all it brings would have been pushed.
+    is_live: bool,
     /// The pages so far of a group's record that has come in place of mail.
     pages: Vec<RecordPage>,
 }
@@ -204,7 +206,9 @@ impl Reading {
             self.backlog.close(network);
         }
         let routine = self.wanted_since.is_none() && self.finished_at(network).is_some();
+        let is_live = self.front.open.as_ref().is_some_and(|open| open.resting_since.is_some());
         self.front.ask(network, now, &stored, fetch, !routine);
+        self.front.open.iter_mut().for_each(|open| open.is_live = is_live);
         Ok(())
     }
 
@@ -370,6 +374,7 @@ impl Stream {
             cursor: stored.cursor,
             behind: None,
             resting_since: None,
+            is_live: false,
             pages: Vec::new(),
         };
         self.open = self.exchange.is_open().then_some(open);
@@ -385,7 +390,7 @@ impl Open {
     fn source(&self) -> Source {
         match self.fetch.span {
             Span::Before(_) => Source::Backlog,
-            _ if self.resting_since.is_some() => Source::Live,
+            _ if self.is_live || self.resting_since.is_some() => Source::Live,
             _ => Source::Waiting,
         }
     }
