@@ -85,5 +85,5 @@ The rest is failover, which half of the workers meet. The cell's newest 50 miss 
 **A fast link waits for the device.** A `sync` of 11,700 messages and 139 MB on loopback takes 7.5 s of CPU in a dev build, nearly all on one thread. It made 639 fsyncs, counted before these changes.
 The profile is flat: a quarter kernel, a fifth SQLite, a seventh curves. On `low-orbit` the heads take 5.3 s, where the link needs about one, and that is most of its miss. Opening heads on several threads would be next.
 
-**Why 0.2.0 finished later than 0.1.0 in a crowd** was not settled: I ran no pair against 0.1.0. Small files are not the cause. With no crowd, 0.2.0's order kept the link busy for 93% of the time on `edge`, and 90% on `geo`,
+**Why 0.2.0 finished later than 0.1.0 in a crowd** was not settled: I ran no pair against 0.1.0. Idle round trips for small files can explain little. With no crowd, 0.2.0's order kept the link busy for 93% of the time on `edge`, and 90% on `geo`,
 at a p99 of 1.45. The median is bytes: 1.28 and 1.45 cross for each one written. The tail appears only with the crowd, and is untraced.
