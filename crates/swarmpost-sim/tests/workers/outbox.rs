@@ -163,6 +163,23 @@ fn a_send_in_flight_at_a_crash_is_unknown_however_often_it_is_refused_later() {
 }
 
 #[test]
+fn a_send_to_a_network_with_empty_data_is_refused_and_never_unknown() {
+    let mut world = world_of(23, Layout::default());
+    let (alice, bob) = (writer(&mut world), writer(&mut world));
+    let first = text(&mut world, alice, bob);
+    wait(&mut world, "the first", MINUTE, |world| is_saved(world, alice, first));
+    world.run(MINUTE);
+    let members = world.nodes(NodeRole::Storage);
+    members.iter().for_each(|&node| world.wipe(node));
+    members.iter().for_each(|&node| world.start(node));
+    world.run(10 * SECOND);
+    let id = text(&mut world, alice, bob);
+    world.run(3 * SECOND);
+    let seen = outcomes(&world, alice, id);
+    assert!(!seen.is_empty() && seen.iter().all(|state| matches!(state, State::Refused(_))), "{seen:?}");
+}
+
+#[test]
 fn a_swarm_that_is_down_holds_up_no_mail_for_the_others() {
     let mut world = world(24, 6, 10);
     let alice = worker_on(&mut world, Profile::MOBILE);

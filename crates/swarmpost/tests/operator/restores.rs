@@ -1,9 +1,20 @@
 //! Backups that come back, and networks that lose everything but their keys.
 
+use std::io::{self, Write};
+use std::net::{SocketAddr, TcpStream};
+
 use super::chores::{DIRECTORY, RELAYS, STORAGE};
-use crate::{Site, is_let_in};
+use crate::{Ran, Site, is_let_in};
 
 const ALL: std::ops::RangeInclusive<usize> = 1..=14;
+
+fn spare_routes_used(metrics: SocketAddr) -> u64 {
+    let mut stream = TcpStream::connect(metrics).unwrap();
+    stream.write_all(b"GET /metrics HTTP/1.1\r\nConnection: close\r\nHost: node\r\n\r\n").unwrap();
+    let page = io::read_to_string(stream).unwrap();
+    let line = page.lines().find(|line| line.starts_with("swarmpost_guard_spare_routes_total{"));
+    line.expect(&page).rsplit(' ').next().unwrap().parse().unwrap()
+}
 
 #[test]
 fn a_directory_restored_before_the_fleet_is_up_forks_nothing_and_undoes_nothing() {
@@ -147,9 +158,16 @@ fn every_node_changes_its_address_at_once() {
 fn a_network_with_empty_data_starts_over_only_when_it_is_told_to() {
     let mut site = Site::with_workers();
     site.wipe(ALL, &["data"]);
+    for relay in RELAYS {
+        site.edit(relay, "\nrole =", &format!("\nmetrics = \"{}\"\nrole =", site.address(relay, 1)));
+    }
     site.start(ALL);
     site.fails("network start-over", 3, "add --yes");
-    site.fails("--home ann send Bob held --wait --timeout 3s", 3, "It stays in the outbox");
+    let Ran { code, out, errors } = site.run("--home ann send Bob held --wait --timeout 3s");
+    // On a busy machine a guard may use the spare route, and then one route's refusal is not certain.
+    let spares: u64 = RELAYS.map(|relay| spare_routes_used(site.address(relay, 1))).sum();
+    assert!(code == 3 || code == 4 && spares > 0, "exit {code} with {spares} spare routes: {out}{errors}");
+    assert!(out.contains("It stays in the outbox"), "{out}{errors}");
     assert!(STORAGE.into_iter().all(|node| !site.path(&format!("h{node}/data/groups/0")).exists()));
     site.ok("network start-over --yes --timeout 60s");
     site.settle();
