@@ -104,7 +104,7 @@ test("a request offers whoever invited the worker as a contact, and nothing from
 });
 
 test("an urgent mark stays until its message has been on screen", async (context) => {
-  const { me, amina, page, button, message, open, screenshot } = await start(context);
+  const { me, amina, page, button, open, screenshot } = await start(context);
   // One is on an earlier page, and one on this page but scrolled out of sight.
   for (const [text, more] of /** @type {const} */ ([
     ["The bridge is down.", 25],
@@ -116,7 +116,8 @@ test("an urgent mark stays until its message has been on screen", async (context
   }
   await page.locator("nav .unread", { hasText: "57" }).waitFor();
   await open("Amina");
-  await message("19/29").waitFor();
+  // Exact, since "19/2" runs on into a time such as "9:41".
+  await page.locator(".message").getByText("19/29", { exact: true }).waitFor();
   await setTimeout(1500);
   const isUrgent = () => me.run("history")[0].urgent;
   assert.ok(isUrgent());
