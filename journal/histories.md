@@ -67,6 +67,10 @@ begins the history; the log was opened again, cut, and founded on all the same. 
 The directory now withholds the order from a founder that has shrunk below another member. It does not choose again by itself, since the first order may still be on its way.
 All 52 pass on the same build with both changes. The clumsy operator found that a shard with no copy at all was stranded without the status naming the remedy.
 
+Seed 680919 then lost mail by bad luck alone. The founder asked one random peer at each tick, and 56 draws among eight never named the only survivor: odds of 1 in 1,800.
+The second acceptance blanked three entries that were sound in its `set-aside`. I first took it for a survivor missing from the list; printing the list showed it there every time.
+A founder that damage holds up now asks every peer at each tick. Other repairs still ask one, since nothing is given up when they are slow.
+
 ## Evictions
 
 An evicted leader sent the signed map to itself, left, and told nobody; with a second node down, nobody could sign it again. It now sends the map to all first.

@@ -111,10 +111,15 @@ impl Group {
             }
         }
         let live = self.repair_sources().into_iter().filter(|id| node.is_live(node.now, *id));
-        let peers = Vec::from_iter(&BTreeSet::from_iter(live) | &self.repair.former_holders);
-        let Some(peer) = peers.choose(&mut node.random).copied() else { return };
-        for index in damaged.sample(&mut node.random, FETCHES_MAX).copied().collect::<Vec<_>>() {
-            self.fetch(node, peer, index);
+        let mut peers = Vec::from_iter(&BTreeSet::from_iter(live) | &self.repair.former_holders);
+        // What a new history cannot repair in time is given up, so chance must not pass over the one peer that has it.
+        if !self.is_held_up_by_damage(node) {
+            peers = Vec::from_iter(peers.choose(&mut node.random).copied());
+        }
+        for peer in peers {
+            for index in damaged.sample(&mut node.random, FETCHES_MAX).copied().collect::<Vec<_>>() {
+                self.fetch(node, peer, index);
+            }
         }
     }
 

@@ -130,6 +130,32 @@ fn a_survivor_for_whom_the_plan_has_no_place_is_still_asked_for_a_damaged_entry(
 }
 
 #[test]
+fn a_founder_that_damage_holds_up_asks_the_survivor_at_every_tick() {
+    let (mut world, mailbox, letters, survivors @ [best, other]) = two_survivors();
+    world.give_up(&[SHARD], &survivors);
+    assert!(world.damage(best, &letters[2].body));
+    let is_damaged = |world: &World| matches!(world.copy(best, SHARD).map(|copy| copy.health), Some(CopyHealth::Waiting(why)) if why.contains("damaged"));
+    let hide_requests =
+        |world: &mut World| world.filter_frames(move |from, to, _| (from, to) != (best, other));
+    world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
+    world.wait_for("the survivor to join", seconds(5), |world| {
+        world.copy(other, SHARD).is_some_and(|copy| copy.history > 0)
+    });
+    hide_requests(&mut world);
+    world.run(seconds(3));
+    assert!(is_damaged(&world));
+
+    // One tick's requests get through. If chance chose whom to ask, it could miss until the entry was given up.
+    world.heal_network();
+    world.run(Duration::from_millis(250));
+    hide_requests(&mut world);
+    world.run(seconds(3));
+    assert!(!is_damaged(&world), "{}", world.describe());
+    world.heal();
+    assert!(world.read(best, &mailbox).ids.contains(&letters[2].id));
+}
+
+#[test]
 fn a_founder_whose_log_is_cut_after_it_was_chosen_gives_way_to_a_better_one() {
     let (mut world, mailbox, letters, survivors @ [best, _]) = two_survivors();
     world.give_up(&[SHARD], &survivors);
