@@ -85,3 +85,10 @@ that took the bytes sent from 117 kB to 95.
 - **That three timeouts with no data mean a stopped stream.** On a link throttled to 20 kbit/s without packet statistics, 46 sound guards in 100 were left. The rule now needs the statistics.
 - **That four quick misses show a swarm to be down.** They can all be one middle's stale connections, and `sync` then ended with a refusal.
 - **That the engine would come out shorter.** The detector and the dialler are apart, and the durations are few, but knocks and the budget are new: the engine grew by over 1,000 lines.
+
+## The budget made a follower deaf
+An answered repeat got its price back, and was charged again when its link died. The independent check restarted a follower's guards in turn, with one always up. In 60 groups it showed nothing
+for over a minute after the sixth move, and in 250 after the second: the groups had taken the reserve below zero, so even the dial waited.
+
+An allowance of their own for groups, of 300 kB and 120 bytes a second, was tried first. It spared the dial and the worker's own mailbox, but by arithmetic left 250 groups waiting over half an hour.
+Five seconds and 300 kB cannot both hold when one move costs 180 kB, and the five seconds are a promise. So a group's subscription that loses its link is not charged.

@@ -1,7 +1,7 @@
 //! The one budget for failure. Every dial, probe and repeated request is paid for from it, in bytes on the link.
 //!
 //! Only time, and mail that has really moved, refill it. So whatever fails, and for however long, the cost stays under
-//! 300 kB in the first minute and 1 MB an hour after that.
+//! 300 kB in the first minute and 1 MB an hour after that, beside subscribing to groups on each new link.
 
 use std::time::Duration;
 

@@ -327,6 +327,8 @@ impl Network {
         }
         let swarm = map.placement(map.shard_of(mailbox)).swarm;
         let bytes = codec::encoded_len(&ask.request) + REQUEST_BYTES;
+        retry.is_group_subscription = ask.priority == Priority::Group
+            && matches!(&ask.request.op, mail::Op::Fetch(fetch) if fetch.follow);
         if !self.retries.admits(now, (swarm, bytes), retry, &mut self.budget, &mut self.random) {
             return None;
         }
@@ -419,7 +421,11 @@ impl Network {
         [middle, member]: [NodeId; 2],
     ) {
         tracing::debug!(%failure, %middle, %member, "a request failed");
-        self.budget.lose(now, retry.take_refund());
+        let refund = retry.take_refund();
+        // A lost link is paid for by its dial. Charging for each group too would leave nothing to dial with.
+        if !(retry.is_group_subscription && *failure == Failure::LinkLost) {
+            self.budget.lose(now, refund);
+        }
         self.retries.fail(now, retry, failure, &mut self.random);
         // What a member says is sealed, and must not show in the choice of middles.
         if matches!(failure, Failure::Middle | Failure::Member | Failure::Silence) {

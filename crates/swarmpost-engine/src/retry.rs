@@ -85,6 +85,7 @@ pub(crate) struct Retry {
     price: usize,
     is_refunded: bool,
     awaits_budget: bool,
+    pub is_group_subscription: bool,
     /// Why the next attempt need not wait its turn, and what it may draw on.
     favour: Option<Claim>,
 }
@@ -261,7 +262,8 @@ impl Retries {
         if !retry.is_refunded {
             self.earn(retry.price, budget);
         }
-        *retry = Retry { price: retry.price, is_refunded: true, ..Retry::default() };
+        let Retry { price, is_group_subscription, .. } = *retry;
+        *retry = Retry { price, is_group_subscription, is_refunded: true, ..Retry::default() };
     }
 
     pub(crate) fn earn(&mut self, bytes: usize, budget: &mut Budget) {
