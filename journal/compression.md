@@ -60,7 +60,7 @@ A report of 15 kB that packs to 1.5 kB pays about 200 bytes and a request for th
 - A message that is cancelled and queued again may have parts in the swarm already. Packing it otherwise would leave a mixture that nobody can open, so it gets the packing that it had.
 - 150 s of libFuzzer each found nothing: 844,000 packed inputs, 122,000 pictures and 153,000 envelopes. That is a short search.
 
-## PPMd after all, where it saves a step
+## PPMd: kept for files, and taken out again for heads
 Once the link is full only fewer bytes shorten a catch-up, so PPMd was built and measured with `ppmd-rust`. The coder of variant I has no carries, so what it has written by the end of
 the material never changes. A reader puts that before the message, and no coder has to be resumed. The model still cannot be copied, so each message replays its material.
 
@@ -71,7 +71,7 @@ the material never changes. A reader puts that before the message, and no coder 
 | variant H | the same, within a byte | | |
 
 A millisecond for each text is 2 s of a three-day catch-up, but it would about triple what a waking client costs, and a fortnight's mail on a fast link would wait for the processor.
-Yet only the padded size counts, and 22 bytes cross a step of 64 about a third of the time. So **PPMd is used only when it saves a step**. That keeps all of the stored gain for about a third of the work.
+Yet only the padded size counts, and 22 bytes cross a step of 64 about a third of the time. So PPMd was used only when it saved a step. That kept all of the stored gain for about a third of the work.
 Two of the coder's last four bytes are guessed and not sent.
 
 | each alone, by the example `sizes` | before | after | of a three-day catch-up, computed |
@@ -80,7 +80,11 @@ Two of the coder's last four bytes are guessed and not sent.
 | a report of 1 to 6 kB, packed; primed, order 6 | 886 B | 808 B | about 20 kB, or 2% of the overview |
 | a report of 15 to 60 kB, packed | 7,902 B | 6,769 B | 112 kB, or 1.3% of everything |
 
-Release 0.2.0 keeps such a message unopened until it is upgraded, so an urgent one never takes this form. PPMd in parts is limited to 2 MiB, is unpacked only when the file is read, and never holds a text.
+**For heads it lost.** Commit `310ec33` has it. The guess was that a third of a millisecond a text would not show. In paired runs the whole lab took 21% more CPU, and on the cluster every
+class of `homecoming-text` was short of cores: `geo` had everything after 33 s at the median, against 26 at 0.2.0 and 25 on the simulated clock. A slow phone would fare alike, for a gain of
+under a second. And 0.2.0 could not open a third of all texts. It is worth another try if the library learns to copy a model.
+
+PPMd in parts is limited to 2 MiB, is unpacked only when the file is read, and never holds a text.
 
 Not built:
 

@@ -9,14 +9,11 @@ use swarmpost_pack::{Codec, Dictionary, is_preview};
 use crate::{Address, Content, Manifest, Message, OpenError, Opened, Packing, Stamp};
 
 /// How many variants [`Said`] has.
-const KINDS: u8 = 8;
+const KINDS: u8 = 6;
 /// How many of them come before the compressed ones.
 const PLAIN_KINDS: u8 = 4;
 /// The kinds, dictionaries and codecs that this release knows. A head with a later one is kept for a release that does.
 pub(crate) const FORMS: u8 = KINDS + Dictionary::COUNT + Codec::ALL.len() as u8;
-
-/// The most that PPMd is expected to save over zstd.
-const SQUEEZE_PERCENT_MAX: usize = 35;
 
 /// What starts every letter.
 #[derive(Serialize, Deserialize)]
@@ -57,21 +54,11 @@ enum Said {
     CompressedText(Compressed),
     /// One of the first three kinds.
     Compressed(Compressed),
-    /// As the two before, by PPMd.
-    SqueezedText(Squeezed),
-    Squeezed(Squeezed),
 }
 
 #[derive(Serialize, Deserialize)]
 struct Compressed {
     dictionary: u8,
-    block: Bytes,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Squeezed {
-    dictionary: u8,
-    bytes: u16,
     block: Bytes,
 }
 
@@ -128,7 +115,7 @@ pub(crate) fn encode(
                 None if file_name.is_none() && data.is_empty() => Said::Text { label, text },
                 None => Said::Data { label, text, file_name, data },
             };
-            (if compress { said.shortest(around, urgent) } else { codec::encode(&said) }, urgent)
+            (if compress { said.shortest() } else { codec::encode(&said) }, urgent)
         }
         Content::Group(event) => (codec::encode(&Said::Group(event)), false),
     };
@@ -182,29 +169,14 @@ pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(
 }
 
 impl Said {
-    /// Its encoding, compressed if that is shorter. The head has so many bytes `around` it.
-    fn shortest(&self, around: usize, is_urgent: bool) -> Vec<u8> {
-        let whole = codec::encode(self);
-        let text = if let Self::Text { label: None, text } = self { Some(text.as_bytes()) } else { None };
-        let plain = text.unwrap_or(&whole);
-        let Some((dictionary, block)) = Dictionary::pack(plain) else { return whole };
-        let hoped_gain = block.len() * SQUEEZE_PERCENT_MAX / 100;
-        let compressed = Compressed { dictionary: dictionary.number(), block: block.into() };
-        let quick =
-            codec::encode(&if text.is_some() { Self::CompressedText } else { Self::Compressed }(compressed));
-        if quick.len() >= whole.len() {
-            return whole;
-        }
-        // PPMd costs every reader time, so it must save a step of the padding. And release 0.2.0 cannot open it.
-        let saves_a_step = |bytes: usize| stored_len(around + bytes) < stored_len(around + quick.len());
-        let block =
-            (!is_urgent && saves_a_step(quick.len() - hoped_gain)).then(|| dictionary.pack_slowly(plain));
-        let slow = block.flatten().map(|block| {
-            let squeezed =
-                Squeezed { dictionary: dictionary.number(), bytes: plain.len() as u16, block: block.into() };
-            codec::encode(&if text.is_some() { Self::SqueezedText } else { Self::Squeezed }(squeezed))
-        });
-        slow.filter(|slow| saves_a_step(slow.len())).unwrap_or(quick)
+    /// Its encoding, compressed if that is shorter.
+    fn shortest(&self) -> Vec<u8> {
+        let plain = codec::encode(self);
+        let compressed = match self {
+            Self::Text { label: None, text } => Compressed::of(text.as_bytes()).map(Self::CompressedText),
+            _ => Compressed::of(&plain).map(Self::Compressed),
+        };
+        compressed.map(|said| codec::encode(&said)).filter(|said| said.len() < plain.len()).unwrap_or(plain)
     }
 
     fn of_text(text: Vec<u8>) -> Result<Self, OpenError> {
@@ -237,27 +209,22 @@ impl Said {
             _ if compress => return Err(OpenError::Malformed),
             Self::Group(event) => Content::Group(event),
             Self::CompressedText(text) => Self::of_text(text.unpack()?)?.content(true)?,
-            Self::SqueezedText(text) => Self::of_text(text.unpack()?)?.content(true)?,
             Self::Compressed(said) => Self::decode(&said.unpack()?)?.0.content(true)?,
-            Self::Squeezed(said) => Self::decode(&said.unpack()?)?.0.content(true)?,
         })
     }
 }
 
 impl Compressed {
+    fn of(plain: &[u8]) -> Option<Self> {
+        let (dictionary, block) = Dictionary::pack(plain)?;
+        Some(Self { dictionary: dictionary.number(), block: block.into() })
+    }
+
     fn unpack(&self) -> Result<Vec<u8>, OpenError> {
         let dictionary = Dictionary::numbered(self.dictionary).ok_or(OpenError::Unsupported)?;
         let mut plain = dictionary.unpack(&self.block, HEAD_BYTES_MAX).ok_or(OpenError::Malformed)?;
         plain.shrink_to_fit();
         Ok(plain)
-    }
-}
-
-impl Squeezed {
-    fn unpack(&self) -> Result<Vec<u8>, OpenError> {
-        let dictionary = Dictionary::numbered(self.dictionary).ok_or(OpenError::Unsupported)?;
-        let bytes = Some(usize::from(self.bytes)).filter(|&bytes| bytes <= HEAD_BYTES_MAX);
-        bytes.and_then(|bytes| dictionary.unpack_slowly(&self.block, bytes)).ok_or(OpenError::Malformed)
     }
 }
 

@@ -64,16 +64,3 @@ fn parts_that_are_packed_otherwise_get_another_key() {
     assert_eq!(packed.unpacked_digest(), plain.unpacked_digest());
     assert_eq!(packed.seal_again(&Message::file("f", vec![b'y'; 50_000])), None);
 }
-
-#[test]
-fn ppmd_saves_a_step_now_and_then_but_never_for_an_urgent_text() {
-    let text = "We reached the clinic at noon. The nurse says that there are six new cases of malaria, and that they \
-                will run out of tests before Friday. The road beyond the second bridge is under water, so the lorry has \
-                gone back to town, and the driver wants to know whether he should try again tomorrow or wait for news.";
-    let sizes = |bytes| {
-        [false, true].map(|urgent| travel(&Message { urgent, ..Message::text(&text[..bytes]) }, true).0)
-    };
-    let sizes: Vec<_> = (0..text.len()).step_by(7).map(sizes).collect();
-    assert!(sizes.iter().all(|[usual, urgent]| usual <= urgent));
-    assert!(sizes.iter().filter(|[usual, urgent]| usual < urgent).count() > sizes.len() / 10, "{sizes:?}");
-}

@@ -1,14 +1,12 @@
 //! Lossless packing of what goes in parts.
 
-use crate::{lepton, ppmd::Model};
+use crate::{lepton, ppmd};
 
 /// Nothing unpacks to more than this many times its size, so a sender pays for the work that they cause.
 pub const RATIO_MAX: usize = 64;
 
 /// Up to here zstd does its best, at about 0.4 s a megabyte, and PPMd is allowed, which is about as slow both ways.
 const THOROUGH_BYTES_MAX: usize = 2 << 20;
-
-const PPMD: Model = Model { order: 6, memory_bytes: 32 << 20 };
 
 /// How bytes were packed. The numbers travel, and are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +44,7 @@ impl Codec {
         let packed = match self {
             Self::Zstd => zstd(plain),
             Self::Lepton => lepton::pack(plain),
-            Self::Ppmd if plain.len() <= THOROUGH_BYTES_MAX => PPMD.primed(&[]).pack(plain),
+            Self::Ppmd if plain.len() <= THOROUGH_BYTES_MAX => ppmd::pack(plain),
             Self::Ppmd => None,
         };
         packed.filter(|packed| {
@@ -67,7 +65,7 @@ impl Codec {
                 zstd_safe::decompress(&mut plain, frame).ok().map(|_| plain)
             }
             Self::Lepton => lepton::unpack(packed, bytes),
-            Self::Ppmd if bytes <= THOROUGH_BYTES_MAX => PPMD.primed(&[]).unpack(packed, bytes),
+            Self::Ppmd if bytes <= THOROUGH_BYTES_MAX => ppmd::unpack(packed, bytes),
             Self::Ppmd => None,
         };
         plain.filter(|plain| plain.len() == bytes)

@@ -1,12 +1,9 @@
-//! Compression of what goes in a head: zstd with a dictionary, or PPMd that has read the dictionary's material.
+//! Compression of what goes in a head: zstd, with a dictionary.
 
 use std::sync::OnceLock;
 
 use zstd_safe::{CCtx, CDict, CParameter, DCtx, DDict};
 
-use crate::ppmd::{Model, Primed};
-
-const PPMD: Model = Model { order: 5, memory_bytes: 1 << 20 };
 const LEVEL: i32 = 19;
 /// How much of a message is tried with every dictionary.
 const SAMPLE_BYTES: usize = 256;
@@ -32,7 +29,6 @@ static FILES: [[&[u8]; 2]; COUNT] =
     dictionaries!["reports-1", "en-1", "fr-1", "es-1", "ar-1", "sw-1", "uk-1", "ht-1"];
 static FOR_PACKING: [OnceLock<CDict<'static>>; COUNT] = [const { OnceLock::new() }; COUNT];
 static FOR_UNPACKING: [OnceLock<DDict<'static>>; COUNT] = [const { OnceLock::new() }; COUNT];
-static PRIMED: [OnceLock<Primed>; COUNT] = [const { OnceLock::new() }; COUNT];
 
 /// One of the dictionaries in the binary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,23 +70,6 @@ impl Dictionary {
         let mut plain = Vec::with_capacity(bytes_max);
         DCtx::create().decompress_using_ddict(&mut plain, &frame, dictionary).ok()?;
         Some(plain)
-    }
-
-    /// Packs with PPMd, which saves a fifth more on text and costs each side a millisecond, if that gives back every byte.
-    pub fn pack_slowly(self, plain: &[u8]) -> Option<Vec<u8>> {
-        self.primed()
-            .pack(plain)
-            .filter(|block| self.unpack_slowly(block, plain.len()).is_some_and(|again| again == plain))
-    }
-
-    /// Unpacks what [`Dictionary::pack_slowly`] made of so many `bytes`.
-    pub fn unpack_slowly(self, block: &[u8], bytes: usize) -> Option<Vec<u8>> {
-        self.primed().unpack(block, bytes)
-    }
-
-    fn primed(self) -> &'static Primed {
-        let [_tables, material] = FILES[usize::from(self.0)];
-        PRIMED[usize::from(self.0)].get_or_init(|| PPMD.primed(material))
     }
 
     fn block(self, context: &mut CCtx<'static>, plain: &[u8]) -> Option<Vec<u8>> {

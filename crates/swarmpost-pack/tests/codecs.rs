@@ -32,9 +32,6 @@ fn each_language_takes_its_own_dictionary_and_loses_a_quarter() {
         assert!(block.len() < text.len() * 3 / 4, "{} for {text}", block.len());
         assert_eq!(dictionary.unpack(&block, text.len()).unwrap(), text.as_bytes());
         assert_eq!(dictionary.unpack(&block, text.len() - 1), None);
-        let slow = dictionary.pack_slowly(text.as_bytes()).unwrap();
-        assert!(slow.len() < block.len(), "{} for {text}", slow.len());
-        assert_eq!(dictionary.unpack_slowly(&slow, text.len()).unwrap(), text.as_bytes());
     }
 }
 
@@ -98,8 +95,6 @@ fn what_a_release_packed_still_unpacks() {
         Dictionary::numbered(1).unwrap().unpack(&sample("english.block"), text.len()).unwrap(),
         text.as_bytes()
     );
-    let slow = Dictionary::numbered(1).unwrap().unpack_slowly(&sample("english.ppmd"), text.len());
-    assert_eq!(slow.unwrap(), text.as_bytes());
 }
 
 #[test]

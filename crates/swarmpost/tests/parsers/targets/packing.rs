@@ -13,14 +13,12 @@ impl Target for PackedBytes {
     fn samples() -> Vec<Vec<u8>> {
         let (text, picture) = ("the pump is working again, ".repeat(9), from_phone(&picture(48, 32), 4));
         let (dictionary, block) = Dictionary::pack(text.as_bytes()).unwrap();
-        let slow = dictionary.pack_slowly(text.as_bytes()).unwrap();
         let frame = Codec::Zstd.pack(text.as_bytes()).unwrap();
         vec![
             codec::encode(&(0u8, text.len(), [frame, vec![], vec![]])),
             codec::encode(&(1u8, picture.len(), lepton_pieces(&picture))),
             codec::encode(&(2u8, text.len(), [Codec::Ppmd.pack(text.as_bytes()).unwrap(), vec![], vec![]])),
             codec::encode(&(3 + dictionary.number(), text.len(), [block, vec![], vec![]])),
-            codec::encode(&(128 + dictionary.number(), text.len(), [slow, vec![], vec![]])),
         ]
     }
 
@@ -32,8 +30,6 @@ impl Target for PackedBytes {
         let unpacked = match Codec::numbered(number) {
             Some(codec @ (Codec::Zstd | Codec::Ppmd)) => codec.unpack(&pieces[0], bytes),
             Some(Codec::Lepton) => Codec::Lepton.unpack(&lepton_from(&pieces), bytes),
-            None if number >= 128 => Dictionary::numbered(number - 128)
-                .and_then(|dictionary| dictionary.unpack_slowly(&pieces[0], bytes)),
             None => {
                 Dictionary::numbered(number - 3).and_then(|dictionary| dictionary.unpack(&pieces[0], bytes))
             }
