@@ -51,7 +51,14 @@ The two machines were at 80 to 99% of their cores for 12 s, and made a flat 70,0
 were the limit was not found out. The queue for handshakes does not help: a handshake is cheap when it is made, and its bytes come half a second later, when thousands more have been let in.
 A guard also cannot see a member's queue, since a receipt is meant to look like an answer.
 
-Not tried: guards on machines of their own; one lane, with everything else kept; pacing handshakes by the wait for first replies.
+One lane, with everything else kept, then took turns with lanes on the same machines, three runs each. Lanes stayed, since their worst run is the better on both counts.
+
+| p99, s | `waking` | a post to `online` |
+|---|---|---|
+| lanes | 13.9 to 19.9 | 3.0 to 5.7 |
+| one lane | 15.7 to 40 | 1.4 to 9.7 |
+
+Not tried: guards on machines of their own; pacing handshakes by the wait for first replies.
 
 ## Memory
 `homecoming-crowd` peaked at 6.0 GB: 4.7 in 78 storage nodes, 1.1 in guards and 0.2 in the rest. Of that, 1.7 GB is the program's pages, counted once for each process.
