@@ -20,14 +20,14 @@ from wires import Link, dropping, one_way
 
 MINUTE_BYTES = 300_000
 PROBED_SECONDS, BACKED_OFF_SECONDS = 15, 90
-GROUPS = 60
+GROUPS, GROUPS_MAX = 60, 250
 
 
 class Outpost:
     """Idle devices and writing ones, by QUIC and by TCP, and one that is in many groups."""
 
-    def __init__(self, town: Town) -> None:
-        self.town = town
+    def __init__(self, town: Town, groups: int = GROUPS) -> None:
+        self.town, self.groups = town, groups
         self.office, *self.devices = town.people("office idle idle-tcp writer writer-tcp joiner")
         self.writers = [each for each in self.devices if each.name.startswith("writer")]
         self.links = {device: Link(number) for number, device in enumerate(self.devices)}
@@ -35,7 +35,7 @@ class Outpost:
             device.program = (*link.machine.enter, town.fleet.binary)
         joiner = self.devices[-1]
         joiner.know(self.office)
-        for number in range(GROUPS):
+        for number in range(groups):
             self.office.must("group", "create", f"g{number}", joiner.address, "--timeout", 0)
             joiner.boxes.add(f"g{number}")
         self.office.flush()
@@ -49,7 +49,7 @@ class Outpost:
         return [link.carried("up") + link.carried("down") for link in self.links.values()]
 
     def write_to_all(self) -> list[Letter]:
-        return [*map(self.office.deliver, self.devices), self.office.deliver(f"g{GROUPS - 1}")]
+        return [*map(self.office.deliver, self.devices), self.office.deliver(f"g{self.groups - 1}")]
 
     def meter_a_minute(self, before: list[int], began: float) -> list[Letter]:
         """Returns what the writers queued meanwhile."""
@@ -174,14 +174,33 @@ def budget_with_a_revoked_invite(town: Town, _: random.Random) -> None:
     everyone_reads(outpost.office, *outpost.devices)
 
 
+def guards_restarted_in_turn(town: Town, draw: random.Random, groups: int = GROUPS) -> None:
+    """One is always up, so the budget may not keep a follower from its five seconds."""
+    outpost, fleet = Outpost(town, groups), town.fleet
+    with outpost.without_udp(), following(outpost.devices):
+        time.sleep(5)
+        for number, guard in enumerate(fleet.relays("read") * 4, 1):
+            fleet.stop([guard], draw.choice([signal.SIGKILL, signal.SIGTERM]))
+            expect_promptly(outpost.devices, outpost.write_to_all(), f"restart {number}")
+            fleet.start([guard])
+            fleet.settle()
+            time.sleep(5)
+
+
+def guards_restarted_at_the_limit(town: Town, draw: random.Random) -> None:
+    guards_restarted_in_turn(town, draw, GROUPS_MAX)
+
+
 def unsent(person: Person) -> list[str]:
     return [line["id"] for line in person.must("outbox").lines if line["type"] == "message"]
 
 
-STORIES = [
+STORIES: list[Callable[[Town, random.Random], None]] = [
     budget_without_middles,
     budget_without_relays,
     budget_without_the_swarm,
     budget_with_restarting_guards,
     budget_with_a_revoked_invite,
+    guards_restarted_in_turn,
+    guards_restarted_at_the_limit,
 ]

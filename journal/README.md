@@ -96,5 +96,6 @@ One file for each decision: the problem, the options that were tried with their 
 - [The simulator](simulator.md)
 - [The clumsy operator](clumsy-operator.md)
 - [The clumsy worker](clumsy-worker.md)
+- [Checking 0.3.0 from outside](outside-check.md)
 - [Taking the whole fleet to real machines](fleet.md)
 - [What the code assumes of its libraries and the file system](assumptions.md)
