@@ -81,7 +81,7 @@ Two of the coder's last four bytes are guessed and not sent.
 | a report of 15 to 60 kB, packed | 7,902 B | 6,769 B | 112 kB, or 1.3% of everything |
 
 **For heads it lost.** Commit `310ec33` has it. The guess was that a third of a millisecond a text would not show. In paired runs the whole lab took 21% more CPU, and on the cluster every
-class of `homecoming-text` was short of cores: `geo` had everything after 33 s at the median, against 26 at 0.2.0 and 25 on the simulated clock. A slow phone would fare alike, for a gain of
+class of `homecoming-text` was short of cores: `geo` had everything after 33 s at the median, against 26 at 0.2.0 and 25 on the simulated clock. Without it, three runs gave 22 s, and a p99 of 29 to 31 against 43 to 49. Only the thinnest link paid for that: everything on the cell took 81 to 87 s at p99, against 74 to 77. A slow phone would fare as those cores did, for a gain of
 under a second. And 0.2.0 could not open a third of all texts. It is worth another try if the library learns to copy a model.
 
 PPMd in parts is limited to 2 MiB, is unpacked only when the file is read, and never holds a text.
