@@ -1,0 +1,26 @@
+"""What the checks of groups share."""
+
+from typing import Any
+
+from local_network import Worker, need
+
+
+def team(worker: Worker, name: str = "team") -> dict[str, Any]:
+    """What a device says of one group, or nothing if it has no such group."""
+    lines = worker("group", "list").must().lines("group")
+    return next((line["group"] for line in lines if line["name"] == name), {})
+
+
+def change(worker: Worker, *words: object) -> None:
+    """A change that is only set-up, and so must come into force."""
+    worker("group", *words, "--wait").must()
+
+
+def sync(*workers: Worker) -> None:
+    for worker in workers:
+        synced = worker("sync")
+        need(synced.code in (0, 3), f"sync exited with {synced.code}: {synced.err[-200:]}")
+
+
+def events(worker: Worker, name: str = "team") -> list[tuple[str, list[str]]]:
+    return [(line["event"], line["people"]) for line in worker("group", "log", name).must().lines("group_event")]

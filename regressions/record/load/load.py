@@ -1,0 +1,804 @@
+"""Runs a cluster of several swarms under uneven load and faults, and writes FOLDER/record.jsonl for check.py.
+
+SWARMPOST=... python3 load.py FOLDER [--seed N] [--seconds N] [--faults a,b] [--without act,act] ...
+"""
+
+import argparse
+import hashlib
+import itertools
+import json
+import os
+import random
+import shutil
+import subprocess
+import threading
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTERM, default_int_handler, signal
+
+from cluster import (
+    PROGRAM,
+    ROUTER,
+    WORKER_IP,
+    Cluster,
+    Node,
+    Record,
+    both_ways,
+    dropping,
+    enter_sandbox,
+    new_machine,
+    now,
+    one_way,
+)
+
+FAULTS = "kill,kill,term,pause,pause,reboot,cut,cut,partition,lossy,disk,disk,relay,relay,directory,below_three,power_cut,grow,shrink,lose"
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("folder", type=Path)
+parser.add_argument("--seed", type=int, default=1)
+parser.add_argument("--seconds", type=float, default=300)
+parser.add_argument("--people", type=int, default=18)
+parser.add_argument("--storage", type=int, default=16)
+parser.add_argument("--relays", type=int, default=9)
+parser.add_argument("--pace", type=float, default=1, help="multiplies how often devices act")
+parser.add_argument("--faults", default=FAULTS, help="or none")
+parser.add_argument("--at-once", type=int, default=3, help="the most faults that overlap")
+parser.add_argument("--without", default="", help="acts that devices leave out, such as drop,cancel,interrupt,members")
+parser.add_argument("--retention", type=int, default=0, help="seconds; the default is the network's")
+parser.add_argument("--quota", type=int, default=0, help="bytes in a mailbox")
+parser.add_argument("--replace-after", default="30m")
+parser.add_argument("--copy-pace", type=int, default=3_000_000)
+options = parser.parse_args()
+WITHOUT = set(options.without.split(","))
+enter_sandbox()
+signal(SIGINT, default_int_handler)  # A shell's `&` would leave it ignored in every command.
+ROOT = options.folder.resolve()
+ROOT.mkdir(parents=True)
+record = Record(ROOT / "record.jsonl")
+cluster = Cluster(ROOT, record)
+stopping, labels, commands = threading.Event(), itertools.count(1), itertools.count(1)
+people, groups, threads = {}, {}, []
+
+
+def digest(data):
+    return hashlib.sha256(data if isinstance(data, bytes) else data.encode()).hexdigest()[:12]
+
+
+def brief(line, at):
+    """A line of output, with digests in place of its text and its file."""
+    try:
+        line = json.loads(line)
+    except ValueError:
+        return {
+            "type": "not json",
+            "raw": line[:200].decode(errors="replace"),
+            "cut": not line.endswith(b"\n"),
+            "at": at,
+        }
+    if isinstance(line.get("text"), str) and "row" in line:
+        line["tag"], line["text"] = line["text"].partition(" ")[0][:24], digest(line["text"])
+    if line.get("path"):
+        try:
+            line["data"] = digest(Path(line["path"]).read_bytes())
+        except OSError as error:
+            line["data"] = f"unreadable: {error.strerror}"
+    return {**{key: value for key, value in line.items() if value is not None and value is not False}, "at": at}
+
+
+class Letter:
+    def __init__(self, draw, to, label=None, small=False):
+        self.to, self.tag, self.saved, self.cancelled = to, f"m{next(labels)}", False, False
+        self.label = label or (self.tag if draw.random() < 0.8 else None)
+        kind = "text" if small else draw.choices(["text", "edge", "long", "file"], [84, 4, 4, 8])[0]
+        length = {"edge": draw.randrange(7900, 8100), "long": draw.randrange(12_000, 90_000)}.get(
+            kind, draw.randrange(300)
+        )
+        self.text = f"{self.tag} " + "".join(
+            draw.choices('abcdefghijklmnopqrstuvwxyz0123456789 "\n' + "é水" * (kind == "text"), k=length)
+        )
+        size = draw.choice([1, 500, 7_900, 9_000, 32_768, 70_000, 70_000, 200_000, 200_000, draw.randrange(600_000)])
+        self.file = b"DATA" + draw.randbytes(size) if kind == "file" else b""
+        self.flags = ["--urgent"] * (draw.random() < 0.06) + ["--no-compress"] * (
+            kind == "edge" or draw.random() < 0.05
+        )
+
+    def describe(self):
+        return {
+            "to": self.to,
+            "tag": self.tag,
+            "label": self.label,
+            "text": digest(self.text),
+            "urgent": "--urgent" in self.flags,
+            "data": digest(self.file) if self.file else None,
+            "bytes": len(self.text.encode()) + len(self.file),
+        }
+
+
+class Person:
+    def __init__(self, name):
+        self.name, self.devices, self.letters, self.address, self.phrase = name, [], [], None, ""
+
+
+class Device:
+    def __init__(self, person, suffix, habit, link=0, drops=False, low_data=False, machine=None):
+        self.person, self.name, self.habit, self.drops, self.low_data = (
+            person,
+            f"{person.name}.{suffix}",
+            habit,
+            drops,
+            low_data,
+        )
+        self.home, self.link = ROOT / "homes" / self.name, link
+        self.machine = machine or (new_machine() if link else ROUTER)
+        if link:
+            self.machine.limit(link)
+        self.rows, self.mine, self.running = [], {}, set()
+        made = self("restore" if person.phrase else "init", "--invite", cluster.invite, stdin=person.phrase)
+        assert made["code"] == 0, made
+        if not person.phrase:
+            person.address, person.phrase = (
+                self("address")["out"][0]["address"],
+                self("phrase", keep=False)["out"][0]["phrase"],
+            )
+        if low_data:
+            self("low-data", "on")
+        record(
+            "device",
+            device=self.name,
+            person=person.name,
+            address=person.address,
+            habit=habit,
+            link=link,
+            drops=drops,
+            low_data=low_data,
+        )
+        person.devices.append(self)
+
+    def befriend(self, others):
+        for other in others:
+            if other is not self.person:
+                self("contact", "add", other.name, other.address, keep=False)
+
+    def __call__(self, *words, stdin="", end=None, keep=True, **about):
+        """Runs one command. `end` is (seconds, signal), for one that is interrupted."""
+        words, began, out, err, ended_by = list(map(str, words)), now(), [], [], []
+        process = subprocess.Popen(
+            [*self.machine.enter, PROGRAM, "--json", "--home", self.home, *words],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+        )
+        done = threading.Event()
+        self.running.add(process)
+
+        def interrupt():
+            deadline = now() + (end[0] if end else 240)
+            while not done.wait(min(0.5, max(0, deadline - now()))):
+                if now() >= deadline or "--follow" in words and finishing.is_set():
+                    how = (end[1] if now() >= deadline else SIGTERM) if end else SIGKILL
+                    ended_by.append((how.name if end else "HUNG", now()))
+                    process.send_signal(how)
+                    if not done.wait(20):
+                        ended_by[0] = ("HUNG", now())
+                        process.kill()
+                    return
+
+        def errors():
+            try:
+                process.stdin.write(stdin.encode())
+                process.stdin.close()
+            except OSError:
+                pass
+            err.extend(brief(line, now()) for line in process.stderr)
+
+        helpers = [threading.Thread(target=work) for work in (interrupt, errors)]
+        for helper in helpers:
+            helper.start()
+        for line in process.stdout:
+            out.append(brief(line, now()))
+        code, ended = process.wait(), now()
+        done.set()
+        self.running.discard(process)
+        for helper in helpers:
+            helper.join()
+        process.stdout.close(), process.stderr.close()
+        result = dict(
+            n=next(commands),
+            device=self.name,
+            words=words,
+            t0=began,
+            t1=ended,
+            code=code,
+            out=out,
+            err=err,
+            signal=ended_by[0] if ended_by else None,
+            **about,
+        )
+        if keep:
+            record("command", **result)
+        if words[0] == "fetch":
+            self.rows += [line["row"] for line in out if line["type"] == "message"]
+        return result
+
+    def send(self, letter, *how, end=None, **about):
+        words = ["send", people[letter.to].address if letter.to in people else letter.to, "-", *letter.flags, *how]
+        words += ["--id", letter.label] if letter.label else []
+        folder = ROOT / "files" / str(next(commands))
+        if letter.file:
+            folder.mkdir(parents=True)
+            (folder / f"{letter.tag}.bin").write_bytes(letter.file)
+            words += ["--file", folder / f"{letter.tag}.bin"]
+        result = self(*words, stdin=letter.text, end=end, letter=letter.describe(), **about)
+        shutil.rmtree(folder, ignore_errors=True)
+        if result["out"] and letter.label:
+            self.mine.setdefault((letter.to, letter.label), letter)
+        return result
+
+    def act(self, draw):
+        acts = {
+            "send": 60,
+            "post": 14,
+            "burst": 3,
+            "resend": 8,
+            "twin": 6,
+            "reuse": 2,
+            "changed": 1.5,
+            "cancel": 4,
+            "sync": 3,
+            "outbox": 2,
+            "status": 1,
+            "drop": 4 * self.drops,
+            "save": 8 * self.low_data,
+            "delete": 1,
+            "history": 1,
+        }
+        acts = {act: weight for act, weight in acts.items() if act not in WITHOUT}
+        act = draw.choices(list(acts), list(acts.values()))[0]
+        how = draw.choices(
+            [
+                ["--wait", "--timeout", 3],
+                ["--wait", "--timeout", 10],
+                [],
+                ["--timeout", 0],
+                ["--wait", "--timeout", 0.3],
+            ],
+            [50, 10, 15, 15, 10],
+        )[0]
+        end = (
+            (draw.uniform(0.005, 0.12), draw.choice([SIGKILL, SIGINT, SIGTERM]))
+            if draw.random() < 0.04 and "interrupt" not in WITHOUT
+            else None
+        )
+        names = list(people)
+        to = draw.choices(names, [1 / (rank + 1.5) for rank in range(len(names))])[0]
+        mine = [name for name, group in groups.items() if self.person.name in group["ever"]]
+        if act == "post" and mine or act in ("burst", "cancel") and mine and draw.random() < 0.3:
+            to = draw.choice(mine)
+        if act in ("send", "post"):
+            letter = Letter(draw, to)
+            sent = self.send(letter, *how, end=end)
+            if letter.label and sent["out"]:
+                self.person.letters.append(letter)
+                letter.saved = sent["out"][0]["state"] == "saved"
+        elif act == "burst":
+            for _ in range(draw.randrange(3, 12)):
+                self.send(Letter(draw, to), "--timeout", 0)
+        elif act == "resend" and self.mine:
+            letter = draw.choice(list(self.mine.values())[-12:])
+            if not (letter.cancelled and "revive" in WITHOUT):
+                self.send(letter, *how, end=end)
+        elif act == "twin" and self.person.letters:
+            letter = draw.choice(self.person.letters[-12:])
+            self.send(self.mine.get((letter.to, letter.label), letter), *how, end=end)
+        elif act == "reuse" and self.mine:
+            first = draw.choice(list(self.mine.values()))
+            self.send(Letter(draw, first.to, first.label), *how, reuse=True)
+        elif act == "changed" and self.person.letters:
+            first = draw.choice(self.person.letters)
+            if first.saved:
+                self.send(
+                    Letter(draw, first.to, first.label, small=first.describe()["bytes"] < 7000 and draw.random() < 0.7),
+                    *how,
+                )
+        elif act == "cancel":
+            letter = Letter(draw, to)
+            letter.cancelled = True
+            sent = self.send(letter, *draw.choice([["--timeout", 0], ["--wait", "--timeout", 1], ["--timeout", 0.03]]))
+            if sent["out"] and sent["out"][0]["state"] != "saved":
+                time.sleep(draw.choice([0, 0, 0.03, 0.3]))
+                self("cancel", sent["out"][0]["row"])
+        elif act in ("sync", "drop"):
+            self(act, "--timeout", 5, end=end)
+        elif act in ("outbox", "status"):
+            self(act)
+        elif act == "history":
+            self("history", to, "--limit", 30)
+        elif act == "save":
+            for line in self("history", "--waiting")["out"][:3]:
+                self("save", line["row"], "--timeout", 5, end=end)
+        elif act == "delete" and self.rows:
+            self("delete", self.rows.pop(draw.randrange(len(self.rows))))
+
+    def poll(self, draw):
+        end = (
+            (draw.uniform(0.005, 0.15), draw.choice([SIGKILL, SIGINT, SIGTERM]))
+            if draw.random() < 0.06 and "interrupt" not in WITHOUT
+            else None
+        )
+        self("fetch", "--timeout", draw.choice([2, 5]), end=end)
+
+    def follow(self, draw):
+        how = SIGTERM if "interrupt" in WITHOUT else draw.choice([SIGKILL, SIGINT, SIGTERM])
+        self("fetch", "--follow", end=(1e6, SIGTERM) if self.habit == "follower" else (draw.uniform(2, 40), how))
+
+    def wake(self, draw):
+        """Comes back to a backlog with several commands at once, some of them cut short."""
+
+        def one(number):
+            own = random.Random(draw.random() + number)
+            time.sleep(own.choice([0, 0, 0.01, 0.05, 0.3]))
+            end = (
+                (own.uniform(0.03, 0.6), own.choice([SIGINT, SIGKILL]))
+                if own.random() < 0.3 and "interrupt" not in WITHOUT
+                else None
+            )
+            what = own.choice(
+                ["fetch", "fetch", "sync", "follow", "act"]
+                if self.habit != "visitor"
+                else ["fetch", "fetch", "sync", "follow"]
+            )
+            if what == "act":
+                self.act(own)
+            elif what == "follow":
+                self("fetch", "--follow", end=(own.uniform(0.1, 6), SIGINT))
+            else:
+                self(what, "--timeout", 8, end=end)
+
+        for _ in range(2):
+            each(one, range(1 if "together" in WITHOUT else draw.choice([1, 2, 2, 3])))
+
+    def freeze(self, draw):
+        """Ctrl-Z, and `fg` a little later."""
+        began, running = now(), list(self.running)
+        if running:
+            process = draw.choice(running)
+            process.send_signal(SIGSTOP)
+            time.sleep(draw.uniform(0.2, 8))
+            process.send_signal(SIGCONT)
+            record("link", device=self.name, what="frozen", t0=began, t1=now())
+
+    def begin(self):
+        draw = random.Random(f"{options.seed} {self.name}")
+        gap = draw.choice([0.6, 1, 2, 4]) / options.pace
+        if self.habit != "away":
+            repeat(f"{self.name} acts", gap, self.act)
+        if self.habit == "mixed":
+            repeat(f"{self.name} acts too", gap * 2, self.act)
+        if self.habit in ("poller", "mixed"):
+            repeat(f"{self.name} polls", 2.5, self.poll)
+        if self.habit == "away":
+            repeat(f"{self.name} wakes", 25, self.wake)
+        if self.habit == "mixed" and "freeze" not in WITHOUT:
+            repeat(f"{self.name} freezes", 60, self.freeze)
+        if self.habit in ("follower", "mixed"):
+            repeat(f"{self.name} follows", 0.1 if self.habit == "follower" else 4, self.follow)
+
+    def flaky(self, draw):
+        what = draw.choice(["down", "deaf", "mute", "loss", "udp"])
+        relays = [node.machine for node in cluster.of("relay")]
+        drops = {
+            "down": both_ways([self.machine], relays),
+            "deaf": one_way(relays, [self.machine]),
+            "mute": one_way([self.machine], relays),
+            "loss": [(self.machine, "numgen random mod 100 < 15")],
+            "udp": [(self.machine, "ip protocol udp")],
+        }[what]
+        began = now()
+        with dropping(drops):
+            stopping.wait(draw.uniform(1, 12))
+        record("link", device=self.name, what=what, t0=began, t1=now())
+
+
+finishing = threading.Event()
+
+
+def guarded(work, *arguments):
+    try:
+        work(*arguments)
+    except Exception:
+        record("harness", error=traceback.format_exc())
+        traceback.print_exc()
+
+
+def repeat(name, gap, step):
+    def loop():
+        draw = random.Random(f"{options.seed} {name}")
+        while not stopping.wait(draw.uniform(0, 2 * gap)):
+            guarded(step, draw)
+
+    threads.append(threading.Thread(target=loop))
+    threads[-1].start()
+
+
+def each(act, things, at_once=6):
+    with ThreadPoolExecutor(at_once) as pool:
+        return list(pool.map(act, things))
+
+
+def visit(machine, draw):
+    """A device that is restored from the phrase in mid-run, catches up, and is thrown away."""
+    person = people[draw.choice(list(people))]
+    device = Device(
+        person,
+        f"v{next(labels)}",
+        "visitor",
+        draw.choice([400_000, 3_000_000, 20_000_000]),
+        low_data=draw.random() < 0.7,
+        machine=machine,
+    )
+    person.devices.remove(device)
+    device.befriend(group["admin"].person for group in groups.values())
+    device.wake(draw)
+    device("fetch", "--timeout", 10)
+    device("status")
+    shutil.rmtree(device.home)
+
+
+def tidy(draw):
+    for path in ROOT.glob("homes/*/downloads/*"):
+        with suppress(OSError):
+            if time.time() - path.stat().st_mtime > 40:
+                path.unlink()
+
+
+def change_members(draw):
+    """One admin's device changes a group, one change at a time."""
+    name = draw.choice([name for name, group in groups.items() if group["changes"]])
+    group, who = groups[name], draw.choice(list(people))
+    if who == group["admin"].person.name:
+        return
+    verb, began = "remove" if who in group["members"] else "add", now()
+    group["ever"].add(who)
+    done = group["admin"]("group", verb, name, people[who].address, "--wait", "--timeout", 10)
+    in_force = done["code"] == 0
+    while not in_force:
+        group["admin"]("sync", "--timeout", 5)
+        listed = {line.get("address") for line in group["admin"]("group", "members", name)["out"]}
+        in_force = (people[who].address in listed) == (verb == "add")
+        if now() - began > 400:
+            record("stuck", what=f"{verb} {who} in {name} never came into force")
+            break
+        time.sleep(0 if in_force else 1)
+    group["members"] ^= {who}
+    # Somebody whose full mailbox refused the invitation may never hear of it.
+    is_told = (
+        people[who].address not in sum((line.get("uninvited", []) for line in done["out"]), []) or not options.quota
+    )
+    record("member", group=name, person=who, verb=verb, t0=began, t1=now() if is_told else 1e9)
+
+
+class Faults:
+    """Rounds of overlapping faults. A round has at most two bad disks, and the next begins only once all is settled."""
+
+    def __init__(self):
+        self.draw, self.lock, self.busy, self.bad = random.Random(options.seed), threading.Lock(), set(), 0
+
+    @contextmanager
+    def taking(self, what, nodes, count, bad=False):
+        with self.lock:
+            free = [node for node in nodes if node not in self.busy and node.process]
+            taken = self.draw.sample(free, min(count, len(free), 2 - self.bad if bad else count))
+            self.bad += len(taken) * bad
+            self.busy |= set(taken)
+        began = now()
+        print(f"{began:7.1f} {what} {[node.name for node in taken]}", flush=True)
+        try:
+            yield taken
+        finally:
+            record("fault", what=what, nodes=[node.name for node in taken], t0=began, t1=now())
+            with self.lock:
+                self.busy -= set(taken)
+
+    def hold(self):
+        time.sleep(self.draw.choice([0.2, 1, 2, 4, 7, 12]))
+
+    def some(self, what, bad=False):
+        return self.taking(what, self.target, self.draw.choice([1, 2, 2]), bad)
+
+    def bounce(self, nodes, how=SIGKILL, reboot=False, meanwhile=lambda node: None):
+        each(lambda node: node.stop(how), nodes, 40)
+        for node in nodes:
+            meanwhile(node)
+            if reboot:
+                shutil.rmtree(node.runtime, ignore_errors=True)
+        self.hold()
+        for node in nodes:
+            node.start()
+
+    def freeze(self, nodes):
+        [node.signal(SIGSTOP) for node in nodes]
+        self.hold()
+        [node.signal(SIGCONT) for node in nodes]
+
+    def sever(self, nodes):
+        these = [node.machine for node in nodes]
+        rest = self.draw.choice(
+            [
+                cluster.nodes,
+                cluster.nodes,
+                cluster.of("storage"),
+                cluster.of("relay"),
+                self.draw.sample(cluster.nodes, 14),
+            ]
+        )
+        those = [node.machine for node in rest if node not in nodes] + [ROUTER] * (self.draw.random() < 0.5)
+        with dropping(self.draw.choice([both_ways(these, those), one_way(these, those), one_way(those, these)])):
+            self.hold()
+
+    def kill(self):
+        with self.some("kill") as nodes:
+            self.bounce(nodes)
+
+    def term(self):
+        with self.some("term") as nodes:
+            self.bounce(nodes, SIGTERM, self.draw.random() < 0.3)
+
+    def reboot(self):
+        with self.some("reboot") as nodes:
+            self.bounce(nodes, reboot=True)
+
+    def pause(self):
+        with self.some("pause") as nodes:
+            self.freeze(nodes)
+
+    def cut(self):
+        with self.some("cut") as nodes:
+            self.sever(nodes)
+
+    def partition(self):
+        """Each member is deaf to some of the others, and that changes a few times."""
+        with self.taking("partition", [], 0):
+            for _ in range(self.draw.randrange(1, 5)):
+                deaf = [
+                    one_way([o.machine for o in self.target if o is not n and self.draw.random() < 0.35], [n.machine])
+                    for n in self.target
+                ]
+                with dropping(sum(deaf, [])):
+                    time.sleep(self.draw.uniform(0.5, 4))
+
+    def lossy(self):
+        with self.taking("lossy", cluster.nodes, 6) as nodes:
+            with dropping(
+                [(node.machine, f"numgen random mod 100 < {self.draw.choice([5, 20, 40])}") for node in nodes]
+            ):
+                self.hold()
+
+    def disk(self):
+        def spoil(node):
+            shutil.rmtree(node.folder / "data", ignore_errors=True)
+            is_old = (node.folder / "old").exists() and self.draw.random() < 0.65
+            if is_old:
+                subprocess.run(["cp", "-a", "old", "data"], cwd=node.folder, check=True)
+            record("disk", node=node.name, old=is_old)
+
+        with self.some("disk", bad=True) as nodes:
+            self.bounce(nodes, self.draw.choice([SIGKILL, SIGTERM]), self.draw.random() < 0.5, spoil)
+
+    def other(self, role, count):
+        with self.taking(role, cluster.of(role), count) as nodes:
+            self.draw.choice([self.bounce, self.freeze, self.sever, lambda nodes: self.bounce(nodes, SIGTERM)])(nodes)
+
+    def relay(self):
+        self.other("relay", self.draw.choice([1, 2, 3]))
+
+    def directory(self):
+        self.other("directory", self.draw.choice([1, 2, 3]))
+
+    def power_cut(self):
+        with self.taking("power_cut", self.target, 7) as nodes:
+            self.bounce(nodes, reboot=True)
+
+    def below_three(self):
+        """Runs alone. Every swarm is left with two running members."""
+        with self.taking(
+            "below_three", [node for swarm in cluster.swarms() for node in self.draw.sample(swarm, len(swarm) - 2)], 99
+        ) as nodes:
+            killed = [node for node in nodes if self.draw.random() < 0.5]
+            [node.stop() if node in killed else node.signal(SIGSTOP) for node in nodes]
+            time.sleep(0.05)
+            began = now()
+            time.sleep(self.draw.uniform(4, 9))
+            record("no_quorum", t0=began, t1=now())
+            [node.start() if node in killed else node.signal(SIGCONT) for node in nodes]
+
+    def grow(self):
+        count = min(self.draw.choice([1, 2, 5]), 21 - len(cluster.of("storage")))
+        if count > 0:
+            with self.taking("grow", [], 0):
+                cluster.enrol([Node(cluster, "storage") for _ in range(count)], "admit")
+
+    def shrink(self):
+        staying = [node for node in cluster.of("storage") if not node.leaving]
+        count = min(self.draw.choice([1, 2, 5]), len(staying) - 11)
+        if count > 0:
+            with self.taking("shrink", staying, count) as nodes:
+                for node in nodes:
+                    node.leaving = True
+                began, words = now(), ["node", "retire", *(node.id for node in nodes if node.id)]
+                retiring = subprocess.Popen(
+                    [PROGRAM, *words], cwd=ROOT, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+                )
+            said = retiring.communicate()[0]
+            record("operator", words=words, t0=began, code=retiring.returncode, out=[], err=said[-600:])
+            self.retirements.append((words, nodes, retiring.returncode))
+
+    def lose(self):
+        """A member dies, is declared lost, and comes back."""
+        with self.taking("lose", self.target, 1, bad=True) as nodes:
+            for node in nodes:
+                node.stop()
+                cluster.operate("node", "declare-lost", node.id)
+                self.hold()
+                node.start()
+
+    def back_up(self):
+        for node in self.draw.sample(cluster.of("storage"), 4):
+            shutil.rmtree(node.folder / "old", ignore_errors=True)
+            node.signal(SIGSTOP)
+            subprocess.run(["cp", "-a", "data", "old"], cwd=node.folder, check=True)
+            node.signal(SIGCONT)
+
+    def round(self):
+        began, self.bad, self.retirements = now(), 0, []
+        self.target = self.draw.choice(cluster.swarms())
+        self.back_up()
+        kinds = options.faults.split(",")
+        lanes = [
+            self.draw.choices(kinds, k=self.draw.choice([1, 2, 3]))
+            for _ in range(self.draw.randint(1, options.at_once))
+        ]
+        lanes = (
+            [["below_three"]]
+            if lanes[0][0] == "below_three"
+            else [[kind for kind in lane if kind != "below_three"] for lane in lanes]
+        )
+
+        def run(lane):
+            for kind in lane:
+                time.sleep(self.draw.uniform(0, 2))
+                guarded(getattr(self, kind))
+
+        each(run, lanes)
+        for words, nodes, code in self.retirements:
+            for _ in range(5):
+                if code:
+                    code = cluster.operate(*words)[0]
+            for node in nodes if code else []:
+                node.leaving = node.process is None or node.process.poll() == 0
+        healed = now()
+        is_settled = cluster.settle(120)
+        record(
+            "round",
+            t0=began,
+            healed=healed,
+            t1=now(),
+            lanes=lanes,
+            load=os.getloadavg()[0],
+            swarms=[[node.name for node in swarm] for swarm in cluster.swarms()] if is_settled else None,
+        )
+        print(
+            f"{now():7.1f} settled: {is_settled} after {now() - healed:.1f} s; {[len(swarm) for swarm in cluster.swarms()]}",
+            flush=True,
+        )
+        time.sleep(self.draw.choice([0, 2, 8]))
+        return is_settled
+
+
+def main():
+    settings = [
+        "--expect-nodes",
+        24,
+        "--replace-after",
+        options.replace_after,
+        "--copy-bytes-per-second",
+        options.copy_pace,
+    ]
+    settings += ["--retention", f"{options.retention}s"] * bool(options.retention) + [
+        "--mailbox-bytes",
+        options.quota,
+    ] * bool(options.quota)
+    cluster.found(3, options.relays, options.storage, *settings)
+    record("options", **{key: str(value) if key == "folder" else value for key, value in vars(options).items()})
+    draw = random.Random(options.seed)
+    for number in range(options.people):
+        person = people[f"p{number}"] = Person(f"p{number}")
+        droppers = [1, 0, 0, 2, 0, 0][number % 6] * ("drop" not in WITHOUT)
+        for index in range(3 if number % 3 == 0 else draw.choice([1, 2])):
+            habit = draw.choice(["follower", "poller", "poller", "mixed", "mixed"] + ["away"] * (3 if index else 0))
+            Device(
+                person,
+                "abc"[index],
+                habit,
+                draw.choice([0, 0, 0, 150_000, 1_000_000]) * ("links" not in WITHOUT),
+                index < droppers,
+                draw.random() < 0.15,
+            )
+    devices = [device for person in people.values() for device in person.devices]
+    each(lambda device: device.befriend(people.values()), devices)
+    for number, size in enumerate([options.people * 2 // 3, 5, 7] if "post" not in WITHOUT else []):
+        members = draw.sample(list(people), min(size, options.people))
+        admin = people[members[0]].devices[0]
+        assert admin("group", "create", f"g{number}", *members[1:], "--wait")["code"] == 0
+        groups[f"g{number}"] = {"admin": admin, "members": set(members), "ever": set(members), "changes": number == 2}
+        record("group", group=f"g{number}", members=members)
+    each(lambda device: device("sync"), devices)
+    print(f"{now():7.1f} {len(cluster.nodes)} nodes, {len(devices)} devices", flush=True)
+    for device in devices:
+        device.begin()
+        if device.link:
+            repeat(f"{device.name} link", 25, device.flaky)
+    repeat("tidy", 5, tidy)
+    for number in range(2 * ("visit" not in WITHOUT)):
+        repeat(f"visitor {number}", 4, partial(visit, new_machine()))
+    if groups and "members" not in WITHOUT:
+        repeat("members", 10, change_members)
+    deadline, faults = now() + options.seconds, Faults()
+    time.sleep(8)
+    while now() < deadline:
+        if options.faults == "none":
+            time.sleep(1)
+        elif not faults.round():
+            break
+    stopping.set()
+    time.sleep(12)
+    finishing.set()
+    for thread in threads:
+        thread.join()
+    record("ending")
+    for _ in range(2):
+        each(lambda device: any(device("sync", "--timeout", 20, last=True)["code"] == 0 for _ in range(3)), devices)
+    record("flushed")
+
+    def read_all(device):
+        device("low-data", "off")
+        device("fetch", "--timeout", 30, last=True)
+        device("fetch", "--timeout", 30, last=True)
+        for words in ["outbox"], ["status"], ["history", "--waiting"], ["group", "list"]:
+            device(*words, last=True)
+        for name in [*(person.address for person in people.values()), *groups]:
+            device("history", name, "--limit", 100000, last=True, whole=True)
+        for name in groups:
+            device("group", "members", name, last=True)
+        shutil.rmtree(device.home / "downloads", ignore_errors=True)
+
+    def restore(person):
+        device = Device(person, "restored", "restored")
+        device.befriend(people.values())
+        read_all(device)
+
+    each(read_all, devices)
+    each(restore, list(people.values()))
+    cluster.operate("check")
+    for node in cluster.nodes:
+        node.stop(SIGKILL)
+    for node in cluster.nodes + cluster.gone:
+        log = (node.folder / "node.log").read_text(errors="replace")
+        secrets = [WORKER_IP, *(person.address for person in people.values())]
+        record(
+            "log",
+            node=node.name,
+            panics=[line for line in log.splitlines() if "panicked" in line][:3],
+            leaks=[s for s in secrets if s in log],
+        )
+    record("end")
+
+
+try:
+    main()
+except BaseException:
+    traceback.print_exc()
+    os._exit(2)
+os._exit(0)
