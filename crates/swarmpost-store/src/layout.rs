@@ -19,7 +19,7 @@ pub(crate) struct Layout {
 }
 
 pub(crate) const CURRENT: Layout = Layout {
-    version: 4,
+    version: 5,
     schema: include_str!("schema.sql"),
     tallied: &[
         "messages",

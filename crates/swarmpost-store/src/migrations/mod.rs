@@ -5,6 +5,7 @@
 
 mod to_3;
 mod to_4;
+mod to_5;
 
 use rusqlite::Connection;
 
@@ -17,8 +18,11 @@ pub(crate) struct Migration {
     convert: fn(&Transaction) -> Result<()>,
 }
 
+const TALLIED_IN_3_AND_4: &[&str] =
+    &["messages", "outbox", "unopened", "conversations", "groups", "group_archives", "epochs", "members"];
+
 /// Oldest first.
-pub(crate) const MIGRATIONS: [Migration; 3] = [
+pub(crate) const MIGRATIONS: [Migration; 4] = [
     Migration {
         to: Layout {
             version: 2,
@@ -29,23 +33,14 @@ pub(crate) const MIGRATIONS: [Migration; 3] = [
         convert: |_| Ok(()),
     },
     Migration {
-        to: Layout {
-            version: 3,
-            schema: include_str!("schema_3.sql"),
-            tallied: &[
-                "messages",
-                "outbox",
-                "unopened",
-                "conversations",
-                "groups",
-                "group_archives",
-                "epochs",
-                "members",
-            ],
-        },
+        to: Layout { version: 3, schema: include_str!("schema_3.sql"), tallied: TALLIED_IN_3_AND_4 },
         convert: to_3::convert,
     },
-    Migration { to: CURRENT, convert: to_4::convert },
+    Migration {
+        to: Layout { version: 4, schema: include_str!("schema_4.sql"), tallied: TALLIED_IN_3_AND_4 },
+        convert: to_4::convert,
+    },
+    Migration { to: CURRENT, convert: to_5::convert },
 ];
 
 impl Database {

@@ -1,0 +1,54 @@
+//! From version 4, which release 0.3.0 wrote.
+//!
+//! A repair comes this way too, so any row may be missing. It does so even for a store of version 5, if it finds no row
+//! of a table that is new or changed.
+
+use crate::{Result, Transaction};
+
+pub(super) fn convert(_: &Transaction) -> Result<()> {
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use swarmpost_base::{MessageId, PublicKey, Random, WallTime};
+
+    use crate::mailboxes::mailbox_id;
+    use crate::migrations::MIGRATIONS;
+    use crate::{Body, Database, Record, Row, To, Vault};
+
+    #[test]
+    fn queued_mail_and_settings_outlive_the_upgrade() {
+        let connection = rusqlite::Connection::open_in_memory().unwrap();
+        let database =
+            Database::new(connection, Vault::new(&[0; 32]), &mut Random::seed_from_u64(1)).unwrap();
+        let record = Record {
+            mailbox: mailbox_id([1; 32]),
+            id: MessageId([2; 16]),
+            from: PublicKey([3; 32]),
+            device: 4,
+            sequence: 5,
+            written_at: WallTime(6),
+            stored_at: WallTime(6),
+            body: Body::Group("event".into()),
+            to: Some(To::Person),
+        };
+        let tx = database.write().unwrap();
+        MIGRATIONS[2].to.create(tx.sql()).unwrap();
+        let values = ([1; 32], tx.seal(&record));
+        tx.run("INSERT INTO messages VALUES (7, ?, 1, x'', 0, NULL, 0, 0, 0, ?, 0)", values.clone()).unwrap();
+        tx.run("INSERT INTO outbox VALUES (1, 7, ?1, 0, 0, 1, NULL, 0, 0, 0, ?2, ?1, 0)", values).unwrap();
+        tx.set_setting("name", "Ada").and_then(|()| tx.commit()).unwrap();
+
+        database.migrate().unwrap();
+
+        let tx = database.read().unwrap();
+        tx.check_integrity().unwrap();
+        assert_eq!(tx.version().unwrap(), 5);
+        assert_eq!(tx.messages().get(Row(7)).unwrap().unwrap().record.id, record.id);
+        assert!(tx.outbox().get(Row(7)).unwrap().unwrap().doubted);
+        assert_eq!(tx.messages().next_row().unwrap(), Row(8));
+        assert_eq!(tx.setting::<String>("name").unwrap().as_deref(), Some("Ada"));
+    }
+}
