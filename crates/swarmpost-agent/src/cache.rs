@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use swarmpost_base::Moment;
 use swarmpost_disk::Disk;
-use swarmpost_map::{Genesis, Network};
+use swarmpost_map::{Genesis, Map, Network, Roster, ShardPlan};
 use swarmpost_service::{Action, Disks, JobId};
 
 use crate::NEVER;
@@ -16,12 +16,14 @@ pub const FILE: &str = "map";
 const WRITE_GAP: Duration = Duration::from_secs(2);
 
 /// Two copies. The data folder has the newest. The spare, beside the keys, outlives a wiped data folder, and is written
-/// only when the list of nodes, or who is let in, changes: with that list a node can reach its peers, who have the rest.
+/// whenever anything changes but where shards are and the onion keys, which the nodes report again.
 pub(crate) struct Cache {
     main_is_stale: bool,
     spare_is_stale: bool,
-    /// The running job, and whether it writes the spare too.
-    writing: Option<(JobId, bool)>,
+    /// The running job, whether it writes the spare too, and the version.
+    writing: Option<(JobId, bool, u64)>,
+    /// The last version that this process has written.
+    pub stored: u64,
     next_write: Moment,
     failing: bool,
 }
@@ -36,6 +38,7 @@ impl Cache {
             main_is_stale: !in_step && (main.is_some() || spare.is_some()),
             spare_is_stale: !in_step,
             writing: None,
+            stored: 0,
             next_write: Moment::default(),
             failing: false,
         };
@@ -51,11 +54,11 @@ impl Cache {
     }
 
     pub fn owns(&self, job: JobId) -> bool {
-        self.writing.is_some_and(|(running, _)| running == job)
+        self.writing.is_some_and(|(running, ..)| running == job)
     }
 
     pub fn written(&mut self, now: Moment, result: io::Result<Bytes>) {
-        let with_spare = self.writing.take().is_some_and(|(_, with_spare)| with_spare);
+        let Some((_, with_spare, version)) = self.writing.take() else { return };
         if let Err(error) = &result {
             if !self.failing {
                 tracing::warn!(%error, "could not cache the map; trying again");
@@ -63,6 +66,8 @@ impl Cache {
             self.main_is_stale = true;
             self.spare_is_stale |= with_spare;
             self.next_write = now + WRITE_GAP;
+        } else {
+            self.stored = version;
         }
         self.failing = result.is_err();
     }
@@ -82,6 +87,7 @@ impl Cache {
             return self.next_write;
         }
         let (network, disks, with_spare) = (network.clone(), disks.clone(), self.spare_is_stale);
+        let version = network.version;
         last_job.0 += 1;
         out.push(Action::Job(
             *last_job,
@@ -91,7 +97,7 @@ impl Cache {
                 disks.data.replace(FILE, &bytes).and(spare).map(|()| Bytes::new())
             }),
         ));
-        self.writing = Some((*last_job, with_spare));
+        self.writing = Some((*last_job, with_spare, version));
         (self.main_is_stale, self.spare_is_stale) = (false, false);
         self.next_write = now + WRITE_GAP;
         NEVER
@@ -109,11 +115,20 @@ pub fn read(disk: &(dyn Disk + 'static), genesis: &Genesis) -> Option<Network> {
 
 /// Whether `new` differs from `old` in what the spare is for.
 fn outdates(new: &Network, old: &Network) -> bool {
-    new.roster.founded != old.roster.founded
-        || new.roster.nodes != old.roster.nodes
-        || new.roster.passes != old.roster.passes
-        || new.roster.monitor != old.roster.monitor
-        || new.map.about != old.map.about
-        || new.signers() != old.signers()
-        || new.is_released() != old.is_released()
+    lasting(new) != lasting(old) || new.signers() != old.signers() || new.is_released() != old.is_released()
+}
+
+/// A network less what changes by itself. Only that is named, so that a new field is kept unless it is put here.
+fn lasting(Network { map, roster, .. }: &Network) -> (Map, Roster) {
+    let unplaced = |plan: &ShardPlan| ShardPlan {
+        target: Vec::new(),
+        holders: Vec::new(),
+        config_index: 0,
+        ..plan.clone()
+    };
+    let (swarms, onion_keys) = Default::default();
+    (
+        Map { version: 0, shards: Vec::new(), swarms, onion_keys, ..map.clone() },
+        Roster { shards: roster.shards.iter().map(unplaced).collect(), ..roster.clone() },
+    )
 }

@@ -11,7 +11,8 @@ mod introductions;
 mod liaison;
 mod peers;
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, rc::Rc, sync::Arc};
 
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId, Now, PublicKey, Random, codec};
@@ -36,7 +37,7 @@ use crate::{
 /// How soon a worker may come back to a relay that is still starting.
 const STARTING_RETRY_MS: u32 = 250;
 
-type Build<R> = Box<dyn FnOnce(&mut Context<'_>) -> io::Result<R>>;
+type Build<R> = Rc<dyn Fn(&mut Context<'_>) -> io::Result<R>>;
 
 /// One node. A directory node's role also gets calls, and the control frames that other roles never see.
 pub struct Agent<R> {
@@ -53,8 +54,12 @@ pub struct Agent<R> {
     /// Kept here, because a retired node winds down after it has left the roster.
     my_role: Option<NodeRole>,
     peers: Option<Arc<Peers>>,
-    build: Option<Build<R>>,
+    build: Build<R>,
     role: Option<R>,
+    /// The jobs that a role has started, and that have not ended.
+    role_jobs: BTreeSet<JobId>,
+    /// The version in which this node's number changed. It has no role until that is stored.
+    renumbered_in: u64,
     /// Set once the node is on its way out.
     leaving: Option<Exit>,
     cache: Cache,
@@ -70,13 +75,13 @@ pub struct Agent<R> {
 impl<R: Role> Agent<R> {
     /// Loads the onion keys and the cached map of the node whose identity is `key`. It blocks on the disk.
     ///
-    /// `build` makes the role once there is work for it. If it fails, the node exits.
+    /// `build` makes the role once there is work for it, and again if the node's number changes. If it fails, the node exits.
     pub fn open(
         key: PublicKey,
         genesis: &Genesis,
         disks: Disks,
         mut random: Random,
-        build: impl FnOnce(&mut Context<'_>) -> io::Result<R> + 'static,
+        build: impl FnOnce(&mut Context<'_>) -> io::Result<R> + Clone + 'static,
     ) -> io::Result<Self> {
         let (cache, network) = Cache::load(&disks, genesis);
         let operator = network.operator().unwrap_or(genesis.operator);
@@ -96,8 +101,10 @@ impl<R: Role> Agent<R> {
             me: None,
             my_role: None,
             peers: None,
-            build: Some(Box::new(build)),
+            build: Rc::new(move |cx| build.clone()(cx)),
             role: None,
+            role_jobs: BTreeSet::new(),
+            renumbered_in: 0,
             leaving: None,
             cache,
             gossip: Gossip::default(),
@@ -138,11 +145,13 @@ impl<R: Role> Agent<R> {
         let Self { network, keyring, random, last_job, .. } = self;
         let result =
             act(&mut self.role, &mut Context { now, me: self.me?, network, keyring, random, last_job, out });
-        if self.leaving == Some(Exit::Retired) {
-            for action in &mut out[before..] {
-                if let Action::Exit(exit @ Exit::Stopped) = action {
-                    *exit = Exit::Retired;
+        for action in &mut out[before..] {
+            match action {
+                Action::Exit(exit @ Exit::Stopped) if self.leaving == Some(Exit::Retired) => {
+                    *exit = Exit::Retired
                 }
+                Action::Job(job, _) => _ = self.role_jobs.insert(*job),
+                _ => {}
             }
         }
         Some(result)
@@ -270,6 +279,9 @@ impl<R: Role> Agent<R> {
             }
             return;
         };
+        if self.me.is_some_and(|former| former != me) {
+            self.end_former_role(me, out);
+        }
         (self.me, self.my_role) = (Some(me), self.role_of(me));
         self.addresses.forget_spent(&self.network);
         let peers = Arc::new(peers::table(&self.network, &self.addresses, me));
@@ -278,10 +290,17 @@ impl<R: Role> Agent<R> {
             self.peers = Some(peers);
         }
         self.liaison.learn(now.moment, &self.network, &self.addresses);
-        if self.role.is_some() {
-            self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.network_changed(cx)));
-        } else if self.has_work(me) && self.leaving.is_none() {
-            self.start_role(now, out);
+        self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.network_changed(cx)));
+        self.start_role_if_due(now, out);
+    }
+
+    /// A network that was restored gives numbers out again. A role votes under its number and writes it into its logs, so
+    /// it ends as if it were killed. A relay keeps no number, and keeps its workers' links.
+    fn end_former_role(&mut self, me: NodeId, out: &mut Vec<Action>) {
+        tracing::warn!(node = %me, "this node has been admitted again under another number");
+        if [self.my_role, self.role_of(me)] != [Some(NodeRole::Relay); 2] {
+            (self.role, self.renumbered_in) = (None, self.network.version);
+            out.extend(self.leaving.clone().map(Action::Exit));
         }
     }
 
@@ -294,18 +313,29 @@ impl<R: Role> Agent<R> {
         }
     }
 
-    fn start_role(&mut self, now: Now, out: &mut Vec<Action>) {
-        let Some(build) = self.build.take() else { return };
+    fn start_role_if_due(&mut self, now: Now, out: &mut Vec<Action>) {
+        // A start from an older map would take the new role's logs for another node's.
+        let is_clear = self.role_jobs.is_empty() && self.cache.stored >= self.renumbered_in;
+        let is_on_roster = |me: &NodeId| self.network.roster.nodes.contains_key(me);
+        if self.role.is_some()
+            || self.leaving.is_some()
+            || !is_clear
+            || !self.me.filter(is_on_roster).is_some_and(|me| self.has_work(me))
+        {
+            return;
+        }
+        let build = self.build.clone();
         let connected: Vec<_> = self.gossip.connected().collect();
-        self.with_role(now, out, |slot, cx| match build(cx) {
-            Ok(role) => {
-                tracing::info!(node = %cx.me, version = cx.network.version, "on the roster");
-                let role = slot.insert(role);
-                role.network_changed(cx);
-                connected.into_iter().for_each(|peer| role.handle(cx, Event::PeerUp(peer)));
-            }
-            Err(error) => cx.out.push(Action::Exit(Exit::Failed(error.to_string()))),
+        let started = self.with_role(now, out, |slot, cx| {
+            let role = slot.insert(build(cx)?);
+            tracing::info!(node = %cx.me, version = cx.network.version, "on the roster");
+            role.network_changed(cx);
+            connected.into_iter().for_each(|peer| role.handle(cx, Event::PeerUp(peer)));
+            io::Result::Ok(())
         });
+        if let Some(Err(error)) = started {
+            self.leave(now, Exit::Failed(error.to_string()), out);
+        }
         self.liaison.report_now(now.moment);
     }
 
@@ -402,6 +432,10 @@ impl<R: Role> Service for Agent<R> {
                     self.storing_addresses.remove(&job).flatten().map(|call| Action::Answer(call, answer)),
                 );
             }
+            Event::JobDone(job, _) => {
+                self.role_jobs.remove(&job);
+                self.pass_to_role(now, event, out);
+            }
             Event::Called { call, caller, request } => self.called(now, call, caller, request, out),
             Event::Answered(call, answer) => self.answered(now, call, answer, out),
             Event::Machine(machine) => {
@@ -415,6 +449,7 @@ impl<R: Role> Service for Agent<R> {
 
     fn flush(&mut self, now: Now, out: &mut Vec<Action>) -> Moment {
         self.adopt_network(now, out);
+        self.start_role_if_due(now, out);
         let role_wake =
             self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.flush(cx))).flatten();
         self.report_if_due(now, out);

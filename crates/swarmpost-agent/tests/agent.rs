@@ -25,6 +25,7 @@ const DIRECTORY: NodeId = NodeId(20);
 
 #[derive(Default)]
 struct Recorder {
+    built_as: Option<NodeId>,
     orders: Vec<Order>,
     health: RefCell<Vec<CopyHealth>>,
     frames: Vec<(NodeId, PeerFrame)>,
@@ -34,6 +35,7 @@ impl Role for Recorder {
     fn handle(&mut self, cx: &mut Context<'_>, event: Event) {
         match event {
             Event::Stop => cx.out.push(Action::Exit(Exit::Stopped)),
+            Event::Peer(_, PeerFrame::Member(bytes)) if bytes == "start a job" => _ = cx.start_job(|| ()),
             Event::Peer(from, frame) => self.frames.push((from, frame)),
             _ => {}
         }
@@ -89,7 +91,8 @@ fn open(test: &TestNetwork, key: PublicKey, keys: &MemoryDisk, data: &MemoryDisk
     let cards = test.invite.signers.keys.iter().zip(DIRECTORY.0..).map(card).collect();
     let genesis = Genesis::new(&SigningKey::from_seed([1; 32]), test.network.map.salt, 1, cards).unwrap();
     let disks = Disks { keys: keys.shared(), data: data.shared(), runtime: MemoryDisk::new().shared() };
-    Agent::open(key, &genesis, disks, Random::seed_from_u64(1), |_| Ok(Recorder::default())).unwrap()
+    let build = |cx: &mut Context<'_>| Ok(Recorder { built_as: Some(cx.me), ..Recorder::default() });
+    Agent::open(key, &genesis, disks, Random::seed_from_u64(1), build).unwrap()
 }
 
 impl Rig {
@@ -338,5 +341,49 @@ fn only_a_node_of_the_same_role_may_speak_raft_and_only_a_relay_may_bring_an_oni
         let mut frames = rig.agent.role().unwrap().frames.clone();
         frames.retain(|(_, frame)| !matches!(frame, PeerFrame::Control(_)));
         assert_eq!(frames, heard);
+    }
+}
+
+#[test]
+fn a_node_whose_number_changes_stores_the_map_and_builds_its_role_again_before_it_handles_a_frame() {
+    let (mut rig, renumbered) = (Rig::enrolled(STORAGE), NodeId(30));
+    rig.found();
+    let frame = || Event::Peer(NodeId(2), PeerFrame::Replica("r".into()));
+    let (now, mut held) = (Now::new(rig.now, WallTime(0)), Vec::new());
+    rig.agent.handle(now, Event::Peer(NodeId(2), PeerFrame::Member("start a job".into())), &mut held);
+    rig.test.change(|_, roster| {
+        let record = roster.nodes.remove(&STORAGE).unwrap();
+        roster.nodes.insert(renumbered, record);
+    });
+    rig.data.fail_everything(true);
+    rig.catch_up();
+    rig.step(Some(frame()));
+    assert!(rig.agent.role().is_none(), "it runs before the map is stored");
+
+    rig.data.fail_everything(false);
+    rig.wait(Duration::from_secs(3));
+    assert!(rig.agent.role().is_none(), "it runs beside a job of the old role");
+    let Some(Action::Job(job, work)) = held.pop() else { panic!("the role started no job") };
+    rig.step(Some(Event::JobDone(job, work())));
+    rig.step(Some(frame()));
+    let role = rig.agent.role().unwrap();
+    assert_eq!((role.built_as, role.frames.len()), (Some(renumbered), 1));
+}
+
+#[test]
+fn the_map_that_outlives_the_data_folder_has_every_setting_and_every_accepted_loss() {
+    let changes: [fn(&mut swarmpost_map::Roster); 4] = [
+        |roster| roster.policy.retention *= 2,
+        |roster| roster.nodes_admitted += 1,
+        |roster| _ = roster.departed.insert([7; 8], swarmpost_map::Departure::Evicted),
+        |roster| roster.shards[0].history += 1,
+    ];
+    let mut rig = Rig::enrolled(STORAGE);
+    for change in changes {
+        rig.test.change(|_, roster| change(roster));
+        rig.catch_up();
+        rig.data.wipe();
+        rig.reboot();
+        assert_eq!(rig.agent.network(), &rig.test.network);
     }
 }
