@@ -5,6 +5,8 @@
 
 mod codec;
 mod dictionary;
+mod exif_fields;
+mod formats;
 mod guard;
 mod jpeg;
 mod lepton;

@@ -3,12 +3,14 @@
 use std::sync::LazyLock;
 
 use data_encoding::HEXLOWER_PERMISSIVE;
-use exif::{Reader, Tag, Value};
+use exif::{Field, Tag, Value};
 use memchr::memmem;
 use regex::bytes::Regex;
 
+use crate::exif_fields;
+use crate::formats::{Family, family};
 use crate::guard::guarded;
-use crate::metadata::{Content, Metadata};
+use crate::metadata::{self, Content, Metadata};
 use crate::pixels::PhotoError;
 
 /// How many files may follow one another. Phones append a few: depth, brightness, a moment of video.
@@ -17,11 +19,19 @@ const APPENDED_FILES_MAX: usize = 8;
 const WRAPPED_EXIFS_MAX: usize = 8;
 /// GeoTIFF's tie points, transformation and keys.
 const MAP_TAGS: [u16; 3] = [33922, 34264, 34735];
+/// Lists of further pictures, IPTC, Photoshop's resources, and the private data of makers and of DNG.
+const OPAQUE_TAGS: [u16; 5] = [330, 33723, 34377, 37500, 50740];
+/// Fields that the reader does not know, and which lay a TIFF out, hold its colours, or are text.
+const PLAIN_TAGS: [u16; 16] =
+    [280, 281, 320, 324, 325, 338, 339, 347, 700, 34675, 40091, 40092, 40093, 40094, 40095, 59932];
 
 /// The names that XMP, drones and QuickTime give to a place, or two coordinates in a row.
 static PLACE: LazyLock<Regex> = LazyLock::new(|| {
-    let names = r"latitude|longitude|gps(?:lat|lon|coord|pos)|[:.]location|:city|\xa9xyz";
-    Regex::new(&format!(r"(?i-u){names}|\d\.\d{{3,}}[ns]?(?:[,;] ?[+-]?|[+-])\d+\.\d{{3}}"))
+    let names =
+        r"latitude|longitude|gps(?:lat|lon|coord|pos)|[:.]location|:city|:country|photoshop:state|\xa9xyz";
+    // A PNG's text starts with its keyword.
+    let keywords = "^(?:location|place|city|gps)";
+    Regex::new(&format!(r"(?i-u){names}|{keywords}|\d\.\d{{3,}}[ns]?(?:[,;] ?[+-]?|[+-])\d+\.\d{{3}}"))
         .expect("it is fixed")
 });
 /// Base64 or hexadecimal, which may wrap anything.
@@ -84,15 +94,12 @@ fn in_file(file: &[u8], files_left: usize) -> Option<Location> {
 }
 
 fn in_other_format(file: &[u8]) -> Location {
-    let Some(kind) = infer::get(file) else { return Location::Absent };
-    match (kind.matcher_type(), kind.extension()) {
-        // A TIFF, like a camera's raw file, is one piece of Exif data.
-        (_, "tif") => in_exif(file).max(search(file)),
-        // These have nowhere to keep it.
-        (_, "bmp" | "ico") => Location::Absent,
-        (_, "jxl") if file[0] == 0xff => Location::Absent,
-        (infer::MatcherType::Image | infer::MatcherType::Video, _) => in_opaque(file),
-        _ => Location::Absent,
+    match family(file) {
+        Family::Tiff => in_exif(file).max(search(file)),
+        Family::Picture => in_opaque(file),
+        // Whatever it is, only pictures and videos carry these.
+        Family::Unknown if metadata::marks(file).next().is_some() => in_opaque(file),
+        Family::Unknown | Family::Other => Location::Absent,
     }
 }
 
@@ -130,20 +137,29 @@ fn search(bytes: &[u8]) -> Location {
 }
 
 fn in_exif(exif: &[u8]) -> Location {
-    // One damaged field must not hide the position beside it.
-    let mut without_position = Location::Absent;
-    let read = Reader::new().continue_on_error(true).read_raw(exif.to_vec());
-    let Ok(exif) =
-        read.or_else(|error| error.distill_partial_result(|_| without_position = Location::Unknown))
-    else {
-        return Location::Unknown;
-    };
-    let is_place = |field: &exif::Field| match field.tag {
-        Tag::GPSLatitude | Tag::GPSLongitude | Tag::GPSDestLatitude | Tag::GPSDestLongitude => {
-            // A phone with no fix writes zeros.
-            !matches!(&field.value, Value::Rational(parts) if parts.iter().all(|part| part.num == 0))
+    let Some((exif, is_whole)) = exif_fields::read(exif) else { return Location::Unknown };
+    exif.fields()
+        .map(in_field)
+        .fold(if is_whole { Location::Absent } else { Location::Unknown }, Location::max)
+}
+
+/// Its text, if it has any, is searched with the rest of the data.
+fn in_field(field: &Field) -> Location {
+    let (tag, number) = (field.tag, field.tag.number());
+    let is_position =
+        matches!(tag, Tag::GPSLatitude | Tag::GPSLongitude | Tag::GPSDestLatitude | Tag::GPSDestLongitude);
+    match &field.value {
+        // A phone with no fix writes zeros.
+        Value::Rational(parts) if is_position && parts.iter().all(|part| part.num == 0) => Location::Absent,
+        _ if is_position || tag == Tag::GPSAreaInformation || MAP_TAGS.contains(&number) => Location::Present,
+        Value::Byte(bytes) | Value::Undefined(bytes, _) if bytes.iter().all(|&byte| byte == 0) => {
+            Location::Absent
         }
-        tag => tag == Tag::GPSAreaInformation || MAP_TAGS.contains(&tag.number()),
-    };
-    if exif.fields().any(is_place) { Location::Present } else { without_position }
+        _ if OPAQUE_TAGS.contains(&number) => Location::Unknown,
+        _ if tag.description().is_some() || PLAIN_TAGS.contains(&number) => Location::Absent,
+        Value::Ascii(_) => Location::Absent,
+        // A setting or two cannot hold a place.
+        value if value.get_uint(0).is_some() && value.get_uint(2).is_none() => Location::Absent,
+        _ => Location::Unknown,
+    }
 }

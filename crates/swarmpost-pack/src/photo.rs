@@ -38,8 +38,8 @@ pub struct Photo {
 
 /// Scales a picture to [`PHOTO_PIXELS`], and leaves out its metadata.
 ///
-/// It only loses its metadata if scaling would save little, or would lose its motion or its colours, or if it is a
-/// GIF, HEIC, AVIF or video.
+/// It only loses its metadata if scaling would save little, or would lose its motion or its colours, if it is too
+/// long to be scaled within 512 MiB, or if it is a GIF, HEIC, AVIF or video.
 pub fn photo(file: &[u8]) -> Result<Photo, PhotoError> {
     let scaled = guarded(|| scaled(file)).unwrap_or(Err(PhotoError::Damaged))?;
     // The original packs better than a file that is already lean, and a small gain is not worth any detail.
@@ -60,7 +60,7 @@ fn scaled(file: &[u8]) -> Result<Option<Photo>, PhotoError> {
     if is_animated(file, format) {
         return Ok(None);
     }
-    let decoded = pixels::decode(file, |size| long_side(size).saturating_mul(2))?;
+    let Some(decoded) = pixels::decode(file, long_side)? else { return Ok(None) };
     let size = (decoded.picture.width(), decoded.picture.height());
     if !decoded.has_true_colours || long_side(size) > LONG_SIDE_MAX {
         return Ok(None);

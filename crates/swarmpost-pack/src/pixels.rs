@@ -10,6 +10,8 @@ use crate::jpeg;
 
 /// Enough for a camera's JPEG of 160 megapixels, or a progressive one of 55.
 const DECODED_BYTES_MAX: u64 = 512 << 20;
+/// Two copies of the result, and the JPEG encoder's planes and coefficients.
+const ENCODER_PIXEL_BYTES: f64 = 40.0;
 
 /// Why a file cannot be made into a photo, or lose its metadata.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,13 +36,16 @@ pub(crate) struct Decoded {
     pub has_true_colours: bool,
 }
 
-/// Decodes a picture, and shrinks it cheaply to the long side that `side` gives for its size.
-pub(crate) fn decode(file: &[u8], side: impl Fn((u32, u32)) -> u32) -> Result<Decoded, PhotoError> {
+/// Decodes a picture, and shrinks it cheaply to twice the long side that `side` gives for its size.
+///
+/// It gives `None` if the picture could be decoded, but not also scaled to that side, within the bound.
+pub(crate) fn decode(file: &[u8], side: impl Fn((u32, u32)) -> u32) -> Result<Option<Decoded>, PhotoError> {
     // Decoders allocate this much for each pixel beside their result, whatever limit they are given.
     let (format, hidden_bytes) = match image::guess_format(file) {
         Ok(ImageFormat::Jpeg) if jpeg::is_cut_short(file) => return Err(PhotoError::Damaged),
         Ok(format @ ImageFormat::Jpeg) if !jpeg::has_one_scan(file) => (format, 6),
         Ok(format @ (ImageFormat::Jpeg | ImageFormat::Png)) => (format, 0),
+        Ok(ImageFormat::WebP) if !has_its_metadata(file) => return Err(PhotoError::Damaged),
         Ok(format @ (ImageFormat::Gif | ImageFormat::WebP)) => (format, 8),
         _ => return Err(PhotoError::Format),
     };
@@ -53,21 +58,46 @@ pub(crate) fn decode(file: &[u8], side: impl Fn((u32, u32)) -> u32) -> Result<De
         let (width, height) = decoder.dimensions();
         limits.reserve(decoder.total_bytes())?;
         limits.reserve(u64::from(width) * u64::from(height) * hidden_bytes)?;
+        let side = side((width, height));
+        if scaling_bytes((width, height), decoder.color_type().bytes_per_pixel(), side) > DECODED_BYTES_MAX {
+            return Ok(None);
+        }
         let (orientation, profile) = (decoder.orientation()?, decoder.icc_profile()?);
-        let (mut picture, side) = (DynamicImage::from_decoder(decoder)?, side((width, height)));
-        if width.max(height) > side {
-            picture = picture.thumbnail(side, side);
+        let (mut picture, rough_side) = (DynamicImage::from_decoder(decoder)?, side.saturating_mul(2));
+        if width.max(height) > rough_side {
+            picture = picture.thumbnail(rough_side, rough_side);
         }
         picture.apply_orientation(orientation);
-        Ok(match profile.map(|profile| in_srgb(&picture, &profile)) {
+        Ok(Some(match profile.map(|profile| in_srgb(&picture, &profile)) {
             Some(Some(picture)) => Decoded { picture, has_true_colours: true },
             converted => Decoded { picture, has_true_colours: converted.is_none() },
-        })
+        }))
     };
     decode().map_err(|error| match error {
         ImageError::Limits(_) => PhotoError::TooLarge,
         _ => PhotoError::Damaged,
     })
+}
+
+/// The decoder sets aside whatever length a WebP claims for these, and ignores the limit that `image` was given.
+fn has_its_metadata(file: &[u8]) -> bool {
+    image_webp::WebPDecoder::new(Cursor::new(file)).is_ok_and(|mut webp| {
+        webp.set_memory_limit(file.len());
+        webp.exif_metadata().is_ok() && webp.icc_profile().is_ok()
+    })
+}
+
+/// The most that is held at once, from shrinking a decoded picture to encoding it at a long side of `side`.
+fn scaling_bytes((width, height): (u32, u32), pixel_bytes: u8, side: u32) -> u64 {
+    let (whole, pixel_bytes) = (f64::from(width) * f64::from(height), f64::from(pixel_bytes));
+    let scale = |times: f64| (times * f64::from(side) / f64::from(width.max(height))).min(1.0);
+    let (rough, result) = (whole * scale(2.0).powi(2), whole * scale(1.0).powi(2));
+    let shrinking = (whole + rough) * pixel_bytes;
+    let colouring = rough * (pixel_bytes + 8.0);
+    // Between its two passes, `resize` keeps four floats for each pixel.
+    let resizing = (rough + result) * pixel_bytes.max(4.0) + (rough * result).sqrt() * 16.0;
+    let encoding = rough * pixel_bytes.max(4.0) + result * ENCODER_PIXEL_BYTES;
+    shrinking.max(colouring).max(resizing).max(encoding) as u64
 }
 
 /// Phones take pictures in a wider space, which look dull once they have lost their profile.

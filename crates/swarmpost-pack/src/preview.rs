@@ -14,7 +14,7 @@ const PREVIEW_PIXELS_MAX: usize = 256;
 /// A JPEG of about 1 kB by which a picture can be recognised, if it is a JPEG, PNG, WebP or GIF.
 pub fn preview(file: &[u8]) -> Option<Vec<u8>> {
     let work = || {
-        let (picture, mut encoded) = (pixels::decode(file, |_| 2 * STEPS[0].0).ok()?.picture, Vec::new());
+        let (picture, mut encoded) = (pixels::decode(file, |_| STEPS[0].0).ok()??.picture, Vec::new());
         for (side, quality) in STEPS {
             let pixels = pixels::on_white(&pixels::scaled(&picture, side));
             encoded = Recipe::Sharp(quality).encode(&pixels, Subsampling::S420).ok()?;

@@ -124,3 +124,94 @@ fn what_cannot_be_read_is_not_clean() {
     }
     assert!(!holds_location(b"The wide road, at latitude 4.8517, 31.5825"));
 }
+
+/// A TIFF's header, and one field of bytes.
+fn tiff_with(tag: u16, value: &[u8]) -> Vec<u8> {
+    let field =
+        [&tag.to_le_bytes()[..], &[7, 0], &(value.len() as u32).to_le_bytes(), &[26, 0, 0, 0]].concat();
+    [&b"II*\0\x08\0\0\0\x01\0"[..], &field, &[0; 4], value].concat()
+}
+
+#[test]
+fn a_picture_or_video_of_any_other_format_is_not_clean() {
+    let starts: [&[u8]; 10] = [
+        b"FUJIFILMCCD-RAW 0201",
+        b"IIRO",
+        b"IIU\0",
+        b"II+\0",
+        b"FOVb",
+        b"\x8aMNG\r\n\x1a\n",
+        b"id=ImageMagick",
+        b"nut/multimedia container",
+        b"\x06\x0e\x2b\x34\x02\x05\x01\x01\x0d\x01\x02\x01\x01\x02",
+        &[&b"G"[..], &[0; 187]].concat().repeat(8),
+    ];
+    for start in starts {
+        assert!(holds_location(&[start, &[0; 9]].concat()), "{start:?}");
+    }
+    assert!(holds_location(&sample("located.ogv")));
+    let in_unknown_format = [&b"\x01\x02\x03\x04\0"[..], &from_phone(&picture(64, 48), 4)].concat();
+    assert_eq!(location(&in_unknown_format), Location::Present);
+}
+
+#[test]
+fn tables_sound_and_noise_are_not_taken_for_pictures() {
+    let wide: Vec<u8> = "G".repeat(95).encode_utf16().chain([65; 400]).flat_map(u16::to_le_bytes).collect();
+    for file in
+        [b"MOVIMIENTO;REGI\xd3N\n".to_vec(), b"G".repeat(999), wide, sample("voice.opus"), noise(1, 99_999)]
+    {
+        assert_eq!(location(&file), Location::Absent);
+    }
+}
+
+#[test]
+fn a_field_that_is_not_read_is_not_clean() {
+    let city = b"\x1c\x02\x5a\0\x04Goma";
+    // IPTC, Photoshop's resources, a maker's note, and a tag that nobody knows.
+    for tag in [33723, 34377, 37500, 60000] {
+        let in_jpeg = with_segment(0xe1, &[b"Exif\0\0", &tiff_with(tag, city)[..]].concat());
+        assert_eq!([location(&tiff_with(tag, city)), location(&in_jpeg)], [Location::Unknown; 2], "{tag}");
+        assert!(!holds(&without_metadata(&in_jpeg).unwrap(), b"Goma"));
+    }
+    let colour_profile = 34675;
+    assert_eq!(location(&tiff_with(colour_profile, &noise(1, 99))), Location::Absent);
+
+    let mut file = Vec::new();
+    let mut encoder = png::Encoder::new(&mut file, 1, 1);
+    encoder.add_text_chunk("Location".into(), "Goma".into()).unwrap();
+    encoder.write_header().unwrap().write_image_data(&[0]).unwrap();
+    assert_eq!(location(&file), Location::Present);
+}
+
+#[test]
+fn the_frames_of_a_motion_jpeg_lose_their_location_and_keep_their_pixels() {
+    let video = sample("located-frames.mov");
+    let bare = without_metadata(&video).unwrap();
+    assert_eq!((location(&video), location(&bare)), (Location::Present, Location::Absent));
+    assert!(holds(&video, b"Exif") && !holds(&bare, b"Exif") && !holds(&bare, b"\x88\x25"));
+    let frames: Vec<_> = memchr::memmem::find_iter(&video, b"\xff\xd8\xff").collect();
+    assert_eq!(frames.len(), 2);
+    for at in frames {
+        assert!(
+            image::load_from_memory(&bare[at..]).unwrap() == image::load_from_memory(&video[at..]).unwrap()
+        );
+    }
+}
+
+#[test]
+fn metadata_among_a_videos_samples_is_never_called_removed() {
+    let mut video = sample("plain.mp4");
+    let at = memchr::memmem::find(&video, b"mdat").unwrap() + 40;
+    video[at..at + 6].copy_from_slice(b"\x9a\x66MDPM");
+    assert!(holds_location(&video) && without_metadata(&video).is_err());
+}
+
+#[test]
+fn a_video_keeps_sound_that_is_counted_in_packets() {
+    for name in ["pcm_mulaw.mov", "adpcm_ima_wav.mov"] {
+        let video = sample(name);
+        let data =
+            memchr::memmem::find(&video, b"mdat").unwrap()..memchr::memmem::rfind(&video, b"moov").unwrap();
+        assert!(without_metadata(&video).unwrap()[data.clone()] == video[data], "{name}");
+    }
+}

@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use super::{Content, Metadata, samples, take_number};
+use super::{Content, Metadata, frames, samples, take_number};
+
+/// How many boxes, runs of samples or extents are followed. Hours of video have fewer.
+pub(super) const LISTED_MAX: usize = 1 << 20;
 
 const XMP_UUID: &[u8] = b"\xbe\x7a\xcf\xcb\x97\xa9\x42\xe8\x9c\x71\x99\x94\x91\xe3\xaf\xac";
 /// An Exif item with no field.
@@ -44,6 +47,7 @@ impl<'a> Box<'a> {
             let child = Self::first(&self.contents[at..], self.contents_start + at)?;
             at = child.end() - self.contents_start;
             children.push(child);
+            (children.len() <= LISTED_MAX).then_some(())?;
         }
         Some(children)
     }
@@ -72,13 +76,14 @@ pub(super) fn walk<'a>(file: &'a [u8], found: &mut Metadata<'a>) -> Option<()> {
             b"mdat" => data.push(part),
             b"moov" => walk.movie(part)?,
             b"meta" => walk.items(part, &mut data)?,
-            _ => walk.free(part),
+            _ => walk.free(part)?,
         }
         at = part.end();
+        (data.len() <= LISTED_MAX).then_some(())?;
     }
     // Without an index of its contents, this is a recording that was cut off.
     (!walk.used.is_empty() || is_fragmented).then_some(())?;
-    walk.found.add(at..file.len(), Content::Opaque(&file[at..]));
+    walk.found.add(at..file.len(), Content::Opaque(&file[at..]))?;
     if is_fragmented {
         // Fragments mix their tracks in ways that are not followed here.
         return (!walk.has_other_tracks).then_some(());
@@ -86,13 +91,12 @@ pub(super) fn walk<'a>(file: &'a [u8], found: &mut Metadata<'a>) -> Option<()> {
     // A file whose data stops short would otherwise be blanked, and called clean.
     let data: Vec<_> = data.iter().map(|data| data.contents_start..data.end()).collect();
     walk.used.iter().all(|used| used.is_empty() || used.end <= at).then_some(())?;
-    walk.add_unused(data);
-    Some(())
+    walk.add_unused(data)
 }
 
 impl<'a> Walk<'a, '_> {
     /// Notes a box as metadata, which becomes free space.
-    fn free(&mut self, part: Box<'a>) {
+    fn free(&mut self, part: Box<'a>) -> Option<()> {
         let is_words = |part: &Box| matches!(part.name, [0xa9, ..] | b"meta" | b"name" | b"titl" | b"XMP_");
         let is_text = match part.name {
             b"udta" => part.children(0).is_some_and(|children| children.iter().all(is_words)),
@@ -104,7 +108,7 @@ impl<'a> Walk<'a, '_> {
             _ => Content::Opaque(part.contents),
         };
         let long_length = &self.file[part.start + 8..part.contents_start];
-        self.found.replace(part.start + 4..part.end(), content, [b"free", long_length].concat());
+        self.found.replace(part.start + 4..part.end(), content, [b"free", long_length].concat())
     }
 
     /// A `moov`, or a `trak` or `mdia` in it.
@@ -117,10 +121,10 @@ impl<'a> Walk<'a, '_> {
                     let (start, dates) =
                         (part.contents_start + 4, if *part.contents.first()? == 1 { 16 } else { 8 });
                     part.contents.get(..4 + dates)?;
-                    self.found.add(start..start + dates, Content::Placeless);
+                    self.found.add(start..start + dates, Content::Placeless)?;
                 }
                 (_, b"iods" | b"mvex" | b"edts" | b"tref" | b"tapt" | b"hdlr" | b"elng" | b"minf") => {}
-                _ => self.free(part),
+                _ => self.free(part)?,
             }
         }
         Some(())
@@ -128,13 +132,17 @@ impl<'a> Walk<'a, '_> {
 
     fn track(&mut self, track: Box<'a>) -> Option<()> {
         let media = track.child(b"mdia")?;
-        if !matches!(media.child(b"hdlr")?.contents.get(8..12)?, b"vide" | b"soun" | b"pict" | b"auxv") {
+        let kind = media.child(b"hdlr")?.contents.get(8..12)?;
+        if !matches!(kind, b"vide" | b"soun" | b"pict" | b"auxv") {
             // Cameras keep their route as subtitles, or as timed data. Its samples now count as unused.
             self.has_other_tracks = true;
-            self.free(track);
-            return Some(());
+            return self.free(track);
         }
-        self.used.extend(samples::chunks(media.child(b"minf")?.child(b"stbl")?)?);
+        let chunks = samples::chunks(media.child(b"minf")?.child(b"stbl")?)?;
+        if kind != b"soun" {
+            chunks.iter().try_for_each(|chunk| frames::walk(self.file, chunk.clone(), self.found))?;
+        }
+        self.account_for(chunks)?;
         self.movie(track)
     }
 
@@ -143,14 +151,13 @@ impl<'a> Walk<'a, '_> {
         let parts = meta.children(4).unwrap_or_default();
         let find = |name: &[u8]| parts.iter().find(|part| part.name == name).copied();
         let (Some(kinds), Some(places)) = (find(b"iinf"), find(b"iloc")) else {
-            self.free(meta);
-            return Some(());
+            return self.free(meta);
         };
         for &part in &parts {
             match part.name {
                 b"hdlr" | b"dinf" | b"pitm" | b"iinf" | b"iloc" | b"iref" | b"iprp" | b"grpl" => {}
                 b"idat" => data.push(part),
-                _ => self.free(part),
+                _ => self.free(part)?,
             }
         }
         let mut places = samples::extents(places, find(b"idat").map(|inner| inner.contents_start))?;
@@ -169,22 +176,27 @@ impl<'a> Walk<'a, '_> {
                             at.clone(),
                             Content::Exif(exif.get(skipped..)?),
                             EMPTY_EXIF.into(),
-                        );
+                        )?;
                     }
                     b"mime" if extents.len() == 1 && str::from_utf8(item).is_ok() => {
                         let blank = [EMPTY_XMP, &vec![b' '; item.len()]].concat();
-                        self.found.replace(at.clone(), Content::Text(item.into()), blank);
+                        self.found.replace(at.clone(), Content::Text(item.into()), blank)?;
                     }
-                    _ => self.found.add(at.clone(), Content::Opaque(item)),
+                    _ => self.found.add(at.clone(), Content::Opaque(item))?,
                 }
             }
-            self.used.extend(extents);
+            self.account_for(extents)?;
         }
         Some(())
     }
 
+    fn account_for(&mut self, data: Vec<Range<usize>>) -> Option<()> {
+        self.used.extend(data);
+        (self.used.len() <= LISTED_MAX).then_some(())
+    }
+
     /// Editors leave old metadata among the data, and cameras hide their own there.
-    fn add_unused(&mut self, mut data: Vec<Range<usize>>) {
+    fn add_unused(&mut self, mut data: Vec<Range<usize>>) -> Option<()> {
         data.sort_by_key(|data| data.start);
         self.used.sort_by_key(|used| used.start);
         let (mut used, mut at) = (self.used.iter().peekable(), 0);
@@ -194,10 +206,11 @@ impl<'a> Walk<'a, '_> {
                 let next =
                     used.next_if(|used| used.start < data.end).map_or(data.end..data.end, Range::clone);
                 if at < next.start {
-                    self.found.add(at..next.start, Content::Opaque(&self.file[at..next.start]));
+                    self.found.add(at..next.start, Content::Opaque(&self.file[at..next.start]))?;
                 }
                 at = at.max(next.end);
             }
         }
+        Some(())
     }
 }

@@ -3,6 +3,7 @@
 //! Each format has a list of what is needed. Whatever is not on that list is metadata, however it is named or wrapped.
 
 mod boxes;
+mod frames;
 mod samples;
 mod stills;
 
@@ -10,8 +11,21 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use image::metadata::Orientation;
+use memchr::memmem;
 
 use crate::guard::guarded;
+
+/// A long Motion JPEG has a few pieces in each frame. Beyond this, noting them would cost more than the file.
+const PIECES_MAX: usize = 1 << 18;
+/// How Exif, XMP, IPTC, and a camcorder's notes inside H.264 begin.
+const MARKS: [&[u8]; 6] = [
+    b"Exif\0\0II",
+    b"Exif\0\0MM",
+    b"http://ns.adobe.com/xap/1.0/",
+    b"<x:xmpmeta",
+    b"Photoshop 3.0\0",
+    b"\x9a\x66MDPM",
+];
 
 /// All of a file that is not its picture or sound.
 pub(crate) struct Metadata<'a> {
@@ -19,6 +33,8 @@ pub(crate) struct Metadata<'a> {
     pub pieces: Vec<Piece<'a>>,
     /// Otherwise the file is damaged, or of a form that is not followed here, and there may be more.
     pub is_complete: bool,
+    /// How many more bytes may be looked at. Only a crafted file lists the same ones over and over.
+    room: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -55,6 +71,13 @@ pub(crate) enum Content<'a> {
 impl<'a> Metadata<'a> {
     /// Divides a JPEG, PNG, WebP or GIF, or a file of ISO boxes.
     pub fn of(file: &'a [u8]) -> Option<Self> {
+        let mut metadata = Self::walked(file)?;
+        metadata.pieces.sort_by_key(|piece| piece.at.start);
+        metadata.is_complete &= marks(file).all(|mark| metadata.covers(mark));
+        Some(metadata)
+    }
+
+    fn walked(file: &'a [u8]) -> Option<Self> {
         type Walk = for<'a> fn(&'a [u8], &mut Metadata<'a>) -> Option<()>;
         let (container, walk): (_, Walk) = match (image::guess_format(file).ok(), file.get(4..8)) {
             (Some(image::ImageFormat::Jpeg), _) => (Container::Sequence, stills::jpeg),
@@ -66,17 +89,30 @@ impl<'a> Metadata<'a> {
             (_, Some(b"moov" | b"mdat" | b"wide")) if file[0] < 9 => (Container::Boxes, boxes::walk),
             _ => return None,
         };
-        let mut metadata = Self { container, pieces: Vec::new(), is_complete: false };
+        let mut metadata = Self { container, pieces: Vec::new(), is_complete: false, room: 3 * file.len() };
         metadata.is_complete = guarded(|| walk(file, &mut metadata)).flatten().is_some();
         Some(metadata)
     }
 
-    fn add(&mut self, at: Range<usize>, content: Content<'a>) {
-        self.replace(at, content, Vec::new());
+    /// Whether that byte is in a piece. Metadata may also hide in what was taken for picture or sound.
+    fn covers(&self, at: usize) -> bool {
+        let before = self.pieces.partition_point(|piece| piece.at.start <= at);
+        self.pieces[..before].last().is_some_and(|piece| piece.at.contains(&at))
     }
 
-    fn replace(&mut self, at: Range<usize>, content: Content<'a>, blank: Vec<u8>) {
+    fn spend(&mut self, bytes: usize) -> Option<()> {
+        self.room = self.room.checked_sub(bytes)?;
+        Some(())
+    }
+
+    fn add(&mut self, at: Range<usize>, content: Content<'a>) -> Option<()> {
+        self.replace(at, content, Vec::new())
+    }
+
+    fn replace(&mut self, at: Range<usize>, content: Content<'a>, blank: Vec<u8>) -> Option<()> {
+        self.spend(at.len()).filter(|()| self.pieces.len() < PIECES_MAX)?;
         self.pieces.push(Piece { at, content, blank });
+        Some(())
     }
 
     /// The file without its metadata. Its pixels, sound, colour profile and orientation stay as they are.
@@ -102,6 +138,11 @@ impl<'a> Metadata<'a> {
         }
         Some(bare)
     }
+}
+
+/// Where the well-known kinds of metadata begin, wherever in `file` they lie.
+pub(crate) fn marks(file: &[u8]) -> impl Iterator<Item = usize> {
+    MARKS.iter().flat_map(move |mark| memmem::find_iter(file, mark))
 }
 
 /// Exif data that says only which way up the picture is, unless `exif` says that it is upright.

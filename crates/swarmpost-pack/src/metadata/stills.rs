@@ -32,6 +32,9 @@ pub(super) fn jpeg<'a>(file: &'a [u8], found: &mut Metadata<'a>) -> Option<()> {
             // Frames, and the tables that they are coded with.
             0xc0..=0xcf | 0xdb..=0xdf => {}
             0xe0 if is(b"JFIF\0") && contents.len() == 14 => {}
+            // How the two fields of a Motion JPEG's frame are laid out.
+            0xe0 if is(b"AVI1") && contents.len() <= 14 => {}
+            0xe1 if is(b"\0\0\0\0mjpg") && contents.len() == 40 => {}
             0xe2 if is(b"ICC_PROFILE\0") => {}
             0xee if is(b"Adobe") && contents.len() == 12 => {}
             0xe1 if is(EXIF) => {
@@ -44,14 +47,14 @@ pub(super) fn jpeg<'a>(file: &'a [u8], found: &mut Metadata<'a>) -> Option<()> {
                     at,
                     Content::Exif(exif),
                     orientation_alone(exif).map(segment).unwrap_or_default(),
-                );
+                )?;
             }
-            0xe1 if is(XMP) => found.add(at, Content::Text(contents.into())),
-            0xfe => found.add(at, Content::Text(contents.into())),
+            0xe1 if is(XMP) => found.add(at, Content::Text(contents.into()))?,
+            0xfe => found.add(at, Content::Text(contents.into()))?,
             // The list of the pictures that follow, each of which is looked at in its turn.
-            0xe2 if is(b"MPF\0") => found.add(at, Content::Placeless),
-            0xed if is_empty_iptc(contents) => found.add(at, Content::Placeless),
-            _ => found.add(at, Content::Opaque(contents)),
+            0xe2 if is(b"MPF\0") => found.add(at, Content::Placeless)?,
+            0xed if is_empty_iptc(contents) => found.add(at, Content::Placeless)?,
+            _ => found.add(at, Content::Opaque(contents))?,
         }
     }
     Some(())
@@ -82,7 +85,7 @@ pub(super) fn png<'a>(file: &'a [u8], found: &mut Metadata<'a>) -> Option<()> {
             b"IHDR" | b"PLTE" | b"IDAT" | b"tRNS" | b"bKGD" | b"sBIT" | b"pHYs" | b"CgBI" => {}
             b"gAMA" | b"cHRM" | b"sRGB" | b"iCCP" | b"cICP" | b"mDCV" | b"cLLI" => {}
             b"acTL" | b"fcTL" | b"fdAT" => {}
-            b"tIME" | b"iDOT" | b"hIST" => found.add(at, Content::Placeless),
+            b"tIME" | b"iDOT" | b"hIST" => found.add(at, Content::Placeless)?,
             b"eXIf" => {
                 let chunk = |exif: Vec<u8>| {
                     let named = [name, &exif].concat();
@@ -94,14 +97,14 @@ pub(super) fn png<'a>(file: &'a [u8], found: &mut Metadata<'a>) -> Option<()> {
                     at,
                     Content::Exif(exif),
                     orientation_alone(exif).map(chunk).unwrap_or_default(),
-                );
+                )?;
             }
-            b"tEXt" => found.add(at, Content::Text(contents.into())),
+            b"tEXt" => found.add(at, Content::Text(contents.into()))?,
             b"zTXt" | b"iTXt" => {
                 let text = png_text(name == b"iTXt", contents, &mut inflate);
-                found.add(at, text.map_or(Content::Opaque(contents), |text| Content::Text(text.into())));
+                found.add(at, text.map_or(Content::Opaque(contents), |text| Content::Text(text.into())))?;
             }
-            _ => found.add(at, Content::Opaque(contents)),
+            _ => found.add(at, Content::Opaque(contents))?,
         }
     }
 }
@@ -141,10 +144,10 @@ pub(super) fn webp<'a>(file: &'a [u8], found: &mut Metadata<'a>) -> Option<()> {
                     at,
                     Content::Exif(exif),
                     orientation_alone(exif).map(chunk).unwrap_or_default(),
-                );
+                )?;
             }
-            b"XMP " => found.add(at, Content::Text(contents.into())),
-            _ => found.add(at, Content::Opaque(contents)),
+            b"XMP " => found.add(at, Content::Text(contents.into()))?,
+            _ => found.add(at, Content::Opaque(contents))?,
         }
     }
     appended(file, end, found)
@@ -188,13 +191,12 @@ pub(super) fn gif<'a>(file: &'a [u8], found: &mut Metadata<'a>) -> Option<()> {
             // A frame, its timing, and how often they all repeat.
             None | Some(0xf9) => {}
             Some(0xff) if contents.starts_with(b"\x0bNETSCAPE2.0") && contents.len() == 17 => {}
-            Some(0xfe) if contents.len() <= 257 => found.add(at, Content::Text(contents.into())),
-            _ => found.add(at, Content::Opaque(contents)),
+            Some(0xfe) if contents.len() <= 257 => found.add(at, Content::Text(contents.into()))?,
+            _ => found.add(at, Content::Opaque(contents))?,
         }
     }
 }
 
 fn appended<'a>(file: &'a [u8], end: usize, found: &mut Metadata<'a>) -> Option<()> {
-    found.add(end..file.len(), Content::Appended(file.get(end..)?));
-    Some(())
+    found.add(end..file.len(), Content::Appended(file.get(end..)?))
 }

@@ -1,0 +1,54 @@
+//! What a file is, if it is none of the formats whose metadata can be told apart from the rest.
+
+use file_format::{FileFormat, Kind};
+use memchr::{memchr, memmem};
+
+/// NUT, DV, and the raw files of Sigma, Minolta, Olympus and Panasonic, which the library knows in part or not at all.
+const OTHER_STARTS: [&[u8]; 8] =
+    [b"nut/multimedia", b"\x1f\x07\0", b"FOVb", b"\0MRM", b"IIRO", b"IIRS", b"MMOR", b"IIU\0"];
+
+pub(crate) enum Family {
+    /// It is one piece of Exif data, as many cameras' raw files are.
+    Tiff,
+    /// A picture or video that has room for metadata.
+    Picture,
+    /// Text, sound, a document, an archive, or a picture with nowhere to keep a place.
+    Other,
+    /// Nothing is known of it.
+    Unknown,
+}
+
+pub(crate) fn family(file: &[u8]) -> Family {
+    use FileFormat::*;
+    // A table may start with the letters that some format does, but has no zero in it.
+    if memchr(0, file).is_none() {
+        return Family::Other;
+    }
+    if file.starts_with(b"II*\0") || file.starts_with(b"MM\0*") {
+        return Family::Tiff;
+    }
+    // Any of an Ogg's streams may be the video.
+    let is_multiplexed = file.starts_with(b"OggS") && memmem::find_iter(file, b"OggS\0\x02").nth(1).is_some();
+    if is_multiplexed || OTHER_STARTS.iter().any(|start| file.starts_with(start)) {
+        return Family::Picture;
+    }
+    let has_packets =
+        |first: usize, bytes| file[first..].iter().step_by(bytes).take(8).all(|&sync| sync == b'G');
+    match FileFormat::from_bytes(file) {
+        WindowsBitmap | WindowsIcon | WindowsCursor | QuiteOkImage | Farbfeld => Family::Other,
+        JpegXl if file[0] == 0xff => Family::Other,
+        // The library knows these by two bytes, which any file may have.
+        Mpeg2TransportStream if !has_packets(0, 188) => Family::Unknown,
+        BdavMpeg2TransportStream if !has_packets(4, 192) => Family::Unknown,
+        AutodeskAnimator | AutodeskAnimatorPro | SiliconGraphicsImage | ArbitraryBinaryData => {
+            Family::Unknown
+        }
+        // Containers that may hold a video.
+        AdvancedSystemsFormat | ExtensibleBinaryMetaLanguage | OggMultiplexedMedia | Realmedia => {
+            Family::Picture
+        }
+        DigitalImagingAndCommunicationsInMedicine => Family::Picture,
+        format if matches!(format.kind(), Kind::Image | Kind::Video) => Family::Picture,
+        _ => Family::Other,
+    }
+}
