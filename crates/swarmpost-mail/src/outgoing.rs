@@ -294,10 +294,10 @@ impl Outgoing<'_> {
         Ok(())
     }
 
-    /// Queues all of a message's parts again, for a swarm that no longer has them.
+    /// Queues a message's parts again, for a swarm that lacks some. Only those that a probe does not find are sent.
     pub fn upload_again(&self, head: &Parcel) -> Result<()> {
         let outbox = self.0.db.outbox();
-        Ok(outbox.at(head.place)?.map_or(Ok(()), |queued| outbox.upload_all(queued.row))?)
+        Ok(outbox.at(head.place)?.map_or(Ok(()), |queued| outbox.upload_all(queued.row, true))?)
     }
 
     pub(crate) fn end(&self, row: Row, phase: Phase, state: State) -> Result<()> {

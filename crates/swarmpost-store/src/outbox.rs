@@ -56,7 +56,7 @@ impl Outbox<'_> {
                 record.is_urgent(),
             ),
         )?;
-        self.upload_all(row)
+        self.upload_all(row, false)
     }
 
     /// Takes a message out, and returns what was known of it.
@@ -148,9 +148,9 @@ impl Outbox<'_> {
         Ok(self.0.column("SELECT tried FROM uploads WHERE row = ? AND part = ?", (row, index))?.pop())
     }
 
-    /// Has every part of a message wait to be sent.
-    pub fn upload_all(&self, row: Row) -> Result<()> {
-        self.0.run("INSERT OR IGNORE INTO uploads SELECT row, part, 0 FROM parts WHERE row = ?", [row])
+    /// Has every part of a message wait to be sent. Those that were `tried` are asked after first.
+    pub fn upload_all(&self, row: Row, tried: bool) -> Result<()> {
+        self.0.run("INSERT OR IGNORE INTO uploads SELECT row, part, ? FROM parts WHERE row = ?", (tried, row))
     }
 
     /// Has none of them wait, until the swarm says that it lacks some.

@@ -1,15 +1,12 @@
 //! The leader's decisions on sends, probes and drops.
 
 use rand::RngExt;
-use swarmpost_base::{
-    MailboxId, MessageId,
-    limits::{MESSAGE_BYTES_MAX, PART_GRACE},
-};
+use swarmpost_base::{MailboxId, limits::MESSAGE_BYTES_MAX};
 use swarmpost_wire::held::RecordError;
 use swarmpost_wire::mail::{Cursor, Item, ItemId, ItemKind, Lane, NotSaved, Refusal, Reply, Tag};
 
 use super::{Desk, Verdict};
-use crate::command::{Command, Lanes, Mail, Parts};
+use crate::command::{Command, Lanes, Mail};
 use crate::ledger::{Fault, Mailbox, Place};
 
 /// A drop that leaves more heads than this behind frees no parts, rather than look at them all.
@@ -18,7 +15,7 @@ const DROP_SURVEY_MAX: u64 = 100_000;
 const UNCLAIMED_BYTES_MIN: u64 = 10 * MESSAGE_BYTES_MAX as u64;
 
 /// Why an item was not stored.
-enum Stop {
+pub(super) enum Stop {
     Refused(Refusal),
     Fault(Fault),
 }
@@ -47,7 +44,7 @@ impl Desk<'_> {
         for item in items {
             let stored = match right {
                 _ if self.holds(mailbox, item.item_id())? => Ok(()),
-                Ok(()) => self.store(mailbox, item),
+                Ok(()) => self.store(mailbox, item).map(drop),
                 Err(error) => Err(Stop::Refused(error.into())),
             };
             match stored {
@@ -66,7 +63,11 @@ impl Desk<'_> {
 
     /// A `true` stands in for an acknowledgment, so it waits as one does.
     pub(super) fn judge_probe(&self, mailbox: &MailboxId, items: &[ItemId]) -> Result<Verdict, Fault> {
-        let held = items.iter().map(|&item| self.holds(mailbox, item)).collect::<Result<Vec<_>, _>>()?;
+        let is_held = |&item: &ItemId| {
+            Ok(item.part.is_some() && self.kept_part(mailbox, item)?.is_some()
+                || self.holds(mailbox, item)?)
+        };
+        let held = items.iter().map(is_held).collect::<Result<Vec<_>, Fault>>()?;
         let verdict = if held.contains(&true) { Verdict::OnCommit } else { Verdict::Now };
         Ok(verdict(Reply::Probed(held)))
     }
@@ -92,8 +93,8 @@ impl Desk<'_> {
 
     /// The ID check: whether sending this item again should change nothing.
     fn holds(&self, mailbox: &MailboxId, item: ItemId) -> Result<bool, Fault> {
-        if let Some(index) = item.part
-            && self.usable_part(mailbox, item.id, index)?.is_some()
+        if item.part.is_some()
+            && self.kept_part(mailbox, item)?.is_some_and(|place| self.is_claimable(mailbox, &place))
         {
             return Ok(true);
         }
@@ -102,17 +103,18 @@ impl Desk<'_> {
         Ok(self.find(mailbox, ItemId { id: item.id, part: None })?.is_some_and(|head| head.index > expired))
     }
 
-    fn store(&mut self, mailbox: &MailboxId, item: &Item) -> Result<(), Stop> {
+    pub(super) fn store(&mut self, mailbox: &MailboxId, item: &Item) -> Result<Place, Stop> {
         if !self.replicas.has_room(self.now, self.shard) {
             return Err(Refusal::DiskFull.into());
         }
-        let parts = match item.kind {
-            ItemKind::Head { parts } => self.claim_parts(mailbox, item.id, parts)?,
-            ItemKind::Part { .. } => None,
+        let places = match item.kind {
+            ItemKind::Head { parts } => self.find_parts(mailbox, item.id, parts)?,
+            ItemKind::Part { .. } => Vec::new(),
         };
-        if !self.has_quota_for(mailbox, item, parts) {
+        if !self.has_quota_for(mailbox, item, &places) {
             return Err(Refusal::MailboxFull.into());
         }
+        let parts = self.claim_parts(mailbox, item.id, places)?;
         self.pay_if_new(mailbox)?;
         let number = self.last_number(mailbox, item.kind.lane()) + 1;
         let tag = Tag(self.leader.random.random());
@@ -127,18 +129,20 @@ impl Desk<'_> {
             parts,
             body: &item.body,
         };
-        self.propose(&Command::Mail(mail))?;
-        Ok(())
+        let index = self.propose(&Command::Mail(mail))?;
+        Ok(Place { index, number, bytes: item.body.len() as u32 })
     }
 
     /// A message is charged when its head is stored, so uploads that never finish keep out neither mail nor each other.
-    fn has_quota_for(&self, mailbox: &MailboxId, item: &Item, parts: Option<Parts>) -> bool {
+    fn has_quota_for(&self, mailbox: &MailboxId, item: &Item, parts: &[Place]) -> bool {
         let (applied, proposed) =
             (self.ledger.mailbox(mailbox), self.leader.draft.tail(mailbox).unwrap_or_default());
         let (quota, bytes) = (self.rules().mailbox_bytes_max, item.body.len() as u64);
         let free = quota.saturating_sub(applied.map_or(0, Mailbox::bytes) + proposed.charge);
         match item.kind {
-            ItemKind::Head { .. } => bytes + parts.map_or(0, |parts| u64::from(parts.bytes)) <= free,
+            ItemKind::Head { .. } => {
+                bytes + parts.iter().map(|part| u64::from(part.bytes)).sum::<u64>() <= free
+            }
             ItemKind::Part { index } => {
                 let unclaimed =
                     applied.map_or(0, |mailbox| mailbox.unclaimed.bytes_at(self.ledger.calendar().time()));
@@ -157,45 +161,13 @@ impl Desk<'_> {
         Ok(())
     }
 
-    /// Finds all `count` parts of a head.
-    fn claim_parts(&self, mailbox: &MailboxId, id: MessageId, count: u16) -> Result<Option<Parts>, Stop> {
-        let mut claimed = None;
-        for index in 0..count {
-            let Place { index, number, bytes } =
-                self.usable_part(mailbox, id, index)?.ok_or(Refusal::PartsMissing)?;
-            let parts = claimed.get_or_insert(Parts {
-                first_index: index,
-                first_number: number,
-                last_number: 0,
-                bytes: 0,
-            });
-            parts.bytes = parts.bytes.saturating_add(bytes);
-            parts.first_index = parts.first_index.min(index);
-            parts.first_number = parts.first_number.min(number);
-            parts.last_number = parts.last_number.max(number);
-        }
-        Ok(claimed)
-    }
-
-    /// A part that a head may still claim: not dropped, not expiring, and less than a day old.
-    fn usable_part(&self, mailbox: &MailboxId, id: MessageId, index: u16) -> Result<Option<Place>, Fault> {
-        let Some(place) = self.find(mailbox, ItemId { id, part: Some(index) })? else { return Ok(None) };
-        let gone = self.ledger.mailbox(mailbox).map_or(0, |mailbox| mailbox.lanes.bulk.gone);
-        let dropping = self.leader.draft.tail(mailbox).map_or(0, |tail| tail.dropped_parts);
-        let stale = self
-            .ledger
-            .calendar()
-            .stored_by(place.index)
-            .is_some_and(|stored| self.time() - stored > PART_GRACE);
-        let held = place.number > gone.max(dropping) && place.index > self.leader.draft.expired.bulk;
-        Ok((held && !stale).then_some(place))
-    }
-
     /// How far the bulk lane can be dropped with the heads up to `head_number`. Parts go in order, so one that a
     /// remaining head needs holds back those after it, until that head goes too.
     fn last_unneeded_part(&self, mailbox: &MailboxId, head_number: u64) -> Result<u64, Fault> {
         let Some(applied) = self.ledger.mailbox(mailbox) else { return Ok(0) };
-        if applied.lanes.main.last.saturating_sub(head_number) > DROP_SURVEY_MAX {
+        if applied.lanes.main.last.saturating_sub(head_number) > DROP_SURVEY_MAX
+            || self.leader.renewals.is_under_way(self.now.moment, mailbox)
+        {
             return Ok(0);
         }
         let proposed = self.leader.draft.claimed_parts().filter(|(of, _)| of == mailbox);
@@ -208,7 +180,7 @@ impl Desk<'_> {
         Ok(last)
     }
 
-    fn find(&self, mailbox: &MailboxId, item: ItemId) -> Result<Option<Place>, Fault> {
+    pub(super) fn find(&self, mailbox: &MailboxId, item: ItemId) -> Result<Option<Place>, Fault> {
         self.leader
             .draft
             .find(mailbox, item)

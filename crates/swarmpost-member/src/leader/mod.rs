@@ -5,6 +5,7 @@ mod backlog;
 mod chores;
 mod draft;
 mod judge;
+mod parts;
 mod records;
 
 use std::collections::VecDeque;
@@ -19,6 +20,7 @@ use self::backlog::Backlog;
 pub use self::backlog::NodeBacklog;
 pub use self::chores::Chores;
 use self::draft::Draft;
+use self::parts::Renewals;
 use crate::checked::CheckedRequest;
 use crate::clock::{Clock, ShardTime};
 use crate::command::{Command, Rules};
@@ -37,6 +39,7 @@ pub struct Leader {
     /// The last entry that may already have left for the followers.
     flushed: u64,
     allowance: Allowance,
+    renewals: Renewals,
     /// As it stood when the lead began. Counting on from there, the leader loses none of the time that its stamps take.
     clock: Clock,
     next_lease_review: ShardTime,
@@ -78,6 +81,7 @@ impl Leader {
             held: VecDeque::new(),
             flushed: 0,
             allowance: Allowance::default(),
+            renewals: Renewals::default(),
             clock,
             next_lease_review: ShardTime::default(),
             random,

@@ -18,8 +18,6 @@ const _: () = assert!(SHARD_BYTES_MAX <= swarmpost_replica::SNAPSHOT_BYTES_MAX a
 const HEADROOM_BYTES: u64 = 4096;
 /// A put that changes nothing is logged only if the lease is older than this.
 const RENEWAL_AGE_MIN: Duration = Duration::from_hours(24);
-/// How long the pieces of a mailbox's first record wait for the last.
-const FIRST_UPLOAD_WAIT: Duration = Duration::from_hours(24);
 /// How finely leases are timed. A shard that holds only records stamps this often.
 pub const LEASE_STEP: Duration = Duration::from_hours(12);
 
@@ -79,7 +77,8 @@ impl Desk<'_> {
             return Ok(());
         }
         for (mailbox, lease) in ledger.leases() {
-            let life = if lease.held.record().is_some() { LEASE } else { FIRST_UPLOAD_WAIT };
+            // The pieces of a first record wait for the last as long as a file's parts do.
+            let life = if lease.held.record().is_some() { LEASE } else { self.rules().retention };
             if now - lease.renewed > life + RENEWAL_AGE_MIN && self.leader.draft.tail(&mailbox).is_none() {
                 let index = self.propose(&Command::Lapse(mailbox))?;
                 self.leader.draft.note_lease(index, mailbox, Lease::default());

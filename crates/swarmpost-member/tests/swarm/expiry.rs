@@ -38,16 +38,19 @@ fn parts_live_a_day_longer_than_their_head() {
 }
 
 #[test]
-fn parts_more_than_a_day_old_must_be_sent_again() {
+fn parts_wait_for_their_head_until_they_expire_and_then_last_as_long_as_it_does() {
     let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
-    fleet.store(LEADER, &ada, &[part(1, 0)]);
-    fleet.age(DAY * 2);
-    assert_eq!(fleet.ask(LEADER, &ada, Op::Probe(vec![part(1, 0).item_id()])), Reply::Probed(vec![false]));
-    assert_eq!(fleet.send(LEADER, &ada, vec![head(1, 1)]), refused_after(0, Refusal::PartsMissing));
-    assert_eq!(fleet.send(LEADER, &ada, vec![part(1, 0), head(1, 1)]), saved(2));
+    let probe = || Op::Probe(vec![part(1, 0).item_id(), part(2, 0).item_id()]);
+    fleet.store(LEADER, &ada, &[part(1, 0), part(2, 0)]);
+    fleet.age(DAY * 14);
+    assert_eq!(fleet.ask(LEADER, &ada, probe()), Reply::Probed(vec![true, true]));
+    fleet.store(LEADER, &ada, &[head(1, 1)]);
     fleet.age(DAY * 13 + DAY / 2);
     assert_eq!(fleet.read(LEADER, &ada, 0), Mail::of(vec![head(1, 1)]));
     assert_eq!(fleet.has_parts(LEADER, &ada, 1, 1), [true]);
+    assert_eq!(fleet.ask(LEADER, &ada, probe()), Reply::Probed(vec![true, false]));
+    assert_eq!(fleet.send(LEADER, &ada, vec![head(2, 1)]), refused_after(0, Refusal::PartsMissing));
+    assert_eq!(fleet.send(LEADER, &ada, vec![part(2, 0), head(2, 1)]), saved(2));
 }
 
 #[test]

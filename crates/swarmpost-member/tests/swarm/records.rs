@@ -257,6 +257,18 @@ fn a_large_change_is_staged_across_leaders_and_is_in_force_only_when_whole() {
 }
 
 #[test]
+fn the_pieces_of_a_first_record_wait_a_retention_for_the_rest() {
+    for (days, outcome) in [(14, Ok(())), (17, Err(Refusal::SlotsMissing))] {
+        let (mut fleet, group) = (Fleet::new(5), Group::new(1).changed(2, 40));
+        let pieces = group.pieces(0);
+        let (first, rest) = pieces.split_at(pieces.len() / 2);
+        group.put_pieces(&mut fleet, first).unwrap();
+        fleet.age(DAY * days);
+        assert_eq!(group.put_pieces(&mut fleet, rest), outcome);
+    }
+}
+
+#[test]
 fn a_record_outlives_its_log_a_restart_a_lost_index_and_a_move_until_its_lease_ends() {
     let (mut fleet, first) = founded(10);
     fleet.age(DAY * 10);

@@ -2,9 +2,9 @@
 
 use swarmpost_base::NodeId;
 use swarmpost_base::limits::{MESSAGE_BYTES_MAX, PART_BYTES_MAX};
-use swarmpost_wire::mail::{Item, ItemKind, Refusal, Reply};
+use swarmpost_wire::mail::{Item, ItemKind, Op, Refusal, Reply};
 
-use crate::fleet::{DAY, Fleet};
+use crate::fleet::{DAY, Fleet, SECOND};
 use crate::worker::{Mail, Owner, head, part, refused_after, saved, sized, text};
 
 const LEADER: NodeId = NodeId(1);
@@ -56,4 +56,74 @@ fn a_flood_of_parts_is_bounded_and_holds_up_only_files_for_a_day() {
     assert_eq!(fleet.send(LEADER, &ada, next.clone()), refused_after(1, Refusal::MailboxFull));
     fleet.age(DAY);
     assert_eq!(fleet.send(LEADER, &ada, next), saved(2));
+}
+
+#[test]
+fn a_drop_undoes_no_upload_that_is_under_way() {
+    let (mut fleet, ada) = with_quota(1 << 20);
+    fleet.store(LEADER, &ada, &[&file(1)[..3], &file(2)].concat());
+    assert_eq!(fleet.drop(LEADER, &ada, 1), Reply::Dropped);
+    assert_eq!(fleet.send(LEADER, &ada, file(1)[3..].to_vec()), saved(4));
+    assert_eq!(fleet.has_parts(LEADER, &ada, 1, 6), [true; 6]);
+    assert_eq!(fleet.has_parts(LEADER, &ada, 2, 6), [false; 6]);
+}
+
+#[test]
+fn a_large_old_upload_is_renewed_in_steps_that_no_drop_undoes() {
+    let (mut fleet, ada) = with_quota(1 << 24);
+    fleet.store(LEADER, &ada, &Vec::from_iter((0..300).map(|index| part(1, index))));
+    fleet.age(DAY * 3);
+    for other in [2, 3] {
+        let busy = refused_after(0, Refusal::Busy { retry_after_ms: 100 });
+        assert_eq!(fleet.send(LEADER, &ada, vec![head(1, 300)]), busy);
+        fleet.store(LEADER, &ada, &file(other));
+        assert_eq!(fleet.drop(LEADER, &ada, u64::from(other) - 1), Reply::Dropped);
+    }
+    assert_eq!(fleet.send(LEADER, &ada, vec![head(1, 300)]), saved(1));
+    assert_eq!(fleet.has_parts(LEADER, &ada, 1, 300), [true; 300]);
+}
+
+#[test]
+fn a_late_head_keeps_no_expired_mail_on_the_disk() {
+    let (mut fleet, ada) = with_quota(1 << 24);
+    let is_on_disk = |fleet: &mut Fleet, item: Item| {
+        let disk = &fleet.node(LEADER).data;
+        let files = Vec::from_iter(disk.files().into_iter().map(|(path, _)| path));
+        disk.any_durable(|path, bytes| {
+            files.iter().any(|file| file == path) && bytes.windows(256).any(|it| it == &item.body[..256])
+        })
+    };
+    fleet.store(LEADER, &ada, &file(1)[..6]);
+    fleet.store(LEADER, &ada, &[text(2)]);
+    // These close the segment that holds the text.
+    fleet.store(LEADER, &ada, &Vec::from_iter((0..300).map(|index| part(3, index))));
+    fleet.age(DAY * 13);
+    assert!(is_on_disk(&mut fleet, text(2)));
+    fleet.store(LEADER, &ada, &[head(1, 6)]);
+    fleet.age(DAY * 3);
+    fleet.run_for(120 * SECOND);
+    assert!(!is_on_disk(&mut fleet, text(2)));
+    assert_eq!(fleet.has_parts(LEADER, &ada, 1, 6), [true; 6]);
+}
+
+#[test]
+fn an_old_part_that_no_disk_can_read_is_asked_of_its_sender() {
+    let (mut fleet, ada) = with_quota(1 << 24);
+    fleet.store(LEADER, &ada, &[part(1, 0)]);
+    fleet.store(LEADER, &ada, &Vec::from_iter((0..300).map(|index| part(3, index))));
+    fleet.age(DAY * 2);
+    for node in fleet.nodes.values() {
+        let mut place = None;
+        node.data.any_durable(|path, bytes| {
+            let offset = bytes.windows(4096).position(|it| it == part(1, 0).body);
+            place = offset.map(|offset| (path.to_owned(), offset as u64));
+            place.is_some()
+        });
+        let (path, offset) = place.unwrap();
+        node.data.flip_bit(&path, offset + 100);
+    }
+    assert_eq!(fleet.send(LEADER, &ada, vec![head(1, 1)]), refused_after(0, Refusal::PartsMissing));
+    assert_eq!(fleet.ask(LEADER, &ada, Op::Probe(vec![part(1, 0).item_id()])), Reply::Probed(vec![false]));
+    assert_eq!(fleet.send(LEADER, &ada, vec![part(1, 0), head(1, 1)]), saved(2));
+    assert_eq!(fleet.has_parts(LEADER, &ada, 1, 1), [true]);
 }

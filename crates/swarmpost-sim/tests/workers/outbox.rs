@@ -232,3 +232,27 @@ fn urgent_mail_leaves_a_long_outbox_first_with_the_earlier_texts_and_all_text_go
     assert!(place(late) < place(chat[100]));
     assert!(chat.iter().chain([&photo]).all(|id| files.iter().all(|file| place(*id) < place(*file))));
 }
+
+#[test]
+fn an_upload_over_many_days_repeats_only_the_parts_that_have_expired() {
+    let [at_once, days_apart, weeks_apart] = [0, 2, 8].map(|days| {
+        let mut world = world(25, 6, 5);
+        let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+        let (before, (id, _)) = (world.traffic(alice).up_bytes, file(&mut world, alice, bob, 1_000_000));
+        for visit in 1..=2 {
+            world.wait_for("a third", MINUTE, |world| {
+                world.traffic(alice).up_bytes > before + visit * 380_000
+            });
+            world.set_online(alice, false);
+            world.run(2 * MINUTE);
+            world.leap(days * 24 * 60 * MINUTE);
+            world.run(2 * MINUTE);
+            world.set_online(alice, true);
+        }
+        wait(&mut world, "the file", MINUTE, |world| is_saved(world, alice, id));
+        world.traffic(alice).up_bytes - before
+    });
+    // After 16 days the first visit's third has expired.
+    let is_thrifty = days_apart < at_once + 100_000 && weeks_apart < at_once + 450_000;
+    assert!(is_thrifty, "{at_once}, {days_apart} and {weeks_apart} bytes");
+}
