@@ -385,6 +385,11 @@ impl Sender {
             job.retry.hurry(now);
             return Ok(());
         };
+        // A newer record is news, and no failure. The job goes on once that has been fetched.
+        if failure == Failure::Declined(Refusal::Stale) && tx.outgoing().record_changed(&job.mailbox)? {
+            network.succeed(&mut job.retry, bytes);
+            return Ok(());
+        }
         // A late attempt has been counted as a failure already, and its retry may be under way.
         if !attempt.late {
             network.fail(now, &mut job.retry, &failure, report.hops);
@@ -398,11 +403,7 @@ impl Sender {
                 self.parts.join(mailbox);
                 tx.outgoing().upload_again(&unsaved[0])
             }
-            Failure::Declined(Refusal::Stale | Refusal::Behind)
-                if tx.outgoing().record_changed(&mailbox)? =>
-            {
-                Ok(())
-            }
+            Failure::Declined(Refusal::Behind) if tx.outgoing().record_changed(&mailbox)? => Ok(()),
             Failure::Declined(Refusal::Elsewhere(_) | Refusal::Damaged) if !persistent => Ok(()),
             Failure::Declined(refusal) => {
                 tx.outgoing().mark_refused(&mailbox, &unsaved, &refusal)?;
