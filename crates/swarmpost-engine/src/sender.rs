@@ -386,7 +386,9 @@ impl Sender {
             return Ok(());
         };
         // A newer record is news, and no failure. The job goes on once that has been fetched.
-        if failure == Failure::Declined(Refusal::Stale) && tx.outgoing().record_changed(&job.mailbox)? {
+        if let Failure::Declined(refusal) = &failure
+            && tx.groups().take_as_news(&job.mailbox, refusal)?
+        {
             network.succeed(&mut job.retry, bytes);
             return Ok(());
         }

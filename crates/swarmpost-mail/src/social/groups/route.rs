@@ -4,6 +4,7 @@ use swarmpost_base::{MailboxId, PublicKey, SigningKey};
 use swarmpost_envelope::{Address, GroupKeys, MailboxKeys};
 use swarmpost_group::Secret;
 use swarmpost_group::tracker::{Standing, Tracker};
+use swarmpost_wire::mail::Refusal;
 use swarmpost_wire::record::{Known, RecordId};
 
 use super::Groups;
@@ -70,6 +71,14 @@ impl Groups<'_> {
     pub(crate) fn doubt(self, key: &PublicKey) -> Result<bool> {
         let is_in = self.get(key)?.is_none_or(|kept| kept.tracker.is_in());
         if is_in { self.update(key, |kept| kept.tracker.doubt()).map(|()| true) } else { Ok(false) }
+    }
+
+    /// Hears why the posts under `queue` were refused. Returns whether that only calls for the record to be fetched.
+    pub fn take_as_news(self, queue: &MailboxId, refusal: &Refusal) -> Result<bool> {
+        match refusal {
+            Refusal::Stale => self.doubt(&queue.0),
+            _ => Ok(false),
+        }
     }
 
     /// The key that fetches a group's mail, and the record that it is of.
