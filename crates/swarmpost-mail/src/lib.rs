@@ -25,7 +25,7 @@ mod stored;
 mod take;
 #[cfg(test)]
 mod tests;
-mod urgent;
+mod unread;
 
 pub use ahead::Ahead;
 pub use budget::{DiskBudget, FREE_BYTES_MIN};

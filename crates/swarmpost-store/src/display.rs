@@ -142,6 +142,21 @@ impl Display<'_> {
         self.0.value("SELECT max(display) FROM messages WHERE conversation = ?", [conversation.0])
     }
 
+    /// A row, and those of its conversation that are shown after it.
+    pub fn rows_from(&self, conversation: &PublicKey, from: Row, limit: u32) -> Result<Vec<Row>> {
+        let sql = "SELECT row FROM messages WHERE conversation = ? AND (display, row) >= (?, ?)
+                   ORDER BY display, row LIMIT ?";
+        self.0.column(sql, (conversation.0, self.position_in(conversation, from)?, from, limit))
+    }
+
+    /// The same, for the unread ones. Without a row it starts at the first.
+    pub fn unread_from(&self, conversation: &PublicKey, from: Option<Row>, limit: u32) -> Result<Vec<Row>> {
+        let display = from.map_or(Ok(i64::MIN), |row| self.position_in(conversation, row))?;
+        let sql = "SELECT row FROM messages INDEXED BY messages_unread
+                   WHERE conversation = ? AND unread AND display >= ? ORDER BY display LIMIT ?";
+        self.0.column(sql, (conversation.0, display, limit))
+    }
+
     /// Where a row stands. One that has been deleted still names a place: just after all that was stored before it.
     pub(crate) fn position_in(&self, conversation: &PublicKey, row: Row) -> Result<i64> {
         let sql = "SELECT coalesce(max(display) + 1, 0) FROM messages WHERE conversation = ? AND row < ?";

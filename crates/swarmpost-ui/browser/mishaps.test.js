@@ -1,63 +1,12 @@
-// What the page does when things go wrong or come at a bad moment. Each test has a worker of its own.
+// What the page does when things go wrong or come at a bad moment.
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { existsSync, readFileSync, writeFileSync } from "node:fs";
-import { join } from "node:path";
-import { after, test } from "node:test";
+import { existsSync, readFileSync } from "node:fs";
+import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { World, hands, launchBrowser } from "./world.js";
-
-const browser = await launchBrowser();
-const world = new World();
-after(() => browser.close().finally(() => world.end()));
-world.up();
-
-let workers = 0;
-const newWorker = () => world.worker(`worker${++workers}`);
-
-/**
- * A worker with the page open, and their contact Amina.
- * @param {import("node:test").TestContext} context
- */
-async function start(context) {
-  const [me, amina] = [newWorker(), newWorker()];
-  me.run("contact", "add", "Amina", amina.address);
-  amina.run("contact", "add", "Me", me.address);
-  const page = await browser.newPage({ viewport: { width: 1100, height: 760 } });
-  /** @type {string[]} */
-  const errors = [];
-  page.on("pageerror", (error) => errors.push(error.message));
-  context.after(() => page.close().then(() => assert.deepEqual(errors, [])));
-  await page.goto(await world.serve(me.home));
-  return { me, amina, page, ...hands(page) };
-}
-
-/**
- * @param {string} name
- * @param {string | Buffer} data
- */
-function file(name, data) {
-  writeFileSync(join(world.folder, name), data);
-  return join(world.folder, name);
-}
-
-/** A picture that takes a while to scale. */
-async function largePhoto() {
-  const page = await browser.newPage();
-  const url = await page.evaluate(() => {
-    const canvas = Object.assign(document.createElement("canvas"), { width: 7000, height: 5000 });
-    const pen = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
-    for (let dot = 0; dot < 200_000; dot++) {
-      pen.fillStyle = `hsl(${dot} 60% 50%)`;
-      pen.fillRect((dot * 7919) % 7000, (dot * 3571) % 4999, 20, 20);
-    }
-    return canvas.toDataURL("image/jpeg", 0.9);
-  });
-  await page.close();
-  return file("field.jpg", Buffer.from(url.split(",")[1], "base64"));
-}
+import { file, largePhoto, newWorker, start, world } from "./setting.js";
 
 test("no name hides a tag", async (context) => {
   const { me, amina, page, screenshot } = await start(context);
@@ -124,7 +73,11 @@ test("an urgent mark stays until its message has been on screen", async (context
   await page.getByText("2 urgent messages that you have not seen").waitFor();
   await screenshot("unseen");
   await button("Show").click();
-  await page.locator("nav .unread", { hasText: /^1$/ }).waitFor();
+  const urgentLeft = async () =>
+    (await (await fetch(`${page.url().replace("#", "api/conversations/")}/unread`)).json()).urgent;
+  for (let looks = 0; looks < 300 && (await urgentLeft()).length === 2; looks++) await setTimeout(100);
+  assert.equal((await urgentLeft()).length, 1);
+  await page.getByText("1 urgent message that you have not seen").waitFor();
   await screenshot("seen");
   await button("Show").click();
   await page.locator("nav .tag", { hasText: "urgent" }).waitFor({ state: "detached" });

@@ -279,7 +279,9 @@ test("a picture goes as a photo by default, and its original keeps a location on
   await page.getByLabel("Original").check();
   await screenshot("original");
   await write("As it is");
-  await answer("Send with location");
+  await page.locator(".unqueued").getByText("says where it was taken").waitFor();
+  assert.deepEqual(fetched(jonas), []);
+  await button("Send with location").click();
   await message("As it is").getByText("Saved").waitFor();
   assert.deepEqual(readFileSync(jonas.run("fetch").at(-1).path), readFileSync(located));
 });

@@ -56,6 +56,16 @@ export class World {
     return () => server?.kill("SIGCONT");
   }
 
+  /**
+   * Ends a home's `swarmpost ui`.
+   * @param {string} home
+   * @param {NodeJS.Signals} signal
+   */
+  async stop(home, signal) {
+    const server = this.#servers.findLast(({ spawnargs }) => spawnargs.includes(home));
+    if (server?.kill(signal)) await once(server, "exit");
+  }
+
   end() {
     this.#servers.forEach((server) => server.kill());
     this.down();

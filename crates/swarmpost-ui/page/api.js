@@ -20,6 +20,13 @@
  * @property {"received" | "queued" | "unknown" | "refused" | "saved" | "cancelled" | "failed"} state
  * @property {string | null} reason
  * @property {Attachment | null} file
+ * @property {boolean} [unread]
+ * @property {boolean} [ahead] Whether it has come ahead of a backlog.
+ * @property {boolean} [onward] Whether it is the row that was asked for, or after it.
+ *
+ * @typedef {object} Unread A conversation's, oldest first.
+ * @property {number[]} urgent
+ * @property {number[]} first
  *
  * @typedef {object} Group
  * @property {string[]} admins
@@ -76,12 +83,13 @@
  * @property {string} text
  * @property {string | null} file_name
  * @property {boolean} urgent
- * @property {boolean} [is_photo]
- * @property {string | null} problem
+ * @property {"photo" | "original" | "with_location"} [preparation]
+ * @property {{text: string, is_location?: boolean} | null} problem
  *
  * @typedef {object} Owed Work for a group that waits on this device.
  * @property {string | null} key
  * @property {string | null} group
+ * @property {"change" | "keys" | "invitations" | "notices" | "list"} kind
  * @property {boolean} held
  * @property {string} text
  *
@@ -115,9 +123,9 @@ async function ask(path, options) {
 }
 
 /**
- * Waits until something has changed since `change`.
+ * Waits until something has changed since `change`. While other tabs are waiting, it may give nothing at once.
  * @param {number | undefined} change
- * @returns {Promise<State>}
+ * @returns {Promise<State | null>}
  */
 export function nextState(change) {
   return ask(change === undefined ? "state" : `state?after=${change}`);
@@ -125,11 +133,13 @@ export function nextState(change) {
 
 /**
  * @param {string} key
- * @param {{limit: number, through?: number}} view
+ * @param {number | undefined} at A row. Without one, the conversation's end.
+ * @param {number} before How many messages before it.
+ * @param {number} from How many from it on.
  * @returns {Promise<Entry[]>} Oldest first.
  */
-export function history(key, { limit, through }) {
-  return ask(`conversations/${key}?limit=${limit}${through ? `&through=${through}` : ""}`);
+export function history(key, at, before, from) {
+  return ask(`conversations/${key}?limit=${before}${at ? `&at=${at}&from=${from}` : ""}`);
 }
 
 /**
@@ -142,10 +152,10 @@ export function groupEvents(key) {
 
 /**
  * @param {string} key
- * @returns {Promise<number[]>} The rows of the urgent messages that have not been seen, oldest first.
+ * @returns {Promise<Unread>}
  */
-export function unreadUrgent(key) {
-  return ask(`conversations/${key}/urgent`);
+export function unread(key) {
+  return ask(`conversations/${key}/unread`);
 }
 
 /** @returns {Promise<Owed[]>} */
@@ -155,10 +165,18 @@ export function owed() {
 
 /**
  * @param {number} id
+ * @returns {Promise<string>} All of it, where the state has only its start.
+ */
+export function unqueuedText(id) {
+  return ask(`unqueued/${id}/text`);
+}
+
+/**
+ * @param {number} id
  * @param {string} name
  */
 export async function unqueuedFile(id, name) {
-  const blob = await (await request(`unqueued/${id}`)).blob();
+  const blob = await (await request(`unqueued/${id}/file`)).blob();
   return new File([blob], name, { type: blob.type });
 }
 
@@ -174,15 +192,23 @@ export function contactName(address) {
  * @param {string} key
  * @param {string} text
  * @param {File | undefined} file
- * @param {{asPhoto?: boolean, keepLocation?: boolean, urgent: boolean}} how It fails with 409 if only `keepLocation` is lacking.
+ * @param {{asPhoto: boolean, urgent: boolean, replaces?: number}} how
  */
-export function post(key, text, file, { asPhoto, keepLocation, urgent }) {
+export async function post(key, text, file, { asPhoto, urgent, replaces }) {
   const body = new FormData();
-  // As a blob, because a form's strings have their line breaks rewritten.
+  // As blobs, because a form rewrites the line breaks in its strings, and the quotes in its files' names.
   body.set("text", new Blob([text]));
-  if (file) body.set(asPhoto ? "photo" : "file", file);
+  if (file) {
+    // A failed upload would look like a program that has stopped.
+    const contents = await file.arrayBuffer().catch(() => {
+      throw new Error("That file has been changed or moved since you attached it. Attach it again.");
+    });
+    body.set("file", new Blob([contents]));
+    body.set("file_name", new Blob([file.name]));
+  }
+  if (asPhoto) body.set("photo", "");
   if (urgent) body.set("urgent", "");
-  if (keepLocation) body.set("keep_location", "");
+  if (replaces) body.set("replaces", String(replaces));
   return ask(`conversations/${key}`, { method: "POST", body });
 }
 

@@ -1,12 +1,18 @@
 // The box to write in, and whatever has been written and is not yet in the outbox.
 
-import { act, post, unqueuedFile } from "./api.js";
+import { act, post, unqueuedFile, unqueuedText } from "./api.js";
 import { ask, attempt, find, make, showAll } from "./dom.js";
-import { size } from "./format.js";
+import { isolated, nameOr, size } from "./format.js";
 
 /** @import { Conversation, Unqueued } from "./api.js" */
 
-/** @typedef {{text: string, file?: File, urgent: boolean}} Draft */
+/**
+ * @typedef {object} Draft
+ * @property {string} text
+ * @property {File} [file]
+ * @property {boolean} urgent
+ * @property {number} [replaces] The message that it was edited from, which the program keeps until this is sent.
+ */
 
 const FILE_BYTES_MAX = 25 * 1024 * 1024;
 const PHOTO_BYTES_MAX = 100 * 1024 * 1024;
@@ -30,6 +36,11 @@ let mayWrite = true;
  * @type {File | undefined}
  */
 let chosen;
+/**
+ * See `Draft`.
+ * @type {number | undefined}
+ */
+let replaces;
 /**
  * What is written and attached in the other conversations.
  * @type {Map<string, Draft>}
@@ -61,7 +72,7 @@ let posting = Promise.resolve();
 
 /** @returns {Draft} */
 function current() {
-  return { text: text.value, file: chosen, urgent: urgent.checked };
+  return { text: text.value, file: chosen, urgent: urgent.checked, replaces };
 }
 
 /** @param {Draft} [draft] */
@@ -76,7 +87,8 @@ function draftOf(key) {
 
 /** @param {string} key */
 function unqueuedOf(key) {
-  return [...held, ...leaving.keys()].filter((message) => message.key === key);
+  const edited = [draftOf(key), ...leaving.values()].filter((draft) => !isEmpty(draft)).map((draft) => draft?.replaces);
+  return [...held, ...leaving.keys()].filter((message) => message.key === key && !edited.includes(message.id));
 }
 
 /**
@@ -128,11 +140,17 @@ export function showUnqueued() {
         ? make(
             "p",
             { className: "meta" },
-            make("span", { className: "danger" }, message.problem.replace(/^(?!Not sent)/, "Not sent: ")),
+            make("span", { className: "danger" }, message.problem.text.replace(/^(?!Not sent)/, "Not sent: ")),
+            !!message.problem.is_location &&
+              make(
+                "button",
+                { onclick: attempt(() => act("send_with_location", { id: message.id })) },
+                "Send with location",
+              ),
             make("button", { onclick: attempt(() => takeBack(message)) }, "Edit"),
             make("button", { onclick: attempt(() => discard(message)) }, "Discard"),
           )
-        : make("p", { className: "meta" }, "Preparing"),
+        : make("p", { className: "meta" }, message.id < 0 ? "Not stored yet: keep this page open" : "Preparing"),
     ),
   );
 }
@@ -140,16 +158,27 @@ export function showUnqueued() {
 /** @param {Unqueued} message */
 async function takeBack(message) {
   const { id, key, file_name } = message;
-  const attached = leaving.get(message)?.file ?? (file_name ? await unqueuedFile(id, file_name) : undefined);
-  const since = draftOf(key);
-  if (attached && since?.file) throw new Error("Send or remove the file that is attached now, and then edit this.");
-  if (attached && message.is_photo === false) originals.add(attached);
-  const words = [message.text, since?.text].filter(Boolean).join("\n");
-  const draft = { text: words, file: attached ?? since?.file, urgent: message.urgent || !!since?.urgent };
+  const written = leaving.get(message) ?? {
+    text: await unqueuedText(id),
+    file: file_name ? await unqueuedFile(id, file_name) : undefined,
+    replaces: id,
+  };
+  const since = isEmpty(draftOf(key)) ? undefined : draftOf(key);
+  if ((written.file && since?.file) || (written.replaces && since?.replaces)) {
+    throw new Error("Send or remove what is in the box now, and then edit this.");
+  }
+  if (written.file && message.preparation && message.preparation !== "photo") originals.add(written.file);
+  const draft = {
+    text: [written.text, since?.text].filter(Boolean).join("\n"),
+    file: written.file ?? since?.file,
+    urgent: message.urgent || !!since?.urgent,
+    replaces: written.replaces ?? since?.replaces,
+  };
   if (key === open?.key) showDraft(draft);
   else drafts.set(key, draft);
+  leaving.delete(message);
   showComposer(open, mayWrite);
-  await discard(message);
+  showUnqueued();
 }
 
 /** @param {Unqueued} message */
@@ -162,6 +191,7 @@ async function discard(message) {
 function showDraft(draft) {
   text.value = draft?.text ?? "";
   urgent.checked = !!draft?.urgent;
+  replaces = draft?.replaces;
   choose(draft?.file);
 }
 
@@ -178,34 +208,39 @@ function choose(attachment) {
  * @param {string} key
  * @param {Draft} draft
  */
-async function handOver(key, { text, file, urgent }) {
+function handOver(key, { text, file, urgent, replaces }) {
   const asPhoto = !!file && PHOTO_TYPES.includes(file.type) && !originals.has(file);
-  try {
-    await post(key, text, file, { asPhoto, urgent });
-  } catch (error) {
-    if (!(error instanceof Error) || error.cause !== 409) throw error;
-    if (!(await ask(`${error.message} Send it with that location?`, "Send with location"))) {
-      throw new Error("Not sent.", { cause: error });
-    }
-    await post(key, text, file, { keepLocation: true, urgent });
-  }
+  return post(key, text, file, { asPhoto, urgent, replaces });
+}
+
+/**
+ * A stranger can give a group any name, so the first post to one is asked about.
+ * @param {Conversation} conversation
+ */
+async function join({ key, name, inviter }) {
+  const question = `${isolated(name ?? "")} is a group. ${nameOr(null, inviter)}, who is not in your contacts, added you. Join it, and send this to all its members?`;
+  if (!(await ask(question, "Join and send"))) return false;
+  await act("join_group", { key });
+  return true;
 }
 
 /** @param {() => Promise<void>} onSent */
 export function whenSent(onSent) {
   composer.onsubmit = attempt(async () => {
-    const [key, draft] = [open?.key, current()];
-    if (!key || !mayWrite || isEmpty(draft)) return;
+    if (!open || !mayWrite || isEmpty(current())) return;
+    const { key, group, request } = open;
+    if (group && request && !((await join(open)) && key === open?.key)) return;
+    const draft = current();
     showDraft();
     /** @type {Unqueued} */
     const message = { ...draft, id: --lastId, key, file_name: draft.file?.name ?? null, problem: null };
     leaving.set(message, draft);
-    if (draft.file) showUnqueued();
+    showUnqueued();
     const posted = posting.then(() => handOver(key, draft));
     posting = posted.then(
       () => void leaving.delete(message),
       async (error) => {
-        message.problem = error.message;
+        message.problem = { text: error.message };
         // It goes back into the box only if that displaces nothing.
         if (isEmpty(draftOf(key))) await takeBack(message);
         showUnqueued();
@@ -217,10 +252,21 @@ export function whenSent(onSent) {
 }
 
 // These are only in the page.
-window.onbeforeunload = (event) => (leaving.size > 0 ? event.preventDefault() : undefined);
+window.onbeforeunload = (event) => {
+  if (leaving.size > 0 || [...visited.keys()].some((key) => !isEmpty(draftOf(key)))) event.preventDefault();
+};
+
+// What is written in an emptied box is a new message, and the one that was being edited shows again.
+text.oninput = () => {
+  if (isEmpty(current())) replaces = undefined;
+  showUnqueued();
+};
 
 find("button", "attach").onclick = () => file.click();
-find("button", "unchoose").onclick = () => choose();
+find("button", "unchoose").onclick = () => {
+  choose();
+  text.dispatchEvent(new Event("input"));
+};
 original.onchange = () => void (chosen && (original.checked ? originals.add(chosen) : originals.delete(chosen)));
 
 file.onchange = attempt(() => {

@@ -11,13 +11,25 @@ const UNREAD_MAX = 100;
 const list = find("ul", "conversations");
 const search = find("input", "search");
 
+/** Whether the search is the whole name of the first conversation. */
+let isNamed = false;
+
+/** @param {string} name */
+function plain(name) {
+  return name.normalize("NFKC").toLowerCase().trim().replace(/\s+/g, " ");
+}
+
 /**
  * @param {(Conversation & {unsent: string | false})[]} conversations
  * @param {string} openKey
  */
 export function showConversations(conversations, openKey) {
-  const wanted = search.value.trim().toLowerCase();
-  const matching = conversations.filter(({ name, address }) => (name ?? address)?.toLowerCase().includes(wanted));
+  const wanted = plain(search.value);
+  const matching = conversations.filter(({ name, address }) => plain(name ?? address ?? "").includes(wanted));
+  // Names that differ only so are one name, so there is at most one.
+  const named = matching.find(({ name }) => plain(name ?? "") === wanted && wanted);
+  matching.sort((one, other) => Number(other === named) - Number(one === named));
+  isNamed = !!named;
   const focused = list.querySelector("a:focus")?.getAttribute("href");
   showAll(
     list,
@@ -68,7 +80,9 @@ function moveFocus(event) {
   const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
   if (event.key === "Enter" && event.target === search) {
     event.preventDefault();
-    links()[0]?.click();
+    // What is typed next goes to whoever is opened, so part of a name only points at the first match.
+    if (isNamed) links()[0].click();
+    else links()[0]?.focus();
   }
   if (!step) return;
   event.preventDefault();
@@ -77,3 +91,7 @@ function moveFocus(event) {
 }
 
 search.onkeydown = list.onkeydown = moveFocus;
+// A search that stayed on would hide everybody else's new mail.
+list.addEventListener("click", (event) => {
+  if (event.target instanceof Element && event.target.closest("a")) search.value = "";
+});

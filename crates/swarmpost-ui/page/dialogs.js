@@ -46,7 +46,9 @@ export function showDialogs(state, open) {
     textContent: group ? groupEnding : blocked ? "Unblock" : "Block",
     onclick: part,
   });
-  showAll(find("div", "details-body"), [{ key, address, group }], () =>
+  const memberNames = state.conversations.filter((other) => other.address && group?.members.includes(other.address));
+  const source = { key, address, group, names: memberNames.map((one) => [one.address, one.name]).sort() };
+  showAll(find("div", "details-body"), [source], () =>
     group ? drawMembers(state, key, group, isAdmin) : make("code", {}, address),
   );
 
@@ -55,8 +57,14 @@ export function showDialogs(state, open) {
   const memberForm = find("form", "member-form");
   memberForm.hidden = !isAdmin;
   memberForm.onsubmit = attempt(async () => {
-    await act("add_member", { key, member: find("input", "member").value });
+    const input = find("input", "member");
+    const member = input.value;
+    // At once, so that a second click finds nobody to add.
     memberForm.reset();
+    await act("add_member", { key, member }).catch((error) => {
+      input.value ||= member;
+      throw error;
+    });
   });
   const renameForm = find("form", "rename-form");
   renameForm.hidden = !isAdmin;

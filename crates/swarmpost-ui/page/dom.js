@@ -36,15 +36,16 @@ const drawnFrom = new WeakMap();
  * @param {(item: Item) => HTMLElement} draw
  */
 export function showAll(list, items, draw) {
-  const stale = new Map([...list.children].map((child) => [drawnFrom.get(child), child]));
+  const stale = Map.groupBy(list.children, (child) => drawnFrom.get(child));
+  // Times are drawn without their date on their own day.
+  const today = new Date().toDateString();
   const wanted = items.map((item) => {
-    const source = JSON.stringify(item);
-    const element = stale.get(source) ?? draw(item);
-    stale.delete(source);
+    const source = JSON.stringify([today, item]);
+    const element = stale.get(source)?.shift() ?? draw(item);
     drawnFrom.set(element, source);
     return element;
   });
-  stale.forEach((element) => element.remove());
+  stale.forEach((elements) => elements.forEach((element) => element.remove()));
   wanted.forEach((element, place) => {
     if (list.children[place] !== element) list.insertBefore(element, list.children[place] ?? null);
   });

@@ -15,6 +15,11 @@ const RETRY_MILLISECONDS = 2000;
 
 /** @type {import("./api.js").State | undefined} */
 let state;
+/**
+ * Why the state may be out of date.
+ * @type {string | undefined}
+ */
+let trouble;
 
 const draw = attempt(async () => {
   if (!state) return;
@@ -24,9 +29,9 @@ const draw = attempt(async () => {
   const unread = state.conversations.filter((conversation) => conversation.unread > 0).length;
   document.title = unread ? `(${unread}) Swarmpost` : "Swarmpost";
   showConversations(conversations, key);
-  showStatus(state);
+  showStatus(state, trouble);
   showDialogs(state, open);
-  await Promise.all([showThread(open), showOwed(state, open)]);
+  await Promise.all([showThread(open, state.address), showOwed(state, open)]);
 });
 
 window.onhashchange = document.onvisibilitychange = find("input", "search").oninput = draw;
@@ -49,10 +54,12 @@ document.onkeydown = (event) => {
 for (;;) {
   let pause = REDRAW_MILLISECONDS;
   try {
-    state = await nextState(state?.change);
-    await draw();
+    const next = await nextState(trouble ? undefined : state?.change);
+    [state, trouble] = [next ?? state, undefined];
+    if (next) await draw();
   } catch (error) {
-    showLink(false, error instanceof Error ? error.message : String(error));
+    trouble = error instanceof Error ? error.message : String(error);
+    showLink(false, trouble);
     pause = RETRY_MILLISECONDS;
   }
   await new Promise((resolve) => setTimeout(resolve, pause));

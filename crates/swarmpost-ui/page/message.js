@@ -8,7 +8,7 @@ import { nameOr, size, time } from "./format.js";
 
 const PHOTO = /\.(jpe?g|png|gif|webp)$/i;
 const STATES = {
-  received: "",
+  received: "From another of your devices",
   queued: "Queued",
   unknown: "Not confirmed yet, trying again",
   refused: "Refused",
@@ -19,12 +19,13 @@ const STATES = {
 
 /**
  * @param {Entry} entry
- * @param {boolean} inGroup
+ * @param {{inGroup: boolean, me: string, isOver: boolean}} where It `isOver` if the worker is out of that group.
  */
-export function drawMessage({ row, from, from_name, text, written_at, state, reason, file, urgent }, inGroup) {
-  const mine = state !== "received";
+export function drawMessage({ row, from, from_name, text, written_at, state, reason, file, urgent }, where) {
+  const { inGroup, me, isOver } = where;
+  const mine = state !== "received" || (inGroup && from === me);
   let label = STATES[state];
-  if (state === "refused") label = `Refused: ${reason}. Trying again`;
+  if (state === "refused") label = `Refused: ${reason}${isOver ? "" : ". Trying again"}`;
   if (state === "cancelled" && reason) label = `Stopped, but ${reason}`;
   const erase = attempt(async () => {
     if (await ask("Delete this message from this device?", "Delete")) await act("delete", { row });

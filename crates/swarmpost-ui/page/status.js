@@ -8,11 +8,14 @@ import { count, size, time } from "./format.js";
 /** The most that was left to fetch during this catch-up. */
 let backlogBytes = 0;
 
-/** @param {State} state */
-export function showStatus({ online, progress, unqueued }) {
+/**
+ * @param {State} state
+ * @param {string} [trouble] Why it may be out of date.
+ */
+export function showStatus({ online, progress, unqueued }, trouble) {
   const { queued, unknown, refused, expired, messages_left, file_bytes_left, files_waiting, files_expire_at } =
     progress;
-  showLink(online, online ? "Connected" : "Offline: messages wait on this device");
+  showLink(online && !trouble, trouble ?? (online ? "Connected" : "Offline: messages wait on this device"));
 
   const leftBytes = progress.fetch_bytes_left;
   backlogBytes = leftBytes && Math.max(backlogBytes, leftBytes);

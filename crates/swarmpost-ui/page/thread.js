@@ -1,17 +1,18 @@
 // The open conversation and its messages.
 
-import { act, groupEvents, history, unreadUrgent } from "./api.js";
+import { act, groupEvents, owed, unread } from "./api.js";
 import { showComposer, showUnqueued, whenSent } from "./composer.js";
 import { attempt, find, make, showAll } from "./dom.js";
 import { count, nameOr } from "./format.js";
 import { drawMessage } from "./message.js";
-import { showUnseen } from "./urgent.js";
+import { LATEST, around, fetchStretch, holdStill, isAtEnd, kept } from "./stretch.js";
+import { showUnread } from "./unread.js";
 
 /** @import { Conversation, Entry, Group, GroupEvent } from "./api.js" */
+/** @import { Stretch } from "./stretch.js" */
 
-const PAGE_MESSAGES = 50;
-/** Past this many, showing earlier messages takes later ones off the page. */
-const SHOWN_MESSAGES_MAX = 200;
+const NONE_UNREAD = { urgent: [], first: [] };
+const LEAVE_WAITS = "You are still in this group: your leave waits on this device until it can be sent.";
 const ENDINGS = {
   active: "",
   left: "You left this group.",
@@ -25,19 +26,33 @@ const messages = find("ol", "messages");
 
 /** @type {Conversation | undefined} */
 let open;
-/** @type {{limit: number, through?: number}} */
-let view = { limit: PAGE_MESSAGES };
+let me = "";
+/**
+ * Where the reader has asked to go, until that is on the page.
+ * @type {Stretch | undefined}
+ */
+let asked;
+/**
+ * The message that the reader has asked to see.
+ * @type {number | undefined}
+ */
+let target;
+let hasLater = false;
 /** @type {Entry[]} */
 let shown = [];
 /** Counts loads, so that a slow one cannot replace a later one. */
 let loads = 0;
 
-/** @param {Conversation | undefined} conversation */
-export async function showThread(conversation) {
+/**
+ * @param {Conversation | undefined} conversation
+ * @param {string} ownAddress
+ */
+export async function showThread(conversation, ownAddress) {
+  me = ownAddress;
   if (conversation?.key !== open?.key) {
-    view = { limit: PAGE_MESSAGES };
+    [asked, shown, hasLater] = [LATEST, [], false];
     [messages, find("ol", "unqueued")].forEach((list) => list.replaceChildren());
-    showUnseen([], goTo);
+    showUnread(undefined, [], NONE_UNREAD, goTo);
     // One that is open was about the conversation before.
     for (const id of ["details", "question"]) find("dialog", id).close();
   }
@@ -58,9 +73,8 @@ export async function showThread(conversation) {
     : "This sender is not in your contacts.";
   find("button", "stay").hidden = !group;
   find("button", "reject").textContent = group ? "Leave" : "Block";
-  const notice = ending || readOnly || (group?.waiting ? `Posts wait here: ${group.waiting}.` : "");
-  find("p", "closed").hidden = !notice;
-  find("span", "closed-text").textContent = notice;
+  // Whether a leave has taken effect is known only once it has loaded.
+  if (!isLeaving(group)) showNotice(ending || readOnly || (group?.waiting ? `Posts wait here: ${group.waiting}.` : ""));
   find("button", "join").hidden = group?.state !== "invited";
   showComposer(open, !ending && !readOnly);
   await load();
@@ -72,61 +86,96 @@ function describe({ member_count, announce, changes_waiting }) {
   return [count(member_count, "member"), announce && "announcements", waiting].filter(Boolean).join(" · ");
 }
 
-/**
- * Puts each event after the message that it follows. Those of messages that are not on the page are left out.
- * @param {Entry[]} entries
- * @param {GroupEvent[]} events
- * @returns {(Entry | GroupEvent)[]}
- */
-function interleave(entries, events) {
-  /** @param {number | null} row */
-  const after = (row) => events.filter(({ after_row }) => after_row === row);
-  const first = entries.length < view.limit ? after(null) : [];
-  return [...first, ...entries.flatMap((entry) => [entry, ...after(entry.row)])];
+/** @param {Group | null} group */
+function isLeaving(group) {
+  return group?.state === "left" || group?.state === "closed";
 }
 
+/** @param {string} notice */
+function showNotice(notice) {
+  find("p", "closed").hidden = !notice;
+  find("span", "closed-text").textContent = notice;
+}
+
+/**
+ * Puts each event after the message that it follows. Those of messages that are not on the page are left out.
+ * A backlog fills in before the first message that has come ahead of it.
+ * @param {Entry[]} entries
+ * @param {GroupEvent[]} events
+ * @param {boolean} hasEarlier
+ * @returns {(Entry | {text: string})[]}
+ */
+function interleave(entries, events, hasEarlier) {
+  /** @param {number | null} row */
+  const after = (row) => events.filter(({ after_row }) => after_row === row);
+  const ahead = entries.find((entry) => entry.ahead);
+  const gap = [{ text: "Earlier messages are still arriving" }];
+  // Being read must not redraw a message, or its photo and selection would go.
+  /** @param {Entry} entry */
+  const drawn = (entry) => ({ ...entry, unread: undefined, ahead: undefined, onward: undefined });
+  const rest = entries.flatMap((entry) => [...(entry === ahead ? gap : []), drawn(entry), ...after(entry.row)]);
+  return [...(hasEarlier ? [] : after(null)), ...rest];
+}
+
+/** @returns {Promise<void>} */
 async function load() {
   if (!open) return;
-  const { key, group, unread } = open;
-  const thisLoad = ++loads;
-  const [entries, events, urgent] = await Promise.all([
-    history(key, view),
+  const { key, group } = open;
+  const [thisLoad, stretch] = [++loads, asked ?? kept(shown, hasLater)];
+  const [found, events, unseen, work] = await Promise.all([
+    fetchStretch(key, stretch),
     group ? groupEvents(key) : [],
-    unread > 0 ? unreadUrgent(key) : [],
+    open.unread > 0 ? unread(key) : NONE_UNREAD,
+    isLeaving(group) ? owed() : [],
   ]);
   if (thisLoad !== loads || key !== open?.key) return;
-  shown = entries;
-  showAll(messages, interleave(entries, events), (item) =>
-    "row" in item ? drawMessage(item, !!group) : make("li", { className: "event", dir: "auto" }, item.text),
+  // The reader has scrolled up meanwhile.
+  if (!asked && !stretch.at && !isAtEnd()) return load();
+
+  const putBack = holdStill(shown);
+  if (group && isLeaving(group)) {
+    const waits = work.some((one) => one.key === key && one.kind !== "invitations");
+    showNotice(waits ? LEAVE_WAITS : ENDINGS[group.state]);
+  }
+  [shown, hasLater, asked] = [found.entries, found.hasLater, undefined];
+  const where = { inGroup: !!group, me, isOver: !!group && group.state !== "active" };
+  showAll(
+    messages,
+    interleave(shown, events, found.hasEarlier).map((item) => ({ item, where })),
+    ({ item }) =>
+      "row" in item ? drawMessage(item, where) : make("li", { className: "event", dir: "auto" }, item.text),
   );
   showUnqueued();
-  find("button", "earlier").hidden = entries.length < view.limit;
-  find("button", "latest").hidden = !view.through;
-  showUnseen(urgent, goTo);
-  const row = entries.at(-1)?.row;
-  if (row && unread > urgent.length && !view.through && !document.hidden) await act("mark_read", { key, row });
+  find("button", "earlier").hidden = !found.hasEarlier;
+  find("button", "later").hidden = find("button", "latest").hidden = !hasLater;
+  const settle = () => {
+    if (!stretch.at) scroller.scrollTop = 0;
+    else if (stretch.at === target) document.getElementById(`m${stretch.at}`)?.scrollIntoView();
+    else putBack();
+  };
+  settle();
+  showUnread(open, shown, unseen, goTo);
+  // A banner may have come or gone.
+  settle();
+  target = undefined;
+}
+
+/** @param {Stretch} stretch */
+async function show(stretch) {
+  asked = stretch;
+  await load();
 }
 
 /** @param {number} row */
-async function goTo(row) {
-  if (!shown.some((entry) => entry.row === row)) view = { limit: PAGE_MESSAGES, through: row };
-  await load();
-  document.getElementById(`m${row}`)?.scrollIntoView({ block: "center" });
+function goTo(row) {
+  target = row;
+  return show(around(row));
 }
 
-async function showLatest() {
-  view = { limit: PAGE_MESSAGES };
-  await load();
-  scroller.scrollTop = 0;
-}
+const showLatest = () => show(LATEST);
 
-find("button", "earlier").onclick = attempt(async () => {
-  const top = messages.firstElementChild;
-  if (view.limit < SHOWN_MESSAGES_MAX) view.limit += PAGE_MESSAGES;
-  else view.through = shown.at(-PAGE_MESSAGES - 1)?.row;
-  await load();
-  top?.scrollIntoView({ block: "center" });
-});
+find("button", "earlier").onclick = attempt(() => show(kept(shown, hasLater, "earlier")));
+find("button", "later").onclick = attempt(() => show(kept(shown, hasLater, "later")));
 find("button", "latest").onclick = attempt(showLatest);
 find("button", "join").onclick = find("button", "stay").onclick = attempt(() => act("join_group", { key: open?.key }));
 whenSent(showLatest);

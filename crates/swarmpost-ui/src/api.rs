@@ -10,15 +10,20 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use qrcode::{QrCode, render::svg};
 use serde::{Deserialize, Serialize};
-use swarmpost_client::social::{Conversation, GroupEvent, Line, Owed, Progress, parse_key};
-use swarmpost_client::{Client, Error, PHOTO_FILE_BYTES_MAX, Row, Tx, holds_location};
-use tokio::sync::watch;
+use swarmpost_client::social::{
+    Conversation, GroupEvent, Line, Owed, Preparation, Progress, Unqueued, parse_key,
+};
+use swarmpost_client::{Client, Error, Message, PHOTO_FILE_BYTES_MAX, Row, Tx};
+use tokio::sync::{Semaphore, watch};
 
-use crate::packing::{Packing, Unqueued};
+use crate::sending::{self, Written};
 
 /// How long a request for the state waits for a change.
 const CHANGE_WAIT: Duration = Duration::from_secs(25);
-const HISTORY_MESSAGES_MAX: u32 = 200;
+/// How many requests may wait so. A browser opens six connections for all its tabs, and sending needs some.
+const WAITING_REQUESTS_MAX: usize = 3;
+/// What the page shows, and one more at each end.
+const HISTORY_MESSAGES_MAX: u32 = 202;
 /// A longer text would freeze the page.
 const TEXT_BYTES_MAX: usize = 64 * 1024;
 /// Room for a form's boundaries and headers.
@@ -28,7 +33,7 @@ const PHOTO_TYPES: [&str; 4] = ["image/jpeg", "image/png", "image/gif", "image/w
 
 struct App {
     client: Client,
-    packing: Arc<Packing>,
+    waiting_room: Semaphore,
     /// Counts the client's changes, so that a page can say which it has seen.
     change: watch::Receiver<u64>,
 }
@@ -38,7 +43,6 @@ type Shared = State<Arc<App>>;
 /// The routes, and the task that must run beside them.
 pub(crate) fn routes(client: Client) -> (Router, impl Future<Output = ()>) {
     let ((counter, change), mut changes) = (watch::channel(0), client.changes());
-    let packing = Packing::new(client.clone(), counter.clone());
     let counting = async move {
         while changes.changed().await.is_ok() {
             counter.send_modify(|count| *count += 1);
@@ -49,15 +53,16 @@ pub(crate) fn routes(client: Client) -> (Router, impl Future<Output = ()>) {
         .route("/api/state", get(state))
         .route("/api/conversations/{key}", get(history).post(send))
         .route("/api/conversations/{key}/events", get(group_events))
-        .route("/api/conversations/{key}/urgent", get(unread_urgent))
-        .route("/api/unqueued/{id}", get(unqueued_file))
+        .route("/api/conversations/{key}/unread", get(unread))
+        .route("/api/unqueued/{id}/text", get(unqueued_text))
+        .route("/api/unqueued/{id}/file", get(unqueued_file))
         .route("/api/owed", get(owed))
         .route("/api/contact-name", get(contact_name))
         .route("/api/actions", post(act))
         .route("/api/files/{row}", get(file))
         .route("/api/files/{row}/preview", get(preview))
         .layer(DefaultBodyLimit::max(PHOTO_FILE_BYTES_MAX + FORM_OVERHEAD_BYTES))
-        .with_state(Arc::new(App { client, packing, change }));
+        .with_state(Arc::new(App { client, waiting_room: Semaphore::new(WAITING_REQUESTS_MAX), change }));
     (router, counting)
 }
 
@@ -73,53 +78,83 @@ struct PageState {
     online: bool,
     progress: Progress,
     conversations: Vec<Conversation>,
-    unqueued: Vec<Unqueued>,
+    unqueued: Vec<Keyed>,
 }
 
-async fn state(State(app): Shared, Query(seen): Query<Seen>) -> Result<Json<PageState>, Failure> {
-    let mut change = app.change.clone();
-    // With no change in time the answer is the same state again, which shows the page that the server is alive.
-    let _ = tokio::time::timeout(CHANGE_WAIT, change.wait_for(|change| Some(*change) != seen.after)).await;
+#[derive(Serialize)]
+struct Keyed {
+    key: String,
+    #[serde(flatten)]
+    message: Unqueued,
+}
+
+/// Answers with nothing if nothing has changed, and the request may not wait.
+async fn state(State(app): Shared, Query(seen): Query<Seen>) -> Result<Json<Option<PageState>>, Failure> {
+    let (mut change, is_news) = (app.change.clone(), |change: &u64| Some(*change) != seen.after);
+    if let Ok(_place) = app.waiting_room.try_acquire() {
+        // With no change in time the answer is the same state again, which shows the page that the server is alive.
+        let _ = tokio::time::timeout(CHANGE_WAIT, change.wait_for(is_news)).await;
+    } else if !is_news(&change.borrow()) {
+        return Ok(Json(None));
+    }
     let (change, online) = (*change.borrow(), app.client.link().is_some());
-    // Before the store, so that a message which is being queued is in one or the other.
-    let unqueued = app.packing.list();
+    let keyed =
+        |message: Unqueued| Keyed { key: data_encoding::HEXLOWER.encode(&message.conversation.0), message };
     app.client.read(|tx| {
-        Ok(Json(PageState {
+        Ok(Json(Some(PageState {
             change,
             address: tx.own_address_text()?,
             online,
             progress: tx.progress()?,
             conversations: tx.conversations()?,
-            unqueued,
-        }))
+            unqueued: tx.unqueued()?.into_iter().map(keyed).collect(),
+        })))
     })
 }
 
+/// A stretch of a conversation: `limit` messages before a row, and so many `from` it on. Without a row, the last ones.
 #[derive(Deserialize)]
 struct View {
+    at: Option<Row>,
     limit: u32,
-    /// The last message to show, if not the latest.
-    through: Option<Row>,
+    #[serde(default)]
+    from: u32,
+}
+
+#[derive(Serialize)]
+struct Shown {
+    #[serde(flatten)]
+    line: Line,
+    unread: bool,
+    /// Whether it has come ahead of a backlog.
+    ahead: bool,
+    /// Whether it is the view's row, or after it.
+    onward: bool,
 }
 
 async fn history(
     State(app): Shared,
     Path(key): Path<String>,
     Query(view): Query<View>,
-) -> Result<Json<Vec<Line>>, Failure> {
-    let key = parse_key(&key)?;
-    let entries = app.client.read(|tx| {
-        let last = view.through.and_then(|row| tx.entry(row).ok()).filter(|last| last.conversation == key);
-        let limit = view.limit.min(HISTORY_MESSAGES_MAX).saturating_sub(last.is_some().into());
-        Ok::<_, Error>(tx.history(&key, view.through, limit)?.into_iter().chain(last).collect::<Vec<_>>())
+) -> Result<Json<Vec<Shown>>, Failure> {
+    let (key, before) = (parse_key(&key)?, view.limit.min(HISTORY_MESSAGES_MAX));
+    let (entries, earlier, unread) = app.client.read(|tx| {
+        let mut entries = tx.history(&key, view.at, before)?;
+        let earlier = entries.len();
+        if let Some(at) = view.at {
+            entries.extend(tx.history_from(&key, at, view.from.min(HISTORY_MESSAGES_MAX - before))?);
+        }
+        let unread = tx.unread(&key, entries.first().map(|first| first.row), HISTORY_MESSAGES_MAX)?;
+        Ok::<_, Error>((entries, earlier, unread))
     })?;
-    let lines = entries.into_iter().map(|entry| {
-        let mut line = app.client.read(|tx| tx.line(entry))?;
+    let lines = entries.into_iter().enumerate().map(|(place, entry)| {
+        let (ahead, mut line) =
+            app.client.read(|tx| Ok::<_, Error>((tx.is_ahead_of_backlog(entry.row)?, tx.line(entry)?)))?;
         if line.text.len() > TEXT_BYTES_MAX {
             let start = &line.text[..line.text.floor_char_boundary(TEXT_BYTES_MAX)];
             line.text = format!("{start}…\n(Cut short. “swarmpost history” shows it all.)");
         }
-        Ok(line)
+        Ok(Shown { unread: unread.contains(&line.row), ahead, onward: place >= earlier, line })
     });
     lines.collect::<Result<_, _>>().map(Json)
 }
@@ -132,8 +167,21 @@ async fn owed(State(app): Shared) -> Result<Json<Vec<Owed>>, Failure> {
     blocking(move || Ok(app.client.read(|tx| tx.owed(None))?)).await.map(Json)
 }
 
-async fn unread_urgent(State(app): Shared, Path(key): Path<String>) -> Result<Json<Vec<Row>>, Failure> {
-    Ok(Json(app.client.read(|tx| tx.unread_urgent(&parse_key(&key)?))?))
+/// A conversation's unread messages, oldest first.
+#[derive(Serialize)]
+struct Unread {
+    urgent: Vec<Row>,
+    first: Vec<Row>,
+}
+
+async fn unread(State(app): Shared, Path(key): Path<String>) -> Result<Json<Unread>, Failure> {
+    let key = parse_key(&key)?;
+    app.client.read(|tx| {
+        Ok(Json(Unread {
+            urgent: tx.unread_urgent(&key)?,
+            first: tx.unread(&key, None, HISTORY_MESSAGES_MAX)?,
+        }))
+    })
 }
 
 #[derive(Deserialize)]
@@ -148,33 +196,32 @@ async fn contact_name(
     Ok(Json(app.client.read(|tx| tx.name_of(&tx.resolve_person(&person.address)?))?))
 }
 
-/// Once the form is here, the message no longer depends on the page.
+/// Once this has answered, the message depends neither on the page nor on this process.
 async fn send(State(app): Shared, Path(key): Path<String>, mut form: Multipart) -> Result<Json<()>, Failure> {
-    let (mut message, mut keep_location) = (Unqueued { key, ..Unqueued::default() }, false);
+    let (mut message, mut preparation, mut replaces) = (Message::default(), Preparation::Original, None);
     while let Some(field) = form.next_field().await? {
         match field.name() {
-            Some(name @ ("file" | "photo")) => {
-                message.is_photo = name == "photo";
-                message.file_name = Some(field.file_name().unwrap_or("file").to_owned());
+            Some("file") => {
+                message.file_name.get_or_insert_with(|| "file".to_owned());
                 message.data = field.bytes().await?;
             }
+            Some("file_name") => message.file_name = Some(field.text().await?),
+            Some("photo") => preparation = Preparation::Photo,
             Some("urgent") => message.urgent = true,
-            Some("keep_location") => keep_location = true,
+            Some("replaces") => replaces = field.text().await?.parse().ok(),
             _ => message.text = field.text().await?,
         }
     }
-    let accept = move || {
-        if !message.is_photo && !keep_location && holds_location(&message.data) {
-            return Err(Failure(StatusCode::CONFLICT, "This picture says where it was taken.".to_owned()));
-        }
-        app.packing.accept(message)
-    };
-    blocking(accept).await.map(Json)
+    let written = Written { conversation: parse_key(&key)?, message, preparation, replaces };
+    blocking(move || sending::accept(&app.client, written)).await.map(Json)
+}
+
+async fn unqueued_text(State(app): Shared, Path(id): Path<u64>) -> Result<Json<String>, Failure> {
+    blocking(move || Ok(app.client.read(|tx| tx.unqueued_message(id))?.text)).await.map(Json)
 }
 
 async fn unqueued_file(State(app): Shared, Path(id): Path<u64>) -> Result<Response, Failure> {
-    let message = app.packing.list().into_iter().find(|one| one.id == id).ok_or(Error::NoMessage)?;
-    Ok(attachment(message.data))
+    blocking(move || Ok(app.client.read(|tx| tx.unqueued_message(id))?.data)).await.map(attachment)
 }
 
 #[derive(Deserialize)]
@@ -234,7 +281,10 @@ enum Action {
         row: Row,
     },
     MarkSeen {
-        row: Row,
+        rows: Vec<Row>,
+    },
+    SendWithLocation {
+        id: u64,
     },
     Discard {
         id: u64,
@@ -256,10 +306,8 @@ enum Action {
 /// Answers with the conversation that the action made, if any.
 async fn act(State(app): Shared, Json(action): Json<Action>) -> Result<Json<Option<String>>, Failure> {
     let made = blocking(move || {
-        match action {
-            Action::Discard { id } => app.packing.discard(id),
-            Action::Delete { row } => app.client.remove_copies(&[row])?,
-            _ => {}
+        if let Action::Delete { row } = action {
+            app.client.remove_copies(&[row])?;
         }
         Ok(app.client.write(|tx| perform(tx, action))?)
     });
@@ -296,8 +344,11 @@ fn perform(tx: &Tx, action: Action) -> Result<Option<swarmpost_base::PublicKey>,
         Action::ConfirmChanges { key } => tx.confirm_changes(&parse_key(&key)?)?,
         Action::CancelChanges { key } => tx.cancel_changes(&parse_key(&key)?)?,
         Action::MarkRead { key, row } => tx.mark_read_but_urgent(&parse_key(&key)?, row)?,
-        Action::MarkSeen { row } => tx.mark_one_read(row)?,
-        Action::Discard { .. } => {}
+        Action::MarkSeen { rows } => rows.into_iter().try_for_each(|row| tx.mark_one_read(row))?,
+        Action::SendWithLocation { id } => {
+            tx.update_unqueued(id, |one| (one.preparation, one.problem) = (Preparation::WithLocation, None))?
+        }
+        Action::Discard { id } => drop(tx.remove_unqueued(id)?),
         Action::Cancel { row } => drop(tx.withdraw(row)?),
         Action::Delete { row } => tx.delete(row)?,
         Action::Download { row } => tx.request_attachment(row)?,

@@ -4,7 +4,7 @@ use axum::{Router, http::header, routing::get};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 15] = [
+const FILES: [(&str, &str, &str); 16] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
@@ -18,8 +18,9 @@ const FILES: [(&str, &str, &str); 15] = [
     ("/message.js", SCRIPT, include_str!("../page/message.js")),
     ("/owed.js", SCRIPT, include_str!("../page/owed.js")),
     ("/status.js", SCRIPT, include_str!("../page/status.js")),
+    ("/stretch.js", SCRIPT, include_str!("../page/stretch.js")),
     ("/thread.js", SCRIPT, include_str!("../page/thread.js")),
-    ("/urgent.js", SCRIPT, include_str!("../page/urgent.js")),
+    ("/unread.js", SCRIPT, include_str!("../page/unread.js")),
 ];
 
 pub(crate) fn routes() -> Router {

@@ -6,7 +6,7 @@
 mod api;
 mod assets;
 mod gate;
-mod packing;
+mod sending;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -39,7 +39,7 @@ impl Server {
 
     /// Answers until the future is dropped.
     pub async fn serve(self, client: Client) -> io::Result<()> {
-        let (api, counting) = api::routes(client);
+        let (api, counting) = api::routes(client.clone());
         let page = assets::routes().merge(api);
         // Around the router rather than inside it, so that the secret is checked and removed before any routing.
         let gated = Router::new()
@@ -48,6 +48,7 @@ impl Server {
         tokio::select! {
         served = axum::serve(self.listener, gated).into_future() => served,
         () = counting => Ok(()),
+        () = sending::keep_queueing(client) => Ok(()),
         }
     }
 }

@@ -12,6 +12,7 @@ mod progress;
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod unqueued;
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey};
 use swarmpost_envelope::{Address, Content, Destination, Message, Opened, Packed};
@@ -27,6 +28,7 @@ pub use groups::{
 pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, parse_key};
 pub use names::NAME_CHARACTERS_MAX;
 pub use progress::Progress;
+pub use unqueued::{Preparation, Problem, Unqueued};
 
 use crate::{Draft, Result, Row, State, Tx};
 

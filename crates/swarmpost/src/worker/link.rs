@@ -114,6 +114,8 @@ fn describe(progress: &Progress) -> String {
 
 pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let (client, output) = (session.offline()?, session.output);
+    // The chat page may have ended while it was preparing a photo.
+    client.queue_unqueued()?;
     let (before, unsent) = client.read(|tx| Ok::<_, Error>((tx.progress()?, tx.outbox_rows()?)))?;
     client.set_online(true);
     patience.run(&client, progress_bar(output), async { Ok(client.sync().await?) }).await?;
@@ -141,6 +143,7 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
             "{failed} damaged on this device and not sent; run `swarmpost repair`, and see `swarmpost history`"
         );
     }
+    let unqueued = client.read(|tx| tx.unqueued())?.len() as u64;
     let exit = if after.unknown > 0 { Exit::Unknown } else { Exit::Refused };
     match after.refused + after.unknown {
         0 if after.held > 0 => {
@@ -149,6 +152,10 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
         0 if after.owed > 0 => {
             Err(Exit::Unknown.because("work for your groups is not done; `swarmpost outbox` lists it"))
         }
+        0 if unqueued > 0 => Err(Exit::Refused.because(format!(
+            "{} from the chat page not sent; `swarmpost ui` shows why",
+            count(unqueued, "message")
+        ))),
         0 => Ok(()),
         left => {
             Err(exit.because(format!("{} not saved; `swarmpost outbox` says why", count(left, "message"))))

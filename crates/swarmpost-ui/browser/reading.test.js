@@ -1,0 +1,149 @@
+// What the page shows is so, and what it calls read has been on screen.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+
+import { start, world } from "./setting.js";
+
+/**
+ * Returns what has a worker send numbered texts to the contact "Me", far sooner than a command for each would.
+ * @param {ReturnType<typeof world.worker>} worker
+ */
+async function sender(worker) {
+  const path = `${await world.serve(worker.home)}api/conversations/${worker.run("contact", "list")[0].key}`;
+  let last = 0;
+  /**
+   * @param {number} count
+   * @param {boolean} [urgent]
+   */
+  return async (count, urgent) => {
+    for (let sent = 0; sent < count; sent++) {
+      const body = new FormData();
+      body.set("text", `Reading ${++last}.`);
+      if (urgent) body.set("urgent", "");
+      await fetch(path, { method: "POST", body });
+    }
+    worker.run("sync");
+  };
+}
+
+/**
+ * The numbers of the texts that are on screen.
+ * @param {import("playwright-core").Page} page
+ */
+function onScreen(page) {
+  return page.locator("#scroller").evaluate((scroller) => {
+    const frame = scroller.getBoundingClientRect();
+    const texts = [...scroller.querySelectorAll(".message .text")].filter((text) => {
+      const { top, bottom } = text.getBoundingClientRect();
+      return bottom > frame.top && top < frame.bottom;
+    });
+    return texts.map((text) => Number(text.textContent?.match(/\d+/)));
+  });
+}
+
+test("only what has been on screen is read", async (context) => {
+  const { me, amina, page, answer, button, message, open, screenshot } = await start(context);
+  const [send, unread] = [await sender(amina), () => me.run("history")[0].unread];
+  await send(60);
+  await page.locator("nav .unread", { hasText: "60" }).waitFor();
+  await open("Amina");
+  await page.locator("nav .unread", { hasText: /^[45]\d$/ }).waitFor();
+  await screenshot("unread");
+  const left = unread();
+  assert.ok(left >= 60 - (await onScreen(page)).length - 1, `${left} are unread`);
+
+  await button("Details").click();
+  await send(1);
+  await message("Reading 61.").waitFor();
+  await setTimeout(1500);
+  assert.equal(unread(), left + 1);
+  await page.keyboard.press("Escape");
+  await page.locator("nav .unread", { hasText: new RegExp(`^${left}$`) }).waitFor();
+
+  await button("Go to the first").click();
+  await message("Reading 1.").waitFor();
+  assert.equal((await onScreen(page))[0], 1);
+  await button("Mark all as read").click();
+  await answer("Mark as read");
+  await page.locator("nav .unread").waitFor({ state: "detached" });
+});
+
+test("a backlog is read on from an urgent message to its end, and new mail moves nothing", async (context) => {
+  const { me, amina, page, button, message, open, screenshot } = await start(context);
+  const send = await sender(amina);
+  await send(1, true);
+  await send(259);
+  me.run("sync");
+  await page.locator("nav li", { hasText: "Reading 260." }).waitFor();
+  await open("Amina");
+  await button("Show").click();
+  await message("Reading 1.").waitFor();
+  await page.locator("nav .tag", { hasText: "urgent" }).waitFor({ state: "detached" });
+  for (const number of [100, 150, 200, 250, 260]) {
+    await button("Show later messages").scrollIntoViewIfNeeded();
+    const [top] = await onScreen(page);
+    await button("Show later messages").click();
+    await message(`Reading ${number}.`).waitFor();
+    assert.equal((await onScreen(page))[0], top);
+  }
+  await screenshot("reading-on");
+
+  const [top] = await onScreen(page);
+  await send(70);
+  await page.locator("nav li", { hasText: "Reading 330." }).waitFor();
+  await setTimeout(1000);
+  assert.equal((await onScreen(page))[0], top);
+  await button("Jump to the latest").click();
+  await message("Reading 330.").waitFor();
+  assert.equal((await onScreen(page)).at(-1), 330);
+});
+
+test("a leave is not called done while it waits on the device", async (context) => {
+  const { me, amina, page, answer, button, open, screenshot } = await start(context);
+  amina.run("group", "create", "Wells", me.address, "--wait");
+  me.run("group", "create", "Depot", amina.address, "--wait");
+  await open("Wells");
+  await page.locator("#subtitle", { hasText: "2 members" }).waitFor();
+  me.run("sync");
+  world.down();
+  try {
+    for (const [name, verb] of [
+      ["Wells", "Leave group"],
+      ["Depot", "Close group"],
+    ]) {
+      await open(name);
+      await button("Details").click();
+      await button(verb).click();
+      await answer(verb);
+      await page.locator("#closed").waitFor();
+      assert.match(await page.locator("#closed").innerText(), /still in this group/);
+    }
+    await screenshot("leaving");
+  } finally {
+    world.up();
+  }
+  await page.locator("#closed", { hasText: /You left|closed this/ }).waitFor({ timeout: 120_000 });
+  await open("Wells");
+  await page.getByText("You left this group.").waitFor({ timeout: 120_000 });
+});
+
+test("a group's details follow its members' names, and list no change that is done", async (context) => {
+  const { me, amina, page, button, open } = await start(context);
+  me.run("group", "create", "Depot", amina.address, "--wait");
+  await open("Depot");
+  await button("Details").click();
+  await page.locator("#details-body li", { hasText: "Amina" }).waitFor();
+  me.run("contact", "add", "Driver", amina.address);
+  await page.locator("#details-body li", { hasText: "Driver" }).waitFor();
+
+  const left = await page.evaluate(async () => {
+    const { make, showAll } = await import(new URL("dom.js", location.href).href);
+    const list = make("ul", {});
+    for (const lines of [["Waiting", "Waiting"], ["Waiting", "Waiting"], []])
+      showAll(list, lines, () => make("li", {}));
+    return list.children.length;
+  });
+  assert.equal(left, 0);
+});

@@ -1,0 +1,59 @@
+// A network and a browser for one file of tests, in which each test has a worker of its own.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after } from "node:test";
+
+import { World, hands, launchBrowser } from "./world.js";
+
+export const browser = await launchBrowser();
+export const world = new World();
+after(() => browser.close().finally(() => world.end()));
+world.up();
+
+let workers = 0;
+export const newWorker = () => world.worker(`worker${++workers}`);
+
+/**
+ * A worker with the page open, and their contact Amina.
+ * @param {import("node:test").TestContext} context
+ */
+export async function start(context) {
+  const [me, amina] = [newWorker(), newWorker()];
+  me.run("contact", "add", "Amina", amina.address);
+  amina.run("contact", "add", "Me", me.address);
+  const tabs = await browser.newContext({ viewport: { width: 1100, height: 760 } });
+  const page = await tabs.newPage();
+  /** @type {string[]} */
+  const errors = [];
+  page.on("pageerror", (error) => errors.push(error.message));
+  context.after(() => tabs.close().then(() => assert.deepEqual(errors, [])));
+  await page.goto(await world.serve(me.home));
+  return { me, amina, page, ...hands(page) };
+}
+
+/**
+ * @param {string} name
+ * @param {string | Buffer} data
+ */
+export function file(name, data) {
+  writeFileSync(join(world.folder, name), data);
+  return join(world.folder, name);
+}
+
+/** A picture that takes a while to scale. */
+export async function largePhoto() {
+  const page = await browser.newPage();
+  const url = await page.evaluate(() => {
+    const canvas = Object.assign(document.createElement("canvas"), { width: 7000, height: 5000 });
+    const pen = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+    for (let dot = 0; dot < 200_000; dot++) {
+      pen.fillStyle = `hsl(${dot} 60% 50%)`;
+      pen.fillRect((dot * 7919) % 7000, (dot * 3571) % 4999, 20, 20);
+    }
+    return canvas.toDataURL("image/jpeg", 0.9);
+  });
+  await page.close();
+  return file("field.jpg", Buffer.from(url.split(",")[1], "base64"));
+}
