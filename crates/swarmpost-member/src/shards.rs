@@ -10,7 +10,7 @@ use swarmpost_replica::{Lead, Replicas, next_tick};
 use swarmpost_service::Context;
 use swarmpost_wire::mail::Refusal;
 
-use crate::command::Rules;
+use crate::command::{Command, Rules};
 use crate::index::Index;
 use crate::keeper::Keeper;
 use crate::leader::{Asker, Chores, Desk, Leader, NodeBacklog, refused};
@@ -85,6 +85,10 @@ impl Shards {
         due.append(&mut self.replicas.take_changed());
         let (mut changed, mut bytes) = (Vec::new(), 0);
         for id in due {
+            self.replicas.vet_unnamed(id, |entry| match Command::decode(entry) {
+                Ok(Command::Mail(mail)) => Some(cx.network.map.shard_of(&mail.mailbox) == id),
+                _ => None,
+            });
             let shard = self.held.entry(id).or_default();
             if shard.is_lagging() && (bytes > REPLAY_BYTES_PER_FLUSH || self.keeper.is_behind()) {
                 self.due.insert(id);

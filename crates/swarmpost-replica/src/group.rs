@@ -17,6 +17,7 @@ mod repair;
 mod replicate;
 mod report;
 mod standing;
+mod trial;
 
 use std::time::Duration;
 
@@ -66,6 +67,7 @@ pub struct Group {
     following: notices::Following,
     departure: leave::Departure,
     repair: repair::Repair,
+    trial: Option<trial::Trial>,
     /// Set when the copy cannot go on as it is.
     pub end: Option<End>,
     /// What the owner last saw.
@@ -92,6 +94,7 @@ pub struct Summary {
     standing: Standing,
     config_index: u64,
     reads: u64,
+    is_on_trial: bool,
 }
 
 impl Group {
@@ -121,6 +124,7 @@ impl Group {
             following: notices::Following::default(),
             departure: leave::Departure::default(),
             repair: repair::Repair::default(),
+            trial: None,
             end: None,
             shown: None,
         };
@@ -135,6 +139,7 @@ impl Group {
 
     /// Takes one note that [`Group::admits`].
     pub fn receive(&mut self, node: &mut Node, from: NodeId, note: Note) {
+        let Some(note) = self.receive_for_trial(node, from, note) else { return };
         if self.is_superseded() && !matches!(note.body, Body::AskWhere(_) | Body::Where(_)) {
             return;
         }
@@ -171,12 +176,13 @@ impl Group {
             }
             // The host puts snapshots together.
             Body::SnapshotPart(_) | Body::FetchedSnapshot(_) => {}
+            Body::AskSample { .. } | Body::Sample(_) => {}
         }
     }
 
     /// Ends a batch: sends what is due, and writes.
     pub fn flush(&mut self, node: &mut Node) {
-        if self.end.is_some() {
+        if self.end.is_some() || self.is_on_trial() {
             return;
         }
         self.campaign_if_due(node);
@@ -196,6 +202,10 @@ impl Group {
 
     /// Routine work. It says whether the group needs a flush.
     pub fn tick(&mut self, node: &mut Node) -> bool {
+        if self.is_on_trial() {
+            self.tick_trial(node);
+            return true;
+        }
         let needs_flush = self.leadership.as_ref().is_some_and(|leadership| !leadership.is_settled)
             || self.disk.is_behind();
         if self.leadership.is_some() {
@@ -262,6 +272,7 @@ impl Group {
             standing: self.standing,
             config_index: self.membership.index,
             reads: self.reads.changes,
+            is_on_trial: self.is_on_trial(),
         }
     }
 

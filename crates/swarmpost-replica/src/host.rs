@@ -74,8 +74,7 @@ impl Replicas {
         mut random: Random,
     ) -> io::Result<Self> {
         let parked = lifecycle::find_copies(&data)?;
-        let watermarks =
-            Watermarks::open(&settings, (&data, &runtime), &mut random, |group| parked.contains_key(&group))?;
+        let watermarks = Watermarks::open(&data, &runtime, |group| parked.contains_key(&group))?;
         let tombstones = Tombstone::read_all(&settings, &data)?;
         let (peers, empty_nonce) = (Peers::new(random.random()), random.random());
         let (lost, totals) = (BTreeSet::new(), Totals::default());
@@ -241,6 +240,13 @@ impl Replicas {
         }
     }
 
+    /// Shows the owner entries of a log that names no network. `belongs` says whether one is this group's, if it can tell.
+    pub fn vet_unnamed(&mut self, group: GroupId, belongs: impl Fn(&[u8]) -> Option<bool>) {
+        if self.groups.get(&group).is_some_and(Group::is_on_trial) {
+            self.with_group(group, |group, _| group.vet(belongs));
+        }
+    }
+
     /// Says where a group should be. It may come before the copy does.
     pub fn set_plan(&mut self, group: GroupId, plan: Plan) {
         if self.plans.get(&group) != Some(&plan) {
@@ -360,7 +366,7 @@ impl Replicas {
                 self.changed.insert(group.id);
             }
             self.campaign_due = self.campaign_due.min(group.campaign_due().unwrap_or(self.campaign_due));
-            wanted.extend(group.membership.members());
+            wanted.extend(group.watched(&self.node));
         }
         self.node.peers.tick(self.node.now, &wanted);
         let disk_is_wanted = self.readers_wait || self.copier.is_reading();

@@ -44,6 +44,8 @@ struct Peer {
     header: Option<Header>,
     /// When that arrived, or when the peer was first wanted.
     heard_at: Moment,
+    /// Since when this process of it has been heard without a break.
+    live_since: Moment,
     round_trip: Option<Duration>,
     /// Whether it shares a group with this node.
     wanted: bool,
@@ -106,6 +108,9 @@ impl Peers {
         }
         (peer.header, peer.heard_at) = (Some(header), now);
         peer.pulse_due |= arrival != Arrival::Known;
+        if matches!(arrival, Arrival::Returned | Arrival::Restarted) {
+            peer.live_since = now;
+        }
         let sample = now - Moment(header.echo);
         if (1..=now.0).contains(&header.echo) && sample < ROUND_TRIP_MAX {
             peer.round_trip = Some(peer.round_trip.map_or(sample, |mean| (mean * 7 + sample) / 8));
@@ -176,6 +181,10 @@ impl Peers {
     /// The peer's last header, if it is live.
     pub fn live(&self, now: Moment, node: NodeId) -> Option<&Header> {
         self.peers.get(&node).filter(|peer| now - peer.heard_at < SILENCE)?.header.as_ref()
+    }
+
+    pub fn live_since(&self, now: Moment, node: NodeId) -> Option<Moment> {
+        self.live(now, node).map(|_| self.peers[&node].live_since)
     }
 
     pub fn heard_at(&self, node: NodeId) -> Option<Moment> {

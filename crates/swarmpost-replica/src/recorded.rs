@@ -1,14 +1,19 @@
 //! What a copy stores beside Raft's term, vote and commit index.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use swarmpost_base::NodeId;
 use swarmpost_base::codec::{self, DecodeError};
 
 use crate::identity::Identity;
 use crate::membership::Membership;
 use crate::seats::Seats;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
+/// Releases 0.2.0 and 0.3.0 recorded no former holders, and went on under their old number if the node was given another.
+const MISNUMBERED_VERSION: u8 = 2;
 /// Release 0.1.0 recorded no identity and no seats.
 const UNNAMED_VERSION: u8 = 1;
 
@@ -22,26 +27,43 @@ pub struct Recorded {
     pub seats: Seats,
     /// Whether the copy began empty, and has not been current since.
     pub refilling: bool,
+    /// In the copy that began this history: who held those before it. They may have what is damaged here.
+    pub former_holders: BTreeSet<NodeId>,
 }
 
 impl Recorded {
+    pub fn new(identity: Identity, membership: Membership, seats: Seats, refilling: bool) -> Self {
+        Self { identity, membership, seats, refilling, former_holders: BTreeSet::new() }
+    }
+
     pub fn encode(&self) -> Bytes {
         codec::encode_versioned(VERSION, self).into()
     }
 
     /// Reads a record of any release. One that has no identity is given `unnamed`.
     pub fn decode(bytes: &[u8], unnamed: Identity) -> Result<Self, DecodeError> {
-        let recorded = if Self::is_unnamed(bytes) {
-            let (membership, refilling) = codec::decode_versioned(UNNAMED_VERSION, bytes)?;
-            Self { identity: unnamed, membership, seats: Seats::default(), refilling }
-        } else {
-            codec::decode_versioned(VERSION, bytes)?
+        let recorded = match bytes.first() {
+            Some(&UNNAMED_VERSION) => {
+                let (membership, refilling) = codec::decode_versioned(UNNAMED_VERSION, bytes)?;
+                Self::new(unnamed, membership, Seats::default(), refilling)
+            }
+            Some(&MISNUMBERED_VERSION) => {
+                let (identity, membership, seats, refilling) =
+                    codec::decode_versioned(MISNUMBERED_VERSION, bytes)?;
+                Self::new(identity, membership, seats, refilling)
+            }
+            _ => codec::decode_versioned(VERSION, bytes)?,
         };
         recorded.membership.is_valid().then_some(recorded).ok_or(DecodeError::Malformed)
     }
 
     pub fn is_unnamed(bytes: &[u8]) -> bool {
         bytes.first() == Some(&UNNAMED_VERSION)
+    }
+
+    /// Whether the holder that `bytes` name may be only a former number of the node that wrote them.
+    pub fn may_be_misnumbered(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&MISNUMBERED_VERSION)
     }
 
     /// Takes a peer's configuration and seats, where they are newer.

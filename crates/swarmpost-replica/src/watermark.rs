@@ -4,24 +4,20 @@
 use std::collections::BTreeMap;
 use std::{io, sync::Arc};
 
-use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{Random, ShardId, codec};
+use swarmpost_base::{ShardId, codec};
 use swarmpost_disk::{Disk, File};
 use swarmpost_log::{Log, with_checksum, without_checksum};
 
-use crate::identity::{History, Identity};
+use crate::GroupId;
+use crate::identity::Identity;
 use crate::rule::Standing;
 use crate::wire::Position;
-use crate::{GroupId, Settings};
 
 const VERSION: u8 = 2;
 const PATH: &str = "watermarks";
 /// Each group has a slot at a fixed place: a CRC-32 of the rest, the version, the proof, and zeros.
 const SLOT_BYTES: usize = 128;
-/// Release 0.1.0's slots held a watermark alone.
-const UNSEATED_VERSION: u8 = 1;
-const UNSEATED_SLOT_BYTES: usize = 64;
 const NOTES_PATH: &str = "stopped";
 
 /// How a copy stands, provided that its log meets the watermark.
@@ -66,22 +62,16 @@ pub struct Watermarks {
 impl Watermarks {
     /// Reads the file and the notes, and erases the watermarks of groups that are not on the disk.
     pub fn open(
-        settings: &Settings,
-        (data, runtime): (&Arc<dyn Disk>, &Arc<dyn Disk>),
-        random: &mut Random,
+        data: &Arc<dyn Disk>,
+        runtime: &Arc<dyn Disk>,
         is_on_disk: impl Fn(GroupId) -> bool,
     ) -> io::Result<Self> {
         let (file, bytes) = match runtime.read(PATH)? {
             Some(bytes) => (runtime.open(PATH)?, bytes),
             None => (runtime.create(PATH)?, Vec::new()),
         };
-        // Such a watermark names no seat, so it may be a leftover. It is worth as much as a note.
-        let unseated = slots(&bytes, UNSEATED_SLOT_BYTES, UNSEATED_VERSION).map(|(group, mark)| {
-            let identity = Identity::new(settings, group, History::default());
-            let standing = Standing::Clean { nonce: random.random(), seat: Position::default() };
-            (group, Proof { identity, standing, mark })
-        });
-        let mut inherited: BTreeMap<_, _> = unseated.chain(slots(&bytes, SLOT_BYTES, VERSION)).collect();
+        // Release 0.1.0's watermarks are passed over. They name no seat, so nothing tells a leftover from the last.
+        let mut inherited: BTreeMap<_, _> = slots(&bytes).collect();
         inherited.retain(|group, _| is_on_disk(*group));
         let mut notes = read_notes(data).unwrap_or_default();
         notes.retain(|group, _| is_on_disk(*group));
@@ -130,15 +120,11 @@ fn offset(group: GroupId) -> u64 {
     u64::from(group.0) * SLOT_BYTES as u64
 }
 
-/// The intact slots of one version.
-fn slots<'a, T: Deserialize<'a>>(
-    bytes: &'a [u8],
-    slot_bytes: usize,
-    version: u8,
-) -> impl Iterator<Item = (GroupId, T)> {
-    (0..).map(ShardId).zip(bytes.chunks_exact(slot_bytes)).filter_map(move |(group, slot)| {
+/// The intact slots.
+fn slots(bytes: &[u8]) -> impl Iterator<Item = (GroupId, Proof)> {
+    (0..).map(ShardId).zip(bytes.chunks_exact(SLOT_BYTES)).filter_map(move |(group, slot)| {
         let (checksum, rest) = slot.split_first_chunk()?;
-        let ((found, value), _) = codec::decode_prefix::<(u8, T)>(rest).ok()?;
-        (u32::from_le_bytes(*checksum) == crc32fast::hash(rest) && found == version).then_some((group, value))
+        let ((found, value), _) = codec::decode_prefix::<(u8, Proof)>(rest).ok()?;
+        (u32::from_le_bytes(*checksum) == crc32fast::hash(rest) && found == VERSION).then_some((group, value))
     })
 }

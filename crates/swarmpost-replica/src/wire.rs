@@ -134,6 +134,21 @@ pub enum Body {
     },
     /// The sender's readers wait for the commit of entries with these topics.
     Follow(Topics),
+    /// The sender's log names no network, and ends at `through`.
+    AskSample {
+        through: u64,
+    },
+    /// `None` if the sender has no copy.
+    Sample(Option<Sample>),
+}
+
+/// Enough of a log to tell it from another network's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sample {
+    pub last: u64,
+    pub commit: Position,
+    /// The last few entries that the asker may have too, each with a hash of its data.
+    pub entries: Vec<(Position, [u8; 32])>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -248,9 +263,17 @@ pub fn decode(bytes: &[u8]) -> Result<(Header, Vec<Note>), DecodeError> {
 }
 
 impl Body {
-    /// Whether it only concerns readers. Such notes change no log, and have a frame of their own, which release 0.2.0 drops.
+    /// Whether it only concerns those who read the log. Such notes change none, and have a frame of their own, which a
+    /// release that does not know them drops.
     pub fn is_for_readers(&self) -> bool {
-        matches!(self, Self::AskLast { .. } | Self::Last { .. } | Self::Follow(_))
+        matches!(
+            self,
+            Self::AskLast { .. }
+                | Self::Last { .. }
+                | Self::Follow(_)
+                | Self::AskSample { .. }
+                | Self::Sample(_)
+        )
     }
 
     fn is_valid(&self) -> bool {

@@ -1,6 +1,6 @@
 //! What nodes tell the directory, and what it tells them.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,8 @@ pub enum Control {
     Vouch(u64),
     /// From a directory node: addresses that the roster does not have yet.
     Addresses(Renumbering),
+    /// From a shard's leader to the directory, and between the directory's nodes.
+    Progress(Progress),
 }
 
 impl Control {
@@ -76,6 +78,37 @@ pub enum Call {
     Describe,
     /// From the operator, to any node. Answered by a `Result<(), String>`, once the list is stored.
     Renumber(Renumbering),
+    /// From a storage node that holds this version, to a signer. Answered by a [`Confirmation`].
+    Confirm(u64),
+}
+
+/// What one signer knows that a swarm on old disks might not.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confirmation {
+    /// A signed update from the caller's version, if there is a newer one.
+    pub update: Option<Bytes>,
+    /// Of the caller's shards.
+    pub progress: Progress,
+}
+
+/// How far shards have got.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The start of the history of maps in which they did. The next one gives all later mail up.
+    pub history_start: u64,
+    /// The last entry that each is known to have committed.
+    pub shards: BTreeMap<ShardId, Reached>,
+}
+
+/// A committed entry. Of two, the greater is the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reached {
+    /// The number of the log's history.
+    pub history: u64,
+    /// The entry's term.
+    pub term: u64,
+    /// Its index.
+    pub index: u64,
 }
 
 /// All that an operator with only the key needs.
@@ -207,13 +240,13 @@ pub enum CopyHealth {
 pub const STRANDED: &str =
     "too many disks are lost or behind; if they cannot be restored, the operator must accept the loss";
 
-/// The same, for a new history that cannot be copied to its members.
+/// The same, for a new history that cannot be copied to its members. The nodes that might still help are named after it.
 pub const BEYOND_REPAIR: &str = "entries are damaged in every copy; if no disk can be restored, the operator must accept the loss of those too";
 
 impl CopyHealth {
     /// Whether only accepting a loss can help it, although every member is either in touch or declared lost.
     pub fn is_stranded(&self) -> bool {
-        matches!(self, Self::Waiting(reason) if reason == STRANDED || reason == BEYOND_REPAIR)
+        matches!(self, Self::Waiting(reason) if reason == STRANDED || reason.starts_with(BEYOND_REPAIR))
     }
 }
 

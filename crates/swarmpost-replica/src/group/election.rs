@@ -73,7 +73,7 @@ impl Election {
 
 impl Group {
     pub fn campaign_due(&self) -> Option<Moment> {
-        self.election.due
+        self.election.due.filter(|_| !self.is_on_trial())
     }
 
     fn turn(&self, node: &Node) -> Duration {

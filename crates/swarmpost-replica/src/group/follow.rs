@@ -78,7 +78,11 @@ impl Group {
     /// Takes a whole snapshot from a leader, with its last part.
     pub fn on_snapshot(&mut self, node: &mut Node, from: NodeId, snapshot: Snapshot, part: &SnapshotPart) {
         let term = part.term;
-        if self.is_superseded() || term < self.raft.term || (term == self.raft.term && self.is_leader()) {
+        if self.is_on_trial()
+            || self.is_superseded()
+            || term < self.raft.term
+            || (term == self.raft.term && self.is_leader())
+        {
             return;
         }
         self.call(node, |raft| raft.become_follower(term, from.0.into()));

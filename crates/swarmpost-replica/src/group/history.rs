@@ -111,7 +111,8 @@ impl Group {
 
     /// The last entry that a new history could keep. It could never hand on a damaged one that nobody else has.
     pub(super) fn last_usable(&self) -> Option<Position> {
-        (self.disk.scanned >= self.log().hard_state().commit).then(|| self.position(self.disk.scanned))
+        (!self.is_on_trial() && self.disk.scanned >= self.log().hard_state().commit)
+            .then(|| self.position(self.disk.scanned))
     }
 
     pub(super) fn tick_history(&mut self, node: &mut Node) {
@@ -135,7 +136,9 @@ impl Group {
         let membership = Membership { index, learners, ..Membership::founding(&[self.me]) };
         let entry = Entry { index, term, kind: KIND_MEMBERSHIP, data: membership.encode() };
         let identity = Identity { history, ..self.disk.recorded.identity };
-        let recorded = Recorded { identity, membership, seats: Seats::cleared(index), refilling: false };
+        let former_holders = self.possible_holders();
+        let recorded =
+            Recorded { former_holders, ..Recorded::new(identity, membership, Seats::cleared(index), false) };
         let state = HardState { term, vote: 0, commit: index, extra: recorded.encode() };
         self.end = Some(match self.raft.mut_store().append(vec![entry], state) {
             Ok(_) => End::Reopen,

@@ -139,7 +139,7 @@ impl Group {
     }
 
     /// Puts the identity in a log that has none, and in its base, where it is read before anything else.
-    pub fn name_log(&mut self, node: &mut Node) {
+    pub(super) fn name_log(&mut self, node: &mut Node) {
         self.rewrite(node);
         if !self.disk.is_refusing && self.end.is_none() {
             let log = &mut self.raft.mut_store().log;

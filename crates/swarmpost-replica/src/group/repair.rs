@@ -46,10 +46,14 @@ impl Group {
         !self.has_enough_voters(node) && self.repair.stalled.is_some()
     }
 
-    /// Whether no peer has helped with that.
+    /// Whether no peer has helped with that. One that has only just come back is given as long as the others had.
     pub(super) fn is_stopped_by_damage(&self, node: &Node, now: Moment) -> bool {
+        let returns = || self.possible_holders().into_iter().filter_map(|id| node.peers.live_since(now, id));
         self.is_held_up_by_damage(node)
-            && self.repair.stalled.is_some_and(|(since, _)| now - since >= REPAIR_TIME_MAX)
+            && self
+                .repair
+                .stalled
+                .is_some_and(|(since, _)| now - returns().fold(since, Moment::max) >= REPAIR_TIME_MAX)
     }
 
     /// Whether the whole log has been read since. The first pass may have begun in the middle.
@@ -74,15 +78,27 @@ impl Group {
         Ok(())
     }
 
-    /// A new history begins with the other survivors as learners, but the plan may have no place for them.
+    /// The plan may have no place for those who held the last history, and they then say nothing unasked.
     pub(super) fn note_survivors(&mut self, node: &Node) {
         if !self.has_enough_voters(node) {
             self.repair.former_holders.extend(self.others());
+            self.repair.former_holders.extend(&self.disk.recorded.former_holders);
         }
     }
 
+    /// Every other node that may have an entry of this log, if only in what it has set aside.
+    pub(super) fn possible_holders(&self) -> BTreeSet<NodeId> {
+        &self.repair_sources() | &self.repair.former_holders
+    }
+
+    /// Those whose pulses this copy needs.
+    pub fn watched(&self, node: &Node) -> impl Iterator<Item = NodeId> {
+        let sought = (self.is_held_up_by_damage(node) || self.is_on_trial()).then(|| self.possible_holders());
+        self.membership.members().chain(sought.into_iter().flatten())
+    }
+
     /// Those that should have this log. The damage may hide the very entries that name the present members.
-    pub(super) fn repair_sources(&self) -> BTreeSet<NodeId> {
+    fn repair_sources(&self) -> BTreeSet<NodeId> {
         let known = self.membership.members().chain(self.plan.holders.iter().copied()).chain(self.leader());
         known.filter(|id| *id != self.me).collect()
     }

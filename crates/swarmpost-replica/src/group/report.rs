@@ -4,12 +4,22 @@ use swarmpost_base::{Moment, NodeId};
 use swarmpost_wire::report::{BEYOND_REPAIR, CopyHealth, STRANDED, ShardReport};
 
 use super::Group;
-use crate::Lead;
 use crate::node::Node;
 use crate::rule;
+use crate::{GroupId, Lead};
 
 impl Group {
     pub fn report(&self, node: &Node, now: Moment) -> ShardReport {
+        if self.is_on_trial() {
+            let away = away(self.unheard_witnesses(node), node, now);
+            let awaited = (!away.is_empty()).then(|| {
+                format!(
+                    "the log must be compared with the others'; waiting for {} to return or be declared lost",
+                    names(&away)
+                )
+            });
+            return Self::report_unopened(self.id, awaited);
+        }
         let health = if let Some(failure) = self.log().read_failure() {
             CopyHealth::Failing(failure)
         } else if self.is_held_up_by_damage(node) && !self.is_superseded() {
@@ -41,6 +51,24 @@ impl Group {
         }
     }
 
+    /// The report of a copy of which nothing is known yet. `trouble` is what keeps it so.
+    pub fn report_unopened(shard: GroupId, trouble: Option<String>) -> ShardReport {
+        ShardReport {
+            shard,
+            leads_in_term: None,
+            history: 0,
+            synced: 0,
+            last_usable: None,
+            config_index: 0,
+            voters: Vec::new(),
+            learners: Vec::new(),
+            joint: false,
+            health: trouble.map_or(CopyHealth::CatchingUp, CopyHealth::Waiting),
+            bytes: 0,
+            requests_total: 0,
+        }
+    }
+
     /// Whether it can elect nobody, although every voter is in touch or declared lost, and lack of space is not why.
     pub(super) fn is_stranded(&self, node: &Node, now: Moment) -> bool {
         let has_room = |voter| !node.is_live(now, voter) || node.has_room(now, voter);
@@ -57,13 +85,19 @@ impl Group {
     }
 
     fn what_damage_awaits(&self, node: &Node, now: Moment) -> String {
-        let away = away(self.repair_sources(), node, now);
+        let away = away(self.possible_holders(), node, now);
+        let off: Vec<_> = self.possible_holders().into_iter().filter(|id| !node.is_live(now, *id)).collect();
         if !self.is_stopped_by_damage(node, now) {
             "entries are damaged; the other members are being asked for them".into()
         } else if !away.is_empty() {
             format!("entries are damaged; waiting for {} to return or be declared lost", names(&away))
         } else if !self.knows_all_damage() {
             "entries are damaged in every copy; the rest of the log is being checked".into()
+        } else if !off.is_empty() {
+            format!(
+                "{BEYOND_REPAIR}. First start any of {} that you can, since they held this shard",
+                names(&off)
+            )
         } else {
             BEYOND_REPAIR.into()
         }

@@ -125,12 +125,8 @@ impl Replicas {
                 && !self.parked.contains_key(&id)
                 && !has_left
                 && !self.is_superseded(id, history);
-            let recorded = Recorded {
-                identity: Identity::new(&self.node.settings, id, history),
-                membership: Membership::founding(voters),
-                seats: Seats::default(),
-                refilling: false,
-            };
+            let identity = Identity::new(&self.node.settings, id, history);
+            let recorded = Recorded::new(identity, Membership::founding(voters), Seats::default(), false);
             let snapshot = Snapshot { index: 1, term: history.first_term(), data: snapshot.clone() };
             if is_undecided || (is_vacant && !self.create(snapshot.term, snapshot, recorded)) {
                 self.foundings.insert(id, founding);
@@ -334,7 +330,7 @@ impl Replicas {
                     self.parked.remove(&id);
                     // Only an fsync shows that a disk which failed works again.
                     let prepare = match (is_unnamed, self.failures.contains_key(&id)) {
-                        (true, _) => Group::name_log,
+                        (true, _) => Group::begin_trial,
                         (false, true) => Group::rewrite,
                         (false, false) => |_: &mut Group, _: &mut Node| (),
                     };
@@ -374,17 +370,27 @@ pub fn look_in_folder(
     id: GroupId,
     folder: &str,
 ) -> swarmpost_log::Result<Found> {
-    let read = |extra: &[u8]| match Recorded::decode(extra, Identity::new(settings, id, History::default())) {
-        Ok(recorded) => Ok(recorded.identity.why_foreign(settings, id).map_or(Ok(recorded), Err)),
+    let unnamed = Identity::new(settings, id, History::default());
+    let read = |extra: &[u8], is_latest: bool| match Recorded::decode(extra, unnamed) {
+        Ok(mut recorded) => {
+            // No watermark or note has the new identity, so the copy is a suspect. If it is a fellow member's after all,
+            // it is then no worse than an old disk.
+            if Recorded::may_be_misnumbered(extra)
+                && (!is_latest || recorded.membership.contains(settings.me))
+            {
+                recorded.identity.holder = settings.me;
+            }
+            Ok(recorded.identity.why_foreign(settings, id).map_or(Ok(recorded), Err))
+        }
         Err(DecodeError::Malformed) => Ok(Err("it is not a replica's log".into())),
         Err(error) => Err(Error::Version(error)),
     };
     let Some(label) = Log::peek(disk.clone(), folder)? else { return Ok(Found::Nothing) };
-    if let Err(reason) = read(&label)? {
+    if let Err(reason) = read(&label, false)? {
         return Ok(Found::Foreign(reason));
     }
     let Some(log) = Log::open(disk, folder, log_config(settings))? else { return Ok(Found::Nothing) };
-    Ok(match read(&log.hard_state().extra)? {
+    Ok(match read(&log.hard_state().extra, true)? {
         Ok(recorded) => {
             Found::Copy { log: Box::new(log), recorded, is_unnamed: Recorded::is_unnamed(&label) }
         }

@@ -26,7 +26,7 @@ impl Replicas {
     ///
     /// Just after a start it may be lower than before, since no fsync is spent on it alone.
     pub fn committed(&self, group: GroupId) -> Option<u64> {
-        self.working(group).map(Group::committed)
+        self.working(group).filter(|group| !group.is_on_trial()).map(Group::committed)
     }
 
     /// The last index, committed or not.
@@ -67,7 +67,7 @@ impl Replicas {
 
     /// What stands for the log up to its index. An owner that has applied less starts again from it.
     pub fn snapshot(&self, group: GroupId) -> Option<&Snapshot> {
-        self.log(group).map(Log::snapshot)
+        self.committed(group).and(self.log(group)).map(Log::snapshot)
     }
 
     /// The log itself, for reading parts of entries. Damage found through it is repaired too.
@@ -145,25 +145,13 @@ impl Replicas {
 
     /// Whether a copy that was found on disk has yet to open.
     pub fn is_opening(&self) -> bool {
-        self.parked.values().any(Parked::is_opening)
+        self.parked.values().any(Parked::is_opening) || self.groups.values().any(Group::is_on_trial)
     }
 
     /// Every copy, tombstones aside. `requests_total` is left at zero.
     pub fn reports(&self, now: Now) -> Vec<ShardReport> {
-        let stopped = self.parked.iter().map(|(shard, parked)| ShardReport {
-            shard: *shard,
-            leads_in_term: None,
-            history: 0,
-            synced: 0,
-            last_usable: None,
-            config_index: 0,
-            voters: Vec::new(),
-            learners: Vec::new(),
-            joint: false,
-            health: parked.reason.clone().map_or(CopyHealth::CatchingUp, CopyHealth::Waiting),
-            bytes: 0,
-            requests_total: 0,
-        });
+        let stopped =
+            self.parked.iter().map(|(id, parked)| Group::report_unopened(*id, parked.reason.clone()));
         let mut reports: Vec<_> =
             self.groups.values().map(|group| group.report(&self.node, now.moment)).chain(stopped).collect();
         for report in &mut reports {

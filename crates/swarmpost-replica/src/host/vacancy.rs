@@ -56,6 +56,9 @@ impl Replicas {
         body: Body,
     ) {
         let config_index = match body {
+            Body::AskSample { .. } if !self.has_parked_copy(id) => {
+                return self.send_without_copy(from, (id, history), Body::Sample(None));
+            }
             _ if self.has_parked_copy(id) || self.is_superseded(id, history) => return,
             Body::Canvass(Canvass { config_index, .. }) | Body::Heartbeat(Heartbeat { config_index, .. }) => {
                 config_index
@@ -145,12 +148,8 @@ impl Replicas {
                 };
             }
         };
-        let recorded = Recorded {
-            identity: Identity::new(&self.node.settings, id, history),
-            membership: part.membership.clone(),
-            seats: part.seats.clone(),
-            refilling: true,
-        };
+        let identity = Identity::new(&self.node.settings, id, history);
+        let recorded = Recorded::new(identity, part.membership.clone(), part.seats.clone(), true);
         if !self.groups.contains_key(&id) && self.create(part.term, snapshot.clone(), recorded) {
             self.node.totals.snapshots_installed += 1;
         }

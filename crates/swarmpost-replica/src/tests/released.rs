@@ -1,24 +1,49 @@
-//! What release 0.1.0 stored: a log with no identity, a watermark with no seat, and a tombstone with no holder.
+//! What earlier releases stored. Release 0.1.0 has a log with no identity, a watermark with no seat, and a tombstone with no holder.
 
-use swarmpost_base::{ShardId, codec};
+use swarmpost_base::{NodeId, ShardId, codec};
 use swarmpost_disk::MemoryDisk;
 use swarmpost_log::{Config, HardState, Log, Snapshot, with_checksum};
 
 use super::cluster::{Cluster, GROUP, ids, ms, note, secs};
+use crate::identity::Identity;
 use crate::membership::Membership;
+use crate::seats::Seats;
 use crate::wire::{Body, Note};
 use crate::{Entry, KIND_DATA};
 
 const MOVED: ShardId = ShardId(1);
 
-fn write_released_files(data: &MemoryDisk, runtime: &MemoryDisk) {
-    let extra = codec::encode_versioned(1, &(Membership::founding(&ids(1..=5)), false)).into();
-    let state = HardState { term: 2, vote: 1, commit: 2, extra };
+const OURS: &str = "a letter that was saved in this network";
+const THEIRS: &str = "a letter that was saved in another network";
+
+/// A log whose entries are all committed, in term 2.
+fn write_log(data: &MemoryDisk, extra: Vec<u8>, entries: &[&'static str]) {
+    let state = HardState { term: 2, vote: 1, commit: 1, extra: extra.into() };
     let snapshot = Snapshot { index: 1, term: 1, data: Default::default() };
     let mut log =
         Log::create(data.shared(), "groups/0", Config::default(), 7, snapshot, state.clone()).unwrap();
-    log.append(&[Entry { index: 2, term: 2, kind: KIND_DATA, data: "old mail".into() }], state).unwrap();
+    let entry =
+        |(index, data): (u64, &&'static str)| Entry { index, term: 2, kind: KIND_DATA, data: (*data).into() };
+    let entries: Vec<_> = (2..).zip(entries).map(entry).collect();
+    log.append(&entries, HardState { commit: 1 + entries.len() as u64, ..state }).unwrap();
     log.begin_sync().unwrap()().unwrap();
+}
+
+fn unnamed() -> Vec<u8> {
+    codec::encode_versioned(1, &(Membership::founding(&ids(1..=5)), false))
+}
+
+/// Five stopped members of release 0.1.0 with these logs.
+fn with_logs(logs: [&[&'static str]; 5]) -> Cluster {
+    let mut cluster = Cluster::empty(1, 5, 5);
+    cluster.kill(1..=5);
+    cluster.plan(GROUP, 1..=5, Some(1));
+    (1..).zip(logs).for_each(|(id, log)| write_log(&cluster.machines[&id].data, unnamed(), log));
+    cluster
+}
+
+fn write_released_files(data: &MemoryDisk, runtime: &MemoryDisk) {
+    write_log(data, unnamed(), &["old mail"]);
 
     let moved_to = Membership { index: 9, ..Membership::founding(&ids(6..=10)) };
     let tombstone = with_checksum(codec::encode_versioned(1, &(moved_to, (9u64, 2u64))));
@@ -53,11 +78,11 @@ fn assert_has_all(cluster: &mut Cluster, id: u32) {
 }
 
 #[test]
-fn released_watermarks_count_as_notes_so_four_members_serve_and_three_wait() {
+fn released_watermarks_may_be_leftovers_so_four_members_wait_for_the_fifth() {
     let mut cluster = released();
-    cluster.start(1..=3);
+    cluster.start(1..=4);
     cluster.assert_waits();
-    cluster.start([4]);
+    cluster.start([5]);
     assert_has_all(&mut cluster, 1);
 }
 
@@ -77,11 +102,69 @@ fn a_power_cut_at_any_step_of_the_migration_loses_nothing() {
 #[test]
 fn a_migrated_log_and_tombstone_name_their_holder() {
     let mut cluster = released();
-    cluster.start([1]);
+    cluster.start(1..=5);
     cluster.run(secs(1));
+    cluster.kill(2..=5);
     cluster.roll_back(6, &cluster.backup(1));
     cluster.start([6]);
     cluster.act(6, |replicas, _| replicas.found(MOVED, &ids([6]), Default::default()));
     cluster.run(ms(20));
     assert!(cluster.metric(6, "copies_set_aside") == 1 && cluster.report(6, MOVED).is_some());
+}
+
+#[test]
+fn a_longer_log_of_another_network_is_set_aside_though_its_terms_agree() {
+    for foreign in [1, 2] {
+        let mut logs = [&[OURS][..]; 5];
+        logs[..foreign].fill(&[THEIRS; 3]);
+        let mut cluster = with_logs(logs);
+        cluster.start(1..=5);
+        cluster.assert_heals();
+        assert!((1..=5).all(|id| cluster.node(id).log(GROUP).unwrap().entry(2).unwrap().data == OURS));
+        assert_eq!(cluster.total("copies_set_aside"), foreign as u64);
+    }
+}
+
+#[test]
+fn where_the_others_have_nothing_to_compare_the_owner_tells_a_foreign_log_from_the_one_good_copy() {
+    for letter in [OURS, THEIRS] {
+        let mut cluster = with_logs([&["rules", letter], &["rules"], &["rules"], &["rules"], &["rules"]]);
+        cluster.start([1]);
+        cluster.run(ms(20));
+        let belongs = |entry: &[u8]| (entry != b"rules").then(|| entry == OURS.as_bytes());
+        cluster.act(1, |replicas, _| replicas.vet_unnamed(GROUP, belongs));
+        cluster.start(2..=5);
+        cluster.assert_heals();
+        assert_eq!(cluster.ledger[&(GROUP, 3)].data == letter, letter == OURS);
+    }
+}
+
+#[test]
+fn logs_that_nodes_wrote_under_their_former_numbers_go_on_as_suspects() {
+    let mut cluster = Cluster::empty(1, 6, 5);
+    cluster.kill(1..=6);
+    for id in 1..=6 {
+        let identity = Identity {
+            network: cluster.network,
+            group: GROUP,
+            history: Default::default(),
+            holder: NodeId(7 - id),
+        };
+        let extra = codec::encode_versioned(
+            2,
+            &(identity, Membership::founding(&ids(1..=5)), Seats::default(), false),
+        );
+        write_log(&cluster.machines[&id].data, extra, &[OURS]);
+    }
+    cluster.start(1..=4);
+    cluster.assert_waits();
+    cluster.start([5]);
+    cluster.assert_heals();
+    cluster.reboot_cleanly(1..=5);
+    cluster.assert_heals();
+    assert_eq!(cluster.ledger[&(GROUP, 2)].data, OURS);
+    // No member wrote this one.
+    cluster.start([6]);
+    cluster.run(ms(20));
+    assert_eq!((cluster.total("copies_set_aside"), cluster.metric(6, "copies_set_aside")), (1, 1));
 }

@@ -174,3 +174,30 @@ fn a_founder_whose_log_is_cut_after_it_was_chosen_gives_way_to_a_better_one() {
     world.heal();
     assert!(world.read(best, &mailbox).ids.contains(&letters[4].id));
 }
+
+#[test]
+fn a_restarted_founder_names_a_lost_survivor_that_is_off_and_asks_it_once_it_runs() {
+    let (mut world, mailbox, letters, survivors @ [best, other]) = two_survivors();
+    world.kill(other);
+    world.insist(Request::DeclareLost(vec![other]));
+    for _ in 0..3 {
+        world.join(NodeRole::Storage);
+    }
+    world.await_stranded(SHARD);
+    world.give_up(&[SHARD], &survivors);
+    assert!(world.damage(best, &letters[2].body));
+    world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
+    world.run(seconds(5));
+    world.await_stranded(SHARD);
+    let health = world.copy(best, SHARD).unwrap().health;
+    assert!(matches!(&health, CopyHealth::Waiting(why) if why.contains(&other.to_string())), "{health:?}");
+
+    world.kill(best);
+    world.start(other);
+    world.wait_for("its log to be set aside", seconds(10), |world| {
+        world.disk(other).files().iter().any(|(path, _)| path.starts_with("set-aside"))
+    });
+    world.start(best);
+    world.heal();
+    assert!(world.read(best, &mailbox).ids.contains(&letters[2].id));
+}
