@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use rand::SeedableRng;
-use swarmpost_base::{Random, system_random};
+use swarmpost_base::{Moment, Random, system_random};
 use swarmpost_envelope::{Address, Identity, Message};
 use swarmpost_map::{Duty, Invite, WorkerMap};
 use swarmpost_wire::link::Obstacle;
@@ -36,6 +36,10 @@ struct Handle {
     changes: watch::Receiver<()>,
     identity: Identity,
     downloads: Option<Downloads>,
+    /// Whether the store is on a disk, and synced.
+    is_durable: bool,
+    /// When the last fetch began that reached every end. It is locked while one is under way.
+    last_round: tokio::sync::Mutex<Option<Moment>>,
     task: AbortHandle,
 }
 
@@ -53,6 +57,7 @@ impl Client {
     fn start(store: Store, home: Option<&Home>, mut options: Options) -> Result<Self> {
         let (identity, store_map, wake) = (store.identity().clone(), home.is_some(), Arc::new(Notify::new()));
         let shared = home.filter(|_| options.store_mode == StoreMode::Shared);
+        let is_durable = shared.is_some();
         let sharing = shared.map(|home| home.sharing(wake.clone())).transpose()?;
         let settings = Settings { map: options.map.take(), map_memo: options.map_memo.clone(), store_map };
         let engine = Engine::with_settings(store, Random::from_rng(&mut rand::rng()), settings)?;
@@ -61,7 +66,16 @@ impl Client {
         let driver = Arc::new(Mutex::new(driver));
         let task = tokio::spawn(driver::run(Arc::downgrade(&driver), inbox, wake.clone())).abort_handle();
         let downloads = home.map(|home| Downloads::of(home.path()));
-        Ok(Self(Arc::new(Handle { driver: Some(driver), wake, changes, identity, downloads, task })))
+        Ok(Self(Arc::new(Handle {
+            driver: Some(driver),
+            wake,
+            changes,
+            identity,
+            downloads,
+            is_durable,
+            last_round: Default::default(),
+            task,
+        })))
     }
 
     /// Whose client it is.
@@ -85,11 +99,12 @@ impl Client {
         self.read(|tx| tx.packed_content(row))?.unpack()
     }
 
-    /// Overwrites and removes the copies of these messages' files in the home's [`Downloads`]. An edited one stays.
+    /// Overwrites and removes the copies of these messages' files that the program wrote in the home's [`Downloads`].
+    /// One that has been edited or renamed stays, and so does one that serves another message too.
     ///
     /// Do it before [`Tx::delete`]: once the store has forgotten a file, nothing can tell which its copies are.
     pub fn remove_copies(&self, rows: &[Row]) -> Result<()> {
-        self.0.downloads.as_ref().map_or(Ok(()), |downloads| downloads.remove_copies(self, rows))
+        self.0.downloads.as_ref().map_or(Ok(()), |downloads| downloads.remove_copies(self, rows).map(drop))
     }
 
     /// Waits until a message has left the outbox, or for `limit`, and returns its state then.
@@ -116,12 +131,25 @@ impl Client {
     ///
     /// It keeps trying for as long as it is awaited, so give it a timeout. Progress is kept if it is given up.
     pub async fn fetch(&self) -> Result<()> {
-        self.with_driver(|driver| driver.engine.fetch(driver::moment()));
+        self.read_to_end().await?;
         self.until(|| {
-            let fetched = self.lock().engine.is_fetched()?;
-            Ok((fetched && self.read(|tx| tx.downloading().is_done())?).then_some(()))
+            self.lock().engine.check_health()?;
+            Ok(self.read(|tx| tx.downloading().is_done())?.then_some(()))
         })
         .await
+    }
+
+    /// The engine answers only for its latest fetch. So calls take turns, and all that wait share the next round.
+    async fn read_to_end(&self) -> Result<()> {
+        let asked_at = driver::moment();
+        let mut last_round = self.0.last_round.lock().await;
+        if last_round.is_none_or(|began| began <= asked_at) {
+            let began = driver::moment();
+            self.with_driver(|driver| driver.engine.fetch(began));
+            self.until(|| Ok(self.lock().engine.is_fetched()?.then_some(()))).await?;
+            *last_round = Some(began);
+        }
+        Ok(())
     }
 
     /// Tries all in the outbox and every change to a group, and waits until each is saved or has been refused anew.
@@ -148,7 +176,10 @@ impl Client {
     /// It stops short of the first attachment that is not yet here, and says so. It fails if it has had to stop short of mail that
     /// needs a later release. Like [`Client::fetch`], it needs a timeout.
     pub async fn drop_fetched(&self) -> Result<Dropped> {
-        self.with_driver(|driver| driver.engine.drop_fetched());
+        self.with_driver(|driver| {
+            self.move_log(driver);
+            driver.engine.drop_fetched();
+        });
         self.until(|| Ok(self.lock().engine.is_dropped()?.then_some(()))).await?;
         self.read(|tx| tx.last_drop())
     }
@@ -190,8 +221,20 @@ impl Client {
     pub fn write<T, E: From<Error>>(&self, work: impl FnOnce(&Tx) -> Result<T, E>) -> Result<T, E> {
         self.with_driver(|driver| {
             let wall = driver.now().wall;
-            driver.engine.write(wall, work)
+            let (value, has_queued) =
+                driver.engine.write(wall, |tx| work(tx).map(|value| (value, tx.has_changed_outbox())))?;
+            if has_queued {
+                self.move_log(driver);
+            }
+            Ok(value)
         })
+    }
+
+    /// For what the swarm cannot give back.
+    fn move_log(&self, driver: &Driver) {
+        if self.0.is_durable {
+            driver.engine.store().move_log();
+        }
     }
 
     /// Signals whenever the store or the link has changed, even if another process changed the store.

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -10,6 +11,7 @@ use swarmpost_base::{WallTime, system_random};
 use swarmpost_envelope::Identity;
 use swarmpost_mail::Disk;
 
+use crate::home::{STORE_SUFFIXES, at};
 use crate::wreck::PAGE_BYTES;
 use crate::{Downloads, Error, Home, Result, Store};
 
@@ -41,9 +43,22 @@ struct Folder {
     path: PathBuf,
     /// When its `downloads` had last changed, and their size then. Each file of a catch-up may ask.
     copied: Cell<Option<(SystemTime, u64)>>,
+    /// The store's files, and which each was when it was opened.
+    files: [(PathBuf, Option<FileId>); 3],
+}
+
+/// A file's device and inode.
+type FileId = (u64, u64);
+
+fn id_of(path: &Path) -> Option<FileId> {
+    path.metadata().ok().map(|facts| (facts.dev(), facts.ino()))
 }
 
 impl Disk for Folder {
+    fn is_in_place(&self) -> bool {
+        self.files.iter().all(|(path, id)| id.is_none() || id_of(path) == *id)
+    }
+
     fn free_bytes(&self) -> u64 {
         rustix::fs::fstatvfs(&self.open).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
     }
@@ -92,7 +107,15 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
         "{pragmas}; PRAGMA cache_size = -{cache_kib}; PRAGMA journal_size_limit = {LOG_BYTES_KEPT}"
     ))?;
     let is_older = pragma(&connection, "user_version")? < 3;
-    let folder = Folder { open: folder, path: path.with_file_name(""), copied: Cell::default() };
+    // That read has opened the log. The program may change its working folder.
+    let whole_path = std::path::absolute(path).map_err(at(path))?;
+    let files = STORE_SUFFIXES.map(|suffix| {
+        let mut file = whole_path.clone();
+        file.as_mut_os_string().push(suffix);
+        let id = id_of(&file);
+        (file, id)
+    });
+    let folder = Folder { open: folder, path: path.with_file_name(""), copied: Cell::default(), files };
     let free_bytes = folder.free_bytes();
     let store = Store::open(connection, identity, Box::new(folder), &mut system_random())?;
     if let Err(error) = start_vacuuming(&store, is_older, free_bytes) {

@@ -1,14 +1,14 @@
 //! A home's `downloads`: plain copies of the files that its store holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::home::at;
-use crate::social::FileState;
-use crate::{Client, Error, Result, Row};
+use crate::social::{self, FileState};
+use crate::{Client, Error, Result, Row, Tx};
 
 /// Leaves room for a number within the usual limit of 255 bytes.
 const STEM_BYTES_MAX: usize = 200;
@@ -49,36 +49,75 @@ impl Downloads {
         entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?.len()))).collect()
     }
 
-    pub(crate) fn remove_copies(&self, client: &Client, rows: &[Row]) -> Result<()> {
+    /// Notes that the file at `path` is a copy of a message's, if it lies here. It `is_new` if it has just been made.
+    pub fn note_copy(&self, client: &Client, row: Row, path: &Path, is_new: bool) -> Result<()> {
+        let real = |folder: &Path| folder.canonicalize().ok();
+        if path.parent().and_then(real) != real(&self.0) {
+            return Ok(());
+        }
+        client.write(|tx| {
+            let copies = tx.tables().copies();
+            Ok(if is_new { copies.add(row, name_of(path)) } else { copies.share(row, name_of(path)) }?)
+        })
+    }
+
+    /// [`Client::remove_copies`]. Returns the files that have the same contents as one of these messages', and stay.
+    pub fn remove_copies(&self, client: &Client, rows: &[Row]) -> Result<Vec<PathBuf>> {
         // Unpacking is slow, so a file is opened only if something here has its size.
-        let mut by_size = BTreeMap::<_, Vec<_>>::new();
+        let (mut by_size, mut staying) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         self.files().into_iter().for_each(|(path, bytes)| by_size.entry(bytes).or_default().push(path));
+        let going = BTreeSet::from_iter(rows.iter().copied());
         for &row in rows {
-            let Some(alike) = file_bytes(client, row)?.and_then(|bytes| by_size.get_mut(&bytes)) else {
-                continue;
-            };
+            let Some(file) = file_of(client, row)? else { continue };
+            let Some(alike) = by_size.get(&file.bytes) else { continue };
             let Some(message) = unless_damaged(client.content(row))? else { continue };
-            for path in std::mem::take(alike) {
-                match Self::is_copy(&path, &message.data).and_then(|is| is.then(|| erase(&path)).transpose())
-                {
-                    Ok(None) => alike.push(path),
-                    Err(error) if error.kind() != ErrorKind::NotFound => return Err(at(&path)(error)),
-                    _ => {}
+            for path in alike {
+                if !unless_gone(Self::is_copy(path, &message.data)).map_err(at(path))? {
+                    continue;
+                }
+                if client.read(|tx| goes_with(tx, path, row, &file.name, &going))? {
+                    unless_gone(erase(path)).map_err(at(path))?;
+                    staying.remove(path);
+                } else {
+                    staying.insert(path.clone());
                 }
             }
         }
-        Ok(())
+        Ok(staying.into_iter().collect())
     }
 }
 
-/// The size of a message's file, if that is on the device.
-fn file_bytes(client: &Client, row: Row) -> Result<Option<u64>> {
+/// Whether the program wrote `path` for the file of `row`, which has this `name`, and for no message that is kept.
+fn goes_with(tx: &Tx, path: &Path, row: Row, name: &str, going: &BTreeSet<Row>) -> Result<bool> {
+    let copies = tx.tables().copies();
+    let owners = copies.rows_of(name_of(path))?;
+    if !owners.is_empty() {
+        let is_kept = |owner: &Row| !going.contains(owner) && tx.entry(*owner).is_ok();
+        return Ok(owners.contains(&row) && !owners.iter().any(is_kept));
+    }
+    // An earlier release kept no list. It wrote each file that came under its name, or that and a number.
+    let found = String::from_utf8_lossy(name_of(path));
+    let mut numbers = found.split(['-', '.']).filter_map(|digits| digits.parse().ok()).chain([1]);
+    let is_named_so = numbers.any(|number| Downloads::numbered(name, number) == found);
+    Ok(is_named_so && copies.is_unlisted(row)? && !tx.entry(row)?.outgoing)
+}
+
+fn name_of(path: &Path) -> &[u8] {
+    path.file_name().unwrap_or_default().as_encoded_bytes()
+}
+
+/// A message's file, if that is on the device.
+fn file_of(client: &Client, row: Row) -> Result<Option<social::File>> {
     let line = client.read(|tx| {
         let entry = tx.entry(row)?;
         entry.message.file_name.is_some().then(|| tx.line(entry)).transpose()
     });
     let file = unless_damaged(line)?.flatten().and_then(|line| line.file);
-    Ok(file.filter(|file| file.state == FileState::Here).map(|file| file.bytes))
+    Ok(file.filter(|file| file.state == FileState::Here))
+}
+
+fn unless_gone<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
 }
 
 /// A damaged message can still be deleted.

@@ -23,10 +23,13 @@ const LOG_FILE: &str = "mail.db-wal";
 /// A store that is being made. It is whole before the one that it replaces is touched.
 const NEXT_STORE_FILE: &str = "mail.db.next";
 /// What SQLite adds to a store's name for its files. The store goes first, since it must not be opened without its log.
-const STORE_SUFFIXES: [&str; 3] = ["", "-wal", "-shm"];
+pub(crate) const STORE_SUFFIXES: [&str; 3] = ["", "-wal", "-shm"];
 /// A spare copy of the invite, sealed like a record, for [`Home::rebuild`].
 const INVITE_FILE: &str = "invite";
 const LOCK_FILE: &str = "transfers.lock";
+/// There until a new home has its key. Only then is a store without a key known to hold nothing.
+const UNFINISHED_FILE: &str = "unfinished.lock";
+const SET_ASIDE_PREFIX: &str = "damaged-";
 
 /// A worker's folder, unlocked. Everything in it is readable by its owner alone.
 #[derive(Clone, Debug)]
@@ -49,6 +52,10 @@ impl Home {
         if lock.try_lock().is_err() || Self::exists(&home.path) {
             return Err(Error::HomeExists(home.path));
         }
+        if has_store(&home.path) {
+            return Err(Error::KeyLost(home.path));
+        }
+        home.replace(UNFINISHED_FILE, &[])?;
         home.start_store(None, Some(invite))?;
         home.set_passphrase(passphrase)?;
         Ok(home)
@@ -66,6 +73,19 @@ impl Home {
     /// Whether a folder holds an identity.
     pub fn exists(path: impl AsRef<Path>) -> bool {
         KEY_FILES.iter().any(|name| path.as_ref().join(name).exists())
+    }
+
+    /// The files of the stores that rebuilds have set aside in the home at `path`. They hold what was deleted since.
+    pub fn set_aside(path: impl AsRef<Path>) -> Vec<PathBuf> {
+        let is_store = |name: &str| {
+            name.starts_with(SET_ASIDE_PREFIX) && name.contains(STORE_FILE)
+                || name.starts_with(NEXT_STORE_FILE)
+        };
+        let files = fs::read_dir(path).into_iter().flatten().flatten();
+        let stores = files.filter(|file| file.file_name().to_str().is_some_and(is_store));
+        let mut stores = Vec::from_iter(stores.map(|file| file.path()));
+        stores.sort();
+        stores
     }
 
     /// Whether the home at `path` has a passphrase.
@@ -104,7 +124,8 @@ impl Home {
                 Err(error) => failure = failure.or(Some(error)),
             }
         }
-        Err(failure.map_or(Error::NoHome(path), Error::Key))
+        let missing = if has_store(&path) { Error::KeyLost(path) } else { Error::NoHome(path) };
+        Err(failure.map_or(missing, Error::Key))
     }
 
     /// The folder.
@@ -121,7 +142,14 @@ impl Home {
     pub fn set_passphrase(&self, passphrase: Option<&str>) -> Result<()> {
         let bytes = self.identity.to_key_file(passphrase, &mut system_random());
         let _lock = take_turn(&self.path)?;
-        self.write_key(&bytes)
+        self.write_key(&bytes)?;
+        let unfinished = self.path.join(UNFINISHED_FILE);
+        if unfinished.exists() {
+            fs::remove_file(&unfinished)
+                .and_then(|()| File::open(&self.path)?.sync_all())
+                .map_err(at(&unfinished))?;
+        }
+        Ok(())
     }
 
     /// Writes over the old key where it lies, since a renamed-away file would leave a plain seed in free blocks. A copy
@@ -216,7 +244,8 @@ impl Home {
 
     /// Puts the next store in place. Returns the name, never used before, that the old one has now.
     fn swap_stores(&self) -> Result<Option<PathBuf>> {
-        let mut names = (1u32..).map(|number| self.store_files(&format!("damaged-{number}-{STORE_FILE}")));
+        let mut names =
+            (1u32..).map(|number| self.store_files(&format!("{SET_ASIDE_PREFIX}{number}-{STORE_FILE}")));
         let aside =
             names.find(|files| !files.iter().any(|file| file.exists())).expect("numbers do not run out");
         let next = (self.path.join(NEXT_STORE_FILE), self.path.join(STORE_FILE));
@@ -258,6 +287,12 @@ impl Home {
         };
         write().map_err(at(&path))
     }
+}
+
+/// Whether a folder holds a store that has ever had a key beside it.
+fn has_store(folder: &Path) -> bool {
+    [STORE_FILE, LOG_FILE].iter().any(|name| folder.join(name).exists())
+        && !folder.join(UNFINISHED_FILE).exists()
 }
 
 fn take_turn(folder: &Path) -> Result<File> {

@@ -5,8 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use rand::{RngExt, SeedableRng};
-use swarmpost_base::Random;
-use swarmpost_client::{Client, Draft, Error, Home, Identity, Message, Options, Result, Row};
+use swarmpost_base::{Random, WallTime};
+use swarmpost_client::{Client, Draft, Error, Home, Identity, Message, Options, Result, Row, State, Store};
 use swarmpost_envelope::KeyFileError;
 use swarmpost_map::testing::TestNetwork;
 use tempfile::TempDir;
@@ -39,6 +39,12 @@ fn message(number: usize) -> Message {
 
 fn queue(client: &Client, number: usize) -> Row {
     client.send(&Draft::to(Identity::from_seed([2; 32]).address(), message(number))).unwrap()
+}
+
+/// Queues a message, and stops where a client would go on to empty the log.
+fn commit(store: &Store, number: usize) {
+    let draft = Draft::to(Identity::from_seed([2; 32]).address(), message(number));
+    store.write(WallTime(0), |tx| tx.queue(&draft)).unwrap();
 }
 
 fn outbox(home: &Home) -> Result<Vec<Message>> {
@@ -176,10 +182,10 @@ fn a_store_is_not_set_aside_while_messages_could_still_be_queued_in_it() {
 #[tokio::test]
 async fn w11_a_power_cut_in_mid_write_keeps_every_message_that_was_queued() {
     let (_folder, home) = new_home(None);
-    let (client, mut random) = (open(&home).unwrap(), Random::seed_from_u64(11));
+    let (store, mut random) = (home.store(Default::default()).unwrap(), Random::seed_from_u64(11));
     for number in 0..QUEUED {
         let committed = fs::metadata(home.path().join("mail.db-wal")).unwrap().len() as usize;
-        queue(&client, number);
+        commit(&store, number);
         let copy = copy_of(&home);
         let log = copy.path().join("mail.db-wal");
         let mut bytes = fs::read(&log).unwrap();
@@ -246,10 +252,10 @@ async fn w11_damage_to_any_file_is_survived_or_reported_and_never_costs_the_key(
 #[tokio::test]
 async fn w11_damage_to_the_log_after_a_power_cut_is_reported_and_later_mail_is_saved() {
     let (_folder, home) = new_home(None);
-    let (client, mut random) = (open(&home).unwrap(), Random::seed_from_u64(11));
-    (0..QUEUED).for_each(|number| _ = queue(&client, number));
+    let (store, mut random) = (home.store(Default::default()).unwrap(), Random::seed_from_u64(11));
+    (0..QUEUED).for_each(|number| commit(&store, number));
     let before_last = fs::metadata(home.path().join("mail.db-wal")).unwrap().len() as usize;
-    queue(&client, QUEUED);
+    commit(&store, QUEUED);
     for at in (0..60).chain((0..60).map(|_| random.random_range(0..before_last - 4120))) {
         let copy = copy_of(&home);
         let mut bytes = fs::read(copy.path().join("mail.db-wal")).unwrap();
@@ -287,4 +293,108 @@ async fn only_its_own_identity_reclaims_a_home_whose_key_is_lost() {
     fs::remove_file(home.path().join("invite")).unwrap();
     Home::reclaim(home.path(), identity()).unwrap().set_passphrase(None).unwrap();
     assert_eq!(outbox(&Home::unlock(home.path(), None).unwrap()).unwrap(), [message(0)]);
+}
+
+#[tokio::test]
+async fn queued_mail_outlives_the_loss_of_the_log_after_a_crash() {
+    let (_folder, home) = new_home(None);
+    let (client, reader) = (open(&home).unwrap(), home.store(Default::default()).unwrap());
+    let without_log = || {
+        let copy = copy_of(&home);
+        fs::remove_file(copy.path().join("mail.db-wal")).unwrap();
+        outbox(&Home::unlock(copy.path(), None).unwrap()).unwrap()
+    };
+    queue(&client, 0);
+    assert_eq!(without_log(), [message(0)]);
+    // A reader holds the log up, and empties it when it has done.
+    reader.read(WallTime(0), |tx| tx.outbox_rows().map(|_| queue(&client, 1))).unwrap();
+    assert_eq!(without_log(), [message(0), message(1)]);
+}
+
+#[tokio::test]
+async fn nothing_is_queued_into_a_store_that_has_been_replaced() {
+    let (_folder, home) = new_home(None);
+    queue(&open(&home).unwrap(), 0);
+    let (backup, client) = (copy_of(&home), open(&home).unwrap());
+    for name in ["mail.db", "mail.db-wal", "mail.db-shm"] {
+        fs::remove_file(home.path().join(name)).unwrap();
+    }
+    fs::copy(backup.path().join("mail.db"), home.path().join("mail.db")).unwrap();
+    let next = open(&home).unwrap();
+    assert!(matches!(client.send(&Draft::to(identity().address(), message(9))), Err(Error::Replaced)));
+    drop(client);
+    queue(&next, 1);
+    assert_eq!(outbox(&home).unwrap(), [message(0), message(1)]);
+}
+
+#[tokio::test]
+async fn a_store_whose_key_is_lost_is_not_replaced_unless_it_never_had_one() {
+    let (_folder, home) = new_home(None);
+    queue(&open(&home).unwrap(), 0);
+    ["key", "key.copy"].iter().for_each(|name| fs::remove_file(home.path().join(name)).unwrap());
+    let invite = TestNetwork::new(4, 1, 5, 1).invite;
+    let create = |path: &Path| Home::create(path, Identity::from_seed([3; 32]), &invite, None);
+    assert!(matches!(Home::unlock(home.path(), None), Err(Error::KeyLost(_))));
+    assert!(matches!(create(home.path()), Err(Error::KeyLost(_))));
+
+    let unfinished = copy_of(&home);
+    fs::write(unfinished.path().join("unfinished.lock"), "").unwrap();
+    assert!(matches!(Home::unlock(unfinished.path(), None), Err(Error::NoHome(_))));
+    create(unfinished.path()).unwrap();
+
+    Home::reclaim(home.path(), identity()).unwrap().set_passphrase(None).unwrap();
+    assert_eq!(outbox(&Home::unlock(home.path(), None).unwrap()).unwrap(), [message(0)]);
+}
+
+/// Changes the page that a table starts with, in a home that is not open.
+fn damage(home: &Home, table: &str, change: impl FnOnce(&mut [u8])) {
+    let sql = "SELECT rootpage FROM sqlite_schema WHERE name = ?";
+    let page = open(home).unwrap().read(|tx| Ok::<u32, Error>(tx.tables().value(sql, [table])?)).unwrap();
+    let mut bytes = fs::read(home.path().join("mail.db")).unwrap();
+    change(&mut bytes[(page as usize - 1) * 4096..][..4096]);
+    fs::write(home.path().join("mail.db"), bytes).unwrap();
+}
+
+/// Flips a column of the page's first row between 0 and 1, which are each one byte of the row's header.
+fn flip(page: &mut [u8], column: usize) {
+    let mut at = usize::from(u16::from_be_bytes([page[8], page[9]]));
+    for _ in 0..3 + column {
+        at += page[at..].iter().position(|byte| byte & 0x80 == 0).unwrap() + 1;
+    }
+    assert!([8, 9].contains(&page[at]));
+    page[at] ^= 1;
+}
+
+#[tokio::test]
+async fn a_damaged_row_is_not_believed_and_gets_no_fresh_checksum() {
+    for (table, column) in [("outbox", 5), ("messages", 4)] {
+        let (_folder, home) = new_home(None);
+        let row = queue(&open(&home).unwrap(), 0);
+        open(&home).unwrap().write(|tx| tx.outgoing().doubt(row)).unwrap();
+        damage(&home, table, |page| flip(page, column));
+        let client = open(&home).unwrap();
+        let state = |client: &Client| client.read(|tx| tx.entry(row)).map(|entry| entry.state);
+        assert!(matches!(state(&client), Ok(State::Unknown) | Err(Error::Damaged(_))), "{table}");
+        let updated =
+            client.write(|tx| Ok(tx.tables().execute(&format!("UPDATE {table} SET urgent = 0"), [])?));
+        assert!(matches!(updated, Ok(0) | Err(Error::Damaged(_))), "{table}");
+        drop(client);
+        assert!(matches!(home.check(), Err(Error::Damaged(_))), "{table}");
+        home.rebuild(None).unwrap();
+        assert_eq!(state(&open(&home).unwrap()).unwrap(), State::Unknown);
+    }
+}
+
+#[tokio::test]
+async fn a_rebuild_uses_no_row_again_and_owns_up_to_lost_settings_and_ids() {
+    for table in ["messages_by_id", "tally", "settings", "sent"] {
+        let (_folder, home) = new_home(None);
+        let client = open(&home).unwrap();
+        let deleted = queue(&client, 0);
+        client.write(|tx| tx.delete(deleted)).unwrap();
+        drop(client);
+        damage(&home, table, |page| page.fill(0));
+        assert_eq!(home.rebuild(None).unwrap().is_whole(), table == "messages_by_id", "{table}");
+        assert!(queue(&open(&home).unwrap(), 1) > deleted, "{table}");
+    }
 }

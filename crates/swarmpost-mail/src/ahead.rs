@@ -7,9 +7,10 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use swarmpost_base::{MailboxId, PublicKey, WallTime};
-use swarmpost_store::{Mailbox, Phase, Record};
-use swarmpost_wire::mail::{Cursor, Page, Range};
+use swarmpost_store::{Keys, Mailbox, Phase, Record};
+use swarmpost_wire::mail::{Cursor, Item, Page, Range};
 
 use crate::display::Timing;
 use crate::incoming::{Source, open_with_any};
@@ -146,6 +147,31 @@ impl Tx<'_> {
     pub(crate) fn reach(&self, mailbox: &MailboxId, number: u64) -> Result<Option<Row>> {
         let reserved = self.db.ahead().row_for(mailbox, number)?;
         reserved.map_or(Ok(()), |row| self.pass_unmet(mailbox, row)).map(|()| reserved)
+    }
+
+    /// Takes a message that is being deleted out of the pages that are kept ahead. Its item stays, with no body.
+    pub(crate) fn blank_ahead(&self, conversation: &PublicKey, record: &Record) -> Result<()> {
+        let ahead = self.db.ahead();
+        for name in ahead.mailboxes()? {
+            let keys = self.db.mailboxes().get(&name)?.keys;
+            if name != record.mailbox && !matches!(keys, Keys::Group(group) if group == *conversation) {
+                continue;
+            }
+            let (keys, mut after) = (self.incoming().opening_keys(&keys)?, 0);
+            // Anybody can use any ID.
+            let is_it = |item: &&mut Item| {
+                item.id == record.id
+                    && open_with_any(&keys, item).is_ok_and(|opened| opened.from.0 == record.from)
+            };
+            while let Some((mut page, expires_at)) = ahead.next::<Kept>(&name, after)? {
+                after = page.next();
+                if page.items.iter_mut().filter(is_it).map(|item| item.body = Bytes::new()).count() > 0 {
+                    ahead.replace(&name, after, &(page, expires_at))?;
+                    self.db.sent().echoed(conversation, record.id, None)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// How many of a mailbox's messages have been shown, and wait for its cursor.

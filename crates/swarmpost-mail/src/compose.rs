@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use swarmpost_base::{MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Content, Destination, Message, Packed};
-use swarmpost_store::{Body, Listed, Meaning, Phase, Queued, Record};
+use swarmpost_store::{Body, Listed, Meaning, Phase, Queued, Record, Stage};
 
 use crate::social::InputError;
 use crate::{Error, Result, Row, State, Tx, sent, stored};
@@ -219,7 +219,10 @@ impl Tx<'_> {
     /// It is then [`State::Cancelled`] if it certainly has not been stored, and otherwise [`State::Abandoned`].
     pub fn cancel(&self, row: Row) -> Result<bool> {
         let Some(queued) = self.leave_outbox(row)? else { return Ok(false) };
-        let phase = if queued.attempting || queued.doubted { Phase::Abandoned } else { Phase::Cancelled };
+        let phase = match queued.stage {
+            Stage::Queued | Stage::Refused => Phase::Cancelled,
+            Stage::Sending | Stage::Unknown => Phase::Abandoned,
+        };
         Ok(self.db.messages().set_phase(row, phase).map(|()| true)?)
     }
 

@@ -1,7 +1,7 @@
 //! Deleting. What is deleted is overwritten in the store's files, and its room goes back to the disk.
 
 use swarmpost_base::PublicKey;
-use swarmpost_store::{Body, Phase, Record};
+use swarmpost_store::{Body, Listed, Phase, Record};
 
 use crate::social::{self, InputError};
 use crate::{Error, Result, Row, Tx, stored};
@@ -10,13 +10,17 @@ impl Tx<'_> {
     /// Removes a message from the device, and from the outbox. One that was delivered is not delivered again.
     pub fn delete(&self, row: Row) -> Result<()> {
         match self.listed(row) {
-            Ok(listed) if listed.record.to.is_none() => {
-                self.remember_deleted(row, &listed.conversation, &listed.record)?
+            Ok(Listed { conversation, record, .. }) => {
+                match record.to {
+                    None => self.remember_deleted(row, &conversation, &record)?,
+                    Some(_) => self.remember_before_deleting(row, &conversation, &record)?,
+                }
+                self.blank_ahead(&conversation, &record)?;
             }
-            Ok(listed) => self.remember_before_deleting(row, &listed.conversation, &listed.record)?,
             Err(Error::Damaged(_) | Error::NoMessage) => {}
             Err(error) => return Err(error),
         }
+        self.db.copies().forget(row)?;
         self.changes.borrow_mut().deleted = true;
         self.leave_outbox(row)?;
         self.drop_parts(row)?;
@@ -32,7 +36,21 @@ impl Tx<'_> {
     pub fn delete_conversation(&self, conversation: &PublicKey) -> Result<usize> {
         let rows = self.rows_of(conversation)?;
         rows.iter().try_for_each(|row| self.delete(*row))?;
-        social::forget_if_unknown(self, conversation).map(|()| rows.len())
+        self.forget_if_empty(conversation).map(|()| rows.len())
+    }
+
+    /// [`Tx::delete`], unless the message waits in the outbox. Returns whether it was deleted.
+    pub fn delete_unless_unsent(&self, row: Row) -> Result<bool> {
+        if self.db.outbox().get(row)?.is_some() { Ok(false) } else { self.delete(row).map(|()| true) }
+    }
+
+    /// Forgets a conversation that has no messages left, unless it has a name or a block.
+    pub fn forget_if_empty(&self, conversation: &PublicKey) -> Result<()> {
+        if self.rows_of(conversation)?.is_empty() {
+            social::forget_if_unknown(self, conversation)
+        } else {
+            Ok(())
+        }
     }
 
     /// Removes a message's file, or gives up fetching it. Its text stays.
@@ -57,6 +75,8 @@ impl Tx<'_> {
             },
         };
         self.remember_before_deleting(row, &entry.conversation, &record)?;
+        self.blank_ahead(&entry.conversation, &record)?;
+        self.db.copies().forget(row)?;
         let (label, file_name) = (entry.message.label, entry.message.file_name);
         let packed = stored::manifest(&record).is_some_and(|manifest| manifest.packing.is_some());
         let body =

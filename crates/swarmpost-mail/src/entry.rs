@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime, codec, limits::MESSAGE_BYTES_MAX};
 use swarmpost_envelope::{Address, Manifest, Message, OpenError, Stamp};
-use swarmpost_store::{Body, Listed, Loss, Phase};
+use swarmpost_store::{Body, Listed, Loss, Phase, Stage};
 use swarmpost_wire::mail::Refusal;
 
 use crate::{Error, Result, Row, Tx, stored};
@@ -227,13 +227,12 @@ impl Tx<'_> {
 
     /// The state of a message in the outbox, or `None` if it is not there.
     pub(crate) fn outbox_state(&self, row: Row) -> Result<Option<State>> {
-        Ok(self.db.outbox().get(row)?.map(|queued| {
-            match queued.refusal.and_then(|bytes| codec::decode(&bytes).ok()) {
-                _ if queued.doubted => State::Unknown,
-                _ if queued.attempting => State::Sending,
-                Some(refusal) => State::Refused(refusal),
-                None => State::Queued,
-            }
+        let refusal = |bytes: Option<Vec<u8>>| codec::decode(&bytes?).ok().map(State::Refused);
+        Ok(self.db.outbox().get(row)?.map(|queued| match queued.stage {
+            Stage::Queued => State::Queued,
+            Stage::Sending => State::Sending,
+            Stage::Refused => refusal(queued.refusal).unwrap_or(State::Queued),
+            Stage::Unknown => State::Unknown,
         }))
     }
 

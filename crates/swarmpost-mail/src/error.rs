@@ -14,6 +14,19 @@ pub enum Error {
     /// The folder holds no identity.
     #[error("{0} holds no identity; run `swarmpost init` first")]
     NoHome(PathBuf),
+    /// The folder holds a store, and neither copy of its key.
+    #[error(
+        "{0} holds mail but has lost its key; `swarmpost restore` with its recovery phrase brings both back. For another identity, use another --home"
+    )]
+    KeyLost(PathBuf),
+    /// The store's files are no longer those that were opened, so nothing more is written.
+    #[error(
+        "the local store has been replaced or moved while this program had it open; start the program again"
+    )]
+    Replaced,
+    /// [`crate::Store::read`] was given work that writes. Nothing was changed.
+    #[error("a transaction for reading tried to change the store")]
+    WriteInRead,
     /// The folder holds an identity already.
     #[error("{0} already holds an identity")]
     HomeExists(PathBuf),

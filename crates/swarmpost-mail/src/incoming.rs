@@ -247,6 +247,8 @@ impl Incoming<'_> {
                     left.count += u64::from(!passed);
                 }
             }
+            // It was deleted while its page was kept ahead.
+            (Err(_), _) if self.1 == Source::Backlog && item.body.is_empty() => {}
             (Err(_), _) => mailbox.unreadable += u64::from(!passed && number > mailbox.counted_through),
         }
         Ok(None)

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use swarmpost_base::{MailboxId, SigningKey, codec};
 use swarmpost_envelope::Destination;
-use swarmpost_store::{Body, Phase, Record, Upload};
+use swarmpost_store::{Body, Phase, Queued, Record, Stage, Upload};
 use swarmpost_wire::mail::{Item, ItemKind, Op, Refusal, Request};
 
 use crate::social::Route;
@@ -72,7 +72,8 @@ impl Outgoing<'_> {
 
     /// Whether someone waits for another try of this mailbox's refused mail.
     pub fn is_retry_wanted(&self, mailbox: &MailboxId) -> Result<bool> {
-        Ok(self.0.db.outbox().is_retry_wanted(mailbox)?)
+        let outbox = self.0.db.outbox();
+        Ok(outbox.is_retry_wanted(mailbox)? || !outbox.yielding(mailbox)?.is_empty())
     }
 
     /// Whether all that is left has been turned down since [`Tx::retry_refused`].
@@ -155,13 +156,16 @@ impl Outgoing<'_> {
         let item = self.unless_damaged(queued.row, |record| {
             Ok(self.seal(record, group, has_checked_address).filter(|_| record.mailbox == *mailbox))
         })?;
-        Ok(item.map(|item| Parcel { place, row: queued.row, item, tried: queued.doubted }))
+        Ok(item.map(|item| Parcel { place, row: queued.row, item, tried: queued.stage == Stage::Unknown }))
     }
 
-    /// One part, unless it has been saved or cancelled. If it is damaged, the message fails.
+    /// One part, unless it has been saved or cancelled, or must let an earlier file go first. If it is damaged, the message fails.
     pub fn part_parcel(&self, place: i64, index: u16) -> Result<Option<Parcel>> {
         let outbox = self.0.db.outbox();
-        let Some(row) = outbox.at(place)?.map(|queued| queued.row) else { return Ok(None) };
+        let Some(Queued { row, mailbox, .. }) = outbox.at(place)? else { return Ok(None) };
+        if outbox.yielding(&mailbox)?.contains(&row) {
+            return Ok(None);
+        }
         let Some(tried) = outbox.is_part_tried(row, index)? else { return Ok(None) };
         let item = self.unless_damaged(row, |record| {
             let body = self.0.db.files().part(row, index)?;
@@ -285,6 +289,11 @@ impl Outgoing<'_> {
         refusal: &Refusal,
     ) -> Result<()> {
         let changed = self.0.db.outbox().refuse(mailbox, from, all, &codec::encode(refusal))?;
+        if !changed.is_empty() && !self.0.db.outbox().yielding(mailbox)?.is_empty() {
+            let mut changes = self.0.changes.borrow_mut();
+            changes.outbox.push(*mailbox);
+            changes.retry = true;
+        }
         let rows: BTreeSet<Row> = changed.into_iter().chain(tried).collect();
         for row in rows {
             if let Some(state @ State::Refused(_)) = self.0.outbox_state(row)? {

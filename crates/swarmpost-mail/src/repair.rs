@@ -29,6 +29,18 @@ pub struct Salvage {
     pub lost_unsent: Option<u64>,
     /// People and groups whose name, and any block, is lost.
     pub lost_names: Option<u64>,
+    /// Settings, such as low-data mode and the disk budget, that are back at their defaults.
+    pub lost_settings: Option<u64>,
+    /// Records of what an ID stands for. Other content may be queued under such an ID.
+    pub lost_ids: Option<u64>,
+    /// Invitations, leaves and answers to groups that had yet to be sent or answered.
+    pub lost_notices: Option<u64>,
+    /// Entries in groups' logs.
+    pub lost_events: Option<u64>,
+    /// Names that were kept from strangers' groups, since the worker had once used them.
+    pub lost_reserved_names: Option<u64>,
+    /// Notes of which files in `downloads` are the program's. Deleting their messages leaves such files.
+    pub lost_copies: Option<u64>,
     /// Messages that were in the outbox and lost a part or their last copy, so that they are now [`crate::State::Failed`].
     pub failed: Vec<Row>,
     /// Messages in the outbox of which an earlier release's damage left only the ciphertext. They are still sent.
@@ -48,9 +60,22 @@ impl Salvage {
     pub fn is_whole(&self) -> bool {
         let (set_aside, messages, unsent, none) =
             (self.set_aside.clone(), self.messages, self.unsent, Some(0));
-        let (lost_messages, lost_unsent, lost_names) = (none, none, none);
         *self
-            == Self { set_aside, messages, unsent, lost_messages, lost_unsent, lost_names, ..Self::default() }
+            == Self {
+                set_aside,
+                messages,
+                unsent,
+                lost_messages: none,
+                lost_unsent: none,
+                lost_names: none,
+                lost_settings: none,
+                lost_ids: none,
+                lost_notices: none,
+                lost_events: none,
+                lost_reserved_names: none,
+                lost_copies: none,
+                ..Self::default()
+            }
     }
 }
 
@@ -75,6 +100,15 @@ impl Tx<'_> {
             lost_messages: counts.missing(db, "messages")?,
             lost_unsent: counts.missing_unsent(db)?,
             lost_names: counts.missing(db, "conversations")?,
+            lost_settings: counts.missing(db, "settings")?,
+            lost_ids: counts
+                .missing(db, "sent")?
+                .zip(counts.missing(db, "labels")?)
+                .map(|(one, other)| one.max(other)),
+            lost_notices: counts.missing(db, "notices")?,
+            lost_events: counts.missing(db, "group_events")?,
+            lost_reserved_names: counts.missing(db, "reserved_names")?,
+            lost_copies: counts.missing(db, "copies")?,
             ..Salvage::default()
         };
         self.start_afresh()?;

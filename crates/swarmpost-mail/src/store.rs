@@ -24,6 +24,11 @@ pub trait Disk: Send {
         false
     }
 
+    /// Whether the files that were opened are still those that the next program would open.
+    fn is_in_place(&self) -> bool {
+        true
+    }
+
     /// What such copies take now.
     fn copied_bytes(&self) -> u64 {
         0
@@ -88,15 +93,17 @@ impl Store {
         &self.database
     }
 
-    /// Runs `work` on one consistent view. Whatever it writes is thrown away.
+    /// Runs `work` on one consistent view. It fails if `work` writes.
     pub fn read<T, E: From<Error>>(
         &self,
         wall: WallTime,
         work: impl FnOnce(&Tx) -> Result<T, E>,
     ) -> Result<T, E> {
+        let before = self.own_version();
         let result = work(&self.lend(wall, self.database.read().map_err(Error::from)?));
+        let has_written = self.own_version() != before;
         self.finish_erasing();
-        result
+        result.and_then(|value| if has_written { Err(Error::WriteInRead.into()) } else { Ok(value) })
     }
 
     /// Runs `work` in one transaction, which commits if it succeeds.
@@ -110,9 +117,24 @@ impl Store {
         if tx.changes.borrow().deleted {
             tx.db.erase_after_commit().map_err(Error::from)?;
         }
+        self.check_in_place()?;
         tx.db.commit().map_err(Error::from)?;
+        self.check_in_place()?;
         self.finish_erasing();
         Ok((value, tx.changes.into_inner()))
+    }
+
+    fn check_in_place(&self) -> Result<()> {
+        if self.disk.as_ref().is_none_or(|disk| disk.is_in_place()) { Ok(()) } else { Err(Error::Replaced) }
+    }
+
+    /// Moves all commits out of the store's log, where damage would look like a power cut and undo them unnoticed.
+    ///
+    /// If another process keeps reading, that happens when its transaction ends.
+    pub fn move_log(&self) {
+        if let Err(error) = self.database.empty_log_soon() {
+            tracing::debug!(%error, "the latest commits stay in the store's log for now");
+        }
     }
 
     /// The transaction that has just ended may be what kept a deleted message in the files.
@@ -211,6 +233,12 @@ impl Tx<'_> {
     /// Checks the database's structure, and every row against its checksum and its seal. It reads all of the store.
     pub fn check_integrity(&self) -> Result<()> {
         Ok(self.db.check_integrity()?)
+    }
+
+    /// Whether this transaction has changed what is to be sent.
+    pub fn has_changed_outbox(&self) -> bool {
+        let changes = self.changes.borrow();
+        !changes.outbox.is_empty() || changes.groups
     }
 
     /// Whether all that was deleted has been overwritten. That waits for any other process's open transaction.

@@ -38,6 +38,18 @@ impl Ahead<'_> {
         self.0.value("SELECT EXISTS (SELECT 1 FROM pages_ahead WHERE mailbox = ?)", [mailbox.as_bytes()])
     }
 
+    /// The mailboxes that have any.
+    pub fn mailboxes(&self) -> Result<Vec<MailboxId>> {
+        let keys = self.0.column("SELECT DISTINCT mailbox FROM pages_ahead", [])?;
+        Ok(keys.into_iter().map(mailbox_id).collect())
+    }
+
+    /// Replaces the page that ends at number `through`.
+    pub fn replace(&self, mailbox: &MailboxId, through: u64, page: &impl Serialize) -> Result<()> {
+        let sql = "UPDATE pages_ahead SET sealed = ? WHERE mailbox = ? AND through = ?";
+        self.0.run(sql, (self.0.seal(page), mailbox.as_bytes(), number(through)))
+    }
+
     /// Forgets its pages up to a number. Their rows and messages stay.
     pub fn discard(&self, mailbox: &MailboxId, through: u64) -> Result<()> {
         let sql = "DELETE FROM pages_ahead WHERE mailbox = ? AND through <= ?";

@@ -9,6 +9,8 @@ use crate::{Database, Error, Result, Transaction};
 
 /// A setting. Each sealing of it differs, which tells one deletion from the next.
 const MARK: &str = "erasing";
+/// Others' usual transactions fit into this.
+const READER_WAIT_MS: u32 = 500;
 
 impl Transaction<'_> {
     /// Notes that this transaction deletes something which must not stay in the files.
@@ -25,14 +27,29 @@ impl Transaction<'_> {
 impl Database {
     /// Overwrites what has been deleted, if that is still to do. It fails at once while another transaction is open.
     pub fn finish_erasing(&self) -> Result<()> {
-        let (connection, Some(mark)) = (&self.connection, self.erasing_mark()?) else { return Ok(()) };
-        let patience: u32 = connection.pragma_query_value(None, "busy_timeout", |found| found.get(0))?;
-        connection.pragma_update(None, "busy_timeout", 0)?;
-        let unmark =
-            || connection.execute("DELETE FROM settings WHERE name = ? AND sealed = ?", (MARK, mark));
-        let erased = self.empty_log().and_then(|()| Ok(unmark()?));
-        connection.pragma_update(None, "busy_timeout", patience)?;
-        erased.map(drop)
+        let Some(mark) = self.erasing_mark()? else { return Ok(()) };
+        let sql = "DELETE FROM settings WHERE name = ? AND sealed = ?";
+        self.with_patience(0, || {
+            self.empty_log()?;
+            Ok(self.connection.execute(sql, (MARK, mark)).map(drop)?)
+        })
+    }
+
+    /// Empties the log after a short wait for other transactions, or else leaves that to whichever of them ends last.
+    pub fn empty_log_soon(&self) -> Result<()> {
+        self.with_patience(READER_WAIT_MS, || self.empty_log()).or_else(|_| {
+            let tx = self.write()?;
+            tx.erase_after_commit().and_then(|()| tx.commit())?;
+            self.finish_erasing()
+        })
+    }
+
+    fn with_patience(&self, wait_ms: u32, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        let usual: u32 = self.connection.pragma_query_value(None, "busy_timeout", |found| found.get(0))?;
+        self.connection.pragma_update(None, "busy_timeout", wait_ms)?;
+        let result = work();
+        self.connection.pragma_update(None, "busy_timeout", usual)?;
+        result
     }
 
     /// Moves all commits into the main file, and empties the log.

@@ -10,6 +10,9 @@ use crate::{Error, Result, Transaction};
 /// The header's application ID is this plus the version, so that a flipped bit does not pass for a later release.
 pub(crate) const APPLICATION: u32 = u32::from_be_bytes(*b"SP\0\0");
 
+/// What an update of a damaged row is stopped with.
+pub(crate) const FAILS_CHECK: &str = "fails its check";
+
 /// The tables of one version.
 pub(crate) struct Layout {
     pub version: u32,
@@ -30,6 +33,13 @@ pub(crate) const CURRENT: Layout = Layout {
         "group_archives",
         "epochs",
         "members",
+        "settings",
+        "sent",
+        "labels",
+        "reserved_names",
+        "notices",
+        "group_events",
+        "copies",
     ],
 };
 
@@ -41,6 +51,20 @@ pub(crate) struct Table {
 }
 
 impl Table {
+    /// Keeps a damaged row from being updated, which would give it a fresh checksum.
+    fn guard(&self, sql: &Connection) -> Result<()> {
+        let (name, values) = (&self.name, self.columns.join(", old."));
+        // A damaged message fails whenever it is read, and need not hold up the others.
+        let stop = match &name[..] {
+            "messages" => "IGNORE".to_owned(),
+            _ => format!("ABORT, 'a row of its {name} {FAILS_CHECK}'"),
+        };
+        Ok(sql.execute_batch(&format!(
+            "CREATE TRIGGER {name}_UPDATE BEFORE UPDATE ON {name} WHEN old.sum IS NOT checksum('{name}', old.{values})
+             BEGIN SELECT raise({stop}); END"
+        ))?)
+    }
+
     /// Whether `row`, which is every column and then `sum`, is an intact row of this table.
     pub(crate) fn vouches_for(&self, tx: &Transaction, row: &[ValueRef]) -> bool {
         let Some((&ValueRef::Integer(sum), values)) = row.split_last() else { return false };
@@ -60,6 +84,14 @@ pub(crate) fn prepare(connection: &Connection) -> Result<()> {
     Ok(connection.create_scalar_function("checksum", -1, flags, |call| {
         Ok(checksum((0..call.len()).map(|index| call.get_raw(index))))
     })?)
+}
+
+/// Whether the columns of `found` from `first` on, which are all of a row of `table`, agree with their checksum.
+pub(crate) fn is_intact(table: &str, found: &rusqlite::Row, first: usize) -> bool {
+    let values = Vec::from_iter((first..).map_while(|at| found.get_ref(at).ok()));
+    values.split_last().is_some_and(|(sum, values)| {
+        *sum == ValueRef::Integer(checksum([table.into()].into_iter().chain(values.iter().copied())))
+    })
 }
 
 fn checksum<'a>(values: impl Iterator<Item = ValueRef<'a>>) -> i64 {
@@ -85,6 +117,9 @@ impl Layout {
                      BEGIN UPDATE tally SET count = count {step} WHERE name = '{table}'; END"
                 ))?;
             }
+        }
+        if self.version >= 5 {
+            tables(sql)?.iter().try_for_each(|table| table.guard(sql))?;
         }
         self.mark(sql)
     }

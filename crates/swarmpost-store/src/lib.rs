@@ -4,6 +4,7 @@
 //! knows of no path or lock. The types that it seals are its own, and change only with a migration.
 
 mod ahead;
+mod copies;
 mod display;
 mod erasing;
 mod files;
@@ -28,12 +29,13 @@ use serde::{Serialize, de::DeserializeOwned};
 use swarmpost_base::Random;
 
 pub use ahead::Ahead;
+pub use copies::Copies;
 pub use display::{Display, Time};
 pub use files::{Download, Files};
 pub use groups::Groups;
 pub use mailboxes::{Keys, Left, Mailbox, Mailboxes, Place, Unopened};
 pub use messages::{Listed, Loss, Messages, Phase, Row};
-pub use outbox::{Outbox, Queued, REFUSED, Upload};
+pub use outbox::{Outbox, Queued, Stage, Upload};
 pub use record::{Body, Parts, Record, SharedKeys, To};
 pub use salvage::{Cell, Counts};
 pub use seen::Seen;
@@ -79,7 +81,9 @@ impl From<rusqlite::Error> for Error {
                 | SqlInputError { .. }
                 | Utf8Error(..)
         );
-        if corrupt || misshapen { Self::Damaged(error.to_string()) } else { Self::Sql(error) }
+        let text = error.to_string();
+        let is_stopped = text.contains(layout::FAILS_CHECK);
+        if corrupt || misshapen || is_stopped { Self::Damaged(text) } else { Self::Sql(error) }
     }
 }
 
@@ -191,6 +195,11 @@ impl Transaction<'_> {
     /// The parts of large messages, and their downloads.
     pub fn files(&self) -> Files<'_> {
         Files(self)
+    }
+
+    /// The plain copies of files that have been written out.
+    pub fn copies(&self) -> Copies<'_> {
+        Copies(self)
     }
 
     /// The IDs, labels and sequence numbers that have been met.

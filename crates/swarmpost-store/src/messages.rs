@@ -7,7 +7,8 @@ use rusqlite::types::{Assign, FromSql, FromSqlResult, ToSql, ValueRef};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
 
-use crate::{Record, Result, Time, Transaction};
+use crate::layout::{self, FAILS_CHECK};
+use crate::{Error, Record, Result, Time, Transaction};
 
 /// The tables that say more about a message that is not in the outbox.
 pub(crate) const TABLES_BY_ROW: [&str; 9] =
@@ -297,14 +298,18 @@ impl Messages<'_> {
     /// Keeps new messages from taking the rows of ones that are gone.
     pub(crate) fn use_rows_after(&self, last: i64) -> Result<()> {
         self.0.run("DELETE FROM sqlite_sequence WHERE name = 'messages'", [])?;
-        self.0.run("INSERT INTO sqlite_sequence VALUES ('messages', ?)", [last])
+        self.0.run("INSERT INTO sqlite_sequence VALUES ('messages', ?)", [last])?;
+        self.0.run("UPDATE tally SET count = ? WHERE name = 'last row'", [last])
     }
 
     fn list(&self, filter: &str, params: impl Params) -> Result<Vec<Listed>> {
         let sql = format!(
-            "SELECT row, conversation, phase, delivery, new, unread, sealed FROM messages WHERE {filter}"
+            "SELECT row, conversation, phase, delivery, new, unread, sealed, * FROM messages WHERE {filter}"
         );
         self.0.rows(&sql, params, |found| {
+            if !layout::is_intact("messages", found, 7) {
+                return Err(Error::Damaged(format!("a message {FAILS_CHECK}")));
+            }
             let (row, conversation, phase, delivery, new, unread, sealed) =
                 <(_, _, u8, Option<i64>, _, _, _)>::try_from(found)?;
             let phases = [Phase::UnderWay, Phase::Done, Phase::Abandoned, Phase::Cancelled];

@@ -3,11 +3,34 @@
 use rusqlite::Params;
 use swarmpost_base::{MailboxId, PublicKey};
 
+use crate::layout;
 use crate::mailboxes::mailbox_id;
 use crate::{Record, Result, Row, Transaction};
 
-/// Which rows of `outbox` are refused, and certainly not stored.
-pub const REFUSED: &str = "refusal NOT NULL AND NOT doubted AND attempts_open = 0";
+/// A row's [`Stage`]. Every state and count of the outbox comes from this.
+const STAGE: &str =
+    "CASE WHEN doubted THEN 3 WHEN attempts_open > 0 THEN 1 WHEN refusal NOT NULL THEN 2 ELSE 0 END";
+
+/// Whether a row is an urgent file that has been turned down, and so lets the files that it overtook have their try.
+const YIELDS: &str =
+    "(outbox.urgent AND outbox.parts > 0 AND outbox.refusal NOT NULL AND outbox.settled AND EXISTS (
+    SELECT 1 FROM outbox AS earlier
+    WHERE earlier.mailbox = outbox.mailbox AND (earlier.parts > 0) = 1 AND NOT earlier.urgent
+        AND earlier.place < outbox.place AND (earlier.refusal IS NULL OR NOT earlier.settled)
+))";
+
+/// How a message stands while it is in the outbox.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Not stored, and not turned down.
+    Queued = 0,
+    /// An onion with its head has yet to be answered.
+    Sending = 1,
+    /// Turned down, and certainly not stored.
+    Refused = 2,
+    /// Its head may have been stored.
+    Unknown = 3,
+}
 
 /// A message's stay in the outbox.
 pub struct Queued {
@@ -17,10 +40,8 @@ pub struct Queued {
     pub row: Row,
     /// Where it goes.
     pub mailbox: MailboxId,
-    /// Whether an onion with its head has yet to be answered.
-    pub attempting: bool,
-    /// Whether its head may have been stored.
-    pub doubted: bool,
+    /// How it stands.
+    pub stage: Stage,
     /// Why it was last turned down.
     pub refusal: Option<Vec<u8>>,
     /// The most routes that its head, or any one part, has had.
@@ -103,8 +124,8 @@ impl Outbox<'_> {
 
     /// How many of them are refused, how many are doubted, and how many parts wait.
     pub fn counts(&self) -> Result<[u64; 3]> {
-        let refused = self.0.count(&format!("outbox WHERE {REFUSED}"))?;
-        Ok([refused, self.0.count("outbox WHERE doubted")?, self.0.count("uploads")?])
+        let count = |stage: Stage| self.0.count(&format!("outbox WHERE {STAGE} = {}", stage as u8));
+        Ok([count(Stage::Refused)?, count(Stage::Unknown)?, self.0.count("uploads")?])
     }
 
     /// Every mailbox with mail here, longest waiting first.
@@ -123,19 +144,32 @@ impl Outbox<'_> {
     /// A mailbox's first messages with parts, or without: each one's place, and whether parts wait. Urgent files go
     /// before other files.
     pub fn heads(&self, mailbox: &MailboxId, with_parts: bool, limit: usize) -> Result<Vec<(i64, bool)>> {
-        let sql = "SELECT place, EXISTS (SELECT 1 FROM uploads WHERE row = outbox.row) FROM outbox
-                   WHERE mailbox = ? AND (parts > 0) = ? ORDER BY parts > 0 AND NOT urgent, place LIMIT ?";
-        self.0.rows(sql, (mailbox.as_bytes(), with_parts, limit as u32), |found| Ok(found.try_into()?))
+        let sql = format!(
+            "SELECT place, EXISTS (SELECT 1 FROM uploads WHERE row = outbox.row) FROM outbox
+             WHERE mailbox = ? AND (parts > 0) = ? AND NOT {YIELDS} ORDER BY parts > 0 AND NOT urgent, place LIMIT ?"
+        );
+        self.0.rows(&sql, (mailbox.as_bytes(), with_parts, limit as u32), |found| Ok(found.try_into()?))
     }
 
     /// A mailbox's first parts that are not yet saved, in order.
     pub fn uploads(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<Upload>> {
-        let sql = "SELECT place, part, refusal NOT NULL FROM outbox JOIN uploads USING (row)
-                   WHERE mailbox = ? AND (parts > 0) = 1 ORDER BY parts > 0 AND NOT urgent, place, part LIMIT ?";
-        self.0.rows(sql, (mailbox.as_bytes(), limit as u32), |found| {
+        let sql = format!(
+            "SELECT place, part, refusal NOT NULL FROM outbox JOIN uploads USING (row)
+             WHERE mailbox = ? AND (parts > 0) = 1 AND NOT {YIELDS}
+             ORDER BY parts > 0 AND NOT urgent, place, part LIMIT ?"
+        );
+        self.0.rows(&sql, (mailbox.as_bytes(), limit as u32), |found| {
             let (place, index, refused) = found.try_into()?;
             Ok(Upload { place, index, refused })
         })
+    }
+
+    /// A mailbox's urgent files that have been turned down, and that now wait for the files which they overtook.
+    pub fn yielding(&self, mailbox: &MailboxId) -> Result<Vec<Row>> {
+        let sql = format!(
+            "SELECT row FROM outbox INDEXED BY outbox_urgent WHERE urgent AND mailbox = ? AND {YIELDS}"
+        );
+        self.0.column(&sql, [mailbox.as_bytes()])
     }
 
     /// How many of a message's parts are not yet saved.
@@ -224,12 +258,15 @@ impl Outbox<'_> {
 
     fn list(&self, filter: &str, params: impl Params) -> Result<Vec<Queued>> {
         let sql = format!(
-            "SELECT place, row, mailbox, attempts_open > 0, doubted, refusal, max(head_routes, part_routes)
-             FROM outbox WHERE {filter}"
+            "SELECT place, row, mailbox, {STAGE}, refusal, max(head_routes, part_routes), * FROM outbox WHERE {filter}"
         );
         self.0.rows(&sql, params, |found| {
-            let (place, row, mailbox, attempting, doubted, refusal, routes) = found.try_into()?;
-            Ok(Queued { place, row, mailbox: mailbox_id(mailbox), attempting, doubted, refusal, routes })
+            let (place, row, mailbox, stage, refusal, routes) = <(_, _, _, u8, _, _)>::try_from(found)?;
+            // Nothing is certain of a damaged row.
+            let is_certain = |known: &Stage| *known as u8 == stage && layout::is_intact("outbox", found, 6);
+            let stages = [Stage::Queued, Stage::Sending, Stage::Refused];
+            let stage = stages.into_iter().find(is_certain).unwrap_or(Stage::Unknown);
+            Ok(Queued { place, row, mailbox: mailbox_id(mailbox), stage, refusal, routes })
         })
     }
 }

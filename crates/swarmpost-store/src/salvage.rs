@@ -54,15 +54,11 @@ impl Transaction<'_> {
             self.execute(&sql, rusqlite::params_from_iter(row))?;
         }
         // A table that the damaged store's version did not have has lost nothing.
-        let had: Vec<String> = self.column("SELECT name FROM tally", [])?;
+        let is_new = |name: &&&str| !tables.iter().any(|table| table.name == **name);
+        for name in CURRENT.tallied.iter().filter(is_new) {
+            counts.0.entry(name.to_string()).or_default();
+        }
         self.migrate()?;
-        counts.0.extend(
-            CURRENT
-                .tallied
-                .iter()
-                .filter(|name| !had.iter().any(|had| had == *name))
-                .map(|name| (name.to_string(), 0)),
-        );
         self.skip_lost_numbers(&counts)?;
         self.display().catch_up()?;
         self.restore_from_outbox()?;
@@ -100,7 +96,11 @@ impl Transaction<'_> {
                        UNION ALL SELECT row FROM seen UNION ALL SELECT row FROM parts
                        UNION ALL SELECT last_row FROM reserved
                    )";
-        self.messages().use_rows_after(self.value::<i64>(sql, [])? + lost)?;
+        // Messages that were deleted leave no trace of their rows but the count. An earlier version kept none.
+        let found = self.value::<i64>(sql, [])? + lost;
+        let last =
+            counts.0.get("last row").map_or(found + NUMBERS_SKIPPED as i64, |last| found.max(*last as i64));
+        self.messages().use_rows_after(last)?;
         let found: i64 = self.value("SELECT coalesce(max(delivery), 0) FROM messages", [])?;
         let last =
             counts.0.get("deliveries").map_or(found + NUMBERS_SKIPPED as i64, |last| found.max(*last as i64));

@@ -130,6 +130,12 @@ CREATE INDEX messages_new ON messages (row) WHERE new;
 CREATE INDEX messages_failed ON messages (row) WHERE phase = 3 AND outgoing;
 CREATE INDEX messages_lost ON messages (row) WHERE phase = 3 AND NOT outgoing;
 
+-- The highest row that has been used or set aside. SQLite's own record of it has no checksum, so a repair cannot find it.
+INSERT INTO tally VALUES ('last row', 0);
+CREATE TRIGGER messages_last_row AFTER INSERT ON messages BEGIN
+    UPDATE tally SET count = new.row WHERE name = 'last row' AND count < new.row;
+END;
+
 -- The state of the clock that messages are displayed by.
 INSERT INTO tally VALUES ('clock', 0), ('clock wall', 0), ('run from', 0), ('run until', 0);
 
@@ -354,3 +360,13 @@ CREATE TABLE noted (
     sum AS (checksum('noted', row, lost)) STORED,
     PRIMARY KEY (row, lost)
 ) WITHOUT ROWID;
+
+-- The files in the home's `downloads` that the program wrote for each message, by their names, blinded. An empty name
+-- says that an earlier release, which kept no such list, may have written any for the messages up to `row`.
+CREATE TABLE copies (
+    row INTEGER NOT NULL,
+    name BLOB NOT NULL,
+    sum AS (checksum('copies', row, name)) STORED,
+    PRIMARY KEY (row, name)
+) WITHOUT ROWID;
+CREATE INDEX copies_by_name ON copies (name);

@@ -259,7 +259,11 @@ fn w11_flipped_bits_cost_only_the_rows_that_they_hit() {
         let (scene, mut random) =
             (Scene::new(passphrase), Random::seed_from_u64(passphrase.is_some().into()));
         let mut noticed = 0;
-        for flips in [1, 1, 1, 10, 100].repeat(24) {
+        // How many flips fall on unused bytes depends on the number of tables, so it goes on until enough have not.
+        for (round, flips) in [1, 1, 1, 10, 100].repeat(36).into_iter().enumerate() {
+            if round >= 120 && noticed > 80 {
+                break;
+            }
             let flip = |bytes: &mut Vec<u8>| {
                 (0..flips).for_each(|_| {
                     bytes[random.random_range(0..scene.store_bytes())] ^= 1 << random.random_range(0..8)

@@ -1,4 +1,5 @@
 mod ahead;
+mod deleting;
 mod display;
 mod histories;
 mod keeping;

@@ -121,3 +121,24 @@ fn a_file_is_not_deleted_while_its_long_caption_is_still_in_the_swarm() {
     device.with(|tx| tx.delete_file(Row(1)));
     assert_eq!(device.with(|tx| tx.content(Row(1))), long_text());
 }
+
+#[test]
+fn an_urgent_file_that_is_refused_lets_the_file_that_it_overtook_go_in_every_round() {
+    let (device, mailbox) = (Device::new(), peer().mailbox());
+    let rows = [photo(), Message { urgent: true, ..photo() }].map(|message| device.queue(message));
+    let refuse_next = || {
+        device.with(|tx| {
+            let next = tx.outgoing().unsaved_parts(&mailbox, 1)?.remove(0);
+            let parcel = tx.outgoing().part_parcel(next.place, next.index)?.unwrap();
+            tx.outgoing().mark_refused(&mailbox, std::slice::from_ref(&parcel), &Refusal::MailboxFull)?;
+            Ok((parcel.row, tx.outgoing().is_settled()?))
+        })
+    };
+    for _ in 0..2 {
+        assert_eq!([refuse_next(), refuse_next()], [(rows[1], false), (rows[0], true)]);
+        device.with(|tx| tx.retry_refused());
+    }
+    refuse_next();
+    device.save_all();
+    assert_eq!(rows.map(|row| device.state(row)), [State::Saved, State::Refused(Refusal::MailboxFull)]);
+}

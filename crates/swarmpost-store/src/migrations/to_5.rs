@@ -3,10 +3,17 @@
 //! A repair comes this way too, so any row may be missing. It does so even for a store of version 5, if it finds no row
 //! of a table that is new or changed.
 
+use super::TALLIED_IN_3_AND_4;
+use crate::layout::CURRENT;
 use crate::{Result, Transaction};
 
-pub(super) fn convert(_: &Transaction) -> Result<()> {
-    Ok(())
+pub(super) fn convert(tx: &Transaction) -> Result<()> {
+    // A table that has been set aside is counted as it is copied back.
+    for table in CURRENT.tallied.iter().filter(|table| !TALLIED_IN_3_AND_4.contains(table)) {
+        tx.run(&format!("UPDATE tally SET count = (SELECT count(*) FROM {table}) WHERE name = ?"), [table])?;
+    }
+    // Version 4 did not list the files that it wrote out.
+    tx.run("INSERT INTO copies VALUES (?, x'')", [tx.messages().last_row()?])
 }
 
 #[cfg(test)]
@@ -16,7 +23,7 @@ mod tests {
 
     use crate::mailboxes::mailbox_id;
     use crate::migrations::MIGRATIONS;
-    use crate::{Body, Database, Record, Row, To, Vault};
+    use crate::{Body, Database, Record, Row, Stage, To, Vault};
 
     #[test]
     fn queued_mail_and_settings_outlive_the_upgrade() {
@@ -47,8 +54,9 @@ mod tests {
         tx.check_integrity().unwrap();
         assert_eq!(tx.version().unwrap(), 5);
         assert_eq!(tx.messages().get(Row(7)).unwrap().unwrap().record.id, record.id);
-        assert!(tx.outbox().get(Row(7)).unwrap().unwrap().doubted);
+        assert_eq!(tx.outbox().get(Row(7)).unwrap().unwrap().stage, Stage::Unknown);
         assert_eq!(tx.messages().next_row().unwrap(), Row(8));
+        assert_eq!([7, 8].map(|row| tx.copies().is_unlisted(Row(row)).unwrap()), [true, false]);
         assert_eq!(tx.setting::<String>("name").unwrap().as_deref(), Some("Ada"));
     }
 }

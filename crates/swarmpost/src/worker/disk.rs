@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 use clap::Args;
 use indicatif::DecimalBytes;
 use serde_json::json;
+use swarmpost_base::PublicKey;
 use swarmpost_client::social::InputError;
-use swarmpost_client::{Client, DiskBudget, Entry, Error, Row, Tx};
+use swarmpost_client::{Client, DiskBudget, Downloads, Entry, Error, Home, Row};
 
 use super::{session::Session, words::count};
 
@@ -51,32 +52,61 @@ pub fn delete(session: &Session, delete: Delete) -> anyhow::Result<()> {
     // `drop` reaches neither a group's mailbox nor a recipient's.
     let is_received = |entry: Entry| !entry.outgoing && entry.mailbox == client.identity().mailbox();
     let is_in_own_mailbox = rows.iter().any(|row| client.read(|tx| tx.entry(*row)).is_ok_and(is_received));
-    client.remove_copies(&rows)?;
-    // Closing the gap that a file leaves takes up to its size in the store's log, so files go one at a time.
-    for &row in rows.iter().filter(|_| conversation.is_some()) {
-        if client.read(|tx| tx.entry(row)).is_ok_and(|entry| entry.parts > 0) {
-            client.write(|tx| tx.delete(row))?;
-        }
-    }
-    client.write(|tx: &Tx| match conversation {
-        Some(key) => tx.delete_conversation(&key).map(drop),
-        None if delete.file => tx.delete_file(rows[0]),
-        None => tx.delete(rows[0]),
-    })?;
-    let erased = is_erased(&client)?;
-    if !erased {
+    let mut staying = Downloads::of(&session.folder).remove_copies(&client, &rows)?;
+    let messages = match conversation {
+        Some(key) => delete_listed(&client, &key, &rows)?,
+        None if delete.file => client.write(|tx| tx.delete_file(rows[0])).map(|()| 0)?,
+        None if client.write(|tx| tx.delete_unless_unsent(rows[0]))? => 1,
+        None => return Err(Error::from(InputError::StillInOutbox(rows[0])).into()),
+    };
+    let is_overwritten = is_erased(&client)?;
+    if !is_overwritten {
         session.output.note("Another program is reading the store, or the disk is full. What you deleted is overwritten as soon as that ends.");
     }
-    let (messages, what) = match delete.file {
-        true => (0, format!("the file of #{}", rows[0])),
-        false => (rows.len(), count(rows.len() as u64, "message")),
+    for path in &staying {
+        session.output.note(format!(
+            "{} has the same contents, and stays: it is your own, or the copy of a message that you have kept.",
+            path.display()
+        ));
+    }
+    for path in Home::set_aside(&session.folder) {
+        session.output.note(format!(
+            "{}, from a repair, may still hold what you deleted. Remove it once you need nothing that the repair lost.",
+            path.display()
+        ));
+        staying.push(path);
+    }
+    let what = match delete.file {
+        true => format!("the file of #{}", rows[0]),
+        false => count(messages as u64, "message"),
     };
     let expiry = match is_in_own_mailbox {
         true => " The swarm keeps received mail until it expires, or you `swarmpost drop` it.",
         false => " The swarm keeps what it has saved until that expires.",
     };
     let text = format!("Deleted {what} from this device.{expiry}");
-    session.output.result("deleted", &json!({ "messages": messages, "erased": erased }), text)
+    let erased = is_overwritten && staying.is_empty();
+    let staying = Vec::from_iter(staying.iter().map(|path| path.to_string_lossy()));
+    session.output.result(
+        "deleted",
+        &json!({ "messages": messages, "erased": erased, "staying": staying }),
+        text,
+    )
+}
+
+/// Deletes these messages of a conversation, and none that has been queued or has come since. Returns how many.
+fn delete_listed(client: &Client, conversation: &PublicKey, rows: &[Row]) -> Result<usize, Error> {
+    // Closing the gap that a file leaves takes up to its size in the store's log, so files go one at a time.
+    let has_parts = |row: &Row| client.read(|tx| tx.entry(*row)).is_ok_and(|entry| entry.parts > 0);
+    let (files, texts): (Vec<Row>, Vec<Row>) = rows.iter().copied().partition(has_parts);
+    let delete = |rows: &[Row]| {
+        client.write(|tx| {
+            let deleted = rows.iter().map(|row| tx.delete_unless_unsent(*row).map(usize::from));
+            let deleted = deleted.sum::<Result<usize, Error>>()?;
+            tx.forget_if_empty(conversation).map(|()| deleted)
+        })
+    };
+    files.chunks(1).chain([&texts[..]]).map(delete).sum()
 }
 
 /// Whether what was deleted has left the store's files, after a wait that others' usual transactions fit into.
@@ -114,4 +144,27 @@ pub fn budget(session: &Session, wanted: Budget) -> anyhow::Result<()> {
         "Received files and their copies in the home take {used} of {all}, of which strangers' may take {strangers}. Past that, files stay in the swarm until you `swarmpost save` them."
     );
     session.output.result("disk_budget", &fields, text)
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmpost_client::{Draft, Identity, Message, Options};
+    use swarmpost_map::testing::TestNetwork;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn mail_that_is_queued_after_a_conversation_was_listed_is_not_deleted_with_it() {
+        let (invite, to) = (TestNetwork::new(4, 1, 5, 1).invite, Identity::from_seed([2; 32]).address());
+        let offline = Options { online: false, ..Options::default() };
+        let client = Client::in_memory(Identity::from_seed([1; 32]), &invite, offline).unwrap();
+        let queue = || client.send(&Draft::to(to, Message::text("text"))).unwrap();
+        let listed = [queue(), queue()];
+        client.write(|tx| listed.iter().try_for_each(|row| tx.cancel(*row).map(drop))).unwrap();
+
+        client.write(|tx| tx.resend(listed[1])).unwrap();
+        let later = queue();
+        assert_eq!(delete_listed(&client, &to.0, &listed).unwrap(), 1);
+        assert_eq!(client.read(|tx| tx.outbox_rows()).unwrap(), [listed[1], later]);
+    }
 }

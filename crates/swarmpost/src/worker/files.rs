@@ -58,7 +58,8 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
         }
         Some(file) => {
             let folder = save.downloads.unwrap_or_else(|| default_folder(session));
-            let path = write_new(&folder, &file.name, &client.content(row)?.data)?;
+            let path =
+                write_copy(&client, &session.folder, row, &folder, &file.name, &client.content(row)?.data)?;
             if session.is_locked() {
                 session.output.note("This copy can be read without the passphrase.");
             }
@@ -73,8 +74,25 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Writes a message's file out, and notes that the copy is the program's own, for `delete`.
+pub fn write_copy(
+    client: &Client,
+    home: &Path,
+    row: Row,
+    folder: &Path,
+    name: &str,
+    data: &[u8],
+) -> anyhow::Result<PathBuf> {
+    let (path, is_new) = write_new(folder, name, data)?;
+    // That must not hold up the mail. `delete` then leaves the file, and names it.
+    Downloads::of(home).note_copy(client, row, &path, is_new).ok();
+    Ok(path)
+}
+
 /// Writes `data` under a safe `name`, or under that name and a number. It replaces nothing, and follows no link.
-pub fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<PathBuf> {
+///
+/// Returns the path, and `false` if the same file was there already.
+fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<(PathBuf, bool)> {
     let write = || {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let disk = rustix::fs::statvfs(folder)?;
@@ -90,17 +108,17 @@ pub fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<PathB
         loop {
             let path = folder.join(Downloads::numbered(name, number));
             match file.name(&path) {
-                Ok(()) => return Ok(path),
+                Ok(()) => return Ok((path, true)),
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-                Err(_) if Downloads::is_copy(&path, data)? => return Ok(path),
+                Err(_) if Downloads::is_copy(&path, data)? => return Ok((path, false)),
                 Err(_) => number += 1,
             }
         }
     };
-    let path = write().with_context(|| format!("cannot write to {}", folder.display()))?;
+    let written = write().with_context(|| format!("cannot write to {}", folder.display()))?;
     // Some folders cannot be synced. That must not hold up the mail, and the store keeps the file for `save`.
     File::open(folder).and_then(|folder| folder.sync_all()).ok();
-    Ok(path)
+    Ok(written)
 }
 
 /// Removes the home's plain copies of files that the store holds, and names what else lies there, which would be lost.
@@ -145,9 +163,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let at = |name| folder.path().join(name);
         std::os::unix::fs::symlink(at("elsewhere"), at("a.jpg")).unwrap();
-        assert_eq!(write_new(folder.path(), "a.jpg", b"one").unwrap(), at("a-2.jpg"));
-        assert_eq!(write_new(folder.path(), "a.jpg", b"two").unwrap(), at("a-3.jpg"));
-        assert_eq!(write_new(folder.path(), "a.jpg", b"one").unwrap(), at("a-2.jpg"));
+        assert_eq!(write_new(folder.path(), "a.jpg", b"one").unwrap(), (at("a-2.jpg"), true));
+        assert_eq!(write_new(folder.path(), "a.jpg", b"two").unwrap(), (at("a-3.jpg"), true));
+        assert_eq!(write_new(folder.path(), "a.jpg", b"one").unwrap(), (at("a-2.jpg"), false));
         assert!(!at("elsewhere").exists());
     }
 
@@ -155,7 +173,7 @@ mod tests {
     fn the_longest_name_can_be_written_twice() {
         let (folder, name) = (tempfile::tempdir().unwrap(), format!("{}.jpg", "é".repeat(125)));
         for data in [b"one", b"two"] {
-            assert_eq!(fs::read(write_new(folder.path(), &name, data).unwrap()).unwrap(), data);
+            assert_eq!(fs::read(write_new(folder.path(), &name, data).unwrap().0).unwrap(), data);
         }
     }
 }

@@ -165,6 +165,7 @@ fn with_exit_code(error: anyhow::Error) -> anyhow::Error {
             | Error::Seal(_)
             | Error::NoMessage
             | Error::NoHome(_)
+            | Error::KeyLost(_)
             | Error::NoInvite
             | Error::HomeExists(_),
         ) => Exit::BadInput.because(error),

@@ -209,7 +209,7 @@ impl Writer {
             message => message?.data,
         };
         let is_full = |error: &io::Error| error.kind() == ErrorKind::StorageFull;
-        match files::write_new(folder, name, &data) {
+        match files::write_copy(&self.client, &self.home, entry.row, folder, name, &data) {
             // The store keeps it for `save`.
             Err(error) if error.downcast_ref().is_some_and(is_full) => {
                 self.output.note(format!(

@@ -69,6 +69,32 @@ fn describe(salvage: &Salvage) -> String {
             "Sync, then add again those that are missing.",
         ),
         (
+            "Settings",
+            amount(salvage.lost_settings),
+            "Check `swarmpost status` for low-data mode, and `swarmpost disk-budget`.",
+        ),
+        (
+            "Records of what an --id stood for",
+            amount(salvage.lost_ids),
+            "Give each new message an --id that you have not used.",
+        ),
+        (
+            "Invitations and answers to groups",
+            amount(salvage.lost_notices),
+            "Add again whoever has not been invited, and leave again what you had left.",
+        ),
+        ("Entries in groups' logs", amount(salvage.lost_events), "The groups themselves are as they were."),
+        (
+            "Names that you once used",
+            amount(salvage.lost_reserved_names),
+            "A stranger's group may now take one.",
+        ),
+        (
+            "Notes of the files in `downloads`",
+            amount(salvage.lost_copies),
+            "`swarmpost delete` names such a file, and leaves it.",
+        ),
+        (
             "Keys of groups",
             salvage.lost_keys.join(", "),
             "Sync; if they do not return, ask the admin to add you again.",

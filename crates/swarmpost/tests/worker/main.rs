@@ -1,6 +1,7 @@
 //! A worker's flows, through the shipped binary and a real local network.
 
 mod catching_up;
+mod deleting;
 mod disk;
 mod field;
 mod groups;
@@ -10,6 +11,7 @@ mod honesty;
 mod input;
 mod mail;
 mod names;
+mod overlapping;
 mod oversized;
 mod people;
 mod pictures;

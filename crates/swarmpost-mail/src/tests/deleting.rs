@@ -1,0 +1,32 @@
+//! What is deleted leaves no copy in the store.
+
+use super::*;
+
+#[test]
+fn a_deleted_message_leaves_the_page_that_was_kept_ahead_and_the_rest_is_delivered() {
+    let device = Device::new();
+    let items = device.texts(2..=4);
+    device.keep(1, items.clone());
+    device.with(|tx| tx.delete(device_row(tx, 3)));
+    let (kept, _): (Page, WallTime) = device.with(|tx| Ok(tx.db.ahead().last(&device.mailbox())?)).unwrap();
+    assert_eq!(
+        kept.items,
+        [items[0].clone(), Item { body: Bytes::new(), ..items[1].clone() }, items[2].clone()]
+    );
+
+    device.fill(Page { items: device.texts(1..=1), ..Page::default() });
+    assert_eq!((device.shown(), device.cursor()), (["1", "2", "4"].map(String::from).into(), 4));
+    let summary = device.with(|tx| tx.summary());
+    assert_eq!((summary.unreadable, summary.losses), (0, 0));
+}
+
+fn device_row(tx: &Tx, sequence: u8) -> Row {
+    tx.find(&peer().address().0, MessageId([sequence; 16]), false).unwrap().unwrap()
+}
+
+#[test]
+fn a_write_in_a_read_is_an_error() {
+    let device = Device::new();
+    assert!(matches!(device.store.read(WallTime(0), |tx| tx.set_low_data(true)), Err(Error::WriteInRead)));
+    assert!(!device.store.read(WallTime(0), |tx| tx.low_data()).unwrap());
+}

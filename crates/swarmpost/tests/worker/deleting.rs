@@ -1,0 +1,64 @@
+//! `delete` removes what it listed and what the program wrote, and says what is left.
+
+use std::fs;
+use std::path::PathBuf;
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+fn path(line: &Value) -> PathBuf {
+    line["path"].as_str().unwrap().into()
+}
+
+/// Returns `erased` and `staying`.
+fn delete(worker: &Worker, line: &Value) -> Value {
+    let said = worker.json(&["delete", &line["row"].to_string()]).remove(0);
+    json!([said["erased"], said["staying"]])
+}
+
+#[test]
+fn a_file_goes_only_if_the_program_wrote_it_and_with_the_last_message_that_it_serves() {
+    let world = World::running();
+    let (ann, bob) = (world.worker("ann"), world.worker("bob"));
+    let send = |from: &Worker, to: &Worker, file: &str| {
+        from.json(&["send", &to.address, "--file", file, "--wait"]).remove(0)
+    };
+    let form = world.file("form.bin", 20_000).0;
+    (0..2).for_each(|_| drop(send(&ann, &bob, &form)));
+    let received = bob.json(&["fetch"]);
+    let copy = path(&received[0]);
+    assert_eq!(path(&received[1]), copy);
+
+    let forward = send(&bob, &ann, copy.to_str().unwrap());
+    for line in [&forward, &received[0]] {
+        assert_eq!(delete(&bob, line), json!([false, [copy]]));
+        assert!(copy.exists());
+    }
+    assert_eq!(delete(&bob, &received[1]), json!([true, []]));
+    assert!(!copy.exists());
+
+    // The worker's own work is sent, and comes back.
+    fs::write(&copy, "filled in").unwrap();
+    let sent = send(&bob, &ann, copy.to_str().unwrap());
+    send(&ann, &bob, copy.to_str().unwrap());
+    for line in [&sent, &bob.json(&["fetch"])[0]] {
+        assert_eq!(delete(&bob, line), json!([false, [copy]]));
+        assert_eq!(fs::read(&copy).unwrap(), b"filled in");
+    }
+}
+
+#[test]
+fn a_store_that_a_repair_set_aside_is_named_and_left_alone() {
+    let world = World::stopped();
+    let ann = world.worker("ann");
+    let sent = ann.json(&["send", &ann.address, "secret", "--timeout", "0"]).remove(0);
+    ann.ok(&["cancel", "1"]);
+    let mut bytes = fs::read(ann.home.join("mail.db")).unwrap();
+    bytes[0] ^= 1;
+    fs::write(ann.home.join("mail.db"), bytes).unwrap();
+    let aside = ann.json(&["repair"])[0]["set_aside"].clone();
+    let said = delete(&ann, &sent);
+    assert_eq!([&said[0], &said[1][0]], [&json!(false), &aside]);
+    assert!(fs::exists(aside.as_str().unwrap()).unwrap());
+}
