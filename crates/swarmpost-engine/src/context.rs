@@ -48,7 +48,8 @@ pub(crate) struct Memory {
     pub used_tcp: bool,
     /// When a link last came back after a silence that was not its guard's fault.
     pub outage_ended_at: Option<Moment>,
-    pub is_any_relay_answering: bool,
+    /// When a relay last showed that it has no newer map.
+    pub map_checked_at: Option<Moment>,
     pub is_low_data: bool,
 }
 
@@ -157,7 +158,7 @@ impl Memory {
             rtt: tx.setting(ROUND_TRIP).unwrap_or_default().unwrap_or(ROUND_TRIP_GUESS),
             used_tcp: tx.setting(USED_TCP).unwrap_or_default().unwrap_or_default(),
             outage_ended_at: None,
-            is_any_relay_answering: false,
+            map_checked_at: None,
             is_low_data: false,
         })
     }

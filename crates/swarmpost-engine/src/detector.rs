@@ -176,7 +176,9 @@ impl Inquiry {
 
     /// Whether TCP gets through and UDP does not. One answer may be chance.
     pub(crate) fn is_udp_blocked(&self) -> bool {
-        self.most_answers() > 1 && !self.has_udp_answer()
+        // The name's answers say nothing of UDP.
+        let relays = self.answers.iter().filter(|(it, _)| !matches!(it, Witness::Relay { key: None, .. }));
+        relays.map(|(_, answers)| answers.count).max() > Some(1) && !self.has_udp_answer()
     }
 
     /// From when no relay can be said to be in reach.
@@ -200,8 +202,9 @@ impl Inquiry {
         });
         let mut asked: Vec<_> =
             links.into_iter().map(|(id, tcp)| (Witness::Link { id, tcp }, None)).collect();
-        for (tcp, _) in ways.into_iter().filter(|(_, is_used)| *is_used) {
-            let fitting = relays.iter().filter(|target| tcp || key_of(target).is_some());
+        for (tcp, is_used) in ways {
+            // A name can be knocked at only by TCP.
+            let fitting = relays.iter().filter(|target| if key_of(target).is_some() { is_used } else { tcp });
             asked.extend(fitting.map(|target| (Witness::Relay { key: key_of(target), tcp }, Some(target))));
         }
         if self.answers.is_empty() && !relays.is_empty() {
@@ -269,6 +272,8 @@ impl Inquiry {
 
     fn has_been_asked(&self, witness: &Witness) -> bool {
         match witness {
+            // It is a door too seldom to wait for a turn as well.
+            Witness::Relay { key: None, .. } => false,
             Witness::Relay { tcp: true, .. } => self.has_knocked_by_tcp,
             _ => self.vain_rounds > 0,
         }
@@ -279,7 +284,7 @@ impl Inquiry {
         cx.budget.spend_anyway(cx.now, addresses * KNOCK_BYTES[usize::from(tcp)]);
         let link = cx.new_link_id();
         self.knocks.insert(link, (witness, cx.now, target.clone()));
-        self.has_knocked_by_tcp |= tcp;
+        self.has_knocked_by_tcp |= tcp && key_of(&target).is_some();
         cx.out.push(Output::Knock { link, target, tcp });
     }
 }

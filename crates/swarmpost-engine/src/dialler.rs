@@ -2,7 +2,8 @@
 //!
 //! A search dials the first guard at once. After that it dials whoever answers a knock, since a dial costs as much as a
 //! hundred knocks. Other relays than the worker's guards are knocked at only once those are silent. Any of them brings
-//! the map, and one of the right duty may take a guard's place.
+//! the map, and one of the right duty may take a guard's place. However many they are, the worker's guards of the other
+//! duty and the DNS name have a turn every few rounds.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -22,6 +23,8 @@ use crate::timing::{self, HOLD, PATIENCE, PROBE_GAP, TRY_GAP_MAX};
 
 const DIALS_AT_ONCE: usize = 3;
 const STRANGERS_PER_ROUND: usize = 2;
+/// So many that could be guards come first. If all of them are silent, their whole duty may have been replaced.
+const LIKELY_STRANGERS: usize = 3 * STRANGERS_PER_ROUND;
 /// After this many dials in vain, each gap is half as long again as the last.
 const QUICK_DIALS: u32 = 2;
 const GAP_GROWTH: f64 = 1.5;
@@ -53,6 +56,7 @@ struct Search {
     /// Strangers that have been knocked at, and those that are still to be, so that none has two turns before all had one.
     knocked: Vec<Target>,
     strangers: VecDeque<Target>,
+    map_knocks: usize,
 }
 
 /// What a dial is for.
@@ -68,6 +72,8 @@ pub(crate) struct Need<'a> {
     /// When the other duty's link was dialled, if it works.
     pub other_dialled_at: Option<Moment>,
     pub twice: bool,
+    /// Whether a relay that can give only the map is worth a dial.
+    pub is_map_wanted: bool,
 }
 
 impl Dialler {
@@ -154,7 +160,11 @@ impl Dialler {
                 .iter()
                 .any(|it| self.is_untried_and_there(inquiry, it) && cx.has_duty(duty, key_of(it)))
             {
-                doors.extend(self.next_strangers(cx, duty));
+                for target in self.next_strangers(cx, need) {
+                    if !doors.contains(&target) {
+                        doors.push(target);
+                    }
+                }
             }
         }
         doors
@@ -200,13 +210,11 @@ impl Dialler {
             cx.close(self.dials.remove(0));
         }
         self.dials.push(Link::new(link, key, cx.now));
-        cx.out.push(Output::Dial {
-            link,
-            target,
-            hello: hello.clone(),
-            twice,
-            tcp: inquiry.is_udp_blocked(),
-        });
+        let mut hello = hello.clone();
+        if !cx.has_duty(hello.duty, key) {
+            hello.map_version = Some(cx.map_cache.version_to_ask_from());
+        }
+        cx.out.push(Output::Dial { link, target, hello, twice, tcp: inquiry.is_udp_blocked() });
         Some(cx.now + timing::handshake(rtt))
     }
 
@@ -232,9 +240,7 @@ impl Dialler {
         let are_guards_out = self.are_guards_ruled_out(cx, need);
         let is_of_use = |key| {
             !cx.is_held(key)
-                && (cx.has_duty(duty, key)
-                    || !cx.memory.is_any_relay_answering
-                    || relay_of(cx.map_cache, key).is_none())
+                && (cx.has_duty(duty, key) || need.is_map_wanted || relay_of(cx.map_cache, key).is_none())
         };
         let strangers = self.search.knocked.iter().filter(|it| are_guards_out && is_of_use(key_of(it)));
         let there = guards.iter().chain(strangers).filter(|it| self.is_there(inquiry, key_of(it)));
@@ -250,7 +256,7 @@ impl Dialler {
         let target =
             match guards.get(if self.dials.is_empty() { blind_dials % guards.len().max(1) } else { 0 }) {
                 Some(guard) => guard.clone(),
-                None => self.next_stranger(cx, duty)?.clone(),
+                None => self.next_stranger(cx, need)?.clone(),
             };
         if blind_dials == 0 && self.dials.is_empty() && !is_link_down {
             return Some((target, self.next_at, claim));
@@ -289,26 +295,39 @@ impl Dialler {
         self.tried.insert(key, cx.now);
     }
 
-    fn next_strangers(&mut self, cx: &mut Context, duty: Duty) -> Vec<Target> {
-        self.next_stranger(cx, duty);
-        let Search { knocked, strangers, .. } = &mut self.search;
-        let next: Vec<_> = strangers.drain(..STRANGERS_PER_ROUND.min(strangers.len())).collect();
+    fn next_strangers(&mut self, cx: &mut Context, need: &Need) -> Vec<Target> {
+        self.next_stranger(cx, need);
+        let Search { knocked, strangers, map_knocks, .. } = &mut self.search;
+        let mut next: Vec<_> = strangers.drain(..STRANGERS_PER_ROUND.min(strangers.len())).collect();
+        if need.is_map_wanted {
+            let sources = map_sources(cx, need.hello.duty);
+            next.extend(sources.get(*map_knocks % sources.len().max(1)).cloned());
+            *map_knocks += 1;
+        }
         knocked.retain(|target| !next.contains(target));
         knocked.extend(next.iter().cloned());
         next
     }
 
-    fn next_stranger(&mut self, cx: &mut Context, duty: Duty) -> Option<&Target> {
+    fn next_stranger(&mut self, cx: &mut Context, need: &Need) -> Option<&Target> {
         self.search.strangers.retain(|target| !cx.is_held(key_of(target)));
         if self.search.strangers.is_empty() {
-            self.search.strangers = strangers(cx, duty);
+            self.search.strangers = strangers(cx, need.hello.duty, need.is_map_wanted);
         }
         self.search.strangers.front()
     }
 }
 
-/// Guards of this duty come before those that can give only the map, and the invite may be newer than the map.
-fn strangers(cx: &mut Context, duty: Duty) -> VecDeque<Target> {
+/// The worker's guards of the other duty, which know its address already, and then the name.
+fn map_sources(cx: &Context, duty: Duty) -> Vec<Target> {
+    let (invite, map) = (&cx.map_cache.invite, cx.map_cache.map());
+    let name = map.and_then(|map| map.about.dns_name.as_ref()).or(invite.dns_name.as_ref());
+    let others = Duty::GUARDS.into_iter().filter(|&other| other != duty);
+    others.flat_map(|other| cx.free_guards(other)).chain(name.cloned().map(Target::Name)).collect()
+}
+
+/// Relays of this duty come before those that can give only the map, and the invite may be newer than the map.
+fn strangers(cx: &mut Context, duty: Duty, is_map_wanted: bool) -> VecDeque<Target> {
     let (invite, map) = (&cx.map_cache.invite, cx.map_cache.map());
     let mapped = || map.into_iter().flat_map(|map| map.relays.values());
     let invited = invite.relays.iter().filter(|relay| mapped().all(|known| known.contact != relay.contact));
@@ -316,24 +335,19 @@ fn strangers(cx: &mut Context, duty: Duty) -> VecDeque<Target> {
         .map(|relay| (false, relay.duty, relay.contact, &relay.more_addresses))
         .chain(mapped().map(|relay| (true, Some(relay.duty), relay.contact, &relay.more_addresses)))
         .collect();
-    let is_map_wanted = !cx.memory.is_any_relay_answering;
     all.retain(|&(_, its_duty, contact, _)| {
-        let is_free =
-            !cx.guards(duty).any(|guard| guard.contact == contact) && !cx.is_held(Some(contact.key));
+        let is_guard = |duty| cx.guards(duty).any(|guard| guard.contact == contact);
+        let is_free = !Duty::GUARDS.into_iter().any(is_guard) && !cx.is_held(Some(contact.key));
         is_free && (its_duty == Some(duty) || its_duty != Some(Duty::Middle) && is_map_wanted)
     });
     all.shuffle(cx.random);
     all.sort_by_key(|&(is_mapped, its_duty, ..)| (is_mapped, its_duty != Some(duty)));
-    let mut targets: VecDeque<_> = all
-        .into_iter()
+    let first = all.iter().filter(|(is_mapped, ..)| !is_mapped).count() + LIKELY_STRANGERS;
+    all.get_mut(first..).unwrap_or_default().shuffle(cx.random);
+    all.into_iter()
         .map(|(_, _, contact, more)| Target::Relay {
             key: contact.key,
             addresses: [contact.address].into_iter().chain(more.iter().copied()).collect(),
         })
-        .collect();
-    let name = map.and_then(|map| map.about.dns_name.as_ref()).or(invite.dns_name.as_ref());
-    if let Some(name) = name.filter(|_| is_map_wanted) {
-        targets.insert(targets.len().min(3 * STRANGERS_PER_ROUND), Target::Name(name.clone()));
-    }
-    targets
+        .collect()
 }

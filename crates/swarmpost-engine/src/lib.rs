@@ -278,6 +278,11 @@ impl Engine {
         self.work.reader.fetch(now);
     }
 
+    /// Has changes to groups and invitations tried again now.
+    pub fn hurry_groups(&mut self) {
+        self.stir().keeper.hurry();
+    }
+
     /// Whether the last [`Engine::fetch`] is done, attachments aside. An error says why waiting will not help.
     pub fn is_fetched(&self) -> Result<bool> {
         self.check_health()?;

@@ -108,21 +108,24 @@ impl Reader {
     }
 
     pub(crate) fn timers<'a>(&'a self, network: &'a Network) -> impl Iterator<Item = Moment> + 'a {
-        let readings = self.readings.values().enumerate().filter(|_| network.link().is_some());
+        let readings = self.readings.values().filter(|_| network.link().is_some());
         let looks =
             self.lookout.exchanges.values().filter(|_| network.link().is_some() && !self.is_mail_coming());
-        let reads = readings.flat_map(|(place, reading)| {
+        let reads = readings.flat_map(|reading| {
             reading
-                .due_at(network, self.mode(place, reading), self.poll_phase.unwrap_or_default())
+                .due_at(network, self.mode(reading), self.poll_phase.unwrap_or_default())
                 .into_iter()
                 .chain(reading.backlog_due_at())
         });
         reads.chain(looks.filter_map(Exchange::due_at))
     }
 
-    fn mode(&self, place: usize, reading: &Reading) -> Receive {
-        let overflows = place >= SUBSCRIPTIONS_MAX && reading.shared;
-        if self.receive == Receive::Push && overflows { Receive::Poll(TRY_GAP_MAX) } else { self.receive }
+    fn mode(&self, reading: &Reading) -> Receive {
+        if self.receive == Receive::Push && reading.overflows {
+            Receive::Poll(TRY_GAP_MAX)
+        } else {
+            self.receive
+        }
     }
 
     /// Makes the requests that are due. Of the processes on one home, only one `may_read_ahead`.
@@ -140,15 +143,15 @@ impl Reader {
         if network.link().is_none() || tx.incoming().has_changed() {
             return Ok(());
         }
-        let modes: Vec<_> =
-            self.readings.values().enumerate().map(|(place, reading)| self.mode(place, reading)).collect();
+        let modes: Vec<_> = self.readings.values().map(|reading| self.mode(reading)).collect();
         if self.poll_phase.is_none() && modes.iter().any(|mode| matches!(mode, Receive::Poll(_))) {
             self.poll_phase = Some(tx.random(|random| random.random()));
         }
         let poll_phase = self.poll_phase.unwrap_or_default();
         let mut readings: Vec<_> = self.readings.values_mut().zip(modes).collect();
         // The guard serves older streams first.
-        readings.sort_by_key(|(reading, _)| reading.shared);
+        let own = tx.identity().mailbox();
+        readings.sort_by_key(|(reading, _)| (reading.mailbox != own, reading.overflows, reading.shared));
         for (reading, mode) in &mut readings {
             if reading.due_at(network, *mode, poll_phase).is_some_and(|at| at <= now) {
                 let newest =
@@ -173,10 +176,16 @@ impl Reader {
         let mut old = std::mem::take(&mut self.readings);
         // A mailbox that is joined during a fetch is part of that fetch.
         let wanted_since = if old.is_empty() { self.fetch_at_load } else { Some(now) };
-        for stored in tx.incoming().mailboxes()? {
+        let (own, mut mailboxes) = (tx.identity().mailbox(), tx.incoming().mailboxes()?);
+        mailboxes.sort_by_key(|stored| (stored.mailbox != own, !stored.shared, stored.mailbox));
+        for (place, stored) in mailboxes.into_iter().enumerate() {
             let mut reading =
                 old.remove(&stored.mailbox).unwrap_or_else(|| Reading::new(&stored, wanted_since));
             reading.restart_if_outdated(network, now, &stored);
+            reading.overflows = place >= SUBSCRIPTIONS_MAX;
+            if reading.overflows {
+                reading.unsubscribe(network);
+            }
             self.readings.insert(stored.mailbox, reading);
         }
         old.values_mut().for_each(|reading| reading.close(network));

@@ -27,9 +27,11 @@ const POLL_INTERVAL_MIN: Duration = Duration::from_millis(10);
 const OTHER_PROCESS_WAIT: Duration = Duration::from_secs(4);
 
 pub(crate) struct Reading {
-    mailbox: MailboxId,
+    pub mailbox: MailboxId,
     /// Whether others read it too.
     pub shared: bool,
+    /// Whether the link has no room for its subscription.
+    pub overflows: bool,
     front: Stream,
     backlog: Stream,
     /// Whether the front stream is past a gap, which the other is to fill.
@@ -74,6 +76,7 @@ impl Reading {
         Self {
             mailbox: stored.mailbox,
             shared: stored.shared,
+            overflows: false,
             front: Stream::default(),
             backlog: Stream::default(),
             is_ahead: false,

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::detector::{self, Inquiry, Round, Verdict};
 use crate::dialler::{Dialler, Need};
 use crate::link::{Link, Owed, Trouble};
-use crate::timing::{self, HOLD, PATIENCE, PROBE_GAP, SLACK, TRY_GAP_MAX};
+use crate::timing::{self, HOLD, MEMORY, PATIENCE, PROBE_GAP, SLACK, TRY_GAP_MAX};
 
 pub(crate) struct GuardSlot {
     duty: Duty,
@@ -49,6 +49,8 @@ pub(crate) struct Setting {
     /// When its link was dialled, if that works.
     pub other_dialled_at: Option<Moment>,
     pub map_version: Option<u64>,
+    /// Whether a read guard is being heard, which sends each new map.
+    pub is_map_followed: bool,
 }
 
 impl GuardSlot {
@@ -231,7 +233,10 @@ impl GuardSlot {
         let is_hopeful =
             !self.has_dialled || self.dialler.vain_dials == 0 && (is_dashing || inquiry.most_answers() > 0);
         let twice = is_hopeful && setting.is_awaited && !cx.memory.is_low_data;
+        // The map may be why the guards are silent. Asking takes a dial, so each check holds for longer than the last.
+        let is_checked = |at: Moment| now < at + (at - inquiry.since).clamp(HOLD, MEMORY);
         let need = Need {
+            is_map_wanted: !setting.is_map_followed && !cx.memory.map_checked_at.is_some_and(is_checked),
             hello,
             inquiry: &inquiry,
             suspect: self.link.as_ref(),

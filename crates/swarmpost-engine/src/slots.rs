@@ -12,7 +12,7 @@ use swarmpost_wire::link::{LinkId, Notice, Obstacle};
 use crate::context::Context;
 use crate::link::{Link, Owed};
 use crate::slot::{GuardSlot, Setting};
-use crate::timing::{HOLD, REST, TRY_GAP_MAX};
+use crate::timing::{HOLD, REST};
 
 /// One guard alone may only be behind with the map.
 const REFUSALS_TO_BELIEVE: u32 = 2;
@@ -128,7 +128,10 @@ impl GuardSlots {
             return;
         }
         match *notice {
-            Notice::Welcome { .. } => {
+            Notice::Welcome { map_version } => {
+                if map_version <= cx.map_cache.version_to_ask_from() {
+                    cx.memory.map_checked_at = Some(cx.now);
+                }
                 (link.is_welcome, cx.memory.used_tcp) = (true, link.tcp);
                 (self.bad_passes, self.obstacle) = (0, None);
             }
@@ -136,7 +139,7 @@ impl GuardSlots {
                 link.leaving = true;
                 cx.hold(link.key, Duration::from_millis(retry_after_ms.into()));
             }
-            Notice::WrongDuty => link.leaving = true,
+            Notice::WrongDuty => (link.leaving, cx.memory.map_checked_at) = (true, Some(cx.now)),
             Notice::Idle => {
                 self.spare_link_at = Some(Moment(u64::MAX));
                 self.on_closed(cx, id, Obstacle::HungUp);
@@ -195,8 +198,9 @@ impl GuardSlots {
             send.share_queue_with(read, now);
         }
         self.timer = [Some(read_at), send_at, idle_at].into_iter().flatten().filter(|&at| at > now).min();
-        cx.memory.is_any_relay_answering =
-            read.is_sound() || send.link.as_ref().is_some_and(|link| now < link.heard_at + TRY_GAP_MAX);
+        // A send link is sent no updates, however well it works.
+        let is_heard = |link: &Link| link.doubted_since.is_none() && now < link.heard_at + HOLD;
+        let is_map_followed = read.is_sound() || read.link.as_ref().is_some_and(is_heard);
 
         let version = cx.map_cache.version_to_ask_from();
         // The read link brings the map, unless it is put off or late.
@@ -213,6 +217,7 @@ impl GuardSlots {
             can_rest: false,
             other_dialled_at: send.working_since(),
             map_version: Some(version),
+            is_map_followed,
         };
         read.advance(cx, setting);
         let can_rest = is_cut_off(read, cx);
@@ -224,6 +229,7 @@ impl GuardSlots {
             can_rest,
             other_dialled_at: read.working_since(),
             map_version: (!has_other_source).then_some(version),
+            is_map_followed,
         };
         send.advance(cx, setting);
         self.is_cut_off = self.slots.iter().any(|slot| is_cut_off(slot, cx));

@@ -18,6 +18,8 @@ const CONTROL_BYTES: usize = 16;
 pub(crate) struct Links {
     pub sightings: Option<Vec<crate::Sighting>>,
     pub are_ideal: bool,
+    /// The relay that the network's DNS name leads to.
+    pub named: Option<NodeId>,
     open: BTreeMap<LinkId, Link>,
     last: u64,
 }

@@ -12,6 +12,18 @@ use crate::links::{Arrival, Owner};
 use crate::{Worker, World, copies::Witness, network::CONNECT_WAIT};
 
 impl World {
+    /// Has the network's DNS name lead to `relay`, for workers without a profile.
+    pub fn point_name_at(&mut self, relay: NodeId) {
+        self.links.named = Some(relay);
+    }
+
+    fn relay_at(&self, target: Target) -> Option<NodeId> {
+        match target {
+            Target::Relay { key, addresses } => Some(self.node_at(Contact { key, address: addresses[0] })),
+            Target::Name(_) => self.links.named,
+        }
+    }
+
     pub(crate) fn worker_acts(&mut self, worker: Worker, output: Output) {
         if self.devices[worker.0].radio.is_some() {
             return self.radio_acts(worker, output);
@@ -20,17 +32,12 @@ impl World {
         let (open, event) = match output {
             Output::Dial { link, target, hello, .. } => {
                 links.insert(link, None);
-                let Target::Relay { key, addresses } = target else { return };
-                return self.dial_guard(
-                    worker,
-                    link,
-                    self.node_at(Contact { key, address: addresses[0] }),
-                    hello,
-                );
+                let Some(guard) = self.relay_at(target) else { return };
+                return self.dial_guard(worker, link, guard, hello);
             }
             Output::Knock { link, target, tcp } => {
-                let Target::Relay { key, addresses } = target else { return };
-                return self.knock(worker, link, self.node_at(Contact { key, address: addresses[0] }), tcp);
+                let Some(relay) = self.relay_at(target) else { return };
+                return self.knock(worker, link, relay, tcp);
             }
             Output::Probe { link } => {
                 return links

@@ -1,6 +1,7 @@
 //! Finding a guard, and keeping it.
 
 mod floods;
+mod returns;
 mod stalls;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -53,3 +53,18 @@ fn a_follower_in_as_many_groups_as_it_may_be_has_each_post_within_five_seconds_e
         });
     }
 }
+
+#[test]
+fn a_follower_of_a_thousand_mailboxes_reads_them_all_and_its_own_at_once() {
+    let mut world = world_of(831, Layout::default());
+    let office = Profile { up_kbit: 20_000, down_kbit: 20_000, ..LAN };
+    let (gateway, bob) = (worker_on(&mut world, office), writer(&mut world));
+    let owners: Vec<_> = (0..1000).map(|_| swarmpost_client::Identity::generate(world.random())).collect();
+    world.command(gateway, |tx| owners.iter().try_for_each(|owner| tx.start_reading(owner))).unwrap();
+    world.run(10 * SECOND);
+    let own = text(&mut world, bob, gateway);
+    wait(&mut world, "its own", 2 * SECOND, |world| delivered(world, gateway) == [own]);
+    owners.iter().for_each(|owner| _ = world.queue(bob, owner.address(), Message::text("news")));
+    await_outbox(&mut world, bob, MINUTE);
+    wait(&mut world, "all", 65 * SECOND, |world| delivered(world, gateway).len() == 1001);
+}
