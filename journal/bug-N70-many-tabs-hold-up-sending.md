@@ -15,3 +15,5 @@ Status: fixed
 **Test.** "eight tabs hold up no message", in `browser/keeping.test.js`. It fails on 0.3.0.
 
 **Not chosen.** Ending the wait in hidden tabs would have left the fault for windows side by side.
+
+**Guessed wrong.** The test first passed on 0.3.0 too. For 20 s Chromium keeps requests for one address in line on one connection, so the fault shows only after a quiet while.

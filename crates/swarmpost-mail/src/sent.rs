@@ -43,11 +43,16 @@ impl Tx<'_> {
     }
 
     /// Hears that a post of the worker's has been met in its group's mailbox. Returns whether this device wrote it.
-    pub(crate) fn echoed(&self, group: &PublicKey, id: MessageId) -> Result<bool> {
+    ///
+    /// Only now is it known under which `record` it went, and so which of the group's events it follows.
+    pub(crate) fn echoed(&self, group: &PublicKey, id: MessageId, record: u32) -> Result<bool> {
         let remembered = self.meaning(group, id)?.map(|meaning| meaning.row);
         let Some(row) = remembered.map_or_else(|| self.find(group, id, true), |row| Ok(Some(row)))? else {
             return Ok(false);
         };
+        if let Some(time) = self.db.display().time(row)? {
+            self.db.display().sort_events(group, record, row, time)?;
+        }
         Ok(self.db.sent().echoed(group, id, Some(row)).map(|()| true)?)
     }
 }

@@ -142,6 +142,10 @@ impl Tx<'_> {
         self.db.messages().add(row, time, conversation, record)?;
         if arrival.mailbox != self.identity().mailbox() {
             self.db.display().sort_events(conversation, group_record, row, time)?;
+            // The worker wrote it, on another device.
+            if record.from == self.identity().address().0 {
+                self.db.messages().mark_one_read(row)?;
+            }
         }
         if !is_early {
             self.db.mailboxes().pass_time(&arrival.mailbox, time)?;

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { start, world } from "./setting.js";
+import { newWorker, start, world } from "./setting.js";
 
 /**
  * Returns what has a worker send numbered texts to the contact "Me", far sooner than a command for each would.
@@ -146,4 +146,41 @@ test("a group's details follow its members' names, and list no change that is do
     return list.children.length;
   });
   assert.equal(left, 0);
+});
+
+test("posts written offline stand after the changes that were made before them", async (context) => {
+  const { me, amina, page, message, open, screenshot } = await start(context);
+  me.run("contact", "add", "Carol", newWorker().address);
+  me.run("group", "create", "Depot", amina.address, "Carol", "--wait");
+  world.down();
+  try {
+    me.run("group", "remove", "Depot", "Carol", "--timeout", "0");
+    me.run("send", "Depot", "Not for Carol", "--timeout", "0");
+    me.run("group", "create", "Wells", amina.address, "--timeout", "0");
+    me.run("send", "Wells", "Welcome", "--timeout", "0");
+  } finally {
+    world.up();
+  }
+  for (const [name, event, text] of [
+    ["Depot", "you removed Carol", "Not for Carol"],
+    ["Wells", "you made the group", "Welcome"],
+  ]) {
+    await open(name);
+    await message(text).getByText("Saved").waitFor({ timeout: 120_000 });
+    await page.locator(`.event:has-text("${event}") ~ .message`, { hasText: text }).waitFor();
+  }
+  await screenshot("order");
+});
+
+test("on a second device the worker's own posts are theirs, and are not unread", async (context) => {
+  const { me, amina, page, message, open } = await start(context);
+  me.run("group", "create", "Depot", amina.address, "--wait");
+  me.run("send", "Depot", "From the laptop", "--wait");
+  me.run("sync");
+  const second = world.restored(me.home);
+  second.run("sync");
+  assert.equal(second.run("history")[0].unread, 0);
+  await page.goto(await world.serve(second.home));
+  await open("Depot");
+  assert.match((await message("From the laptop").getAttribute("class")) ?? "", /\bmine\b/);
 });

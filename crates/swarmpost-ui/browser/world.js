@@ -35,6 +35,24 @@ export class World {
   }
 
   /**
+   * A second device of the worker at `original`.
+   * @param {string} original
+   */
+  restored(original) {
+    const [home, input] = [
+      `${original}-restored`,
+      execFileSync(PROGRAM, ["--home", original, "phrase"], { stdio: "pipe" }),
+    ];
+    execFileSync(PROGRAM, ["--home", home, "restore", "--invite", join(this.network, "invite")], {
+      input,
+      stdio: "pipe",
+    });
+    /** @param {string[]} args */
+    const command = (...args) => run("--home", home, ...args);
+    return { home, run: command };
+  }
+
+  /**
    * Starts `swarmpost ui`, and returns its link.
    * @param {string} home
    * @returns {Promise<string>}

@@ -113,7 +113,7 @@ pub(crate) fn admit(
     if let Content::Group(notice) = &opened.content {
         tx.groups().hear(mailbox, opened.from, notice)?;
     }
-    if opened.from == tx.identity().address() && tx.echoed(&group, id)? {
+    if opened.from == tx.identity().address() && tx.echoed(&group, id, opened.record)? {
         return Ok(None);
     }
     let blocked = tx.about(&opened.from.0)?.is_some_and(|about| about.blocked);
