@@ -28,6 +28,8 @@ pub struct Changed {
     pub intents: Vec<Intent>,
     /// What has been overtaken, and is not so already.
     pub questions: Vec<Question>,
+    /// People who were to be added, and whom another admin has added meanwhile. That one's invitation may never leave.
+    pub seated: Vec<(Address, Seat)>,
     /// Intents that are over, whatever becomes of `next`: in force already, or rejected.
     pub settled: Vec<Outcome>,
     /// The next record, if one is needed, and the key that reads under it.
@@ -80,7 +82,14 @@ impl Group {
                     Err(Rejection::Outdated)
                 }
                 (None, Some(work)) => {
+                    let mut struck = intent.wish.clone();
                     changed.questions.extend(review.narrow(intent));
+                    struck.strike(intent.wish.people());
+                    if let Wish::Add(people) = struck {
+                        changed
+                            .seated
+                            .extend(people.into_iter().filter_map(|one| Some((one, *review.seat(&one)?))));
+                    }
                     intent.made_at = self.held.id().number;
                     open.push((Turn::of(&intent.wish, &open, work), &*intent));
                     continue;

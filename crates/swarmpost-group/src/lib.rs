@@ -24,7 +24,7 @@ pub use fork::Undone;
 pub use group::{Admin, Group, Shut, State, shelves_for};
 pub use history::{Event, EventKind, Step};
 pub use intent::{Intent, IntentId, Outcome, Rejection, Wish};
-pub use list::{Choice, Entry, List};
+pub use list::{Choice, Entry, List, Reserved};
 pub use review::{Cause, Question};
 pub use roll::Authors;
 pub use secret::Secret;

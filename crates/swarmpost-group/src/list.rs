@@ -8,12 +8,16 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, SigningKey};
 use swarmpost_envelope::Identity;
 use swarmpost_wire::held::Held;
+use swarmpost_wire::record::Slot;
 
 use crate::draft::Draft;
 use crate::{Charter, Seat, Secret};
 
 const ENTRIES: u8 = 3;
 const CHOICES: u8 = 4;
+const RESERVED: u8 = 5;
+/// So many fit one slot.
+const RESERVED_AT_ONCE: usize = 100;
 /// An entry keeps the newest of a worker's seats in one group.
 const SEATS_MAX: usize = 8;
 /// So many fit one piece of an upload.
@@ -50,6 +54,15 @@ pub struct Choice {
     pub named_after: String,
 }
 
+/// A name that the worker has used, which their other devices must give to no other group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reserved {
+    /// Its hash, under a key that all of those devices have.
+    pub name: [u8; 32],
+    /// The group that it was for, unless it was for a person.
+    pub group: Option<PublicKey>,
+}
+
 /// The keys to one worker's list.
 pub struct List {
     secret: Secret,
@@ -79,24 +92,36 @@ impl List {
         slots.filter_map(|slot| Some((slot.index, self.secret.open(&slot.index, &slot.data)?))).collect()
     }
 
-    /// The choice that goes with the entry in slot `index`.
-    pub fn choice(&self, held: &Held, index: u32) -> Option<Choice> {
-        self.secret.open(&(CHOICES, index), held.slots().get(CHOICES, index)?)
+    /// The choices in `held`, by conversation.
+    pub fn choices(&self, held: &Held) -> BTreeMap<PublicKey, Choice> {
+        let open = |(index, entry): (u32, Entry)| {
+            let choice = self.secret.open(&(CHOICES, index), held.slots().get(CHOICES, index)?)?;
+            Some((entry.charter.conversation(), choice))
+        };
+        self.entries(held).into_iter().filter_map(open).collect()
+    }
+
+    /// The names that `held` reserves.
+    pub fn reserved(&self, held: &Held) -> Vec<Reserved> {
+        let open = |slot: Slot| self.secret.open::<Vec<_>>(&(RESERVED, slot.index), &slot.data);
+        held.slots().on(RESERVED).filter_map(open).flatten().collect()
     }
 
     /// The record after `held` that has `entries` merged in, or as many as fit one piece, unless that changes nothing.
     pub fn with(&self, held: &Held, entries: &[Entry]) -> Option<Held> {
-        self.with_choices(held, entries, &BTreeMap::new())
+        self.with_names(held, entries, &BTreeMap::new(), &[])
     }
 
-    /// The same, with the choices for some of those groups. The first that is written for a group stands.
-    pub fn with_choices(
+    /// The same, with new choices for some of those groups, and with reserved names. A name is reserved only once.
+    pub fn with_names(
         &self,
         held: &Held,
         entries: &[Entry],
         choices: &BTreeMap<PublicKey, Choice>,
+        reserved: &[Reserved],
     ) -> Option<Held> {
         let (stored, mut draft, mut written) = (self.entries(held), Draft::after(held), 0);
+        let chosen = self.choices(held);
         for entry in entries {
             let old =
                 stored.iter().find(|(_, old)| old.charter.conversation() == entry.charter.conversation());
@@ -107,13 +132,21 @@ impl List {
                 draft.put(ENTRIES, index, self.secret.seal(&index, &new));
                 written += 1;
             }
-            let choice = choices.get(&entry.charter.conversation());
-            if let Some(choice) =
-                choice.filter(|_| written < WRITTEN_AT_ONCE && held.slots().get(CHOICES, index).is_none())
-            {
+            let key = entry.charter.conversation();
+            let choice = choices.get(&key).filter(|choice| chosen.get(&key) != Some(choice));
+            if let Some(choice) = choice.filter(|_| written < WRITTEN_AT_ONCE) {
                 draft.put(CHOICES, index, self.secret.seal(&(CHOICES, index), choice));
                 written += 1;
             }
+        }
+        let known = BTreeSet::from_iter(self.reserved(held).into_iter().map(|one| one.name));
+        let new =
+            Vec::from_iter(reserved.iter().filter(|one| !known.contains(&one.name)).take(RESERVED_AT_ONCE));
+        // A worker with no groups has no list.
+        if !new.is_empty() && !entries.is_empty() && written <= WRITTEN_AT_ONCE / 2 {
+            let index = held.slots().on(RESERVED).count() as u32;
+            draft.put(RESERVED, index, self.secret.seal(&(RESERVED, index), &new));
+            written += 1;
         }
         (written > 0).then(|| {
             draft.put_history(&[], u32::MAX);

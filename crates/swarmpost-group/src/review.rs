@@ -29,6 +29,8 @@ pub enum Cause {
     Rejected(Rejection),
     /// It is a removal, and damage to the device has lost whose.
     Forgotten,
+    /// It is a stepping down, after which its author could not make their other held changes.
+    Behind,
 }
 
 /// A group's recent past, against which one device's intents are judged.
@@ -115,7 +117,7 @@ impl<'a> Review<'a> {
         (!question.wish.people().is_empty()).then_some(question)
     }
 
-    fn seat(&self, person: &Address) -> Option<&Seat> {
+    pub fn seat(&self, person: &Address) -> Option<&Seat> {
         self.roster.as_ref()?.get(person)
     }
 

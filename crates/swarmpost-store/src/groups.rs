@@ -71,6 +71,11 @@ impl Groups<'_> {
         self.0.run(sql, (key.0, EVENTS_MAX))
     }
 
+    /// Forgets an event.
+    pub fn remove_event(&self, place: i64) -> Result<()> {
+        self.0.run("DELETE FROM group_events WHERE place = ?", [place])
+    }
+
     /// A group's last `limit` events, oldest first, each with its place and group.
     pub fn events<T: DeserializeOwned>(
         &self,

@@ -7,7 +7,7 @@ use swarmpost_base::{SigningKey, WallTime};
 use swarmpost_envelope::Address;
 use swarmpost_wire::record::{Known, Put, Shelves};
 
-use super::{Ask, Context, Standing, Tracker, Trouble, Upload, is_time_to_repeat};
+use super::{Ask, Context, Effect, Standing, Tracker, Trouble, Upload, is_time_to_repeat};
 use crate::{Group, Intent, Rejection, Secret, Wish};
 
 impl Tracker {
@@ -141,7 +141,11 @@ impl Tracker {
         };
         cx.archive.intents = changed.intents;
         changed.questions.into_iter().for_each(|question| cx.hold(question));
+        cx.effects.extend(changed.seated.into_iter().map(|(person, seat)| Effect::Invite(person, seat)));
         self.settle(cx, Some(&group), &changed.settled);
+        if self.hold_stepping_down(cx) {
+            return self.plan_change(cx);
+        }
         if let Some((next, reader)) = changed.next {
             let (record, base, reader) = (next.id(), group.held.id().number, Secret(*reader.seed()));
             let carried = Some(changed.carried);

@@ -130,8 +130,7 @@ impl Tracker {
             cx.effects.push(Effect::Forked);
         }
         group.settle(self.forked_after, &mut self.readmitted);
-        let shown = self.shown_through.replace(id.number).unwrap_or(group.seat.joined.saturating_sub(1));
-        cx.effects.extend(group.steps().into_iter().filter(|step| step.number > shown).map(Effect::Show));
+        let effects_before = cx.effects.len();
 
         // Keys of lost records stay, for posts that were fetched and not yet opened.
         let keys: Vec<_> = group.seal_keys().into_iter().map(|(number, key)| (number, Secret(key))).collect();
@@ -158,6 +157,12 @@ impl Tracker {
         self.entry.name.clone_from(&group.state.name);
         self.entry.merge(&crate::Entry { seats: [group.seat].into(), ..self.entry.clone() });
         self.take_seat(cx, &group);
+        // A leaver is shown nothing, unless they prove to stay.
+        if self.is_in() {
+            let shown = self.shown_through.replace(id.number).unwrap_or(group.seat.joined.saturating_sub(1));
+            let unseen = group.steps().into_iter().filter(|step| step.number > shown);
+            cx.effects.splice(effects_before..effects_before, unseen.map(Effect::Show));
+        }
         self.review_questions(cx, Some(&group));
         // An admin cannot change a tree that the swarm has lost part of.
         if group.is_admin() && missing != Shelves::default() && self.is_changing() {
@@ -223,14 +228,16 @@ impl Tracker {
 
     /// The worker has no seat. The record that they last held is of no more use, and must not be put back.
     pub(super) fn shut_out(&mut self, cx: &mut Context<impl CryptoRng>) {
-        let has_left = self.entry.seats.last().is_some_and(|seat| self.entry.left.contains(seat));
-        self.standing = if has_left { Standing::Gone } else { Standing::Removed };
+        self.standing = if self.has_left() { Standing::Gone } else { Standing::Removed };
         let outcomes: Vec<_> =
             cx.archive.intents.iter().map(|intent| (intent.id, Err(Rejection::NotAdmin))).collect();
         self.settle(cx, None, &outcomes);
         (*cx.archive, self.is_leave_new) = (super::Archive::default(), false);
         // Posts that are held would go if the worker were added again.
+        let asked = cx.decisions.questions.len();
         cx.decisions.questions.retain(|question| matches!(question.wish, Wish::Remove(_)));
+        cx.effects
+            .extend((cx.decisions.questions.len() < asked).then_some(Effect::Rejected(Rejection::NotAdmin)));
         cx.decisions.may_close = false;
         (self.upload, self.founding, self.wanted_whole, self.told) = (None, None, None, Vec::new());
         if let Some(view) = &mut self.view {

@@ -54,6 +54,13 @@ impl Tracker {
             self.upload.take_if(|upload| upload.carried.is_some() && upload.piece > 0);
         }
         cx.decisions.supersede(&wish);
+        if let Wish::Promote(people) = &wish {
+            // Stepping down goes last, and would undo this.
+            let me = cx.me.address();
+            let is_last = |wish: &&mut Wish| matches!(wish, Wish::Demote(_)) && wish.unseats(&me);
+            let wishes = cx.archive.intents.iter_mut().map(|intent| &mut intent.wish);
+            wishes.filter(is_last).for_each(|earlier| earlier.strike(people));
+        }
         cx.archive.intents.push(Intent { id, made_at: cx.archive.held.id().number, wish });
         self.count_intents(cx);
         self.doubt();
@@ -71,6 +78,20 @@ impl Tracker {
         if self.is_removing && !cx.has_removal() {
             cx.hold(Question { wish: Wish::Remove(Vec::new()), made_at: 0, cause: Cause::Forgotten });
         }
+    }
+
+    /// Holds the worker's stepping down while they have a question to answer, which only an admin can. Returns whether it did.
+    pub(super) fn hold_stepping_down(&mut self, cx: &mut Context<impl CryptoRng>) -> bool {
+        let (me, is_asked) = (cx.me.address(), !cx.decisions.questions.is_empty());
+        let is_held = |intent: &mut Intent| {
+            is_asked && matches!(intent.wish, Wish::Demote(_)) && intent.wish.unseats(&me)
+        };
+        let held = Vec::from_iter(cx.archive.intents.extract_if(.., is_held));
+        for Intent { wish, made_at, .. } in held.iter().cloned() {
+            cx.hold(Question { wish, made_at, cause: Cause::Behind });
+        }
+        self.count_intents(cx);
+        !held.is_empty()
     }
 
     pub(super) fn count_intents(&mut self, cx: &Context<impl CryptoRng>) {

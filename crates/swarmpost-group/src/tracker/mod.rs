@@ -25,7 +25,7 @@ use crate::{
 
 /// How often a device renews a record's lease, and repeats an invitation or a leave that has had no effect.
 pub const REPEAT_AFTER: Duration = Duration::from_hours(7 * 24);
-/// Whoever was once a member can send invitations that lead nowhere.
+/// Whoever was once a member can send invitations that lead nowhere. Seats that the worker has held do not count.
 const OFFERS_MAX: usize = 4;
 
 /// Whether `REPEAT_AFTER` has passed since `then`. A clock that was set back counts too.
@@ -254,31 +254,40 @@ impl Tracker {
         self.founding.is_some()
     }
 
-    /// Hears that the worker may have this seat. Returns whether that is news.
+    /// Hears that the worker may have this seat. Returns whether that has pushed out another, which is left untried.
     pub fn offer(&mut self, seat: Seat) -> bool {
-        let is_tried = self.view.is_some() && self.entry.seats.contains(&seat);
-        let is_news = !is_tried && !self.entry.left.contains(&seat) && self.offers.insert(seat);
-        if self.offers.len() > OFFERS_MAX {
-            // The highest are the ones that no record disproves.
-            let dropped = self.offers.iter().rev().find(|&&other| other != seat).copied();
-            self.offers.retain(|&other| Some(other) != dropped);
-        }
-        if is_news {
+        // After a swarm's loss, even a seat that the worker has had before may be given anew.
+        if !self.entry.left.contains(&seat) && self.offers.insert(seat) {
             self.doubt();
         }
-        is_news
+        let unproven = Vec::from_iter(self.offers.difference(&self.entry.seats).copied());
+        // The highest are the ones that no record disproves.
+        let dropped = unproven.iter().rfind(|&&other| other != seat).filter(|_| unproven.len() > OFFERS_MAX);
+        dropped.is_some_and(|dropped| self.offers.remove(dropped))
     }
 
     /// Hears what another of the worker's devices knows.
     pub fn merge(&mut self, other: &Entry) {
-        let left = self.entry.left.clone();
-        other.seats.iter().filter(|seat| !other.left.contains(seat)).for_each(|&seat| _ = self.offer(seat));
+        let Entry { seats, left, .. } = self.entry.clone();
         self.entry.merge(other);
+        for seat in other.seats.intersection(&self.entry.seats.clone()) {
+            if !other.left.contains(seat) && (self.view.is_none() || !seats.contains(seat)) {
+                self.offer(*seat);
+            }
+        }
         self.offers.retain(|seat| !other.left.contains(seat));
         let has_seat = self.view.as_ref().is_some_and(|view| !self.entry.left.contains(&view.seat));
         if left != self.entry.left && !has_seat && self.offers.is_empty() && self.is_in() {
             self.standing = Standing::Leaving;
         }
+        if self.standing == Standing::Removed && self.has_left() {
+            self.standing = Standing::Gone;
+        }
+    }
+
+    /// Whether the worker gave up the last seat that they had.
+    fn has_left(&self) -> bool {
+        self.entry.seats.last().is_some_and(|seat| self.entry.left.contains(seat))
     }
 
     /// Accepts an invitation that was not taken up at once.
@@ -314,6 +323,15 @@ impl Tracker {
         matches!(self.standing, Standing::Invited | Standing::Member | Standing::Leaving)
     }
 
+    /// Whether the device cannot tell yet if the worker is in: it has heard of a seat, and has not tried it.
+    pub fn is_unsure(&self) -> bool {
+        self.standing != Standing::Invited
+            && !self.offers.is_empty()
+            && self.is_in_doubt()
+            && self.trouble.is_none()
+            && self.reading().is_none()
+    }
+
     /// Whether the record is to be fetched.
     pub fn is_in_doubt(&self) -> bool {
         self.doubts != self.doubts_answered || self.wanted_whole.is_some()
@@ -327,7 +345,7 @@ impl Tracker {
     /// Whether there may be posts that cannot be fetched until its swarm has answered: it has yet to open the record, or
     /// to put it back.
     pub fn holds_up_reading(&self) -> bool {
-        matches!(self.standing, Standing::Member | Standing::Leaving)
+        (matches!(self.standing, Standing::Member | Standing::Leaving) || self.is_unsure())
             && self.reading().is_none()
             && self.founding.is_none()
             && self.trouble.is_none()

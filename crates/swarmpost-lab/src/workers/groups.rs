@@ -139,7 +139,7 @@ impl Groups {
             (charter.conversation(), Choice { name: name.clone(), named_after: name.clone() })
         };
         let choices = entries.iter().map(choice).collect();
-        let next = |held: &Held| list.with_choices(held, &entries, &choices);
+        let next = |held: &Held| list.with_names(held, &entries, &choices, &[]);
         let records = std::iter::successors(next(&Held::default()), next).collect();
         (list, records)
     }

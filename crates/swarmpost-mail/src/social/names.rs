@@ -6,11 +6,15 @@
 
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::{Address, AddressError, WrittenAddress};
+use swarmpost_group::Reserved;
 use unicode_normalization::UnicodeNormalization;
 
 use super::contacts::{About, Group};
 use super::{InputError, Membership};
 use crate::{Error, Result, Tx};
+
+/// What a name is reserved for that is to be no group's. It is of small order, so it is nobody's address.
+const NOBODY: PublicKey = PublicKey([0; 32]);
 
 /// The longest name of a contact or group.
 pub const NAME_CHARACTERS_MAX: usize = 48;
@@ -29,6 +33,10 @@ impl Tx<'_> {
             Some(group) if super::is_request(self, &key)? && self.reservation(text)? != Some(Some(key.0)) => {
                 Err(InputError::Unconfirmed { name: tidy(text), inviter: self.address_text(&group.admin)? }
                     .into())
+            }
+            // Only the worker's list can say whether the name was another's on the device before this one.
+            Some(_) if self.groups().is_list_unread()? && !self.has_chosen_name(&key)? => {
+                Err(InputError::KeysLost.into())
             }
             _ => Ok(key),
         }
@@ -71,7 +79,10 @@ impl Tx<'_> {
             return Err(InputError::BadName.into());
         }
         match self.named(&name)?.filter(|holder| holder != owner) {
-            Some(holder) if self.is_named_by_another(&holder, &name)? => self.step_aside(&holder, &name)?,
+            Some(holder) if self.is_named_by_another(&holder, &name)? => {
+                self.step_aside(&holder, &name)?;
+                self.groups().list_is_behind()?;
+            }
             Some(_) => return Err(InputError::NameTaken(name).into()),
             None => {}
         }
@@ -95,8 +106,8 @@ impl Tx<'_> {
         match self.named(&name)? {
             Some(holder) if holder == *owner => return Ok(name),
             None if self.reservation(&name)? == Some(Some(owner.0)) => return Ok(name),
-            // Workers go on typing a group's old name, so only a contact may give it to another.
-            _ if !is_contact && self.value(sql, (self.former_hash(&name), owner.0))? => {
+            // Workers go on typing a group's old name, so only they may give it to another.
+            _ if self.value(sql, (self.former_hash(&name), owner.0))? => {
                 return self.numbered(&name);
             }
             None if is_chosen => {
@@ -117,6 +128,47 @@ impl Tx<'_> {
             _ => {}
         }
         if self.is_unused(&name)? { Ok(name) } else { self.numbered(&name) }
+    }
+
+    /// Every name that is reserved for somebody.
+    pub(super) fn reserved_names(&self) -> Result<Vec<Reserved>> {
+        let sql =
+            "SELECT name, (SELECT conversation FROM groups WHERE conversation = key) FROM reserved_names
+                   WHERE key NOT NULL";
+        self.rows(sql, [], |found| {
+            Ok(Reserved { name: found.get(0)?, group: found.get::<_, Option<_>>(1)?.map(PublicKey) })
+        })
+    }
+
+    /// Reserves a name that the worker used on another device, unless they have used it on this one.
+    pub(super) fn adopt_reserved(&self, reserved: &Reserved) -> Result<()> {
+        let sql =
+            "INSERT INTO reserved_names VALUES (?1, ?2) ON CONFLICT DO UPDATE SET key = coalesce(key, ?2)";
+        self.execute(sql, (reserved.name, reserved.group.unwrap_or(NOBODY).0)).map(drop)
+    }
+
+    /// Has a name lead nowhere, until the worker chooses it again.
+    pub(super) fn withhold_name(&self, name: &str) -> Result<()> {
+        self.reserve(name, Some(&NOBODY))
+    }
+
+    /// The group that has the name with this hash by somebody else's choice.
+    pub(super) fn unchosen_holder(&self, hash: &[u8; 32]) -> Result<Option<PublicKey>> {
+        match self.column("SELECT key FROM conversations WHERE name = ?", [hash])?.pop().map(PublicKey) {
+            Some(key) if self.group(&key)?.is_some() && !self.has_chosen_name(&key)? => Ok(Some(key)),
+            _ => Ok(None),
+        }
+    }
+
+    /// Whether the worker chose what a conversation is called.
+    pub(super) fn has_chosen_name(&self, key: &PublicKey) -> Result<bool> {
+        let sql =
+            "SELECT EXISTS (SELECT 1 FROM conversations JOIN reserved_names USING (name, key) WHERE key = ?)";
+        self.value(sql, [key.0])
+    }
+
+    pub(super) fn is_chosen_for_another(&self, name: &str, key: &PublicKey) -> Result<bool> {
+        Ok(self.reservation(name)?.flatten().is_some_and(|owner| owner != key.0 && owner != NOBODY.0))
     }
 
     pub(super) fn name_hash(&self, name: &str) -> [u8; 32] {
@@ -164,7 +216,7 @@ impl Tx<'_> {
         self.put_about(holder, &About { name, ..self.about(holder)?.unwrap_or_default() })
     }
 
-    fn numbered(&self, stem: &str) -> Result<String> {
+    pub(super) fn numbered(&self, stem: &str) -> Result<String> {
         let mut number = 2;
         while !self.is_unused(&format!("{stem}-{number}"))? {
             number += 1;

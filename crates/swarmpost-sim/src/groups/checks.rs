@@ -70,6 +70,13 @@ impl Story {
         else {
             return Ok(Roll::default());
         };
+        // Adding a member again changes no roll.
+        let active = rolls.iter().filter(|(_, state, _)| *state == Some(Membership::Active));
+        let records = active.filter_map(|(device, ..)| Some(self.world.followed_group(*device)?.record?.id));
+        let records = BTreeSet::from_iter(records);
+        if records.len() > 1 {
+            return Err(format!("one state: members hold the records {records:?}"));
+        }
         for (device, state, roll) in &rolls {
             let is_member = agreed.members.contains(&self.world.address(*device));
             let is_right = match state {

@@ -85,6 +85,11 @@ impl World {
         }
     }
 
+    /// Has every worker hang up.
+    pub fn disconnect_workers(&mut self) {
+        self.workers().for_each(|worker| self.set_online(worker, false));
+    }
+
     /// Copies a worker's home as it is now.
     pub fn back_up_home(&mut self, worker: Worker) -> HomeBackup {
         let mut random = Random::from_rng(&mut self.random);

@@ -2,7 +2,9 @@
 
 mod intents;
 mod members;
+mod names;
 mod owed;
+mod standing;
 mod trust;
 
 use std::time::Duration;

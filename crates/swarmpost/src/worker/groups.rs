@@ -5,9 +5,7 @@ use std::collections::BTreeSet;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use swarmpost_base::PublicKey;
-use swarmpost_client::social::{
-    GROUP_MEMBERS_MAX, GroupEvent, GroupEventKind, InputError, Membership, parse_key,
-};
+use swarmpost_client::social::{GROUP_MEMBERS_MAX, GroupEvent, GroupEventKind, InputError, Membership};
 use swarmpost_client::{Address, Client, Error, Tx};
 
 use super::people::{list, marks, title};
@@ -109,8 +107,9 @@ struct Queued {
     done: &'static str,
     /// The group's last event before it.
     last_event: Option<i64>,
-    /// Present if earlier changes were waiting, whose failure says nothing of this one.
     goal: Option<Goal>,
+    /// Whether no earlier changes were waiting, whose failure would say nothing of this one.
+    is_alone: bool,
     delivery: Delivery,
 }
 
@@ -127,19 +126,21 @@ enum Goal {
 }
 
 impl Goal {
-    fn is_met(&self, tx: &Tx, key: &PublicKey) -> Result<bool, Error> {
+    /// `None` if this device cannot tell.
+    fn is_met(&self, tx: &Tx, key: &PublicKey) -> Result<Option<bool>, Error> {
+        let is_active = tx.membership(key)? == Some(Membership::Active);
         let agrees = |list: Vec<Address>, people: &[Address], wanted: bool| {
             let list = BTreeSet::from_iter(list);
-            !list.is_empty() && people.iter().all(|person| list.contains(person) == wanted)
+            (is_active && !list.is_empty())
+                .then(|| people.iter().all(|person| list.contains(person) == wanted))
         };
         Ok(match self {
             Self::Members(people, wanted) => agrees(tx.members(key, GROUP_MEMBERS_MAX)?, people, *wanted),
             Self::Admins(people, wanted) => agrees(tx.admins(key)?, people, *wanted),
-            Self::Named(name) => tx.look_up(name).is_ok_and(|named| named == *key),
-            Self::Out => tx.conversations()?.iter().any(|one| {
-                parse_key(&one.key).is_ok_and(|of| of == *key)
-                    && one.group.as_ref().is_some_and(|group| group.state != Membership::Active)
-            }),
+            Self::Named(name) => {
+                Some(tx.look_up(name).is_ok_and(|named| named == *key)).filter(|_| is_active)
+            }
+            Self::Out => Some(!is_active),
         })
     }
 }
@@ -156,8 +157,7 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
             let key = find(tx, &name)?;
             let last_event = tx.group_events(&key, 1)?.pop().map(|event| event.number);
             let is_alone = tx.unfinished_changes(&key)?[0] == 0;
-            let goal = work(tx, &key)?.filter(|_| !is_alone);
-            Ok(Queued { key, name, done, last_event, goal, delivery })
+            Ok(Queued { key, name, done, last_event, goal: work(tx, &key)?, is_alone, delivery })
         })
     };
     let change = |change: Change,
@@ -181,7 +181,7 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
             if !people.is_empty() {
                 tx.add_members(&key, &tx.resolve_people(&people)?)?;
             }
-            Ok(Queued { key, name, done: "Created", last_event: None, goal: None, delivery })
+            Ok(Queued { key, name, done: "Created", last_event: None, goal: None, is_alone: true, delivery })
         }),
         GroupCommand::Add(it) => change(
             it,
@@ -268,22 +268,31 @@ async fn flush(client: &Client, output: Output, key: &PublicKey, delivery: &Deli
 }
 
 async fn carry_out(client: &Client, output: Output, queued: Queued) -> anyhow::Result<()> {
-    let Queued { key, name, done, last_event, goal, delivery } = queued;
+    let Queued { key, name, done, last_event, goal, is_alone, delivery } = queued;
     flush(client, output, &key, &delivery).await?;
     let ([changes, notices, refused], mut events, owed) = client.read(|tx| {
         Ok::<_, Error>((tx.unfinished_changes(&key)?, tx.group_events(&key, u32::MAX)?, tx.owed(Some(&key))?))
     })?;
     events.retain(|event| Some(event.number) > last_event);
+    let is_met = goal.as_ref().map_or(Ok(None), |goal| client.read(|tx| goal.is_met(tx, &key)))?;
     let has_failed =
         |event: &&GroupEvent| matches!(event.event, GroupEventKind::Rejected | GroupEventKind::Held);
     if let Some(failure) = events.iter().rfind(has_failed) {
         owed::ask(client, output)?;
-        let is_anothers =
-            |goal: Goal| Ok::<_, Error>(changes > 0 || client.read(|tx| goal.is_met(tx, &key))?);
-        if !goal.map_or(Ok(false), is_anothers)? {
+        if is_alone || goal.is_none() || changes == 0 && is_met != Some(true) {
             return Err(Exit::Refused.because(&failure.text));
         }
         tell_events(client, output)?;
+    }
+    if let Some(question) = owed.iter().find(|one| one.held && changes > 0 && done == "Left" && delivery.wait)
+    {
+        return Err(
+            Exit::Refused.because(format!("leaving waits for your answer: {}", owed::describe(question)))
+        );
+    }
+    if changes == 0 && is_met == Some(false) {
+        return Err(Exit::Refused
+            .because(format!("another change to {name} has undone it; see `swarmpost group log`")));
     }
     let is_closed = client.read(|tx| tx.admins(&key))?.is_empty();
     let text = match (changes, notices) {

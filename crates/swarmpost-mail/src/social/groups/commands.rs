@@ -154,11 +154,17 @@ impl Tx<'_> {
         let move_one = |row| {
             let compress =
                 matches!(self.listed(row)?.record.body, swarmpost_store::Body::Chat { compress: true, .. });
-            let packed = swarmpost_envelope::Packed::with_compression(&self.content(row)?, compress)?;
+            let message = self.content(row)?;
+            let packed = swarmpost_envelope::Packed::with_compression(&message, compress)?;
             self.cancel(row)?;
-            self.post_packed(to, packed, None)
+            self.post_packed(to, packed, message.label.as_deref())
         };
         self.db.outbox().rows_for(&MailboxId(*from))?.into_iter().map(move_one).collect()
+    }
+
+    /// Where this device stands with a group, or `None` if the conversation is with a person.
+    pub fn membership(&self, key: &PublicKey) -> Result<Option<Membership>> {
+        Ok(self.group(key)?.map(|group| group.membership))
     }
 
     /// A group's admins, the longest serving first.
@@ -243,7 +249,7 @@ impl Tx<'_> {
             member_count: group.member_count,
             members: texts(&self.members(key, LISTED_MAX)?)?,
             changes_waiting: kept.as_ref().map_or(0, |kept| kept.tracker.changes_waiting()),
-            questions: if is_active { self.questions(key)? } else { Vec::new() },
+            questions: self.questions(key)?,
             leaving: self.leaving(key)?,
             waiting: if may_post { self.groups().hold(key)? } else { None },
         })

@@ -177,6 +177,17 @@ impl Groups<'_> {
         Ok(())
     }
 
+    pub(super) fn has_events(self, key: &PublicKey) -> Result<bool> {
+        Ok(!self.0.db.groups().events::<Logged>(key, 1)?.is_empty())
+    }
+
+    /// Hears that what looked like the worker's removal was their own leave.
+    pub(super) fn retract_removal(self, key: &PublicKey) -> Result<()> {
+        let events = self.0.db.groups().events::<Logged>(key, u32::MAX)?;
+        let removal = events.iter().rfind(|(.., logged)| logged.kind == GroupEventKind::YouWereRemoved);
+        Ok(removal.map_or(Ok(()), |(place, ..)| self.0.db.groups().remove_event(*place))?)
+    }
+
     fn event(self, kind: GroupEventKind) -> Logged {
         Logged { kind, by: None, people: Vec::new(), others: 0, reason: None, after: None, at: self.0.wall() }
     }

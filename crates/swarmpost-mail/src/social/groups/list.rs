@@ -1,18 +1,15 @@
 //! Keeping the worker's list of groups in its swarm, and taking from it what other devices have put there.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{PublicKey, WallTime};
+use swarmpost_base::WallTime;
 use swarmpost_group::tracker::{Standing, Tracker, is_time_to_repeat};
-use swarmpost_group::{Choice, Entry, List};
+use swarmpost_group::{Entry, List};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::mail::Op;
 use swarmpost_wire::record::{Known, Put, RecordPage, Shelves};
 
-use super::{GroupEventKind, Groups, Kept, Task, TaskName};
+use super::{Groups, Kept, Task, TaskName};
 use crate::Result;
-use crate::social::{contacts::About, is_request};
 
 const STATE: &str = "list of groups";
 const RECORD: &str = "record of the list of groups";
@@ -41,8 +38,14 @@ impl Groups<'_> {
         if state.renewed_at.is_some() || state.doubts > 0 { self.read_list_again() } else { Ok(()) }
     }
 
-    pub(super) fn list_is_behind(self) -> Result<()> {
+    pub(in crate::social) fn list_is_behind(self) -> Result<()> {
         self.change_list(|state| state.is_behind = true)
+    }
+
+    /// Whether the device has been restored, and has yet to hear what the list says.
+    pub(in crate::social) fn is_list_unread(self) -> Result<bool> {
+        self.list_state()
+            .map(|state| state.doubts > 0 && state.doubts_answered == 0 && state.renewed_at.is_none())
     }
 
     /// Whether the list is to be fetched, or may lack something.
@@ -64,22 +67,12 @@ impl Groups<'_> {
         if state.doubts != state.doubts_answered {
             return Ok(task(Op::GetRecord(Known { id: held.id(), shelves: Shelves::ALL }), None));
         }
-        let entries: Vec<_> = self
-            .all()?
-            .into_iter()
-            .map(|kept| kept.tracker.entry)
-            .filter(|entry| !entry.seats.is_empty())
-            .collect();
-        let mut choices = BTreeMap::new();
-        for entry in &entries {
-            let key = entry.charter.conversation();
-            if let Some(name) = self.0.about(&key)?.and_then(|about| about.name)
-                && !is_request(self.0, &key)?
-            {
-                choices.insert(key, Choice { name, named_after: entry.name.clone() });
-            }
-        }
-        let next = list.with_choices(&held, &entries, &choices).or_else(|| is_time.then(|| held.clone()));
+        let mut all = self.all()?;
+        all.retain(|kept| !kept.tracker.entry.seats.is_empty());
+        let choices = self.choices_to_write(&all, list.choices(&held))?;
+        let entries = Vec::from_iter(all.into_iter().map(|kept| kept.tracker.entry));
+        let next = list.with_names(&held, &entries, &choices, &self.0.reserved_names()?);
+        let next = next.or_else(|| is_time.then(|| held.clone()));
         match next.and_then(|next| next.upload(held.id().number, Shelves::default()).pop()) {
             Some(put) => Ok(task(Op::PutRecord(put.into()), Some(list.key().clone()))),
             None => {
@@ -113,15 +106,8 @@ impl Groups<'_> {
         let is_answered = next.is_some() || known.id.number == 0;
         let next = next.unwrap_or_default();
         self.0.db.set_setting(RECORD, &next)?;
-        let entries = list.entries(&next);
-        entries.iter().try_for_each(|(_, entry)| self.take_entry(entry))?;
-        for (index, entry) in &entries {
-            if let Some(choice) =
-                list.choice(&next, *index).filter(|new| list.choice(&held, *index).as_ref() != Some(new))
-            {
-                self.take_choice(&entry.charter.conversation(), &choice)?;
-            }
-        }
+        list.entries(&next).iter().try_for_each(|(_, entry)| self.take_entry(entry))?;
+        self.take_names(&list, &held, &next)?;
         self.change_list(|state| {
             (state.is_behind, state.renewed_at) =
                 (true, state.renewed_at.or(next.record().map(|_| WallTime(0))));
@@ -129,20 +115,6 @@ impl Groups<'_> {
                 state.doubts_answered = doubts;
             }
         })
-    }
-
-    /// A name goes to the group that had it, whichever this device met first.
-    fn take_choice(self, key: &PublicKey, choice: &Choice) -> Result<()> {
-        let tx = self.0;
-        let Some(kept) = self.get(key)? else { return Ok(()) };
-        if !is_request(tx, key)? {
-            return Ok(());
-        }
-        self.take_up(key)?;
-        let given = &kept.tracker.entry.name;
-        let name = if *given == choice.named_after { &choice.name } else { given };
-        let name = Some(tx.name_like(name, key, &tx.identity().address())?);
-        tx.put_about(key, &About { name, ..tx.about(key)?.unwrap_or_default() })
     }
 
     fn take_entry(self, entry: &Entry) -> Result<()> {
@@ -161,8 +133,6 @@ impl Groups<'_> {
         }
         if self.0.check_room_for_group().is_ok() {
             kept.tracker.join();
-        } else if kept.tracker.standing == Standing::Invited {
-            self.log(&key, GroupEventKind::Invited, None)?;
         }
         self.put(&mut kept)
     }

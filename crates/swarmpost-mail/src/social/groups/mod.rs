@@ -3,13 +3,16 @@
 //! `docs/protocol/groups.md` explains the protocol, and `swarmpost-group` holds its rules.
 
 mod authors;
+mod choices;
 mod commands;
 mod events;
+mod leaves;
 mod list;
 mod notices;
 mod owed;
 mod questions;
 mod released;
+mod room;
 mod route;
 mod strangers;
 mod tasks;
@@ -140,8 +143,7 @@ impl Groups<'_> {
                     })?;
                 }
                 Effect::Uninvite(people) => self.withdraw_invitations(&key, &people)?,
-                Effect::Show(step) if kept.tracker.is_in() => self.log_step(&key, step)?,
-                Effect::Show(_) => {}
+                Effect::Show(step) => self.log_step(&key, step)?,
                 Effect::Rejected(why) => self.log(&key, GroupEventKind::Rejected, Some(why.to_string()))?,
                 Effect::Held(what) => self.log(&key, GroupEventKind::Held, Some(tx.question_text(&what)?))?,
                 Effect::Forked => self.log(&key, GroupEventKind::Undone, None)?,
@@ -155,6 +157,8 @@ impl Groups<'_> {
         let (tx, key) = (self.0, kept.key());
         let (old, about) = (self.get(&key)?, tx.about(&key)?.unwrap_or_default());
         let Tracker { entry, view, .. } = &kept.tracker;
+        // A close that a swarm lost may have been overtaken.
+        kept.is_read_out &= view.as_ref().is_some_and(|view| view.state.closed);
         let is_renamed = std::mem::replace(&mut kept.named_after, entry.name.clone()) != entry.name;
         let name = match about.name {
             Some(name) if !is_renamed => name,
@@ -173,8 +177,14 @@ impl Groups<'_> {
         )?;
         tx.db.groups().put(&key, kept)?;
 
-        if membership == Membership::Removed && old.as_ref().is_some_and(|old| old.tracker.is_in()) {
-            self.log(&key, GroupEventKind::YouWereRemoved, None)?;
+        match (old.as_ref().map(|old| &old.tracker), kept.tracker.standing) {
+            (Some(old), Standing::Removed) if old.is_in() => {
+                self.log(&key, GroupEventKind::YouWereRemoved, None)?;
+                // It says whether the worker left, from another device.
+                self.check_list()?;
+            }
+            (Some(old), Standing::Gone) if old.standing == Standing::Removed => self.retract_removal(&key)?,
+            _ => {}
         }
         if !kept.tracker.is_in() {
             self.close_epochs(&key)?;

@@ -8,22 +8,16 @@ use swarmpost_base::padding::padded_len;
 use swarmpost_base::{MailboxId, MessageId, PublicKey, SigningKey, codec};
 use swarmpost_envelope::{Address, Content, Destination, Stamp};
 use swarmpost_group::tracker::{REPEAT_AFTER, Standing, Tracker};
-use swarmpost_group::{Charter, Entry, Seat, Wish};
+use swarmpost_group::{Charter, Entry, Seat};
 use swarmpost_store::Keys;
 use swarmpost_wire::mail::{Item, ItemId, ItemKind, Op};
 
-use super::{GroupEventKind, Groups, Kept, Task, TaskName};
+use super::{Groups, Kept, Task, TaskName};
 use crate::Result;
 use crate::social::{Membership, is_request};
 
 const VERSION: u8 = 2;
-/// Anyone can send an invitation, and each group that is read costs a stream and whatever is posted there.
-const STRANGERS_GROUPS_MAX: usize = 50;
-/// Those past this go unanswered, and so come again.
-const INVITATIONS_WAITING_MAX: usize = 1000;
 const ANSWERS_MAX: usize = 16;
-/// Leaves that wait in one group until its record shows whether they are members'. Any more come again in a week.
-const UNPROVEN_LEAVES_MAX: usize = 64;
 
 /// New variants go at the end.
 #[derive(Clone, Serialize, Deserialize)]
@@ -237,7 +231,10 @@ impl Groups<'_> {
             },
             _ => return Ok(()),
         };
-        kept.tracker.offer(seat);
+        if kept.tracker.offer(seat) {
+            // An invitation that goes unanswered comes again.
+            kept.answers.clear();
+        }
         // Anyone who has seen the charter can send one, to learn when a member of a trusted group is online.
         let admins = kept.tracker.view.iter().flat_map(|view| &view.state.admins).map(|admin| admin.address);
         let is_known = tx.is_contact(&from)? || admins.chain([kept.inviter]).any(|person| person == from);
@@ -250,77 +247,6 @@ impl Groups<'_> {
         }
         self.put(&mut kept)?;
         if is_vouched_for { self.trust(&from) } else { Ok(()) }
-    }
-
-    /// How a device takes up a group that it has no tracker for, if it does.
-    pub(super) fn first_standing(
-        self,
-        key: &PublicKey,
-        inviter: Address,
-        seat: Seat,
-    ) -> Result<Option<Standing>> {
-        let (mut of_strangers, mut waiting) = (0, 0);
-        for (other, about) in self.0.group_conversations()? {
-            match about.group.map(|group| group.membership) {
-                Some(Membership::Active) if other == *key => return Ok(Some(Standing::Member)),
-                // They left a released group while its admin was moving it.
-                Some(Membership::Left) if other == *key && seat.joined == 1 => {
-                    return Ok(Some(Standing::Leaving));
-                }
-                Some(Membership::Active) => of_strangers += usize::from(self.0.is_request(&other, &about)?),
-                Some(Membership::Invited) => waiting += 1,
-                _ => {}
-            }
-        }
-        let is_crowded = (of_strangers >= STRANGERS_GROUPS_MAX || self.is_budget_spent()?)
-            && !self.0.is_contact(&inviter)?;
-        if !is_crowded && self.0.check_room_for_group().is_ok() {
-            Ok(Some(Standing::Member))
-        } else if waiting < INVITATIONS_WAITING_MAX {
-            self.log(key, GroupEventKind::Invited, None).map(|()| Some(Standing::Invited))
-        } else {
-            Ok(None)
-        }
-    }
-
-    pub(super) fn hear_leave(self, from: Address, key: &PublicKey, seat: Seat) -> Result<()> {
-        let Some(mut kept) = self.get(key)? else { return Ok(()) };
-        let release = Wish::Release(from, seat.joined);
-        // An admin who is on their way out may be handing over to this very person.
-        let cares = kept.tracker.is_in() || kept.tracker.view.as_ref().is_some_and(|view| view.is_admin);
-        if from == self.0.identity().address() {
-            kept.tracker.merge(&Entry {
-                seats: [seat].into(),
-                left: [seat].into(),
-                ..kept.tracker.entry.clone()
-            });
-            self.put(&mut kept)
-        } else if cares && self.may_queue_leave(&kept, from, seat.joined)? {
-            self.0.queue_change(kept, release)
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Each seat that is known can be left once. This device may not know yet of a seat, or that it is an admin's, so a
-    /// few leaves are taken on trust.
-    fn may_queue_leave(self, kept: &Kept, person: Address, joined: u32) -> Result<bool> {
-        let archive = self.archive(&kept.key())?;
-        let waiting = BTreeSet::from_iter(archive.wishes().filter_map(|wish| match *wish {
-            Wish::Release(person, joined) => Some((person, joined)),
-            _ => None,
-        }));
-        let group = kept.tracker.group(&archive, self.0.identity());
-        let (seats, known_through): (BTreeSet<_>, _) = match group
-            .and_then(|group| Some((group.roster()?, group.held.id())))
-        {
-            Some((roster, record)) => {
-                (roster.into_iter().map(|(person, seat)| (person, seat.joined)).collect(), record.number)
-            }
-            None => (self.released_members(&kept.key())?.into_iter().map(|person| (person, 1)).collect(), 0),
-        };
-        let has_room = || joined > known_through && waiting.difference(&seats).count() < UNPROVEN_LEAVES_MAX;
-        Ok(!waiting.contains(&(person, joined)) && (seats.contains(&(person, joined)) || has_room()))
     }
 
     fn add_notice(self, key: &PublicKey, outgoing: &Outgoing) -> Result<()> {

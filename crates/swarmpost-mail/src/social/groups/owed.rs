@@ -2,9 +2,8 @@
 
 use data_encoding::HEXLOWER;
 use serde::Serialize;
-use swarmpost_base::{MailboxId, PublicKey};
+use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
-use swarmpost_group::Question;
 use swarmpost_group::tracker::Standing;
 
 use super::{Groups, Kept};
@@ -69,7 +68,7 @@ impl Tx<'_> {
                 Ok::<_, crate::Error>(())
             };
             if let Some(kept) = groups.get(&key)? {
-                for question in groups.open_questions(&kept, groups.decisions(&key)?.questions)? {
+                for question in groups.decisions(&key)?.questions {
                     add(OwedKind::Change, true, 1, question.wish.people(), self.question_text(&question)?)?;
                 }
                 if kept.tracker.changes_waiting() > 0 {
@@ -130,8 +129,7 @@ impl Tx<'_> {
             (self.db.groups().unsent_notices(None)?.0 + u64::from(groups.is_list_owed()?), 0);
         for kept in groups.all()? {
             queued += u64::from(kept.tracker.changes_waiting()) + u64::from(kept.owes_keys());
-            let questions = decisions.remove(&kept.key()).unwrap_or_default().questions;
-            held += groups.open_questions(&kept, questions)?.len() as u64;
+            held += decisions.remove(&kept.key()).unwrap_or_default().questions.len() as u64;
         }
         Ok([queued, held])
     }
@@ -141,7 +139,7 @@ impl Kept {
     /// A change that waits sees to the keys as well.
     fn owes_keys(&self) -> bool {
         let tracker = &self.tracker;
-        let is_able = tracker.standing == Standing::Member && !self.must_move;
+        let is_able = (tracker.standing == Standing::Member || tracker.is_unsure()) && !self.must_move;
         is_able && tracker.changes_waiting() == 0 && (tracker.holds_up_reading() || tracker.is_changing())
     }
 }
@@ -155,14 +153,5 @@ impl Groups<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Somebody who is out of a group need answer only if their posts hang on it.
-    fn open_questions(self, kept: &Kept, mut questions: Vec<Question>) -> Result<Vec<Question>> {
-        let is_out = kept.tracker.standing != Standing::Member;
-        if is_out && !questions.is_empty() && !self.0.outgoing().has_mail(&MailboxId(kept.key()))? {
-            questions.clear();
-        }
-        Ok(questions)
     }
 }

@@ -31,7 +31,9 @@ impl Tx<'_> {
         let (leaves, changes): (Vec<_>, Vec<_>) =
             questions.into_iter().partition(|one| one.cause == Cause::WouldClose);
         for Question { wish, .. } in changes {
-            self.queue_change(self.administered(key)?, wish)?;
+            // A leave waits for this answer.
+            let leaver = self.groups().get(key)?.filter(|kept| kept.tracker.standing == Standing::Leaving);
+            self.queue_change(leaver.map_or_else(|| self.administered(key), Ok)?, wish)?;
         }
         if leaves.is_empty() { Ok(()) } else { self.close_group(key) }
     }
@@ -54,6 +56,7 @@ impl Tx<'_> {
                 "you are its only admin, so that would close it for everyone".to_owned()
             }
             (Cause::Rejected(why), _) => why.to_string(),
+            (Cause::Behind, _) => "only an admin can make your other held changes".to_owned(),
             (Cause::Forgotten, _) => "damage to this device has lost whom".to_owned(),
         };
         Ok(format!("{} is held: {why}", self.wish_text(&question.wish)?))

@@ -36,7 +36,7 @@ pub enum Urgency {
     /// A fetch, which is not complete without it.
     Reading,
     /// As [`Urgency::Plain`], but the worker's own mailbox is read first. It hands a group over, perhaps to somebody
-    /// whose leave lies there.
+    /// whose leave lies there; or it leaves one, and an invitation to a new seat may lie there.
     AfterMail,
 }
 
@@ -72,8 +72,10 @@ impl Task {
 impl Groups<'_> {
     /// The work that waits, with the first `notices` notices.
     pub fn tasks(self, notices: usize) -> Result<Vec<(TaskName, Urgency)>> {
+        let mut all = self.all()?;
+        self.give_out_room(&mut all)?;
         let (mut tasks, list) = (Vec::new(), self.list_task()?);
-        for mut kept in self.all()? {
+        for mut kept in all {
             if kept.tracker.standing == Standing::Leaving && self.is_drained(&kept)? {
                 kept.tracker.leave();
                 self.put(&mut kept)?;
@@ -81,10 +83,11 @@ impl Groups<'_> {
             if list.is_none() {
                 self.answer(&mut kept)?;
             }
-            if kept.tracker.is_due(self.0.wall()) {
+            if kept.tracker.is_due(self.0.wall()) && !self.must_post_first(&kept)? {
                 let urgency = match &kept.tracker {
                     tracker if tracker.is_stuck() => Urgency::Stuck,
                     tracker if tracker.holds_up_reading() => Urgency::Reading,
+                    tracker if tracker.is_leave_waiting() && !tracker.is_changing() => Urgency::AfterMail,
                     _ if self.is_handing_over(&kept)? => Urgency::AfterMail,
                     tracker if !tracker.is_busy() => Urgency::Routine,
                     _ => Urgency::Plain,
@@ -191,7 +194,8 @@ impl Groups<'_> {
         doubts: Option<u32>,
         pages: Vec<RecordPage>,
     ) -> Result<()> {
-        self.step_in(key, |tracker, cx| tracker.take_pages(cx, known, doubts, pages))
+        self.step_in(key, |tracker, cx| tracker.take_pages(cx, known, doubts, pages))?;
+        self.get(key)?.map_or(Ok(()), |kept| self.judge_early_leaves(&kept))
     }
 
     pub(super) fn step_in(
@@ -222,12 +226,21 @@ impl Groups<'_> {
             && !archive.wishes().any(|wish| matches!(wish, Wish::Remove(_))))
     }
 
-    /// Whether a leaver has no change left to make, and no post that will go.
+    /// Whether an admin who steps down has posts that are free to go, and that only an admin may send.
+    fn must_post_first(self, kept: &Kept) -> Result<bool> {
+        let queue = MailboxId(kept.key());
+        Ok(kept.tracker.posting().is_some_and(|view| view.state.announce)
+            && self.is_handing_over(kept)?
+            && self.0.outgoing().has_mail(&queue)?)
+    }
+
+    /// Whether a leaver has no change left to make, no question to answer, and no post that will go.
     fn is_drained(self, kept: &Kept) -> Result<bool> {
         let queue = MailboxId(kept.key());
         let has_posts = self.0.outgoing().has_mail(&queue)?;
         let can_post = matches!(self.route(&queue)?, Some(Route::Open(..) | Route::Wait))
             || kept.tracker.trouble.is_some();
-        Ok(!(has_posts && can_post || kept.must_move || kept.tracker.is_changing()))
+        let is_asked = !self.decisions(&queue.0)?.questions.is_empty();
+        Ok(!(has_posts && can_post || is_asked || kept.must_move || kept.tracker.is_changing()))
     }
 }

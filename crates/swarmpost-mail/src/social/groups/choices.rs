@@ -1,0 +1,110 @@
+//! Names on the worker's list of groups. They keep a name from leading to another recipient on another device.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use swarmpost_base::PublicKey;
+use swarmpost_group::{Choice, List};
+use swarmpost_wire::held::Held;
+
+use super::{Groups, Kept};
+use crate::Result;
+use crate::social::{contacts::About, is_request};
+
+impl Groups<'_> {
+    /// The choices that the list lacks, or has wrong.
+    pub(super) fn choices_to_write(
+        self,
+        all: &[Kept],
+        mut listed: BTreeMap<PublicKey, Choice>,
+    ) -> Result<BTreeMap<PublicKey, Choice>> {
+        let (tx, mut choices) = (self.0, BTreeMap::new());
+        for kept in all {
+            let (key, given) = (kept.key(), &kept.named_after);
+            let Some(name) = tx.about(&key)?.and_then(|about| about.name) else { continue };
+            // Devices may call a group differently, so a choice stands until something has happened to it.
+            let is_outdated = match listed.remove(&key) {
+                Some(old) if old.named_after != *given && kept.tracker.reading().is_some() => true,
+                Some(old) => old.name != name && tx.is_chosen_for_another(&old.name, &key)?,
+                None => true,
+            };
+            if is_outdated && !is_request(tx, &key)? {
+                choices.insert(key, Choice { name, named_after: given.clone() });
+            }
+        }
+        Ok(choices)
+    }
+
+    /// Takes the names that the list `next` has, and `held` had not. A name goes to the group that had it, whichever this
+    /// device met first. One that the worker may have used for two things on two devices goes to neither.
+    pub(super) fn take_names(self, list: &List, held: &Held, next: &Held) -> Result<()> {
+        let (tx, before, choices) = (self.0, list.choices(held), list.choices(next));
+        let (mut chosen, mut later) = (Vec::new(), Vec::new());
+        for (key, choice) in choices.iter().filter(|(key, choice)| before.get(key) != Some(choice)) {
+            let Some(mut kept) = self.get(key)? else { continue };
+            let is_new = is_request(tx, key)? || held.record().is_none() && !tx.has_chosen_name(key)?;
+            if is_new {
+                // The list has the name that the group was first given, until its record says what it is now.
+                if kept.tracker.view.is_none() {
+                    kept.named_after.clone_from(&choice.named_after);
+                    kept.tracker.entry.name.clone_from(&choice.named_after);
+                    self.put(&mut kept)?;
+                }
+                self.take_up(key)?;
+                self.set_name(key, None)?;
+                match kept.named_after == choice.named_after {
+                    true => chosen.push((*key, choice.name.clone())),
+                    false => later.push((*key, kept.named_after)),
+                }
+            }
+        }
+        for (key, choice) in choices.iter().filter(|(key, choice)| before.get(key) != Some(choice)) {
+            if let Some(holder) =
+                tx.unchosen_holder(&tx.name_hash(&choice.name))?.filter(|holder| holder != key)
+            {
+                if !is_request(tx, &holder)? {
+                    tx.withhold_name(&choice.name)?;
+                }
+                later.push(self.unname(&holder, &choices)?);
+            }
+        }
+        self.give_names(chosen)?;
+
+        let known = BTreeSet::from_iter(list.reserved(held));
+        for reserved in list.reserved(next).into_iter().filter(|reserved| !known.contains(reserved)) {
+            let holder = tx.unchosen_holder(&reserved.name)?.filter(|holder| Some(*holder) != reserved.group);
+            // A choice is rewritten when its name is taken, so one that stands is the later word.
+            let is_later =
+                |holder| choices.get(holder).is_some_and(|one| tx.name_hash(&one.name) == reserved.name);
+            match &holder {
+                Some(holder) if is_later(holder) => continue,
+                Some(holder) => later.push(self.unname(holder, &choices)?),
+                None => {}
+            }
+            tx.adopt_reserved(&reserved)?;
+        }
+        self.give_names(later)
+    }
+
+    /// Takes a group's name away, and returns the one that it is to have, if that is free.
+    fn unname(self, key: &PublicKey, choices: &BTreeMap<PublicKey, Choice>) -> Result<(PublicKey, String)> {
+        let old = self.set_name(key, None)?.unwrap_or_default();
+        Ok((*key, choices.get(key).map_or(old, |choice| choice.name.clone())))
+    }
+
+    fn give_names(self, names: Vec<(PublicKey, String)>) -> Result<()> {
+        let tx = self.0;
+        names.into_iter().try_for_each(|(key, name)| {
+            let name = match is_request(tx, &key)? {
+                true => tx.numbered(&name)?,
+                false => tx.name_like(&name, &key, &tx.identity().address())?,
+            };
+            self.set_name(&key, Some(name)).map(drop)
+        })
+    }
+
+    fn set_name(self, key: &PublicKey, name: Option<String>) -> Result<Option<String>> {
+        let about = self.0.about(key)?.unwrap_or_default();
+        let old = about.name.clone();
+        self.0.put_about(key, &About { name, ..about }).map(|()| old)
+    }
+}

@@ -1,0 +1,101 @@
+//! Other people's leaves: which of them an admin's device acts on, and keeping those that it cannot judge yet.
+
+use std::collections::BTreeSet;
+
+use swarmpost_base::PublicKey;
+use swarmpost_envelope::Address;
+use swarmpost_group::{Entry, Seat, Wish};
+
+use super::{Groups, Kept};
+use crate::Result;
+
+/// The setting that holds leaves which came before this device could open their group's record, oldest first.
+const EARLY: &str = "early leaves";
+/// Anyone can send them. One that is pushed out comes again in a week.
+const EARLY_MAX: usize = 1024;
+/// Leaves that wait in one group until its record shows whether they are members'. Any more count as early.
+const UNPROVEN_MAX: usize = 64;
+
+/// A group, its leaver, and the record that gave them their seat.
+type Leave = (PublicKey, Address, u32);
+
+impl Groups<'_> {
+    pub(super) fn hear_leave(self, from: Address, key: &PublicKey, seat: Seat) -> Result<()> {
+        let (kept, is_own) = (self.get(key)?, from == self.0.identity().address());
+        match kept {
+            Some(mut kept) if is_own => {
+                let entry = Entry { seats: [seat].into(), left: [seat].into(), ..kept.tracker.entry.clone() };
+                kept.tracker.merge(&entry);
+                self.put(&mut kept)
+            }
+            None if is_own => Ok(()),
+            Some(kept) if kept.can_judge_leaves() => self.judge_leave(kept, from, seat.joined),
+            _ => self.keep_early((*key, from, seat.joined)),
+        }
+    }
+
+    /// Acts on the early leaves of a group whose record has been opened.
+    pub(super) fn judge_early_leaves(self, kept: &Kept) -> Result<()> {
+        let key = kept.key();
+        if !kept.can_judge_leaves() {
+            return Ok(());
+        }
+        let (due, rest): (Vec<_>, Vec<_>) = self.early()?.into_iter().partition(|(of, ..)| *of == key);
+        if due.is_empty() {
+            return Ok(());
+        }
+        self.0.db.set_setting(EARLY, &rest)?;
+        due.into_iter().try_for_each(|(_, person, joined)| {
+            self.get(&key)?.map_or(Ok(()), |kept| self.judge_leave(kept, person, joined))
+        })
+    }
+
+    /// Each seat that is known can be left once. This device may not know yet of a seat, or that it is an admin's, so a
+    /// few leaves are taken on trust.
+    fn judge_leave(self, kept: Kept, person: Address, joined: u32) -> Result<()> {
+        let archive = self.archive(&kept.key())?;
+        let waiting = BTreeSet::from_iter(archive.wishes().filter_map(|wish| match *wish {
+            Wish::Release(person, joined) => Some((person, joined)),
+            _ => None,
+        }));
+        let group = kept.tracker.group(&archive, self.0.identity());
+        let (seats, known_through): (BTreeSet<_>, _) = match group
+            .and_then(|group| Some((group.roster()?, group.held.id())))
+        {
+            Some((roster, record)) => {
+                (roster.into_iter().map(|(person, seat)| (person, seat.joined)).collect(), record.number)
+            }
+            None => (self.released_members(&kept.key())?.into_iter().map(|person| (person, 1)).collect(), 0),
+        };
+        let is_seated = seats.contains(&(person, joined));
+        if waiting.contains(&(person, joined)) || !is_seated && joined <= known_through {
+            Ok(())
+        } else if is_seated || waiting.difference(&seats).count() < UNPROVEN_MAX {
+            self.0.queue_change(kept, Wish::Release(person, joined))
+        } else {
+            self.keep_early((kept.key(), person, joined))
+        }
+    }
+
+    fn keep_early(self, leave: Leave) -> Result<()> {
+        let mut early = self.early()?;
+        early.retain(|other| *other != leave);
+        early.push(leave);
+        Ok(self.0.db.set_setting(EARLY, &early[early.len().saturating_sub(EARLY_MAX)..])?)
+    }
+
+    fn early(self) -> Result<Vec<Leave>> {
+        Ok(self.0.db.setting(EARLY)?.unwrap_or_default())
+    }
+}
+
+impl Kept {
+    fn can_judge_leaves(&self) -> bool {
+        let tracker = &self.tracker;
+        match &tracker.view {
+            // An admin who is on their way out may be handing over to this very person.
+            Some(view) => tracker.is_in() || view.is_admin,
+            None => tracker.is_founding() || self.must_move,
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! A name never leads to another recipient on a restored or second device.
+
+use super::standing::go_offline;
+use super::*;
+
+fn named(world: &World, worker: Worker, name: &str) -> Option<PublicKey> {
+    world.look(worker, |tx| Ok(tx.resolve(name).ok()))
+}
+
+/// Bob takes the name "team" from a colleague's group, for a person or for a group of his own.
+fn take_name(world: &mut World, bob: Worker, is_for_person: bool) -> PublicKey {
+    let person = Identity::from_seed([3; 32]).address();
+    if is_for_person {
+        world.command(bob, |tx| tx.add_contact("team", &person)).unwrap();
+        world.sync(&[bob]);
+        return person.0;
+    }
+    let own = world.command(bob, |tx| tx.create_group("doctors")).unwrap();
+    world.sync(&[bob]);
+    world.command(bob, |tx| tx.rename_group(&own, "team")).unwrap();
+    world.sync(&[bob]);
+    own
+}
+
+#[test]
+fn a_name_that_the_worker_took_from_a_group_does_not_go_back_to_it() {
+    for (seed, is_for_person) in [(71, true), (72, false), (73, true), (74, false)] {
+        let mut world = world(seed);
+        let (theirs, [colleague, bob]) = team(&mut world, 0);
+        let second = world.restore_from_phrase(bob);
+        world.sync(&[second]);
+        assert_eq!(named(&world, second, "team"), Some(theirs));
+        let meant = take_name(&mut world, bob, is_for_person);
+
+        let [restored, trusting] = [(); 2].map(|()| world.restore_from_phrase(bob));
+        let address = world.address(colleague);
+        world.command(trusting, |tx| tx.add_contact("Ann", &address)).unwrap();
+        world.sync(&[second, restored, trusting]);
+        world.sync(&[bob]);
+        for device in [bob, restored, trusting] {
+            let wanted = Some(meant).filter(|_| !is_for_person || device == bob);
+            assert_eq!(
+                [named(&world, device, "team"), named(&world, device, "team-2")],
+                [wanted, Some(theirs)]
+            );
+        }
+        assert_eq!(named(&world, second, "team"), None);
+        assert!(named(&world, second, "team-2").is_none_or(|key| key == theirs));
+    }
+}
+
+#[test]
+fn a_contacts_name_goes_to_no_later_group_on_a_restored_device() {
+    let mut world = world(75);
+    let (group, [colleague, bob]) = team(&mut world, 0);
+    let person = Identity::from_seed([3; 32]).address();
+    world.command(bob, |tx| tx.add_contact("clinic", &person)).unwrap();
+    world.sync(&[bob]);
+    go_offline(&mut world, &[bob]);
+    world.command(colleague, |tx| tx.rename_group(&group, "clinic")).unwrap();
+    world.sync(&[colleague]);
+
+    let restored = world.restore_from_phrase(bob);
+    world.sync(&[restored]);
+    assert_eq!([named(&world, restored, "clinic"), named(&world, restored, "clinic-2")], [None, Some(group)]);
+    world.command(restored, |tx| tx.add_contact("clinic", &person)).unwrap();
+    assert_eq!(named(&world, restored, "clinic"), Some(person.0));
+}
+
+#[test]
+fn a_groups_old_name_goes_to_no_other_group_even_a_contacts() {
+    let mut world = world(76);
+    let (group, [lead, bob]) = team(&mut world, 0);
+    let person = world.address(bob);
+    world.command(lead, |tx| tx.rename_group(&group, "north")).unwrap();
+    world.sync(&[lead]);
+    world.sync(&[bob]);
+    world.command(lead, |tx| tx.add_members(&tx.create_group("team")?, &[person])).unwrap();
+    world.sync(&[lead]);
+    world.sync(&[bob]);
+    let restored = world.restore_from_phrase(bob);
+    world.sync(&[restored]);
+    for device in [bob, restored] {
+        assert_eq!([named(&world, device, "team"), named(&world, device, "north")], [None, Some(group)]);
+    }
+}
+
+#[test]
+fn a_post_that_is_moved_keeps_its_label() {
+    let mut world = world(77);
+    let (group, [admin, bob]) = team(&mut world, 0);
+    let order = |tx: &Tx, to: &PublicKey| tx.post(to, Message::text("pay"), Some("order-17"));
+    let old = world.command(admin, |tx| tx.create_group("old")).unwrap();
+    let moved = world.command(admin, |tx| order(tx, &old).and_then(|_| tx.move_posts(&old, &group))).unwrap();
+    assert_eq!(moved, [world.command(admin, |tx| order(tx, &group)).unwrap()]);
+    world.sync(&[admin]);
+    world.sync(&[bob]);
+    assert_eq!(texts(&world, bob, group), ["pay"]);
+}

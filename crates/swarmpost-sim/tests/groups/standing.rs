@@ -1,0 +1,322 @@
+//! Whether a device is in a group, through restores, leaves and additions that are made again.
+
+use swarmpost_client::social::OwedKind;
+
+use super::*;
+
+pub type Change = fn(&Tx, &PublicKey, &[Address]) -> Result<(), Error>;
+pub const ADD: Change = |tx, group, people| tx.add_members(group, people);
+pub const REMOVE: Change = |tx, group, people| tx.remove_members(group, people);
+pub const PROMOTE: Change = |tx, group, people| tx.add_admins(group, people);
+const DEMOTE: Change = |tx, group, people| tx.remove_admins(group, people);
+const LEAVE: Change = |tx, group, _| tx.leave_group(group);
+
+pub fn queue(world: &mut World, admin: Worker, change: Change, group: PublicKey, whom: &[Worker]) {
+    let people = Vec::from_iter(whom.iter().map(|&worker| world.address(worker)));
+    world.command(admin, |tx| change(tx, &group, &people)).unwrap();
+}
+
+pub fn make(world: &mut World, admin: Worker, change: Change, group: PublicKey, whom: &[Worker]) {
+    queue(world, admin, change, group, whom);
+    world.sync(&[admin]);
+}
+
+pub fn go_offline(world: &mut World, workers: &[Worker]) {
+    workers.iter().for_each(|&worker| world.set_online(worker, false));
+}
+
+pub fn drop_mail(world: &mut World, worker: Worker) {
+    world.sync(&[worker]);
+    world.with_engine(worker, |engine, _| engine.drop_fetched());
+    world.wait_for("the drop", Duration::from_secs(10), |world| world.engine(worker).is_dropped().unwrap());
+}
+
+fn state(world: &World, worker: Worker) -> Membership {
+    summaries(world, worker)[0].state
+}
+
+fn has_event(world: &World, worker: Worker, group: PublicKey, kind: GroupEventKind) -> bool {
+    world.look(worker, |tx| tx.group_events(&group, u32::MAX)).iter().any(|event| event.event == kind)
+}
+
+/// Connects, and does no more than a command that changes a group does.
+fn flush(world: &mut World, worker: Worker) {
+    world.set_receive(worker, Receive::Manual);
+    world.set_online(worker, true);
+    world.run(Duration::from_millis(10));
+    world
+        .wait_for("the command", Duration::from_secs(60), |world| world.engine(worker).is_flushed().unwrap());
+}
+
+#[test]
+fn a_restored_admin_acts_on_leaves_that_it_read_before_its_list_of_groups() {
+    for seed in 50..54 {
+        let mut world = world(seed);
+        let (group, [admin, bob]) = team(&mut world, 0);
+        drop_mail(&mut world, admin);
+        go_offline(&mut world, &[admin]);
+        make(&mut world, bob, LEAVE, group, &[]);
+        let restored = world.restore_from_phrase(admin);
+        world.sync(&[restored]);
+        assert_eq!(summaries(&world, restored)[0].member_count, 1);
+    }
+}
+
+#[test]
+fn an_admin_who_has_just_come_back_acts_on_a_leave() {
+    let mut world = world(54);
+    let (group, [ann, bob, leaver]) = team(&mut world, 0);
+    make(&mut world, bob, LEAVE, group, &[]);
+    world.sync(&[ann]);
+    world.sync(&[bob]);
+    go_offline(&mut world, &[bob]);
+    [ADD, PROMOTE, LEAVE].into_iter().for_each(|change| make(&mut world, ann, change, group, &[bob]));
+    make(&mut world, leaver, LEAVE, group, &[]);
+    world.sync(&[bob]);
+    assert_eq!(summaries(&world, bob)[0].member_count, 1);
+}
+
+#[test]
+fn leaving_and_stepping_down_wait_while_a_removal_is_held() {
+    for is_leave in [true, false] {
+        let mut world = world(55);
+        let (group, [ann, bob, cat]) = team(&mut world, 0);
+        make(&mut world, ann, PROMOTE, group, &[bob]);
+        world.sync(&[bob]);
+        go_offline(&mut world, &[ann]);
+        queue(&mut world, ann, REMOVE, group, &[cat]);
+        post(&mut world, ann, group, "not for cat");
+        queue(&mut world, ann, if is_leave { LEAVE } else { DEMOTE }, group, &[ann]);
+        make(&mut world, bob, PROMOTE, group, &[cat]);
+        world.sync(&[ann]);
+        assert!(world.look(ann, |tx| tx.progress()).held > 0);
+
+        world.command(ann, |tx| tx.confirm_changes(&group)).unwrap();
+        world.sync(&[ann]);
+        world.sync(&[bob, cat]);
+        let summary = summaries(&world, bob).remove(0);
+        assert_eq!((summary.admins.len(), summary.member_count), (1, if is_leave { 1 } else { 2 }));
+        assert_eq!([bob, cat].map(|worker| texts(&world, worker, group).len()), [1, 0]);
+    }
+}
+
+#[test]
+fn an_addition_that_another_admin_had_made_still_invites() {
+    let mut world = world(56);
+    let (group, [ann, bob]) = team(&mut world, 0);
+    make(&mut world, ann, PROMOTE, group, &[bob]);
+    world.sync(&[bob]);
+    go_offline(&mut world, &[ann]);
+    let newcomer = world.add_worker();
+    queue(&mut world, bob, ADD, group, &[newcomer]);
+    while summaries(&world, bob)[0].member_count < 3 {
+        world.run(Duration::from_millis(10));
+    }
+    go_offline(&mut world, &[bob]);
+    world.sync(&[newcomer]);
+    assert!(summaries(&world, newcomer).is_empty());
+
+    make(&mut world, ann, ADD, group, &[newcomer]);
+    world.sync(&[newcomer]);
+    assert_eq!(summaries(&world, newcomer).len(), 1);
+}
+
+#[test]
+fn a_leave_is_not_called_done_while_an_invitation_to_another_seat_lies_unread() {
+    let mut world = world(57);
+    let (group, [admin, bob]) = team(&mut world, 0);
+    go_offline(&mut world, &[bob]);
+    let newcomer = world.add_worker();
+    for (change, whom) in [(REMOVE, bob), (ADD, newcomer), (ADD, bob)] {
+        make(&mut world, admin, change, group, &[whom]);
+    }
+    queue(&mut world, bob, LEAVE, group, &[]);
+    flush(&mut world, bob);
+    assert!(
+        has_event(&world, bob, group, GroupEventKind::Rejected) && state(&world, bob) == Membership::Active
+    );
+}
+
+#[test]
+fn a_promotion_outlasts_a_stepping_down_that_was_queued_before_it() {
+    let mut world = world(58);
+    let (group, [ann, bob, cat]) = team(&mut world, 0);
+    make(&mut world, ann, PROMOTE, group, &[bob, cat]);
+    go_offline(&mut world, &[ann]);
+    queue(&mut world, ann, DEMOTE, group, &[bob, ann]);
+    make(&mut world, ann, PROMOTE, group, &[bob]);
+    assert_eq!(world.look(ann, |tx| tx.admins(&group)), [bob, cat].map(|worker| world.address(worker)));
+}
+
+#[test]
+fn a_restored_member_finds_their_seat_among_many_past_ones() {
+    for seed in 59..62 {
+        let mut world = world(seed);
+        let (group, [admin, bob]) = team(&mut world, 0);
+        for _ in 0..5 {
+            make(&mut world, admin, REMOVE, group, &[bob]);
+            make(&mut world, admin, ADD, group, &[bob]);
+            world.sync(&[bob]);
+        }
+        go_offline(&mut world, &[bob]);
+        let newcomer = world.add_worker();
+        for (change, whom) in [(REMOVE, bob), (ADD, newcomer), (ADD, bob)] {
+            make(&mut world, admin, change, group, &[whom]);
+        }
+        let restored = world.restore_from_phrase(bob);
+        world.sync(&[restored]);
+        assert_eq!(state(&world, restored), Membership::Active);
+    }
+}
+
+#[test]
+fn past_groups_crowd_no_present_one_out_of_a_restore() {
+    let mut world = world(62);
+    let [admin, bob] = [(); 2].map(|()| world.add_worker());
+    let [inviter, person] = [admin, bob].map(|worker| world.address(worker));
+    world.command(bob, |tx| tx.add_contact("Ann", &inviter)).unwrap();
+    let create = |tx: &Tx, name: String| {
+        tx.create_group(&name).and_then(|group| tx.add_members(&group, &[person]).map(|()| group))
+    };
+    let past = Vec::from_iter(
+        (0..GROUPS_MAX)
+            .map(|number| world.command(admin, |tx| create(tx, format!("past {number}"))).unwrap()),
+    );
+    world.sync(&[admin]);
+    world.sync(&[bob]);
+    past.iter().for_each(|&group| queue(&mut world, admin, REMOVE, group, &[bob]));
+    world.sync(&[admin]);
+    world.sync(&[bob]);
+    let other = world.add_worker();
+    let group = world.command(other, |tx| create(tx, "team".into())).unwrap();
+    post(&mut world, other, group, "hello");
+    world.sync(&[other]);
+    drop_mail(&mut world, bob);
+
+    let restored = world.restore_from_phrase(bob);
+    world.sync(&[restored]);
+    assert_eq!(texts(&world, restored, group), ["hello"]);
+    assert!(!has_event(&world, restored, group, GroupEventKind::Invited));
+}
+
+#[test]
+fn an_addition_that_is_made_again_at_the_same_seat_lets_its_member_in() {
+    let mut world = world(63);
+    let (group, [ann, bob, other]) = team(&mut world, 0);
+    make(&mut world, ann, PROMOTE, group, &[bob]);
+    world.sync(&[bob]);
+    go_offline(&mut world, &[bob]);
+    let (backups, member) = (world.back_up_swarms(), world.add_worker());
+    make(&mut world, ann, PROMOTE, group, &[other]);
+    make(&mut world, ann, ADD, group, &[member]);
+    world.sync(&[member]);
+    go_offline(&mut world, &[ann, other, member]);
+    world.restore_swarms(&backups);
+    make(&mut world, bob, ADD, group, &[other]);
+    world.sync(&[member]);
+    assert_eq!(state(&world, member), Membership::Removed);
+    world.sync(&[ann]);
+    world.sync(&[member]);
+    assert_eq!(state(&world, member), Membership::Active);
+}
+
+#[test]
+fn a_close_that_a_swarm_lost_is_put_back() {
+    let mut world = world(64);
+    let (group, [admin, knew, away]) = team(&mut world, 0);
+    go_offline(&mut world, &[away]);
+    let backups = world.back_up_swarms();
+    world.command(admin, |tx| tx.close_group(&group)).unwrap();
+    // Her own mailbox going back is how she learns of the loss.
+    let address = world.address(knew);
+    post(&mut world, admin, address.0, "closed it");
+    world.sync(&[admin]);
+    world.sync(&[knew]);
+    go_offline(&mut world, &[admin, knew]);
+    world.restore_swarms(&backups);
+    world.sync(&[knew]);
+    world.sync(&[away]);
+    assert_eq!(state(&world, away), Membership::Closed);
+}
+
+#[test]
+fn a_fetch_is_not_done_while_a_former_members_invitation_is_untried() {
+    let mut world = world(65);
+    let (group, [admin, bob]) = team(&mut world, 0);
+    make(&mut world, admin, REMOVE, group, &[bob]);
+    world.sync(&[bob]);
+    go_offline(&mut world, &[bob]);
+    make(&mut world, admin, ADD, group, &[bob]);
+    world.set_online(bob, true);
+    let is_waited_for = |world: &World| {
+        world.look(bob, |tx| {
+            let is_owed = tx.owed(None)?.iter().any(|owed| owed.kind == OwedKind::Keys);
+            let task = (
+                swarmpost_client::social::TaskName::Group(group),
+                swarmpost_client::social::Urgency::Reading,
+            );
+            Ok(is_owed && tx.groups().tasks(0)?.contains(&task))
+        })
+    };
+    let mut was_waited_for = false;
+    while state(&world, bob) == Membership::Removed {
+        was_waited_for |= is_waited_for(&world);
+        world.run(Duration::from_millis(1));
+    }
+    assert!(was_waited_for);
+}
+
+#[test]
+fn the_log_has_the_changes_that_a_held_leave_fetched() {
+    let mut world = world(66);
+    let (group, [ann, bob, _, dan]) = team(&mut world, 0);
+    make(&mut world, ann, PROMOTE, group, &[bob]);
+    go_offline(&mut world, &[ann]);
+    world.sync(&[bob]);
+    make(&mut world, bob, REMOVE, group, &[dan]);
+    make(&mut world, bob, LEAVE, group, &[]);
+    make(&mut world, ann, LEAVE, group, &[]);
+    assert!(
+        [GroupEventKind::Removed, GroupEventKind::Left]
+            .iter()
+            .all(|&kind| has_event(&world, ann, group, kind))
+    );
+}
+
+#[test]
+fn an_admins_own_leave_is_no_removal_on_their_other_device() {
+    let mut world = world(67);
+    let (group, [founder, leaver]) = team(&mut world, 0);
+    make(&mut world, founder, PROMOTE, group, &[leaver]);
+    let second = world.restore_from_phrase(leaver);
+    world.sync(&[leaver, second]);
+    make(&mut world, leaver, LEAVE, group, &[]);
+    world.sync(&[second]);
+    assert!(state(&world, second) == Membership::Left);
+    assert!(!has_event(&world, second, group, GroupEventKind::YouWereRemoved));
+}
+
+#[test]
+fn stepping_down_in_an_announcement_group_sends_a_queued_file_first() {
+    let mut world = world(68);
+    let [ann, bob] = [(); 2].map(|()| world.add_worker());
+    let group = world.command(ann, |tx| tx.create_announcement_group("news")).unwrap();
+    [ADD, PROMOTE].into_iter().for_each(|change| make(&mut world, ann, change, group, &[bob]));
+    go_offline(&mut world, &[ann]);
+    world.set_profile(ann, Profile::GEO);
+    let file = Message::file("map", swarmpost_base::testing::noise(7, 400_000));
+    let row = world.command(ann, |tx| tx.post(&group, file, None)).unwrap();
+    make(&mut world, ann, DEMOTE, group, &[ann]);
+    assert_eq!(world.look(ann, |tx| tx.entry(row)).state, State::Saved);
+    assert!(!summaries(&world, ann)[0].you_are_admin);
+}
+
+#[test]
+fn a_post_follows_a_new_record_at_once() {
+    let mut world = world(70);
+    let (group, [admin, bob, carol]) = team(&mut world, 0);
+    world.set_receive(bob, Receive::Manual);
+    remove(&mut world, admin, group, carol);
+    let row = post(&mut world, bob, group, "help");
+    assert!(await_saved(&mut world, bob, row) < Duration::from_millis(1500));
+}
