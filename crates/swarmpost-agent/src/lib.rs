@@ -255,6 +255,9 @@ impl<R: Role> Agent<R> {
 
     fn role_report(&self, now: Now) -> RoleReport {
         let mut report = self.role.as_ref().map(|role| role.report(now)).unwrap_or_default();
+        // A node that has lost its keys gets no onion that it can open, until the directory has published its new one.
+        let published = self.me.and_then(|me| self.network.map.onion_key(me));
+        report.ready &= published.is_none_or(|key| self.keyring.holds(key));
         report.ready &= !self.machine.displaced && disk_failure(&self.machine, &report.shards).is_none();
         report
     }
@@ -347,6 +350,8 @@ impl<R: Role> Agent<R> {
     }
 
     fn answered(&mut self, now: Now, call: CallId, answer: io::Result<Bytes>, out: &mut Vec<Action>) {
+        // A directory node that has no map at all answers with nothing.
+        let is_blank = !Introductions::owns(call) && answer.as_ref().is_ok_and(Bytes::is_empty);
         let enrolment = match Introductions::owns(call) {
             true => answer
                 .ok()
@@ -362,12 +367,16 @@ impl<R: Role> Agent<R> {
             }
             Some(Enrolment::Retired) => self.leave(now, Exit::Retired, out),
             // This node's map says otherwise, so the directory has been restored from before it.
-            Some(Enrolment::NotAdmitted) => {
-                if let Some((contact, have)) = self.liaison.last_called.zip(self.have()) {
-                    self.introductions.call(contact, &have, out);
-                }
-            }
+            Some(Enrolment::NotAdmitted) => self.offer_map(out),
+            None if is_blank => self.offer_map(out),
             Some(Enrolment::NothingNew) | None => {}
+        }
+    }
+
+    /// Tells the directory node that was last called where it can get this node's map.
+    fn offer_map(&mut self, out: &mut Vec<Action>) {
+        if let Some((contact, have)) = self.liaison.last_called.zip(self.have()) {
+            self.introductions.call(contact, &have, out);
         }
     }
 
@@ -494,9 +503,10 @@ pub fn expect_cached_role(
 fn expect_role_in(network: &Network, node: NodeId, role: NodeRole) -> io::Result<()> {
     match network.roster.nodes[&node].role {
         admitted if admitted == role => Ok(()),
-        admitted => Err(io::Error::other(format!(
-            "{node} is a {admitted} node for good, but its settings say {role}"
-        ))),
+        admitted => Err(io::Error::new(
+            io::ErrorKind::InvalidInput,
+            format!("{node} is a {admitted} node for good, but its settings say {role}"),
+        )),
     }
 }
 

@@ -5,7 +5,7 @@ use std::{io, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{NodeId, PublicKey, ShardId, codec};
-use swarmpost_map::{Contact, Duty, History, NodeCard, PassRecord};
+use swarmpost_map::{Contact, Duty, Exclusion, History, NodeCard, PassRecord};
 use swarmpost_wire::report::{Call, decode_call, encode_call};
 
 pub use crate::changes::{Change, ChangeLog};
@@ -83,6 +83,8 @@ pub enum Request {
     FoundDirectory,
     /// As [`Request::Admit`], but new relay hosts get this duty, in place of the one most needed.
     AdmitAs(Duty, Vec<NodeCard>),
+    /// Rules out again what a restore has made the roster forget.
+    Exclude(Vec<Exclusion>),
 }
 
 /// A good answer.
@@ -122,7 +124,7 @@ pub(crate) enum Answer {
     Refused(String),
     /// Ask the leader, if one is known, or try again soon.
     Elsewhere(Option<Contact>),
-    /// The leader can change nothing yet, for this reason.
+    /// Nothing can be changed yet, for this reason.
     NotYet(String),
 }
 
@@ -134,32 +136,71 @@ pub async fn ask<Answered: Future<Output = io::Result<Bytes>>>(
     request: &Request,
     mut call: impl FnMut(Contact, Bytes) -> Answered,
 ) -> Result<Response, AdminError> {
-    let request = request.to_call();
-    let mut untried: Vec<_> = directory.iter().rev().copied().collect();
-    let mut tried = Vec::new();
-    let mut trouble = "no directory node is known".to_owned();
-    while let Some(contact) = untried.pop() {
-        if tried.contains(&contact) {
-            continue;
-        }
-        tried.push(contact);
-        let answer = call(contact, request.clone()).await;
-        match answer.and_then(|answer| decode_call(&answer).map_err(io::Error::other)) {
-            Ok(Answer::Good(response)) => {
-                directory.retain(|known| *known != contact);
-                directory.insert(0, contact);
-                return Ok(response);
-            }
-            Ok(Answer::Refused(reason)) => return Err(AdminError::Refused(reason)),
-            Ok(Answer::NotYet(reason)) => return Err(AdminError::Unavailable(reason)),
-            Ok(Answer::Elsewhere(leader)) => {
-                trouble = "it has no leader that is ready".to_owned();
-                untried.extend(leader);
-            }
-            Err(error) => trouble = format!("{}: {error}", contact.address),
+    let mut inquiry = Inquiry::new(request);
+    for first in directory.clone() {
+        if let Some((contact, response)) = inquiry.ask_from(first, &mut call).await? {
+            directory.retain(|known| *known != contact);
+            directory.insert(0, contact);
+            return Ok(response);
         }
     }
-    Err(AdminError::Unavailable(trouble))
+    Err(inquiry.give_up())
+}
+
+/// One request on its way round the directory's nodes, each of which is asked at most once.
+pub struct Inquiry {
+    request: Bytes,
+    tried: Vec<Contact>,
+    /// Why there is no answer so far. What a node has said counts for more than another's silence.
+    put_off: Option<String>,
+    is_leaderless: bool,
+    silence: Option<String>,
+}
+
+impl Inquiry {
+    /// Nobody has been asked yet.
+    pub fn new(request: &Request) -> Self {
+        Self {
+            request: request.to_call(),
+            tried: Vec::new(),
+            put_off: None,
+            is_leaderless: false,
+            silence: None,
+        }
+    }
+
+    /// Asks `first`, and follows redirects. Returns who answered and what, or `None` if another node should be tried.
+    pub async fn ask_from<Answered: Future<Output = io::Result<Bytes>>>(
+        &mut self,
+        first: Contact,
+        mut call: impl FnMut(Contact, Bytes) -> Answered,
+    ) -> Result<Option<(Contact, Response)>, AdminError> {
+        let mut next = Some(first);
+        while let Some(contact) = next.take().filter(|contact| !self.tried.contains(contact)) {
+            self.tried.push(contact);
+            let answer = call(contact, self.request.clone()).await;
+            match answer.and_then(|answer| decode_call(&answer).map_err(io::Error::other)) {
+                Ok(Answer::Good(response)) => return Ok(Some((contact, response))),
+                Ok(Answer::Refused(reason)) => return Err(AdminError::Refused(reason)),
+                Ok(Answer::NotYet(reason)) => self.put_off = Some(reason),
+                Ok(Answer::Elsewhere(leader)) => (self.is_leaderless, next) = (true, leader),
+                Err(error) => self.note_silence(contact, &error),
+            }
+        }
+        Ok(None)
+    }
+
+    /// `contact` could not be reached.
+    pub fn note_silence(&mut self, contact: Contact, error: &io::Error) {
+        self.silence = Some(format!("{}: {error}", contact.address));
+    }
+
+    /// There is nobody left to ask.
+    pub fn give_up(self) -> AdminError {
+        let leaderless = self.is_leaderless.then(|| "it has no leader that is ready".to_owned());
+        let trouble = self.put_off.or(leaderless).or(self.silence);
+        AdminError::Unavailable(trouble.unwrap_or_else(|| "no directory node is known".to_owned()))
+    }
 }
 
 impl Request {

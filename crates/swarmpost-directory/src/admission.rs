@@ -24,8 +24,7 @@ impl Draft {
         let roster = &mut self.roster;
         let mut known: BTreeMap<_, _> =
             roster.nodes.iter().map(|(&node, record)| (record.contact.key, node)).collect();
-        let mut named: BTreeMap<_, _> =
-            roster.hosts.iter().rev().map(|(&id, host)| (host.name.to_ascii_lowercase(), id)).collect();
+        let mut named = roster.hosts_by_name();
         let mut admitted = Vec::new();
         for card in cards {
             let refusal = |reason: &str| format!("the node at {}: {reason}", card.contact.address);
@@ -49,15 +48,19 @@ impl Draft {
         if roster.with_role(NodeRole::Directory).count() > DIRECTORY_NODES_MAX {
             return Err(format!("a directory has at most {DIRECTORY_NODES_MAX} nodes; retire one first"));
         }
-        if codec::encoded_len(roster) > ROSTER_BYTES_MAX {
-            return Err(format!(
-                "the roster would pass {} MiB, with the {} hosts that it remembers; use hosts' names again",
-                ROSTER_BYTES_MAX >> 20,
-                roster.hosts.len()
-            ));
-        }
-        Ok(admitted)
+        check_size(roster).map(|()| admitted)
     }
+}
+
+pub(crate) fn check_size(roster: &Roster) -> Result<(), String> {
+    if codec::encoded_len(roster) > ROSTER_BYTES_MAX {
+        return Err(format!(
+            "the roster would pass {} MiB, with the {} hosts that it remembers; use hosts' names again",
+            ROSTER_BYTES_MAX >> 20,
+            roster.hosts.len()
+        ));
+    }
+    Ok(())
 }
 
 fn record(
@@ -79,7 +82,7 @@ fn record(
         .map(|old| old.host)
         .find(is_named)
         .or_else(|| named.get(&card.host.to_ascii_lowercase()).copied());
-    let id = id.unwrap_or(HostId(roster.hosts.last_key_value().map_or(0, |(id, _)| id.0) + 1));
+    let id = id.unwrap_or(roster.next_host_id());
     let mut host = roster.hosts.get(&id).cloned().unwrap_or_else(|| Host::named(&card.host));
     let bound = roster.duty(node).or_else(|| former_duty(roster, card));
     host.take(card, || bound.unwrap_or_else(|| free_duty(roster)));

@@ -298,6 +298,25 @@ impl Fleet {
         find_copy(self.report(node)?, shard)
     }
 
+    /// The same, unless nothing can be read of it. Such a log is as good as none.
+    pub fn readable_copy(&self, node: NodeId, shard: ShardId) -> Option<&ShardReport> {
+        self.copy(node, shard).filter(|copy| !copy.health.is_unreadable())
+    }
+
+    /// What a node says of its copy, unless its disk says worse.
+    pub fn health(&self, node: NodeId, shard: ShardId) -> Option<CopyHealth> {
+        match self.fresh_report(node)?.disk_failure() {
+            Some(reason) => Some(CopyHealth::Failing(reason.to_owned())),
+            None => self.copy(node, shard).map(|copy| copy.health.clone()),
+        }
+    }
+
+    /// Whether a node cannot open onions that are made with the map. One that is only changing keys has both, and is ready.
+    pub fn lacks_published_key(&self, node: NodeId, network: &Network) -> bool {
+        let (report, published) = (self.report(node), network.map.onion_key(node));
+        published.is_some() && report.is_some_and(|report| !report.ready && report.onion_key != published)
+    }
+
     /// What a node last said of its copy, however long ago.
     pub fn last_copy(&self, node: NodeId, shard: ShardId) -> Option<&ShardReport> {
         find_copy(&self.sightings.get(&node)?.report, shard)

@@ -13,6 +13,7 @@ mod lookout;
 mod losses;
 mod moves;
 mod office;
+mod outlook;
 pub mod planner;
 mod recall;
 mod released;

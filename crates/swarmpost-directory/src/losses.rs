@@ -13,7 +13,7 @@ impl Draft {
             self.roster.shards.get_mut(shard.0 as usize).ok_or_else(|| format!("there is no {shard}"))?;
         let log = |node| fleet.log(node, shard);
         let is_under_way = match plan.founder {
-            Some(Founder::FromCopy(node)) => log(node).is_some() && !is_outdone(fleet, shard, plan, node),
+            Some(Founder::FromCopy(node)) => log(node).is_some() && !is_outdone(fleet, shard, node),
             Some(Founder::Empty(node)) => fleet.is_up(node),
             None => false,
         };
@@ -23,16 +23,25 @@ impl Draft {
         // It may be the best, or a founder's in the instant after it has begun.
         let is_opening =
             |copy: &ShardReport| copy.last_usable.is_none() && copy.health == CopyHealth::CatchingUp;
-        if plan.members().filter_map(|node| fleet.copy(node, shard)).any(is_opening) {
+        // A member that the shard has left may be running on a backup, so every node is looked at.
+        if fleet.up().filter_map(|node| fleet.copy(node, shard)).any(is_opening) {
             return Err(format!("a copy of {shard} is being opened; ask again soon"));
         }
-        let best = plan.members().filter_map(|node| Some((log(node)?, node))).max();
-        let has_no_copy = plan.members().all(|node| fleet.copy(node, shard).is_none());
-        let empty = plan.target.iter().copied().find(|&node| has_no_copy && fleet.is_up(node));
-        let founder = best.map(|(_, node)| Founder::FromCopy(node)).or(empty.map(Founder::Empty));
-        plan.founder = Some(
-            founder.ok_or_else(|| format!("no copy of {shard} has passed its check yet; ask again soon"))?,
-        );
+        let is_member = |node| plan.members().any(|member| member == node);
+        let best = fleet.up().filter_map(|node| Some((log(node)?, is_member(node), node))).max();
+        let has_no_copy = fleet.up().all(|node| fleet.readable_copy(node, shard).is_none());
+        // Its move may not have begun, since only so many run at once.
+        let wanted = &self.ledger.layout.swarms[&self.ledger.layout.shards[shard.0 as usize]];
+        let empty =
+            wanted.iter().copied().chain(plan.members()).find(|&node| has_no_copy && fleet.is_up(node));
+        let founder = best.map(|(.., node)| Founder::FromCopy(node)).or(empty.map(Founder::Empty));
+        let founder =
+            founder.ok_or_else(|| format!("no copy of {shard} has passed its check yet; ask again soon"))?;
+        // Its peers heed only a member, and the target may change at any time.
+        if let Err(place) = plan.holders.binary_search(&founder.node()) {
+            plan.holders.insert(place, founder.node());
+        }
+        plan.founder = Some(founder);
         let reported =
             plan.members().filter_map(|node| fleet.last_copy(node, shard)).map(|copy| copy.history);
         plan.history = log_history_after(reported.fold(plan.history, u64::max), self.now);
@@ -50,7 +59,7 @@ pub(crate) fn orders(roster: &Roster, fleet: &Fleet, node: NodeId) -> Vec<Order>
                 .members()
                 .filter_map(|node| fleet.last_copy(node, *shard))
                 .all(|copy| copy.history < plan.history)
-            && !is_outdone(fleet, *shard, plan, node)
+            && !is_outdone(fleet, *shard, node)
             && fleet.has_listened(roster)
     };
     (0..)
@@ -61,10 +70,10 @@ pub(crate) fn orders(roster: &Roster, fleet: &Fleet, node: NodeId) -> Vec<Order>
         .collect()
 }
 
-/// Whether damage has cut the founder's log since it was chosen, so that another member's is better.
-fn is_outdone(fleet: &Fleet, shard: ShardId, plan: &ShardPlan, founder: NodeId) -> bool {
+/// Whether damage has cut the founder's log since it was chosen, so that another node's is better.
+fn is_outdone(fleet: &Fleet, shard: ShardId, founder: NodeId) -> bool {
     fleet.has_shrunk(founder, shard)
-        && plan.members().any(|node| fleet.log(node, shard) > fleet.log(founder, shard))
+        && fleet.up().any(|node| fleet.log(node, shard) > fleet.log(founder, shard))
 }
 
 /// The number of a log's next history. The clock keeps it above any that a restore has made everyone forget.

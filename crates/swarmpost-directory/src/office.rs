@@ -112,13 +112,15 @@ impl Office {
         if state.ledger.directory.contains(&node) {
             orders.push(Order::Vouch(cx.network.version));
         }
-        orders.retain(|_| self.is_sure(cx));
+        orders.retain(|_| self.is_sure(cx, state));
         cx.send(node, Control::Noted(orders).frame());
         self.has_news = true;
     }
 
-    fn is_sure(&self, cx: &Context<'_>) -> bool {
+    fn is_sure(&self, cx: &Context<'_>, state: &State) -> bool {
         self.sure_from.is_some_and(|version| version <= cx.network.version)
+            && cx.network.version <= state.network.version
+            && !state.is_taken_over()
     }
 
     pub fn holds_version(&mut self, node: NodeId, version: u64) {
@@ -193,7 +195,7 @@ impl Office {
             || !self.fleet.has_listened(&state.network.roster);
         let mut status = survey::status(cx.me, &state.network, &state.ledger, &self.fleet, planning);
         status.version = cx.network.version;
-        if !self.is_sure(cx) {
+        if !self.is_sure(cx, state) {
             status.awaited = recall::awaited(&state.network, &self.fleet, &self.given_up);
             status.settled = false;
         }
@@ -215,7 +217,9 @@ impl Office {
                 }
                 // A leader that has not heard from everyone cannot tell a lost node from a live one.
                 _ if status.listening => answer(cx, asked.call, &Answer::Elsewhere(None)),
-                Request::AcceptLoss(_) if !self.is_sure(cx) => self.put_off(cx, &asked, &status.awaited),
+                Request::AcceptLoss(_) if !self.is_sure(cx, state) => {
+                    self.put_off(cx, &asked, &status.awaited)
+                }
                 Request::AcceptLoss(shards) => match shards.iter().find(|&&shard| !status.is_stranded(shard))
                 {
                     Some(shard) => {
@@ -266,7 +270,7 @@ impl Office {
         (self.last_round, self.has_news) = (cx.now.moment, false);
         self.fleet.advance(cx.now.moment, &state.network);
         let is_early = cx.network.version > GENESIS_VERSION && !self.fleet.has_heard_most(&cx.network.roster);
-        let is_sure = self.is_sure(cx);
+        let is_sure = self.is_sure(cx, state);
         if self.recall.fleet_is_ahead(cx, &self.fleet)
             || !is_sure && !self.has_recalled(cx, state)
             || is_early

@@ -67,6 +67,20 @@ pub(crate) fn awaited(network: &Network, fleet: &Fleet, given_up: &BTreeSet<Node
     unheard(network, fleet).filter(|node| !is_excused(node)).collect()
 }
 
+/// Those who have not shown that `network` is the newest, unless most have. The lost, and `given_up`, are not asked.
+pub(crate) fn witnesses_missing(
+    network: &Network,
+    fleet: &Fleet,
+    given_up: &[NodeId],
+) -> Option<Vec<NodeId>> {
+    let asked = holders(network)
+        .filter(|node| network.roster.nodes[node].state != NodeState::Lost && !given_up.contains(node));
+    let (agreeing, missing): (Vec<_>, Vec<_>) = asked.partition(|&node| {
+        fleet.last_sighting(node).is_some_and(|seen| seen.report.version <= network.version)
+    });
+    (!missing.is_empty() && missing.len() >= agreeing.len()).then_some(missing)
+}
+
 /// How many numbers the first version must leave out.
 pub(crate) fn versions_to_skip(network: &Network, fleet: &Fleet) -> u64 {
     if unheard(network, fleet).next().is_some() { VERSIONS_SKIPPED } else { 0 }

@@ -4,6 +4,7 @@ use swarmpost_base::{NodeId, WallTime};
 use swarmpost_map::{History, Network, NodeRecord, NodeState, PassRecord, Roster};
 
 use crate::admin::{CARDS_MAX, Request, Response};
+use crate::admission;
 use crate::fleet::Fleet;
 use crate::state::Draft;
 
@@ -34,6 +35,10 @@ impl Draft {
                 shards.iter().try_for_each(|&shard| draft.accept_loss(shard, fleet))?
             }
             Request::NewHistory(history) => draft.begin_history(history, base)?,
+            Request::Exclude(exclusions) => {
+                draft.roster.exclude(exclusions);
+                admission::check_size(&draft.roster)?;
+            }
             Request::AddPass(pass) => draft.add_pass(*pass)?,
             Request::ReplaceOperator { key, pass } => {
                 key.point().ok_or("the new key is not a usable Ed25519 key")?;
@@ -141,6 +146,7 @@ fn in_words(request: &Request, before: &Roster, after: &Roster) -> Vec<String> {
         Request::DeclareLost(nodes) => format!("declared lost {}", all(nodes)),
         Request::AcceptLoss(shards) => format!("accepted the loss of mail in {}", all(shards)),
         Request::NewHistory(_) => "began a new history of maps".to_owned(),
+        Request::Exclude(_) => "took back the departures and hosts that a restore had forgotten".to_owned(),
         Request::AddPass(pass) => format!("started pass {}", pass.epoch),
         Request::RevokePass(epoch) => format!("revoked pass {epoch}"),
         Request::ReplaceOperator { pass, .. } => {

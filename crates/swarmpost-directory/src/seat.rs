@@ -8,7 +8,9 @@ use swarmpost_map::{DIRECTORY_NODES_MIN, NodeRole, NodeState, UpdateError};
 use swarmpost_replica::{ENTRY_BYTES_MAX, GroupId, Io, KIND_DATA, Lead, Plan, Replicas, Settings};
 use swarmpost_service::{Action, CallId, Context, Disks, Event, Exit, Role};
 use swarmpost_wire::peer::PeerFrame;
-use swarmpost_wire::report::{Call, Control, Enrolment, Order, RoleReport, decode_call, encode_call};
+use swarmpost_wire::report::{
+    Call, Control, CopyHealth, Enrolment, Order, RoleReport, decode_call, encode_call,
+};
 
 use crate::admin::{Answer, NOT_THE_OPERATOR, Request, Response};
 use crate::lookout::Lookout;
@@ -37,6 +39,8 @@ pub(crate) struct Seat {
     plan: Plan,
     /// Directory nodes that the operator declared lost while there was no leader to record it.
     told_lost: BTreeSet<NodeId>,
+    /// Whether the operator has, meanwhile, let it go on from whatever logs remain.
+    accepts_loss: bool,
     office: Option<Office>,
     lookout: Lookout,
     updates: Updates,
@@ -76,6 +80,7 @@ impl Seat {
             compacted: 0,
             plan: Plan::default(),
             told_lost: BTreeSet::new(),
+            accepts_loss: false,
             office: None,
             lookout: Lookout::default(),
             updates: Updates::default(),
@@ -178,6 +183,8 @@ impl Seat {
 
     fn administer(&mut self, cx: &mut Context<'_>, call: CallId, caller: PublicKey, request: Request) {
         let leader = self.leader(cx.now, cx.me);
+        let names_a_fellow = matches!(&request, Request::DeclareLost(nodes)
+            if nodes.iter().any(|node| self.is_fellow(cx, *node) && !self.told_lost.contains(node)));
         let reply = match (request, &mut self.office) {
             (Request::Network { from_version }, _) if cx.network.version > GENESIS_VERSION => {
                 Answer::Good(Response::Network(self.updates.since(cx.network, from_version)))
@@ -187,16 +194,14 @@ impl Seat {
             (request, Some(office)) => {
                 return office.request(cx, Asked { call, caller, request }, &self.state);
             }
-            (Request::DeclareLost(nodes), None) if leader.is_none() => {
-                // After a power cut, the directory's own election may be waiting for the very node that is named.
-                self.told_lost.extend(
-                    nodes.into_iter().filter(|node| *node != cx.me && self.plan.holders.contains(node)),
-                );
-                self.name_the_lost(cx);
-                Answer::Elsewhere(None)
+            // After a power cut, the directory's own election may be waiting for the very node that is named. But it may have
+            // left in a map that this node has missed, so the fleet is asked first.
+            (request, None) if leader.is_none() && names_a_fellow => {
+                let asked = Asked { call, caller, request };
+                return self.lookout.start(cx, asked, self.genesis.ledger.shard_count);
             }
             (Request::AcceptDirectoryLoss, None) if leader.is_none() => {
-                self.told_lost.extend(cx.network.departed());
+                self.accepts_loss = true;
                 self.name_the_lost(cx);
                 // Not while it is only electing, or waits for a node that may have the best log.
                 if self.replicas.reports(cx.now).iter().any(|copy| copy.health.is_stranded()) {
@@ -224,18 +229,23 @@ impl Seat {
         answer(cx, call, &reply);
     }
 
+    fn is_fellow(&self, cx: &Context<'_>, node: NodeId) -> bool {
+        node != cx.me && self.plan.holders.contains(&node)
+    }
+
     fn name_the_lost(&mut self, cx: &Context<'_>) {
         let lost = cx
             .network
             .roster
             .with_role(NodeRole::Directory)
             .filter(|(_, record)| record.state == NodeState::Lost);
-        // A log may name voters that have since been evicted. But if it has missed a new signer, the group has gone on
+        // A log may name voters that have since been lost or evicted. But if it has missed a new signer, the group has gone on
         // without them, and to count them as its bad disks would let this log fork from that one.
         let voters = self.replicas.voters(GROUP);
         let is_behind = cx.network.signing_nodes().any(|node| !voters.contains(&node));
-        let gone = cx.network.departed().filter(|_| !is_behind).chain(self.told_lost.iter().copied());
-        self.replicas.set_lost(lost.map(|(node, _)| node).chain(gone).collect());
+        let gone =
+            lost.map(|(node, _)| node).chain(cx.network.departed()).chain(self.told_lost.iter().copied());
+        self.replicas.set_lost(gone.filter(|_| !is_behind || self.accepts_loss).collect());
     }
 
     /// Indexes mean nothing across an accepted loss, or once the log that they were read from is gone.
@@ -407,13 +417,18 @@ impl Role for Seat {
             cx.out
                 .push(Action::Exit(Exit::Failed(format!("the directory's log cannot be applied: {error}"))));
         }
+        for node in self.lookout.flush(cx) {
+            if self.is_fellow(cx, node) {
+                self.told_lost.insert(node);
+            }
+        }
         // The log's voters may have changed, or only now be known.
         if matches!(self.replicas.lead(cx.now, GROUP), Lead::NoQuorum | Lead::Soon) {
             self.name_the_lost(cx);
         }
         self.take_or_leave_office(cx);
         self.steer_group(cx);
-        let wakes = [self.endorse(cx), self.govern(cx), self.lookout.flush(cx)];
+        let wakes = [self.endorse(cx), self.govern(cx), self.lookout.deadline()];
         let wake = self.replicas.flush(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
         // A new log may have taken its place by the next flush.
         self.forget_any_former_log();
@@ -429,6 +444,7 @@ impl Role for Seat {
 
     fn network_changed(&mut self, cx: &mut Context<'_>) {
         self.told_lost.clear();
+        self.accepts_loss = false;
         self.name_the_lost(cx);
         self.replicas.set_copy_pace(cx.network.roster.policy.copy_bytes_per_second);
         self.office.iter_mut().for_each(|office| office.send_out(cx, &mut self.updates));
@@ -444,6 +460,7 @@ impl Role for Seat {
         let mut metrics = self.replicas.metrics();
         metrics.push(("directory_leader".to_owned(), self.office.is_some().into()));
         let led = matches!(self.replicas.lead(now, GROUP), Lead::Here { .. } | Lead::At(_));
-        RoleReport { ready: led && self.replicas.is_current(GROUP), shards: Vec::new(), metrics }
+        let is_current = self.replicas.reports(now).iter().any(|copy| copy.health == CopyHealth::Current);
+        RoleReport { ready: led && is_current, shards: Vec::new(), metrics }
     }
 }

@@ -80,6 +80,12 @@ impl State {
         }
     }
 
+    /// Whether the log ends with a map that was taken over from the fleet. The directory had fallen behind, then, and whatever
+    /// it had made sure of before counts for nothing until it has heard the fleet and recorded a version of its own.
+    pub fn is_taken_over(&self) -> bool {
+        self.network.has_signatures()
+    }
+
     pub fn draft(&self, now: WallTime) -> Draft {
         let Network { version, map, roster, .. } = &self.network;
         let ledger = self.ledger.clone();
@@ -101,6 +107,7 @@ impl State {
         let same = version == self.network.version + 1
             && ledger.is_none()
             && handover.is_none()
+            && !self.is_taken_over()
             && map == self.network.map
             && roster == self.network.roster;
         // Nodes can enrol only from a signed version, and workers can read only one of this format.

@@ -1,21 +1,20 @@
 //! Works out a [`Status`] from the state and the fleet's reports.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
+use swarmpost_base::limits::CRASHES_TOLERATED;
 use swarmpost_base::{NodeId, ShardId};
 use swarmpost_map::{Network, NodeState};
 use swarmpost_wire::report::CopyHealth;
 
 use crate::fleet::Fleet;
+use crate::outlook::Prospects;
 use crate::state::Ledger;
 use crate::status::{CopyStatus, Move, NodeStatus, Outlook, ShardStatus, Status, SwarmStatus};
 use crate::{founding, moves, planner};
 
-/// A copy calls itself stranded from when the last missing voter returns, or is declared lost, until an election ends.
-/// By now it has campaigned again and failed.
-const STRANDED_FOR_GOOD: Duration = Duration::from_secs(3);
+const KEY_UNPUBLISHED: &str =
+    "it has a new onion key, and no worker can reach it until the directory publishes that";
 
 pub(crate) fn status(
     me: NodeId,
@@ -79,7 +78,12 @@ fn shard_status(
     let view = fleet.view(shard, plan);
     let voters = view.config.map_or(&plan.holders, |config| &config.voters).clone();
     let learners = view.config.iter().flat_map(|config| &config.learners);
-    let health = |node| health(node, shard, fleet);
+    let health = |node| match fleet.health(node, shard)? {
+        CopyHealth::Current if fleet.lacks_published_key(node, network) => {
+            Some(CopyHealth::Waiting(KEY_UNPUBLISHED.to_owned()))
+        }
+        health => Some(health),
+    };
     let current = voters.iter().filter(|&&voter| health(voter) == Some(CopyHealth::Current)).count();
     // A joint configuration needs a majority of each half, and reports do not say which voter is in which.
     let needed = match view.config {
@@ -97,7 +101,8 @@ fn shard_status(
     ShardStatus {
         shard,
         swarm,
-        outlook: outlook(shard, &voters, needed, view.leader, network, fleet),
+        outlook: Prospects { shard, voters: &voters, needed, leader: view.leader, wanted, network, fleet }
+            .outlook(),
         leader: view.leader,
         copies: voters
             .iter()
@@ -110,59 +115,6 @@ fn shard_status(
         bytes: view.bytes,
         requests_per_second: fleet.load(shard),
         hot: fleet.load(shard) > hot_load,
-    }
-}
-
-/// What a node says of its copy, unless its disk says worse.
-fn health(node: NodeId, shard: ShardId, fleet: &Fleet) -> Option<CopyHealth> {
-    match fleet.fresh_report(node)?.disk_failure() {
-        Some(reason) => Some(CopyHealth::Failing(reason.to_owned())),
-        None => fleet.copy(node, shard).map(|copy| copy.health.clone()),
-    }
-}
-
-fn outlook(
-    shard: ShardId,
-    voters: &[NodeId],
-    needed: usize,
-    leader: Option<NodeId>,
-    network: &Network,
-    fleet: &Fleet,
-) -> Outlook {
-    let waits = |node| {
-        health(node, shard, fleet)
-            .map(|health| matches!(health, CopyHealth::Waiting(_) | CopyHealth::Failing(_)))
-    };
-    let count = |wanted| voters.iter().filter(|&&voter| waits(voter) == Some(wanted)).count();
-    let (waiting, hopeful) = (count(true), count(false));
-    let is_accounted_for = |voter: &NodeId| {
-        fleet.is_up(*voter)
-            || network.roster.nodes.get(voter).is_none_or(|record| record.state == NodeState::Lost)
-    };
-    let plan = &network.roster.shards[shard.0 as usize];
-    // Copies from before an accepted loss are stranded for good, and say nothing of the history that follows them.
-    let history = |node| fleet.copy(node, shard).map(|copy| copy.history);
-    let newest = plan.members().filter_map(history).max();
-    let has_given_up =
-        |node| history(node) == newest && fleet.stranded_for(node, shard) >= Some(STRANDED_FOR_GOOD);
-    let has_no_copy_left = network.roster.founded
-        && voters.iter().all(|voter| is_accounted_for(voter) && waits(*voter).is_none())
-        && plan.target.iter().any(|&member| fleet.is_up(member))
-        && fleet.up().all(|node| fleet.copy(node, shard).is_none());
-    if has_no_copy_left {
-        Outlook::Stranded
-    } else if voters.iter().all(|&voter| fleet.fresh_report(voter).is_none()) {
-        Outlook::Silent
-    } else if voters.iter().all(is_accounted_for)
-        && leader.map_or_else(|| hopeful == 0 && plan.members().any(has_given_up), has_given_up)
-    {
-        Outlook::Stranded
-    } else if hopeful == 0 || waiting > 0 && (hopeful < needed || voters.len() < SWARM_MEMBERS_MIN) {
-        Outlook::Refusing
-    } else if leader.and_then(waits) == Some(false) {
-        Outlook::Serving
-    } else {
-        Outlook::Unconfirmed
     }
 }
 

@@ -84,8 +84,14 @@ impl Disk for RealDisk {
 
     fn free_bytes(&self) -> io::Result<u64> {
         let space = rustix::fs::statvfs(&self.root).map_err(|errno| naming(&self.root)(errno.into()))?;
-        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+        Ok(usable_bytes(space.f_bavail.saturating_mul(space.f_frsize), space.f_files, space.f_favail))
     }
+}
+
+/// Space is of use only while files can be made in it. Some file systems count no inodes.
+fn usable_bytes(free_bytes: u64, inodes: u64, free_inodes: u64) -> u64 {
+    const FILE_BYTES: u64 = 16 << 20;
+    if inodes == 0 { free_bytes } else { free_bytes.min(free_inodes.saturating_mul(FILE_BYTES)) }
 }
 
 fn create_folders(path: &Path) -> io::Result<()> {
@@ -137,3 +143,11 @@ impl fmt::Display for PathError {
 }
 
 impl std::error::Error for PathError {}
+
+#[test]
+fn a_disk_with_no_inode_left_has_no_room() {
+    assert_eq!(
+        [(1000, 0), (1000, 900), (0, 0)].map(|(all, free)| usable_bytes(1 << 30, all, free)),
+        [0, 1 << 30, 1 << 30]
+    );
+}

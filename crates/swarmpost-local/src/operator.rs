@@ -1,17 +1,20 @@
 //! The operator's folder: the key that administers a network, and the network file.
 
-use std::{net::SocketAddr, path::Path};
+use std::{net::SocketAddr, path::Path, time::Duration};
 
 use anyhow::{Context, ensure};
-use swarmpost_agent::{MAP_FILE, cached_network};
+use swarmpost_agent::cached_network;
 use swarmpost_base::{SigningKey, system_random};
-use swarmpost_directory::admin::{self, AdminError, Request, Response, Status};
-use swarmpost_disk::{Disk, RealDisk};
+use swarmpost_directory::admin::{AdminError, Inquiry, Request, Response, Status};
+use swarmpost_disk::RealDisk;
 use swarmpost_map::{Contact, Genesis, Network, NodeRole, Pass, PassRecord, Renumbering};
 use swarmpost_node::Config;
 use swarmpost_node::files::{self, NETWORK_FILE};
 use swarmpost_wire::report::{Call, Description, decode_call, encode_call};
+use tokio::task::JoinSet;
 
+/// Gives the nodes that are listed first a start.
+const KNOCK_GAP: Duration = Duration::from_millis(50);
 const KEY_FILE: &str = "operator.key";
 const NEXT_KEY_FILE: &str = "operator.key.new";
 /// A network that is restored from before a key was replaced answers only that key.
@@ -26,24 +29,28 @@ pub struct Operator {
     pub genesis: Genesis,
     /// The directory nodes to try, the last to answer first.
     directory: Vec<Contact>,
+    /// Unless a request has gone unanswered since.
+    last_to_answer: Option<Contact>,
 }
 
 impl Operator {
     /// An operator with no folder.
     pub fn new(key: SigningKey, genesis: Genesis) -> Self {
-        Self { directory: genesis.directory(), key, genesis }
+        Self { directory: genesis.directory(), last_to_answer: None, key, genesis }
     }
 
     /// Whether `folder` holds an operator's files, or part of them.
     pub fn exists(folder: &Path) -> bool {
-        [KEY_FILE, NETWORK_FILE].iter().any(|name| folder.join(name).exists())
+        [KEY_FILE, NETWORK_FILE].iter().any(|name| files::is_written(&folder.join(name)))
     }
 
     /// Writes the key and the network file into `folder`. It replaces nothing.
     pub fn save(&self, folder: &Path) -> anyhow::Result<()> {
         ensure!(!Self::exists(folder), "{} already holds a network", folder.display());
         files::write_key(&folder.join(KEY_FILE), &self.key)?;
+        // The key alone would pass for a network whose file has been lost.
         files::write_text(&folder.join(NETWORK_FILE), &self.genesis.to_toml())
+            .inspect_err(|_| _ = std::fs::remove_file(folder.join(KEY_FILE)))
     }
 
     /// Reads what [`Operator::save`] wrote.
@@ -56,7 +63,7 @@ impl Operator {
     /// The key for [`Operator::hand_over`]. It is on disk first, and the same until it is adopted, so no crash loses it.
     pub fn prepare_next_key(folder: &Path) -> anyhow::Result<SigningKey> {
         let path = folder.join(NEXT_KEY_FILE);
-        if !path.exists() {
+        if !files::is_written(&path) {
             files::write_key(&path, &SigningKey::generate(&mut system_random()))?;
         }
         files::read_key(&path)
@@ -82,7 +89,7 @@ impl Operator {
     /// The keys that `folder` has had before, oldest first.
     pub fn replaced_keys(folder: &Path) -> anyhow::Result<Vec<SigningKey>> {
         let paths = (1..).map(|number| folder.join(REPLACED_KEYS_FOLDER).join(format!("{number}.key")));
-        paths.take_while(|path| path.exists()).map(|path| files::read_key(&path)).collect()
+        paths.take_while(|path| files::is_written(path)).map(|path| files::read_key(&path)).collect()
     }
 
     /// Asks whichever node is at `address` how its network began, and for its map.
@@ -108,20 +115,6 @@ impl Operator {
         Ok((genesis, maps.into_iter().flatten().max_by_key(|network| network.version)))
     }
 
-    /// Keeps `network` in `folder`, unless a later one is there.
-    pub fn remember(&self, folder: &Path, network: &Network) -> anyhow::Result<()> {
-        if self.remembered(folder).is_none_or(|kept| kept.version < network.version) {
-            let disk: &dyn Disk = &RealDisk::new(folder)?;
-            disk.replace(MAP_FILE, &network.update_for_node(0))?;
-        }
-        Ok(())
-    }
-
-    /// What [`Operator::remember`] kept.
-    pub fn remembered(&self, folder: &Path) -> Option<Network> {
-        map_in(folder, &self.genesis)
-    }
-
     /// Gives one node new addresses, without the directory.
     pub async fn renumber(&self, node: Contact, list: Renumbering) -> anyhow::Result<()> {
         let answer = swarmpost_net::call(&self.key, node, encode_call(&Call::Renumber(list))).await?;
@@ -134,6 +127,7 @@ impl Operator {
         let is_first = |contact: &Contact| self.genesis.nodes.iter().any(|card| card.contact == *contact);
         self.genesis.later_directory =
             contacts.iter().copied().filter(|contact| !is_first(contact)).collect();
+        self.last_to_answer = None;
         self.directory = contacts.into_iter().chain(self.genesis.directory()).collect();
     }
 
@@ -187,9 +181,34 @@ impl Operator {
 
     /// Tries each directory node once. After [`AdminError::Unavailable`] it is safe to ask again.
     pub async fn ask(&mut self, request: &Request) -> Result<Response, AdminError> {
-        let key = &self.key;
-        admin::ask(&mut self.directory, request, |contact, bytes| swarmpost_net::call(key, contact, bytes))
-            .await
+        let (key, mut inquiry) = (&self.key, Inquiry::new(request));
+        let call = |contact, bytes| swarmpost_net::call(key, contact, bytes);
+        let mut answer = match self.last_to_answer.take() {
+            Some(last) => inquiry.ask_from(last, call).await?,
+            None => None,
+        };
+        // A machine that is off takes seconds to give up on, so they are all tried together, with a question that costs nothing.
+        let mut knocks = JoinSet::new();
+        for (place, &contact) in (0..).zip(&self.directory).filter(|_| answer.is_none()) {
+            let (key, knock) = (key.clone(), Request::Network { from_version: u64::MAX }.to_call());
+            knocks.spawn(async move {
+                tokio::time::sleep(KNOCK_GAP * place).await;
+                (contact, swarmpost_net::call(&key, contact, knock).await)
+            });
+        }
+        while answer.is_none()
+            && let Some(Ok((contact, knocked))) = knocks.join_next().await
+        {
+            match knocked {
+                Ok(_) => answer = inquiry.ask_from(contact, call).await?,
+                Err(error) => inquiry.note_silence(contact, &error),
+            }
+        }
+        let (contact, response) = answer.ok_or_else(|| inquiry.give_up())?;
+        self.directory.retain(|known| *known != contact);
+        self.directory.insert(0, contact);
+        self.last_to_answer = Some(contact);
+        Ok(response)
     }
 
     /// How the network stands, by reports that may be seconds old.

@@ -5,6 +5,7 @@
 
 mod card;
 mod changes;
+mod exclusions;
 mod genesis;
 mod history;
 mod invite;
@@ -19,6 +20,7 @@ mod trust;
 mod worker;
 
 pub use card::NodeCard;
+pub use exclusions::Exclusion;
 pub use genesis::{Genesis, GenesisError};
 pub use history::History;
 pub use invite::{Invite, InvitedRelay, Pass, PassRecord};

@@ -101,6 +101,11 @@ impl Network {
         self.released.is_some()
     }
 
+    /// Whether it came with signatures. The directory's own drafts have none.
+    pub fn has_signatures(&self) -> bool {
+        !self.endorsements.is_empty()
+    }
+
     /// The nodes that were admitted once, and have left for good.
     pub fn departed(&self) -> impl Iterator<Item = NodeId> {
         (1..=self.roster.nodes_admitted).map(NodeId).filter(|node| !self.roster.nodes.contains_key(node))

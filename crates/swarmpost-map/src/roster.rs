@@ -56,13 +56,18 @@ impl Roster {
         self.passes.last().map_or(0, |pass| pass.epoch)
     }
 
+    /// Whether `pass` was revoked before this roster.
+    pub fn has_revoked(&self, pass: &PassRecord) -> bool {
+        pass.epoch < self.newest_pass_epoch() && !self.passes.contains(pass)
+    }
+
     /// The nodes with `role`, in order of number.
     pub fn with_role(&self, role: NodeRole) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
         self.nodes.iter().filter(move |(_, record)| record.role == role).map(|(&node, record)| (node, record))
     }
 }
 
-fn first_bytes(key: PublicKey) -> [u8; 8] {
+pub(crate) fn first_bytes(key: PublicKey) -> [u8; 8] {
     *key.0.first_chunk().expect("a key has 32 bytes")
 }
 

@@ -81,7 +81,7 @@ impl Config {
     /// Reads the settings in `folder`.
     pub fn load(folder: &Path) -> anyhow::Result<Self> {
         let path = folder.join(CONFIG_FILE);
-        ensure!(path.exists(), "{} is missing; `swarmpost node init` writes one", path.display());
+        ensure!(!is_missing(&path), "{} is missing; `swarmpost node init` writes one", path.display());
         let config = Self::parse(&files::read_text(&path)?);
         Ok(Self {
             folder: folder.to_owned(),
@@ -111,7 +111,7 @@ impl Config {
 
     /// Whether `folder` has settings to [load](Config::load).
     pub fn exists(folder: &Path) -> bool {
-        folder.join(CONFIG_FILE).exists()
+        files::is_written(&folder.join(CONFIG_FILE))
     }
 
     /// Writes whichever of a node's key, settings and card are missing. It contacts nobody, and replaces nothing.
@@ -121,10 +121,10 @@ impl Config {
         self.check_values()?;
         let [key_file, config_file, card_file] =
             [KEY_FILE, CONFIG_FILE, CARD_FILE].map(|name| self.folder.join(name));
-        if config_file.exists() && Self::load(&self.folder)? != *self {
+        if Self::exists(&self.folder) && Self::load(&self.folder)? != *self {
             bail!("{} already holds a node, with other settings", self.folder.display());
         }
-        if !key_file.exists() {
+        if !files::is_written(&key_file) {
             ensure!(
                 !card_file.exists() && !self.keys_folder().exists(),
                 "{} is missing from a folder that has held a node; restore it, or set a new node up in another folder",
@@ -135,7 +135,7 @@ impl Config {
         }
         let card = self.card(self.key()?.public())?;
         for (path, text) in [(config_file, self.to_toml()), (card_file, format!("{card}\n"))] {
-            if !path.exists() {
+            if !files::is_written(&path) {
                 files::write_text(&path, &text)?;
             }
         }
@@ -193,7 +193,7 @@ impl Config {
     /// Reads the network file.
     pub fn genesis(&self) -> anyhow::Result<Genesis> {
         let path = self.network_file();
-        ensure!(path.exists(), "{} is missing; copy it from the operator's folder", path.display());
+        ensure!(!is_missing(&path), "{} is missing; copy it from the operator's folder", path.display());
         files::read_network(&path)
     }
 
@@ -290,6 +290,11 @@ impl Config {
         };
         text
     }
+}
+
+/// A path that cannot be looked at just now is not missing.
+fn is_missing(path: &Path) -> bool {
+    matches!(path.try_exists(), Ok(false))
 }
 
 #[cfg(test)]

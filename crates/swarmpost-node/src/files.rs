@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
@@ -93,15 +93,28 @@ pub fn replace(from: &Path, to: &Path) -> anyhow::Result<()> {
     replace().with_context(|| format!("cannot replace {}", to.display()))
 }
 
+/// Whether there is anything at `path`. An empty file, as earlier releases left on a full disk, is as good as none.
+pub fn is_written(path: &Path) -> bool {
+    path.exists() && !is_empty(path)
+}
+
+fn is_empty(path: &Path) -> bool {
+    fs::symlink_metadata(path).is_ok_and(|facts| facts.is_file() && facts.len() == 0)
+}
+
 fn write_new(path: &Path, mode: u32, text: &str) -> anyhow::Result<()> {
     let write = || {
         let path = std::path::absolute(path)?;
         let folder = path.parent().context("it has no folder")?;
         let missing = folder.ancestors().take_while(|each| !each.exists()).count();
         fs::create_dir_all(folder)?;
-        let mut file = File::options().write(true).create_new(true).mode(mode).open(&path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
+        // The name appears only with the whole text, so that a full disk or a crash leaves nothing in the next run's way.
+        let mut draft =
+            tempfile::Builder::new().permissions(fs::Permissions::from_mode(mode)).tempfile_in(folder)?;
+        draft.as_file_mut().write_all(text.as_bytes())?;
+        draft.as_file().sync_all()?;
+        let stored = if is_empty(&path) { draft.persist(&path) } else { draft.persist_noclobber(&path) };
+        stored.map_err(|failure| failure.error)?;
         // A new folder's own name is durable only once its parent is synced.
         anyhow::Ok(folder.ancestors().take(1 + missing).try_for_each(|each| File::open(each)?.sync_all())?)
     };

@@ -101,6 +101,11 @@ impl Keyring {
         self.keys.last().expect("a keyring is never empty").public
     }
 
+    /// Whether it can open what is sealed to `key`.
+    pub fn holds(&self, key: OnionKey) -> bool {
+        self.keys.iter().any(|held| held.public == key)
+    }
+
     /// Records the onions peeled so far, and rotates when it is time and `published`, the map's key, is the newest.
     ///
     /// Call it after each batch of events, and no later than the moment returned. Both moments are on the clock

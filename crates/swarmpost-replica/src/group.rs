@@ -5,6 +5,7 @@ mod election;
 mod follow;
 mod handover;
 mod history;
+mod lag;
 mod lead;
 mod leave;
 mod library;
@@ -62,6 +63,7 @@ pub struct Group {
     leader_heard_at: Moment,
     /// The commit index at the last two ticks, the older first. Whoever holds the older has caught up.
     commit_marks: [u64; 2],
+    lag: lag::Lag,
     reads: read::Reads,
     peer_checks: peer_check::PeerChecks,
     following: notices::Following,
@@ -119,6 +121,7 @@ impl Group {
             election: election::Election::default(),
             leader_heard_at: node.now,
             commit_marks: [0; 2],
+            lag: lag::Lag::default(),
             reads: read::Reads::new(first_id),
             peer_checks: peer_check::PeerChecks::new(first_id),
             following: notices::Following::default(),
@@ -188,6 +191,7 @@ impl Group {
         self.campaign_if_due(node);
         self.send_read_requests(node);
         if self.leadership.is_some() {
+            self.lag.lead();
             self.seat_leader(node);
             self.reconcile(node);
             self.write(node);

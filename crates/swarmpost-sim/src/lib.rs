@@ -23,6 +23,7 @@ mod faults;
 mod groups;
 mod healing;
 mod ideal;
+mod keys_folder;
 mod ledger;
 mod links;
 mod losses;

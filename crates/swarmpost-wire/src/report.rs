@@ -228,7 +228,7 @@ pub struct ShardReport {
 pub enum CopyHealth {
     /// Counts in full.
     Current,
-    /// Being filled, or back from a reboot and not yet known to be current.
+    /// Being filled, behind its leader, or back from a reboot and not yet known to be current.
     CatchingUp,
     /// Unable to go on, for the reason given.
     Waiting(String),
@@ -244,6 +244,11 @@ pub const STRANDED: &str =
 pub const BEYOND_REPAIR: &str = "entries are damaged in every copy; if no disk can be restored, the operator must accept the loss of those too";
 
 impl CopyHealth {
+    /// Whether the log cannot be opened at all, and never will be.
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self, Self::Waiting(reason) if reason.starts_with("the log is unreadable"))
+    }
+
     /// Whether only accepting a loss can help it, although every member is either in touch or declared lost.
     pub fn is_stranded(&self) -> bool {
         matches!(self, Self::Waiting(reason) if reason == STRANDED || reason.starts_with(BEYOND_REPAIR))

@@ -1,7 +1,9 @@
 //! The operator's commands, against real node processes.
 
 mod operator {
+    mod breakage;
     mod chores;
+    mod exclusions;
     mod mistakes;
     mod moving;
     mod restores;

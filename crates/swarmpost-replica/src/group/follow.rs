@@ -47,7 +47,9 @@ impl Group {
             ..message(MessageType::MsgAppend, from, term)
         };
         self.step(node, append);
-        self.heard_leader(node, from, term);
+        if self.heard_leader(node, from, term) {
+            self.lag.hear(node.now, commit, self.last_index());
+        }
     }
 
     pub(super) fn on_heartbeat(&mut self, node: &mut Node, from: NodeId, heartbeat: Heartbeat) {
@@ -67,6 +69,7 @@ impl Group {
             Message { context: read_context(read_round), ..message(MessageType::MsgHeartbeat, from, term) },
         );
         if self.heard_leader(node, from, term) {
+            self.lag.hear(node.now, leader_commit.index, self.last_index());
             if unseated.is_some_and(|seat| self.standing == Standing::Current(seat)) {
                 self.lose_seat(node);
             } else if let Some(seat) = cleared {
@@ -149,6 +152,7 @@ impl Group {
 
     pub(super) fn lose_leader(&mut self, node: &mut Node) {
         self.raft.leader_id = raft::INVALID_ID;
+        self.lag.lose_touch();
         self.leader_heard_at = node.now;
         self.await_turn(node);
     }

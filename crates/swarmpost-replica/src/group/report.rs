@@ -30,7 +30,7 @@ impl Group {
             CopyHealth::Waiting("the disk is full".into())
         } else if self.lacks_quorum(node, now) {
             CopyHealth::Waiting(self.why_no_quorum(node, now))
-        } else if self.is_current() {
+        } else if self.is_current() && self.lag.keeps_up(now) {
             CopyHealth::Current
         } else {
             CopyHealth::CatchingUp

@@ -1,5 +1,6 @@
 //! `node init`, `node run` and `config check`.
 
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -90,14 +91,14 @@ pub fn init(init: Init, output: Output) -> anyhow::Result<()> {
     let genesis = init.network.as_deref().map(files::read_network).transpose().map_err(bad_input)?;
     let network_file = config.network_file();
     if let Some(given) = &genesis
-        && network_file.exists()
+        && files::is_written(&network_file)
         && config.genesis().map_err(bad_input)?.salt != given.salt
     {
         return Err(Exit::BadInput.because(format!("{} is for another network", network_file.display())));
     }
     let card = config.create(&SigningKey::generate(&mut system_random())).map_err(bad_input)?;
     match genesis {
-        _ if network_file.exists() => {}
+        _ if files::is_written(&network_file) => {}
         Some(genesis) => files::write_text(&network_file, &genesis.to_toml())?,
         None => output.note(format!(
             "Give this card to the operator, and copy the operator's network file to {} before `node run`.",
@@ -139,6 +140,25 @@ fn print_card(card: &NodeCard, output: Output) -> anyhow::Result<()> {
     output.result("card", &fields, card)
 }
 
+/// Wrong settings keep a node down for good, so a disk that fails or a limit that is reached must not pass for them.
 fn bad_input(error: anyhow::Error) -> anyhow::Error {
-    Exit::BadInput.because(error)
+    use ErrorKind::{
+        InvalidData, InvalidFilename, InvalidInput, IsADirectory, NotADirectory, NotFound, PermissionDenied,
+    };
+    let may_pass = |error: &io::Error| {
+        !matches!(
+            error.kind(),
+            NotFound
+                | PermissionDenied
+                | NotADirectory
+                | IsADirectory
+                | InvalidFilename
+                | InvalidInput
+                | InvalidData
+        )
+    };
+    match error.chain().filter_map(|cause| cause.downcast_ref()).any(may_pass) {
+        true => error,
+        false => Exit::BadInput.because(error),
+    }
 }

@@ -8,7 +8,7 @@ use swarmpost_map::{Departure, Duty, Network, NodeCard, NodeRole, Renumbering, R
 use swarmpost_node::files::NETWORK_FILE;
 use tokio::task::JoinSet;
 
-use super::{cards::Cards, session::Session, words};
+use super::{cards::Cards, recovery, session::Session, words};
 use crate::{exit::Exit, output::Output};
 
 const CALLS_AT_ONCE: usize = 64;
@@ -29,7 +29,13 @@ async fn admit_cards(
     duty: Option<Duty>,
     output: Output,
 ) -> anyhow::Result<()> {
-    let before = session.network().await?;
+    let mut before = session.network().await?;
+    // The network may have been restored, and not yet have been given a new history.
+    for lost in session.remembered()? {
+        if recovery::exclude_again(session, &before.roster, &lost.roster).await? {
+            before = session.network().await?;
+        }
+    }
     cards.retain(|card| {
         let Some(departure) = before.roster.departure(card.contact.key) else { return true };
         let how = if departure == Departure::Evicted { "evicted" } else { "retired" };
@@ -58,6 +64,7 @@ async fn admit_cards(
         nodes.extend(admitted);
     }
     let after = session.network().await?;
+    session.try_to_remember(&after, output);
     nodes
         .into_iter()
         .zip(&cards)

@@ -11,6 +11,7 @@ use swarmpost_node::files;
 use crate::exit::Exit;
 
 const CARD_PREFIX: &str = "swarmpost-card-";
+const WORD_MAX: usize = 32;
 
 #[derive(Args)]
 pub struct Cards {
@@ -84,7 +85,17 @@ impl Cards {
 
 /// A card runs from its prefix to the next one, so it may be wrapped. `#` starts a comment.
 fn parse_cards(text: &str) -> Result<Vec<NodeCard>, String> {
-    let text: String = text.split(['\n', '\r']).flat_map(|line| line.split('#').next()).collect();
+    let lines = text.split(['\n', '\r']).flat_map(|line| line.split('#').next());
+    // A heading or a prompt may come first, but no word in it is as long as a line of a card.
+    let is_part_of_card = |word: &str| {
+        word.len() >= WORD_MAX && word.chars().all(|letter| matches!(letter, 'a'..='z' | '2'..='7'))
+    };
+    let lead = lines.clone().collect::<Vec<_>>().join("\n").to_ascii_lowercase();
+    let lead = lead.split_once(CARD_PREFIX).map_or("", |(lead, _)| lead);
+    if lead.split(|letter: char| letter.is_whitespace() || letter == '-').any(is_part_of_card) {
+        return Err(format!("card 1: its start is missing; a card begins with {CARD_PREFIX}"));
+    }
+    let text: String = lines.collect();
     let text = text.to_ascii_lowercase();
     let parse = |(body, number)| {
         format!("{CARD_PREFIX}{body}").parse().map_err(|error| format!("card {number}: {error}"))

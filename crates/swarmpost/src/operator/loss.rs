@@ -9,6 +9,7 @@ use swarmpost_base::{NodeId, ShardId, SwarmId};
 use swarmpost_directory::admin::{AdminError, Outlook, Request, Response, ShardStatus, Status};
 use swarmpost_local::Operator;
 use swarmpost_map::{NodeRole, NodeState};
+use tokio::task::JoinSet;
 
 use super::swarms::{self, Swarm};
 use super::{session::Session, words};
@@ -76,14 +77,20 @@ pub async fn revive_directory(session: &mut Session) -> anyhow::Result<()> {
 
 async fn found_directory_if_no_log_is_left(operator: &mut Operator) -> Result<(), AdminError> {
     let network = operator.network().await?;
-    let mut empty = Vec::new();
+    let (mut empty, mut answers) = (Vec::new(), JoinSet::new());
     for contact in network.signing_nodes().map(|node| network.roster.nodes[&node].contact) {
-        match operator.ask_at(contact, &Request::HasLog).await {
+        let operator = operator.clone();
+        answers.spawn(async move { (contact, operator.ask_at(contact, &Request::HasLog).await) });
+    }
+    for (contact, answer) in answers.join_all().await {
+        match answer {
             Ok(Response::HasLog(false)) => empty.push(contact),
             Ok(_) => return Ok(()),
             Err(_) => {}
         }
     }
+    // The same node each time, however fast the others answer.
+    empty.sort_by_key(|contact| network.node_with(contact.key));
     if empty.len() >= network.signers().majority() {
         operator.ask_at(empty[0], &Request::FoundDirectory).await?;
     }
@@ -186,7 +193,10 @@ fn why_not(swarm: &Swarm<'_>, status: &Status) -> String {
     let voters: BTreeSet<_> = swarm.waiting().flat_map(|shard| &shard.voters).collect();
     let is_away =
         |voter: &&NodeId| status.node(**voter).is_some_and(|node| !node.up && node.state != NodeState::Lost);
-    let away: Vec<_> = voters.iter().copied().filter(is_away).collect();
+    let moves = swarm.waiting().filter_map(|shard| shard.moving.as_ref().filter(|change| change.started));
+    let newcomers = moves.flat_map(|change| status.swarms.iter().filter(|to| to.swarm == change.to));
+    let members = voters.iter().copied().chain(newcomers.flat_map(|to| &to.members));
+    let away: BTreeSet<_> = members.filter(is_away).collect();
     if voters.is_empty() {
         "its members have not given up on any shard".to_owned()
     } else if !away.is_empty() {

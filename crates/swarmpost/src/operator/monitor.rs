@@ -38,16 +38,18 @@ struct Pages {
 /// It is safe to repeat: a key that is in `folder` already is used again.
 pub async fn make_key(mut session: Session, folder: &Path, output: Output) -> anyhow::Result<()> {
     let (key_file, network_file) = (folder.join(MONITOR_KEY_FILE), folder.join(NETWORK_FILE));
-    if !key_file.exists() {
-        if folder.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+    if !files::is_written(&key_file) {
+        if !key_file.exists() && folder.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
             return Err(Exit::BadInput.because(format!("{} is not empty", folder.display())));
         }
         files::write_key(&key_file, &SigningKey::generate(&mut system_random()))?;
     }
-    if !network_file.exists() {
+    if !files::is_written(&network_file) {
         files::write_text(&network_file, &session.operator.genesis.to_toml())?;
     }
     session.ask(Request::SetMonitor(Some(files::read_key(&key_file)?.public()))).await?;
+    let network = session.network().await?;
+    session.try_to_remember(&network, output);
     let text = format!("{} may now see the status, and can change nothing.", folder.display());
     output.result("monitor_key", &json!({ "folder": folder.to_string_lossy() }), text)
 }

@@ -176,6 +176,8 @@ pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow
             )?;
         }
         if nodes.is_empty() {
+            let network = session.network().await?;
+            session.try_to_remember(&network, output);
             return Ok(());
         }
         if let Some(kept) =

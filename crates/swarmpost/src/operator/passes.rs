@@ -52,6 +52,7 @@ pub async fn invite(mut session: Session, output: Output) -> anyhow::Result<()> 
     if invite.relays.is_empty() {
         return Err(Exit::Unhealthy.because("no relay has started yet; see `swarmpost network status`"));
     }
+    session.try_to_remember(&network, output);
     output.result(
         "invite",
         &json!({ "invite": invite.to_string(), "pass": network.roster.newest_pass_epoch() }),

@@ -7,9 +7,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::Context;
 use serde_json::json;
 use swarmpost_base::{SigningKey, WallTime};
-use swarmpost_directory::admin::{AdminError, Outlook, Request};
+use swarmpost_directory::admin::{AdminError, CARDS_MAX, Outlook, Request};
 use swarmpost_local::Operator;
-use swarmpost_map::{Departure, History, Network, NodeRole};
+use swarmpost_map::{Departure, History, Network, NodeRole, PassRecord, Roster};
 use swarmpost_node::files::{self, NETWORK_FILE};
 
 use super::session::{Folder, Session};
@@ -94,8 +94,8 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
     session.operator.key = keys[0].clone();
 
     // Before the history, so that no worker is given a map from which these are missing.
-    let lost = session.operator.remembered(&session.folder);
-    if let Some(lost) = &lost {
+    let lost = session.remembered()?;
+    for lost in &lost {
         shut_out_again(session, lost, output).await?;
     }
     let now = SystemTime::now().duration_since(UNIX_EPOCH).context("this machine's clock is before 1970")?;
@@ -104,7 +104,7 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
     let start = history.start;
     session.ask(Request::NewHistory(history)).await?;
     if answered > 0 {
-        take_back(session, present, lost.as_ref()).await?;
+        take_back(session, present, &lost).await?;
         output.note("The restored network answered an earlier key. It now answers only operator.key again.");
     }
     session.remember().await?;
@@ -132,9 +132,23 @@ async fn find_answered_key(session: &mut Session, keys: &[SigningKey]) -> anyhow
     session.persist(Exit::Unreachable, find).await
 }
 
-/// Makes again the evictions and the changes of passes that `lost` has, and the restored network lacks.
+/// Has the directory rule out the keys, and the roles and duties for hosts, that `lost` does and `restored` does not.
+/// Returns whether there were any.
+pub async fn exclude_again(session: &mut Session, restored: &Roster, lost: &Roster) -> anyhow::Result<bool> {
+    let missing = restored.exclusions_missing_from(lost);
+    for batch in missing.chunks(CARDS_MAX) {
+        session.ask(Request::Exclude(batch.to_vec())).await?;
+    }
+    Ok(!missing.is_empty())
+}
+
+/// Makes again the evictions, and the changes of passes and of the key for monitoring, that `lost` has, and the restored network lacks.
 async fn shut_out_again(session: &mut Session, lost: &Network, output: Output) -> anyhow::Result<()> {
-    let restored = session.network().await?.roster;
+    let Network { version, roster: restored, .. } = session.network().await?;
+    exclude_again(session, &restored, &lost.roster).await?;
+    if lost.version > version && lost.roster.monitor != restored.monitor {
+        session.ask(Request::SetMonitor(lost.roster.monitor)).await?;
+    }
     let is_evicted = |key| lost.roster.departure(key) == Some(Departure::Evicted);
     let evicted: Vec<_> = restored
         .nodes
@@ -147,9 +161,7 @@ async fn shut_out_again(session: &mut Session, lost: &Network, output: Output) -
         session.ask(Request::Evict(evicted)).await?;
     }
     let newest = restored.newest_pass_epoch();
-    let is_revoked = |pass: &&swarmpost_map::PassRecord| {
-        pass.epoch < lost.roster.newest_pass_epoch() && !lost.roster.passes.contains(pass)
-    };
+    let is_revoked = |pass: &&PassRecord| lost.roster.has_revoked(pass);
     // Room is made first, but the newest pass can go only once another follows it.
     let (early, late): (Vec<_>, Vec<_>) =
         restored.passes.iter().filter(is_revoked).map(|pass| pass.epoch).partition(|epoch| *epoch < newest);
@@ -167,9 +179,10 @@ async fn shut_out_again(session: &mut Session, lost: &Network, output: Output) -
 }
 
 /// Hands the network to `key` again. Its pass is back already if the folder remembered it.
-async fn take_back(session: &mut Session, key: SigningKey, lost: Option<&Network>) -> anyhow::Result<()> {
+async fn take_back(session: &mut Session, key: SigningKey, lost: &[Network]) -> anyhow::Result<()> {
     let remembered = lost
-        .filter(|lost| lost.operator() == Some(key.public()))
+        .iter()
+        .rfind(|lost| lost.operator() == Some(key.public()))
         .and_then(|lost| lost.roster.passes.last().copied());
     session.persist(Exit::Unknown, async |operator| operator.hand_over_with(&key, remembered).await).await
 }

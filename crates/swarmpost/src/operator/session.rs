@@ -10,7 +10,7 @@ use swarmpost_local::Operator;
 use swarmpost_map::Network;
 use swarmpost_node::files::{self, NETWORK_FILE};
 
-use crate::exit::Exit;
+use crate::{exit::Exit, output::Output};
 
 pub const MONITOR_KEY_FILE: &str = "monitor.key";
 const RETRY_GAP: Duration = Duration::from_millis(200);
@@ -57,7 +57,22 @@ impl Folder {
 impl Session {
     /// Asks for a change.
     pub async fn ask(&mut self, request: Request) -> anyhow::Result<Response> {
-        self.persist(Exit::Unknown, async |operator| operator.ask(&request).await).await
+        // A directory that is set up from its keys takes itself for a new one, until a node brings it the map and its own
+        // changes are dropped. Only this folder can tell. What it takes to found the network again must get through.
+        let is_for_founding = matches!(
+            request,
+            Request::Admit(_) | Request::AdmitAs(..) | Request::Exclude(_) | Request::DeclareLost(_)
+        );
+        let was_founded = !is_for_founding && self.remembered()?.iter().any(|map| map.roster.founded);
+        let ask = async |operator: &mut Operator| {
+            if was_founded && !operator.status().await?.founded {
+                return Err(AdminError::Unavailable(
+                    "it has lost its map, and changes nothing until the other nodes have started".to_owned(),
+                ));
+            }
+            operator.ask(&request).await
+        };
+        self.persist(Exit::Unknown, ask).await
     }
 
     /// The status by the fleet's latest reports, which is cheap enough to watch.
@@ -110,6 +125,19 @@ impl Session {
         let network = self.network().await?;
         let kept = self.operator.remember(&self.folder, &network);
         kept.with_context(|| format!("the change is made, but cannot be noted in {}", self.folder.display()))
+    }
+
+    /// As [`Session::remember`], for a command that must also work from a folder that cannot be written.
+    pub fn try_to_remember(&self, network: &Network, output: Output) {
+        if let Err(error) = self.operator.remember(&self.folder, network) {
+            output.note(format!("The map cannot be noted in {}: {error:#}", self.folder.display()));
+        }
+    }
+
+    /// The maps that the folder has kept, by rising version.
+    pub fn remembered(&self) -> anyhow::Result<Vec<Network>> {
+        let maps = self.operator.remembered(&self.folder);
+        maps.with_context(|| format!("cannot read the maps in {}", self.folder.display()))
     }
 
     /// Repeats `attempt` until it is answered or refused, or the time is up.

@@ -1,0 +1,243 @@
+//! What the directory says and does after disasters: its own, and a swarm's.
+
+use std::time::Duration;
+
+use swarmpost_base::{NodeId, ShardId};
+use swarmpost_directory::admin::{Outlook, Request, Response, Status};
+use swarmpost_map::NodeRole;
+use swarmpost_sim::{Layout, World};
+use swarmpost_wire::report::CopyHealth;
+
+const SHARD: ShardId = ShardId(0);
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn each(world: &mut World, nodes: &[NodeId], act: impl Fn(&mut World, NodeId)) {
+    nodes.iter().for_each(|node| act(world, *node));
+}
+
+fn fleet(world: &World) -> Vec<NodeId> {
+    [world.nodes(NodeRole::Relay), world.nodes(NodeRole::Storage)].concat()
+}
+
+fn swarm_of_five(shards: u32) -> (World, Vec<NodeId>) {
+    let world = World::new(1, Layout { storage: 5, shards, ..Layout::default() });
+    let members = world.nodes(NodeRole::Storage);
+    (world, members)
+}
+
+fn join_five(world: &mut World) -> Vec<NodeId> {
+    (0..5).map(|_| world.join(NodeRole::Storage)).collect()
+}
+
+fn roll_call(world: &mut World) -> Status {
+    let Ok(Response::Status(status)) = world.admin(Request::RollCall) else { panic!("not a status") };
+    *status
+}
+
+/// One acceptance must be enough for every shard.
+fn accept_all(world: &mut World, survivors: &[NodeId]) {
+    let shards = world.await_stranded(SHARD);
+    assert_eq!(shards.len(), world.network().roster.shards.len());
+    world.give_up(&shards, survivors);
+    world.admin(Request::AcceptLoss(shards)).unwrap();
+    world.wait_for_status("every shard to serve", seconds(60), |status| status.serving);
+}
+
+#[test]
+fn a_swarm_that_dies_in_mid_move_goes_on_from_what_was_copied() {
+    let (mut world, old) = swarm_of_five(1);
+    let mailbox = world.mailbox_in(SHARD);
+    let saved = world.save_many(&mailbox, 300);
+    world.set_copy_pace(20_000);
+    let new = join_five(&mut world);
+    world.insist(Request::Retire(old.clone()));
+    world.wait_for("part of a copy", seconds(60), |world| {
+        new.iter().any(|node| world.copy(*node, SHARD).is_some_and(|copy| copy.synced > 20))
+    });
+    assert!(world.copy(old[0], SHARD).is_some_and(|copy| copy.voters == old));
+    each(&mut world, &old, World::destroy);
+    world.set_copy_pace(1 << 30);
+    world.insist(Request::DeclareLost(old));
+    accept_all(&mut world, &[]);
+    world.heal();
+    assert_eq!(world.read(new[0], &mailbox).ids[..5], saved[..5]);
+}
+
+#[test]
+fn all_the_shards_of_a_swarm_that_is_gone_begin_again_at_once() {
+    let (mut world, old) = swarm_of_five(96);
+    each(&mut world, &old, World::destroy);
+    join_five(&mut world);
+    world.insist(Request::DeclareLost(old));
+    accept_all(&mut world, &[]);
+}
+
+#[test]
+fn a_shard_goes_on_from_the_backup_of_a_member_that_it_has_left() {
+    let (mut world, old) = swarm_of_five(2);
+    let mailboxes = [0, 1].map(|shard| world.mailbox_in(ShardId(shard)));
+    let saved = [0, 1].map(|shard| world.save_many(&mailboxes[shard], 5));
+    world.run(seconds(2));
+    let backups: Vec<_> = old.iter().map(|node| world.backup(*node)).collect();
+    let new = join_five(&mut world);
+    world.wait_for("a second swarm", seconds(60), |world| world.network().map.swarms.len() == 2);
+    world.settle();
+    world.run(seconds(3));
+
+    let all = [&old[..], &new].concat();
+    each(&mut world, &all, World::power_cut);
+    each(&mut world, &new, World::wipe);
+    old.iter().zip(&backups).for_each(|(node, backup)| world.roll_back(*node, backup));
+    let moved = usize::from(world.members(&mailboxes[1]) == new);
+    let shard = ShardId(moved as u32);
+    each(&mut world, &all, World::start);
+    assert_eq!(world.await_stranded(shard), [shard]);
+    world.give_up(&[shard], &old);
+    world.admin(Request::AcceptLoss(vec![shard])).unwrap();
+    world.heal();
+    assert_eq!(world.read(new[0], &mailboxes[moved]).ids[..5], saved[moved]);
+}
+
+#[test]
+fn a_directory_that_is_set_up_from_its_keys_waits_for_the_whole_fleet() {
+    let mut world = World::unstarted(1, Layout::default());
+    let (directory, mut fleet) = (world.nodes(NodeRole::Directory), fleet(&world));
+    let bare: Vec<_> = directory.iter().map(|node| world.backup(*node)).collect();
+    world.all_nodes().into_iter().for_each(|node| world.start(node));
+    world.wait_for_status("the founding", seconds(10), |status| status.ready);
+    let revoked = world.add_pass();
+    world.add_pass();
+    world.run(seconds(3));
+    let stale = fleet.remove(0);
+    world.kill(stale);
+    world.insist(Request::RevokePass(revoked));
+    world.run(seconds(3));
+
+    each(&mut world, &fleet, World::kill);
+    each(&mut world, &directory, World::power_cut);
+    world.expect_first_versions_again();
+    directory.iter().zip(&bare).for_each(|(node, folder)| world.restore_folder(*node, folder));
+    world.run(seconds(20));
+    world.start(stale);
+    world.run(seconds(20));
+    assert_eq!(world.status().awaited, fleet);
+    each(&mut world, &fleet, World::start);
+    world.heal();
+    assert!(!world.status().pass_epochs.contains(&revoked));
+}
+
+/// Leaves `stale` with an old log and `away` with an old map, cut off from the two newcomers, and has them told that `third` is lost.
+fn assert_stale_pair_elects_nobody(retires_third: bool) {
+    let mut world = World::new(1, Layout::default());
+    let [third, stale, away] = world.nodes(NodeRole::Directory)[..] else { panic!("there are three") };
+    let (backup, fleet) = (world.backup(stale), fleet(&world));
+    world.power_cut(away);
+    let new = [(); 2].map(|()| world.join(NodeRole::Directory));
+    world.wait_for_status("the new signers", seconds(60), |status| status.signers.len() == 5);
+    if retires_third {
+        world.retire(third);
+        world.wait_for("its exit", seconds(60), |world| !world.is_running(third));
+        // Nobody can bring them the newer map.
+        world.partition(&[stale, away], &fleet);
+    }
+    world.destroy(third);
+    world.partition(&[stale, away], &new);
+    world.restore_folder(stale, &backup);
+    world.start(away);
+    world.run(seconds(10));
+    world.order(Request::DeclareLost(vec![third]));
+    let leads = |world: &mut World| {
+        [stale, away].iter().any(|node| world.report(*node).metrics.contains(&("directory_leader".into(), 1)))
+    };
+    assert!(!world.run_until(seconds(30), leads), "the directory's log has forked");
+}
+
+#[test]
+fn directory_nodes_that_missed_a_retirement_do_not_take_the_retired_node_for_lost() {
+    assert_stale_pair_elects_nobody(true);
+}
+
+#[test]
+fn directory_nodes_whose_logs_lack_new_signers_do_not_go_on_without_a_lost_node() {
+    assert_stale_pair_elects_nobody(false);
+}
+
+#[test]
+fn a_member_that_was_killed_or_cut_off_counts_only_once_it_has_caught_up() {
+    for is_killed in [true, false] {
+        let (mut world, mut members) = swarm_of_five(1);
+        let mailbox = world.mailbox_in(SHARD);
+        world.run(seconds(2));
+        let leader = world.leader(SHARD).unwrap();
+        members.sort_by_key(|member| *member == leader);
+        let (behind, others) = (members[0], &members[1..]);
+        if is_killed {
+            world.kill(behind)
+        } else {
+            world.partition(&[behind], others)
+        }
+        for _ in 0..600 {
+            let item = world.item(7_000);
+            world.save(&mailbox, &item);
+        }
+        world.run(seconds(5));
+        world.delay(leader, behind, Duration::from_millis(300));
+        world.slow_disk(behind, Duration::from_millis(300));
+        world.rejoin(&[behind], others);
+        world.start(behind);
+        let end = world.copy(leader, SHARD).unwrap().synced;
+        world.wait_for("a word from the leader", seconds(30), |world| {
+            world.copy(behind, SHARD).is_some_and(|copy| copy.synced > 30)
+        });
+        let status = roll_call(&mut world);
+        let copy = world.copy(behind, SHARD).unwrap();
+        assert!(copy.synced < end / 2, "it has caught up too soon: {copy:?}");
+        assert_eq!((copy.health, world.report(behind).ready), (CopyHealth::CatchingUp, false));
+        assert!(status.why_not_ready(&[behind]).is_some() && status.why_not_stop(&others[..2]).is_some());
+        world.heal();
+        assert_eq!(roll_call(&mut world).why_not_stop(&others[..2]), None);
+    }
+}
+
+#[test]
+fn nodes_whose_new_onion_keys_are_not_published_are_not_said_to_serve() {
+    for role in [NodeRole::Relay, NodeRole::Storage] {
+        let mut world = World::unstarted(1, Layout { relays: 7, ..Layout::default() });
+        let (directory, mut nodes) = (world.nodes(NodeRole::Directory), world.nodes(role));
+        let off = world.nodes(NodeRole::Relay)[6];
+        nodes.retain(|node| *node != off);
+        world.all_nodes().into_iter().for_each(|node| world.start(node));
+        world.wait_for_status("the founding", seconds(10), |status| status.ready);
+        world.run(seconds(3));
+        each(&mut world, &[&directory[..], &nodes, &[off]].concat(), World::kill);
+        each(&mut world, &nodes, World::lose_keys_folder);
+        each(&mut world, &[&directory[..], &nodes].concat(), World::start);
+        world.run(seconds(20));
+        let status = roll_call(&mut world);
+        assert!(!status.serving && nodes.iter().all(|node| !world.report(*node).ready));
+        match role {
+            NodeRole::Relay => assert!(status.relay_shortage(&[]).unwrap().stops_mail),
+            _ => assert!(status.shards.iter().all(|shard| shard.outlook == Outlook::Refusing)),
+        }
+        world.heal();
+    }
+}
+
+#[test]
+fn a_directory_that_has_moved_comes_back_from_its_keys() {
+    let mut world = World::new(1, Layout::default());
+    let old = world.nodes(NodeRole::Directory);
+    let new = [(); 3].map(|()| world.join(NodeRole::Directory));
+    world.wait_for_status("the new signers", seconds(60), |status| status.signers.len() == 6);
+    world.insist(Request::Retire(old.clone()));
+    world.wait_for("their exit", seconds(60), |world| old.iter().all(|node| !world.is_running(*node)));
+    world.run(seconds(3));
+    for fault in [World::power_cut, World::wipe, World::lose_keys_folder, World::start] {
+        each(&mut world, &new, fault);
+    }
+    let has_map = |world: &World, node| !world.report(node).metrics.contains(&("map_version".to_owned(), 0));
+    world.wait_for("the map", seconds(60), |world| new.iter().all(|node| has_map(world, *node)));
+}

@@ -1,0 +1,58 @@
+//! What was shut out stays shut out, whatever is restored.
+
+use super::chores::{DIRECTORY, RELAYS, STORAGE};
+use crate::{Site, is_let_in};
+
+const ALL: std::ops::RangeInclusive<usize> = 1..=14;
+
+/// After the backup a storage node joins and is evicted, and a relay joins. Then everything is restored.
+fn restored_from_before_two_nodes() -> Site {
+    let mut site = Site::with_workers();
+    site.back_up(ALL);
+    site.grow("storage", 1);
+    site.ok("node evict n15 --yes");
+    site.grow("relay", 1);
+    site.switch_off([15, 16]);
+    site.restore(ALL);
+    site.start(ALL);
+    site.ok(&format!("node init --dir store --role storage --host h16 --address {}", site.address(16, 1)));
+    site
+}
+
+#[track_caller]
+fn assert_both_stay_out(site: &Site, folder: &str) {
+    let again = site.run(&format!("network admit h15 --dir {folder} --timeout 60s"));
+    assert!(again.code == 0 && again.errors.contains("has been evicted"), "{}{}", again.out, again.errors);
+    site.fails(&format!("network admit store --dir {folder}"), 3, "relay host for good");
+}
+
+#[test]
+fn a_new_history_bars_later_keys_and_keeps_later_hosts_roles() {
+    let site = restored_from_before_two_nodes();
+    // Each of these makes a later map than any that the folder had.
+    (0..12).for_each(|_| _ = site.ok("network pass rotate --timeout 60s"));
+    site.ok("network new-history --yes --timeout 60s");
+    site.copy_operator_to("bare");
+    assert_both_stay_out(&site, "bare");
+}
+
+#[test]
+fn a_restored_network_admits_no_evicted_key_before_its_new_history_either() {
+    assert_both_stay_out(&restored_from_before_two_nodes(), ".");
+}
+
+#[test]
+fn a_directory_from_its_keys_confirms_no_change_that_the_fleets_map_would_undo() {
+    let mut site = Site::with_workers();
+    let first_invite = site.ok("network invite");
+    site.ok("network pass rotate");
+    site.switch_off(ALL);
+    site.wipe(DIRECTORY, &["data", "keys"]);
+    site.start(DIRECTORY);
+    site.until("network status", "not founded yet");
+    site.fails("network set --retention 30d --timeout 5s", 4, "until the other nodes have started");
+    site.start(RELAYS.chain(STORAGE));
+    site.settle();
+    site.ok("network pass revoke 1");
+    assert!(!is_let_in(&first_invite));
+}
