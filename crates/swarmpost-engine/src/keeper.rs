@@ -253,7 +253,7 @@ impl Job {
         }
         // A large group's tree goes behind a person's mail, as files do.
         let is_large = match &request.op {
-            Op::PutRecord(put) => put.piece > 0 || !put.last,
+            Op::PutRecord(put) | Op::PutIn(_, put) => put.piece > 0 || !put.last,
             Op::GetRecord(known) => {
                 known.id.number == 0
                     && known.shelves.0.count_ones() > SHELVES_OF_SMALL_GROUP

@@ -21,11 +21,11 @@ impl<'a> CheckedRequest<'a> {
         let request = &unchecked.request;
         request.check()?;
         let key = match &request.op {
-            Op::Send(_) | Op::Probe(_) | Op::GetRecord(_) => None,
+            Op::Send(_) | Op::Probe(_) | Op::GetRecord(_) | Op::GetRecordFrom(..) => None,
             Op::Fetch(_) | Op::Parts(_) => Some(held.reader(&request.mailbox)),
             Op::Drop { .. } => Some(held.admin(&request.mailbox)),
-            Op::Post { .. } => held.record().and_then(|signed| signed.record.poster),
-            Op::PutRecord(put) => Some(put.record.record.reader),
+            Op::Post { .. } | Op::PostIn { .. } => held.record().and_then(|signed| signed.record.poster),
+            Op::PutRecord(put) | Op::PutIn(_, put) => Some(put.record.record.reader),
         };
         let signer = key.filter(|key| unchecked.is_signed_by(key));
         if request.op.is_owner_only() && signer.is_none() {
@@ -44,7 +44,7 @@ impl<'a> CheckedRequest<'a> {
 /// What a reader knows of the record, if it is to be told the rest in place of any mail. That needs no signature.
 pub fn record_wanted(op: &Op, held: &Held) -> Option<Known> {
     match op {
-        Op::GetRecord(known) => Some(*known),
+        Op::GetRecord(known) | Op::GetRecordFrom(known, _) => Some(*known),
         Op::Fetch(fetch) => fetch.record.filter(|known| !held.is_current(known)),
         _ => None,
     }

@@ -204,8 +204,10 @@ impl Errands {
 impl Errand {
     fn bytes(&self) -> usize {
         match &self.unchecked.request.op {
-            Op::PutRecord(put) => codec::encoded_len(put),
-            Op::Send(items) | Op::Post { items, .. } => items.iter().map(|item| item.body.len()).sum(),
+            Op::PutRecord(put) | Op::PutIn(_, put) => codec::encoded_len(put),
+            Op::Send(items) | Op::Post { items, .. } | Op::PostIn { items, .. } => {
+                items.iter().map(|item| item.body.len()).sum()
+            }
             Op::Probe(items) => size_of_val(&items[..]),
             _ => 0,
         }

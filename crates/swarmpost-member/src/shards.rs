@@ -181,8 +181,16 @@ impl Shards {
         let leader = shard
             .leader
             .get_or_insert_with(|| Leader::new(term, shard.clock, Random::from_rng(&mut self.random)));
-        let published = Rules::of(cx.network);
-        Some(Desk { now: cx.now, shard: id, leader, ledger, replicas: &mut self.replicas, published })
+        let (published, history_start) = (Rules::of(cx.network), cx.network.map.about.history_start());
+        Some(Desk {
+            now: cx.now,
+            shard: id,
+            leader,
+            ledger,
+            replicas: &mut self.replicas,
+            published,
+            history_start,
+        })
     }
 
     /// Takes any request but a read, as the shard's leader. Its outcome appears in `outcomes`, at once or on its commit.

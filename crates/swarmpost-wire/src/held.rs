@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, codec};
 
+use crate::mail::Era;
 use crate::record::{
     HISTORY, Known, PAGE_BYTES_MAX, Put, RECORD_BYTES_MAX, RecordId, RecordPage, SHELVES,
     SLOT_OVERHEAD_BYTES, SUCCESSIONS, SUMS, ShelfSum, Shelves, SignedRecord, Slot, Succession,
@@ -33,6 +34,9 @@ pub enum RecordError {
     /// Past [`RECORD_BYTES_MAX`].
     #[error("the record is too large")]
     Full,
+    /// The swarm is in this era, which the sender has not heard of.
+    #[error("the swarm has had a loss")]
+    Lost(Era),
 }
 
 type Shelf = BTreeMap<u32, (u32, Bytes)>;
@@ -108,6 +112,13 @@ pub struct RecordPages {
     oldest: u32,
     /// The shelf and index at which the next page starts.
     next: Option<(u8, u32)>,
+}
+
+impl RecordPages {
+    /// Leaves out the slots before this shelf and index.
+    pub fn starting_at(self, first: (u8, u32)) -> Self {
+        Self { next: Some(first), ..self }
+    }
 }
 
 impl Iterator for RecordPages {
@@ -222,6 +233,14 @@ impl Held {
             _ if poster.is_none() || (record.is_some() && signer == poster) => Ok(()),
             _ => Err(RecordError::Forged),
         }
+    }
+
+    /// The same, where `record` may be an ancestor. A post that the posting key in force has signed is sealed for the
+    /// members in force, whatever else has changed.
+    pub fn check_post_since(&self, record: RecordId, signer: Option<PublicKey>) -> Result<(), RecordError> {
+        let is_same_key =
+            signer.is_some() && signer == self.record.as_ref().and_then(|one| one.record.poster);
+        if is_same_key && self.descends_from(record) { Ok(()) } else { self.check_post(Some(record), signer) }
     }
 
     /// What a valid `put` would make of it, or why the leader must refuse.

@@ -33,8 +33,15 @@ pub fn pulse_missed_after(rtt: Duration) -> Duration {
 /// The link that a request takes. Whatever can cause a push goes by a send link, with the probes that belong to it.
 pub fn duty_of(op: &Op) -> Duty {
     match op {
-        Op::Send(_) | Op::Probe(_) | Op::Post { .. } | Op::PutRecord(_) => Duty::Send,
-        Op::Fetch(_) | Op::Parts(_) | Op::Drop { .. } | Op::GetRecord(_) => Duty::Read,
+        Op::Send(_)
+        | Op::Probe(_)
+        | Op::Post { .. }
+        | Op::PostIn { .. }
+        | Op::PutRecord(_)
+        | Op::PutIn(..) => Duty::Send,
+        Op::Fetch(_) | Op::Parts(_) | Op::Drop { .. } | Op::GetRecord(_) | Op::GetRecordFrom(..) => {
+            Duty::Read
+        }
     }
 }
 

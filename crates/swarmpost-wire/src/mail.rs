@@ -23,7 +23,7 @@ impl Request {
     pub fn check(&self) -> Result<(), Refusal> {
         let is_batch = |len| (1..=BATCH_ITEMS_MAX).contains(&len);
         let valid = match &self.op {
-            Op::Send(items) | Op::Post { items, .. } => {
+            Op::Send(items) | Op::Post { items, .. } | Op::PostIn { items, .. } => {
                 is_batch(items.len()) && items.iter().all(Item::is_valid)
             }
             Op::Probe(items) => is_batch(items.len()),
@@ -31,8 +31,8 @@ impl Request {
             Op::Fetch(Fetch { cursor, follow, span: Span::Before(held), .. }) => {
                 !follow && cursor.number < held.after && held.after < held.through.number
             }
-            Op::Fetch(_) | Op::GetRecord(_) => true,
-            Op::PutRecord(put) => put.is_valid(),
+            Op::Fetch(_) | Op::GetRecord(_) | Op::GetRecordFrom(..) => true,
+            Op::PutRecord(put) | Op::PutIn(_, put) => put.is_valid(),
             Op::Drop { through, cursor } => *through <= cursor.number,
         };
         if valid { Ok(()) } else { Err(Refusal::Malformed) }
@@ -68,12 +68,27 @@ pub enum Op {
     GetRecord(Known),
     /// Changes or renews the record, in an onion signed by the put's read key. Answered by [`Reply::RecordPut`].
     PutRecord(Box<Put>),
+    /// An [`Op::Post`] that is refused if the swarm has had a loss which its sender has not heard of.
+    PostIn {
+        /// The swarm's era, as far as the sender knows.
+        era: Era,
+        /// The record that the items were sealed for.
+        record: RecordId,
+        /// Whether that must be the one in force. Otherwise an ancestor with the same posting key will do.
+        is_exact: bool,
+        /// As for [`Op::Send`].
+        items: Vec<Item>,
+    },
+    /// An [`Op::PutRecord`] that is refused likewise.
+    PutIn(Era, Box<Put>),
+    /// An [`Op::GetRecord`] without the slots before this shelf and index, which the reader has from an answer that was cut.
+    GetRecordFrom(Known, (u8, u32)),
 }
 
 impl Op {
     /// Whether any member answers it from its own copy. All else goes to the shard's leader.
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::Fetch(_) | Self::Parts(_) | Self::GetRecord(_))
+        matches!(self, Self::Fetch(_) | Self::Parts(_) | Self::GetRecord(_) | Self::GetRecordFrom(..))
     }
 
     /// Whether the onion must be signed with the mailbox's key. With a record, reads take its read key instead, and a drop
@@ -193,6 +208,22 @@ pub struct Tag(pub [u8; 8]);
 /// Random bytes that a shard drew when its operator last accepted a loss.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LossMark(pub [u8; 8]);
+
+/// The time between two of a shard's losses. The default is that before the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Era {
+    /// The start of the history of maps. A restore of every node begins a new one.
+    pub maps: u64,
+    /// The shard's mark.
+    pub loss: Option<LossMark>,
+}
+
+impl Era {
+    /// Whether a swarm in this era has had no loss that somebody who names `known` has yet to hear of.
+    pub fn is_known_in(self, known: Self) -> bool {
+        self.maps <= known.maps && self.loss == known.loss
+    }
+}
 
 /// A place in one lane of one mailbox. It is valid at any member that has the same history. The default is the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -416,6 +447,9 @@ pub enum Refusal {
     /// The record is past its limit, or its shard has no room for it.
     #[error("the swarm has no room for the group's keys")]
     RecordFull,
+    /// The swarm is in this era, and the request named an earlier one.
+    #[error("the swarm has had a loss, and may lack a change to the group")]
+    Lost(Era),
 }
 
 impl From<RecordError> for Refusal {
@@ -426,6 +460,7 @@ impl From<RecordError> for Refusal {
             RecordError::Forged => Self::NotOwner,
             RecordError::SlotsMissing => Self::SlotsMissing,
             RecordError::Full => Self::RecordFull,
+            RecordError::Lost(era) => Self::Lost(era),
         }
     }
 }

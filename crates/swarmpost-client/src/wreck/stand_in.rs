@@ -146,7 +146,7 @@ impl Device<'_> {
                         groups.take_record(&task, held.pages(known, 0).collect())?;
                         continue;
                     }
-                    Op::PutRecord(put) => {
+                    Op::PutRecord(put) | Op::PutIn(_, put) => {
                         match held.check(mailbox, put, task.key.as_ref().map(|key| key.public())) {
                             Ok(next) => {
                                 *held = next;

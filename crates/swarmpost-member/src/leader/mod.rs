@@ -13,7 +13,8 @@ use std::collections::VecDeque;
 use swarmpost_base::{Moment, NodeId, Now, Random, ShardId};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{ProposeError, Replicas};
-use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply};
+use swarmpost_wire::held::RecordError;
+use swarmpost_wire::mail::{Era, LossMark, NotSaved, Op, Refusal, Reply};
 
 use self::allowance::Allowance;
 use self::backlog::Backlog;
@@ -63,6 +64,8 @@ pub struct Desk<'a> {
     pub replicas: &'a mut Replicas,
     /// The rules in this node's map.
     pub published: Rules,
+    /// The start of that map's history.
+    pub history_start: u64,
 }
 
 /// How a request was judged.
@@ -155,13 +158,30 @@ impl Desk<'_> {
                 items,
                 self.held(mailbox).check_post(Some(*record), request.signer()),
             ),
-            Op::PutRecord(put) => Ok(self.judge_put(mailbox, put, request.signer())),
+            Op::PostIn { era, record, is_exact, items } => {
+                let (held, signer) = (self.held(mailbox), request.signer());
+                let right = self.check_era(*era).and_then(|()| match is_exact {
+                    true => held.check_post(Some(*record), signer),
+                    false => held.check_post_since(*record, signer),
+                });
+                self.judge_send(mailbox, items, right)
+            }
+            Op::PutIn(era, _) if let Err(lost) = self.check_era(*era) => {
+                Ok(Verdict::OnCommit(Reply::Declined(lost.into())))
+            }
+            Op::PutRecord(put) | Op::PutIn(_, put) => Ok(self.judge_put(mailbox, put, request.signer())),
             Op::Probe(items) => self.judge_probe(mailbox, items),
             Op::Drop { through, cursor } => self.judge_drop(mailbox, *through, *cursor),
-            Op::Fetch(_) | Op::Parts(_) | Op::GetRecord(_) => {
+            Op::Fetch(_) | Op::Parts(_) | Op::GetRecord(_) | Op::GetRecordFrom(..) => {
                 Ok(Verdict::Now(Reply::Declined(Refusal::Malformed)))
             }
         }
+    }
+
+    fn check_era(&self, known: Era) -> Result<(), RecordError> {
+        let history = self.replicas.history(self.shard).filter(|history| history.number > 0);
+        let era = Era { maps: self.history_start, loss: history.map(|one| LossMark(one.mark.to_le_bytes())) };
+        if era.is_known_in(known) { Ok(()) } else { Err(RecordError::Lost(era)) }
     }
 
     fn time(&self) -> ShardTime {
@@ -209,7 +229,9 @@ impl Desk<'_> {
 /// The reply which says that nothing of a request was carried out.
 pub fn refused(op: &Op, refusal: Refusal) -> Reply {
     match op {
-        Op::Send(_) | Op::Post { .. } => Reply::Sent { saved: 0, rest: Some(NotSaved::Refused(refusal)) },
+        Op::Send(_) | Op::Post { .. } | Op::PostIn { .. } => {
+            Reply::Sent { saved: 0, rest: Some(NotSaved::Refused(refusal)) }
+        }
         _ => Reply::Declined(refusal),
     }
 }

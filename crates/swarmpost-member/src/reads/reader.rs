@@ -47,7 +47,10 @@ impl Reader {
             if !source.is_certain()? {
                 return Ok(Next::AwaitFreshness);
             }
-            self.state = State::Learning(held.pages(&known, source.oldest_record()?).into());
+            let first =
+                if let Op::GetRecordFrom(_, first) = self.unchecked.request.op { first } else { (0, 0) };
+            self.state =
+                State::Learning(held.pages(&known, source.oldest_record()?).starting_at(first).into());
             return self.next(source);
         }
         let key = held.reader(source.mailbox);
