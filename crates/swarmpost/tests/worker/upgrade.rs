@@ -85,7 +85,11 @@ fn state(worker: &Worker, name: &str) -> (String, u64) {
 
 #[test]
 fn groups_with_records_keep_their_posts_and_queued_changes() {
-    let (_folder, _network, [ann, backup, bob, carol, dan, erin]) = released("0.2.0");
+    ["0.2.0", "0.3.0"].into_iter().for_each(assert_that_posts_and_changes_are_kept);
+}
+
+fn assert_that_posts_and_changes_are_kept(release: &str) {
+    let (_folder, _network, [ann, backup, bob, carol, dan, erin]) = released(release);
     assert_eq!(dan.fetch(), ["two", "three"]);
     ann.ok(&["sync"]);
     dan.ok(&["sync"]);
