@@ -16,6 +16,9 @@ use crate::{Error, Result, Tx};
 /// What a name is reserved for that is to be no group's. It is of small order, so it is nobody's address.
 const NOBODY: PublicKey = PublicKey([0; 32]);
 
+const ALL_NAMED: &str = "name NOT NULL";
+const GROUPS_ONLY: &str = "key IN (SELECT conversation FROM groups)";
+
 /// The longest name of a contact or group.
 pub const NAME_CHARACTERS_MAX: usize = 48;
 
@@ -86,6 +89,11 @@ impl Tx<'_> {
             Some(_) => return Err(InputError::NameTaken(name).into()),
             None => {}
         }
+        for (holder, theirs) in self.look_alikes(&name, owner, GROUPS_ONLY)? {
+            if self.is_named_by_another(&holder, &theirs)? {
+                self.step_aside(&holder, &theirs)?;
+            }
+        }
         self.reserve(&name, Some(owner))?;
         Ok(name)
     }
@@ -127,7 +135,28 @@ impl Tx<'_> {
             }
             _ => {}
         }
-        if self.is_unused(&name)? { Ok(name) } else { self.numbered(&name) }
+        let mut is_free = self.is_unused(&name)?;
+        for (holder, theirs) in self.look_alikes(&name, owner, ALL_NAMED)? {
+            let gives_way = self.is_named_by_another(&holder, &theirs)? && super::is_request(self, &holder)?;
+            if gives_way {
+                self.step_aside(&holder, &theirs)?;
+            }
+            is_free &= gives_way && is_chosen;
+        }
+        if is_free { Ok(name) } else { self.numbered(&name) }
+    }
+
+    /// The others `among` the conversations whose names a person would take for this one, though they are typed otherwise.
+    fn look_alikes(&self, name: &str, owner: &PublicKey, among: &str) -> Result<Vec<(PublicKey, String)>> {
+        let sql = format!("SELECT key, sealed FROM conversations WHERE {among} AND key != ?");
+        let mut named = self.rows(&sql, [owner.0], |found| {
+            Ok((PublicKey(found.get(0)?), self.unseal::<About>(found.get(1)?)?.name.unwrap_or_default()))
+        })?;
+        let (ours, folded) = (shapes(name), fold(name));
+        named.retain(|(_, theirs)| {
+            shapes(theirs).iter().zip(&ours).any(|(theirs, ours)| theirs == ours) && fold(theirs) != folded
+        });
+        Ok(named)
     }
 
     /// Every name that is reserved for somebody.
@@ -274,6 +303,21 @@ fn tidy(name: &str) -> String {
 fn fold(name: &str) -> String {
     let is_shaping = |c: char| matches!(c, '\u{34f}' | '\u{200c}' | '\u{200d}' | '\u{fe00}'..='\u{fe0f}');
     tidy(&name.chars().filter(|&c| !is_shaping(c)).nfkc().collect::<String>().to_lowercase())
+}
+
+/// How a name looks, whatever its alphabet. Some letters look alike only as capitals, and some only when small.
+///
+/// Stored names are hashed by [`fold`], so that cannot take this over.
+fn shapes(name: &str) -> [String; 2] {
+    let is_blank = |c: char| {
+        matches!(c, '\u{115f}' | '\u{1160}' | '\u{17b4}' | '\u{17b5}' | '\u{180b}'..='\u{180f}' | '\u{2800}')
+            || matches!(c, '\u{3164}' | '\u{ffa0}' | '\u{1d159}' | '\u{e0000}'..='\u{e0fff}')
+    };
+    let shape = |name: &str| {
+        let drawn: String = unicode_security::skeleton(name).filter(|&c| !is_blank(c)).collect();
+        fold(&drawn).replace(' ', "")
+    };
+    [shape(&name.nfkc().collect::<String>()), shape(&fold(name))]
 }
 
 #[cfg(test)]

@@ -39,6 +39,22 @@ fn a_name_that_somebody_else_chose_captures_none_that_the_worker_types() {
 }
 
 #[test]
+fn a_group_gets_a_number_if_its_name_only_looks_like_another() {
+    let world = World::running();
+    let [me, carol, stranger] = ["me", "carol", "stranger"].map(|name| world.worker(name));
+    me.ok(&["contact", "add", "Carol", &carol.address]);
+    // A Cyrillic capital, a blank of Braille, and a Greek capital.
+    let [cyrillic, blank, greek] = ["\u{421}arol", "Carol\u{2800}", "\u{397}ana"];
+    for (number, name) in [cyrillic, blank, greek, "Coral"].into_iter().enumerate() {
+        world.worker(&format!("stranger{number}")).ok(&["group", "create", name, &me.address, "--wait"]);
+    }
+    me.ok(&["sync"]);
+    me.ok(&["contact", "add", "Hana", &stranger.address]);
+    let numbered = |name| format!("{name}-2");
+    assert_eq!(group_names(&me), [numbered(blank), "Coral".to_owned(), numbered(greek), numbered(cyrillic)]);
+}
+
+#[test]
 fn names_that_look_alike_are_one_name() {
     let world = World::stopped();
     let [me, zoe, other] = ["me", "zoe", "other"].map(|name| world.worker(name));
