@@ -34,8 +34,10 @@ pub(crate) struct Fleet {
     load_period_began: Moment,
 }
 
-/// A history, and the term and index of the last entry that a new one could keep.
-pub(crate) type LogEnd = (u64, (u64, u64));
+/// The term and index of the last entry that a new history could keep, and the copy's own history.
+///
+/// Terms rise from one history to the next. So a copy of the later one is the better only once it has been filled up to its start.
+pub(crate) type LogEnd = ((u64, u64), u64);
 
 pub(crate) struct Sighting {
     /// Its shards are in order.
@@ -357,7 +359,7 @@ impl ShardView<'_> {
 }
 
 fn log_end(copy: &ShardReport) -> Option<LogEnd> {
-    Some((copy.history, copy.last_usable?))
+    Some((copy.last_usable?, copy.history))
 }
 
 fn find_copy(report: &NodeReport, shard: ShardId) -> Option<&ShardReport> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use swarmpost_base::{NodeId, ShardId};
 use swarmpost_directory::admin::{Outlook, Request, Response, Status};
 use swarmpost_map::NodeRole;
-use swarmpost_sim::{Layout, World};
+use swarmpost_sim::{Layout, Sent, World};
 use swarmpost_wire::report::CopyHealth;
 
 const SHARD: ShardId = ShardId(0);
@@ -102,6 +102,42 @@ fn a_shard_goes_on_from_the_backup_of_a_member_that_it_has_left() {
 }
 
 #[test]
+fn a_survivor_takes_its_log_back_if_the_founder_dies_before_it_is_refilled() {
+    for has_begun in [true, false] {
+        let (mut world, members) = swarm_of_five(1);
+        let mailbox = world.mailbox_in(SHARD);
+        let saved = world.save_many(&mailbox, 300);
+        world.run(seconds(2));
+        world.set_copy_pace(20_000);
+        let (lost, survivors) = members.split_at(3);
+        each(&mut world, lost, World::destroy);
+        join_five(&mut world);
+        world.insist(Request::DeclareLost(lost.to_vec()));
+        world.await_stranded(SHARD);
+        world.give_up(&[SHARD], survivors);
+        world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
+        world.wait_for("a founder", seconds(5), |world| world.network().roster.shards[0].founder.is_some());
+        let founder = world.network().roster.shards[0].founder.unwrap().node();
+        let other = survivors[usize::from(survivors[0] == founder)];
+        world.wait_for("the other log to be set aside", seconds(30), |world| {
+            match world.copy(other, SHARD) {
+                Some(copy) => has_begun && copy.history > 0 && copy.synced > 20,
+                None => !has_begun,
+            }
+        });
+        // The world's own checks do not look in logs that are set aside.
+        world.give_up(&[SHARD], &[]);
+        world.destroy(founder);
+        world.set_copy_pace(1 << 30);
+        world.insist(Request::DeclareLost(vec![founder]));
+        world.await_stranded(SHARD);
+        world.insist(Request::AcceptLoss(vec![SHARD]));
+        world.heal();
+        assert!(world.read(other, &mailbox).ids.starts_with(&saved), "has begun: {has_begun}");
+    }
+}
+
+#[test]
 fn a_directory_that_is_set_up_from_its_keys_waits_for_the_whole_fleet() {
     let mut world = World::unstarted(1, Layout::default());
     let (directory, mut fleet) = (world.nodes(NodeRole::Directory), fleet(&world));
@@ -179,13 +215,14 @@ fn a_member_that_was_killed_or_cut_off_counts_only_once_it_has_caught_up() {
         } else {
             world.partition(&[behind], others)
         }
-        for _ in 0..600 {
-            let item = world.item(7_000);
-            world.save(&mailbox, &item);
+        for _ in 0..150 {
+            let items = [(); 4].map(|()| world.item(7_000));
+            assert_eq!(world.send(leader, &mailbox, &items), Sent::Saved);
         }
         world.run(seconds(5));
         world.delay(leader, behind, Duration::from_millis(300));
         world.slow_disk(behind, Duration::from_millis(300));
+        others.iter().for_each(|other| world.reset_connection(behind, *other));
         world.rejoin(&[behind], others);
         world.start(behind);
         let end = world.copy(leader, SHARD).unwrap().synced;
@@ -195,7 +232,11 @@ fn a_member_that_was_killed_or_cut_off_counts_only_once_it_has_caught_up() {
         let status = roll_call(&mut world);
         let copy = world.copy(behind, SHARD).unwrap();
         assert!(copy.synced < end / 2, "it has caught up too soon: {copy:?}");
-        assert_eq!((copy.health, world.report(behind).ready), (CopyHealth::CatchingUp, false));
+        assert_eq!(
+            (copy.health, world.report(behind).ready),
+            (CopyHealth::CatchingUp, false),
+            "killed {is_killed}"
+        );
         assert!(status.why_not_ready(&[behind]).is_some() && status.why_not_stop(&others[..2]).is_some());
         world.heal();
         assert_eq!(roll_call(&mut world).why_not_stop(&others[..2]), None);

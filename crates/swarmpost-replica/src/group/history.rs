@@ -13,6 +13,7 @@ use crate::identity::{History, Identity};
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::recorded::Recorded;
+use crate::rule::Standing;
 use crate::seats::Seats;
 use crate::wire::{Body, Heartbeat, Note, Position, Whereabouts};
 
@@ -77,7 +78,12 @@ impl Group {
         // Two copies that were cut off from each other may both have obeyed one order.
         let is_outdone =
             theirs.number == mine.number && lacks_voters && is_bid && (!note.lacks_voters || theirs > mine);
-        if (theirs.number > mine.number || is_outdone) && self.knows(from) {
+        // A copy that is itself being filled may have less than this one, and nobody left to fill it.
+        let is_needed =
+            self.has_best_log || self.plan.holders.iter().any(|holder| node.lost.contains(holder));
+        let may_have_less =
+            is_needed && self.is_superseded() && matches!(note.standing, Standing::Refilling(_)) && !is_bid;
+        if (theirs.number > mine.number || is_outdone) && self.knows(from) && !may_have_less {
             self.end = Some(End::SetAside("the operator accepted a loss, and it is from before".into()));
         } else if theirs.number < mine.number && !matches!(note.body, Body::Where(_)) {
             self.repair.former_holders.insert(from);
@@ -107,6 +113,15 @@ impl Group {
                 self.begin_history(node, history, last);
             }
         }
+    }
+
+    /// Whether its filling has stopped for good, short of the point at which its history began.
+    pub fn may_have_a_better_log(&self, node: &Node, now: Moment) -> bool {
+        !self.has_best_log
+            && self.plan.history > 0
+            && !self.is_superseded()
+            && self.position(self.last_index()).term < self.history().first_term()
+            && self.is_stranded(node, now)
     }
 
     /// The last entry that a new history could keep. It could never hand on a damaged one that nobody else has.

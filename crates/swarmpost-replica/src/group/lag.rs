@@ -15,17 +15,15 @@ pub struct Lag {
     /// The last index that the leader has called committed.
     told: u64,
     has_kept_up: bool,
-    /// Whether it has followed the leader since its last word.
-    in_touch: bool,
+    /// Since when it has followed a leader without a break.
+    in_touch_since: Option<Moment>,
 }
 
 impl Lag {
     /// The leader has committed up to `commit`, and this log reaches `last`.
     pub fn hear(&mut self, now: Moment, commit: u64, last: u64) {
-        // After a break there is no telling how long the rest will take.
-        if !std::mem::replace(&mut self.in_touch, true) {
-            (self.goal, self.told) = (None, commit);
-            self.has_kept_up = false;
+        if self.in_touch_since.is_none() {
+            *self = Self { in_touch_since: Some(now), ..Self::default() };
         }
         self.told = self.told.max(commit);
         if let Some((_, since)) = self.goal.take_if(|(goal, _)| last >= *goal) {
@@ -35,11 +33,13 @@ impl Lag {
             self.has_kept_up = true;
         } else {
             self.goal.get_or_insert((self.told, now));
+            // After a break there is no telling how long the rest will take. The first words may be old ones, too.
+            self.has_kept_up &= self.in_touch_since.is_some_and(|since| now - since >= LAG_MAX);
         }
     }
 
     pub fn lose_touch(&mut self) {
-        self.in_touch = false;
+        self.in_touch_since = None;
     }
 
     /// A leader has all that there is.

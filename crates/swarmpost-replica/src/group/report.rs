@@ -20,6 +20,9 @@ impl Group {
             });
             return Self::report_unopened(self.id, awaited);
         }
+        if self.may_have_a_better_log(node, now) {
+            return Self::report_unopened(self.id, None);
+        }
         let health = if let Some(failure) = self.log().read_failure() {
             CopyHealth::Failing(failure)
         } else if self.is_held_up_by_damage(node) && !self.is_superseded() {

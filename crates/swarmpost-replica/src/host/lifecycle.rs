@@ -65,6 +65,8 @@ pub struct Parked {
 
 pub enum State {
     Unopened,
+    /// The log with this name in the set-aside folder is to take its place.
+    TakingBack(String),
     Opening(Opened),
     Unwanted(Fate),
     Removing(Fate),
@@ -80,7 +82,8 @@ impl Parked {
     }
 
     pub fn is_opening(&self) -> bool {
-        matches!(self.state, State::Unopened | State::Opening(_)) && self.reason.is_none()
+        matches!(self.state, State::Unopened | State::TakingBack(_) | State::Opening(_))
+            && self.reason.is_none()
     }
 }
 
@@ -169,6 +172,7 @@ impl Replicas {
         let plan = self.plans.get(&id).cloned().unwrap_or_default();
         let mut group = Group::new(&mut self.node, log, recorded, plan);
         group.decline_lead(&mut self.node, self.declined.contains(&id));
+        group.has_best_log = self.salvage.fallback.taken_back.remove(&id);
         prepare(&mut group, &mut self.node);
         self.groups.insert(id, group);
         self.touch(id);
@@ -236,7 +240,7 @@ impl Replicas {
 
     pub(super) fn start_parked_jobs(&mut self, io: &mut Io<'_>) {
         let is_due = |id: &GroupId, parked: &Parked| {
-            matches!(parked.state, State::Unopened | State::Unwanted(_))
+            matches!(parked.state, State::Unopened | State::TakingBack(_) | State::Unwanted(_))
                 && self.node.now >= parked.due
                 && !self.jobs.values().any(|(busy, _)| busy == id)
         };
@@ -246,6 +250,7 @@ impl Replicas {
             let (state, job) = match self.parked[&id].state {
                 State::Unwanted(fate @ Fate::Delete) => (State::Removing(fate), self.delete_job(id)),
                 State::Unwanted(fate @ Fate::SetAside) => (State::Removing(fate), self.set_aside_job(id)),
+                State::TakingBack(ref name) => self.take_back_job(id, name.clone()),
                 _ => self.open_job(id),
             };
             self.parked.entry(id).and_modify(|parked| parked.state = state);
@@ -260,6 +265,18 @@ impl Replicas {
             let found = look_in_folder(&settings, disk, id, &folder(id));
             *opened.lock().expect("only this job has held the lock") = Some(found);
             Ok(Bytes::new())
+        };
+        (state, Box::new(job))
+    }
+
+    fn take_back_job(&self, id: GroupId, name: String) -> (State, Job) {
+        let (disk, make_way, (state, open)) = (self.data.clone(), self.set_aside_job(id), self.open_job(id));
+        let job = move || {
+            make_way()?;
+            disk.rename(&format!("{SET_ASIDE}/{name}"), &folder(id))?;
+            disk.sync_folder(FOLDER)?;
+            disk.sync_folder(SET_ASIDE)?;
+            open()
         };
         (state, Box::new(job))
     }

@@ -1,5 +1,7 @@
 //! Answering for damaged entries from logs that an accepted loss has set aside. They may hold the last sound copy.
 
+mod fallback;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -29,11 +31,12 @@ pub struct Salvage {
     wanted: Wanted,
     job: Option<(JobId, mpsc::Receiver<(Asker, Entry)>)>,
     rests_until: Moment,
+    pub fallback: fallback::Fallback,
 }
 
 impl Salvage {
     pub fn owns(&self, job: JobId) -> bool {
-        self.job.as_ref().is_some_and(|(own, _)| *own == job)
+        self.job.as_ref().is_some_and(|(own, _)| *own == job) || self.fallback.owns(job)
     }
 }
 
@@ -56,8 +59,16 @@ impl Replicas {
     }
 
     pub(super) fn start_salvage(&mut self, io: &mut Io<'_>) {
+        // One job at a time opens the set-aside logs.
+        if self.salvage.job.is_none() {
+            self.start_fallback(io);
+        }
         let salvage = &mut self.salvage;
-        if salvage.wanted.is_empty() || salvage.job.is_some() || self.node.now < salvage.rests_until {
+        if salvage.wanted.is_empty()
+            || salvage.job.is_some()
+            || salvage.fallback.is_looking()
+            || self.node.now < salvage.rests_until
+        {
             return;
         }
         let (wanted, disk, settings) =
@@ -67,7 +78,7 @@ impl Replicas {
         salvage.job = Some((*io.last_job, found));
         let job = move || {
             for (asker @ (_, id, history), mut entries) in wanted {
-                for log in earlier_logs(&settings, &disk, id, history) {
+                for (_, log) in earlier_logs(&settings, &disk, id, history.number) {
                     entries.retain(|&(index, term)| {
                         let entry = log.entry(index).ok().filter(|entry| entry.term == term);
                         entry.map(|entry| sender.send((asker, entry))).is_none()
@@ -80,6 +91,9 @@ impl Replicas {
     }
 
     pub(super) fn end_salvage(&mut self) {
+        if self.salvage.fallback.is_looking() {
+            return self.end_fallback();
+        }
         let found = Vec::from_iter(self.salvage.job.take().iter().flat_map(|(_, found)| found.try_iter()));
         if found.is_empty() {
             self.salvage.rests_until = self.node.now + REST;
@@ -94,19 +108,19 @@ impl Replicas {
     }
 }
 
-/// This node's logs of `id` from before `history`. Blocks.
+/// This node's logs of `id` from before the history with this number, with their names. Blocks.
 fn earlier_logs<'a>(
     settings: &'a Settings,
     disk: &'a Arc<dyn Disk>,
     id: GroupId,
-    history: History,
-) -> impl Iterator<Item = Box<Log>> + 'a {
+    history: u64,
+) -> impl Iterator<Item = (String, Box<Log>)> + 'a {
     let names = disk.list(SET_ASIDE).unwrap_or_default();
     let names = names.into_iter().filter(move |name| name.starts_with(&format!("{}-", id.0)));
     names.filter_map(move |name| {
         match look_in_folder(settings, disk.clone(), id, &format!("{SET_ASIDE}/{name}")) {
-            Ok(Found::Copy { log, recorded, .. }) if recorded.identity.history.number < history.number => {
-                Some(log)
+            Ok(Found::Copy { log, recorded, .. }) if recorded.identity.history.number < history => {
+                Some((name, log))
             }
             _ => None,
         }

@@ -89,6 +89,7 @@ impl Replicas {
                 commit: Position::default(),
             }),
             Body::Heartbeat(Heartbeat { term, .. }) | Body::Append(Append { term, .. }) => {
+                self.salvage.fallback.hear_leader(id, from, self.node.now);
                 Body::Missing { term }
             }
             _ => return,

@@ -1,0 +1,136 @@
+//! Taking back a log that was set aside for a new history, whose founder has gone before handing all of it on.
+//!
+//! The log comes back as it was: superseded, and so unable to vote or serve. The operator's next acceptance can go on from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use swarmpost_base::{Moment, NodeId};
+use swarmpost_service::{Action, JobId};
+
+use super::earlier_logs;
+use crate::group::End;
+use crate::host::Replicas;
+use crate::host::lifecycle::{Parked, State};
+use crate::peers::TICK;
+use crate::{GroupId, Io};
+
+/// A leader speaks to a member that has no copy far more often than this.
+const LEADER_WAIT: Duration = Duration::from_secs(5);
+
+/// A group, and the name of its best log in the set-aside folder, if that reaches further than the running copy.
+type Finding = (GroupId, Option<String>);
+
+#[derive(Default)]
+pub struct Fallback {
+    vacancies: BTreeMap<GroupId, Vacancy>,
+    job: Option<(JobId, mpsc::Receiver<Finding>)>,
+    /// The groups whose logs have been taken back, until those are open.
+    pub taken_back: BTreeSet<GroupId>,
+    next_look: Moment,
+    /// How many nodes were lost at the last look.
+    lost: usize,
+}
+
+/// A group in a later history, of which this member has no copy yet.
+struct Vacancy {
+    leader: Option<NodeId>,
+    /// When the leader last spoke, or the vacancy was noticed. `None` once the set-aside logs have been looked at.
+    heard_at: Option<Moment>,
+}
+
+impl Fallback {
+    pub fn owns(&self, job: JobId) -> bool {
+        self.job.as_ref().is_some_and(|(own, _)| *own == job)
+    }
+
+    pub fn is_looking(&self) -> bool {
+        self.job.is_some()
+    }
+
+    pub fn hear_leader(&mut self, id: GroupId, leader: NodeId, now: Moment) {
+        self.vacancies.insert(id, Vacancy { leader: Some(leader), heard_at: Some(now) });
+    }
+}
+
+impl Replicas {
+    pub(super) fn start_fallback(&mut self, io: &mut Io<'_>) {
+        let now = self.node.now;
+        if self.salvage.fallback.is_looking() || now < self.salvage.fallback.next_look {
+            return;
+        }
+        self.salvage.fallback.next_look = now + TICK;
+        let orphans = self.orphans();
+        if orphans.is_empty() {
+            return;
+        }
+        let (disk, settings, (sender, found)) =
+            (self.data.clone(), self.node.settings.clone(), mpsc::channel());
+        io.last_job.0 += 1;
+        self.salvage.fallback.job = Some((*io.last_job, found));
+        let job = move || {
+            for (id, history, reach) in orphans {
+                let ends = earlier_logs(&settings, &disk, id, history).filter_map(|(name, log)| {
+                    Some(((log.term(log.last_index()).ok()?, log.last_index()), name))
+                });
+                sender.send((id, ends.max().filter(|(end, _)| *end > reach).map(|(_, name)| name))).ok();
+            }
+            Ok(Bytes::new())
+        };
+        io.out.push(Action::Job(*io.last_job, Box::new(job)));
+    }
+
+    /// The groups that nobody is filling here any more, each with the number of its history and the end of its log.
+    fn orphans(&mut self) -> Vec<(GroupId, u64, (u64, u64))> {
+        let lost = self.node.lost.len();
+        let has_lost_more = std::mem::replace(&mut self.salvage.fallback.lost, lost) < lost;
+        let (node, vacancies, mut orphans) = (&self.node, &mut self.salvage.fallback.vacancies, Vec::new());
+        for (&id, plan) in self.plans.iter().filter(|(_, plan)| plan.history > 0) {
+            let is_member =
+                plan.holders.contains(&node.settings.me) || plan.target.contains(&node.settings.me);
+            if let Some(group) = self.groups.get(&id) {
+                vacancies.remove(&id);
+                if group.may_have_a_better_log(node, node.now) {
+                    let last = group.last_index();
+                    orphans.push((id, plan.history, (group.term_at(last).unwrap_or(0), last)));
+                }
+            } else if is_member && !self.parked.contains_key(&id) {
+                let vacancy =
+                    vacancies.entry(id).or_insert(Vacancy { leader: None, heard_at: Some(node.now) });
+                let is_gone = vacancy.leader.map_or(has_lost_more, |leader| !node.is_live(node.now, leader));
+                if vacancy
+                    .heard_at
+                    .take_if(|heard_at| is_gone || node.now - *heard_at >= LEADER_WAIT)
+                    .is_some()
+                {
+                    orphans.push((id, plan.history, (0, 0)));
+                }
+            }
+        }
+        orphans
+    }
+
+    pub(super) fn end_fallback(&mut self) {
+        let Some((_, found)) = self.salvage.fallback.job.take() else { return };
+        for (id, name) in found.try_iter() {
+            // The founder may have come back meanwhile.
+            let is_orphan = match self.groups.get_mut(&id) {
+                Some(group) => {
+                    let is_orphan = group.may_have_a_better_log(&self.node, self.node.now);
+                    group.has_best_log = name.is_none();
+                    is_orphan
+                }
+                None => !self.parked.contains_key(&id),
+            };
+            if let Some(name) = name.filter(|_| is_orphan) {
+                tracing::warn!(group = %id, name, "nobody is filling this copy, so a log that was set aside is taken back");
+                self.groups.entry(id).and_modify(|group| group.end = Some(End::Reopen));
+                self.park(id);
+                self.salvage.fallback.taken_back.insert(id);
+                self.parked.insert(id, Parked::new(State::TakingBack(name)));
+            }
+        }
+    }
+}
