@@ -174,7 +174,7 @@ impl Keeper {
             Reply::Record(page) => {
                 job.pages.push(*page);
                 if job.pages.last().is_some_and(|page| !page.end) {
-                    return Ok(Heard::More);
+                    return tx.groups().keep_page(task, &job.pages).map(|()| Heard::More);
                 }
                 (job.answered_at, answered) = (Some(now), Some(Answered::Done));
                 tx.groups().take_record(task, std::mem::take(&mut job.pages)).map(|()| Heard::Last)
@@ -254,6 +254,7 @@ impl Job {
         // A large group's tree goes behind a person's mail, as files do.
         let is_large = match &request.op {
             Op::PutRecord(put) | Op::PutIn(_, put) => put.piece > 0 || !put.last,
+            Op::GetRecordFrom(..) => name != TaskName::List,
             Op::GetRecord(known) => {
                 known.id.number == 0
                     && known.shelves.0.count_ones() > SHELVES_OF_SMALL_GROUP

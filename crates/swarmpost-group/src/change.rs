@@ -14,8 +14,8 @@ use crate::group::{post_key, read_key, seal_body};
 use crate::review::Review;
 use crate::tree::{Holder, Shape, Tree};
 use crate::{
-    ADMINS_MAX, Admin, Charter, Event, EventKind, Group, Intent, LISTED_MAX, MEMBERS_MAX, NAME_BYTES_MAX,
-    Outcome, Question, Rejection, Seat, Secret, State, Step, Wish,
+    ADMINS_MAX, Admin, Charter, Event, EventKind, Group, Intent, LISTED_MAX, MEMBERS_MAX, Mark,
+    NAME_BYTES_MAX, Outcome, Question, Rejection, Seat, Secret, State, Step, Wish,
 };
 
 /// The most intents that one record carries out, so that its step fits a slot.
@@ -65,8 +65,20 @@ impl Group {
         oldest: u32,
         random: &mut impl CryptoRng,
     ) -> Option<Changed> {
+        self.change_with_mark(me, intents, self.mark(), oldest, random)
+    }
+
+    /// The same, with a `mark` on the next record. A new one calls for a record by itself.
+    pub(crate) fn change_with_mark(
+        &self,
+        me: Address,
+        intents: &[Intent],
+        mark: Option<Mark>,
+        oldest: u32,
+        random: &mut impl CryptoRng,
+    ) -> Option<Changed> {
         let (mut changed, review) = (Changed::default(), Review::new(self, intents));
-        let mut work = if self.is_admin() { Some(Work::on(self, me)?) } else { None };
+        let mut work = if self.is_admin() { Some(Work { mark, ..Work::on(self, me)? }) } else { None };
         let admin_since =
             self.state.admins.iter().find(|admin| admin.address == me).map_or(0, |admin| admin.since);
         let (mut intents, mut open) = (intents.to_vec(), Vec::new());
@@ -121,6 +133,7 @@ impl Group {
                 || !changed.carried.is_empty()
                 || self.state.needs_renewal
                 || self.lacks_roll()
+                || mark != self.mark()
         }) {
             changed.next = Some(work.finish(self, None, changed.carried.clone(), oldest, random)?);
         }
@@ -177,6 +190,7 @@ struct Work {
     successions: usize,
     new_key: bool,
     new_admin_secret: bool,
+    mark: Option<Mark>,
 }
 
 impl Work {
@@ -195,6 +209,7 @@ impl Work {
             successions: group.held.slots().on(SUCCESSIONS).count(),
             new_key: false,
             new_admin_secret: group.state.needs_renewal,
+            mark: None,
         };
         if work.number == 1 {
             work.new_key = true;
@@ -330,6 +345,7 @@ impl Work {
         random: &mut impl CryptoRng,
     ) -> Option<(Held, SigningKey)> {
         let (mailbox, mut draft) = (&group.mailbox, Draft::after(&group.held));
+        draft.extras.extend(self.mark.as_ref().map(Mark::as_extra));
         let mut admin_secret = group.admin_secret.clone()?;
         if self.new_admin_secret {
             let old = admin_key(&std::mem::replace(&mut admin_secret, Secret::generate(random)));

@@ -12,13 +12,20 @@ pub(crate) struct Draft<'a> {
     parent: &'a Held,
     pub number: u32,
     pub slots: Slots,
+    pub extras: Vec<(u8, Bytes)>,
     written: Shelves,
 }
 
 impl<'a> Draft<'a> {
     pub fn after(parent: &'a Held) -> Self {
         let number = parent.id().number.saturating_add(1);
-        Self { parent, number, slots: parent.slots().clone(), written: Shelves::default() }
+        Self {
+            parent,
+            number,
+            slots: parent.slots().clone(),
+            extras: Vec::new(),
+            written: Shelves::default(),
+        }
     }
 
     pub fn put(&mut self, shelf: u8, index: u32, data: impl Into<Bytes>) {
@@ -48,7 +55,7 @@ impl<'a> Draft<'a> {
         }
         let (number, sums) = (self.number, self.slots.hash(SUMS));
         let record =
-            Record { number, reader, poster: Some(poster), sums, body: body.into(), extras: Vec::new() };
+            Record { number, reader, poster: Some(poster), sums, body: body.into(), extras: self.extras };
         let changed = self.slots.since(number - 1, Shelves::ALL);
         self.parent.clone().followed_by(SignedRecord::new(mailbox, record, admin), changed)
     }

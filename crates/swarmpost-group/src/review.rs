@@ -31,6 +31,8 @@ pub enum Cause {
     Forgotten,
     /// It is a stepping down, after which its author could not make their other held changes.
     Behind,
+    /// It puts out an admin who has not vouched for the record since its swarm's loss.
+    Unvouched,
 }
 
 /// A group's recent past, against which one device's intents are judged.

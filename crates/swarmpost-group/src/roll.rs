@@ -41,6 +41,18 @@ impl Authors {
         epoch < self.known_from
             || later.any(|(&end, prints)| end > epoch && prints.binary_search(&print).is_ok())
     }
+
+    /// The same, with only those who can no longer post.
+    pub fn former(&self) -> Self {
+        let by_end = self.by_end.range(..STILL_IN).map(|(end, prints)| (*end, prints.clone())).collect();
+        Self { by_end, ..*self }
+    }
+
+    /// Whether `person` was put out by record `number` or an earlier one, and has not come back.
+    pub fn has_ended(&self, person: &Address, number: u32) -> bool {
+        let print = print(&self.mailbox, person);
+        self.by_end.range(..=number.min(STILL_IN - 1)).any(|(_, prints)| prints.binary_search(&print).is_ok())
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -21,7 +21,7 @@ pub const UNOPENED_HEADS_MAX: u32 = 4096;
 pub(crate) const FORMATS_TRIED: &str = "formats tried";
 
 /// The start of the last history of maps that the device knew.
-const HISTORY: &str = "history of maps";
+pub(crate) const HISTORY: &str = "history of maps";
 
 /// The digest of each head in a page, if it could be opened.
 pub type Digests = Vec<Option<[u8; 32]>>;
@@ -128,6 +128,7 @@ impl Incoming<'_> {
             self.lose_unmet_files(name)?;
         }
         if page.end {
+            tx.groups().hear_mark(&mailbox.keys, page.loss)?;
             tx.unless_rejected(|| tx.groups().reached_end(&mailbox))?;
         }
         Ok(Some(digests))
@@ -277,7 +278,7 @@ impl Incoming<'_> {
         mailbox.losses += 1;
         self.0.emit(Event::Loss { mailbox: mailbox.name });
         self.0.db.sent().give_up_echoes(&echoes_of(mailbox))?;
-        self.0.groups().check_list()
+        self.0.groups().hear_of_loss(&mailbox.name)
     }
 
     fn followed(&self, mailbox: &Mailbox) -> Result<Option<Followed>> {

@@ -108,13 +108,14 @@ impl Outgoing<'_> {
         probe: bool,
     ) -> Result<(Request, Option<SigningKey>)> {
         let items = parcels.iter().map(|parcel| parcel.item.clone());
-        let (mailbox, post) = match self.0.groups().route(mailbox)? {
+        let queue = mailbox;
+        let (mailbox, post) = match self.0.groups().route(queue)? {
             Some(Route::Open(keys, record, signer)) => (keys.mailbox(), Some((record, signer))),
             _ => (*mailbox, None),
         };
         let (op, key) = match post {
             _ if probe => (Op::Probe(items.map(|item| item.item_id()).collect()), None),
-            Some((record, signer)) => (Op::Post { record, items: items.collect() }, Some(signer)),
+            Some((record, signer)) => (self.0.groups().post(queue, record, items.collect())?, Some(signer)),
             None => (Op::Send(items.collect()), None),
         };
         Ok((Request { mailbox, op }, key))

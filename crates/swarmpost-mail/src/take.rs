@@ -84,11 +84,12 @@ impl Tx<'_> {
 
     /// A new head's record, and the conversation that shows it, unless it is passed over.
     fn admit(&self, arrival: &Arrival, opened: Opened) -> Result<(Option<PublicKey>, Record)> {
-        let Arrival { mailbox, id, .. } = *arrival;
+        let Arrival { mailbox, id, number, .. } = *arrival;
         if !opened.stamp.has_checked_address {
             self.write_plainly_if_new(&opened.from)?;
         }
-        let conversation = self.unless_rejected(|| social::admit(self, &mailbox, id, &opened))?.flatten();
+        let conversation =
+            self.unless_rejected(|| social::admit(self, &mailbox, (id, number), &opened))?.flatten();
         let Opened { from, stamp, content, .. } = opened;
         let (body, device, sequence, written_at, stored_at) =
             (stored::body(content), stamp.device, stamp.sequence, stamp.written_at, self.wall());

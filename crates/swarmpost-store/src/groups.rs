@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use serde::{Serialize, de::DeserializeOwned};
-use swarmpost_base::{PublicKey, WallTime};
+use swarmpost_base::{MailboxId, PublicKey, WallTime};
 
 use crate::{Result, Time, Transaction};
 
 /// Anyone's group can make events, so each keeps only its latest.
 const EVENTS_MAX: u32 = 1000;
+
+/// The settings that are pages of the record of mailbox `?1`.
+const PAGES: &str = "name BETWEEN 'page of ' || hex(?1) AND 'page of ' || hex(?1) || '~'";
 
 /// See [`Transaction::groups`].
 pub struct Groups<'a>(pub(crate) &'a Transaction<'a>);
@@ -51,6 +54,26 @@ impl Groups<'_> {
     /// Stores it.
     pub fn put_archive(&self, key: &PublicKey, archive: &impl Serialize) -> Result<()> {
         self.0.run("INSERT OR REPLACE INTO group_archives VALUES (?, ?)", (key.0, self.0.seal(archive)))
+    }
+
+    /// The pages that have come of a mailbox's record, in order.
+    pub fn pages<T: DeserializeOwned>(&self, mailbox: &MailboxId) -> Result<Vec<T>> {
+        let sql = format!("SELECT sealed FROM settings WHERE {PAGES} ORDER BY name");
+        self.0.rows(&sql, [mailbox.as_bytes()], |found| self.0.unseal(found.get(0)?))
+    }
+
+    /// Adds one, if just `place` are there. Otherwise another process has added its own, or taken them all.
+    pub fn add_page(&self, mailbox: &MailboxId, place: usize, page: &impl Serialize) -> Result<()> {
+        let sql = format!(
+            "INSERT OR REPLACE INTO settings SELECT format('page of %s %08d', hex(?1), ?2), ?3
+             WHERE (SELECT count(*) FROM settings WHERE {PAGES}) = ?2"
+        );
+        self.0.run(&sql, (mailbox.as_bytes(), place as u32, self.0.seal(page)))
+    }
+
+    /// Forgets them.
+    pub fn forget_pages(&self, mailbox: &MailboxId) -> Result<()> {
+        self.0.run(&format!("DELETE FROM settings WHERE {PAGES}"), [mailbox.as_bytes()])
     }
 
     /// Adds to what has happened in a group, after all that its conversation has `now`. See [`crate::Display::sort_events`].

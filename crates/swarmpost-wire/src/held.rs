@@ -10,7 +10,7 @@ use swarmpost_base::{MailboxId, PublicKey, codec};
 use crate::mail::Era;
 use crate::record::{
     HISTORY, Known, PAGE_BYTES_MAX, Put, RECORD_BYTES_MAX, RecordId, RecordPage, SHELVES,
-    SLOT_OVERHEAD_BYTES, SUCCESSIONS, SUMS, ShelfSum, Shelves, SignedRecord, Slot, Succession,
+    SLOT_OVERHEAD_BYTES, SUCCESSIONS, SUMS, ShelfSum, Shelves, SignedRecord, Slot, Succession, Turn,
 };
 
 /// Unfinished uploads kept for one mailbox. Another pushes out the oldest.
@@ -112,12 +112,18 @@ pub struct RecordPages {
     oldest: u32,
     /// The shelf and index at which the next page starts.
     next: Option<(u8, u32)>,
+    turns: Vec<Turn>,
 }
 
 impl RecordPages {
     /// Leaves out the slots before this shelf and index.
     pub fn starting_at(self, first: (u8, u32)) -> Self {
         Self { next: Some(first), ..self }
+    }
+
+    /// Adds these to the last page.
+    pub fn with_turns(self, turns: Vec<Turn>) -> Self {
+        Self { turns, ..self }
     }
 }
 
@@ -146,7 +152,11 @@ impl Iterator for RecordPages {
         }
         self.next = rest.peek().map(|slot| (slot.shelf, slot.index));
         let (record, end) = (self.record.take(), self.next.is_none());
-        Some(RecordPage { record, lacking: self.lacking, oldest: self.oldest, slots, end })
+        let mut page = RecordPage { record, lacking: self.lacking, oldest: self.oldest, slots, end };
+        if end && !self.turns.is_empty() {
+            page.add_turns(&self.turns);
+        }
+        Some(page)
     }
 }
 
@@ -220,7 +230,16 @@ impl Held {
     pub fn pages(&self, known: &Known, oldest: u32) -> RecordPages {
         let shelves = Shelves(known.shelves.0 & !self.lacking.0);
         let (record, slots, lacking) = (self.record.clone(), self.slots.clone(), self.lacking);
-        RecordPages { record, slots, lacking, shelves, since: known.id.number, oldest, next: Some((0, 0)) }
+        RecordPages {
+            record,
+            slots,
+            lacking,
+            shelves,
+            since: known.id.number,
+            oldest,
+            next: Some((0, 0)),
+            turns: Vec::new(),
+        }
     }
 
     /// Whether a send that names `record`, in an onion signed by `signer`, may store items. The leader asks this of

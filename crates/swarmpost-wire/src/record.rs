@@ -17,6 +17,10 @@ pub const SUMS: u8 = 0;
 pub const HISTORY: u8 = 1;
 /// The shelf whose slots, from 0, are the [`Succession`]s that lead from the mailbox's key to the admin key.
 pub const SUCCESSIONS: u8 = 2;
+/// No record has this shelf. The last page of an answer ends with a slot on it, in which the swarm lists [`Turn`]s.
+const TURNS: u8 = SHELVES;
+/// The most turns in one answer.
+pub const TURNS_MAX: usize = 64;
 /// The longest slot, and the longest body with its extras.
 pub const SLOT_BYTES_MAX: usize = 8 * 1024;
 /// What a slot counts for beyond its data.
@@ -189,6 +193,27 @@ pub struct RecordPage {
     pub slots: Vec<Slot>,
     /// Whether it is the last.
     pub end: bool,
+}
+
+impl RecordPage {
+    /// The latest turns, back to that of the record which the reader named.
+    pub fn turns(&self) -> Vec<Turn> {
+        let slot = self.slots.last().filter(|slot| slot.shelf == TURNS);
+        slot.and_then(|slot| codec::decode(&slot.data).ok()).unwrap_or_default()
+    }
+
+    pub(crate) fn add_turns(&mut self, turns: &[Turn]) {
+        self.slots.push(Slot { shelf: TURNS, index: 0, written: 0, data: codec::encode(turns).into() });
+    }
+}
+
+/// Where in a mailbox a record came into force.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turn {
+    /// The record's number.
+    pub record: u32,
+    /// The first head that was, or will be, stored under that record or a later one.
+    pub first: u64,
 }
 
 /// The whole of a `PutRecord`: one piece of an upload, whose last piece brings its record into force.

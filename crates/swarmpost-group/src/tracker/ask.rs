@@ -44,6 +44,7 @@ impl Tracker {
         }
         if self.upload.is_none() && is_sure && self.is_time_to_renew(cx.now) {
             self.renewed_at = cx.now;
+            self.repeat_word();
             match self.standing {
                 Standing::Left => self.leave(),
                 _ => self.send_again(cx.archive.held.id().number, Shelves::default()),
@@ -54,7 +55,10 @@ impl Tracker {
                 cx.archive.attempt.as_ref().filter(|_| upload.carried.is_some()).unwrap_or(&cx.archive.held);
             let put = held.upload(upload.base, upload.lacking).into_iter().nth(upload.piece.into());
             match put.filter(|put| put.record.id() == upload.record) {
-                Some(put) => return Some(Ask::Put(put.into(), SigningKey::from_seed(upload.reader.0))),
+                Some(put) => {
+                    let era = upload.carried.as_ref().map(|_| self.era());
+                    return Some(Ask::Put(put.into(), SigningKey::from_seed(upload.reader.0), era));
+                }
                 // A repair has lost the archive.
                 None => self.give_up_upload(),
             }
@@ -85,7 +89,14 @@ impl Tracker {
             let group = self.open(cx.me, &next).ok();
             self.settle_attempt(cx, group.as_ref(), next.id().number, &carried);
             match group {
-                Some(group) => self.adopt(cx, group, Shelves::default()),
+                Some(group) => {
+                    let has_new_key = group.held.id().number > 1 && group.key.0 == group.held.id().number;
+                    self.adopt(cx, group, Shelves::default());
+                    if has_new_key {
+                        self.awaits_turn = true;
+                        self.doubt();
+                    }
+                }
                 None => self.shut_out(cx),
             }
         }
@@ -135,7 +146,9 @@ impl Tracker {
         if self.founding.is_none() {
             self.reconcile_move(cx, &group);
         }
-        let Some(changed) = group.change(cx.me.address(), &cx.archive.intents, self.oldest, cx.random) else {
+        let (me, mark) = (cx.me.address(), self.mark_change(cx, &group));
+        let Some(changed) = group.change_with_mark(me, &cx.archive.intents, mark, self.oldest, cx.random)
+        else {
             self.wanted_whole = Some(group.shelves());
             return;
         };
@@ -152,6 +165,9 @@ impl Tracker {
             self.upload =
                 Some(Upload { record, base, lacking: Shelves::default(), piece: 0, reader, carried });
             cx.archive.attempt = Some(next);
+        } else if let Some(view) = &mut self.view {
+            view.state.needs_renewal = false;
+            self.vouch(cx, &group);
         }
     }
 

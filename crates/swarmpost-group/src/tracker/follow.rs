@@ -30,6 +30,7 @@ impl Tracker {
         }
         if let Some(doubts) = doubts {
             self.doubts_answered = doubts;
+            self.awaits_turn &= doubts != self.doubts;
             self.wanted_whole.take_if(|wanted| *wanted == known.shelves && known.id.number == 0);
         }
         (self.trouble, self.oldest) = (None, oldest);
@@ -164,6 +165,7 @@ impl Tracker {
             cx.effects.splice(effects_before..effects_before, unseen.map(Effect::Show));
         }
         self.review_questions(cx, Some(&group));
+        self.vouch(cx, &group);
         // An admin cannot change a tree that the swarm has lost part of.
         if group.is_admin() && missing != Shelves::default() && self.is_changing() {
             (self.trouble, self.wanted_whole) = (Some(Trouble::Lost), Some(group.shelves()));

@@ -5,6 +5,7 @@
 mod ask;
 mod follow;
 mod intents;
+mod vouch;
 mod wary;
 
 use std::collections::BTreeSet;
@@ -15,9 +16,11 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{SigningKey, WallTime};
 use swarmpost_envelope::{Address, Identity};
 use swarmpost_wire::held::Held;
+use swarmpost_wire::mail::Era;
 use swarmpost_wire::record::{Known, Put, RecordId, Shelves};
 
 pub use intents::Decisions;
+pub use vouch::Vouching;
 
 use crate::{
     Charter, Entry, Group, Intent, IntentId, Outcome, Question, Rejection, Seat, Secret, State, Step, Wish,
@@ -132,6 +135,12 @@ pub struct Tracker {
     /// Whether the worker has asked to leave on this device, and no admin has been told yet.
     is_leave_new: bool,
     shown_through: Option<u32>,
+    /// Stored apart, since trackers of release 0.3.0 and before have none.
+    #[serde(skip)]
+    pub vouching: Vouching,
+    /// Whether this device has changed the keys, and has yet to hear at which post. It is stored apart too.
+    #[serde(skip)]
+    pub awaits_turn: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -183,10 +192,14 @@ pub struct Context<'a, R> {
 pub enum Effect {
     /// Tell someone of their seat, until they answer.
     Invite(Address, Seat),
+    /// The same, unasked, after a loss.
+    InviteAgain(Address, Seat),
     /// Stop telling these people, whom the worker has removed.
     Uninvite(Vec<Address>),
     /// Ask these admins to free a seat.
     Leave(Vec<Address>, Seat),
+    /// Give another admin the worker's word that the record lacks nothing which they know of, in this era.
+    Vouch(Address, Era),
     /// Show a change that is in force.
     Show(Step),
     /// Say that a change of this worker's will not be made.
@@ -202,8 +215,8 @@ pub enum Effect {
 pub enum Ask {
     /// A `GetRecord`, with the number of the last doubt that its answer settles.
     Get(Known, u32),
-    /// A `PutRecord`, with the key that signs its onion.
-    Put(Box<Put>, SigningKey),
+    /// A `PutRecord`, with the key that signs its onion. A new record has the era that it is made in.
+    Put(Box<Put>, SigningKey, Option<Era>),
 }
 
 impl Tracker {
@@ -231,6 +244,8 @@ impl Tracker {
             told: Vec::new(),
             is_leave_new: false,
             shown_through: None,
+            vouching: Vouching::default(),
+            awaits_turn: false,
         }
     }
 
@@ -368,7 +383,8 @@ impl Tracker {
             upload.carried.is_none()
                 && (upload.base < upload.record.number || upload.lacking != Shelves::default())
         });
-        let is_stuck = self.trouble.is_some() || self.wanted_whole.is_some() || is_putting_back;
+        let is_stuck =
+            self.trouble.is_some() || self.wanted_whole.is_some() || is_putting_back || self.awaits_turn;
         self.view
             .as_ref()
             .filter(|_| matches!(self.standing, Standing::Member | Standing::Leaving) && !is_stuck)
@@ -376,7 +392,8 @@ impl Tracker {
 
     /// The view by which to post, unless the swarm would refuse, or somebody who should not could read.
     pub fn posting(&self) -> Option<&View> {
-        self.reading().filter(|_| !self.is_in_doubt() && !self.is_removing && self.readmitted.is_empty())
+        let may_leak = self.is_removing || !self.readmitted.is_empty() || self.awaits_admins();
+        self.reading().filter(|_| !self.is_in_doubt() && !may_leak)
     }
 
     /// The group at the last record that was opened.

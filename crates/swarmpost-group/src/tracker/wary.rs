@@ -38,6 +38,7 @@ impl Tracker {
 
     /// Puts off an admin's chores, which others can call for, until the record is next opened or a change is queued.
     pub fn put_off_chores(&mut self, archive: &Archive) {
+        self.forget_told();
         let is_asked = matches!(self.standing, Standing::Leaving | Standing::Left)
             || archive.wishes().any(|wish| !matches!(wish, Wish::Release(..)));
         if let Some(view) = self.view.as_mut().filter(|_| !is_asked) {
@@ -54,7 +55,7 @@ impl Tracker {
         };
         (self.doubts_answered, self.wanted_whole, self.upload, self.trouble) =
             (self.doubts, None, None, None);
-        self.intents = 0;
+        (self.intents, self.awaits_turn) = (0, false);
         if self.standing == Standing::Invited {
             self.doubt();
         }

@@ -98,13 +98,16 @@ pub(crate) fn forget_if_unknown(tx: &Tx, conversation: &PublicKey) -> Result<()>
 pub(crate) fn admit(
     tx: &Tx,
     mailbox: &MailboxId,
-    id: MessageId,
+    (id, number): (MessageId, u64),
     opened: &Opened,
 ) -> Result<Option<PublicKey>> {
     if *mailbox == tx.identity().mailbox() {
         return admit_personal(tx, opened);
     }
     let group = match (tx.db.mailboxes().get(mailbox)?.keys, tx.groups().released_at(mailbox)?) {
+        (Keys::Group(group), _) if tx.groups().is_after_end(&group, &opened.from, number)? => {
+            return Ok(None);
+        }
         (Keys::Group(group), _) | (_, Some((group, true))) => group,
         (_, Some(_)) => return Ok(None),
         // A mailbox that an integrator reads by its keys alone is a conversation of its own.

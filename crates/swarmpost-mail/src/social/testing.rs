@@ -1,15 +1,16 @@
 //! Ways in for fuzzers and the simulator.
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey, SigningKey};
-use swarmpost_envelope::{Address, Destination, Identity, Message, Opened, Stamp};
+use swarmpost_envelope::{Address, Destination, GroupKeys, Identity, MailboxKeys, Message, Opened, Stamp};
 use swarmpost_wire::mail::{Item, Op, Request};
+use swarmpost_wire::record::RecordId;
 
 use super::Route;
 use crate::{Result, Tx};
 
 /// Acts on a message as if it had arrived in `mailbox`. Nothing that a sender wrote should make it fail.
 pub fn hear(tx: &Tx, mailbox: &MailboxId, id: MessageId, opened: &Opened) -> Result<()> {
-    tx.db.mailboxes().find(mailbox)?.map_or(Ok(()), |_| super::admit(tx, mailbox, id, opened).map(drop))
+    tx.db.mailboxes().find(mailbox)?.map_or(Ok(()), |_| super::admit(tx, mailbox, (id, 0), opened).map(drop))
 }
 
 /// Whether any key that the device has kept of a group opens `post`.
@@ -32,10 +33,35 @@ pub fn post_as(
     let Some(Route::Open(keys, record, signer)) = tx.groups().route(&MailboxId(*group))? else {
         return Ok(None);
     };
+    post_with(tx, (keys, record, signer), author, text).map(Some)
+}
+
+/// The same, sealed with the group's first key.
+pub fn post_with_first_key(
+    tx: &Tx,
+    group: &PublicKey,
+    author: &Identity,
+    text: &str,
+) -> Result<Option<(Request, SigningKey)>> {
+    let first = tx.groups().opening_keys(group)?.pop();
+    let (Some(MailboxKeys::Group(keys)), Some(Route::Open(_, record, signer))) =
+        (first, tx.groups().route(&MailboxId(*group))?)
+    else {
+        return Ok(None);
+    };
+    post_with(tx, (keys, record, signer), author, text).map(Some)
+}
+
+fn post_with(
+    tx: &Tx,
+    (keys, record, signer): (GroupKeys, RecordId, SigningKey),
+    author: &Identity,
+    text: &str,
+) -> Result<(Request, SigningKey)> {
     let (mailbox, to) = (keys.mailbox(), Destination::Group(keys));
     let items =
         swarmpost_envelope::seal(author, &to, tx.random_id(), Stamp::default(), &Message::text(text))?;
-    Ok(Some((Request { mailbox, op: Op::Post { record, items } }, signer)))
+    Ok((Request { mailbox, op: Op::Post { record, items } }, signer))
 }
 
 /// What a group's ID is made from, with its founder's address.

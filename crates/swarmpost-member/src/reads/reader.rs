@@ -49,8 +49,8 @@ impl Reader {
             }
             let first =
                 if let Op::GetRecordFrom(_, first) = self.unchecked.request.op { first } else { (0, 0) };
-            self.state =
-                State::Learning(held.pages(&known, source.oldest_record()?).starting_at(first).into());
+            let pages = held.pages(&known, source.oldest_record()?).starting_at(first);
+            self.state = State::Learning(pages.with_turns(source.turns(known.id.number)?).into());
             return self.next(source);
         }
         let key = held.reader(source.mailbox);

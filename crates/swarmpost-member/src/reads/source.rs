@@ -5,6 +5,7 @@ use std::time::Duration;
 use swarmpost_base::{MailboxId, Moment, Now, ShardId};
 use swarmpost_replica::{Freshness, ReadError, Replicas};
 use swarmpost_wire::mail::{Cursor, Item, ItemId, Lane, LossMark, Refusal};
+use swarmpost_wire::record::{TURNS_MAX, Turn};
 
 use super::cache::{Body, Cache, Key};
 use super::jobs::{Want, item_in};
@@ -129,6 +130,34 @@ impl Source<'_> {
             return Ok(in_force);
         }
         Ok(in_force.min(self.slot(Lane::Main, oldest, oldest)?.record))
+    }
+
+    /// Where the latest records came into force, back to record `since`. The first record can put nobody out.
+    pub fn turns(&self, since: u32) -> Result<Vec<Turn>, Failure> {
+        let record_of = |number| Ok::<_, Failure>(self.slot(Lane::Main, number, number)?.record);
+        let (gone, last) =
+            (self.ledger.gone(self.mailbox, Lane::Main), self.ledger.last(self.mailbox, Lane::Main));
+        let (mut turns, mut turn) =
+            (Vec::new(), Turn { record: self.ledger.held(self.mailbox).id().number, first: last + 1 });
+        while turn.record >= since.max(2) && turns.len() < TURNS_MAX {
+            // Most turns are near the end, which is in memory. So the search goes back in steps that double.
+            let (mut before, mut step) = (gone, 1);
+            while before + 1 < turn.first {
+                let number = turn.first.saturating_sub(step).max(before.midpoint(turn.first));
+                if record_of(number)? >= turn.record {
+                    turn.first = number
+                } else {
+                    before = number
+                }
+                step = step.saturating_mul(2);
+            }
+            turns.push(turn);
+            if before == gone {
+                break;
+            }
+            turn = Turn { record: record_of(before)?, first: before };
+        }
+        Ok(turns)
     }
 
     /// Where a part is, if the mailbox holds it.

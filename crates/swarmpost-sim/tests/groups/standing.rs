@@ -312,6 +312,23 @@ fn stepping_down_in_an_announcement_group_sends_a_queued_file_first() {
 }
 
 #[test]
+fn a_post_on_a_slow_link_is_saved_while_an_admin_adds_people_one_after_another() {
+    let mut world = world(69);
+    let (group, [admin, bob]) = team(&mut world, 0);
+    go_offline(&mut world, &[bob]);
+    world.set_receive(bob, Receive::Manual);
+    world.set_profile(bob, Profile::GEO);
+    world.set_online(bob, true);
+    let mut row = None;
+    for person in strangers(30) {
+        world.command(admin, |tx| tx.add_members(&group, &[person])).unwrap();
+        world.run(Duration::from_millis(300));
+        row = row.or_else(|| Some(post(&mut world, bob, group, "help")));
+    }
+    assert_eq!(world.look(bob, |tx| tx.entry(row.unwrap())).state, State::Saved);
+}
+
+#[test]
 fn a_post_follows_a_new_record_at_once() {
     let mut world = world(70);
     let (group, [admin, bob, carol]) = team(&mut world, 0);
@@ -319,4 +336,43 @@ fn a_post_follows_a_new_record_at_once() {
     remove(&mut world, admin, group, carol);
     let row = post(&mut world, bob, group, "help");
     assert!(await_saved(&mut world, bob, row) < Duration::from_millis(1500));
+}
+
+#[test]
+fn a_large_record_arrives_in_short_spells_online_while_it_changes() {
+    let mut world = world(78);
+    let (group, [admin]) = team(&mut world, 1500);
+    drop_mail(&mut world, admin);
+    let restored = world.restore_from_phrase(admin);
+    world.set_profile(restored, Profile { down_kbit: 256, ..Profile::GEO });
+    let mut leavers = strangers(40);
+    while summaries(&world, restored)
+        .first()
+        .is_none_or(|summary| !summary.you_are_admin || summary.member_count == 1)
+    {
+        let leaver = leavers.next().expect("the record has arrived after 40 spells");
+        world.command(admin, |tx| tx.remove_members(&group, &[leaver])).unwrap();
+        world.set_online(restored, true);
+        world.run(Duration::from_secs(8));
+        world.set_online(restored, false);
+        world.crash_worker(restored);
+        world.set_online(restored, false);
+        world.run(Duration::from_secs(1));
+    }
+    world.sync(&[restored]);
+    let members = |worker| world.look(worker, |tx| tx.members(&group, 2000));
+    assert_eq!(members(restored), members(admin));
+}
+
+#[test]
+fn a_removed_member_is_told_that_they_may_have_missed_posts() {
+    let mut world = world(79);
+    let (group, [admin, bob]) = team(&mut world, 0);
+    go_offline(&mut world, &[bob]);
+    post(&mut world, admin, group, "before the removal");
+    world.sync(&[admin]);
+    remove(&mut world, admin, group, bob);
+    world.sync(&[bob]);
+    let news = world.command(bob, |tx| tx.take_group_events()).unwrap();
+    assert!(texts(&world, bob, group).is_empty() && news.iter().any(|event| event.text.contains("missed")));
 }

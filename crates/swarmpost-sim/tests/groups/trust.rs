@@ -1,14 +1,18 @@
 //! What members, former admins and strangers cannot make a device believe or do.
 
-use swarmpost_base::codec;
+use swarmpost_base::{SigningKey, codec};
 use swarmpost_client::social::testing;
-use swarmpost_wire::mail::Reply;
+use swarmpost_wire::mail::{Reply, Request};
 
 use super::*;
 
 /// A member of `group` posts under another key.
 fn post_as(world: &mut World, member: Worker, group: PublicKey, author: &Identity, text: &str) {
-    let (request, key) = world.look(member, |tx| testing::post_as(tx, &group, author, text)).unwrap();
+    let signed = world.look(member, |tx| testing::post_as(tx, &group, author, text)).unwrap();
+    store(world, signed);
+}
+
+fn store(world: &mut World, (request, key): (Request, SigningKey)) {
     let is_saved = world.nodes(NodeRole::Storage).into_iter().any(|node| {
         let exchange = world.ask(node, request.clone(), Some(&key));
         matches!(world.finish(exchange)[..], [Reply::Sent { saved: 1, .. }])
@@ -55,6 +59,34 @@ fn only_members_posts_are_shown_and_those_of_members_since_removed() {
             world.sync(&[reader]);
             assert_eq!(texts(&world, reader, group), ["before her removal", "his own"], "among {crowd}");
         }
+    }
+}
+
+#[test]
+fn a_post_that_is_stored_after_its_authors_removal_is_not_shown_whatever_key_it_is_sealed_with() {
+    let mut world = world(39);
+    let (group, [admin, bob, carol, dan, away]) = team(&mut world, 0);
+    world.set_online(away, false);
+    let mut genuine = Vec::new();
+    for (removed, posts) in [(carol, 5), (dan, 12)] {
+        world.sync(&[removed]);
+        for number in 0..posts {
+            genuine.push(format!("{number} of {posts}"));
+            post(&mut world, removed, group, &genuine[genuine.len() - 1]);
+        }
+        world.sync(&[removed]);
+        world.set_receive(admin, Receive::Manual);
+        remove(&mut world, admin, group, removed);
+        world.sync(&[bob]);
+        let author = identity(&world, removed);
+        let forged =
+            world.look(bob, |tx| testing::post_with_first_key(tx, &group, &author, "forged")).unwrap();
+        store(&mut world, forged);
+    }
+    let restored = world.restore_from_phrase(away);
+    for reader in [admin, bob, away, restored] {
+        world.sync(&[reader]);
+        assert_eq!(texts(&world, reader, group), genuine);
     }
 }
 

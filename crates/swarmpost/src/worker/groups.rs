@@ -40,7 +40,7 @@ pub enum GroupCommand {
         #[command(flatten)]
         delivery: Delivery,
     },
-    /// Confirm a group whose inviter is not a contact, or one that waits at a limit
+    /// Confirm a group whose inviter is not a contact, that waits at a limit, or whose swarm has had a loss
     Join(Own),
     /// Leave a group, once your queued posts have gone
     Leave {
@@ -246,9 +246,14 @@ pub fn tell_news(client: &Client, output: Output) -> Result<(), Error> {
 
 fn tell_events(client: &Client, output: Output) -> Result<(), Error> {
     for event in client.write(|tx| tx.take_group_events())? {
-        // A question is put until it is answered, and not only when it is new.
-        if event.event != GroupEventKind::Held {
-            output.note(format!("{}: {}.", event.group.as_deref().unwrap_or("A group"), event.text));
+        let text = format!("{}: {}.", event.group.as_deref().unwrap_or("A group"), event.text);
+        match event.event {
+            // A question is put until it is answered, and not only when it is new.
+            GroupEventKind::Held => {}
+            GroupEventKind::YouWereRemoved => {
+                output.notice("loss", &json!({ "group": event.group, "key": event.key }), text)
+            }
+            _ => output.note(text),
         }
     }
     Ok(())

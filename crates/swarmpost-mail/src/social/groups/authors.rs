@@ -1,29 +1,64 @@
 //! Who may have written a group's posts. It is worked out once for each record, and kept.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use data_encoding::HEXLOWER;
+use swarmpost_base::PublicKey;
+use swarmpost_envelope::Address;
 use swarmpost_group::Authors;
 use swarmpost_group::tracker::Tracker;
-use swarmpost_wire::record::RecordId;
+use swarmpost_wire::record::{RecordId, TURNS_MAX, Turn};
 
 use super::Groups;
 use crate::Result;
 
+const AUTHORS: &str = "authors in";
+/// A part of those that is small enough to open for each post.
+const FORMER: &str = "former authors in";
+/// For each record, the first post that was stored under it.
+const TURNS: &str = "turns in";
+const TURNS_KEPT: usize = 4 * TURNS_MAX;
+
 impl Groups<'_> {
+    /// Keeps what a swarm has said of where its records came into force.
+    pub(super) fn note_turns(self, key: &PublicKey, turns: Vec<Turn>) -> Result<()> {
+        let Some(latest) = turns.first() else { return Ok(()) };
+        let mut known = self.turns(key)?;
+        // The swarm may have lost later ones.
+        known.retain(|record, _| *record < latest.record);
+        known.extend(turns.iter().map(|turn| (turn.record, turn.first)));
+        self.0
+            .set_setting(&setting(TURNS, key), &BTreeMap::from_iter(known.into_iter().rev().take(TURNS_KEPT)))
+    }
+
+    /// Whether post `number` was stored after its author was put out. A member can seal one with an earlier key.
+    pub(crate) fn is_after_end(self, key: &PublicKey, author: &Address, number: u64) -> Result<bool> {
+        let Some((record, _)) = self.turns(key)?.into_iter().rfind(|(_, first)| *first <= number) else {
+            return Ok(false);
+        };
+        let former = self.0.setting::<Option<Authors>>(&setting(FORMER, key))?.flatten();
+        Ok(former.is_some_and(|former| former.has_ended(author, record)))
+    }
+
+    fn turns(self, key: &PublicKey) -> Result<BTreeMap<u32, u64>> {
+        Ok(self.0.setting(&setting(TURNS, key))?.unwrap_or_default())
+    }
+
     /// `None` if a repair has lost the record. Posts then pass unchecked, since refusing a member's would lose it.
     pub(super) fn authors(self, tracker: &Tracker) -> Result<Option<Arc<Authors>>> {
         let (tx, key) = (self.0, tracker.entry.charter.conversation());
-        let (name, record) = (
-            format!("authors in {}", HEXLOWER.encode(&key.0)),
-            tracker.view.as_ref().map(|view| view.known.id),
-        );
+        let (name, record) = (setting(AUTHORS, &key), tracker.view.as_ref().map(|view| view.known.id));
         if let Some((_, authors)) = tx.setting::<(RecordId, _)>(&name)?.filter(|(of, _)| Some(*of) == record)
         {
             return Ok(Some(Arc::new(authors)));
         }
-        let Some(group) = tracker.group(&self.archive(&key)?, tx.identity()) else { return Ok(None) };
-        let authors = group.authors();
+        let group = tracker.group(&self.archive(&key)?, tx.identity());
+        let authors = group.as_ref().map(|group| group.authors());
+        if tx.is_writing()? {
+            tx.set_setting(&setting(FORMER, &key), &authors.as_ref().map(Authors::former))?;
+        }
+        let Some((group, authors)) = group.zip(authors) else { return Ok(None) };
         if tx.is_writing()? {
             tx.set_setting(&name, &(group.held.id(), &authors))?;
             if group.is_admin() && group.lacks_roll() {
@@ -33,4 +68,8 @@ impl Groups<'_> {
         }
         Ok(Some(Arc::new(authors)))
     }
+}
+
+fn setting(what: &str, key: &PublicKey) -> String {
+    format!("{what} {}", HEXLOWER.encode(&key.0))
 }

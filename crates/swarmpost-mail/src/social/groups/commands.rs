@@ -94,12 +94,16 @@ impl Tx<'_> {
     }
 
     /// Takes up a stranger's group, or one that waits at a limit. For a group that is taken up already, it accepts a
-    /// record that a former admin may have made.
+    /// record that a former admin may have made, or that its admins have not vouched for since its swarm's loss.
     pub fn join_group(&self, key: &PublicKey) -> Result<()> {
         match self.group(key)?.ok_or(InputError::NotAGroup)?.membership {
             Membership::Active if crate::social::is_request(self, key)? => {}
             Membership::Active => {
-                self.groups().step_in(key, |tracker, cx| tracker.accept_fork(cx.archive))?
+                self.groups().step_in(key, |tracker, cx| {
+                    tracker.accept_fork(cx.archive);
+                    tracker.go_on();
+                })?;
+                self.retry_refused()?;
             }
             Membership::Invited => {
                 self.check_room_for_group()?;
@@ -219,8 +223,10 @@ impl Tx<'_> {
     pub fn groups_in_trouble(&self) -> Result<Vec<(String, String)>> {
         let mut troubled = Vec::new();
         for kept in self.groups().all()? {
-            if kept.tracker.is_in() && (kept.tracker.trouble.is_some() || !kept.tracker.readmitted.is_empty())
-            {
+            let tracker = &kept.tracker;
+            let may_post = tracker.view.as_ref().is_some_and(|view| view.post_key().is_some());
+            let is_held = !tracker.readmitted.is_empty() || tracker.awaits_admins() && may_post;
+            if tracker.is_in() && (tracker.trouble.is_some() || is_held) {
                 troubled.extend(
                     self.about(&kept.key())?
                         .and_then(|about| about.name)

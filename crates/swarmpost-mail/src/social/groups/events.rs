@@ -128,7 +128,10 @@ impl Tx<'_> {
             Demoted => format!("{admin} made {names} an ordinary member"),
             Renamed => format!("{admin} renamed the group"),
             Closed => format!("{admin} closed the group"),
-            YouWereRemoved => "you were removed".to_owned(),
+            YouWereRemoved => {
+                "you were removed, and have missed any posts that this device had not fetched by then"
+                    .to_owned()
+            }
             Invited if let Some(reason) = reason => reason,
             Invited => "you were added, and this device reads no more groups unasked; join it, or leave it"
                 .to_owned(),

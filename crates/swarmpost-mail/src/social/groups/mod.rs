@@ -5,11 +5,13 @@
 mod authors;
 mod choices;
 mod commands;
+mod eras;
 mod events;
 mod leaves;
 mod list;
 mod notices;
 mod owed;
+mod pages;
 mod questions;
 mod released;
 mod room;
@@ -17,10 +19,10 @@ mod route;
 mod strangers;
 mod tasks;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, Random};
 use swarmpost_envelope::Address;
-use swarmpost_group::tracker::{Archive, Context, Effect, Standing, Tracker};
+use swarmpost_group::tracker::{Archive, Context, Effect, Standing, Tracker, Vouching};
 use swarmpost_store::{Keys, Mailbox};
 
 pub use commands::{GROUP_MEMBERS_MAX, GROUPS_MAX, Leaving};
@@ -34,7 +36,22 @@ use super::Membership;
 use super::contacts::{About, Group};
 use crate::{Result, Tx};
 
-/// The sealed column of `groups`.
+/// The sealed column of `groups`. Before version 5 of the store it ended with the first of these.
+#[derive(Deserialize)]
+struct Stored(Kept, #[serde(deserialize_with = "unless_absent")] (Vouching, bool));
+
+fn unless_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<(Vouching, bool), D::Error> {
+    Ok(Deserialize::deserialize(rest).unwrap_or_default())
+}
+
+impl Stored {
+    fn into_kept(mut self) -> Kept {
+        (self.0.tracker.vouching, self.0.tracker.awaits_turn) = self.1;
+        self.0
+    }
+}
+
+/// One group on this device.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Kept {
     pub tracker: Tracker,
@@ -84,11 +101,11 @@ impl Tx<'_> {
 
 impl Groups<'_> {
     pub(crate) fn get(self, key: &PublicKey) -> Result<Option<Kept>> {
-        Ok(self.0.db.groups().get(key)?)
+        Ok(self.0.db.groups().get(key)?.map(Stored::into_kept))
     }
 
     fn all(self) -> Result<Vec<Kept>> {
-        Ok(self.0.db.groups().all()?)
+        Ok(self.0.db.groups().all()?.into_iter().map(Stored::into_kept).collect())
     }
 
     fn archive(self, key: &PublicKey) -> Result<Archive> {
@@ -125,6 +142,7 @@ impl Groups<'_> {
         }
         if super::is_request(tx, &key)? {
             kept.tracker.put_off_chores(&archive);
+            effects.retain(|effect| !matches!(effect, Effect::Vouch(..) | Effect::InviteAgain(..)));
             // A stranger could call for any number of repeats, so their group is told of a leave only once.
             if effects.iter().any(|effect| matches!(effect, Effect::Leave(..))) {
                 effects.retain(|effect| !was_gone || !matches!(effect, Effect::Leave(..)));
@@ -134,7 +152,10 @@ impl Groups<'_> {
         self.put(kept)?;
         for effect in effects {
             match effect {
-                Effect::Invite(person, seat) => self.invite(kept, person, seat)?,
+                Effect::Invite(person, seat) | Effect::InviteAgain(person, seat) => {
+                    self.invite(kept, person, seat)?
+                }
+                Effect::Vouch(admin, era) => self.notify(&key, admin, Notice::Vouch { group: key, era })?,
                 Effect::Leave(admins, seat) => {
                     // The worker's other devices hear of it too.
                     let mut told = admins.into_iter().chain([tx.identity().address()]);
@@ -175,7 +196,7 @@ impl Groups<'_> {
                 ..about
             },
         )?;
-        tx.db.groups().put(&key, kept)?;
+        tx.db.groups().put(&key, &(&*kept, &kept.tracker.vouching, kept.tracker.awaits_turn))?;
 
         match (old.as_ref().map(|old| &old.tracker), kept.tracker.standing) {
             (Some(old), Standing::Removed) if old.is_in() => {

@@ -10,7 +10,7 @@ use swarmpost_envelope::{Address, Content, Destination, Stamp};
 use swarmpost_group::tracker::{REPEAT_AFTER, Standing, Tracker};
 use swarmpost_group::{Charter, Entry, Seat};
 use swarmpost_store::Keys;
-use swarmpost_wire::mail::{Item, ItemId, ItemKind, Op};
+use swarmpost_wire::mail::{Era, Item, ItemId, ItemKind, Op};
 
 use super::{Groups, Kept, Task, TaskName};
 use crate::Result;
@@ -35,6 +35,11 @@ pub(super) enum Notice {
     /// To someone whose removal from a released group was still queued at the upgrade.
     Removed {
         group: PublicKey,
+    },
+    /// From one admin to another: the record lacks nothing that the sender knew before this era.
+    Vouch {
+        group: PublicKey,
+        era: Era,
     },
 }
 
@@ -195,6 +200,7 @@ impl Groups<'_> {
             }
             Ok(Notice::Leave { group, seat }) => self.hear_leave(from, &group, seat),
             Ok(Notice::Removed { group }) => self.hear_out(from, &group, Membership::Removed),
+            Ok(Notice::Vouch { group, era }) => self.hear_word(from, &group, era),
             Err(_) => self.hear_released(mailbox, from, notice),
         }
     }

@@ -28,6 +28,9 @@ impl Tx<'_> {
             return Err(InputError::RemovalForgotten.into());
         }
         self.cancel_changes(key)?;
+        if questions.iter().any(|question| question.cause == Cause::Unvouched) {
+            self.groups().update(key, |kept| kept.tracker.go_on())?;
+        }
         let (leaves, changes): (Vec<_>, Vec<_>) =
             questions.into_iter().partition(|one| one.cause == Cause::WouldClose);
         for Question { wish, .. } in changes {
@@ -57,6 +60,9 @@ impl Tx<'_> {
             }
             (Cause::Rejected(why), _) => why.to_string(),
             (Cause::Behind, _) => "only an admin can make your other held changes".to_owned(),
+            (Cause::Unvouched, _) => {
+                "the group's swarm has had a loss, and that admin has not connected since. If you confirm before they do, every member's posts wait until they run `group join`".to_owned()
+            }
             (Cause::Forgotten, _) => "damage to this device has lost whom".to_owned(),
         };
         Ok(format!("{} is held: {why}", self.wish_text(&question.wish)?))

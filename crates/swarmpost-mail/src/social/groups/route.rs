@@ -4,12 +4,15 @@ use swarmpost_base::{MailboxId, PublicKey, SigningKey};
 use swarmpost_envelope::{Address, GroupKeys, MailboxKeys};
 use swarmpost_group::Secret;
 use swarmpost_group::tracker::{Standing, Tracker};
-use swarmpost_wire::mail::Refusal;
+use swarmpost_wire::mail::{Item, Op, Refusal};
 use swarmpost_wire::record::{Known, RecordId};
 
 use super::Groups;
 use crate::Result;
 use crate::social::Membership;
+
+const UNVOUCHED: &str = "its swarm has had a loss, which may have let a removed person back in. Posts wait until each of its admins has connected, or you go on with `group join`";
+const DISPUTED: &str = "its swarm has had a loss, and an admin has since been put out who may have known of a removal. Posts wait until you have checked its members and admins, and go on with `group join`";
 
 /// What is to be done with a group's queued posts.
 pub(crate) enum Route {
@@ -55,7 +58,9 @@ impl Groups<'_> {
                     (_, Some(removal)) => {
                         held(&format!("posts wait for your answer, since {}", self.0.question_text(removal)?))
                     }
-                    _ => Ok(Some(Route::Wait)),
+                    _ if !tracker.awaits_admins() || tracker.is_busy() => Ok(Some(Route::Wait)),
+                    _ if tracker.is_disputed() => held(DISPUTED),
+                    _ => held(UNVOUCHED),
                 }
             }
             _ => held("you are no longer in the group"),
@@ -77,8 +82,18 @@ impl Groups<'_> {
     pub fn take_as_news(self, queue: &MailboxId, refusal: &Refusal) -> Result<bool> {
         match refusal {
             Refusal::Stale => self.doubt(&queue.0),
+            Refusal::Lost(era) => self.hear_refusal(&queue.0, *era),
             _ => Ok(false),
         }
+    }
+
+    /// The request that posts `items`, which are sealed for `record`.
+    pub(crate) fn post(self, queue: &MailboxId, record: RecordId, items: Vec<Item>) -> Result<Op> {
+        let tracker = self.get(&queue.0)?.map(|kept| kept.tracker);
+        let era = tracker.as_ref().map(Tracker::era).unwrap_or_default();
+        // An admin who steps down keeps the posting key for a while.
+        let is_exact = tracker.and_then(|tracker| tracker.view).is_none_or(|view| view.state.announce);
+        Ok(Op::PostIn { era, record, is_exact, items })
     }
 
     /// The key that fetches a group's mail, and the record that it is of.
@@ -106,6 +121,8 @@ impl Groups<'_> {
 
     fn undone_removal(self, person: &Address) -> Result<String> {
         let name = self.0.name_or_address(person)?;
-        Ok(format!("the group's swarm lost the removal of {name}, and an admin must make it again"))
+        Ok(format!(
+            "the group's swarm lost the removal of {name}, and an admin must make it again, unless you go on with `group join`"
+        ))
     }
 }

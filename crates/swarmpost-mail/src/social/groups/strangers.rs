@@ -39,6 +39,10 @@ impl Groups<'_> {
     /// The same, for the record with which a swarm answers a fetch.
     pub fn afford_for(self, mailbox: &MailboxId, page: &RecordPage) -> Result<bool> {
         if let Keys::Group(key) = self.0.db.mailboxes().get(mailbox)?.keys {
+            // Only a request for the record itself can be resumed.
+            if self.is_repeated(mailbox, page)? {
+                self.doubt(&key)?;
+            }
             self.spend(&key, page)
         } else {
             Ok(true)

@@ -61,11 +61,28 @@ pub struct Task {
     pub key: Option<SigningKey>,
     pub(super) doubts: u32,
     pub(super) places: Vec<i64>,
+    /// What answers that were cut have brought of a record.
+    pub(super) earlier: Vec<super::pages::Asked>,
 }
 
 impl Task {
     pub(super) fn new(name: TaskName, mailbox: MailboxId, op: Op, key: Option<SigningKey>) -> Self {
-        Self { name, request: Request { mailbox, op }, key, doubts: 0, places: Vec::new() }
+        Self {
+            name,
+            request: Request { mailbox, op },
+            key,
+            doubts: 0,
+            places: Vec::new(),
+            earlier: Vec::new(),
+        }
+    }
+
+    /// What it asks for, if that is a record.
+    pub(super) fn known(&self) -> Option<Known> {
+        match self.request.op {
+            Op::GetRecord(known) | Op::GetRecordFrom(known, _) => Some(known),
+            _ => None,
+        }
     }
 }
 
@@ -73,6 +90,7 @@ impl Groups<'_> {
     /// The work that waits, with the first `notices` notices.
     pub fn tasks(self, notices: usize) -> Result<Vec<(TaskName, Urgency)>> {
         let mut all = self.all()?;
+        self.follow_history(&mut all)?;
         self.give_out_room(&mut all)?;
         let (mut tasks, list) = (Vec::new(), self.list_task()?);
         for mut kept in all {
@@ -115,21 +133,22 @@ impl Groups<'_> {
 
     /// The next request of a piece of work, unless it is done.
     pub fn task(self, name: TaskName) -> Result<Option<Task>> {
-        match name {
+        let task = match name {
             TaskName::Group(key) => self.get(&key)?.map_or(Ok(None), |kept| self.group_task(kept)),
             TaskName::List => self.list_task(),
             TaskName::Answers => self.answers_task(),
             TaskName::Notice(place) => self.notice_task(place),
-        }
+        };
+        task?.map(|task| self.resume(task)).transpose()
     }
 
     /// Takes the whole answer to a request for a record.
     pub fn take_record(self, task: &Task, pages: Vec<RecordPage>) -> Result<()> {
-        match (task.name, &task.request.op) {
-            (TaskName::Group(key), Op::GetRecord(known)) => {
-                self.take_pages(&key, *known, Some(task.doubts), pages)
+        match (task.name, self.join_pages(task, pages)?) {
+            (TaskName::Group(key), Some((known, pages))) => {
+                self.take_pages(&key, known, Some(task.doubts), pages)
             }
-            (TaskName::List, Op::GetRecord(known)) => self.take_list(*known, task.doubts, pages),
+            (TaskName::List, Some((known, pages))) => self.take_list(known, task.doubts, pages),
             _ => Ok(()),
         }
     }
@@ -147,7 +166,13 @@ impl Groups<'_> {
         let is_done = matches!(reply, Reply::RecordPut | Reply::Probed(_) | Reply::Sent { saved: 1.., .. });
         let is_outdated = matches!(
             reply,
-            Reply::Declined(Refusal::Stale | Refusal::Behind | Refusal::SlotsMissing | Refusal::NotOwner)
+            Reply::Declined(
+                Refusal::Stale
+                    | Refusal::Behind
+                    | Refusal::SlotsMissing
+                    | Refusal::NotOwner
+                    | Refusal::Lost(_)
+            )
         );
         let is_refused = match reply {
             Reply::Declined(refusal) | Reply::Sent { rest: Some(NotSaved::Refused(refusal)), .. } => {
@@ -160,11 +185,18 @@ impl Groups<'_> {
             _ => false,
         };
         self.0.changes.borrow_mut().groups = true;
+        if let (TaskName::Group(key), Reply::Declined(Refusal::Lost(era))) = (task.name, reply) {
+            self.hear_refusal(&key, *era)?;
+        }
         match (task.name, &task.request.op, reply) {
-            (TaskName::Group(key), Op::PutRecord(put), _) if is_done || is_outdated => {
+            (TaskName::Group(key), Op::PutRecord(put) | Op::PutIn(_, put), _) if is_done || is_outdated => {
                 self.step_in(&key, |tracker, cx| tracker.put_answered(cx, put, is_done))?;
             }
-            (TaskName::Group(key), Op::PutRecord(put), Reply::Declined(Refusal::RecordFull)) => {
+            (
+                TaskName::Group(key),
+                Op::PutRecord(put) | Op::PutIn(_, put),
+                Reply::Declined(Refusal::RecordFull),
+            ) => {
                 self.step_in(&key, |tracker, cx| tracker.put_too_large(cx, put))?;
             }
             (TaskName::List, Op::PutRecord(put), _) if is_done || is_outdated => {
@@ -194,6 +226,7 @@ impl Groups<'_> {
         doubts: Option<u32>,
         pages: Vec<RecordPage>,
     ) -> Result<()> {
+        self.note_turns(key, pages.last().map(RecordPage::turns).unwrap_or_default())?;
         self.step_in(key, |tracker, cx| tracker.take_pages(cx, known, doubts, pages))?;
         self.get(key)?.map_or(Ok(()), |kept| self.judge_early_leaves(&kept))
     }
@@ -212,7 +245,8 @@ impl Groups<'_> {
             Ask::Get(known, doubts) => {
                 Task { doubts, ..Task::new(name, mailbox, Op::GetRecord(known), None) }
             }
-            Ask::Put(put, key) => Task::new(name, mailbox, Op::PutRecord(put), Some(key)),
+            Ask::Put(put, key, Some(era)) => Task::new(name, mailbox, Op::PutIn(era, put), Some(key)),
+            Ask::Put(put, key, None) => Task::new(name, mailbox, Op::PutRecord(put), Some(key)),
         }))
     }
 
@@ -239,7 +273,8 @@ impl Groups<'_> {
         let queue = MailboxId(kept.key());
         let has_posts = self.0.outgoing().has_mail(&queue)?;
         let can_post = matches!(self.route(&queue)?, Some(Route::Open(..) | Route::Wait))
-            || kept.tracker.trouble.is_some();
+            || kept.tracker.trouble.is_some()
+            || kept.tracker.awaits_admins();
         let is_asked = !self.decisions(&queue.0)?.questions.is_empty();
         Ok(!(has_posts && can_post || is_asked || kept.must_move || kept.tracker.is_changing()))
     }

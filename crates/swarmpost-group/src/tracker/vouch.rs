@@ -1,0 +1,178 @@
+//! After a swarm's loss, its record may lack a removal that only one admin knows of. So nothing is posted until every
+//! admin has put back what they know and given the others their word, and one has then marked the record.
+
+use std::collections::BTreeMap;
+
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use swarmpost_envelope::Address;
+use swarmpost_wire::mail::Era;
+
+use super::{Context, Effect, Standing, Tracker};
+use crate::{ADMINS_MAX, Cause, Group, Mark, Question, Wish};
+
+/// Anyone can send their word, and this device may not know yet who is an admin.
+const WORDS_MAX: usize = 4 * ADMINS_MAX;
+
+/// What a device knows of the losses in one group's swarm. The default is that there has been none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Vouching {
+    /// The swarm's era, as last heard.
+    era: Era,
+    /// The last era in which the record is known to lack nothing.
+    sound_in: Era,
+    /// The era in which the worker chose to go on regardless.
+    chosen_in: Option<Era>,
+    /// That of the last record opened.
+    mark: Option<Mark>,
+    /// The era for which each admin last gave their word.
+    words: BTreeMap<Address, Era>,
+    /// The admins who have lately been given this device's.
+    told: Vec<Address>,
+    /// The last era in which this device invited every member.
+    invited_in: Era,
+}
+
+impl Vouching {
+    fn is_sound(&self) -> bool {
+        self.sound_in == self.era || self.mark == Some(Mark::Vouched(self.era))
+    }
+
+    fn has_word_of(&self, admin: &Address) -> bool {
+        self.words.get(admin) == Some(&self.era)
+    }
+}
+
+impl Tracker {
+    /// The era that posts and changes name, so that a swarm which has lost something since can refuse them.
+    pub fn era(&self) -> Era {
+        self.vouching.era
+    }
+
+    /// Hears which era the swarm is in.
+    pub fn hear_era(&mut self, era: Era) {
+        if era != self.vouching.era {
+            (self.vouching.era, self.vouching.told) = (era, Vec::new());
+            // A record that was planned before must be judged afresh.
+            self.upload.take_if(|upload| upload.carried.is_some());
+            self.doubt();
+        }
+    }
+
+    /// Hears that all which an admin knows of the group is in force in `era`.
+    pub fn hear_word(&mut self, admin: Address, era: Era) {
+        let words = &mut self.vouching.words;
+        if words.insert(admin, era) == Some(era) {
+            return;
+        }
+        if words.len() > WORDS_MAX {
+            let admins = self.view.as_ref().map_or(&[][..], |view| &view.state.admins);
+            words.retain(|person, _| admins.iter().any(|admin| admin.address == *person));
+        }
+        self.doubt();
+    }
+
+    /// Whether posts wait for the admins to vouch for the record.
+    pub fn awaits_admins(&self) -> bool {
+        !self.vouching.is_sound() && self.vouching.chosen_in != Some(self.vouching.era)
+    }
+
+    /// Whether an admin was put out who had not vouched for the record, so that none ever will.
+    pub fn is_disputed(&self) -> bool {
+        self.vouching.mark == Some(Mark::Disputed(self.vouching.era))
+    }
+
+    /// Has this device wait for no admin, though somebody who was removed may then read its posts.
+    pub fn go_on(&mut self) {
+        self.vouching.chosen_in = Some(self.vouching.era);
+        self.readmitted.clear();
+    }
+
+    /// Has this device's word given again, if the group still waits for it.
+    pub(super) fn repeat_word(&mut self) {
+        if self.forget_told() && !self.vouching.is_sound() {
+            self.doubt();
+        }
+    }
+
+    pub(super) fn forget_told(&mut self) -> bool {
+        !std::mem::take(&mut self.vouching.told).is_empty()
+    }
+
+    /// Takes the mark of the record in force. An admin who has nothing left to put back gives their word, and calls for
+    /// a record if theirs is the last.
+    pub(super) fn vouch(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
+        let (me, era) = (cx.me.address(), self.vouching.era);
+        self.vouching.mark = group.mark();
+        if self.vouching.is_sound() {
+            self.vouching.sound_in = era;
+        }
+        let is_settled = !self.is_in_doubt() && cx.archive.intents.is_empty() && self.readmitted.is_empty();
+        if !group.is_admin() || !is_settled || self.standing != Standing::Member || self.is_disputed() {
+            return;
+        }
+        if !self.vouching.is_sound() {
+            let others = Vec::from_iter(other_admins(group, me));
+            let untold = others.iter().filter(|admin| !self.vouching.told.contains(admin));
+            cx.effects.extend(untold.map(|&admin| Effect::Vouch(admin, era)));
+            self.vouching.told = others;
+            // Members' lists of their groups may have been lost too.
+            if let Some(roster) = group.roster().filter(|_| self.vouching.invited_in != era) {
+                cx.effects.extend(roster.into_iter().map(|(person, seat)| Effect::InviteAgain(person, seat)));
+                self.vouching.invited_in = era;
+            }
+        }
+        let is_due = self.next_mark(group, me) != group.mark();
+        if let Some(view) = &mut self.view {
+            view.state.needs_renewal |= is_due;
+        }
+    }
+
+    /// Holds what would put out an admin who has not given their word, since they may know of the worker's own removal.
+    /// Returns the mark for the record after `group`.
+    pub(super) fn mark_change(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) -> Option<Mark> {
+        let (me, era) = (cx.me.address(), self.vouching.era);
+        if self.founding.is_some() {
+            self.vouching.sound_in = era;
+        }
+        let is_awaited = |admin: &Address| !self.vouching.is_sound() && !self.vouching.has_word_of(admin);
+        let awaited =
+            Vec::from_iter(other_admins(group, me).filter(|one| group.is_admin() && is_awaited(one)));
+        let mut questions = Vec::new();
+        for intent in &mut cx.archive.intents {
+            let ousted = Vec::from_iter(awaited.iter().copied().filter(|admin| intent.wish.unseats(admin)));
+            let wish = match intent.wish {
+                _ if ousted.is_empty() => continue,
+                Wish::Remove(_) | Wish::Demote(_) if !self.awaits_admins() => {
+                    return Some(Mark::Disputed(era));
+                }
+                Wish::Remove(_) => Wish::Remove(ousted),
+                Wish::Demote(_) => Wish::Demote(ousted),
+                _ => continue,
+            };
+            intent.wish.strike(wish.people());
+            questions.push(Question { wish, made_at: intent.made_at, cause: Cause::Unvouched });
+        }
+        questions.into_iter().for_each(|question| cx.hold(question));
+        // What is still to be made again must be in force before the mark is.
+        if cx.archive.intents.is_empty() || self.vouching.is_sound() {
+            self.next_mark(group, me)
+        } else {
+            group.mark()
+        }
+    }
+
+    fn next_mark(&self, group: &Group, me: Address) -> Option<Mark> {
+        let has_all_words = other_admins(group, me).all(|admin| self.vouching.has_word_of(&admin))
+            && self.readmitted.is_empty();
+        let is_vouched = (self.vouching.is_sound() || has_all_words) && !self.is_disputed();
+        match self.vouching.era {
+            era if is_vouched && era != Era::default() => Some(Mark::Vouched(era)),
+            _ => group.mark(),
+        }
+    }
+}
+
+fn other_admins(group: &Group, me: Address) -> impl Iterator<Item = Address> {
+    group.state.admins.iter().map(|admin| admin.address).filter(move |admin| *admin != me)
+}

@@ -1,0 +1,74 @@
+//! The pages of a record that is still arriving. They are kept, so that a fetch which is cut goes on where it stopped.
+//!
+//! The record may change between two answers. The slots written since the first are then fetched too, and replace the older.
+
+use swarmpost_base::MailboxId;
+use swarmpost_wire::mail::Op;
+use swarmpost_wire::record::{Known, RecordId, RecordPage};
+
+use super::{Groups, Task};
+use crate::Result;
+
+/// A page, with what was asked for in the request that it answers.
+pub(super) type Asked = (Known, RecordPage);
+
+impl Groups<'_> {
+    /// Has a request for a record ask only for what earlier answers to it did not bring.
+    pub(super) fn resume(self, mut task: Task) -> Result<Task> {
+        let (Op::GetRecord(known), groups) = (&task.request.op, self.0.db.groups()) else { return Ok(task) };
+        let earlier: Vec<Asked> = groups.pages(&task.request.mailbox)?;
+        let Some((asked, last)) = earlier.last().filter(|_| earlier[0].0 == *known) else {
+            return Ok(groups.forget_pages(&task.request.mailbox).map(|()| task)?);
+        };
+        task.request.op = match (last.slots.last().filter(|_| !last.end), records(&earlier).first()) {
+            (Some(slot), _) => Op::GetRecordFrom(*asked, (slot.shelf, slot.index.saturating_add(1))),
+            (None, first) => Op::GetRecord(Known { id: first.copied().unwrap_or_default(), ..*known }),
+        };
+        Ok(Task { earlier, ..task })
+    }
+
+    /// Keeps the last of `pages`, which are the answer to `task` so far.
+    pub fn keep_page(self, task: &Task, pages: &[RecordPage]) -> Result<()> {
+        let Some((asked, page)) = task.known().zip(pages.last()) else { return Ok(()) };
+        let place = task.earlier.len() + pages.len() - 1;
+        Ok(self.0.db.groups().add_page(&task.request.mailbox, place, &(asked, page))?)
+    }
+
+    /// Takes the end of an answer. Returns what was first asked for and all that has come, unless more must be fetched.
+    pub(super) fn join_pages(
+        self,
+        task: &Task,
+        pages: Vec<RecordPage>,
+    ) -> Result<Option<(Known, Vec<RecordPage>)>> {
+        let Some(asked) = task.known() else { return Ok(None) };
+        let (mut all, is_lost) =
+            (task.earlier.clone(), pages.first().is_none_or(|page| page.record.is_none()));
+        all.extend(pages.iter().map(|page| (asked, page.clone())));
+        let records = records(&all);
+        if !is_lost && records.first() != records.last() {
+            return self.keep_page(task, &pages).map(|()| None);
+        }
+        self.0.db.groups().forget_pages(&task.request.mailbox)?;
+        let known = all.first().map_or(asked, |(known, _)| *known);
+        // The last answer's first page says which record it is.
+        let head = pages.into_iter().take(1).map(|page| RecordPage { slots: Vec::new(), ..page });
+        Ok(Some((known, head.chain(all.into_iter().map(|(_, page)| page)).collect())))
+    }
+
+    /// Whether `page` starts an answer to a fetch that has been started before, and so was cut.
+    pub(super) fn is_repeated(self, mailbox: &MailboxId, page: &RecordPage) -> Result<bool> {
+        let Some(id) = page.record.as_ref().filter(|_| !page.end).map(|record| record.id()) else {
+            return Ok(false);
+        };
+        let name = format!("record begun in {}", data_encoding::HEXLOWER.encode(mailbox.as_bytes()));
+        let before = self.0.db.setting(&name)?;
+        self.0.db.set_setting(&name, &id)?;
+        Ok(before == Some(id))
+    }
+}
+
+/// The record of each answer to the last thing that was asked for.
+fn records(pages: &[Asked]) -> Vec<RecordId> {
+    let of_last = pages.iter().filter(|(asked, _)| pages.last().is_some_and(|(last, _)| last == asked));
+    of_last.filter_map(|(_, page)| Some(page.record.as_ref()?.id())).collect()
+}

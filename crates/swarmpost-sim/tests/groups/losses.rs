@@ -1,0 +1,239 @@
+//! After a swarm's loss, nothing is posted until the group's admins have vouched for its record.
+
+use swarmpost_base::ShardId;
+use swarmpost_directory::admin::Request;
+
+use super::standing::{PROMOTE, REMOVE, drop_mail, go_offline, make, queue};
+use super::*;
+
+#[derive(Clone, Copy, Debug)]
+enum Loss {
+    /// Every node is restored, and the operator starts a new history.
+    Restored,
+    /// Only a member that was away survives, and the operator accepts the loss.
+    Accepted,
+}
+
+const LOSSES: [Loss; 2] = [Loss::Restored, Loss::Accepted];
+
+fn network(seed: u64) -> World {
+    let mut world = World::new(shifted(seed), Layout { shards: 1, ..World::layout_for_groups() });
+    world.allow_groups();
+    world
+}
+
+/// The swarm loses whatever `work` does. Every worker is left offline.
+fn lose(world: &mut World, loss: Loss, work: impl FnOnce(&mut World)) {
+    world.disconnect_workers();
+    match loss {
+        Loss::Restored => {
+            let backup = world.backup_everything();
+            work(world);
+            world.disconnect_workers();
+            world.restore_everything(&backup);
+            world.start_new_history();
+        }
+        Loss::Accepted => {
+            let mut members = world.nodes(NodeRole::Storage);
+            let survivor = members.pop().unwrap();
+            world.kill(survivor);
+            work(world);
+            world.disconnect_workers();
+            members.iter().for_each(|&node| world.destroy(node));
+            world.start(survivor);
+            members.iter().for_each(|_| _ = world.join(NodeRole::Storage));
+            world.insist(Request::DeclareLost(members));
+            world.await_stranded(ShardId(0));
+            world.give_up(&[ShardId(0)], &[]);
+            world.admin(Request::AcceptLoss(vec![ShardId(0)])).unwrap();
+        }
+    }
+    world.run(Duration::from_secs(60));
+}
+
+/// Connects without fetching, as `send` and the commands that change a group do.
+fn connect(world: &mut World, worker: Worker) {
+    world.set_receive(worker, Receive::Manual);
+    world.set_online(worker, true);
+    world.run(Duration::from_secs(30));
+}
+
+fn is_held(world: &World, worker: Worker, row: Row) -> bool {
+    let line = world.look(worker, |tx| tx.line(tx.entry(row)?));
+    line.state.is_unsent() && line.reason.is_some_and(|reason| reason.contains("group join"))
+}
+
+#[test]
+fn a_post_that_was_queued_offline_waits_until_a_lost_removal_is_back() {
+    for loss in LOSSES {
+        let mut world = network(80);
+        let (group, [admin, bob, carol]) = team(&mut world, 0);
+        lose(&mut world, loss, |world| remove(world, admin, group, carol));
+        let row = post(&mut world, bob, group, "not for carol");
+        connect(&mut world, bob);
+        world.sync(&[carol]);
+        assert!(texts(&world, carol, group).is_empty() && is_held(&world, bob, row), "{loss:?}");
+
+        // Nor does a device that knows nothing of the time before take the record on trust.
+        let restored = world.restore_from_phrase(bob);
+        world.sync(&[restored]);
+        let other = post(&mut world, restored, group, "nor this");
+        world.sync(&[restored]);
+        assert!(is_held(&world, restored, other), "{loss:?}");
+
+        world.sync(&[admin]);
+        world.sync(&[bob, restored]);
+        world.sync(&[admin, carol]);
+        assert_eq!([admin, carol].map(|worker| texts(&world, worker, group).len()), [2, 0], "{loss:?}");
+    }
+}
+
+#[test]
+fn an_admin_who_knew_nothing_cannot_vouch_alone() {
+    for loss in LOSSES {
+        let mut world = network(81);
+        let (group, [ann, unaware, bob, carol]) = team(&mut world, 0);
+        make(&mut world, ann, PROMOTE, group, &[unaware]);
+        world.sync(&[unaware]);
+        lose(&mut world, loss, |world| remove(world, ann, group, carol));
+        world.command(unaware, |tx| tx.rename_group(&group, "forked")).unwrap();
+        let row = post(&mut world, bob, group, "not for carol");
+        world.sync(&[unaware]);
+        world.sync(&[bob]);
+        assert!(is_held(&world, bob, row), "{loss:?}");
+
+        world.sync(&[ann]);
+        world.sync(&[unaware, bob]);
+        world.sync(&[ann, carol]);
+        assert_eq!([ann, carol].map(|worker| texts(&world, worker, group).len()), [1, 0], "{loss:?}");
+    }
+}
+
+/// Ann removes Max, the swarm loses it, and Max asks to remove Ann.
+fn former_admin(loss: Loss) -> (World, PublicKey, [Worker; 3]) {
+    let mut world = network(82);
+    let (group, [ann, max, bob]) = team(&mut world, 0);
+    make(&mut world, ann, PROMOTE, group, &[max]);
+    world.sync(&[max, bob]);
+    lose(&mut world, loss, |world| remove(world, ann, group, max));
+    queue(&mut world, max, REMOVE, group, &[ann]);
+    connect(&mut world, max);
+    (world, group, [ann, max, bob])
+}
+
+#[test]
+fn a_former_admins_removal_of_the_real_one_is_held_and_she_puts_it_right() {
+    for loss in LOSSES {
+        let (mut world, group, [ann, max, bob]) = former_admin(loss);
+        assert_eq!(summaries(&world, max)[0].questions.len(), 1, "{loss:?}");
+        post(&mut world, bob, group, "for the real admin");
+        for worker in [ann, bob, ann, max] {
+            world.sync(&[worker]);
+        }
+        assert_eq!([ann, max].map(|worker| texts(&world, worker, group).len()), [1, 0], "{loss:?}");
+    }
+}
+
+#[test]
+fn a_former_admin_who_insists_gets_no_members_posts() {
+    let (mut world, group, [_, max, bob]) = former_admin(Loss::Restored);
+    world.command(max, |tx| tx.confirm_changes(&group)).unwrap();
+    world.sync(&[max]);
+    let restored = world.restore_from_phrase(max);
+    world.sync(&[restored]);
+    assert_eq!(summaries(&world, restored)[0].admins.len(), 1);
+    let row = post(&mut world, bob, group, "for the real admin");
+    world.sync(&[bob]);
+    assert!(is_held(&world, bob, row));
+}
+
+#[test]
+fn a_member_can_go_on_if_no_admin_comes() {
+    let mut world = network(83);
+    let (group, [_, bob, carol]) = team(&mut world, 0);
+    lose(&mut world, Loss::Restored, |_| {});
+    let row = post(&mut world, bob, group, "so be it");
+    world.sync(&[bob]);
+    assert!(is_held(&world, bob, row));
+    world.command(bob, |tx| tx.join_group(&group)).unwrap();
+    world.sync(&[bob]);
+    world.sync(&[carol]);
+    assert_eq!(texts(&world, carol, group), ["so be it"]);
+}
+
+#[test]
+fn a_group_that_is_made_after_a_loss_waits_for_nobody() {
+    for loss in LOSSES {
+        let mut world = network(84);
+        lose(&mut world, loss, |_| {});
+        let [ann, away, bob] = [(); 3].map(|()| world.add_worker());
+        go_offline(&mut world, &[away]);
+        let people = [away, bob].map(|worker| world.address(worker));
+        let found = |tx: &Tx| {
+            let group = tx.create_group("team")?;
+            tx.add_members(&group, &people)?;
+            tx.add_admins(&group, &people[..1]).map(|()| group)
+        };
+        let group = world.command(ann, found).unwrap();
+        world.sync(&[ann]);
+        world.sync(&[bob]);
+        let row = post(&mut world, bob, group, "hello");
+        await_saved(&mut world, bob, row);
+    }
+}
+
+#[test]
+fn a_device_that_is_restored_after_its_list_was_lost_is_invited_again() {
+    for loss in LOSSES {
+        let mut world = network(85);
+        let [admin, bob] = [(); 2].map(|()| world.add_worker());
+        let person = world.address(bob);
+        lose(&mut world, loss, |world| {
+            world.command(admin, |tx| tx.add_members(&tx.create_group("team")?, &[person])).unwrap();
+            world.sync(&[admin]);
+            drop_mail(world, bob);
+        });
+        let group = world.look(admin, |tx| tx.resolve("team"));
+        post(&mut world, admin, group, "after the loss");
+        world.sync(&[admin]);
+        let restored = world.restore_from_phrase(bob);
+        world.sync(&[restored]);
+        assert_eq!(texts(&world, restored, group), ["after the loss"], "{loss:?}");
+    }
+}
+
+#[test]
+fn a_close_is_put_back_by_a_member_who_had_read_the_group_out() {
+    for loss in LOSSES {
+        let mut world = network(86);
+        let (group, [admin, knew, away]) = team(&mut world, 0);
+        drop_mail(&mut world, knew);
+        lose(&mut world, loss, |world| {
+            world.command(admin, |tx| tx.close_group(&group)).unwrap();
+            world.sync(&[admin]);
+            world.sync(&[knew]);
+        });
+        world.sync(&[knew]);
+        world.sync(&[away]);
+        assert_eq!(summaries(&world, away)[0].state, Membership::Closed, "{loss:?}");
+    }
+}
+
+#[test]
+fn a_member_can_go_on_at_a_fork_that_lost_a_removal() {
+    let mut world = network(87);
+    let (group, [ann, unaware, bob, carol]) = team(&mut world, 0);
+    make(&mut world, ann, PROMOTE, group, &[unaware]);
+    world.sync(&[unaware]);
+    lose(&mut world, Loss::Restored, |world| {
+        remove(world, ann, group, carol);
+        world.sync(&[bob]);
+    });
+    world.command(unaware, |tx| tx.rename_group(&group, "forked")).unwrap();
+    world.sync(&[unaware]);
+    let row = post(&mut world, bob, group, "so be it");
+    world.sync(&[bob]);
+    assert!(world.look(bob, |tx| tx.entry(row)).state != State::Saved);
+    world.command(bob, |tx| tx.join_group(&group)).unwrap();
+    await_saved(&mut world, bob, row);
+}

@@ -1,0 +1,23 @@
+# A swarm's restore quietly undid a removal
+
+Status: partly fixed
+
+**Found by** an earlier issue and the documents' caveats. After a restore, a removed person read a post by a member who had not seen the removal, and
+a removed admin could oust the real one.
+
+**Cause.** Only the swarm's record told a member of a removal, and nothing made anybody doubt a record that had gone back.
+
+**Fix.** Posts and changes name the swarm's era, its history of maps and its shard's loss mark, and the swarm refuses those that name an earlier one.
+So a post that was queued offline is caught too. In a new era posts wait until every admin has put back what they know, given the others their word,
+and one has marked the record. Putting out an admin who has not is held; if it is confirmed, the record is marked as disputed, and each member must
+choose. `group join` goes on regardless. **Cost:** after any loss a group cannot be posted to until all of its admins have connected, or each poster
+has chosen. Two new requests, which 0.3.0's nodes do not answer. A group whose network had a loss before the upgrade waits once in the same way.
+
+**Test.** The module `losses` in the simulator's tests of groups, for a restore and for an accepted loss; those of the hold were seen to fail without
+the fix. On real processes: `known/k35_restore_undoes_removal` and `known/k35b_former_admin_takes_over`.
+
+**Left.** Programs of 0.3.0 post without the check. A former admin who confirms, or runs an older program, can still put the real one out, who must
+then make a new group; members' posts wait. One who runs an altered program can forge the mark: a record that removes A and one that removes B look
+alike to whoever saw neither, and only a time signed by the swarm could order them. A removal is lost for good if every device that knew of it is, and
+a loss that the operator never declares starts no era. Having each admin vouch with a record of their own was the first plan, but an admin who knew
+nothing would then fork the record every time.

@@ -1,0 +1,18 @@
+# A post could be shown under a removed person's key
+
+Status: partly fixed
+
+**Found by** an earlier issue and the documents' caveats. A member who had a removed person's secret key could seal a post with an earlier group key,
+and readers showed it.
+
+**Cause.** A reader judged an author by the key that the post was sealed with, which the forger chooses.
+
+**Fix.** With each record the swarm says at which post it, and up to 63 before it, came into force. A reader passes over a post that was stored after
+its author was put out. Those turns travel in a slot that older programs pass over. An admin who changes the keys asks for the turn before reading on,
+which costs one round trip.
+
+**Test.** `trust::a_post_that_is_stored_after_its_authors_removal_is_not_shown_whatever_key_it_is_sealed_with` in the simulator's tests of groups,
+seen to fail without the fix.
+
+**Left.** A reader who has missed more than 64 turns cannot place the older posts. A group of over 200 that only 0.2.0 has changed has no roll until
+an admin connects, and nothing else that a member holds names its members. Refusing its posts would lose them.
