@@ -157,6 +157,7 @@ impl Client {
     /// Like [`Client::fetch`], it needs a timeout.
     pub async fn flush(&self) -> Result<()> {
         self.write(|tx| tx.retry_refused())?;
+        self.with_driver(|driver| driver.engine.hurry_groups());
         self.outbox_settled().await
     }
 

@@ -122,7 +122,7 @@ fn what_is_gone() -> Fetch {
     Fetch { limit: Some(0), ..Fetch::default() }
 }
 
-/// Finds out which held files have expired or been dropped. They lie behind the cursor, so no other page says.
+/// Finds out which held files have expired or been dropped, and when the rest will. They lie behind the cursor, so no other page says.
 #[derive(Default)]
 pub(crate) struct Lookout {
     /// Whether a fetch waits for a new round.
@@ -155,8 +155,9 @@ impl Lookout {
                 tx.incoming().bar_files(&mailbox)?;
                 continue;
             };
+            let span = tx.incoming().span_of_held(&mailbox)?;
             let request =
-                Request { mailbox, op: Op::Fetch(Fetch { record: stored.record, ..what_is_gone() }) };
+                Request { mailbox, op: Op::Fetch(Fetch { record: stored.record, span, ..what_is_gone() }) };
             let (owner, key) = (Owner::Reader(mailbox), Some(&stored.key));
             let ask = Ask { owner, request, key, priority: Priority::Part, aim: Aim::Any, spare: false };
             self.exchanges.entry(mailbox).or_default().ask(network, now, ask);
@@ -178,7 +179,7 @@ impl Lookout {
     ) -> Result<()> {
         let exchange = self.exchanges.entry(mailbox).or_default();
         let failure = exchange.hear(network, now, report, |reply| match reply {
-            Reply::Page(page) => tx.incoming().lose_gone_files(&mailbox, &page).map(|()| Heard::Last),
+            Reply::Page(page) => tx.incoming().take_look(&mailbox, &page).map(|()| Heard::Last),
             Reply::Record(_) => tx.incoming().bar_files(&mailbox).map(|()| Heard::Last),
             _ => Ok(Heard::Wrong),
         })?;

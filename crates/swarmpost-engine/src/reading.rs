@@ -204,6 +204,10 @@ impl Reading {
             self.front.close(network);
             self.front.exchange.retry.put_off(now + OTHER_PROCESS_WAIT);
             return Ok(());
+        } else if let Some(ahead) = ahead {
+            // Naming what is held ahead is the only way to learn whether it is still of the mailbox's history.
+            (fetch.span, fetch.follow, self.is_ahead) = (Span::Before(ahead.first), false, false);
+            self.wanted_since.get_or_insert(now);
         }
         if !self.is_ahead {
             self.backlog.close(network);
@@ -290,6 +294,10 @@ impl Reading {
         passed.into_iter().for_each(|page| network.emit(Event::Page(page)));
         if let Some(failure) = failure {
             return self.fail(tx, network, now, &open, failure);
+        }
+        if is_front && matches!(open.fetch.span, Span::Before(_)) {
+            // It is this process that moves the cursor, so it need not wait for another.
+            self.left_at = Some(open.cursor);
         }
         let is_open = stream.exchange.is_open();
         if taken.is_some_and(|(end, ..)| end || open.resting_since.is_some()) {

@@ -36,10 +36,22 @@ pub struct Ahead {
 pub(crate) struct Awaited {
     /// Whether anything does.
     pub any: bool,
-    /// For each sender's device, its lowest sequence number among the texts shown, if the page may be of another history.
-    shown: BTreeMap<(PublicKey, u32), u64>,
+    /// For each sender's device, the texts shown, if the mailbox is known to have gone back since.
+    shown: BTreeMap<(PublicKey, u32), Shown>,
     /// Set if the page shows a loss that nothing else will.
     pub has_lost: Cell<bool>,
+}
+
+/// The last row, the highest sequence number and the latest time among some of one device's texts.
+#[derive(Clone, Copy)]
+struct Shown(Row, u64, WallTime);
+
+impl Shown {
+    /// Whether a message that would take `row` was written after all of them, and yet would stand before one.
+    fn is_followed_by(self, row: Row, record: &Record) -> bool {
+        let Self(last_row, sequence, written_at) = self;
+        row < last_row && record.sequence > sequence && record.written_at >= written_at
+    }
 }
 
 impl Incoming<'_> {
@@ -109,7 +121,17 @@ impl Incoming<'_> {
 
     /// Delivers what was shown from mailboxes that are no longer read, since no cursor will pass it.
     pub fn deliver_stranded(&self) -> Result<()> {
-        self.0.db.ahead().stranded()?.iter().try_for_each(|name| self.0.stop_awaiting(name))
+        for name in self.0.db.ahead().stranded()? {
+            // A group is also not read while its record is fetched again.
+            let is_paused = match self.0.db.mailboxes().find(&name)?.map(|mailbox| mailbox.keys) {
+                Some(Keys::Group(key)) => self.0.groups().get(&key)?.is_some_and(|kept| kept.tracker.is_in()),
+                _ => false,
+            };
+            if !is_paused {
+                self.0.stop_awaiting(&name)?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether rows are set aside that no page vouches for. Only reading in order shows whether they still fit.
@@ -117,15 +139,25 @@ impl Incoming<'_> {
         Ok(self.0.db.ahead().is_awaited(name)? && !self.0.db.ahead().has_pages(name)?)
     }
 
+    /// Hears of a new mark of loss. What is held ahead is in doubt, unless it came under that mark.
+    pub(crate) fn doubt_ahead(&self, name: &MailboxId, page: &Page) -> Result<()> {
+        let ahead = self.0.db.ahead();
+        let is_of_it = ahead.next::<Kept>(name, 0)?.is_some_and(|(first, _)| first.loss == page.loss);
+        if self.1 == Source::Backlog || is_of_it { Ok(()) } else { Ok(ahead.doubt(name)?) }
+    }
+
     pub(crate) fn awaited(&self, name: &MailboxId) -> Result<Awaited> {
         let mut awaited = Awaited { any: self.0.db.ahead().is_awaited(name)?, ..Awaited::default() };
-        if !awaited.any || self.1 == Source::Backlog {
+        // A resend keeps its number, so numbers are never proof of another history. They only help to place what is lost.
+        if !awaited.any || self.1 == Source::Backlog || !self.0.db.ahead().is_doubted(name)? {
             return Ok(awaited);
         }
         for row in self.0.db.ahead().early(name, AFTER_ALL)? {
             // A file may have been overtaken, so its number proves nothing.
             if let Some(record) = self.0.intact(row)?.filter(|record| stored::parts(record) == 0) {
-                awaited.shown.entry((record.from, record.device)).or_insert(record.sequence);
+                let Record { from, device, sequence, written_at, .. } = record;
+                let shown = awaited.shown.entry((from, device)).or_insert(Shown(row, sequence, written_at));
+                *shown = Shown(row, shown.1.max(sequence), shown.2.max(written_at));
             }
         }
         Ok(awaited)
@@ -202,7 +234,8 @@ impl Tx<'_> {
         let shown = arrival.awaited.shown.get(&(record.from, record.device));
         match arrival.reserved {
             Some(row)
-                if self.db.ahead().is_free(row)? && shown.is_none_or(|shown| record.sequence <= *shown) =>
+                if self.db.ahead().is_free(row)?
+                    && !shown.is_some_and(|shown| shown.is_followed_by(row, record)) =>
             {
                 return Ok(row);
             }

@@ -1,14 +1,19 @@
 //! Mail that leaves the swarm: how much a drop may take, and what becomes of files that were left there.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use swarmpost_base::MailboxId;
+use swarmpost_base::{MailboxId, WallTime};
 use swarmpost_store::{Keys, Loss, Phase};
-use swarmpost_wire::mail::{Cursor, Page};
+use swarmpost_wire::mail::{Cursor, Page, Span};
 
 use crate::incoming::cursor_of;
 use crate::{Incoming, Result, Row, Tx};
 
 const LAST_DROP: &str = "last drop";
+/// When all held files were last asked after, by the device's clock.
+const LAST_LOOK: &str = "last look at held files";
+const LOOK_GAP_MAX: Duration = Duration::from_hours(6);
 
 /// How much of a mailbox can be dropped with nothing lost.
 #[derive(Clone, Copy)]
@@ -58,14 +63,44 @@ impl Incoming<'_> {
 
     /// The mailboxes where a file that is held back may be gone by now: because its time is up, or, unless
     /// `only_overdue`, because another device can drop it or the worker has left its group.
+    ///
+    /// Every few hours it is all of them, since the retention may have been shortened, or the device's clock set right.
     pub fn doubtful_files(&self, only_overdue: bool) -> Result<Vec<MailboxId>> {
-        let (mailboxes, mut doubtful) = (self.0.db.mailboxes(), Vec::new());
-        for (name, expires_at) in mailboxes.holding()? {
+        let (mailboxes, mut doubtful, wall) = (self.0.db.mailboxes(), Vec::new(), self.0.wall());
+        let (holding, last) = (mailboxes.holding()?, self.0.setting::<WallTime>(LAST_LOOK)?);
+        if !holding.is_empty() && last.is_none_or(|last| !(last..last + LOOK_GAP_MAX).contains(&wall)) {
+            self.0.set_setting(LAST_LOOK, &wall)?;
+            return Ok(holding.into_iter().map(|(name, _)| name).collect());
+        }
+        for (name, expires_at) in holding {
             let is_open =
                 matches!(mailboxes.get(&name)?.keys, Keys::Group(_)) && mailboxes.is_reading(&name)?;
-            doubtful.extend((expires_at <= self.0.wall() || !(is_open || only_overdue)).then_some(name));
+            doubtful.extend((expires_at <= wall || !(is_open || only_overdue)).then_some(name));
         }
         Ok(doubtful)
+    }
+
+    /// What a fetch of no items is to span, so that it starts at a mailbox's first held file unless that is gone.
+    pub fn span_of_held(&self, name: &MailboxId) -> Result<Span> {
+        let mailboxes = self.0.db.mailboxes();
+        // Only the cursor of a mailbox that is being read is near its end.
+        let first = if mailboxes.is_reading(name)? { mailboxes.first_held(name)? } else { None };
+        let last = mailboxes.get(name)?.cursor.number;
+        let count = first.and_then(|first| u32::try_from(last.checked_sub(first)? + 1).ok());
+        Ok(count.map_or(Span::All, Span::Newest))
+    }
+
+    /// Takes the answer: which held files are gone, and how long the others have.
+    pub fn take_look(&self, name: &MailboxId, page: &Page) -> Result<()> {
+        self.lose_gone_files(name, page)?;
+        let [age, life] =
+            [page.age_seconds, page.expires_in_seconds].map(|time| Duration::from_secs(time.into()));
+        // A member of release 0.3.0 says nothing of that.
+        if (age + life).is_zero() {
+            return Ok(());
+        }
+        let (number, at) = (page.after.saturating_add(page.gone()).saturating_add(1), self.0.wall() + life);
+        Ok(self.0.db.mailboxes().correct_expiry(name, number, at, at + age)?)
     }
 
     /// Gives up the held files whose heads a page says are gone.

@@ -106,6 +106,7 @@ impl Incoming<'_> {
             && mailbox.loss.replace(mark.0) != Some(mark.0)
         {
             self.note_loss(&mut mailbox)?;
+            self.doubt_ahead(name, page)?;
         }
         let awaited = self.awaited(name)?;
         let digests = self.take_items(&mut mailbox, page, &awaited)?;
@@ -258,8 +259,16 @@ impl Incoming<'_> {
     /// Counts, once each, the items that were gone before this device could fetch them.
     fn count_gone(&self, mailbox: &mut Mailbox, page: &Page) -> Result<()> {
         let counted = mailbox.cursor.number.max(mailbox.counted_through);
-        let [dropped, gone] =
-            [page.dropped, page.gone()].map(|count| page.after.saturating_add(count).saturating_sub(counted));
+        let missed = |count| match page.after.saturating_add(count) {
+            through if through <= counted => Ok(0),
+            through => self
+                .0
+                .db
+                .ahead()
+                .shown_within(&mailbox.name, counted, through)
+                .map(|shown| through - counted - shown),
+        };
+        let (dropped, gone) = (missed(page.dropped)?, missed(page.gone())?);
         mailbox.dropped = mailbox.dropped.saturating_add(dropped);
         mailbox.expired = mailbox.expired.saturating_add(gone - dropped);
         if let expired @ 1.. = gone - dropped {

@@ -99,6 +99,20 @@ impl Ahead<'_> {
         self.0.value(sql, [mailbox.as_bytes()])
     }
 
+    /// Whether it has any that were.
+    pub fn is_doubted(&self, mailbox: &MailboxId) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM reserved WHERE mailbox = ? AND doubted)";
+        self.0.value(sql, [mailbox.as_bytes()])
+    }
+
+    /// How many of the items after one number and up to another have been shown.
+    pub fn shown_within(&self, mailbox: &MailboxId, after: u64, through: u64) -> Result<u64> {
+        let sql = "SELECT count(*) FROM reserved CROSS JOIN early
+                   WHERE reserved.mailbox = ?1 AND early.mailbox = ?1 AND NOT doubted
+                       AND row > last_row - min(rows, through - ?2) AND row <= last_row - max(through - ?3, 0)";
+        Ok(self.0.value::<i64>(sql, (mailbox.as_bytes(), number(after), number(through)))? as u64)
+    }
+
     /// Whether any row or message waits for a mailbox's cursor.
     pub fn is_awaited(&self, mailbox: &MailboxId) -> Result<bool> {
         let sql = "SELECT EXISTS (SELECT 1 FROM reserved WHERE mailbox = ?1)

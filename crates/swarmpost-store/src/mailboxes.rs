@@ -230,6 +230,26 @@ impl Mailboxes<'_> {
             .rows(sql, [], |found| Ok((mailbox_id(found.get(0)?), WallTime(found.get::<_, i64>(1)? as u64))))
     }
 
+    /// The lowest number that is known of a mailbox's heads whose parts are held back.
+    pub fn first_held(&self, name: &MailboxId) -> Result<Option<u64>> {
+        let sql = "SELECT min(number) FROM downloads WHERE mailbox = ? AND NOT wanted AND number > 0";
+        Ok(self.0.value::<Option<i64>>(sql, [name.as_bytes()])?.map(|number| number as u64))
+    }
+
+    /// Corrects when they expire, from when the item with this number does, and when one that is stored now would.
+    pub fn correct_expiry(
+        &self,
+        name: &MailboxId,
+        number: u64,
+        at: WallTime,
+        latest: WallTime,
+    ) -> Result<()> {
+        let sql = "UPDATE downloads SET expires_at = CASE
+                       WHEN number = ?2 THEN ?3 WHEN number < ?2 THEN min(expires_at, ?3) ELSE min(max(expires_at, ?3), ?4)
+                   END WHERE mailbox = ?1 AND NOT wanted";
+        self.0.run(sql, (name.as_bytes(), number as i64, at.0 as i64, latest.0 as i64))
+    }
+
     /// Forgets the numbers of the heads that lack their parts, which were of another history. Until met again, each lies past any cursor.
     pub fn forget_numbers(&self, name: &MailboxId) -> Result<()> {
         self.0.run("UPDATE downloads SET number = ? WHERE mailbox = ?", (i64::MAX, name.as_bytes()))?;

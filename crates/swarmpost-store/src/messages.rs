@@ -238,13 +238,13 @@ impl Messages<'_> {
         Ok(known.into_iter().find(|loss| Some(*loss as u8) == why).unwrap_or(Loss::Gone))
     }
 
-    /// The first `limit` whose attachment is held or lost, and that a person has not been told so.
+    /// The first `limit` whose attachment is held or lost, that the cursor has passed, and that a person has not been told so.
     pub fn unnoted(&self, limit: u32) -> Result<Vec<Row>> {
         let sql = "SELECT row FROM (
                        SELECT row, 0 AS lost FROM downloads WHERE NOT wanted
                        UNION ALL SELECT row, 1 FROM messages WHERE phase = 3 AND NOT outgoing
                        EXCEPT SELECT row, lost FROM noted
-                   ) ORDER BY row LIMIT ?";
+                   ) WHERE row NOT IN (SELECT row FROM early) ORDER BY row LIMIT ?";
         self.0.column(sql, [limit])
     }
 

@@ -2,6 +2,8 @@
 
 use std::ops::RangeInclusive;
 
+use swarmpost_wire::mail::LossMark;
+
 use super::*;
 
 impl Device {
@@ -186,25 +188,30 @@ fn pages_may_come_in_any_order() {
 
 #[test]
 fn what_was_shown_keeps_its_row_and_its_place_wherever_the_swarm_is_cut_back() {
-    for (kept, is_told) in (0..=7).flat_map(|kept| [(kept, true), (kept, false)]) {
+    let ways = [(true, None), (false, Some(LossMark([1; 8]))), (false, None)];
+    for (kept, (is_told, loss)) in (0..=7).flat_map(|kept| ways.map(|way| (kept, way))) {
         let device = Device::new();
         device.fill(Page { items: device.texts(1..=1), ..Page::default() });
         device.keep(4, device.texts(5..=7));
         let (early, cursor) =
             (device.rows(), swarmpost_wire::mail::Cursor { number: 1, ..Default::default() });
-        // A process that reads in order is not told, while its cursor is good.
+        // A stream that was open already is not told, while its cursor is good. It may bring a new mark of loss.
         let is_told = is_told || kept == 0;
         if is_told {
             device.with(|tx| tx.incoming().diverged(&device.mailbox(), cursor));
         }
         let history = [device.texts(1..=kept), device.texts(8..=14)].concat();
         for (after, item) in (0..).zip(history).skip(usize::from(!is_told)) {
-            let page = Page { after, items: vec![item], ..Page::default() };
+            let page = Page { after, items: vec![item], loss, ..Page::default() };
             device.with(|tx| tx.incoming().take_page(&device.mailbox(), &page));
             device.with(|tx| tx.incoming().ahead(&device.mailbox()));
         }
-        device.assert_order((1..=kept.clamp(1, 4)).chain(5..=14), &early);
-        assert_eq!(device.with(|tx| tx.summary()).losses, u64::from(is_told || kept < 7));
+        // With neither, nothing tells new mail from the backlog until it comes to a row that is taken.
+        let in_gap = if is_told || loss.is_some() { 0 } else { 4 - kept.min(4) };
+        let order = (1..=kept.clamp(1, 4)).chain(8..8 + in_gap).chain(5..=7).chain(8 + in_gap..=14);
+        device.assert_order(order, &early);
+        let signs = u64::from(is_told) + u64::from(loss.is_some());
+        assert_eq!(device.with(|tx| tx.summary()).losses, signs.max((kept < 7).into()));
     }
 }
 
@@ -218,4 +225,38 @@ fn the_row_of_a_message_that_was_deleted_early_is_never_used_again() {
     });
     device.receive(0, &[device.text(1), device.text(3)]);
     assert!(device.shown() == ["1", "3"] && device.thread()[1].row > row);
+}
+
+#[test]
+fn a_second_process_keeps_the_swarms_order_whatever_the_senders_numbers() {
+    // Two cuts, and then a message that was cancelled and sent again.
+    for (order, held) in [([1, 2, 3, 4, 5, 6], &[1, 5][..]), ([2, 3, 4, 5, 6, 1], &[5])] {
+        let device = Device::new();
+        let items = order.map(|sequence| device.text(sequence));
+        assert!(held.iter().all(|&after| device.keep(after as u64, vec![items[after].clone()])));
+        let early = device.rows();
+        assert!(device.receive(0, &items));
+        device.assert_order(order, &early);
+        assert_eq!(device.with(|tx| tx.summary()).losses, 0);
+    }
+}
+
+#[test]
+fn a_held_file_is_not_announced_before_its_backlog() {
+    let device = Device::new();
+    device.with(|tx| tx.set_low_data(true));
+    device.keep(1, vec![device.letter(2, &photo()).pop().unwrap()]);
+    assert!(device.with(|tx| tx.unnoted_files(9)).is_empty());
+    device.fill(Page { items: device.texts(1..=1), ..Page::default() });
+    assert_eq!(device.with(|tx| tx.unnoted_files(9)).len(), 1);
+}
+
+#[test]
+fn what_was_shown_is_not_counted_as_missed() {
+    let device = Device::new();
+    assert!(device.keep(2, device.texts(3..=5)) && device.keep(7, device.texts(8..=9)));
+    let page = Page { dropped: 4, expired: 4, items: device.texts(9..=9), ..Page::default() };
+    device.with(|tx| tx.incoming().take_page(&device.mailbox(), &page));
+    let summary = device.with(|tx| tx.summary());
+    assert_eq!((device.shown().len(), summary.dropped, summary.expired), (5, 2, 2));
 }

@@ -84,3 +84,20 @@ proptest! {
         prop_assert_eq!(device.shown(), ["2"]);
     }
 }
+
+#[test]
+fn a_groups_rows_stay_set_aside_while_it_waits_for_its_record() {
+    let (device, charter) = (Device::new(), Charter::new(&peer(), [1; 16]));
+    device.with(|tx| tx.add_contact("Ann", &peer().address()));
+    device.receive(
+        0,
+        &[device.notice(1, codec::encode(&(2u8, 0u8, charter, "team", Seat::FIRST, None::<()>)))],
+    );
+    let (name, keys) = (charter.mailbox, swarmpost_store::Keys::Group(charter.conversation()));
+    device.with(|tx| {
+        tx.db.mailboxes().start(&swarmpost_store::Mailbox::new(name, keys))?;
+        tx.db.ahead().reserve(&name, 0, 300)?;
+        tx.stop_reading(&name).and_then(|()| tx.incoming().deliver_stranded())
+    });
+    assert!(device.with(|tx| Ok(tx.db.ahead().is_awaited(&name)?)));
+}

@@ -90,7 +90,12 @@ impl Pages {
             }
         }
 
-        let (age, life) = slots.first().map(|(_, slot)| source.age_and_life(slot)).unwrap_or_default();
+        // A reader who asks for no items is told of the one that would have come first.
+        let is_look = self.fetch.limit == Some(0) && gone_through < through;
+        let unsent =
+            is_look.then(|| source.slot(Lane::Main, gone_through + 1, gone_through + 1)).transpose()?;
+        let first = slots.first().map(|(_, slot)| *slot).or(unsent);
+        let (age, life) = first.map(|slot| source.age_and_life(&slot)).unwrap_or_default();
         let seconds = |time: Duration| time.as_secs().try_into().unwrap_or(u32::MAX);
         let passed = if next == cursor.number { cursor.tag } else { Tag::default() };
         let dropped_through = dropped.clamp(after, gone_through);

@@ -5,8 +5,8 @@ use std::{fs, process::Command};
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::Value;
 use swarmpost_base::WallTime;
-use swarmpost_client::{Error, Home, StoreMode};
-use swarmpost_map::NodeRole;
+use swarmpost_client::{Client, Draft, Error, Home, Message, Options, StoreMode};
+use swarmpost_map::{NodeRole, Policy};
 
 use crate::harness::*;
 use crate::routes::{Proxy, closed_address, use_proxy};
@@ -144,11 +144,52 @@ fn a_reader_whose_unread_mail_went_with_a_restore_of_everything_is_told_once() {
 
 #[test]
 fn mail_that_was_shown_early_keeps_its_rows_and_its_order_when_the_swarm_loses_it() {
-    [(120, 135), (120, 130), (10, 135)].into_iter().for_each(lose_what_was_shown);
+    [(120, 135), (120, 130), (10, 135)].into_iter().for_each(|counts| lose_what_was_shown(counts, false));
+}
+
+#[test]
+fn it_does_so_too_if_the_catch_up_is_finished_beside_another_process() {
+    lose_what_was_shown((10, 135), true);
+}
+
+#[test]
+fn a_held_file_is_warned_of_when_the_retention_is_shortened() {
+    let world = World::running();
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    bob.ok(&["low-data", "on"]);
+    alice.send(&bob.address, "before");
+    alice.ok(&["send", &bob.address, "--file", &world.file("map.bin", 50_000).0, "--wait"]);
+    let is_warned = || bob.run(&["--json", "fetch"]).stderr.contains(r#""type":"expiring""#);
+    assert!(!is_warned() && !is_warned());
+    operate(&world, &["set", "--retention", "2d", "--yes"]);
+    eventually(is_warned);
+}
+
+#[test]
+fn flush_tries_a_refused_invitation_again() {
+    let world = World::with_policy(Policy { mailbox_bytes_max: 20_000, ..Policy::default() });
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let filler =
+        Client::open(&Home::unlock(world.worker("filler").home, None).unwrap(), Options::default()).unwrap();
+    let fill = Draft::to(bob.key(), Message::text("filling"));
+    filler.write(|tx| (0..200).try_for_each(|_| tx.queue(&fill).map(drop))).unwrap();
+    runtime.block_on(filler.flush()).unwrap();
+    drop(filler);
+
+    let client = Client::open(&Home::unlock(&alice.home, None).unwrap(), Options::default()).unwrap();
+    client.write(|tx| tx.add_members(&tx.create_group("team")?, &[bob.key()])).unwrap();
+    let owed_after_flush =
+        || runtime.block_on(client.flush()).and_then(|()| client.read(|tx| tx.owed(None))).unwrap();
+    assert_eq!(owed_after_flush().len(), 1);
+    bob.fetch();
+    bob.ok(&["drop"]);
+    assert!(owed_after_flush().is_empty());
 }
 
 /// Of 130 messages the swarm keeps the first few, and then gets more.
-fn lose_what_was_shown((kept, all): (usize, usize)) {
+fn lose_what_was_shown((kept, all): (usize, usize), is_second_process: bool) {
     let mut world = World::running();
     let (alice, mut bob) = (world.worker("alice"), world.worker("bob"));
     let sent: Vec<_> = (0..all).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 2000)).collect();
@@ -174,6 +215,10 @@ fn lose_what_was_shown((kept, all): (usize, usize)) {
 
     copy_disks(&mut world, &[NodeRole::Storage], "backup", "data");
     send(&sent[130..], &bob.address);
+    let lock = fs::File::create(bob.home.join("transfers.lock")).unwrap();
+    if is_second_process {
+        lock.lock().unwrap();
+    }
     let printed = bob.json(&["fetch"]);
     let mut expected = sent.clone();
     expected.retain(|text| !sent[kept..130].contains(text) || texts(&early).contains(text));

@@ -1,0 +1,17 @@
+# N27: the count of missed mail was too high
+
+Status: partly fixed
+
+**Found by** the tester of the device (a model).
+
+**How it showed.** After a cut catch-up and a drop, 70 of 200 messages were printed and 200 were reported as missed.
+
+**Cause.** Every item that a page called gone was counted, even if it had been shown ahead.
+
+**Fix.** Those are subtracted. A second process also passes the pages held ahead now (N17).
+
+**Cost.** None.
+
+**Tests.** `what_was_shown_is_not_counted_as_missed`, and `regressions/device/missed_count_too_high`.
+
+**What is left.** Posts that expired before a worker joined a group are still counted, since a page says only how many are gone. A swarm keeps one number for all that was ever dropped, so mail that expired before a later drop is called dropped (K18). Neither was attempted.
