@@ -6,7 +6,7 @@ use bytes::Bytes;
 use swarmpost_base::{Moment, Now, PublicKey};
 use swarmpost_map::{Contact, NodeRole, NodeState, Renumbering};
 use swarmpost_service::{Action, CallId, Event, Role};
-use swarmpost_wire::report::{Call, Description, Enrolment, decode_call, encode_call};
+use swarmpost_wire::report::{Call, Confirmation, Description, Enrolment, decode_call, encode_call};
 
 use crate::Agent;
 
@@ -38,6 +38,14 @@ impl<R: Role> Agent<R> {
             Ok(Call::Renumber(list)) => match self.renumber(now, list, Some(call), out) {
                 true => return,
                 false => encode_call(&Err::<(), _>("the list is not signed by this network's operator")),
+            },
+            // One that has lost its map does not know where shards are.
+            Ok(Call::Confirm(theirs)) => match self.network.node_with(caller) {
+                Some(node) if !self.network.map.shards.is_empty() => encode_call(&Confirmation {
+                    update: (theirs < version).then(|| self.network.update_for_node(theirs)),
+                    progress: self.progress.of_member(&self.network, node),
+                }),
+                _ => Bytes::new(),
             },
             _ if self.my_role == Some(NodeRole::Directory) && self.role.is_some() => {
                 return self.pass_to_role(now, Event::Called { call, caller, request }, out);

@@ -1,6 +1,6 @@
 //! When to speak to the directory, and to which of its nodes.
 
-use std::{io, mem, time::Duration};
+use std::{collections::BTreeMap, io, mem, time::Duration};
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -24,6 +24,11 @@ const CALL_RETRY_MAX: Duration = Duration::from_secs(10);
 const LOOK_GAP_STIRRED: Duration = Duration::from_millis(50);
 const LOOK_GAP_CALM: Duration = Duration::from_secs(1);
 const STIRRED_FOR: Duration = Duration::from_secs(3);
+/// By now an answer to any earlier report has come, even to one from this node's last process.
+const ANSWERED_BY: Duration = Duration::from_secs(1);
+
+/// A copy's history, and the last entry that a new one could keep.
+type LogEnd = (u64, Option<(u64, u64)>);
 
 /// The part of a report that is worth sending at once when it changes.
 type Standing = (bool, Vec<(ShardId, Option<u64>, u64, CopyHealth)>);
@@ -43,6 +48,8 @@ pub(crate) struct Liaison {
     look_due: Moment,
     stirred_until: Moment,
     standing: Standing,
+    /// How far each log reached in the last report, and since when the reports have said so.
+    log_ends: BTreeMap<ShardId, (LogEnd, Moment)>,
     last_call: CallId,
     pub last_called: Option<Contact>,
     call_due: Moment,
@@ -65,6 +72,7 @@ impl Liaison {
             look_due: Moment::default(),
             stirred_until: Moment::default(),
             standing: Standing::default(),
+            log_ends: BTreeMap::new(),
             last_call: CallId(0),
             last_called: None,
             call_due: Moment::default(),
@@ -94,6 +102,11 @@ impl Liaison {
     /// How long the node has been without a leader's answer.
     pub fn silence(&self, now: Moment) -> Duration {
         self.adrift_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// The directory node that reports go to.
+    pub fn leader(&self) -> Option<NodeId> {
+        self.leader
     }
 
     /// The role may soon have news.
@@ -167,7 +180,23 @@ impl Liaison {
             self.leader = Some(self.directory[self.turn.checked_rem(self.directory.len())?]);
         }
         self.answer_due.get_or_insert(now + ANSWER_WAIT);
+        let since = |copy| self.reported_since(copy).unwrap_or(now);
+        self.log_ends = shards.iter().map(|copy| (copy.shard, (log_end(copy), since(copy)))).collect();
         self.leader
+    }
+
+    /// Whether the directory's orders can be taken to be about the log that `copy` has now.
+    pub fn is_known(&self, now: Moment, copy: &ShardReport) -> bool {
+        self.reported_since(copy).is_some_and(|since| now - since >= ANSWERED_BY)
+    }
+
+    /// Has the directory repeat its orders once they will count.
+    pub fn ask_again(&mut self, now: Moment) {
+        self.report_due = self.report_due.min(now + ANSWERED_BY);
+    }
+
+    fn reported_since(&self, copy: &ShardReport) -> Option<Moment> {
+        self.log_ends.get(&copy.shard).filter(|(end, _)| *end == log_end(copy)).map(|(_, since)| *since)
     }
 
     pub fn answered(
@@ -213,4 +242,8 @@ impl Liaison {
     fn retry(&self, now: Moment, longest: Duration, random: &mut Random) -> Duration {
         (self.silence(now) / 5).clamp(RETRY_MIN, longest).mul_f64(random.random_range(0.5..1.0))
     }
+}
+
+fn log_end(copy: &ShardReport) -> LogEnd {
+    (copy.history, copy.last_usable)
 }

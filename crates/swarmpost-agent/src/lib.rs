@@ -6,10 +6,12 @@
 mod addresses;
 mod cache;
 mod calls;
+mod confirmations;
 mod gossip;
 mod introductions;
 mod liaison;
 mod peers;
+mod progress;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, rc::Rc, sync::Arc};
@@ -26,12 +28,14 @@ use swarmpost_wire::link::Notice;
 use swarmpost_wire::machine::Machine;
 use swarmpost_wire::peer::{Channel, PeerFrame};
 use swarmpost_wire::report::{
-    Control, Enrolment, FEATURE_LEVEL, NodeReport, Order, RoleReport, decode_call, disk_failure, encode_call,
+    Control, Enrolment, FEATURE_LEVEL, NodeReport, Order, Progress, RoleReport, decode_call, disk_failure,
+    encode_call,
 };
 
 pub use crate::cache::{FILE as MAP_FILE, read as cached_network};
 use crate::{
-    addresses::Addresses, cache::Cache, gossip::Gossip, introductions::Introductions, liaison::Liaison,
+    addresses::Addresses, cache::Cache, confirmations::Confirmations, gossip::Gossip,
+    introductions::Introductions, liaison::Liaison, progress::ProgressRecord,
 };
 
 /// How soon a worker may come back to a relay that is still starting.
@@ -66,6 +70,11 @@ pub struct Agent<R> {
     gossip: Gossip,
     liaison: Liaison,
     introductions: Introductions,
+    confirmations: Confirmations,
+    /// A directory node's.
+    progress: ProgressRecord,
+    /// What a storage node last told the directory of its shards.
+    progress_told: Progress,
     addresses: Addresses,
     /// Each job that stores them, and the call that waits for it.
     storing_addresses: BTreeMap<JobId, Option<CallId>>,
@@ -91,6 +100,9 @@ impl<R: Role> Agent<R> {
             addresses: Addresses::load(&disks, |list| list.is_by(operator, &genesis.salt)),
             storing_addresses: BTreeMap::new(),
             introductions: Introductions::default(),
+            confirmations: Confirmations::default(),
+            progress: ProgressRecord::load(&disks, &network),
+            progress_told: Progress::default(),
             keyring: Keyring::open(disks.keys.clone(), &mut random)?,
             liaison: Liaison::new(key, genesis.directory(), &mut random),
             disks,
@@ -173,6 +185,7 @@ impl<R: Role> Agent<R> {
             return;
         }
         self.leaving = Some(exit.clone());
+        self.tell_progress(false, out);
         match self.role {
             Some(_) => self.pass_to_role(now, Event::Stop, out),
             None => out.push(Action::Exit(exit)),
@@ -215,6 +228,9 @@ impl<R: Role> Agent<R> {
                 self.liaison.turn_from(now.moment, from, leader, &mut self.random);
             }
             Control::Addresses(list) if from_directory => _ = self.renumber(now, list, None, out),
+            Control::Progress(progress) if self.my_role == Some(NodeRole::Directory) => {
+                self.progress.hear(&self.network, from, progress)
+            }
             Control::Leading if from_directory => self.liaison.follow(now.moment, from),
             _ => {}
         }
@@ -224,6 +240,8 @@ impl<R: Role> Agent<R> {
         if self.still_applies(now, &order) {
             self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.obey(cx, order)));
             self.liaison.stir(now.moment);
+        } else if matches!(order, Order::AcceptLoss { .. }) {
+            self.liaison.ask_again(now.moment);
         }
     }
 
@@ -232,7 +250,7 @@ impl<R: Role> Agent<R> {
         match order {
             // After a wipe it would bring a shard back empty.
             Order::Found { .. } => !self.network.roster.founded,
-            // The signed plan has already given the old history up.
+            // The signed plan has already given the old history up. But damage may have cut the log that was chosen.
             Order::AcceptLoss { shard }
                 if self
                     .network
@@ -241,7 +259,11 @@ impl<R: Role> Agent<R> {
                     .get(shard.0 as usize)
                     .is_some_and(|plan| plan.founder.is_some()) =>
             {
-                true
+                let copies = self.role_report(now).shards;
+                copies
+                    .iter()
+                    .filter(|copy| copy.shard == *shard)
+                    .all(|copy| self.liaison.is_known(now.moment, copy))
             }
             // It would let a shard that can still heal itself elect a leader that lacks saved mail.
             Order::AcceptLoss { shard } => self
@@ -294,6 +316,7 @@ impl<R: Role> Agent<R> {
         }
         self.liaison.learn(now.moment, &self.network, &self.addresses);
         self.with_role(now, out, |role, cx| role.as_mut().map(|role| role.network_changed(cx)));
+        self.pass_confirmation_on();
         self.start_role_if_due(now, out);
     }
 
@@ -339,6 +362,8 @@ impl<R: Role> Agent<R> {
         if let Some(Err(error)) = started {
             self.leave(now, Exit::Failed(error.to_string()), out);
         }
+        self.confirmations.forget_answers();
+        self.pass_confirmation_on();
         self.liaison.report_now(now.moment);
     }
 
@@ -380,12 +405,25 @@ impl<R: Role> Agent<R> {
         }
     }
 
+    /// It is far smaller than a report, so it goes whenever it has changed.
+    fn tell_progress(&mut self, even_if_unchanged: bool, out: &mut Vec<Action>) {
+        let (Some(role), Some(to)) = (&self.role, self.liaison.leader()) else { return };
+        let progress =
+            Progress { history_start: self.network.map.about.history_start(), shards: role.progress() };
+        if !progress.shards.is_empty() && (even_if_unchanged || progress != self.progress_told) {
+            send(out, to, &Control::Progress(progress.clone()));
+            self.progress_told = progress;
+        }
+    }
+
     fn report_if_due(&mut self, now: Now, out: &mut Vec<Action>) {
         if self.me.is_none() || !self.liaison.wants_a_look(now.moment) {
             return;
         }
         let RoleReport { ready, shards, .. } = self.role_report(now);
-        if let Some(to) = self.liaison.look(now.moment, ready, &shards, &mut self.random) {
+        let to = self.liaison.look(now.moment, ready, &shards, &mut self.random);
+        self.tell_progress(to.is_some(), out);
+        if let Some(to) = to {
             let report = NodeReport {
                 version: self.network.version,
                 release: env!("CARGO_PKG_VERSION").to_owned(),
@@ -426,6 +464,9 @@ impl<R: Role> Service for Agent<R> {
             Event::PeerUp(peer) => {
                 self.gossip.greet(peer, &self.network, out);
                 self.pass_addresses_on(peer, out);
+                if self.is_directory(peer) && !self.progress.all().shards.is_empty() {
+                    send(out, peer, &Control::Progress(self.progress.all().clone()));
+                }
                 self.pass_to_role(now, event, out);
             }
             Event::PeerDown(peer) => {
@@ -435,6 +476,7 @@ impl<R: Role> Service for Agent<R> {
                 self.pass_to_role(now, event, out);
             }
             Event::JobDone(job, result) if self.cache.owns(job) => self.cache.written(now.moment, result),
+            Event::JobDone(job, result) if self.progress.owns(job) => self.progress.written(result),
             Event::JobDone(job, result) if self.storing_addresses.contains_key(&job) => {
                 let answer = encode_call(&result.map(drop).map_err(|error| error.to_string()));
                 out.extend(
@@ -446,6 +488,9 @@ impl<R: Role> Service for Agent<R> {
                 self.pass_to_role(now, event, out);
             }
             Event::Called { call, caller, request } => self.called(now, call, caller, request, out),
+            Event::Answered(call, answer) if self.confirmations.owns(call) => {
+                self.take_confirmation(now, call, answer, out)
+            }
             Event::Answered(call, answer) => self.answered(now, call, answer, out),
             Event::Machine(machine) => {
                 self.machine = *machine;
@@ -467,6 +512,8 @@ impl<R: Role> Service for Agent<R> {
             now.moment + (self.keyring.maintain(now.running, published, &mut self.random) - now.running),
             self.liaison.flush(now.moment, self.network.version, out),
             self.look_for_strays(now.moment, out),
+            self.seek_confirmation(now.moment, out),
+            self.progress.flush(now.moment, (self.me, &self.network), &self.disks, &mut self.last_job, out),
             self.gossip.flush(now.moment, &self.network, &mut self.random, out),
             self.cache.flush(now.moment, &self.network, &self.disks, &mut self.last_job, out),
         ]

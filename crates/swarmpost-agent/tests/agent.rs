@@ -387,3 +387,23 @@ fn the_map_that_outlives_the_data_folder_has_every_setting_and_every_accepted_lo
         assert_eq!(rig.agent.network(), &rig.test.network);
     }
 }
+
+#[test]
+fn a_founder_obeys_no_order_that_may_answer_a_report_of_its_last_process() {
+    let mut rig = Rig::enrolled(STORAGE);
+    rig.test.change(|_, roster| roster.shards[0].founder = Some(swarmpost_map::Founder::FromCopy(STORAGE)));
+    rig.catch_up();
+    rig.agent.role().unwrap().health.replace(vec![CopyHealth::CatchingUp]);
+    let order = Control::Noted(vec![Order::AcceptLoss { shard: ShardId(0) }]);
+    rig.tell(DIRECTORY, order.clone());
+    rig.tell(DIRECTORY, Control::Leading);
+    rig.tell(DIRECTORY, order.clone());
+    assert_eq!(rig.agent.role().unwrap().orders, []);
+    assert!(
+        controls(&rig.wait(Duration::from_secs(1)))
+            .iter()
+            .any(|(_, sent)| matches!(sent, Control::Report(_)))
+    );
+    rig.tell(DIRECTORY, order);
+    assert_eq!(rig.agent.role().unwrap().orders.len(), 1);
+}

@@ -1,10 +1,10 @@
 //! The storage node's role: routing events to its parts, and running them in order.
 
-use std::{io, iter, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, iter, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
-use swarmpost_base::{Moment, NodeId, Now, Random};
+use swarmpost_base::{Moment, NodeId, Now, Random, ShardId};
 use swarmpost_map::Founder;
 use swarmpost_map::NodeRole;
 use swarmpost_onion::{Opened, PeelError, UncheckedRequest};
@@ -12,7 +12,7 @@ use swarmpost_replica::{Io, Replicas, Settings};
 use swarmpost_service::{Action, Context, Disks, Event, Exit, Role};
 use swarmpost_wire::mail::{Refusal, Reply};
 use swarmpost_wire::peer::{Forward, PeerFrame};
-use swarmpost_wire::report::{CopyHealth, Order, RoleReport, ShardReport};
+use swarmpost_wire::report::{CopyHealth, Order, Reached, RoleReport, ShardReport};
 
 use crate::checked;
 use crate::circuit::{self, Circuit};
@@ -356,6 +356,18 @@ impl Role for Member {
             },
             Order::Vouch(_) => {}
         }
+    }
+
+    fn doubts_map(&self) -> bool {
+        self.shards.replicas.doubts_plans()
+    }
+
+    fn map_confirmed(&mut self, asked_at: Option<Moment>, reached: &BTreeMap<ShardId, Reached>) {
+        self.shards.replicas.confirm_plans(asked_at, reached);
+    }
+
+    fn progress(&self) -> BTreeMap<ShardId, Reached> {
+        self.shards.replicas.progress()
     }
 
     fn report(&self, now: Now) -> RoleReport {

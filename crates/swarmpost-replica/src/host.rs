@@ -16,7 +16,7 @@ use rand::RngExt;
 use swarmpost_base::{Moment, NodeId, Now, Random};
 use swarmpost_disk::Disk;
 use swarmpost_service::{Action, Event, Job, JobId};
-use swarmpost_wire::peer::PeerFrame;
+use swarmpost_wire::{peer::PeerFrame, report::Reached};
 
 use crate::group::Group;
 use crate::node::{Node, Totals};
@@ -48,6 +48,8 @@ pub struct Replicas {
     empty_nonce: u64,
     plans: BTreeMap<GroupId, Plan>,
     declined: BTreeSet<GroupId>,
+    /// Whether some group has wanted the plans confirmed, since the last tick or confirmation.
+    doubts_plans: bool,
     /// Each running job, and when it began.
     jobs: BTreeMap<JobId, (GroupId, Moment)>,
     /// The groups that the next flush must look at.
@@ -86,6 +88,8 @@ impl Replicas {
                 peers,
                 lost,
                 plan_version: 0,
+                confirmed_at: Some(Moment(u64::MAX)),
+                reached: BTreeMap::new(),
                 watermarks,
                 totals,
             },
@@ -98,6 +102,7 @@ impl Replicas {
             empty_nonce,
             plans: BTreeMap::new(),
             declined: BTreeSet::new(),
+            doubts_plans: false,
             jobs: BTreeMap::new(),
             dirty: BTreeSet::new(),
             changed: BTreeSet::new(),
@@ -263,6 +268,22 @@ impl Replicas {
         self.node.plan_version = version;
     }
 
+    /// Says when the directory was asked, if it ever has confirmed the plans, and how far it knows the groups to have got.
+    ///
+    /// An owner that never calls this has its plans taken on trust.
+    pub fn confirm_plans(&mut self, asked_at: Option<Moment>, reached: &BTreeMap<GroupId, Reached>) {
+        if (asked_at, reached) != (self.node.confirmed_at, &self.node.reached) {
+            (self.node.confirmed_at, self.node.reached) = (asked_at, reached.clone());
+            self.doubts_plans = false;
+            self.each_group(Group::plan_confirmed);
+        }
+    }
+
+    /// Whether some group may be waiting for [`Replicas::confirm_plans`].
+    pub fn doubts_plans(&self) -> bool {
+        self.doubts_plans
+    }
+
     /// Names the nodes that have been declared lost.
     pub fn set_lost(&mut self, lost: BTreeSet<NodeId>) {
         self.node.lost = lost;
@@ -358,6 +379,7 @@ impl Replicas {
         self.node.peers.disk_full =
             self.data.free_bytes().is_ok_and(|free| free < self.node.settings.reserve_bytes);
         let mut wanted = BTreeSet::new();
+        self.doubts_plans = false;
         for group in self.groups.values_mut().filter(|group| group.end.is_none()) {
             if group.tick(&mut self.node) {
                 self.dirty.insert(group.id);
@@ -366,6 +388,7 @@ impl Replicas {
                 self.changed.insert(group.id);
             }
             self.campaign_due = self.campaign_due.min(group.campaign_due().unwrap_or(self.campaign_due));
+            self.doubts_plans |= group.doubts_plan(&self.node);
             wanted.extend(group.watched(&self.node));
         }
         self.node.peers.tick(self.node.now, &wanted);
@@ -386,6 +409,7 @@ impl Replicas {
         if group.shown != Some(group.summary(&self.node)) {
             self.changed.insert(id);
         }
+        self.doubts_plans |= group.doubts_plan(&self.node);
         if group.is_copying() {
             self.copier.groups.insert(id);
         }

@@ -1,12 +1,13 @@
 //! What all the groups of one node share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::{Moment, NodeId, Random};
+use swarmpost_wire::report::Reached;
 
-use crate::Settings;
 use crate::peers::Peers;
 use crate::watermark::Watermarks;
+use crate::{GroupId, Settings};
 
 /// What all the groups of one node share.
 pub struct Node {
@@ -16,6 +17,10 @@ pub struct Node {
     pub peers: Peers,
     pub lost: BTreeSet<NodeId>,
     pub plan_version: u64,
+    /// When the directory was asked the question to which it last answered that the plans stand.
+    pub confirmed_at: Option<Moment>,
+    /// How far it then said that each group had got.
+    pub reached: BTreeMap<GroupId, Reached>,
     pub watermarks: Watermarks,
     pub totals: Totals,
 }
@@ -40,6 +45,17 @@ impl Node {
     /// Whether `node` is this one, or has been heard from lately.
     pub fn is_live(&self, now: Moment, node: NodeId) -> bool {
         node == self.settings.me || self.peers.live(now, node).is_some()
+    }
+
+    /// Whether the plans have been confirmed since `node` came. Its disk was put in before that, so any move that it has
+    /// forgotten was over by then.
+    pub fn is_confirmed(&self, now: Moment, node: NodeId) -> bool {
+        let came_at = if node == self.settings.me {
+            None
+        } else {
+            Some(self.peers.live_since(now, node).unwrap_or(now))
+        };
+        self.confirmed_at.is_some() && came_at <= self.confirmed_at
     }
 
     /// Whether `node` is live, and has disk space.

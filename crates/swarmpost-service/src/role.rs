@@ -1,12 +1,12 @@
 //! What a relay, a storage node or a directory node adds to the agent.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use swarmpost_base::{Moment, NodeId, Now, Random};
+use swarmpost_base::{Moment, NodeId, Now, Random, ShardId};
 use swarmpost_map::Network;
 use swarmpost_onion::Keyring;
 use swarmpost_wire::peer::{Channel, PeerFrame};
-use swarmpost_wire::report::{Order, RoleReport};
+use swarmpost_wire::report::{Order, Reached, RoleReport};
 
 use crate::{Action, Event, JobId, Running};
 
@@ -20,6 +20,16 @@ pub trait Role {
     fn network_changed(&mut self, cx: &mut Context<'_>);
     /// Carries out an order, which may be a repeat.
     fn obey(&mut self, _cx: &mut Context<'_>, _order: Order) {}
+    /// Whether it waits to hear from the directory that the map is the newest.
+    fn doubts_map(&self) -> bool {
+        false
+    }
+    /// A majority of the signers, asked at `asked_at` or later, knew of no newer map, and of shards that had got so far.
+    fn map_confirmed(&mut self, _asked_at: Option<Moment>, _reached: &BTreeMap<ShardId, Reached>) {}
+    /// How far the shards that it leads have got.
+    fn progress(&self) -> BTreeMap<ShardId, Reached> {
+        BTreeMap::new()
+    }
     /// The role's state, for the directory and for metrics.
     fn report(&self, now: Now) -> RoleReport;
 }

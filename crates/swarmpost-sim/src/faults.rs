@@ -124,8 +124,9 @@ impl World {
         self.node_mut(node).index = Arc::new(backup.index.clone());
     }
 
-    /// Starts the node on a new machine, with all of its folder from a backup.
+    /// Starts the node on a new machine, with all of its folder from a backup. It may have been retired since.
     pub fn restore_folder(&mut self, node: NodeId, backup: &Backup) {
+        self.node_mut(node).gone = false;
         self.power_cut(node);
         self.roll_back(node, backup);
         self.node(node).keys.restore(&backup.keys);

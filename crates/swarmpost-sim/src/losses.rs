@@ -33,7 +33,6 @@ impl World {
     /// Starts every node in the backup from it, retired ones too. All later mail and maps are given up.
     pub fn restore_everything(&mut self, NetworkBackup { folders, network }: &NetworkBackup) {
         for (node, folder) in folders {
-            self.node_mut(*node).gone = false;
             self.restore_folder(*node, folder);
         }
         for shard in (0..self.layout.shards).map(ShardId) {

@@ -3,6 +3,8 @@
 //! Voters take turns in a fixed order instead of drawing timeouts, so the first campaign usually wins. Votes are held
 //! back from the library until they meet the rule for suspects.
 
+mod confirmation;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -350,7 +352,7 @@ impl Group {
             None if node.lost.contains(&voter) && !campaign.refused.contains(&voter) => Answer::Bad,
             None => Answer::Silent,
         };
-        if rule::suffices(&self.membership, |voter| self.weigh(voter, answer(voter))) {
+        if self.suffices(node, node.now, answer) {
             // Disks that were all restored would otherwise use the terms of their lost future again, and a later backup
             // of one of them would pass for a match. The log of a group that has never had a leader has no such future.
             if campaign.trial && !self.is_current() && self.last_index() > 1 {

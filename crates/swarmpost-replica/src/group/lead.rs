@@ -37,7 +37,7 @@ pub struct Leadership {
     /// The index and size of each proposal that is not yet committed here.
     uncommitted: VecDeque<(u64, usize)>,
     uncommitted_bytes: usize,
-    quorum_at: Moment,
+    pub quorum_at: Moment,
     heartbeat_due: Moment,
     /// Whether the last tick found nothing left to do.
     pub is_settled: bool,
@@ -178,7 +178,7 @@ impl Group {
             None if node.lost.contains(&id) => Answer::Bad,
             _ => Answer::Silent,
         };
-        rule::suffices(&self.membership, |id| self.weigh(id, answer(id)))
+        self.suffices(node, now, answer)
     }
 
     /// A voter's part in a count. One that the group has moved away from counts only while it is current: if it could

@@ -77,6 +77,7 @@ impl Group {
         let has_room = |voter| !node.is_live(now, voter) || node.has_room(now, voter);
         self.lacks_quorum(node, now)
             && !self.is_leader()
+            && !self.lacks_confirmation(node, now)
             && away(self.membership.all_voters(), node, now).is_empty()
             && self.tombstones_in_the_way(node, now).is_empty()
             && !self.disk.is_refusing
@@ -111,6 +112,11 @@ impl Group {
         let buried = self.tombstones_in_the_way(node, now);
         if !away.is_empty() {
             format!("too few voters are current; waiting for {} to return or be declared lost", names(&away))
+        } else if self.lacks_confirmation(node, now)
+            && self.has_room(node, now)
+            && self.has_enough_voters(node)
+        {
+            "too few voters are current; waiting for most of the directory's nodes to say that the shard has not moved".into()
         } else if !buried.is_empty() {
             let buried = names(&buried);
             format!(

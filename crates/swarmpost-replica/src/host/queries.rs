@@ -1,11 +1,11 @@
 //! What the owner can ask about its groups.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use swarmpost_base::{Moment, NodeId, Now};
 use swarmpost_log::{Entry, Log, Snapshot};
 use swarmpost_wire::machine::DISK_STALL;
-use swarmpost_wire::report::{CopyHealth, ShardReport};
+use swarmpost_wire::report::{CopyHealth, Reached, ShardReport};
 
 use super::Replicas;
 use super::lifecycle::{Parked, SET_ASIDE};
@@ -141,6 +141,11 @@ impl Replicas {
     /// Whether this node's copy counts in full.
     pub fn is_current(&self, group: GroupId) -> bool {
         self.working(group).is_some_and(Group::is_current)
+    }
+
+    /// How far the groups that this node leads have got.
+    pub fn progress(&self) -> BTreeMap<GroupId, Reached> {
+        self.groups.iter().filter_map(|(id, group)| Some((*id, group.progress_made()?))).collect()
     }
 
     /// Whether a copy that was found on disk has yet to open.

@@ -137,6 +137,11 @@ fn a_founder_that_damage_holds_up_asks_the_survivor_at_every_tick() {
     let is_damaged = |world: &World| matches!(world.copy(best, SHARD).map(|copy| copy.health), Some(CopyHealth::Waiting(why)) if why.contains("damaged"));
     let hide_requests =
         |world: &mut World| world.filter_frames(move |from, to, _| (from, to) != (best, other));
+    // Until then no answer may come, wherever the first tick falls.
+    let body = letters[2].body.clone();
+    world.filter_frames(move |_, to, frame| {
+        !(to == best && matches!(frame, PeerFrame::Replica(bytes) if bytes.windows(body.len()).any(|window| *window == body[..])))
+    });
     world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
     world.wait_for("the survivor to join", seconds(5), |world| {
         world.copy(other, SHARD).is_some_and(|copy| copy.history > 0)
@@ -200,4 +205,22 @@ fn a_restarted_founder_names_a_lost_survivor_that_is_off_and_asks_it_once_it_run
     world.start(best);
     world.heal();
     assert!(world.read(best, &mailbox).ids.contains(&letters[2].id));
+}
+
+#[test]
+fn a_swarm_that_comes_back_short_of_what_the_directory_saw_is_stranded_and_its_readers_are_told() {
+    for directory_loses_power in [false, true] {
+        let (mut world, mailbox, members @ [a, b, c, d, e]) = swarm::<5>();
+        let backups = [a, b, c].map(|node| world.backup(node));
+        each(&mut world, &[d, e], World::stop_and_wait);
+        world.save_many(&mailbox, 1);
+        world.run(seconds(3));
+        let directory = if directory_loses_power { world.nodes(NodeRole::Directory) } else { Vec::new() };
+        each(&mut world, &[&directory[..], &[a, b, c]].concat(), World::power_cut);
+        [a, b, c].iter().zip(&backups).for_each(|(node, backup)| world.roll_back(*node, backup));
+        each(&mut world, &[&directory[..], &members].concat(), World::start);
+        world.await_stranded(SHARD);
+        accept_loss(&mut world, &members);
+        world.heal();
+    }
 }

@@ -183,3 +183,47 @@ fn a_swarm_of_seven_that_loses_members_one_by_one_works_down_to_three() {
     assert_waits(&mut world, &mailbox, &members[5..]);
     world.heal();
 }
+
+#[test]
+fn members_that_missed_a_move_and_former_members_on_backups_acknowledge_nothing() {
+    for miss_it in [World::stop_and_wait, World::kill, |world: &mut World, node| world.set_paused(node, true)]
+    {
+        let (mut world, mailbox, old @ [a, b, c, d, e]) = swarm::<5>();
+        let (away, former, relays) = ([a, b], [c, d, e], world.nodes(NodeRole::Relay));
+        let backups = former.map(|node| {
+            world.stop_and_wait(node);
+            let backup = world.backup(node);
+            world.start(node);
+            world.run(seconds(2));
+            backup
+        });
+        let new = [(); 5].map(|()| world.admit(NodeRole::Storage));
+        let rest = [&world.nodes(NodeRole::Directory)[..], &new].concat();
+        each(&mut world, &away, miss_it);
+        world.partition(&away, &[&rest[..], &relays, &former].concat());
+        each(&mut world, &new, World::start);
+        world.insist(Request::DeclareLost(away.to_vec()));
+        world.insist(Request::Retire(former.to_vec()));
+        world.wait_for("the move", seconds(90), |world| former.iter().all(|node| !world.is_running(*node)));
+        world.run(seconds(20));
+
+        world.partition(&former, &rest);
+        world.rejoin(&away, &[&relays[..], &former].concat());
+        // As if the relays that reach them had missed the map too.
+        world.filter_frames(move |_, to, frame| {
+            !(old.contains(&to) && matches!(frame, PeerFrame::Control(_)))
+        });
+        former.iter().zip(&backups).for_each(|(node, backup)| world.restore_folder(*node, backup));
+        each(&mut world, &away, |world, node| world.set_paused(node, false));
+        each(&mut world, &away, World::start);
+        assert!(old.iter().all(|node| world.is_running(*node)));
+        let leads =
+            |world: &World, node| world.copy(node, SHARD).is_some_and(|copy| copy.leads_in_term.is_some());
+        world.run(seconds(3));
+        assert!(
+            !world.run_until(seconds(15), |world| old.iter().any(|node| leads(world, *node))),
+            "the old swarm has a leader"
+        );
+        assert_waits(&mut world, &mailbox, &away);
+    }
+}

@@ -205,3 +205,30 @@ fn empty_nodes_never_start_a_shard_because_the_map_names_them() {
     each(&mut world, &members, World::start);
     assert_waits(&mut world, &mailbox, &members);
 }
+
+#[test]
+fn without_the_directory_a_swarm_restarts_and_reboots_one_by_one_but_waits_after_a_power_cut() {
+    let (mut world, mailbox, members) = swarm::<5>();
+    let directory = world.nodes(swarmpost_map::NodeRole::Directory);
+    each(&mut world, &directory, World::power_cut);
+    for stop in [World::kill, World::stop_and_wait] {
+        each(&mut world, &members, stop);
+        each(&mut world, &members, World::start);
+        world.save_many(&mailbox, 1);
+        world.run(seconds(2));
+    }
+    for member in members {
+        world.reboot_cleanly(member);
+        world.wait_for("its seat", seconds(5), |world| is_current(world, member));
+    }
+    each(&mut world, &members, World::power_cut);
+    each(&mut world, &members, World::start);
+    world.start(directory[0]);
+    assert_waits(&mut world, &mailbox, &members[..1]);
+    let health = world.copy(members[0], SHARD).unwrap().health;
+    assert!(matches!(&health, CopyHealth::Waiting(why) if why.contains("directory")), "{health:?}");
+    // Two of three elect no leader after a power cut, and need none for this.
+    world.start(directory[1]);
+    world.save_many(&mailbox, 1);
+    world.heal();
+}

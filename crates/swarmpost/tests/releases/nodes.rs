@@ -29,6 +29,9 @@ pub struct Nodes {
     network: Network,
     now: Now,
     events: Vec<(NodeId, Event)>,
+    /// Who made each call between nodes, and under what number. The operator's has number 0.
+    calls: Vec<(NodeId, CallId)>,
+    role: NodeRole,
 }
 
 impl Nodes {
@@ -36,8 +39,8 @@ impl Nodes {
         let operator = Operator::open(folder).unwrap();
         let now = Now::new(Moment(1), WallTime(u64::MAX / 2));
         let (mut services, mut network) = (BTreeMap::new(), Network::blank(operator.genesis.signers()));
-        // A directory that has restarted signs nothing until it has heard from the rest.
-        let runs = |of: NodeRole| of == role || role == NodeRole::Directory;
+        // A directory that has restarted signs nothing until it has heard from the rest, and a swarm asks it in turn.
+        let runs = |of: NodeRole| of != NodeRole::Relay || role == NodeRole::Directory;
         for (node, card) in operator.genesis.numbered_nodes().filter(|(_, card)| runs(card.role)) {
             let config = Config::load(&folder.join(format!("nodes/{node}"))).unwrap();
             let (key, genesis) = (config.key().unwrap(), config.genesis().unwrap());
@@ -67,14 +70,15 @@ impl Nodes {
             .filter(|(node, peer)| node != peer)
             .map(|(node, peer)| (node, Event::PeerUp(peer)))
             .collect();
-        let mut nodes = Self { services, operator, network, now, events };
+        let mut nodes = Self { services, operator, network, now, events, calls: Vec::new(), role };
         nodes.run(Duration::from_secs(10));
-        assert!(nodes.services.values().all(|service| service.report(nodes.now).ready));
+        assert!(nodes.all().iter().all(|node| nodes.services[node].report(nodes.now).ready));
         nodes
     }
 
     pub fn all(&self) -> Vec<NodeId> {
-        self.services.keys().copied().collect()
+        let is_wanted = |role| role == self.role || self.role == NodeRole::Directory;
+        self.services.keys().copied().filter(|node| is_wanted(self.network.roster.nodes[node].role)).collect()
     }
 
     pub fn metric(&self, node: NodeId, name: &str) -> u64 {
@@ -136,7 +140,7 @@ impl Nodes {
     pub fn administer(&mut self, request: &admin::Request) -> admin::Response {
         for node in self.all() {
             let (caller, request) = (self.operator.key.public(), request.to_call());
-            self.events.push((node, Event::Called { call: CallId(1), caller, request }));
+            self.events.push((node, Event::Called { call: CallId(0), caller, request }));
         }
         let answer = |action| match action {
             Action::Answer(_, answer) => admin::Response::from_answer(&answer).ok(),
@@ -147,7 +151,8 @@ impl Nodes {
 
     /// Returns the actions that are for nobody here.
     fn run(&mut self, duration: Duration) -> Vec<Action> {
-        let (end, all, mut rest) = (self.now.moment + duration, self.all(), Vec::new());
+        let (end, all, mut rest) =
+            (self.now.moment + duration, Vec::from_iter(self.services.keys().copied()), Vec::new());
         while self.now.moment < end {
             self.now = Now::new(self.now.moment + STEP, self.now.wall + STEP);
             let mut events = std::mem::take(&mut self.events);
@@ -163,6 +168,19 @@ impl Nodes {
                             self.events.push((to, Event::Peer(node, frame)))
                         }
                         Action::Job(job, work) => self.events.push((node, Event::JobDone(job, work()))),
+                        Action::Call(call, to, request) => {
+                            self.calls.push((node, call));
+                            let (call, caller) = (
+                                CallId(self.calls.len() as u64),
+                                self.network.roster.nodes[&node].contact.key,
+                            );
+                            let called = Event::Called { call, caller, request };
+                            self.events.extend(self.network.node_with(to.key).map(|to| (to, called)));
+                        }
+                        Action::Answer(CallId(number @ 1..), answer) => {
+                            let (caller, call) = self.calls[number as usize - 1];
+                            self.events.push((caller, Event::Answered(call, Ok(answer))));
+                        }
                         Action::Exit(exit) => panic!("{node} exits: {exit:?}"),
                         other => rest.push(other),
                     }

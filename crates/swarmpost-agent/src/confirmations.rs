@@ -1,0 +1,125 @@
+//! Asking the signers whether the map is the newest, for a swarm whose members may all be on old disks.
+//!
+//! Any newer map was signed by a majority, so one of a majority knows of it. They need no leader to say so.
+
+use std::collections::BTreeMap;
+use std::{io, time::Duration};
+
+use bytes::Bytes;
+use swarmpost_base::{Moment, NodeId, Now, ShardId};
+use swarmpost_service::{Action, CallId, Role};
+use swarmpost_wire::report::{Call, Confirmation, Enrolment, Progress, Reached, decode_call, encode_call};
+
+use crate::{Agent, NEVER};
+
+/// The gap between rounds doubles from the first to the second, for as long as the role doubts.
+const GAP_MIN: Duration = Duration::from_millis(50);
+const GAP_MAX: Duration = Duration::from_secs(2);
+/// Between the liaison's numbers and the introductions'.
+const FIRST_CALL: u64 = 1 << 62;
+
+#[derive(Default)]
+pub(crate) struct Confirmations {
+    calls: u64,
+    open: BTreeMap<CallId, Question>,
+    /// When each signer was asked the last question that it answered, and what it said.
+    answers: BTreeMap<NodeId, (Moment, Progress)>,
+    next_round: Moment,
+    gap: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Question {
+    signer: NodeId,
+    asked_at: Moment,
+    /// A signer of release 0.3.0 knows no other, and keeps no progress.
+    is_enrolment: bool,
+}
+
+impl Confirmations {
+    pub fn owns(&self, call: CallId) -> bool {
+        self.open.contains_key(&call)
+    }
+
+    /// A new role opens the disk afresh, so only later questions count.
+    pub fn forget_answers(&mut self) {
+        self.answers.clear();
+    }
+}
+
+impl<R: Role> Agent<R> {
+    pub(crate) fn seek_confirmation(&mut self, now: Moment, out: &mut Vec<Action>) -> Moment {
+        let state = &mut self.confirmations;
+        if !self.role.as_ref().is_some_and(R::doubts_map) {
+            (state.gap, state.next_round) = (Duration::ZERO, state.next_round.min(now + GAP_MIN));
+            return NEVER;
+        }
+        if now >= state.next_round {
+            state.gap = (2 * state.gap).clamp(GAP_MIN, GAP_MAX);
+            state.next_round = now + state.gap;
+            for signer in Vec::from_iter(self.network.signing_nodes()) {
+                let is_recent = |open: &Question| open.signer == signer && now - open.asked_at < GAP_MAX;
+                if !self.confirmations.open.values().any(is_recent) {
+                    self.put_question(Question { signer, asked_at: now, is_enrolment: false }, out);
+                }
+            }
+        }
+        self.confirmations.next_round
+    }
+
+    fn put_question(&mut self, question: Question, out: &mut Vec<Action>) {
+        let Some(record) = self.network.roster.nodes.get(&question.signer) else { return };
+        let ask = if question.is_enrolment { Call::Enrol } else { Call::Confirm };
+        self.confirmations.calls += 1;
+        let call = CallId(FIRST_CALL + self.confirmations.calls);
+        self.confirmations.open.insert(call, question);
+        out.push(Action::Call(call, self.addresses.contact(record), encode_call(&ask(self.network.version))));
+    }
+
+    pub(crate) fn take_confirmation(
+        &mut self,
+        now: Now,
+        call: CallId,
+        answer: io::Result<Bytes>,
+        out: &mut Vec<Action>,
+    ) {
+        let Some(question) = self.confirmations.open.remove(&call) else { return };
+        let Some(answer) = answer.ok().filter(|answer| !answer.is_empty()) else { return };
+        let Confirmation { update, progress } = if question.is_enrolment {
+            let update = match decode_call(&answer) {
+                Ok(Enrolment::Update(update)) => Some(update),
+                Ok(Enrolment::NothingNew) => None,
+                _ => return,
+            };
+            Confirmation { update, progress: Progress::default() }
+        } else if let Ok(confirmation) = decode_call(&answer) {
+            confirmation
+        } else {
+            return self.put_question(Question { is_enrolment: true, ..question }, out);
+        };
+        let answers = &self.confirmations.answers;
+        let is_latest = answers.get(&question.signer).is_none_or(|(known, _)| *known <= question.asked_at);
+        if update.is_none_or(|update| self.update(now, &update, out).is_ok()) && is_latest {
+            self.confirmations.answers.insert(question.signer, (question.asked_at, progress));
+            self.pass_confirmation_on();
+        }
+    }
+
+    /// Tells the role what the present signers have said, of the present history of maps.
+    pub(crate) fn pass_confirmation_on(&mut self) {
+        let Some(role) = &mut self.role else { return };
+        let answers =
+            self.network.signing_nodes().filter_map(|signer| self.confirmations.answers.get(&signer));
+        let (mut times, mut reached) = (Vec::new(), BTreeMap::<ShardId, Reached>::new());
+        for (asked_at, progress) in answers {
+            times.push(*asked_at);
+            if progress.history_start == self.network.map.about.history_start() {
+                for (shard, said) in &progress.shards {
+                    reached.entry(*shard).and_modify(|known| *known = *said.max(known)).or_insert(*said);
+                }
+            }
+        }
+        times.sort_unstable();
+        role.map_confirmed(times.into_iter().nth_back(self.network.signers().majority() - 1), &reached);
+    }
+}

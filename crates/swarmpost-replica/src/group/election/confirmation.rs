@@ -1,0 +1,77 @@
+//! What members who may be on old disks need from outside the group before they elect or commit.
+//!
+//! The suspect rule allows for two bad disks among the voters. But those whom the group has left may all be on backups,
+//! and a cached map may be as old. So the directory must say that the plan still stands, and how far the group had got.
+
+use swarmpost_base::{Moment, NodeId};
+use swarmpost_wire::report::Reached;
+
+use crate::group::Group;
+use crate::node::Node;
+use crate::peers::TICK;
+use crate::rule::{self, Answer, Standing};
+use crate::wire::Position;
+
+impl Group {
+    /// Whether these answers elect this copy, or commit its entry.
+    pub fn suffices(&self, node: &Node, now: Moment, answer: impl Fn(NodeId) -> Answer) -> bool {
+        let answer = |voter| self.weigh(voter, answer(voter));
+        // Any move, and any entry, has needed one of such a majority.
+        if rule::is_majority(
+            &self.membership,
+            |voter| matches!(answer(voter), Answer::Yes(standing) if has_watermark(standing)),
+        ) {
+            return rule::suffices(&self.membership, answer);
+        }
+        !self.is_short(node)
+            && rule::suffices(&self.membership, |voter| match answer(voter) {
+                Answer::Yes(_) if !node.is_confirmed(now, voter) => Answer::Silent,
+                answer => answer,
+            })
+    }
+
+    /// Whether this log lacks an entry that the directory knows to be committed.
+    fn is_short(&self, node: &Node) -> bool {
+        node.reached.get(&self.id).is_some_and(|&Reached { history, term, index }| {
+            history == self.history().number && self.lacks(Position { index, term })
+        })
+    }
+
+    /// Whether a live voter has come since the directory was last asked.
+    pub fn lacks_confirmation(&self, node: &Node, now: Moment) -> bool {
+        self.membership.all_voters().any(|voter| node.is_live(now, voter) && !node.is_confirmed(now, voter))
+    }
+
+    /// Whether the directory should be asked. A mere change of leader is over before that.
+    pub fn doubts_plan(&self, node: &Node) -> bool {
+        let is_stuck = match &self.leadership {
+            Some(leadership) => node.now - leadership.quorum_at >= TICK,
+            None => {
+                self.leader().is_none()
+                    && (!has_watermark(self.standing) || node.now - self.leader_heard_at >= TICK)
+            }
+        };
+        is_stuck && self.lacks_confirmation(node, node.now)
+    }
+
+    /// Counts again, now that the directory has answered.
+    pub fn plan_confirmed(&mut self, node: &mut Node) {
+        self.advance_commit(node);
+        self.judge_campaign(node);
+    }
+
+    /// The last committed entry, if this copy leads and is current.
+    pub fn progress_made(&self) -> Option<Reached> {
+        let Position { index, term } = self.position(self.committed());
+        (self.is_leader() && self.is_current()).then(|| Reached {
+            history: self.history().number,
+            term,
+            index,
+        })
+    }
+}
+
+/// Whether its machine's memory shows that the disk has not gone back.
+fn has_watermark(standing: Standing) -> bool {
+    matches!(standing, Standing::Current(_) | Standing::Resumed { .. })
+}
