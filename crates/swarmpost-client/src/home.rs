@@ -55,6 +55,10 @@ impl Home {
         if has_store(&home.path) {
             return Err(Error::KeyLost(home.path));
         }
+        let spare = home.path.join(INVITE_FILE);
+        if spare.symlink_metadata().is_ok() && !home.path.join(UNFINISHED_FILE).exists() {
+            return Err(Error::InTheWay(spare));
+        }
         home.replace(UNFINISHED_FILE, &[])?;
         home.start_store(None, Some(invite))?;
         home.set_passphrase(passphrase)?;

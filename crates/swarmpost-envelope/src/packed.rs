@@ -82,9 +82,12 @@ impl Packed {
 
 impl Rest {
     fn of(message: &Message, compress: bool) -> Self {
-        let preview = swarmpost_pack::preview(&message.data).map(Bytes::from);
-        let room = HEAD_CONTENT_BYTES_MAX - PACKING_BYTES_MAX - preview.as_ref().map_or(0, Bytes::len);
+        let room = HEAD_CONTENT_BYTES_MAX - PACKING_BYTES_MAX;
         let text_bytes = if message.text.len() > room { message.text.len() as u32 } else { 0 };
+        // A text that fits the head comes first: among the parts it could be held back with the file.
+        let left = if text_bytes > 0 { room } else { room - message.text.len() };
+        let preview =
+            swarmpost_pack::preview(&message.data).filter(|preview| preview.len() <= left).map(Bytes::from);
         let plain = message.for_parts(text_bytes > 0);
         let packed = match (compress, text_bytes) {
             (false, _) => None,

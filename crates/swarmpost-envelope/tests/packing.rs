@@ -44,12 +44,15 @@ fn the_plain_size_decides_whether_a_message_stays_in_its_head() {
 }
 
 #[test]
-fn a_picture_has_its_preview_whatever_its_caption() {
+fn a_picture_has_its_preview_unless_its_caption_needs_the_room() {
     let file = Message::file("n".repeat(FILE_NAME_BYTES_MAX), picture(400, 300));
+    let (room, preview_bytes) = (8016, swarmpost_pack::preview(&file.data).unwrap().len());
     for (bytes, compress) in (6800..8200).step_by(70).zip([true, false].into_iter().cycle()) {
         let message =
             Message { text: "x".repeat(bytes), ..file.clone() }.with_label(&"l".repeat(LABEL_BYTES_MAX));
-        assert!(matches!(travel(&message, compress).1, Content::Chat { preview: Some(_), .. }));
+        let Content::Chat { message: head, preview, .. } = travel(&message, compress).1 else { panic!() };
+        assert_eq!(head.text.len(), if bytes <= room { bytes } else { 0 });
+        assert_eq!(preview.is_some(), bytes > room || bytes + preview_bytes <= room, "{bytes}");
     }
 }
 

@@ -19,6 +19,9 @@ pub enum Error {
         "{0} holds mail but has lost its key; `swarmpost restore` with its recovery phrase brings both back. For another identity, use another --home"
     )]
     KeyLost(PathBuf),
+    /// A new home would replace a file that is not its own.
+    #[error("a new home would replace {0}; move that file, or use another --home")]
+    InTheWay(PathBuf),
     /// The store's files are no longer those that were opened, so nothing more is written.
     #[error(
         "the local store has been replaced or moved while this program had it open; start the program again"

@@ -10,7 +10,8 @@ use swarmpost_base::{NetworkId, WallTime};
 use swarmpost_client::{Client, Error, Home, Identity, Invite, Options, StoreMode, Tx};
 use tokio::time::Instant;
 
-use super::{files, secrets::Secrets, session::Session};
+use super::secrets::{Secrets, first_passphrase};
+use super::{files, session::Session};
 use crate::exit::Exit;
 
 /// How long a new invite has to show which network it is for.
@@ -23,7 +24,7 @@ pub struct Join {
     /// The invite from the network's operator, or a file that holds it
     #[arg(long, value_name = "FILE_OR_TEXT")]
     invite: String,
-    /// Protect the key and your mail with a passphrase, read from the terminal or standard input
+    /// Protect the key and your mail with a passphrase, from SWARMPOST_PASSPHRASE_FILE if that is set, and else the terminal or standard input
     #[arg(long)]
     passphrase: bool,
 }
@@ -33,7 +34,8 @@ pub fn init(session: &Session, join: Join) -> anyhow::Result<()> {
         return Err(Error::HomeExists(session.folder.clone()).into());
     }
     let invite = read_invite(&join.invite)?;
-    let passphrase = join.passphrase.then(|| Secrets::open()?.new_passphrase()).transpose()?;
+    let passphrase =
+        join.passphrase.then(|| first_passphrase(|| Secrets::open()?.new_passphrase())).transpose()?;
     let identity = Identity::generate(&mut swarmpost_base::system_random());
     print_address(session, &Home::create(&session.folder, identity, &invite, passphrase.as_deref())?, false)?;
     session.output.note(
@@ -45,7 +47,7 @@ pub fn init(session: &Session, join: Join) -> anyhow::Result<()> {
 pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
     let (invite, mut secrets) = (read_invite(&join.invite)?, Secrets::open()?);
     let identity = secrets.identity()?;
-    let passphrase = join.passphrase.then(|| secrets.new_passphrase()).transpose()?;
+    let passphrase = join.passphrase.then(|| first_passphrase(|| secrets.new_passphrase())).transpose()?;
     let (home, note) = match Home::reclaim(&session.folder, identity.clone()) {
         Some(home) => {
             // A damaged store cannot tell, and must not keep its owner from the key.

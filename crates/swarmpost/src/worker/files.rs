@@ -17,6 +17,8 @@ use super::{session::Session, words};
 use crate::exit::Exit;
 
 const NAMED_MAX: usize = 5;
+/// Past this, a much-used name takes its number from the contents, or each new file would try all the earlier ones.
+const NUMBERS_IN_TURN: u64 = 20;
 
 #[derive(Args)]
 pub struct Save {
@@ -111,6 +113,7 @@ fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<(PathBuf,
                 Ok(()) => return Ok((path, true)),
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
                 Err(_) if Downloads::is_copy(&path, data)? => return Ok((path, false)),
+                Err(_) if number == NUMBERS_IN_TURN => number += 1 + number_of(data),
                 Err(_) => number += 1,
             }
         }
@@ -119,6 +122,10 @@ fn write_new(folder: &Path, name: &str, data: &[u8]) -> anyhow::Result<(PathBuf,
     // Some folders cannot be synced. That must not hold up the mail, and the store keeps the file for `save`.
     File::open(folder).and_then(|folder| folder.sync_all()).ok();
     Ok(written)
+}
+
+fn number_of(data: &[u8]) -> u64 {
+    blake3::hash(data).as_bytes()[..3].iter().fold(0, |number, &byte| number << 8 | u64::from(byte))
 }
 
 /// Removes the home's plain copies of files that the store holds, and names what else lies there, which would be lost.
@@ -167,6 +174,16 @@ mod tests {
         assert_eq!(write_new(folder.path(), "a.jpg", b"two").unwrap(), (at("a-3.jpg"), true));
         assert_eq!(write_new(folder.path(), "a.jpg", b"one").unwrap(), (at("a-2.jpg"), false));
         assert!(!at("elsewhere").exists());
+    }
+
+    #[test]
+    fn a_much_used_name_is_not_tried_number_by_number() {
+        let folder = tempfile::tempdir().unwrap();
+        let at = |number| folder.path().join(Downloads::numbered("a.csv", number));
+        (1..=100).for_each(|number| fs::write(at(number), "old").unwrap());
+        let (path, _) = write_new(folder.path(), "a.csv", b"new").unwrap();
+        assert!(path != at(101) && fs::read(&path).unwrap() == b"new");
+        assert_eq!(write_new(folder.path(), "a.csv", b"new").unwrap(), (path, false));
     }
 
     #[test]

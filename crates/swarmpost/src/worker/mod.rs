@@ -166,6 +166,7 @@ fn with_exit_code(error: anyhow::Error) -> anyhow::Error {
             | Error::NoMessage
             | Error::NoHome(_)
             | Error::KeyLost(_)
+            | Error::InTheWay(_)
             | Error::NoInvite
             | Error::HomeExists(_),
         ) => Exit::BadInput.because(error),

@@ -16,12 +16,22 @@ const PASSPHRASE_FILE: &str = "SWARMPOST_PASSPHRASE_FILE";
 /// The passphrase that the key has now.
 pub fn passphrase() -> anyhow::Result<String> {
     match std::env::var_os(PASSPHRASE_FILE) {
-        Some(file) => lines(&read_text(Path::new(&file))?)
-            .next()
-            .with_context(|| format!("{} is empty", file.display())),
+        Some(file) => first_line(Path::new(&file)),
         None if io::stdin().is_terminal() => Ok(rpassword::prompt_password("Passphrase: ")?),
         None => bail!("the key has a passphrase; run this in a terminal, or set {PASSPHRASE_FILE}"),
     }
+}
+
+/// The passphrase for a home that is being made: the one that later commands will try, if a file is named.
+pub fn first_passphrase(otherwise: impl FnOnce() -> anyhow::Result<String>) -> anyhow::Result<String> {
+    match std::env::var_os(PASSPHRASE_FILE) {
+        Some(file) => first_line(Path::new(&file)).map_err(|error| Exit::BadInput.because(error)),
+        None => otherwise(),
+    }
+}
+
+fn first_line(file: &Path) -> anyhow::Result<String> {
+    lines(&read_text(file)?).next().with_context(|| format!("{} is empty", file.display()))
 }
 
 /// Standard input.

@@ -120,3 +120,41 @@ fn setting_a_passphrase_overwrites_the_plain_seed_where_it_lay() {
     assert_eq!(alice.run_with_input(&["passphrase"], "correct horse").code, 0);
     assert!(!old_blocks.iter().any(holds_seed));
 }
+
+#[test]
+fn a_new_home_is_locked_with_the_passphrase_file_and_not_with_a_scripts_input() {
+    let world = World::stopped();
+    fs::write(world.path("passphrase"), "correct horse\n").unwrap();
+    let [mut made, mut restored] = ["made", "restored"].map(|name| world.newcomer(name));
+    for worker in [&mut made, &mut restored] {
+        worker.passphrase_file = Some(world.path("passphrase"));
+    }
+    made.run_with_input(&["init", "--invite", &world.invite_file(), "--passphrase"], "the next name\n");
+    let typed = made.ok(&["phrase"]) + "the next name\n";
+    restored.run_with_input(&["restore", "--invite", &world.invite_file(), "--passphrase"], typed);
+    assert_eq!(restored.ok(&["address"]), made.ok(&["address"]));
+    made.passphrase_file = None;
+    assert!(made.run(&["address"]).stderr.contains("has a passphrase"));
+}
+
+#[test]
+fn a_new_home_replaces_no_file_called_invite() {
+    let world = World::stopped();
+    let (stick, invite) = (world.newcomer("stick"), world.path("stick/invite"));
+    fs::create_dir_all(world.path("stick")).unwrap();
+    fs::copy(world.invite_file(), &invite).unwrap();
+    stick.fails(&["init", "--invite", &invite], 2, "would replace");
+    assert_eq!(fs::read(invite).unwrap(), fs::read(world.invite_file()).unwrap());
+}
+
+#[test]
+fn a_text_of_8000_bytes_is_not_held_back_with_its_picture() {
+    let world = World::running();
+    let [alice, bob] = ["alice", "bob"].map(|name| world.worker(name));
+    fs::write(world.path("field.jpg"), swarmpost_pack::testing::picture(1000, 800)).unwrap();
+    let text = "long ".repeat(1600);
+    bob.ok(&["low-data", "on"]);
+    alice.ok(&["send", &bob.address, &text, "--file", &world.path("field.jpg"), "--wait"]);
+    let fetched = bob.json(&["fetch"]);
+    assert_eq!((&fetched[0]["file"]["state"], texts(&fetched)), (&"waiting".into(), vec![text]));
+}
