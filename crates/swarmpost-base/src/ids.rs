@@ -68,6 +68,21 @@ impl fmt::Debug for MailboxId {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct MessageId(pub [u8; 16]);
 
+impl MessageId {
+    /// How much of a labelled message's ID depends on the label alone.
+    pub const LABEL_BYTES: usize = 8;
+
+    /// All IDs that have this one's label, if it has one.
+    pub fn under_same_label(self) -> std::ops::RangeInclusive<Self> {
+        let [first, last] = [0, u8::MAX].map(|byte| {
+            let mut id = self;
+            id.0[Self::LABEL_BYTES..].fill(byte);
+            id
+        });
+        first..=last
+    }
+}
+
 impl fmt::Debug for MessageId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         data_encoding::HEXLOWER.encode_write(&self.0, f)

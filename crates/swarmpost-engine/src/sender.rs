@@ -366,6 +366,15 @@ impl Sender {
                 _ => unsaved.push(parcel),
             }
         }
+        if let Some(Failure::Declined(Refusal::IdTaken(other))) = &failure
+            && let Some(head) = unsaved.first()
+        {
+            // That settles one message, and those behind it go at once.
+            tx.outgoing()
+                .close_attempt(&unsaved, if certain { Verdict::NotStored } else { Verdict::Unknown })?;
+            tx.outgoing().mark_taken(head, *other)?;
+            unsaved.clear();
+        }
         if unsaved.is_empty() {
             network.succeed(&mut job.retry, bytes);
             // The swarm takes this mailbox's mail, so its other jobs need not sit out their back-off.

@@ -12,9 +12,6 @@ use crate::{Error, Result, Row, State, Tx, sent, stored};
 /// The most messages that may wait in the outbox.
 pub const OUTBOX_MESSAGES_MAX: u32 = 100_000;
 
-/// How much of a labelled message's ID depends on the label alone, so that its recipient can tell a repeat.
-pub(crate) const LABEL_ID_BYTES: usize = 8;
-
 /// A message to be queued.
 #[derive(Clone, Debug)]
 pub struct Draft {
@@ -60,52 +57,6 @@ impl Draft {
 }
 
 impl Tx<'_> {
-    /// The ID that `label` stands for in a conversation, so that its recipient sees a repeat once.
-    ///
-    /// A swarm names parts by their message's ID, so the ID of a message in parts also depends on its content.
-    /// Otherwise another device could save its head over this one's parts, and nobody could open the mixture.
-    pub fn labelled_id(&self, conversation: &PublicKey, label: &str, message: &Message) -> Result<MessageId> {
-        let (first, own) = self.ids_for(conversation, label, &Packed::new(message)?)?;
-        Ok(first.unwrap_or(own))
-    }
-
-    pub(crate) fn id_for(&self, conversation: &PublicKey, label: &str, packed: &Packed) -> Result<MessageId> {
-        match self.ids_for(conversation, label, packed)? {
-            // An earlier release deleted its message and all else that it stood for.
-            (Some(first), own) if first != own && !self.is_used(conversation, first)? => {
-                Err(InputError::IdRetired.into())
-            }
-            (first, own) => Ok(first.unwrap_or(own)),
-        }
-    }
-
-    /// The ID that a label was given before, if any, and the one that this message would give it.
-    fn ids_for(
-        &self,
-        conversation: &PublicKey,
-        label: &str,
-        packed: &Packed,
-    ) -> Result<(Option<MessageId>, MessageId)> {
-        if label.trim().is_empty() {
-            return Err(InputError::EmptyId.into());
-        }
-        let name = self.identity().message_id(conversation, label);
-        let first = self.db.seen().labelled(name)?.or(self.is_used(conversation, name)?.then_some(name));
-        let Some(digest) = packed.parts_digest() else { return Ok((first, name)) };
-        let secret =
-            self.identity().derive_secret("swarmpost 2 id in parts", &[&name.0[..], &digest].concat());
-        let mut id = name;
-        id.0[LABEL_ID_BYTES..].copy_from_slice(&secret[LABEL_ID_BYTES..name.0.len()]);
-        if first.is_none() {
-            self.db.seen().add_label(name, id)?;
-        }
-        Ok((first, id))
-    }
-
-    fn is_used(&self, conversation: &PublicKey, id: MessageId) -> Result<bool> {
-        Ok(self.meaning(conversation, id)?.is_some() || self.find(conversation, id, true)?.is_some())
-    }
-
     /// Puts a message in the outbox.
     pub fn queue(&self, draft: &Draft) -> Result<Row> {
         self.queue_packed(draft, &draft.pack()?)
@@ -114,14 +65,25 @@ impl Tx<'_> {
     /// [`Tx::queue`], where the draft's message has been packed already.
     pub fn queue_packed(&self, draft: &Draft, packed: &Packed) -> Result<Row> {
         let Some(id) = draft.id else { return self.queue_first(draft, packed, self.random_id()) };
+        let id = self.id_to_queue(&draft.conversation, id, packed)?;
         let meaning = self.meaning(&draft.conversation, id)?;
         match (self.find(&draft.conversation, id, true)?, meaning) {
             (Some(row), _) => self.queue_again(draft, packed, row, meaning).map(|()| row),
             (None, Some(meaning)) => self.queue_deleted(draft, packed, id, &meaning),
-            (None, None) => {
-                self.check_other_devices(&draft.conversation, id, packed.message())?;
-                self.queue_first(draft, packed, id)
-            }
+            (None, None) => match self.others_copy(&draft.conversation, id..=id)? {
+                Some((row, record))
+                    if stored::content(&record).is_some_and(|it| !it.is(packed.message())) =>
+                {
+                    Err(InputError::IdReused(row).into())
+                }
+                Some((row, record)) if matches!(draft.to, Destination::Members(_)) => {
+                    self.take_over(row, record, draft)?;
+                    self.queue_again(draft, packed, row, None)?;
+                    self.remember_sent(row, &draft.conversation, &self.listed(row)?.record, true)
+                        .map(|()| row)
+                }
+                _ => self.queue_first(draft, packed, id),
+            },
         }
     }
 
@@ -134,14 +96,14 @@ impl Tx<'_> {
         self.enter_outbox(&listed, false).map(|()| listed.row)
     }
 
-    /// A group shows a device what the worker's others have posted.
-    fn check_other_devices(&self, conversation: &PublicKey, id: MessageId, message: &Message) -> Result<()> {
-        let Some(row) = self.find(conversation, id, false)? else { return Ok(()) };
-        let own = self.intact(row)?.filter(|record| record.from == self.identity().address().0);
-        match own.as_ref().and_then(stored::content) {
-            Some(content) if !content.is(message) => Err(InputError::IdReused(row).into()),
-            _ => Ok(()),
-        }
+    /// Makes a post of another of the worker's devices this one's own, so that it keeps its one row when it goes again.
+    fn take_over(&self, row: Row, record: Record, draft: &Draft) -> Result<()> {
+        self.remember_deleted(row, &draft.conversation, &record)?;
+        self.db.ahead().unmark(row)?;
+        self.db.files().hold(row)?;
+        self.changes.borrow_mut().downloads |= self.db.files().remove_download(row)?;
+        let record = Record { mailbox: draft.to.mailbox(), to: Some(stored::to(&draft.to)), ..record };
+        Ok(self.db.messages().make_outgoing(row, &record)?)
     }
 
     /// The swarm may hold some of its parts, so it is packed as it was then, or not at all.

@@ -28,7 +28,7 @@ pub enum State {
     Cancelled,
     /// Taken out of the outbox after an attempt that may have stored it. It turns saved if that attempt is answered.
     Abandoned,
-    /// Damaged on this device before it was saved.
+    /// Damaged on this device before it was saved; or, with [`Loss::IdTaken`], turned down for good.
     Failed,
     /// Received, whole. It has no [`Entry::delivery`] yet if older mail is still to come.
     Delivered,
@@ -79,7 +79,7 @@ pub struct Entry {
     pub parts_done: u16,
     /// How far it has come.
     pub state: State,
-    /// Why, if that is [`State::Lost`].
+    /// Why, if that is [`State::Lost`]; or [`Loss::IdTaken`], if that is why it is [`State::Failed`].
     pub loss: Option<Loss>,
     /// Its place in the order of delivery, once it has been delivered. See [`Tx::delivered_after`].
     pub delivery: Option<u64>,
@@ -294,7 +294,11 @@ impl Tx<'_> {
             text_bytes: manifest.map_or(0, |manifest| manifest.text_bytes),
             parts,
             parts_done,
-            loss: (state == State::Lost).then(|| self.db.messages().loss(row)).transpose()?,
+            loss: match state {
+                State::Lost => Some(self.db.messages().loss(row)?),
+                State::Failed => Some(self.db.messages().loss(row)?).filter(|loss| *loss == Loss::IdTaken),
+                _ => None,
+            },
             state,
             delivery,
             unread,

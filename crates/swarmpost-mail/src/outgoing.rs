@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use swarmpost_base::{MailboxId, SigningKey, codec};
+use swarmpost_base::{MailboxId, MessageId, SigningKey, codec};
 use swarmpost_envelope::Destination;
-use swarmpost_store::{Body, Phase, Queued, Record, Stage, Upload};
+use swarmpost_store::{Body, Loss, Phase, Queued, Record, Stage, Upload};
 use swarmpost_wire::mail::{Item, ItemKind, Op, Refusal, Request};
 
 use crate::social::Route;
@@ -21,11 +21,22 @@ pub struct Parcel {
     pub item: Item,
     /// Whether an earlier attempt may have stored it.
     pub tried: bool,
+    /// Whether it is a head whose ID comes from a label.
+    pub is_labelled: bool,
 }
 
 impl Parcel {
     fn is_head(&self) -> bool {
         matches!(self.item.kind, ItemKind::Head { .. })
+    }
+
+    fn in_request(&self) -> Item {
+        match self.item.kind {
+            ItemKind::Head { parts } if self.is_labelled => {
+                Item { kind: ItemKind::LabelledHead { parts }, ..self.item.clone() }
+            }
+            _ => self.item.clone(),
+        }
     }
 }
 
@@ -107,7 +118,7 @@ impl Outgoing<'_> {
         parcels: &[Parcel],
         probe: bool,
     ) -> Result<(Request, Option<SigningKey>)> {
-        let items = parcels.iter().map(|parcel| parcel.item.clone());
+        let items = parcels.iter().map(Parcel::in_request);
         let queue = mailbox;
         let (mailbox, post) = match self.0.groups().route(queue)? {
             Some(Route::Open(keys, record, signer)) => (keys.mailbox(), Some((record, signer))),
@@ -157,7 +168,10 @@ impl Outgoing<'_> {
         let item = self.unless_damaged(queued.row, |record| {
             Ok(self.seal(record, group, has_checked_address).filter(|_| record.mailbox == *mailbox))
         })?;
-        Ok(item.map(|item| Parcel { place, row: queued.row, item, tried: queued.stage == Stage::Unknown }))
+        let Some(item) = item else { return Ok(None) };
+        let conversation = self.0.db.messages().conversation(queued.row)?.unwrap_or(mailbox.0);
+        let is_labelled = self.0.tied_id(&conversation, item.id)? == Some(item.id);
+        Ok(Some(Parcel { place, row: queued.row, item, tried: queued.stage == Stage::Unknown, is_labelled }))
     }
 
     /// One part, unless it has been saved or cancelled, or must let an earlier file go first. If it is damaged, the message fails.
@@ -174,7 +188,7 @@ impl Outgoing<'_> {
                 stored::manifest(record).is_none_or(|manifest| manifest.open_part(index, &body).is_ok());
             Ok(opens.then_some(Item { id: record.id, kind: ItemKind::Part { index }, body }))
         })?;
-        Ok(item.map(|item| Parcel { place, row, item, tried }))
+        Ok(item.map(|item| Parcel { place, row, item, tried, is_labelled: false }))
     }
 
     /// A post is sealed for a `group`'s keys, and names its record.
@@ -208,8 +222,8 @@ impl Outgoing<'_> {
     pub fn open_attempt(&self, parcels: &[Parcel]) -> Result<()> {
         let outbox = self.0.db.outbox();
         Ok(parcels.iter().try_for_each(|parcel| match parcel.item.kind {
-            ItemKind::Head { .. } => outbox.add_attempts(parcel.place, 1),
             ItemKind::Part { index } => outbox.try_part(parcel.row, index),
+            _ => outbox.add_attempts(parcel.place, 1),
         })?)
     }
 
@@ -254,9 +268,7 @@ impl Outgoing<'_> {
         let (tx, row) = (self.0, parcel.row);
         match (tx.db.outbox().at(parcel.place)?, parcel.item.kind) {
             (Some(_), ItemKind::Part { index }) => Ok(tx.db.outbox().part_saved(row, index)?),
-            (Some(_), ItemKind::Head { .. }) => {
-                self.end(row, Phase::Done, State::Saved).and_then(|()| self.note_saved(parcel))
-            }
+            (Some(_), _) => self.end(row, Phase::Done, State::Saved).and_then(|()| self.note_saved(parcel)),
             // It was cancelled too late.
             (None, ItemKind::Head { .. })
                 if tx.listed(row).is_ok_and(|listed| listed.phase == Phase::Abandoned) =>
@@ -266,6 +278,23 @@ impl Outgoing<'_> {
             }
             (None, _) => Ok(()),
         }
+    }
+
+    /// Hears that another of the worker's devices has saved `other` under a head's label. If that is the same message,
+    /// this one is saved. Otherwise it never can be.
+    pub fn mark_taken(&self, head: &Parcel, other: MessageId) -> Result<()> {
+        let (tx, row) = (self.0, head.row);
+        let Some((conversation, record)) = tx.db.messages().conversation(row)?.zip(tx.intact(row)?) else {
+            return self.end(row, Phase::Failed, State::Failed);
+        };
+        if tx.is_same_message(&conversation, &record, other) {
+            return self.mark_saved(head);
+        }
+        if tx.db.outbox().get(row)?.is_some() {
+            self.end(row, Phase::Failed, State::Failed)?;
+            tx.db.messages().lose(row, Loss::IdTaken)?;
+        }
+        tx.tie(&conversation, other)
     }
 
     fn note_saved(&self, parcel: &Parcel) -> Result<()> {

@@ -46,6 +46,7 @@ impl Tx<'_> {
     ///
     /// Only now is it known under which `record` it went, and so which of the group's events it follows.
     pub(crate) fn echoed(&self, group: &PublicKey, id: MessageId, record: u32) -> Result<bool> {
+        let id = self.own_id_for(group, id)?;
         let remembered = self.meaning(group, id)?.map(|meaning| meaning.row);
         let Some(row) = remembered.map_or_else(|| self.find(group, id, true), |row| Ok(Some(row)))? else {
             return Ok(false);

@@ -5,7 +5,6 @@ use swarmpost_envelope::{Address, Content, Opened};
 use swarmpost_store::{Body, Phase, Record};
 
 use crate::ahead::Awaited;
-use crate::compose::LABEL_ID_BYTES;
 use crate::display::Timing;
 use crate::{Error, Event, Result, Row, Tx, social, stored};
 
@@ -252,7 +251,8 @@ fn name(mailbox: &MailboxId, id: MessageId) -> [u8; 16] {
 /// A label has two IDs if a restored device used it for other content; see [`Tx::labelled_id`].
 fn label_name(conversation: &PublicKey, record: &Record) -> Option<[u8; 16]> {
     let (Body::Chat { label, .. } | Body::FileDeleted { label, .. }) = &record.body else { return None };
-    let subject = [&record.from.0, &record.id.0[..LABEL_ID_BYTES], label.as_ref()?.as_bytes()].concat();
+    let subject =
+        [&record.from.0, &record.id.0[..MessageId::LABEL_BYTES], label.as_ref()?.as_bytes()].concat();
     Some(short_hash(&conversation.0, &subject))
 }
 

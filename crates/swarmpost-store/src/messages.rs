@@ -1,6 +1,7 @@
 //! The table of messages, in its three orders.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use rusqlite::Params;
 use rusqlite::types::{Assign, FromSql, FromSqlResult, ToSql, ValueRef};
@@ -51,7 +52,7 @@ pub enum Phase {
     Cancelled = 4,
 }
 
-/// Why a received message's parts cannot be had.
+/// Why a received message's parts cannot be had, or an outgoing one cannot go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
     /// The swarm no longer has them, and has not said why.
@@ -68,6 +69,8 @@ pub enum Loss {
     Damaged = 5,
     /// The worker is no longer in their group. They are fetched if the worker is added again in time.
     Barred = 6,
+    /// It is outgoing, and the swarm holds a different message under its label, from another of the worker's devices.
+    IdTaken = 7,
 }
 
 /// One row of the table.
@@ -151,12 +154,23 @@ impl Messages<'_> {
         )
     }
 
+    /// A conversation's received messages whose IDs are among these.
+    pub fn received_among(
+        &self,
+        conversation: &PublicKey,
+        ids: RangeInclusive<MessageId>,
+    ) -> Result<Vec<Row>> {
+        let sql = "SELECT row FROM messages INDEXED BY messages_by_id
+                   WHERE id BETWEEN ? AND ? AND conversation = ? AND NOT outgoing ORDER BY row";
+        self.0.column(sql, (ids.start().0, ids.end().0, conversation.0))
+    }
+
     /// How many are delivered and not yet handed to a program.
     pub fn unshown_count(&self) -> Result<u64> {
         self.0.count("messages WHERE new")
     }
 
-    /// How many were damaged before they were saved.
+    /// How many failed before they were saved.
     pub fn failed_count(&self) -> Result<u64> {
         self.0.count("messages WHERE phase = 3 AND outgoing")
     }
@@ -200,6 +214,16 @@ impl Messages<'_> {
         self.0.run("UPDATE messages SET sealed = ? WHERE row = ?", (self.0.seal(record), row))
     }
 
+    /// Turns a received message into one that this device has sent, in the same place.
+    pub fn make_outgoing(&self, row: Row, record: &Record) -> Result<()> {
+        self.0.run("DELETE FROM noted WHERE row = ?", [row])?;
+        self.0.run("DELETE FROM lost WHERE row = ?", [row])?;
+        let sql =
+            "UPDATE messages SET outgoing = 1, phase = 1, delivery = NULL, new = 0, unread = 0, sealed = ?
+                   WHERE row = ?";
+        self.0.run(sql, (self.0.seal(record), row))
+    }
+
     /// Says how far a message has come. Only a delivered one can wait to be handed to a program.
     pub fn set_phase(&self, row: Row, phase: Phase) -> Result<()> {
         self.0.run("UPDATE messages SET phase = ?1, new = new AND ?1 = 1 WHERE row = ?2", (phase as u8, row))
@@ -234,7 +258,15 @@ impl Messages<'_> {
     /// Why that was.
     pub fn loss(&self, row: Row) -> Result<Loss> {
         let why: Option<u8> = self.0.column("SELECT why FROM lost WHERE row = ?", [row])?.pop();
-        let known = [Loss::Expired, Loss::Dropped, Loss::GivenUp, Loss::Wrong, Loss::Damaged, Loss::Barred];
+        let known = [
+            Loss::Expired,
+            Loss::Dropped,
+            Loss::GivenUp,
+            Loss::Wrong,
+            Loss::Damaged,
+            Loss::Barred,
+            Loss::IdTaken,
+        ];
         Ok(known.into_iter().find(|loss| Some(*loss as u8) == why).unwrap_or(Loss::Gone))
     }
 

@@ -169,7 +169,8 @@ CREATE TABLE echoes (
     UNIQUE (conversation, id)
 );
 
--- For each label of a message in parts, the ID that it was first given on this device.
+-- The ID that each label is tied to, under a hash of its first bytes and its conversation. Earlier releases used the
+-- label's own name, as does what stands in for a long label.
 CREATE TABLE labels (
     name BLOB PRIMARY KEY,
     id BLOB NOT NULL,

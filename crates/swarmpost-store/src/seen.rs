@@ -39,7 +39,7 @@ impl Seen<'_> {
 
     /// Remembers it.
     pub fn add_label(&self, name: MessageId, id: MessageId) -> Result<()> {
-        self.0.run("INSERT INTO labels VALUES (?, ?)", (name.0, id.0))
+        self.0.run("INSERT OR REPLACE INTO labels VALUES (?, ?)", (name.0, id.0))
     }
 
     /// Counts one more message from this device to a mailbox, and returns its number.

@@ -26,6 +26,7 @@ export function drawMessage({ row, from, from_name, text, written_at, state, rea
   const mine = state !== "received" || (inGroup && from === me);
   let label = STATES[state];
   if (state === "refused") label = `Refused: ${reason}${isOver ? "" : ". Trying again"}`;
+  if (state === "failed" && reason) label = `Not sent: ${reason}`;
   if (state === "cancelled" && reason) label = `Stopped, but ${reason}`;
   const erase = attempt(async () => {
     if (await ask("Delete this message from this device?", "Delete")) await act("delete", { row });

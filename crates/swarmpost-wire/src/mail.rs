@@ -129,7 +129,9 @@ impl Item {
         let len = self.body.len();
         len == stored_len(len)
             && match self.kind {
-                ItemKind::Head { parts } => parts <= PARTS_MAX && len <= HEAD_BYTES_MAX,
+                ItemKind::Head { parts } | ItemKind::LabelledHead { parts } => {
+                    parts <= PARTS_MAX && len <= HEAD_BYTES_MAX
+                }
                 ItemKind::Part { index } => index < PARTS_MAX && len <= PART_BYTES_MAX,
             }
     }
@@ -148,13 +150,18 @@ pub enum ItemKind {
         /// Its place in the message, from 0.
         index: u16,
     },
+    /// In a request only: a head that is stored unless the mailbox has another under its label. See [`Refusal::IdTaken`].
+    LabelledHead {
+        /// As for [`ItemKind::Head`].
+        parts: u16,
+    },
 }
 
 impl ItemKind {
     /// The lane that holds such items.
     pub fn lane(self) -> Lane {
         match self {
-            Self::Head { .. } => Lane::Main,
+            Self::Head { .. } | Self::LabelledHead { .. } => Lane::Main,
             Self::Part { .. } => Lane::Bulk,
         }
     }
@@ -173,7 +180,7 @@ impl ItemId {
     /// The name of one piece of message `id`.
     pub fn new(id: MessageId, kind: ItemKind) -> Self {
         let part = match kind {
-            ItemKind::Head { .. } => None,
+            ItemKind::Head { .. } | ItemKind::LabelledHead { .. } => None,
             ItemKind::Part { index } => Some(index),
         };
         Self { id, part }
@@ -450,6 +457,9 @@ pub enum Refusal {
     /// The swarm is in this era, and the request named an earlier one.
     #[error("the swarm has had a loss, and may lack a change to the group")]
     Lost(Era),
+    /// The head with this ID is saved, and has the same label: the same first [`MessageId::LABEL_BYTES`].
+    #[error("another message has that ID")]
+    IdTaken(MessageId),
 }
 
 impl From<RecordError> for Refusal {

@@ -96,8 +96,8 @@ pub enum InputError {
     /// The recipient would keep the first and never see this one.
     #[error("that ID was used for a different message, #{0}; choose another")]
     IdReused(Row),
-    /// As [`InputError::IdReused`], where too little is left of the first message to name it or to match its parts.
-    #[error("that ID was used for a message that has been deleted; choose another")]
+    /// As [`InputError::IdReused`], where the first message is another device's, or too little is left of it.
+    #[error("that ID was used for a message that this device does not have; choose another")]
     IdRetired,
     /// A long caption travels with its file, so giving the file up would lose the text.
     #[error("the text of #{0} comes with its file, which is not here yet; `swarmpost save {0}` fetches both")]

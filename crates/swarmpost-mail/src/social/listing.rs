@@ -17,6 +17,7 @@ const UNREAD_MAX: u32 = 100;
 /// Anyone can make identities, and a flood of them must not make the list slow.
 const UNNAMED_MAX: u32 = 1000;
 const PREVIEW_CHARACTERS: usize = 100;
+const ID_TAKEN: &str = "another of your devices has sent a different message under that ID";
 
 /// A person or a group.
 #[derive(Clone, Debug, Serialize)]
@@ -99,7 +100,7 @@ pub struct Line {
     pub written_at: WallTime,
     /// How far it has come.
     pub state: LineState,
-    /// Why it was refused, or that it may have been delivered although it was cancelled.
+    /// Why it was refused or has failed, or that it may have been delivered although it was cancelled.
     pub reason: Option<String>,
     /// Its file; or its text, if that is long and not here yet.
     pub file: Option<File>,
@@ -259,6 +260,7 @@ impl Tx<'_> {
             state: LineState::of(&entry.state),
             reason: match entry.state {
                 _ if hold.is_some() => hold,
+                State::Failed if entry.loss.is_some() => Some(ID_TAKEN.to_owned()),
                 State::Refused(refusal) => Some(refusal.to_string()),
                 State::Abandoned => Some("it may have been delivered".to_owned()),
                 _ => None,
@@ -278,6 +280,7 @@ impl File {
             _ if entry.file_deleted => (FileState::Deleted, None),
             State::Downloading => (FileState::Fetching, None),
             State::Held { expires_at } => (FileState::Waiting, Some(expires_at)),
+            State::Failed if whole && entry.loss.is_some() => (FileState::Here, None),
             State::Lost | State::Failed => (FileState::Lost, None),
             _ if !whole => (FileState::Lost, None),
             _ => (FileState::Here, None),
@@ -297,13 +300,14 @@ impl File {
             bytes,
             done_bytes,
             state,
-            reason: entry.loss.map(|loss| match loss {
+            reason: entry.loss.filter(|_| state == FileState::Lost).map(|loss| match loss {
                 Loss::Gone => "it expired, or another of your devices dropped it",
                 Loss::Expired => "it expired",
                 Loss::Dropped => "another of your devices dropped it",
                 Loss::GivenUp => "its swarm gave it up after a failure",
                 Loss::Wrong => "it is not what its sender announced",
                 Loss::Barred => "you are no longer in that group",
+                Loss::IdTaken => ID_TAKEN,
                 Loss::Damaged => "it was damaged on this device",
             }),
             expires_at,

@@ -82,6 +82,8 @@ impl Tx<'_> {
             problem: None,
         });
         self.set_setting(&contents_name(list.last_id), &(&message.text, &message.data))?;
+        // That empties the log, which must not hold its only copy.
+        self.db.erase_after_commit()?;
         self.set_setting(LIST, &list)
     }
 

@@ -3,6 +3,7 @@ mod deleting;
 mod display;
 mod histories;
 mod keeping;
+mod labels;
 mod packing;
 mod sent;
 mod social;
@@ -320,6 +321,7 @@ fn two_devices_never_give_different_parts_one_id_and_one_device_keeps_its_first(
     let (lost, other) =
         (Device::new(), || Message::file("photo.jpg", swarmpost_base::testing::noise(8, 70_000)));
     let first = id(&lost, photo());
+    lost.with(|tx| tx.queue(&Draft::to(peer().address(), photo()).with_id(first)));
     assert_eq!([id(&lost, other()), id(&lost, Message::text("a")), id(&Device::new(), photo())], [first; 3]);
     assert_ne!(id(&Device::new(), other()), first);
 }

@@ -1,12 +1,13 @@
 //! What a leader has proposed and not yet applied. With the ledger, it is the leader's whole log.
 
 use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
+use std::ops::RangeInclusive;
 
-use swarmpost_base::{MailboxId, codec};
+use swarmpost_base::{MailboxId, MessageId, codec};
 use swarmpost_wire::mail::{Cursor, ItemId, Lane};
 
 use crate::command::{Command, Lanes, Parts, Rules};
-use crate::ledger::{Lease, Place};
+use crate::ledger::{self, Lease, Place};
 
 #[derive(Default)]
 pub struct Draft {
@@ -146,6 +147,14 @@ impl Draft {
 
     pub fn find(&self, mailbox: &MailboxId, item: ItemId) -> Option<Place> {
         self.ids.get(&(*mailbox, item)).copied()
+    }
+
+    pub fn heads_among(
+        &self,
+        mailbox: &MailboxId,
+        ids: &RangeInclusive<MessageId>,
+    ) -> Vec<(MessageId, Place)> {
+        ledger::heads_among(&self.ids, *mailbox, ids).collect()
     }
 
     /// Whether `cursor` is that of a proposed head. A follower may apply one before its leader does.

@@ -1,7 +1,7 @@
 //! The leader's decisions on sends, probes and drops.
 
 use rand::RngExt;
-use swarmpost_base::{MailboxId, limits::MESSAGE_BYTES_MAX};
+use swarmpost_base::{MailboxId, MessageId, limits::MESSAGE_BYTES_MAX};
 use swarmpost_wire::held::RecordError;
 use swarmpost_wire::mail::{Cursor, Item, ItemId, ItemKind, Lane, NotSaved, Refusal, Reply, Tag};
 
@@ -44,6 +44,10 @@ impl Desk<'_> {
         for item in items {
             let stored = match right {
                 _ if self.holds(mailbox, item.item_id())? => Ok(()),
+                _ if let Some(other) = self.rival(mailbox, item)? => Err(Refusal::IdTaken(other).into()),
+                Ok(()) if let ItemKind::LabelledHead { parts } = item.kind => {
+                    self.store(mailbox, &Item { kind: ItemKind::Head { parts }, ..item.clone() }).map(drop)
+                }
                 Ok(()) => self.store(mailbox, item).map(drop),
                 Err(error) => Err(Stop::Refused(error.into())),
             };
@@ -56,9 +60,15 @@ impl Desk<'_> {
                 }
             }
         }
+        // That the other is saved may stand in for an acknowledgment.
+        let is_taken = matches!(rest, Some(NotSaved::Refused(Refusal::IdTaken(_))));
         let reply = Reply::Sent { saved, rest };
         // A word about the record must be true of the one in force.
-        Ok(if saved == 0 && right.is_ok() { Verdict::Now(reply) } else { Verdict::OnCommit(reply) })
+        Ok(if saved == 0 && right.is_ok() && !is_taken {
+            Verdict::Now(reply)
+        } else {
+            Verdict::OnCommit(reply)
+        })
     }
 
     /// A `true` stands in for an acknowledgment, so it waits as one does.
@@ -91,6 +101,22 @@ impl Desk<'_> {
         Ok(Verdict::OnCommit(Reply::Dropped))
     }
 
+    /// The head that has had a labelled head's label first, unless that has expired.
+    fn rival(&self, mailbox: &MailboxId, item: &Item) -> Result<Option<MessageId>, Fault> {
+        let ItemKind::LabelledHead { .. } = item.kind else { return Ok(None) };
+        let (ids, expired) =
+            (item.id.under_same_label(), self.ledger.expired().main.max(self.leader.draft.expired.main));
+        let heads = self
+            .ledger
+            .heads_among(mailbox, &ids)?
+            .into_iter()
+            .chain(self.leader.draft.heads_among(mailbox, &ids));
+        Ok(heads
+            .filter(|(_, place)| place.index > expired)
+            .min_by_key(|(_, place)| place.index)
+            .map(|(id, _)| id))
+    }
+
     /// The ID check: whether sending this item again should change nothing.
     fn holds(&self, mailbox: &MailboxId, item: ItemId) -> Result<bool, Fault> {
         if item.part.is_some()
@@ -108,7 +134,9 @@ impl Desk<'_> {
             return Err(Refusal::DiskFull.into());
         }
         let places = match item.kind {
-            ItemKind::Head { parts } => self.find_parts(mailbox, item.id, parts)?,
+            ItemKind::Head { parts } | ItemKind::LabelledHead { parts } => {
+                self.find_parts(mailbox, item.id, parts)?
+            }
             ItemKind::Part { .. } => Vec::new(),
         };
         if !self.has_quota_for(mailbox, item, &places) {
@@ -140,7 +168,7 @@ impl Desk<'_> {
         let (quota, bytes) = (self.rules().mailbox_bytes_max, item.body.len() as u64);
         let free = quota.saturating_sub(applied.map_or(0, Mailbox::bytes) + proposed.charge);
         match item.kind {
-            ItemKind::Head { .. } => {
+            ItemKind::Head { .. } | ItemKind::LabelledHead { .. } => {
                 bytes + parts.iter().map(|part| u64::from(part.bytes)).sum::<u64>() <= free
             }
             ItemKind::Part { index } => {

@@ -1,8 +1,8 @@
 //! What the index holds of one mailbox. Every call here may wait for the disk, and may be made from a job.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
-use swarmpost_base::{MailboxId, codec};
+use swarmpost_base::{MailboxId, MessageId, codec};
 use swarmpost_wire::mail::{Item, ItemId, Lane};
 
 use super::keys::Generation;
@@ -23,6 +23,20 @@ impl Filed {
     pub fn find(&self, item: ItemId) -> Result<Option<Place>, Fault> {
         let row = self.index.get(&self.generation.id_key(self.place, item))?;
         Ok(row.map(|value| codec::decode(&value)).transpose()?)
+    }
+
+    /// The heads whose IDs are among these.
+    pub fn heads_among(&self, ids: &RangeInclusive<MessageId>) -> Result<Vec<(MessageId, Place)>, Fault> {
+        let [from, through] =
+            [ids.start(), ids.end()].map(|&id| self.generation.id_key(self.place, ItemId { id, part: None }));
+        let mut rows = Vec::new();
+        self.index.scan(&from[..]..=&through[..], &mut |key, value| {
+            // A part's key is longer.
+            let id = key.last_chunk().filter(|_| key.len() == from.len());
+            rows.extend(id.map(|id| codec::decode(value).map(|place| (MessageId(*id), place))));
+            true
+        })?;
+        Ok(rows.into_iter().collect::<Result<_, _>>()?)
     }
 
     /// The heads in `slots`, with their numbers, whose copies must lie side by side. They take one read.

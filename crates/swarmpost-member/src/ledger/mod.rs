@@ -17,7 +17,7 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -79,6 +79,19 @@ pub struct Ledger {
 }
 
 type Ids = BTreeMap<(u32, ItemId), Place>;
+
+/// The heads of one mailbox in a table of IDs whose IDs are among these.
+pub fn heads_among<M: Ord + Copy>(
+    table: &BTreeMap<(M, ItemId), Place>,
+    mailbox: M,
+    ids: &RangeInclusive<MessageId>,
+) -> impl Iterator<Item = (MessageId, Place)> {
+    let [from, through] = [ids.start(), ids.end()].map(|&id| (mailbox, ItemId { id, part: None }));
+    table
+        .range(from..=through)
+        .filter(|((_, item), _)| item.part.is_none())
+        .map(|((_, item), place)| (item.id, *place))
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Header {
@@ -244,6 +257,20 @@ impl Ledger {
             place = filed.find(item)?;
         }
         Ok(place.filter(|place| place.index > self.forgotten()))
+    }
+
+    /// The heads whose IDs are among these, even if they have been dropped or have expired.
+    pub fn heads_among(
+        &self,
+        mailbox: &MailboxId,
+        ids: &RangeInclusive<MessageId>,
+    ) -> Result<Vec<(MessageId, Place)>, Fault> {
+        let Some(&place) = self.places.get(mailbox) else { return Ok(Vec::new()) };
+        let mut heads = self.saved.map_or(Ok(Vec::new()), |_| self.filed_at(place).heads_among(ids))?;
+        for recent in [&self.recent_ids, &self.saving_ids] {
+            heads.extend(heads_among(recent, place, ids));
+        }
+        Ok(heads)
     }
 
     /// The tag of an item that a lane still holds.

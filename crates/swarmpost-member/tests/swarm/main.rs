@@ -9,6 +9,7 @@ mod fleet;
 mod floods;
 mod forwarded;
 mod index;
+mod labels;
 mod reads;
 mod records;
 mod sends;

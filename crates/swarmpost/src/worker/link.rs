@@ -118,7 +118,11 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     client.queue_unqueued()?;
     let (before, unsent) = client.read(|tx| Ok::<_, Error>((tx.progress()?, tx.outbox_rows()?)))?;
     client.set_online(true);
-    patience.run(&client, progress_bar(output), async { Ok(client.sync().await?) }).await?;
+    let work = async {
+        client.sync().await?;
+        outcomes(&client).await
+    };
+    let left = patience.run(&client, progress_bar(output), work).await?;
     let after = client.read(|tx| tx.progress())?;
     status::warn(&client, output, &before)?;
 
@@ -139,13 +143,19 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     output.result("sync", &fields, text)?;
     if failed > 0 {
         let failed = count(failed, "message");
+        let is_taken = |row: &&Row| client.read(|tx| tx.entry(**row)).is_ok_and(|entry| entry.loss.is_some());
+        if let Some(row) = unsent.iter().find(is_taken) {
+            anyhow::bail!(
+                "{failed} not sent; another of your devices has sent a different message under the ID of #{row}"
+            );
+        }
         anyhow::bail!(
             "{failed} damaged on this device and not sent; run `swarmpost repair`, and see `swarmpost history`"
         );
     }
     let unqueued = client.read(|tx| tx.unqueued())?.len() as u64;
-    let exit = if after.unknown > 0 { Exit::Unknown } else { Exit::Refused };
-    match after.refused + after.unknown {
+    let exit = if left.unknown > 0 { Exit::Unknown } else { Exit::Refused };
+    match left.refused + left.unknown {
         0 if after.held > 0 => {
             Err(Exit::Refused.because(format!("{} held for your answer", count(after.held, "change"))))
         }
@@ -160,6 +170,18 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
         left => {
             Err(exit.because(format!("{} not saved; `swarmpost outbox` says why", count(left, "message"))))
         }
+    }
+}
+
+/// The counts at a moment when all in the outbox is refused or unknown. Another process may be trying some again.
+async fn outcomes(client: &Client) -> anyhow::Result<Progress> {
+    let mut changes = client.changes();
+    loop {
+        let progress = client.read(|tx| tx.progress())?;
+        if progress.queued == progress.owed {
+            return Ok(progress);
+        }
+        changes.changed().await?;
     }
 }
 

@@ -135,6 +135,9 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
     }
     match line.state {
         LineState::Saved => Ok(()),
+        LineState::Failed if let Some(reason) = &line.reason => {
+            Err(Exit::BadInput.because(format!("{reason}; choose another")))
+        }
         LineState::Failed => {
             anyhow::bail!("the message was damaged on this device; send it again")
         }
@@ -154,6 +157,8 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
             anyhow::bail!("it was cancelled")
         }
         LineState::Refused => Err(Exit::Refused.because(outcome)),
+        _ if send.id.is_none() => Err(Exit::Unknown
+            .because(format!("not confirmed in time; sending it again with --id {} is safe", line.id))),
         _ => Err(Exit::Unknown.because("not confirmed in time; sending it again with the same --id is safe")),
     }
 }

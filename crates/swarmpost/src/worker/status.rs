@@ -27,7 +27,7 @@ pub fn status(session: &Session) -> anyhow::Result<()> {
     let if_any =
         |number: u64, what: &str| if number > 0 { format!(", {number} {what}") } else { String::new() };
     let (failed, unreadable) =
-        (if_any(failed, "damaged and not sent"), if_any(unreadable, "that were not mail"));
+        (if_any(failed, "failed and not sent"), if_any(unreadable, "that were not mail"));
     let held = if_any(progress.held, "held for your answer");
     let others = if_any(progress.dropped, "dropped by another device")
         + &if_any(progress.unopened, "that need a newer Swarmpost");

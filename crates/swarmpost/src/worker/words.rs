@@ -49,6 +49,7 @@ pub fn state(line: &Line) -> String {
         LineState::Saved => "saved",
         LineState::Cancelled if line.reason.is_some() => "cancelled, but it may have been delivered",
         LineState::Cancelled => "cancelled",
+        LineState::Failed if let Some(reason) = &line.reason => return format!("not sent: {reason}"),
         LineState::Failed => "damaged on this device",
     }
     .to_owned()

@@ -9,6 +9,7 @@ mod harness;
 mod home;
 mod honesty;
 mod input;
+mod labels;
 mod mail;
 mod names;
 mod overlapping;

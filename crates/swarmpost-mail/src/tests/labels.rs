@@ -1,0 +1,64 @@
+//! A label's ID belongs to the bytes that are queued.
+
+use super::*;
+
+fn report(seed: u8) -> Message {
+    Message::file("stock.csv", data_encoding::HEXLOWER.encode(&swarmpost_base::testing::noise(seed, 40_000)))
+}
+
+/// Takes the ID in a transaction for reading, as a program may.
+fn draft(device: &Device, message: Message) -> Draft {
+    let id = device.store.read(WallTime(0), |tx| tx.labelled_id(&peer().address().0, "stock", &message));
+    Draft::to(peer().address(), message).with_id(id.unwrap())
+}
+
+#[test]
+fn parts_that_are_packed_differently_never_share_an_id() {
+    let [packed, plain] = [true, false].map(|compress| {
+        let device = Device::new();
+        let draft = Draft { compress, ..draft(&device, report(1)) };
+        let row = device.with(|tx| tx.queue(&draft));
+        assert_eq!(device.with(|tx| tx.queue(&Draft { compress: !compress, ..draft })), row);
+        device.save_all().remove(0)
+    });
+    assert!(packed.body != plain.body && packed.id != plain.id);
+    assert!(packed.id.under_same_label().contains(&plain.id));
+}
+
+#[test]
+fn a_label_is_tied_to_the_first_message_that_is_queued_whenever_the_ids_were_taken() {
+    let device = Device::new();
+    let [first, early] = [1, 2].map(|seed| draft(&device, report(seed)));
+    let row = device.with(|tx| tx.queue(&first));
+    for second in [early, draft(&device, report(2)), draft(&device, Message::text("short"))] {
+        let refusal = device.refusal(|tx| tx.queue(&second));
+        assert!(matches!(refusal, Error::Input(InputError::IdReused(used)) if used == row));
+    }
+}
+
+#[test]
+fn the_id_that_is_printed_names_the_same_message_as_a_label() {
+    for label in [None, Some("long ".repeat(40))] {
+        let (device, to) = (Device::new(), peer().address().0);
+        let row = device.with(|tx| tx.post(&to, Message::text("pay 200"), label.as_deref()));
+        let printed = device.with(|tx| tx.line(tx.entry(row)?)).id;
+        assert_eq!(device.with(|tx| tx.post(&to, Message::text("pay 200"), Some(&printed))), row);
+        device.refusal(|tx| tx.post(&to, Message::text("pay 900"), Some(&printed)));
+    }
+}
+
+#[test]
+fn a_label_that_an_earlier_release_used_keeps_its_id() {
+    let (device, to) = (Device::new(), peer().address().0);
+    let released = device.store.identity().message_id(&to, "x");
+    let row = device.with(|tx| tx.queue(&Draft::to(peer().address(), Message::text("a")).with_id(released)));
+    assert_eq!(device.with(|tx| tx.post(&to, Message::text("a"), Some("x"))), row);
+    device.refusal(|tx| tx.post(&to, Message::text("b"), Some("x")));
+
+    // Another device hears of it from the swarm.
+    let other = Device::new();
+    let row = other.with(|tx| tx.post(&to, Message::text("a"), Some("x")));
+    let head = other.ready().remove(0);
+    other.with(|tx| tx.outgoing().mark_taken(&head, released));
+    assert_eq!(other.state(row), State::Saved);
+}

@@ -1,0 +1,48 @@
+//! One label has one head, whichever device sends first.
+
+use swarmpost_base::{MessageId, NodeId};
+use swarmpost_wire::mail::{Item, ItemKind, Op, Refusal};
+
+use crate::fleet::{DAY, Fleet, nodes};
+use crate::worker::{Mail, Owner, refused_after, saved, text, texts};
+
+const LEADER: NodeId = NodeId(1);
+
+/// One of the messages under a label, as it is stored.
+fn version(number: u8) -> Item {
+    let mut id = MessageId([0xee; 16]);
+    id.0[15] = number;
+    Item { id, ..text(number.into()) }
+}
+
+fn labelled(number: u8) -> Vec<Item> {
+    vec![Item { kind: ItemKind::LabelledHead { parts: 0 }, ..version(number) }]
+}
+
+#[test]
+fn a_second_head_under_a_label_is_told_of_the_first_until_that_expires() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    let taken = refused_after(0, Refusal::IdTaken(version(1).id));
+    let racing = [1, 2].map(|number| fleet.begin(LEADER, &ada, Op::Send(labelled(number))));
+    assert_eq!(racing.map(|circuit| fleet.replies(circuit)), [[saved(1)], [taken.clone()]]);
+    assert_eq!(fleet.read(LEADER, &ada, 0), Mail::of(vec![version(1)]));
+    assert_eq!(fleet.send(LEADER, &ada, labelled(2)), taken);
+
+    // By now it is in the index, and dropped.
+    fleet.store(LEADER, &ada, &texts(1..=200));
+    fleet.drop(LEADER, &ada, 201);
+    assert_eq!([1, 2].map(|number| fleet.send(LEADER, &ada, labelled(number))), [saved(1), taken]);
+
+    fleet.age(DAY * 14 + DAY / 2);
+    assert_eq!(fleet.send(LEADER, &ada, labelled(2)), saved(1));
+    // IDs that only happen to start alike are not matched.
+    assert_eq!(fleet.send(LEADER, &ada, vec![version(3)]), saved(1));
+}
+
+#[test]
+fn a_leader_that_is_cut_off_does_not_say_that_a_label_is_taken() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    assert_eq!(fleet.send(LEADER, &ada, labelled(1)), saved(1));
+    fleet.isolated.extend(nodes([1]));
+    assert_ne!(fleet.send(LEADER, &ada, labelled(2)), refused_after(0, Refusal::IdTaken(version(1).id)));
+}
