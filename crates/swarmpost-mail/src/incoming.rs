@@ -195,8 +195,13 @@ impl Incoming<'_> {
         let (keys, timing) = (self.opening_keys(&mailbox.keys)?, Timing::of(self.0, page, self.1)?);
         let expires_at = self.0.wall() + Duration::from_secs(page.expires_in_seconds.into());
         let before_items = page.after.saturating_add(page.gone());
+        // A page that was held up may bring what has since been counted as gone, and later mail shown in its place.
+        let gone_through = self.0.db.mailboxes().gone_through(&mailbox.name)?.min(mailbox.cursor.number);
         let digests = (1..).zip(&page.items).map(|(place, item)| {
             let number = before_items.saturating_add(place);
+            if number <= gone_through {
+                return Ok(None);
+            }
             let arrival = self.arrival(mailbox, item, number, expires_at, &timing, awaited)?;
             self.take_item(mailbox, &keys, item, &arrival)
         });
@@ -276,6 +281,10 @@ impl Incoming<'_> {
         }
         if page.gone() > 0 {
             self.lose_gone_files(&mailbox.name, page)?;
+            let through = page.after.saturating_add(page.gone());
+            if through > mailbox.cursor.number {
+                self.0.db.mailboxes().set_gone_through(&mailbox.name, through)?;
+            }
         }
         if gone > 0 {
             self.0.unless_rejected(|| self.0.groups().missed(&mailbox.name))?;
@@ -285,6 +294,8 @@ impl Incoming<'_> {
 
     fn note_loss(&self, mailbox: &mut Mailbox) -> Result<()> {
         mailbox.losses += 1;
+        // Those numbers may be other items' now.
+        self.0.db.mailboxes().set_gone_through(&mailbox.name, 0)?;
         self.0.emit(Event::Loss { mailbox: mailbox.name });
         self.0.db.sent().give_up_echoes(&echoes_of(mailbox))?;
         self.0.groups().hear_of_loss(&mailbox.name)

@@ -170,6 +170,17 @@ impl Mailboxes<'_> {
             .run("UPDATE mailboxes SET time = ?1 WHERE mailbox = ?2 AND time < ?1", (time.0, name.as_bytes()))
     }
 
+    /// The number of the last item that a mailbox's cursor passed as gone, or 0.
+    pub fn gone_through(&self, name: &MailboxId) -> Result<u64> {
+        let sql = "SELECT coalesce(max(through), 0) FROM gone WHERE mailbox = ?";
+        Ok(self.0.value::<i64>(sql, [name.as_bytes()])? as u64)
+    }
+
+    /// Sets it.
+    pub fn set_gone_through(&self, name: &MailboxId, number: u64) -> Result<()> {
+        self.0.run("INSERT OR REPLACE INTO gone VALUES (?, ?)", (name.as_bytes(), number as i64))
+    }
+
     /// Keeps a head, once, unless `most` are kept already. Returns whether it is kept.
     pub fn keep(&self, kept: &Unopened, most: u32) -> Result<bool> {
         let Unopened { mailbox, number, id, parts, expires_at, head } = kept;

@@ -27,6 +27,13 @@ CREATE TABLE mailboxes (
     sum AS (checksum('mailboxes', mailbox, reading, time, sealed)) STORED
 ) WITHOUT ROWID;
 
+-- The last item of each mailbox that its cursor passed as dropped or expired, since it was last known to have lost mail.
+CREATE TABLE gone (
+    mailbox BLOB PRIMARY KEY,
+    through INTEGER NOT NULL,
+    sum AS (checksum('gone', mailbox, through)) STORED
+) WITHOUT ROWID;
+
 -- Pages beyond a cursor, as they came. Each ends with item `through`.
 CREATE TABLE pages_ahead (
     mailbox BLOB NOT NULL,

@@ -112,3 +112,14 @@ fn after_a_divergence_a_held_file_stops_a_drop_only_if_the_swarm_still_has_it() 
     device.receive(0, &[device.text(3), device.text(4), kept]);
     assert_eq!(device.droppable(0), 2);
 }
+
+#[test]
+fn a_late_page_does_not_bring_what_was_counted_as_dropped_unless_the_history_has_changed() {
+    for (loss, shown) in [(None, &["2", "3"][..]), (Some(LossMark([1; 8])), &["2", "1", "3"])] {
+        let device = Device::new();
+        device.take(Page { dropped: 1, items: vec![device.text(2)], ..Page::default() });
+        device.take(Page { items: device.texts(1..=3), loss, ..Page::default() });
+        assert_eq!(device.shown(), shown);
+        assert_eq!(device.with(|tx| tx.summary()).dropped, 1);
+    }
+}
