@@ -143,8 +143,12 @@ impl Target for GroupNotices {
             tx.conversations()?;
             Ok::<_, Error>(())
         };
-        // What a read writes is thrown away, so each input meets a fresh store.
-        STORE.with(|store| store.read(WallTime(0), hear_all)).unwrap();
+        // A transaction that fails is undone, so each input meets a fresh store.
+        let undone = |tx: &swarmpost_client::Tx| {
+            hear_all(tx).unwrap();
+            Err::<(), _>(Error::NoMessage)
+        };
+        assert!(matches!(STORE.with(|store| store.write(WallTime(0), undone)), Err(Error::NoMessage)));
         is_whole
     }
 }
