@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use swarmpost_base::{Moment, NodeId, ShardId, codec};
+use swarmpost_base::{MailboxId, Moment, NodeId, ShardId, codec};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{Lead, next_tick};
 use swarmpost_service::Context;
@@ -18,6 +18,7 @@ use crate::peer::{Message, Outcome, Ticket};
 use crate::placement;
 use crate::shards::Shards;
 
+// A mailbox may have only as much of these as is left free, so a flood to one leaves room for the rest.
 const ERRANDS_MAX: usize = 8192;
 const ERRAND_BYTES_MAX: usize = 32 << 20;
 const RETRY_AFTER_MS: u32 = 250;
@@ -37,11 +38,51 @@ const PROMPT_HINTS_MAX: u32 = 2;
 
 pub struct Errands {
     open: BTreeMap<Ticket, Errand>,
-    bytes: usize,
+    loads: Loads,
     last_ticket: u64,
     next_review: Moment,
     /// Who last carried a request out in each shard: the best first guess once this member has no copy.
     last_leaders: BTreeMap<ShardId, NodeId>,
+}
+
+/// What the open errands hold.
+#[derive(Default)]
+struct Loads {
+    total: Load,
+    by_mailbox: BTreeMap<MailboxId, Load>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Load {
+    count: usize,
+    bytes: usize,
+}
+
+impl Loads {
+    fn has_room_for(&self, errand: &Errand) -> bool {
+        let own = self.by_mailbox.get(&errand.unchecked.request.mailbox).copied().unwrap_or_default();
+        self.total.count + own.count < ERRANDS_MAX
+            && self.total.bytes + own.bytes + errand.bytes() <= ERRAND_BYTES_MAX
+    }
+
+    fn add(&mut self, errand: &Errand) {
+        let (own, bytes) =
+            (self.by_mailbox.entry(errand.unchecked.request.mailbox).or_default(), errand.bytes());
+        for load in [own, &mut self.total] {
+            (load.count, load.bytes) = (load.count + 1, load.bytes + bytes);
+        }
+    }
+
+    fn remove(&mut self, errand: &Errand) {
+        let (mailbox, bytes) = (errand.unchecked.request.mailbox, errand.bytes());
+        let own = self.by_mailbox.get_mut(&mailbox).expect("it was added");
+        for load in [&mut *own, &mut self.total] {
+            (load.count, load.bytes) = (load.count - 1, load.bytes - bytes);
+        }
+        if own.count == 0 {
+            self.by_mailbox.remove(&mailbox);
+        }
+    }
 }
 
 struct Errand {
@@ -64,7 +105,7 @@ impl Errands {
     pub fn new(first_ticket: u64) -> Self {
         Self {
             open: BTreeMap::new(),
-            bytes: 0,
+            loads: Loads::default(),
             last_ticket: first_ticket,
             next_review: Moment(0),
             last_leaders: BTreeMap::new(),
@@ -95,7 +136,7 @@ impl Errands {
             guesses: 0,
             hints_heard: 0,
         };
-        if self.open.len() >= ERRANDS_MAX || self.bytes + errand.bytes() > ERRAND_BYTES_MAX {
+        if !self.loads.has_room_for(&errand) {
             return errand.give_up(cx, totals, Refusal::Busy { retry_after_ms: RETRY_AFTER_MS });
         }
         self.last_ticket += 1;
@@ -107,7 +148,7 @@ impl Errands {
             self.next_review = next_tick(arrived);
         }
         self.next_review = self.next_review.min(errand.review_at(arrived));
-        self.bytes += errand.bytes();
+        self.loads.add(&errand);
         self.open.insert(ticket, errand);
     }
 
@@ -157,7 +198,9 @@ impl Errands {
                 self.next_review = Moment(0);
             }
             let orphaned = errand.circuit.key.0 == peer;
-            self.bytes -= if orphaned { errand.bytes() } else { 0 };
+            if orphaned {
+                self.loads.remove(errand);
+            }
             !orphaned
         });
     }
@@ -185,7 +228,7 @@ impl Errands {
 
     /// Ends every request now.
     pub fn abandon(&mut self, cx: &mut Context<'_>, totals: &mut Totals) {
-        self.bytes = 0;
+        self.loads = Loads::default();
         while let Some((_, errand)) = self.open.pop_first() {
             let refusal = placement::elsewhere(cx, errand.shard);
             errand.give_up(cx, totals, refusal);
@@ -197,7 +240,7 @@ impl Errands {
     }
 
     fn remove(&mut self, ticket: Ticket) -> Option<Errand> {
-        self.open.remove(&ticket).inspect(|errand| self.bytes -= errand.bytes())
+        self.open.remove(&ticket).inspect(|errand| self.loads.remove(errand))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use swarmpost_onion::PeelError;
 use swarmpost_wire::mail::{NotSaved, Refusal, Reply};
+use swarmpost_wire::report::TURNED_AWAY;
 
 /// Running totals since the node started.
 #[derive(Default)]
@@ -21,6 +22,7 @@ pub struct Totals {
     refused_mailbox_full: u64,
     refused_disk_full: u64,
     refused_other: u64,
+    turned_away: u64,
 }
 
 impl Totals {
@@ -47,6 +49,10 @@ impl Totals {
     }
 
     fn count_refusal(&mut self, refusal: &Refusal) {
+        self.turned_away += u64::from(matches!(
+            refusal,
+            Refusal::Busy { .. } | Refusal::DiskFull | Refusal::TooManyMailboxes | Refusal::RecordFull
+        ));
         *match refusal {
             Refusal::NoQuorum => &mut self.refused_no_quorum,
             Refusal::Busy { .. } => &mut self.refused_busy,
@@ -56,7 +62,7 @@ impl Totals {
         } += 1;
     }
 
-    pub fn named(&self) -> [(&'static str, u64); 15] {
+    pub fn named(&self) -> [(&'static str, u64); 16] {
         [
             ("member_onions_total", self.onions),
             ("member_onions_unreadable_total", self.onions_unreadable),
@@ -73,6 +79,7 @@ impl Totals {
             ("member_refused_mailbox_full_total", self.refused_mailbox_full),
             ("member_refused_disk_full_total", self.refused_disk_full),
             ("member_refused_other_total", self.refused_other),
+            (TURNED_AWAY, self.turned_away),
         ]
     }
 }

@@ -13,7 +13,7 @@ use swarmpost_wire::mail::Refusal;
 use crate::command::{Command, Rules};
 use crate::index::Index;
 use crate::keeper::Keeper;
-use crate::leader::{Asker, Chores, Desk, Leader, NodeBacklog, refused};
+use crate::leader::{Asker, Chores, Desk, Leader, NodeBacklog, Ration, refused};
 use crate::ledger::{Fault, Ledger, stamp_gap};
 use crate::peer::Outcome;
 use crate::shard::{Shard, Standing};
@@ -43,6 +43,7 @@ pub struct Shards {
     /// Shards whose chores were put off, and when to look at them again.
     unfinished: BTreeSet<ShardId>,
     next_retry: Option<Moment>,
+    ration: Ration,
     random: Random,
 }
 
@@ -68,6 +69,7 @@ impl Shards {
             next_round: now.moment,
             unfinished: BTreeSet::new(),
             next_retry: None,
+            ration: Ration::default(),
             random,
         }
     }
@@ -188,6 +190,7 @@ impl Shards {
             leader,
             ledger,
             replicas: &mut self.replicas,
+            ration: &mut self.ration,
             published,
             history_start,
         })
@@ -195,6 +198,10 @@ impl Shards {
 
     /// Takes any request but a read, as the shard's leader. Its outcome appears in `outcomes`, at once or on its commit.
     pub fn take(&mut self, cx: &Context<'_>, id: ShardId, asker: Asker, request: &UncheckedRequest) {
+        self.ration.review(cx.now.running, || {
+            let ledgers = self.held.values().filter_map(|shard| shard.ledger.as_ref());
+            Some((self.replicas.room_bytes()?, ledgers.map(Ledger::mailbox_count).sum()))
+        });
         let backlog = NodeBacklog::of(self.held.values().filter_map(|shard| shard.leader.as_ref()));
         let outcome = match self.desk(cx, id).map(|mut desk| desk.take(asker, request, backlog)) {
             Some(Ok(None)) => return,

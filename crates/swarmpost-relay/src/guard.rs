@@ -18,6 +18,8 @@ use crate::{NEVER, links::Allowance, peers::Peers, spare_timer::SpareTimer};
 const STREAMS_PER_LINK_MAX: usize = 768;
 const UNANSWERED_MAX: usize = 32_768;
 const UNANSWERED_BYTES_MAX: usize = 64 << 20;
+/// A link may have only this part of what is left free of those two, so a few links leave room for the rest.
+const LINK_SHARE_DIVISOR: usize = 4;
 /// Past this, the link with the most waiting is closed, so slow readers cannot exhaust the relay.
 const QUEUED_BYTES_MAX: u64 = 512 << 20;
 const WINDOW_BYTES_MAX: u32 = 2 << 20;
@@ -34,7 +36,7 @@ type StreamKey = (LinkId, StreamId);
 #[derive(Default)]
 pub struct Guard {
     streams: BTreeMap<StreamKey, Stream>,
-    streams_per_link: BTreeMap<LinkId, usize>,
+    loads: BTreeMap<LinkId, Load>,
     legs: BTreeMap<Leg, Attempt>,
     timers: BTreeSet<(Moment, StreamKey)>,
     spare_timer: SpareTimer,
@@ -45,6 +47,16 @@ pub struct Guard {
     circuits_total: u64,
     spares_total: u64,
     busy_total: u64,
+    /// Those of them that found the guard short of room, and not just their own link.
+    pub crowded_total: u64,
+}
+
+/// What one link holds.
+#[derive(Default)]
+struct Load {
+    streams: usize,
+    unanswered: usize,
+    unanswered_bytes: usize,
 }
 
 struct Attempt {
@@ -105,13 +117,19 @@ impl Guard {
         if onion.routes.len() > ROUTES_MAX || onion.payload.len() > PAYLOAD_BYTES_MAX {
             return down(cx, key, Down::Broken(Breakage::NoRoute));
         }
-        let full = self.unanswered() >= UNANSWERED_MAX || self.unanswered_bytes >= UNANSWERED_BYTES_MAX;
-        let open = self.streams_per_link.entry(key.0).or_default();
-        if full || *open >= STREAMS_PER_LINK_MAX || !allowance.take(cx.now.moment) {
+        let (unanswered, bytes) = (self.unanswered(), self.unanswered_bytes);
+        let load = self.loads.entry(key.0).or_default();
+        let is_past_share = unanswered + load.unanswered * LINK_SHARE_DIVISOR >= UNANSWERED_MAX
+            || bytes + load.unanswered_bytes * LINK_SHARE_DIVISOR >= UNANSWERED_BYTES_MAX;
+        if is_past_share || load.streams >= STREAMS_PER_LINK_MAX || !allowance.take(cx.now.moment) {
             self.busy_total += 1;
+            let is_crowded = unanswered > UNANSWERED_MAX / 2 || bytes > UNANSWERED_BYTES_MAX / 2;
+            self.crowded_total += u64::from(is_past_share && is_crowded);
             return down(cx, key, Down::Broken(BUSY));
         }
-        *open += 1;
+        load.streams += 1;
+        load.unanswered += 1;
+        load.unanswered_bytes += onion.payload.len();
         self.spare_debt = self.spare_debt.saturating_sub(1);
         self.unanswered_bytes += onion.payload.len();
         let untried =
@@ -177,7 +195,7 @@ impl Guard {
     /// Drops a stream without a word to the worker.
     pub fn forget(&mut self, cx: &mut Context<'_>, key: StreamKey) {
         if let Some(stream) = self.streams.remove(&key) {
-            self.streams_per_link.entry(key.0).and_modify(|open| *open -= 1);
+            self.loads.entry(key.0).and_modify(|load| load.streams -= 1);
             self.release(cx, key, stream);
         }
     }
@@ -188,7 +206,7 @@ impl Guard {
         {
             self.forget(cx, key);
         }
-        self.streams_per_link.remove(&link);
+        self.loads.remove(&link);
     }
 
     pub fn on_peer_lost(
@@ -329,6 +347,10 @@ impl Guard {
             Stream::Asking(asking) => {
                 self.timers.remove(&(asking.timer, key));
                 self.unanswered_bytes -= asking.payload.len();
+                self.loads.entry(key.0).and_modify(|load| {
+                    load.unanswered -= 1;
+                    load.unanswered_bytes -= asking.payload.len();
+                });
                 &asking.legs[..]
             }
             Stream::Flowing(flow) => std::slice::from_ref(&flow.leg),

@@ -19,7 +19,7 @@ use swarmpost_map::{Duty, NodeRole};
 use swarmpost_service::{Action, Context, Event, Exit, LinkEvent, Role};
 use swarmpost_wire::link::LinkId;
 use swarmpost_wire::peer::PeerFrame;
-use swarmpost_wire::report::RoleReport;
+use swarmpost_wire::report::{RoleReport, TURNED_AWAY};
 
 use crate::{guard::Guard, links::Links, middle::Middle, peers::Peers};
 
@@ -46,6 +46,13 @@ impl Relay {
     pub fn numbering_circuits_after(base: u32) -> Self {
         let (guard, middle) = (Guard::new(base.into()), Middle::new(base.into()));
         Self { links: Links::default(), guard, middle, peers: Peers::default(), exit_by: None }
+    }
+
+    /// As [`Relay::new`], with room for another number of circuits as a middle.
+    pub fn with_circuits_max(circuits_max: usize, random: &mut Random) -> Self {
+        let mut relay = Self::new(random);
+        relay.middle.circuits_max = circuits_max;
+        relay
     }
 
     fn on_frame(&mut self, cx: &mut Context<'_>, from: NodeId, frame: PeerFrame) {
@@ -140,8 +147,10 @@ impl Role for Relay {
     }
 
     fn report(&self, _now: Now) -> RoleReport {
+        let crowded = self.links.crowded_total + self.guard.crowded_total + self.middle.crowded_total;
         let metrics =
             self.links.metrics().into_iter().chain(self.guard.metrics()).chain(self.middle.metrics());
+        let metrics = metrics.chain([(TURNED_AWAY, crowded)]);
         RoleReport {
             ready: self.exit_by.is_none(),
             metrics: metrics.map(|(name, value)| (name.to_owned(), value)).collect(),

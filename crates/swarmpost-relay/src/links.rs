@@ -41,6 +41,8 @@ pub struct Links {
     announced: BTreeSet<NodeId>,
     stopping: bool,
     turned_away_total: u64,
+    /// Those of them that found every place taken.
+    pub crowded_total: u64,
     map_bytes_total: u64,
 }
 
@@ -74,6 +76,7 @@ impl Links {
         } else if self.stopping
             || self.open.len() >= LINKS_MAX && self.longest_silent(cx.now.moment).is_none()
         {
+            self.crowded_total += u64::from(!self.stopping);
             self.send_away(cx, link);
         } else {
             let closed = self.longest_silent(cx.now.moment).filter(|_| self.open.len() >= LINKS_MAX);

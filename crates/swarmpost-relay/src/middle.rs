@@ -13,6 +13,7 @@ use swarmpost_wire::peer::{Back, CircuitId, Forward};
 use crate::circuits::{Leg, back, forward, legs_with};
 use crate::{peers::Peers, role_of};
 
+/// Past this, the guard with the most loses its oldest. That is a subscription, whose reader comes back.
 const CIRCUITS_MAX: usize = 200_000;
 /// A member with this many onions unanswered for this long is behind. It has not even sent receipts, so the middle pushes back.
 const OVERDUE_MAX: usize = 32;
@@ -22,13 +23,17 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 pub struct Middle {
     by_guard: BTreeMap<Leg, Leg>,
     by_member: BTreeMap<Leg, Circuit>,
+    counts_by_guard: BTreeMap<NodeId, usize>,
     /// When each circuit that has had no reply was opened. A member's are in that order.
     unanswered: BTreeMap<Leg, Moment>,
+    pub circuits_max: usize,
     circuit_base: u64,
     opened_total: u64,
     failed_total: u64,
     unreadable_total: u64,
     replayed_total: u64,
+    /// Circuits that gave way to newer ones.
+    pub crowded_total: u64,
 }
 
 struct Circuit {
@@ -40,7 +45,7 @@ struct Circuit {
 
 impl Middle {
     pub fn new(circuit_base: u64) -> Self {
-        Self { circuit_base, ..Self::default() }
+        Self { circuit_base, circuits_max: CIRCUITS_MAX, ..Self::default() }
     }
 
     pub fn on_forward(&mut self, cx: &mut Context<'_>, peers: &mut Peers, guard: Leg, frame: Forward) {
@@ -132,13 +137,17 @@ impl Middle {
         if role_of(cx, peeled.member) != Some(NodeRole::Storage) || !peers.usable(peeled.member) {
             return self.report(cx, guard, peeled.circuit, MiddleFailure::Unreachable);
         }
-        if self.by_member.len() >= CIRCUITS_MAX || self.is_behind(peeled.member, cx.now.moment) {
+        if self.is_behind(peeled.member, cx.now.moment) {
             // The guard would take this for the answer, and close the route that is being served.
             if !is_hedge {
                 self.report(cx, guard, peeled.circuit, MiddleFailure::Busy);
             }
             return;
         }
+        if self.by_member.len() >= self.circuits_max {
+            self.make_room(cx);
+        }
+        *self.counts_by_guard.entry(guard.0).or_default() += 1;
         self.opened_total += 1;
         let member = (peeled.member, CircuitId(self.circuit_base + self.opened_total));
         self.by_guard.insert(guard, member);
@@ -152,6 +161,15 @@ impl Middle {
             false => Forward::Open { header, payload, is_hedge: false },
         };
         forward(cx, member, open);
+    }
+
+    fn make_room(&mut self, cx: &mut Context<'_>) {
+        let Some((&guard, _)) = self.counts_by_guard.iter().max_by_key(|(_, count)| **count) else { return };
+        let Some(oldest) = legs_with(&self.by_guard, guard).next() else { return };
+        let member = self.by_guard[&oldest];
+        self.crowded_total += 1;
+        self.fail(cx, member, MiddleFailure::Reset);
+        forward(cx, member, Forward::Close);
     }
 
     fn is_behind(&self, member: NodeId, now: Moment) -> bool {
@@ -181,6 +199,7 @@ impl Middle {
     fn remove(&mut self, member: Leg) -> Option<Circuit> {
         let circuit = self.by_member.remove(&member)?;
         self.by_guard.remove(&circuit.guard);
+        self.counts_by_guard.entry(circuit.guard.0).and_modify(|count| *count -= 1);
         self.unanswered.remove(&member);
         Some(circuit)
     }

@@ -537,3 +537,54 @@ fn only_a_spare_beside_an_open_route_is_marked_as_a_hedge() {
     let failed_over = bench.event(Event::PeerDown(NodeId(9)));
     assert!(failed_over.opened().len() == 1 && !is_hedge(failed_over));
 }
+
+#[test]
+fn a_few_links_cannot_take_all_of_a_guards_room_for_unanswered_onions() {
+    for (links, payload_bytes) in [(8, 144 * 1024), (44, 128)] {
+        let mut bench = Bench::new();
+        let routes = vec![Route { middle: NodeId(7), header: Bytes::new() }];
+        let payload = vec![0; payload_bytes].into();
+        let onion = Onion { priority: Priority::Newest, twice: false, routes, payload };
+        for link in 2..2 + links {
+            bench.greet(link, bench.network.invite.pass, Duty::Read, None);
+            for stream in (0..768).map(StreamId) {
+                bench.event(Event::Link(LinkId(link), LinkEvent::Onion(stream, onion.clone())));
+            }
+        }
+        (0..100).for_each(|stream| assert_eq!(bench.ask(stream, &[7]).opened().len(), 1));
+        assert!(bench.metric("turned_away_total") > 0);
+    }
+}
+
+#[test]
+fn a_full_middle_ends_the_oldest_circuit_of_the_guard_with_the_most() {
+    let mut bench = Bench::new();
+    bench.relay = Relay::with_circuits_max(100, &mut bench.random);
+    bench.set_duties([Duty::Middle, Duty::Read, Duty::Read, Duty::Send]);
+    let mut subscribe = |guard| loop {
+        let (output, reader) = bench.offer_onion(guard, 1, false);
+        if let [leg] = output.opened()[..] {
+            bench.reply(leg, 95, false);
+            break (leg, reader);
+        }
+    };
+    let held = Vec::from_iter([7; 10].into_iter().chain([8; 90]).map(&mut subscribe));
+    for (guard, ((_, oldest), _)) in [9, 7, 8].into_iter().zip(&held[10..]) {
+        let output = bench.offer_onion(guard, 1, false).0;
+        assert_eq!(output.opened().len(), 1, "a new onion was turned away");
+        assert!(output.sent.contains(&(1, PeerFrame::Forward(*oldest, Forward::Close))));
+        assert!(matches!(output.sent[..], [(8, PeerFrame::Back(_, Back::Reply { last: true, .. })), ..]));
+    }
+    assert_eq!((bench.metric("middle_circuits"), bench.metric("turned_away_total")), (100, 3));
+}
+
+#[test]
+#[should_panic(expected = "idle links keep a worker out")]
+fn open_k32_a_read_guard_that_is_full_of_idle_links_takes_a_newcomer() {
+    let mut bench = Bench::new();
+    let pass = bench.network.invite.pass;
+    (2..=50_000).for_each(|link| _ = bench.greet(link, pass, Duty::Read, None));
+    bench.now = bench.now + Duration::from_secs(600);
+    let greeted = bench.greet(50_001, pass, Duty::Read, None);
+    assert!(matches!(greeted.notices[..], [.., Notice::Welcome { .. }]), "idle links keep a worker out");
+}

@@ -13,6 +13,9 @@ use crate::{machine::Machine, peer::PeerFrame};
 /// The highest feature level that this release has.
 pub const FEATURE_LEVEL: u32 = 1;
 
+/// The metric that counts what a node has turned away for want of room that all workers share.
+pub const TURNED_AWAY: &str = "turned_away_total";
+
 /// How often a node with nothing new to say reports: often enough that `replace_after` spans many reports.
 pub fn report_interval(policy: &Policy) -> Duration {
     (policy.replace_after / 10).clamp(Duration::from_millis(250), Duration::from_secs(5))

@@ -20,6 +20,7 @@ struct Table {
     checkpoint: Option<Vec<u8>>,
     damaged: bool,
     full: bool,
+    rows_scanned: u64,
 }
 
 impl MemoryIndex {
@@ -36,6 +37,11 @@ impl MemoryIndex {
     /// How many rows it holds.
     pub fn row_count(&self) -> usize {
         self.table().rows.len()
+    }
+
+    /// How many rows its scans have read.
+    pub fn rows_scanned(&self) -> u64 {
+        self.table().rows_scanned
     }
 
     /// The names and sizes of its files.
@@ -75,7 +81,8 @@ impl Index for MemoryIndex {
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> io::Result<()> {
         let bounds = (Bound::Included(*keys.start()), Bound::Included(*keys.end()));
-        self.readable()?.rows.range::<[u8], _>(bounds).all(|(key, value)| visit(key, value));
+        let Table { rows, rows_scanned, .. } = &mut *self.readable()?;
+        rows.range::<[u8], _>(bounds).inspect(|_| *rows_scanned += 1).all(|(key, value)| visit(key, value));
         Ok(())
     }
 

@@ -1,5 +1,7 @@
 //! The leader's decisions on sends, probes and drops.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use swarmpost_base::{MailboxId, MessageId, limits::MESSAGE_BYTES_MAX};
 use swarmpost_wire::held::RecordError;
@@ -11,6 +13,11 @@ use crate::ledger::{Fault, Mailbox, Place};
 
 /// A drop that leaves more heads than this behind frees no parts, rather than look at them all.
 const DROP_SURVEY_MAX: u64 = 100_000;
+/// Looking at more heads than this costs more than the request does. A shard does it at this pace, after a burst of two of the
+/// longest, and a drop that comes sooner leaves its parts to a later one.
+const FREE_SURVEY_MAX: u64 = 256;
+const SURVEY_TIME_PER_HEAD: Duration = Duration::from_micros(100);
+const SURVEY_DEBT_MAX: Duration = Duration::from_secs(10);
 /// The unclaimed parts that a mailbox takes in a day, however small its quota.
 const UNCLAIMED_BYTES_MIN: u64 = 10 * MESSAGE_BYTES_MAX as u64;
 
@@ -191,10 +198,12 @@ impl Desk<'_> {
 
     /// How far the bulk lane can be dropped with the heads up to `head_number`. Parts go in order, so one that a
     /// remaining head needs holds back those after it, until that head goes too.
-    fn last_unneeded_part(&self, mailbox: &MailboxId, head_number: u64) -> Result<u64, Fault> {
+    fn last_unneeded_part(&mut self, mailbox: &MailboxId, head_number: u64) -> Result<u64, Fault> {
         let Some(applied) = self.ledger.mailbox(mailbox) else { return Ok(0) };
-        if applied.lanes.main.last.saturating_sub(head_number) > DROP_SURVEY_MAX
+        let heads_left = applied.lanes.main.last.saturating_sub(head_number.max(applied.lanes.main.gone));
+        if applied.last_claimed_part <= applied.lanes.bulk.gone
             || self.leader.renewals.is_under_way(self.now.moment, mailbox)
+            || !self.pay_for_survey(heads_left)
         {
             return Ok(0);
         }
@@ -206,6 +215,15 @@ impl Desk<'_> {
             true
         })?;
         Ok(last)
+    }
+
+    fn pay_for_survey(&mut self, heads: u64) -> bool {
+        let (now, paid_at) = (self.now.moment, &mut self.leader.surveys_paid_at);
+        let is_affordable = heads <= DROP_SURVEY_MAX && *paid_at - now <= SURVEY_DEBT_MAX;
+        if heads > FREE_SURVEY_MAX && is_affordable {
+            *paid_at = (*paid_at).max(now) + SURVEY_TIME_PER_HEAD * heads as u32;
+        }
+        heads <= FREE_SURVEY_MAX || is_affordable
     }
 
     pub(super) fn find(&self, mailbox: &MailboxId, item: ItemId) -> Result<Option<Place>, Fault> {

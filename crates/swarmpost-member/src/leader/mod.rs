@@ -6,22 +6,25 @@ mod chores;
 mod draft;
 mod judge;
 mod parts;
+mod ration;
 mod records;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
-use swarmpost_base::{Moment, NodeId, Now, Random, ShardId};
+use swarmpost_base::{MailboxId, Moment, NodeId, Now, Random, ShardId};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{ProposeError, Replicas};
 use swarmpost_wire::held::RecordError;
 use swarmpost_wire::mail::{Era, LossMark, NotSaved, Op, Refusal, Reply};
 
 use self::allowance::Allowance;
-use self::backlog::Backlog;
 pub use self::backlog::NodeBacklog;
+use self::backlog::{Backlog, is_bystander};
 pub use self::chores::Chores;
 use self::draft::Draft;
 use self::parts::Renewals;
+use self::ration::Account;
+pub use self::ration::Ration;
 use crate::checked::CheckedRequest;
 use crate::clock::{Clock, ShardTime};
 use crate::command::{Command, Rules};
@@ -37,6 +40,8 @@ pub struct Leader {
     draft: Draft,
     /// Replies that are held until their entry is committed, in log order.
     held: VecDeque<Held>,
+    /// How many of those each mailbox has, if any.
+    held_by_mailbox: BTreeMap<MailboxId, usize>,
     /// The last entry that may already have left for the followers.
     flushed: u64,
     allowance: Allowance,
@@ -44,6 +49,10 @@ pub struct Leader {
     /// As it stood when the lead began. Counting on from there, the leader loses none of the time that its stamps take.
     clock: Clock,
     next_lease_review: ShardTime,
+    /// Since when a record has waited for a share of the spare room, or the last one got it.
+    spare_room_since: Option<ShardTime>,
+    /// When the time that drops have spent on deep mailboxes is paid off.
+    surveys_paid_at: Moment,
     /// For tags.
     random: Random,
 }
@@ -52,6 +61,7 @@ struct Held {
     index: u64,
     since: Moment,
     asker: Asker,
+    mailbox: MailboxId,
     reply: Reply,
 }
 
@@ -62,6 +72,7 @@ pub struct Desk<'a> {
     pub leader: &'a mut Leader,
     pub ledger: &'a Ledger,
     pub replicas: &'a mut Replicas,
+    pub ration: &'a mut Ration,
     /// The rules in this node's map.
     pub published: Rules,
     /// The start of that map's history.
@@ -82,11 +93,14 @@ impl Leader {
             term,
             draft: Draft::default(),
             held: VecDeque::new(),
+            held_by_mailbox: BTreeMap::new(),
             flushed: 0,
             allowance: Allowance::default(),
             renewals: Renewals::default(),
             clock,
             next_lease_review: ShardTime::default(),
+            spare_room_since: None,
+            surveys_paid_at: Moment::default(),
             random,
         }
     }
@@ -100,6 +114,12 @@ impl Leader {
     ) {
         self.draft.note_applied(applied);
         while let Some(held) = self.held.pop_front_if(|held| held.index <= applied) {
+            if let Entry::Occupied(mut count) = self.held_by_mailbox.entry(held.mailbox) {
+                *count.get_mut() -= 1;
+                if *count.get() == 0 {
+                    count.remove();
+                }
+            }
             // Another leader's entry may have taken its place.
             let ours = term_at(held.index) == Some(self.term);
             outcomes.push((held.asker, if ours { Outcome::Done(held.reply) } else { Outcome::Deposed }));
@@ -124,13 +144,17 @@ impl Desk<'_> {
         unchecked: &UncheckedRequest,
         node: NodeBacklog,
     ) -> Result<Option<Outcome>, Fault> {
-        let op = &unchecked.request.op;
+        let (mailbox, op) = (unchecked.request.mailbox, &unchecked.request.op);
         let admitted = Backlog::of(self.leader, self.now.moment)
-            .admit(node, self.replicas.sync_time(self.now, self.shard));
+            .admit(node, self.replicas.sync_time(self.now, self.shard))
+            .or_else(|refusal| match refusal {
+                Refusal::Busy { .. } if is_bystander(self.leader, &unchecked.request) => Ok(()),
+                _ => Err(refusal),
+            });
         if let Err(refusal) = admitted.and_then(|()| self.adopt_rules()) {
             return Ok(Some(Outcome::Done(refused(op, refusal))));
         }
-        let verdict = match CheckedRequest::new(unchecked, self.held(&unchecked.request.mailbox)) {
+        let verdict = match CheckedRequest::new(unchecked, self.held(&mailbox)) {
             Ok(request) => self.judge(request)?,
             // A leader that has been deposed may not know the mailbox's admin.
             Err(refusal) => Verdict::OnCommit(Reply::Declined(refusal)),
@@ -139,7 +163,8 @@ impl Desk<'_> {
             Verdict::Now(reply) => reply,
             Verdict::OnCommit(reply) => match self.confirm_quorum() {
                 Ok(index) => {
-                    self.leader.held.push_back(Held { index, since: self.now.moment, asker, reply });
+                    self.leader.held.push_back(Held { index, since: self.now.moment, asker, mailbox, reply });
+                    *self.leader.held_by_mailbox.entry(mailbox).or_default() += 1;
                     return Ok(None);
                 }
                 // Nothing was proposed for this request, or no other entry would have been needed.
@@ -195,15 +220,26 @@ impl Desk<'_> {
     }
 
     fn propose(&mut self, command: &Command<'_>) -> Result<u64, Refusal> {
-        let index = self
-            .replicas
-            .propose_about(self.now, self.shard, command.encode(), command.topic())
-            .map_err(|error| match error {
-                ProposeError::NotLeading => Refusal::NoQuorum,
-                ProposeError::Busy => Backlog::of(self.leader, self.now.moment).busy(),
-                ProposeError::DiskFull => Refusal::DiskFull,
-                ProposeError::BadSize => Refusal::Malformed,
+        let account = match command {
+            Command::Mail(mail) => Some(Account::Mail(mail.mailbox)),
+            Command::Put { mailbox, .. } => Some(Account::Record(*mailbox)),
+            _ => None,
+        };
+        let entry = command.encode();
+        let bytes = entry.len() as u64;
+        if account.is_some_and(|account| !self.ration.allows(account, bytes)) {
+            return Err(Refusal::DiskFull);
+        }
+        let index =
+            self.replicas.propose_about(self.now, self.shard, entry, command.topic()).map_err(|error| {
+                match error {
+                    ProposeError::NotLeading => Refusal::NoQuorum,
+                    ProposeError::Busy => Backlog::of(self.leader, self.now.moment).busy(),
+                    ProposeError::DiskFull => Refusal::DiskFull,
+                    ProposeError::BadSize => Refusal::Malformed,
+                }
             })?;
+        account.into_iter().for_each(|account| self.ration.charge(account, bytes));
         self.leader.draft.note_proposed(index, command);
         Ok(index)
     }

@@ -13,7 +13,14 @@ use crate::ledger::Lease;
 
 /// What the records of one shard may reserve together. They must fit in its snapshot, beside its counters.
 const SHARD_BYTES_MAX: u64 = 128 << 20;
-const _: () = assert!(SHARD_BYTES_MAX <= swarmpost_replica::SNAPSHOT_BYTES_MAX as u64 / 2);
+/// More room, which is handed out so slowly that a flood takes longer than a lease to use it up. Without it, a minute's flood
+/// would keep new groups out for as long as that lease.
+const SPARE_BYTES_MAX: u64 = 32 << 20;
+const _: () =
+    assert!(SHARD_BYTES_MAX + SPARE_BYTES_MAX <= swarmpost_replica::SNAPSHOT_BYTES_MAX as u64 * 5 / 8);
+/// Each [`HEADROOM_BYTES`] of it costs this long, and `n²` seconds once `n` steps are in use.
+const SPARE_WAIT_MIN: Duration = Duration::from_secs(60);
+const SPARE_STEP_BYTES: u64 = 256 * 1024;
 /// A record reserves twice its size and this much, so that in a full shard it can still change, or be replaced whole.
 const HEADROOM_BYTES: u64 = 4096;
 /// A put that changes nothing is logged only if the lease is older than this.
@@ -49,8 +56,10 @@ impl Desk<'_> {
         }
         let (had, bytes) = (lease.map_or(0, |lease| lease.reserved), held.bytes() as u64);
         let wanted = 2 * bytes + HEADROOM_BYTES;
-        let reserved = wanted.min(had + self.unreserved());
-        if reserved < if had == 0 { wanted } else { bytes } {
+        let (needed, in_use) = (if had == 0 { wanted } else { bytes }, self.reserved());
+        let offered = wanted.min(had + SHARD_BYTES_MAX.saturating_sub(in_use));
+        let reserved = offered.max(needed);
+        if offered < needed && !self.has_waited_for_spare_room(in_use, needed - had) {
             return Err(Refusal::RecordFull);
         }
         if !self.replicas.has_room(self.now, self.shard) {
@@ -60,14 +69,23 @@ impl Desk<'_> {
         let index =
             self.propose(&Command::Put { mailbox: *mailbox, at, reserved, put: Box::new(put.clone()) })?;
         self.leader.draft.note_lease(index, *mailbox, Lease { held, reserved, renewed: at });
+        if offered < needed {
+            self.leader.spare_room_since = Some(at);
+        }
         Ok(())
     }
 
-    fn unreserved(&self) -> u64 {
-        let reserved = self.leader.draft.leases().fold(self.ledger.reserved(), |sum, (mailbox, lease)| {
+    fn has_waited_for_spare_room(&mut self, in_use: u64, bytes: u64) -> bool {
+        let (now, spare_in_use) = (self.time(), (in_use + bytes).saturating_sub(SHARD_BYTES_MAX));
+        let price = SPARE_WAIT_MIN + Duration::from_secs((spare_in_use / SPARE_STEP_BYTES).pow(2));
+        let waited = now - *self.leader.spare_room_since.get_or_insert(now);
+        spare_in_use <= SPARE_BYTES_MAX && waited >= price * bytes.div_ceil(HEADROOM_BYTES) as u32
+    }
+
+    fn reserved(&self) -> u64 {
+        self.leader.draft.leases().fold(self.ledger.reserved(), |sum, (mailbox, lease)| {
             sum + lease.reserved - self.ledger.lease(mailbox).map_or(0, |applied| applied.reserved)
-        });
-        SHARD_BYTES_MAX.saturating_sub(reserved)
+        })
     }
 
     /// Forgets the records whose leases have run out.

@@ -32,6 +32,7 @@ use crate::placement;
 use crate::shard::Shard;
 use crate::shards::Shards;
 
+/// Past this, the oldest subscription gives way. Its reader comes back, so all take turns, and none keeps a place for good.
 const STREAMS_MAX: usize = 32_768;
 /// Streams that are out of credit, each with up to 48 KiB unsent. Past this, the one that has waited longest is reset.
 const BLOCKED_MAX: usize = 2048;
@@ -48,6 +49,8 @@ const STALE_SUBSCRIPTION_MAX: Duration = Duration::from_millis(750);
 pub struct Reads {
     streams: BTreeMap<CircuitKey, Stream>,
     audiences: BTreeMap<ShardId, Audience>,
+    /// The streams that follow their mailboxes, by when they began.
+    following: BTreeSet<(Moment, CircuitKey)>,
     /// Streams that may have something to say, in turn.
     ready: VecDeque<CircuitKey>,
     blocked: BTreeSet<(Moment, CircuitKey)>,
@@ -101,16 +104,21 @@ impl Reads {
         circuit: Circuit,
         (shard, unchecked): (ShardId, UncheckedRequest),
     ) {
-        if self.streams.len() >= STREAMS_MAX {
-            let reply = Reply::Declined(Refusal::Busy { retry_after_ms: RETRY_AFTER_MS });
-            totals.count_reply(&reply);
-            return circuit.answer(cx, &reply);
-        }
         let key = circuit.key;
         self.remove(key);
+        if self.streams.len() >= STREAMS_MAX {
+            let busy = Reply::Declined(Refusal::Busy { retry_after_ms: RETRY_AFTER_MS });
+            let Some(oldest) = self.following.first().copied().and_then(|(_, oldest)| self.take(oldest))
+            else {
+                totals.count_reply(&busy);
+                return circuit.answer(cx, &busy);
+            };
+            oldest.end(cx, totals, &busy);
+        }
         let (mailbox, reader) = (unchecked.request.mailbox, Reader::new(unchecked));
         if reader.follows() {
             self.audiences.entry(shard).or_default().followers.insert((mailbox, key));
+            self.following.insert((cx.now.moment, key));
             self.newly_followed.push((shard, topic(&mailbox)));
         }
         let stream = Stream {
@@ -138,13 +146,19 @@ impl Reads {
     }
 
     pub fn remove(&mut self, key: CircuitKey) {
-        let Some(stream) = self.streams.remove(&key) else { return };
+        self.take(key);
+    }
+
+    fn take(&mut self, key: CircuitKey) -> Option<Stream> {
+        let stream = self.streams.remove(&key)?;
+        self.following.remove(&(stream.asked_at, key));
         if let Some(since) = stream.blocked_since {
             self.blocked.remove(&(since, key));
         }
         if let Some(audience) = self.audiences.get_mut(&stream.shard) {
             audience.followers.remove(&(stream.mailbox, key));
         }
+        Some(stream)
     }
 
     pub fn peer_down(&mut self, middle: NodeId) {
@@ -302,14 +316,9 @@ impl Reads {
 
     /// Sends every reader to another member.
     pub fn abandon(&mut self, cx: &mut Context<'_>, totals: &mut Totals) {
-        for (key, mut stream) in mem::take(self).streams {
-            if stream.reader.is_some() {
-                stream.write_last(totals, &Reply::Declined(placement::elsewhere(cx, stream.shard)));
-            }
-            stream.circuit.transmit(cx);
-            if !stream.circuit.writer.is_done() {
-                circuit::reset(cx, key);
-            }
+        for stream in mem::take(self).streams.into_values() {
+            let elsewhere = Reply::Declined(placement::elsewhere(cx, stream.shard));
+            stream.end(cx, totals, &elsewhere);
         }
     }
 

@@ -12,7 +12,7 @@ use super::cache::Cache;
 use super::reader::Reader;
 use super::source::Source;
 use super::task::{Failure, Next};
-use crate::circuit::Circuit;
+use crate::circuit::{self, Circuit};
 use crate::metrics::Totals;
 use crate::placement;
 use crate::shard::Shard;
@@ -101,6 +101,17 @@ impl Stream {
         self.circuit.writer.finish();
         self.reader = None;
         bytes
+    }
+
+    /// Ends the stream now: with `reply` if there is credit for it, and otherwise with a reset.
+    pub fn end(mut self, cx: &mut Context<'_>, totals: &mut Totals, reply: &Reply) {
+        if self.reader.is_some() {
+            self.write_last(totals, reply);
+        }
+        self.circuit.transmit(cx);
+        if !self.circuit.writer.is_done() {
+            circuit::reset(cx, self.circuit.key);
+        }
     }
 }
 

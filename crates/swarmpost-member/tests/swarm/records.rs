@@ -332,3 +332,30 @@ fn a_reader_that_is_removed_while_its_mail_is_read_from_the_disk_gets_none() {
         assert_eq!((items, held.id()), (vec![], next.held.id()));
     }
 }
+
+/// A shard whose room for records one person has taken.
+fn filled_with_records() -> Fleet {
+    let mut fleet = Fleet::new(5);
+    (2..=7).for_each(|seed| _ = Group::new(seed).changed(seed, 1500).put(&mut fleet));
+    fleet
+}
+
+#[test]
+fn a_shard_that_a_flood_has_filled_with_records_takes_new_groups_again_one_by_one() {
+    let mut fleet = filled_with_records();
+    for seed in 8..12 {
+        let group = Group::new(seed).changed(seed, 1);
+        assert_eq!(group.put(&mut fleet), Err(Refusal::RecordFull));
+        fleet.age(600 * SECOND);
+        assert_eq!(group.put(&mut fleet), Ok(()));
+        assert_eq!(group.post(&mut fleet, vec![text(1)]), saved(1));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a flood keeps a large group out")]
+fn open_k32_a_large_group_can_be_made_after_a_flood_of_records() {
+    let mut fleet = filled_with_records();
+    fleet.age(600 * SECOND);
+    assert_eq!(Group::new(8).changed(8, 100).put(&mut fleet), Ok(()), "a flood keeps a large group out");
+}

@@ -88,6 +88,11 @@ impl Parked {
 }
 
 impl Replicas {
+    /// What the disk can take before it counts as full, if it says.
+    pub fn room_bytes(&self) -> Option<u64> {
+        Some(self.data.free_bytes().ok()?.saturating_sub(self.node.settings.reserve_bytes))
+    }
+
     /// Creates a group whose log begins with `snapshot` at index 1, unless this node has a copy or a tombstone.
     ///
     /// The copy starts as a suspect, so an order that is repeated after a wipe does no harm.

@@ -1,0 +1,115 @@
+//! Sharing out a disk that is filling fast.
+//!
+//! A quota does not protect the disk: a drop frees none of it, and anyone with the pass can make more mailboxes. So once
+//! mail has taken half of a disk's room in a day or two, each mailbox gets an even share of half of the rest each day.
+//! Nothing is evicted, and the operator has days to revoke the pass.
+
+use std::collections::BTreeMap;
+use std::{mem, time::Duration};
+
+use swarmpost_base::limits::{MESSAGE_BYTES_MAX, SWARM_MEMBERS_MAX};
+use swarmpost_base::{MailboxId, Moment};
+
+const DAY: Duration = Duration::from_hours(24);
+/// Shares are cut for at least this many mailboxes, so that the first few leave some for those to come.
+const MAILBOXES_MIN: usize = 64;
+/// Asking the disk costs a system call.
+const LOOK_GAP: Duration = Duration::from_millis(10);
+
+/// A group's record has a share apart from its posts, so that a flooder can still be removed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Account {
+    Mail(MailboxId),
+    Record(MailboxId),
+}
+
+/// One for a node, over all the shards that it leads.
+#[derive(Default)]
+pub struct Ration {
+    day_ends: Moment,
+    today: Day,
+    yesterday: Day,
+    next_look: Moment,
+    /// What each account may take today, while the disk is rationed.
+    share_bytes: Option<u64>,
+    /// What each has taken of that.
+    taken: BTreeMap<Account, u64>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Day {
+    most_room: u64,
+    proposed_bytes: u64,
+}
+
+impl Ration {
+    /// `survey` gives the room left on the disk, and the number of mailboxes on it.
+    pub fn review(&mut self, now: Moment, survey: impl FnOnce() -> Option<(u64, usize)>) {
+        if now < self.next_look {
+            return;
+        }
+        self.next_look = now + LOOK_GAP;
+        if now >= self.day_ends {
+            let ended = mem::take(&mut self.today);
+            self.yesterday = if now - self.day_ends < DAY { ended } else { Day::default() };
+            self.day_ends = now + DAY;
+            self.taken.clear();
+        }
+        let Some((room, mailboxes)) = survey() else { return };
+        self.today.most_room = self.today.most_room.max(room);
+        let has_halved = room < self.today.most_room.max(self.yesterday.most_room) / 2;
+        // Shards that move here take room too, and are no flood. Each of a swarm's members may lead a part of one.
+        let proposed = self.today.proposed_bytes + self.yesterday.proposed_bytes;
+        let is_flood = proposed > MESSAGE_BYTES_MAX as u64 && proposed * SWARM_MEMBERS_MAX as u64 > room;
+        self.share_bytes = (has_halved && is_flood).then(|| room / 2 / mailboxes.max(MAILBOXES_MIN) as u64);
+    }
+
+    pub fn allows(&self, account: Account, bytes: u64) -> bool {
+        self.share_bytes.is_none_or(|share| self.taken.get(&account).unwrap_or(&0) + bytes <= share)
+    }
+
+    pub fn charge(&mut self, account: Account, bytes: u64) {
+        self.today.proposed_bytes += bytes;
+        if self.share_bytes.is_some() {
+            *self.taken.entry(account).or_default() += bytes;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmpost_base::PublicKey;
+
+    use super::*;
+
+    const GB: u64 = 1 << 30;
+
+    fn mailbox(number: u8) -> MailboxId {
+        MailboxId(PublicKey([number; 32]))
+    }
+
+    /// After a day on which this node proposed so much, and a disk's 50 GB of room became 20.
+    fn after(proposed_bytes: u64) -> Ration {
+        let mut ration = Ration::default();
+        ration.review(Moment(1), || Some((50 * GB, 200)));
+        ration.charge(Account::Mail(mailbox(1)), proposed_bytes);
+        ration.review(Moment(1) + DAY, || Some((20 * GB, 200)));
+        ration
+    }
+
+    #[test]
+    fn a_disk_that_something_else_has_filled_is_not_rationed() {
+        assert!(after(GB).allows(Account::Mail(mailbox(1)), GB));
+        assert!(!after(5 * GB).allows(Account::Mail(mailbox(1)), GB));
+    }
+
+    #[test]
+    fn a_group_whose_posts_have_used_its_share_can_still_change_its_record() {
+        let (mut ration, share) = (after(30 * GB), 20 * GB / 400);
+        assert!(ration.allows(Account::Mail(mailbox(1)), share));
+        ration.charge(Account::Mail(mailbox(1)), share);
+        assert!(!ration.allows(Account::Mail(mailbox(1)), 1));
+        assert!(ration.allows(Account::Record(mailbox(1)), share));
+        assert!(ration.allows(Account::Mail(mailbox(2)), share));
+    }
+}
