@@ -85,6 +85,8 @@ pub enum Request {
     AdmitAs(Duty, Vec<NodeCard>),
     /// Rules out again what a restore has made the roster forget.
     Exclude(Vec<Exclusion>),
+    /// Answered by [`Response::Overloaded`].
+    Overloaded,
 }
 
 /// A good answer.
@@ -104,6 +106,8 @@ pub enum Response {
     HasLog(bool),
     /// What the operator has changed.
     Log(ChangeLog),
+    /// The nodes that keep turning requests away, for want of room that all workers share.
+    Overloaded(Vec<NodeId>),
 }
 
 /// Why there was no good answer.
@@ -206,7 +210,7 @@ impl Inquiry {
 impl Request {
     /// Whether it changes nothing, so that the key for monitoring may ask it.
     pub fn only_reads(&self) -> bool {
-        matches!(self, Self::Status | Self::RollCall | Self::Survey | Self::Network { .. })
+        matches!(self, Self::Status | Self::RollCall | Self::Survey | Self::Overloaded | Self::Network { .. })
     }
 
     /// The bytes of the call, for a driver that cannot use [`ask`].

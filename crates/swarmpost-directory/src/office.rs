@@ -1,6 +1,6 @@
 //! What a directory node does while it leads: one change at a time is drafted, committed, signed and sent out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,6 +29,8 @@ const GAP_IDLE: Duration = Duration::from_millis(500);
 const REQUESTS_MAX: usize = 256;
 /// After this the operator is told to ask again.
 const REQUEST_WAIT: Duration = Duration::from_secs(10);
+/// A node that is overloaded says so with each report. This outlasts the gap between two.
+const OVERLOAD_SHOWN_FOR: Duration = Duration::from_secs(7);
 
 pub(crate) struct Office {
     pub term: u64,
@@ -46,6 +48,8 @@ pub(crate) struct Office {
     pub sure_from: Option<u64>,
     /// Nodes that the operator has declared lost while the directory still waits for others.
     given_up: BTreeSet<NodeId>,
+    /// When nodes last said that they were overloaded.
+    overloaded: BTreeMap<NodeId, Moment>,
 }
 
 /// One of the operator's calls.
@@ -85,6 +89,7 @@ impl Office {
             recall: Recall::default(),
             sure_from: None,
             given_up: BTreeSet::new(),
+            overloaded: BTreeMap::new(),
         }
     }
 
@@ -121,6 +126,10 @@ impl Office {
         self.sure_from.is_some_and(|version| version <= cx.network.version)
             && cx.network.version <= state.network.version
             && !state.is_taken_over()
+    }
+
+    pub fn note_overload(&mut self, now: Moment, node: NodeId) {
+        self.overloaded.insert(node, now);
     }
 
     pub fn holds_version(&mut self, node: NodeId, version: u64) {
@@ -165,6 +174,11 @@ impl Office {
             Request::Status => {
                 let status = Box::new(self.status(cx, state));
                 answer(cx, asked.call, &Answer::Good(Response::Status(status)));
+            }
+            Request::Overloaded => {
+                self.overloaded.retain(|_, at| cx.now.moment - *at < OVERLOAD_SHOWN_FOR);
+                let nodes = self.overloaded.keys().copied().collect();
+                answer(cx, asked.call, &Answer::Good(Response::Overloaded(nodes)));
             }
             Request::Log => answer(cx, asked.call, &Answer::Good(Response::Log(state.log.clone()))),
             _ if self.requests.len() + self.roll_calls.len() >= REQUESTS_MAX => {

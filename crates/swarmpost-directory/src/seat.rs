@@ -129,6 +129,7 @@ impl Seat {
                 report.shards.retain(|_| role == Some(NodeRole::Storage));
                 office.hear(cx, from, *report, &self.state, &mut self.updates);
             }
+            Control::Overloaded => office.note_overload(cx.now.moment, from),
             Control::Have(version) => office.holds_version(from, version),
             // Anyone else could repeat a signer's number, and so spoil every set of signatures.
             Control::Endorse { version, map, handover } if role == Some(NodeRole::Directory) => {

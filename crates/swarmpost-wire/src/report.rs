@@ -54,6 +54,8 @@ pub enum Control {
     Addresses(Renumbering),
     /// From a shard's leader to the directory, and between the directory's nodes.
     Progress(Progress),
+    /// From a node to the directory, ahead of a report: it keeps turning requests away. See [`TURNED_AWAY`].
+    Overloaded,
 }
 
 impl Control {

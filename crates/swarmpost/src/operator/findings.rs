@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::Serialize;
+use swarmpost_base::NodeId;
 use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
 use swarmpost_directory::admin::{NodeStatus, Outlook, ShardStatus, Status};
 use swarmpost_map::{Duty, Genesis, NodeRole, NodeState};
@@ -50,6 +51,14 @@ impl Findings {
         findings.add_nodes(status);
         findings.0.sort_by_key(|finding| finding.verdict);
         findings
+    }
+
+    /// Adds the nodes that keep turning requests away.
+    pub fn with_overloaded(mut self, nodes: &[NodeId]) -> Self {
+        let lead = "turning workers away; add nodes, or revoke the pass if a seized device floods them";
+        self.add_list(Verdict::Degraded, "overloaded", lead, nodes.iter().map(NodeId::to_string));
+        self.0.sort_by_key(|finding| finding.verdict);
+        self
     }
 
     pub fn kinds(&self, verdict: Verdict) -> BTreeSet<&'static str> {
@@ -312,7 +321,7 @@ impl Findings {
 
 #[cfg(test)]
 mod tests {
-    use swarmpost_base::{NodeId, ShardId, SwarmId};
+    use swarmpost_base::{ShardId, SwarmId};
     use swarmpost_directory::admin::{CopyStatus, Move, SwarmStatus};
     use swarmpost_map::Policy;
 

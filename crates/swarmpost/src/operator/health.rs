@@ -27,7 +27,8 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
         }
         status = overview::status(&mut session).await?;
     }
-    let Findings(findings) = Findings::of(&status);
+    let overloaded = overview::overloaded(&mut session, &status).await?;
+    let Findings(findings) = Findings::of(&status).with_overloaded(&overloaded);
     let verdict = findings.first().map_or(Verdict::Healthy, |worst| worst.verdict);
     let with = |role| status.nodes.iter().filter(|node| node.role == role).count();
     let (relays, storage, directory) =

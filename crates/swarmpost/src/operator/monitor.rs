@@ -78,8 +78,9 @@ pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> an
             Ok(status) if status.listening => {}
             Ok(status) => {
                 is_blind = false;
+                let overloaded = overview::overloaded(&mut session, &status).await.unwrap_or_default();
                 let targets = Some(targets(&status, &mut addresses));
-                pages.send_replace(Pages { metrics: metrics(Some(&status)), targets });
+                pages.send_replace(Pages { metrics: metrics(Some((&status, &overloaded))), targets });
             }
             Err(error) => {
                 pages.send_modify(|pages| pages.metrics = metrics(None));
@@ -109,7 +110,7 @@ fn targets(status: &Status, addresses: &mut BTreeMap<NodeId, SocketAddr>) -> Val
     targets.collect()
 }
 
-fn metrics(status: Option<&Status>) -> String {
+fn metrics(status: Option<(&Status, &[NodeId])>) -> String {
     let mut text = String::new();
     let mut gauge = |name: &str, series: Vec<(String, usize)>| {
         let _ = writeln!(text, "# TYPE swarmpost_{name} gauge");
@@ -118,8 +119,8 @@ fn metrics(status: Option<&Status>) -> String {
         }
     };
     gauge("network_status_known", vec![(String::new(), status.is_some().into())]);
-    let Some(status) = status else { return text };
-    let findings = Findings::of(status);
+    let Some((status, overloaded)) = status else { return text };
+    let findings = Findings::of(status).with_overloaded(overloaded);
     let kinds = findings.kinds(Verdict::Degraded).into_iter().map(|kind| (format!("kind=\"{kind}\""), 1));
     gauge("network_degraded", [(String::new(), 0)].into_iter().chain(kinds).collect());
     let relays_fail = findings.kinds(Verdict::Failing).contains("relays");

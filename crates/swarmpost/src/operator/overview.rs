@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use swarmpost_directory::admin::{AdminError, Request, Status};
+use swarmpost_base::NodeId;
+use swarmpost_directory::admin::{AdminError, Request, Response, Status};
 
 use super::session::Session;
 use crate::exit::Exit;
@@ -27,5 +28,19 @@ pub async fn glance(session: &mut Session) -> anyhow::Result<Status> {
         }
         answer => answer,
     });
+    look.await
+}
+
+/// The nodes that keep turning requests away. Only a leader knows, and one of release 0.3.0 refuses the question.
+pub async fn overloaded(session: &mut Session, status: &Status) -> anyhow::Result<Vec<NodeId>> {
+    if status.leaderless {
+        return Ok(Vec::new());
+    }
+    let look =
+        session.persist(Exit::Unreachable, async |operator| match operator.ask(&Request::Overloaded).await {
+            Ok(Response::Overloaded(nodes)) => Ok(nodes),
+            Ok(_) | Err(AdminError::Refused(_)) => Ok(Vec::new()),
+            Err(error) => Err(error),
+        });
     look.await
 }
