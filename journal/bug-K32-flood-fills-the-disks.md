@@ -1,0 +1,17 @@
+# A flood of files filled the disks, and stopped everybody's mail
+
+Status: partly fixed
+
+**Known** from a trial at 0.1.0, where two links did it in 30 s. In the member's test model the next text to any mailbox got `DiskFull`.
+
+**Cause.** The quota was the only bound. A drop frees quota but no disk, and mailboxes cost nothing to make.
+
+**Fix.** `leader/ration.rs`. Once a disk has lost half of its room within two days, and the mail that this node led accounts for it, each mailbox may take an even share of half of the rest each day. Past its share it gets `DiskFull`.
+A group's record has a share of its own, so a flooder can be removed. The status is Degraded while mail is refused.
+A limit on each link's bytes was rejected, since links cost nothing. So was a limit for each mailbox by what is left free: ten mailboxes in turn take all but a thousandth.
+
+**Cost.** An honest rush that halves a disk in a day is rationed too, for up to two days. A flooder with many mailboxes makes each share small, so files wait while texts pass.
+
+**Left.** A flood that goes on takes about half of what is left every day or two, and fills the disk in the end. The count is in each leader's memory, so a restart begins it again.
+
+**Tests.** `floods::a_flood_of_files_leaves_every_other_mailbox_a_share_of_the_disk`, which failed without the fix, and those in `ration.rs`. `open_k32_a_flood_that_goes_on_for_days_…` is expected to fail.
