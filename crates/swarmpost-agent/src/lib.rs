@@ -10,6 +10,7 @@ mod confirmations;
 mod gossip;
 mod introductions;
 mod liaison;
+mod overload;
 mod peers;
 mod progress;
 
@@ -35,7 +36,7 @@ use swarmpost_wire::report::{
 pub use crate::cache::{FILE as MAP_FILE, read as cached_network};
 use crate::{
     addresses::Addresses, cache::Cache, confirmations::Confirmations, gossip::Gossip,
-    introductions::Introductions, liaison::Liaison, progress::ProgressRecord,
+    introductions::Introductions, liaison::Liaison, overload::Overload, progress::ProgressRecord,
 };
 
 /// How soon a worker may come back to a relay that is still starting.
@@ -69,6 +70,7 @@ pub struct Agent<R> {
     cache: Cache,
     gossip: Gossip,
     liaison: Liaison,
+    overload: Overload,
     introductions: Introductions,
     confirmations: Confirmations,
     /// A directory node's.
@@ -104,6 +106,7 @@ impl<R: Role> Agent<R> {
             progress: ProgressRecord::load(&disks, &network),
             progress_told: Progress::default(),
             keyring: Keyring::open(disks.keys.clone(), &mut random)?,
+            overload: Overload::default(),
             liaison: Liaison::new(key, genesis.directory(), &mut random),
             disks,
             random,
@@ -420,7 +423,8 @@ impl<R: Role> Agent<R> {
         if self.me.is_none() || !self.liaison.wants_a_look(now.moment) {
             return;
         }
-        let RoleReport { ready, shards, .. } = self.role_report(now);
+        let RoleReport { ready, shards, metrics } = self.role_report(now);
+        let is_overloaded = self.overload.look(now.moment, &metrics);
         let to = self.liaison.look(now.moment, ready, &shards, &mut self.random);
         self.tell_progress(to.is_some(), out);
         if let Some(to) = to {
@@ -435,6 +439,9 @@ impl<R: Role> Agent<R> {
                 shards,
                 machine: self.machine.clone(),
             };
+            if is_overloaded {
+                send(out, to, &Control::Overloaded);
+            }
             send(out, to, &Control::Report(Box::new(report)));
         }
     }

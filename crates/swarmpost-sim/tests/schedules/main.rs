@@ -2,6 +2,7 @@
 
 mod clocks;
 mod evictions;
+mod floods;
 mod losses;
 mod moves;
 mod reads;

@@ -425,6 +425,15 @@ mod tests {
     }
 
     #[test]
+    fn nodes_that_turn_workers_away_are_named_first_and_are_not_healthy() {
+        let mut status = full_fleet();
+        status.nodes[1].up = false;
+        let Findings(findings) = Findings::of(&status).with_overloaded(&[NodeId(7), NodeId(1800)]);
+        assert_eq!((findings[0].verdict, findings[0].kind), (Verdict::Degraded, "overloaded"));
+        assert!(findings[0].message.ends_with(": n7, n1800"), "{findings:?}");
+    }
+
+    #[test]
     fn a_duty_on_two_hosts_is_said() {
         let mut status = full_fleet();
         let middles = status.nodes.iter_mut().filter(|node| node.duty == Some(Duty::Middle));
