@@ -67,7 +67,7 @@ pub enum Error {
     },
     /// A drop stopped short, because this release could neither open nor keep so many messages.
     #[error(
-        "{0} messages need a newer Swarmpost and are only in the swarm, so they were not dropped; upgrade, and fetch"
+        "{0} messages need a newer Swarmpost and are only in the swarm, so they were not dropped; upgrade and fetch, or give them up with `swarmpost drop --unopened`"
     )]
     LeftInSwarm(u64),
     /// No message has that row.

@@ -8,7 +8,7 @@ use swarmpost_store::{Keys, Loss, Phase};
 use swarmpost_wire::mail::{Cursor, Page, Span};
 
 use crate::incoming::cursor_of;
-use crate::{Incoming, Result, Row, Tx};
+use crate::{Incoming, Result, Row, Tx, UNOPENED_HEADS_MAX};
 
 const LAST_DROP: &str = "last drop";
 /// When all held files were last asked after, by the device's clock.
@@ -22,7 +22,7 @@ pub struct DropPoint {
     pub through: u64,
     /// The cursor that vouches for it.
     pub cursor: Cursor,
-    /// How many heads are only in the swarm, because this release could neither open nor keep them.
+    /// How many messages from a later release are known to be in the way, because they or their parts are only in the swarm.
     pub left: u64,
     /// What stays if the drop is made.
     pub outcome: Dropped,
@@ -53,7 +53,9 @@ impl Incoming<'_> {
             kept: cursor.number.saturating_sub(through.max(gone)) + self.0.shown_ahead(name)?,
             stopped_at: stop.map_or(Ok(None), |number| mailboxes.download_at(name, number))?,
         };
-        Ok(DropPoint { through, cursor, left: mailbox.left.map_or(0, |left| left.count), outcome })
+        let is_at_unopened_file = stop.is_some() && outcome.stopped_at.is_none();
+        let left = mailbox.left.map_or(0, |left| left.count) + u64::from(is_at_unopened_file);
+        Ok(DropPoint { through, cursor, left, outcome })
     }
 
     /// Hears that the swarm has made a drop.
@@ -147,6 +149,19 @@ impl Incoming<'_> {
 }
 
 impl Tx<'_> {
+    /// Lets the next drop take the mail in the worker's own mailbox that seems to be from a later release, and is not whole
+    /// on this device. Anyone can send such heads, and this release cannot tell them from real mail.
+    pub fn give_up_unopened(&self) -> Result<()> {
+        let mailboxes = self.db.mailboxes();
+        let mut mailbox = mailboxes.get(&self.identity().mailbox())?;
+        mailbox.unreadable += mailbox.left.take().map_or(0, |left| left.count);
+        for head in mailboxes.take_kept(&mailbox.name)? {
+            let is_kept = head.parts == 0 && mailboxes.keep(&head, UNOPENED_HEADS_MAX)?;
+            mailbox.unreadable += u64::from(!is_kept);
+        }
+        Ok(mailboxes.put(&mailbox)?)
+    }
+
     /// What the last drop by this device left.
     pub fn last_drop(&self) -> Result<Dropped> {
         Ok(self.setting(LAST_DROP)?.unwrap_or_default())

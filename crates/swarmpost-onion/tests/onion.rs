@@ -167,6 +167,19 @@ fn a_replay_is_rejected_after_a_restart_too() {
 }
 
 #[test]
+#[should_panic(expected = "a power cut has let a replay in")]
+fn open_k38_a_replay_is_rejected_after_a_power_cut_too() {
+    let mut world = World::new();
+    let (onion, _) = world.seal(&send(128), None);
+    assert!(world.peel(&onion, 0).is_ok());
+    world.middle.maintain(Moment(0), None, &mut world.random);
+    world.middle_disk.power_cut();
+    world.middle = Keyring::open(world.middle_disk.shared(), &mut world.random).unwrap();
+    let again = world.middle.peel_middle(&onion.routes[0].header, onion.payload.clone(), &mut world.random);
+    assert!(again.is_err(), "a power cut has let a replay in");
+}
+
+#[test]
 fn a_replay_forgotten_in_a_power_cut_gets_another_reply_key() {
     let mut world = World::new();
     let (onion, _) = world.seal(&send(128), None);

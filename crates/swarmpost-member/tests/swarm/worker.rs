@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use swarmpost_base::{MailboxId, MessageId, NodeId, SigningKey};
+use rand::{RngExt, SeedableRng};
+use swarmpost_base::{MailboxId, MessageId, NodeId, Random, SigningKey};
 use swarmpost_map::Duty;
-use swarmpost_onion::{Hop, Keyring, MiddleCircuit, Path, PeelError, ReplyReader};
+use swarmpost_onion::{Hop, Keyring, MiddleCircuit, Path, PeelError, Peeled, ReplyReader};
 use swarmpost_service::Event;
 use swarmpost_wire::link::duty_of;
 use swarmpost_wire::mail::{
@@ -32,6 +33,7 @@ pub struct Stream {
     /// The onion, as the member got it.
     pub opening: Forward,
     member: NodeId,
+    route: u8,
     middle: MiddleCircuit,
     reader: ReplyReader,
 }
@@ -51,7 +53,7 @@ impl Streams {
             return None;
         };
         let frame = stream.middle.wrap(&sealed);
-        stream.replies.extend(stream.reader.read(0, &frame).unwrap());
+        stream.replies.extend(stream.reader.read(stream.route, &frame).unwrap());
         stream.frame_bytes.push(frame.len());
         stream.ended = last;
         (!last && !self.stalled).then_some(Forward::Credit(frame.len() as u32))
@@ -148,10 +150,7 @@ pub fn pages(replies: &[Reply], mut after: u64) -> Result<Vec<Page>, Refusal> {
 
 impl Fleet {
     pub fn open(&mut self, member: NodeId, mailbox: MailboxId, signer: &Owner, op: Op) -> CircuitId {
-        let path = Path {
-            middle: Hop { node: MIDDLE, key: self.streams.middle.newest() },
-            member: Hop { node: member, key: self.nodes[&member].keyring.newest() },
-        };
+        let path = self.path_to(member);
         let is_signed = op.is_owner_only() || matches!(op, Op::Post { .. } | Op::PutRecord(_));
         let signer = is_signed.then_some(&signer.0);
         let duty = duty_of(&op);
@@ -165,6 +164,37 @@ impl Fleet {
                 peeled => break (peeled.unwrap(), reader),
             }
         };
+        self.deliver(member, duty, peeled, reader)
+    }
+
+    /// Seals a send once, with a route to each of two members, and returns what passes either route on.
+    pub fn with_spare(
+        &mut self,
+        members: [NodeId; 2],
+        to: &Owner,
+        items: Vec<Item>,
+    ) -> impl Fn(&mut Self, u8) -> Reply + use<> {
+        let paths = members.map(|member| self.path_to(member));
+        let (request, random) = (Request { mailbox: to.mailbox(), op: Op::Send(items) }, self.random.random());
+        move |fleet, route| {
+            let mut random = Random::from_seed(random);
+            let (onion, reader) = swarmpost_onion::seal(&request, None, &paths, false, &mut random).unwrap();
+            let header = &onion.routes[usize::from(route)].header;
+            let peeled = fleet.streams.middle.peel_middle(header, onion.payload.clone(), &mut fleet.random).unwrap();
+            let circuit = fleet.deliver(peeled.member, Duty::Send, peeled, reader);
+            fleet.streams.open.get_mut(&circuit).unwrap().route = route;
+            fleet.replies(circuit).remove(0)
+        }
+    }
+
+    fn path_to(&self, member: NodeId) -> Path {
+        Path {
+            middle: Hop { node: MIDDLE, key: self.streams.middle.newest() },
+            member: Hop { node: member, key: self.nodes[&member].keyring.newest() },
+        }
+    }
+
+    fn deliver(&mut self, member: NodeId, duty: Duty, peeled: Peeled, reader: ReplyReader) -> CircuitId {
         let circuit = CircuitId(self.streams.open.len() as u64);
         let (replies, frame_bytes, is_queued, is_turned_away) = Default::default();
         let opening = match duty {
@@ -179,6 +209,7 @@ impl Fleet {
             ended: false,
             opening,
             member,
+            route: 0,
             middle: peeled.circuit,
             reader,
         };

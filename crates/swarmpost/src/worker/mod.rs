@@ -78,7 +78,13 @@ pub enum Command {
     /// Show or set how much room received files may take
     DiskBudget(disk::Budget),
     /// Delete from the swarm what this device has fetched, to free your quota
-    Drop(Patience),
+    Drop {
+        /// Also delete mail that this release cannot open. Anyone can send such mail, but some may be real
+        #[arg(long)]
+        unopened: bool,
+        #[command(flatten)]
+        patience: Patience,
+    },
     /// Print the 24 words that restore your identity
     Phrase,
     /// Bring an identity back from its recovery phrase, read from the terminal or standard input
@@ -135,7 +141,12 @@ async fn dispatch(command: Command, session: &Session) -> anyhow::Result<()> {
         Command::LowData { mode } => status::low_data(session, mode == Switch::On),
         Command::Delete(delete) => disk::delete(session, delete),
         Command::DiskBudget(budget) => disk::budget(session, budget),
-        Command::Drop(patience) => link::drop_fetched(session, patience).await,
+        Command::Drop { unopened, patience } => {
+            if unopened {
+                session.offline()?.write(|tx| tx.give_up_unopened())?;
+            }
+            link::drop_fetched(session, patience).await
+        }
         Command::Phrase => account::phrase(session),
         Command::Restore(join) => account::restore(session, join),
         Command::Passphrase { remove } => account::passphrase(session, remove),
