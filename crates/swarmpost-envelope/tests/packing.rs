@@ -67,3 +67,11 @@ fn parts_that_are_packed_otherwise_get_another_key() {
     assert_eq!(packed.unpacked_digest(), plain.unpacked_digest());
     assert_eq!(packed.seal_again(&Message::file("f", vec![b'y'; 50_000])), None);
 }
+
+#[test]
+#[should_panic(expected = "the size tells a right guess")]
+fn open_k43_a_heads_size_does_not_show_whether_it_repeats_a_secret() {
+    let secret = |seed| String::from_iter(noise(seed, 400).iter().map(|byte| char::from(b'a' + byte % 26)));
+    let size_with = |guess| travel(&Message::text(secret(1) + &secret(guess)), true).0;
+    assert_eq!(size_with(1), size_with(2), "the size tells a right guess");
+}

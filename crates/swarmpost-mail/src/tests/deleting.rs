@@ -30,3 +30,27 @@ fn a_write_in_a_read_is_an_error() {
     assert!(matches!(device.store.read(WallTime(0), |tx| tx.set_low_data(true)), Err(Error::WriteInRead)));
     assert!(!device.store.read(WallTime(0), |tx| tx.low_data()).unwrap());
 }
+
+#[test]
+fn an_owner_can_empty_a_mailbox_of_mail_that_poses_as_a_later_releases() {
+    let posing = |id: u32, parts| Item {
+        id: MessageId(u128::from(id).to_le_bytes()),
+        kind: swarmpost_wire::mail::ItemKind::Head { parts },
+        body: vec![0x22; 256].into(),
+    };
+    let too_many = Vec::from_iter((0..=crate::UNOPENED_HEADS_MAX).map(|id| posing(id, 0)));
+    for (heads, kept) in [(vec![posing(0, 0), posing(1, 1)], 1), (too_many, crate::UNOPENED_HEADS_MAX)] {
+        let (device, count) = (Device::new(), heads.len() as u64);
+        device.receive(0, &heads);
+        device.receive(count, &[device.text(1)]);
+        let point = || device.with(|tx| tx.incoming().drop_point(&device.mailbox(), 0));
+        assert_eq!((point().through, point().left), (count - 1, 1));
+        device.with(|tx| tx.give_up_unopened());
+        assert_eq!((point().through, point().left), (count + 1, 0));
+        let summary = device.with(|tx| tx.summary());
+        assert_eq!(
+            (summary.unopened, summary.unreadable, device.shown()),
+            (kept.into(), 1, vec!["1".into()])
+        );
+    }
+}

@@ -118,7 +118,6 @@ impl Reads {
         let (mailbox, reader) = (unchecked.request.mailbox, Reader::new(unchecked));
         if reader.follows() {
             self.audiences.entry(shard).or_default().followers.insert((mailbox, key));
-            self.following.insert((cx.now.moment, key));
             self.newly_followed.push((shard, topic(&mailbox)));
         }
         let stream = Stream {
@@ -132,6 +131,9 @@ impl Reads {
             blocked_since: None,
             awaits_disk: false,
         };
+        if stream.reader.as_ref().is_some_and(Reader::follows) {
+            self.following.insert((stream.asked_at, key));
+        }
         self.streams.insert(key, stream);
         self.wake(key);
     }

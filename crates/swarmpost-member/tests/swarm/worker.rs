@@ -175,12 +175,14 @@ impl Fleet {
         items: Vec<Item>,
     ) -> impl Fn(&mut Self, u8) -> Reply + use<> {
         let paths = members.map(|member| self.path_to(member));
-        let (request, random) = (Request { mailbox: to.mailbox(), op: Op::Send(items) }, self.random.random());
+        let (request, random) =
+            (Request { mailbox: to.mailbox(), op: Op::Send(items) }, self.random.random());
         move |fleet, route| {
             let mut random = Random::from_seed(random);
             let (onion, reader) = swarmpost_onion::seal(&request, None, &paths, false, &mut random).unwrap();
             let header = &onion.routes[usize::from(route)].header;
-            let peeled = fleet.streams.middle.peel_middle(header, onion.payload.clone(), &mut fleet.random).unwrap();
+            let peeled =
+                fleet.streams.middle.peel_middle(header, onion.payload.clone(), &mut fleet.random).unwrap();
             let circuit = fleet.deliver(peeled.member, Duty::Send, peeled, reader);
             fleet.streams.open.get_mut(&circuit).unwrap().route = route;
             fleet.replies(circuit).remove(0)
