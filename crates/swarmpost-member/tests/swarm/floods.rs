@@ -121,8 +121,8 @@ fn sends_that_only_wait_for_slow_disks_push_nobody_back() {
 fn a_flood_to_one_mailbox_pushes_back_no_mail_for_its_neighbour() {
     let many_texts = |number: u32| texts(number * 200 + 1..=number * 200 + 200);
     let one_text = |number: u32| vec![text(number + 1)];
-    let floods: [(&dyn Fn(u32) -> Vec<Item>, u32); 3] =
-        [(&many_texts, 30), (&eighth_of_a_mebibyte, 270), (&one_text, 100)];
+    type Batch = fn(u32) -> Vec<Item>;
+    let floods: [(Batch, u32); 3] = [(many_texts, 30), (eighth_of_a_mebibyte, 270), (one_text, 100)];
     for (batch, count) in floods {
         let (mut fleet, flooded, ada) = (Fleet::new(5), Owner::new(1), Owner::new(2));
         fleet.isolated.insert(LEADER);
