@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -12,6 +11,7 @@ use swarmpost_base::limits::{PEER_FRAME_BYTES_MAX, REPLY_FRAME_BYTES_MAX};
 use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Obstacle, Onion, Rates, StreamId, Target};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
 use crate::frame::Deframer;
 use crate::gauge::Gauge;
@@ -19,10 +19,13 @@ use crate::knock::knock;
 use crate::meter::Meter;
 use crate::proxy::ProxySockets;
 use crate::transport::{CONTROL_STREAM, Class, MuxEvent, Wire};
+use crate::udp_record::UdpRecord;
 use crate::ways::{Connected, Dial, obstacle};
 use crate::{Sockets, SystemSockets, lock};
 
 const NOTICE_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX;
+/// A dial or a link that is given up sooner than this, beside two round trips, has not had its chance.
+const CHANCE: Duration = Duration::from_millis(500);
 const DOWN_BYTES_MAX: usize = REPLY_FRAME_BYTES_MAX + 64;
 
 /// Opens one worker's links. Clones share their byte counts.
@@ -30,7 +33,7 @@ const DOWN_BYTES_MAX: usize = REPLY_FRAME_BYTES_MAX + 64;
 pub struct Dialer {
     sockets: Arc<dyn Sockets>,
     device: Arc<Mutex<Gauge>>,
-    expects_tcp: Arc<AtomicBool>,
+    udp: Arc<Mutex<UdpRecord>>,
     random: Arc<Mutex<Random>>,
 }
 
@@ -102,7 +105,7 @@ impl Dialer {
 
     /// The same, so that a simulation replays. Keys do not come from `random`.
     pub fn with_random(sockets: Arc<dyn Sockets>, random: Random) -> Self {
-        Self { sockets, device: Arc::default(), expects_tcp: Arc::default(), random: Arc::new(random.into()) }
+        Self { sockets, device: Arc::default(), udp: Arc::default(), random: Arc::new(random.into()) }
     }
 
     /// Starts to dial, by QUIC and then by TCP too if UDP is silent. Events are tagged with `id`.
@@ -135,18 +138,25 @@ impl Dialer {
             twice,
             random: self.random.clone(),
         };
-        let expects_tcp = self.expects_tcp.clone();
+        let udp = self.udp.clone();
         let task = tokio::spawn(async move {
             let (meter, is_stranger) = (dial.meter.clone(), matches!(target, Target::Name(_)));
-            let obstacle = match Box::pin(dial.run(target, expects_tcp.load(Ordering::Relaxed))).await {
+            let tcp = lock(&udp).tcp();
+            let mut trial = Trial { udp: udp.clone(), meter: meter.clone(), since: Some(Instant::now()) };
+            let obstacle = match Box::pin(dial.run(target, tcp)).await {
                 Ok(Connected { wire, key, is_tcp }) => {
                     if is_stranger {
                         hello.pass = hello.pass.for_relay(key);
                     } else {
-                        expects_tcp.store(is_tcp, Ordering::Relaxed);
+                        lock(&udp).expects_tcp = is_tcp;
                     }
-                    lock(&meter.link).is_tcp = is_tcp;
-                    obstacle(Session::new(wire).run(hello, inbox, &meter, id, &events).await)
+                    (lock(&meter.link).is_tcp, trial.since) = (is_tcp, (!is_tcp).then(Instant::now));
+                    let obstacle =
+                        obstacle(Session::new(wire).run(hello, inbox, &mut trial, id, &events).await);
+                    if obstacle == Obstacle::Stalled {
+                        lock(&udp).shun();
+                    }
+                    obstacle
                 }
                 Err(obstacle) => obstacle,
             };
@@ -169,7 +179,7 @@ impl Dialer {
 
     /// Says that UDP was blocked last time, so that the next dial does not wait for it before it tries TCP too.
     pub fn expect_tcp(&self) {
-        self.expects_tcp.store(true, Ordering::Relaxed);
+        lock(&self.udp).expects_tcp = true;
     }
 
     /// Bytes sent and received on all of this dialler's links, counted as in [`LinkStatus`].
@@ -215,6 +225,26 @@ impl Drop for GuardLink {
     }
 }
 
+/// Tells the dialler's record what became of a dial by QUIC, also when its owner hangs up.
+struct Trial {
+    udp: Arc<Mutex<UdpRecord>>,
+    meter: Arc<Meter>,
+    /// When the dial began, or the link came up, until the guard speaks or the link proves to be TCP.
+    since: Option<Instant>,
+}
+
+impl Drop for Trial {
+    fn drop(&mut self) {
+        let (rtt, heard_at) = (lock(&self.meter.link).rtt, lock(&self.meter.device).udp_heard_at);
+        let had_chance = |since: &Instant| since.elapsed() > CHANCE + 2 * rtt.unwrap_or(CHANCE);
+        // In an outage nothing else is heard either.
+        if self.since.filter(had_chance).is_some_and(|since| heard_at > Some(since + CHANCE / 2)) {
+            let mut udp = lock(&self.udp);
+            if rtt.is_some() { udp.note_mute_link() } else { udp.note_vain_handshake() }
+        }
+    }
+}
+
 pub(crate) struct Session {
     pub wire: Wire,
     notices: Deframer,
@@ -231,16 +261,26 @@ impl Session {
         mut self,
         hello: Hello,
         mut inbox: mpsc::UnboundedReceiver<Command>,
-        meter: &Meter,
+        trial: &mut Trial,
         id: LinkId,
         events: &mpsc::Sender<(LinkId, GuardEvent)>,
     ) -> io::Error {
         self.wire.outbox.push(CONTROL_STREAM, Class::Text, &hello, 0);
         let mut news = vec![GuardEvent::Up { rtt: self.wire.mux.rtt() }];
         let mut outcome = Ok(());
+        let meter = trial.meter.clone();
         self.wire.mux.share(meter.device.clone());
         loop {
             lock(&meter.link).rtt = Some(self.wire.mux.rtt());
+            if trial
+                .since
+                .take_if(|_| {
+                    news.iter().any(|event| matches!(event, GuardEvent::Notice(_) | GuardEvent::Down(..)))
+                })
+                .is_some()
+            {
+                lock(&trial.udp).note_word_over_quic();
+            }
             for event in std::mem::take(&mut news) {
                 self.wire.meanwhile(events.send((id, event))).await.ok();
             }

@@ -13,6 +13,7 @@ mod sockets;
 pub mod testing;
 pub mod tls;
 pub mod transport;
+mod udp_record;
 mod ways;
 
 pub use dialer::{Dialer, GuardEvent, GuardLink, LinkStatus};

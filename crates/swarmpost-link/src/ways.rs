@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::meter::{Meter, Metered};
 use crate::tls::{self, Purpose};
 use crate::transport::{End, TcpMux, Wire, quic};
+use crate::udp_record::Tcp;
 use crate::{Connecting, Sockets, lock};
 
 /// The head start of one address over the next.
@@ -54,9 +55,8 @@ pub struct Dial {
 }
 
 impl Dial {
-    /// If TCP is expected it starts level with QUIC, which is a round trip quicker wherever it works.
-    pub async fn run(self, target: Target, expects_tcp: bool) -> Result<Connected, Obstacle> {
-        let mut ways = ways(target, expects_tcp).into_iter().peekable();
+    pub async fn run(self, target: Target, tcp: Tcp) -> Result<Connected, Obstacle> {
+        let mut ways = ways(target, tcp).into_iter().peekable();
         let (mut running, mut obstacle) = (JoinSet::new(), None);
         let (began, mut started) = (Instant::now(), Instant::now());
         loop {
@@ -71,7 +71,7 @@ impl Dial {
             };
             // While UDP is heard it is not blocked, and TCP would only win a place in a full queue and keep it full.
             let wait = match (ways.peek(), lock(&self.meter.device).udp_heard_at) {
-                (Some((_, Way::Tcp(_))), Some(heard)) if !expects_tcp && !running.is_empty() => {
+                (Some((_, Way::Tcp(_))), Some(heard)) if tcp == Tcp::Last && !running.is_empty() => {
                     if began.elapsed() >= if readings.received > 0 { DIAL_WAIT } else { SILENCE_MAX } {
                         return Err(Obstacle::Silence);
                     }
@@ -124,7 +124,7 @@ impl Dial {
 }
 
 /// Each with its wait after the one before.
-fn ways(target: Target, expects_tcp: bool) -> Vec<(Duration, Way)> {
+fn ways(target: Target, tcp: Tcp) -> Vec<(Duration, Way)> {
     let (key, addresses) = match target {
         Target::Relay { key, addresses } => (key, addresses),
         Target::Name(name) => return vec![(Duration::ZERO, Way::Name(name))],
@@ -133,8 +133,11 @@ fn ways(target: Target, expects_tcp: bool) -> Vec<(Duration, Way)> {
     let mut ways: Vec<_> =
         addresses.iter().map(|address| (ADDRESS_GAP, Way::Quic(contact(address)))).collect();
     ways.extend(addresses.iter().map(|address| (ADDRESS_GAP, Way::Tcp(contact(address)))));
+    if tcp == Tcp::First {
+        ways.rotate_left(addresses.len());
+    }
     if let Some((gap, _)) = ways.get_mut(addresses.len()) {
-        *gap = if expects_tcp { Duration::ZERO } else { TCP_AFTER };
+        *gap = if tcp == Tcp::Level { Duration::ZERO } else { TCP_AFTER };
     }
     ways
 }

@@ -41,6 +41,7 @@ struct State {
     plugged: bool,
     /// Up, and down.
     passes_udp: [bool; 2],
+    cuts_udp_flows: bool,
     /// Where it was made, and when, for the trace of its packets.
     span: tracing::Span,
     made: Instant,
@@ -54,6 +55,7 @@ impl Link {
             shaper,
             plugged: false,
             passes_udp: [passes_udp; 2],
+            cuts_udp_flows: false,
             span: tracing::Span::current(),
             made: Instant::now(),
         })))
@@ -87,6 +89,11 @@ impl Link {
     /// The same for UDP alone, as a firewall would.
     pub fn block_udp(&self, direction: Direction, is_blocked: bool) {
         self.state().passes_udp[direction as usize] = !is_blocked;
+    }
+
+    /// From now on lets the start of each QUIC handshake through, and loses all else that its socket sends.
+    pub fn cut_udp_flows(&self) {
+        self.state().cuts_udp_flows = true;
     }
 
     /// In seconds.

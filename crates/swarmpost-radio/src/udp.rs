@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 
@@ -31,6 +32,7 @@ pub(crate) type Datagram = (SocketAddr, Vec<u8>);
 pub(crate) struct ShapedSocket {
     link: Link,
     address: SocketAddr,
+    has_greeted: AtomicBool,
     outgoing: mpsc::UnboundedSender<(Instant, Datagram)>,
     arrived: Mutex<mpsc::UnboundedReceiver<Datagram>>,
 }
@@ -42,7 +44,13 @@ impl ShapedSocket {
         let (outgoing, going_up) = mpsc::unbounded_channel();
         let (deliver, arrived) = mpsc::unbounded_channel();
         tokio::spawn(pump(link.clone(), far, going_up, deliver));
-        Ok(Arc::new(Self { link, address, outgoing, arrived: Mutex::new(arrived) }))
+        Ok(Arc::new(Self {
+            link,
+            address,
+            has_greeted: AtomicBool::new(false),
+            outgoing,
+            arrived: Mutex::new(arrived),
+        }))
     }
 }
 
@@ -100,7 +108,11 @@ impl AsyncUdpSocket for ShapedSocket {
     }
 
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
+        let is_initial = transmit.contents.first().is_some_and(|first| first & 0xb0 == 0x80);
+        let has_greeted = self.has_greeted.fetch_or(is_initial, Ordering::Relaxed);
+        let is_cut = has_greeted && !is_initial && self.link.state().cuts_udp_flows;
         if let Some(arrival) = self.link.offer_datagram(Direction::Up, transmit.contents.len() + HEADER_BYTES)
+            && !is_cut
         {
             let _ = self.outgoing.send((arrival, (transmit.destination, transmit.contents.to_vec())));
         }

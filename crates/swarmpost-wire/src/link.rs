@@ -79,6 +79,9 @@ pub enum Obstacle {
     /// The connection was refused or closed.
     #[error("the relays refuse or close the connection")]
     HungUp,
+    /// A link came up, and then passed small packets alone.
+    #[error("the network passes only small packets")]
+    Stalled,
     /// The key was not the pinned one.
     #[error("another key answers at a relay's address: the link is intercepted, or the relay has moved")]
     AnotherKey,

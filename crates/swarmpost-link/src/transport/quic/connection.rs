@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use quinn::{AsyncUdpSocket, UdpPoller};
 use quinn_proto::{Connection, ConnectionError, Event, FrameStats, Side, StreamEvent, Transmit, VarInt};
-use swarmpost_wire::link::{KEEP_ALIVE_GAP, PULSE_GAP};
+use swarmpost_wire::link::{KEEP_ALIVE_GAP, Obstacle, PULSE_GAP};
 
 use super::copier::Copier;
 use super::handshake::Handshake;
 use super::port::{self, Source};
+use super::round_trip::DOUBTFUL;
 use super::streams::{Streams, Written};
 use super::{Flight, Timer, now, settings};
 use crate::gauge::Gauge;
@@ -25,6 +26,8 @@ const PROBE: Bytes = Bytes::from_static(&[0]);
 /// A datagram beside QUIC, which says only that its sender is still there. Nothing acknowledges it, so it costs a quarter
 /// of a keep-alive. It is the start of a long header, so that no QUIC stack takes it for a packet of the connection.
 const PULSE: &[u8] = &[0xc0];
+/// The code with which an end hangs up on a path that loses all full packets.
+const STALLED: VarInt = VarInt::from_u32(1);
 /// What a short text or push may add to a full window.
 const URGENT_EXTRA_PACKETS: u64 = 1;
 /// A little more than the headers and tag of one packet, so that what is meant for a packet does not spill into a second.
@@ -159,7 +162,11 @@ impl QuicMux {
             let mut flight = self.flight.state();
             flight.controller.has_more |= written.is_full;
             flight.note_sent(now, transmit.size, has_data);
-            for packet in bytes[..transmit.size].chunks(transmit.segment_size.unwrap_or(transmit.size)) {
+            let packet_bytes = transmit.segment_size.unwrap_or(transmit.size);
+            if has_data && !flight.stall.note_sent(now, packet_bytes, transmit.size.div_ceil(packet_bytes)) {
+                continue;
+            }
+            for packet in bytes[..transmit.size].chunks(packet_bytes) {
                 self.copier.note_sent(now, packet, written.twice);
                 if has_data && !written.is_full {
                     self.copier.keep_tail(now, packet, self.connection.rtt());
@@ -189,6 +196,21 @@ impl QuicMux {
         self.streams.write(&mut self.connection, outbox, events, room)
     }
 
+    /// When to ask for an acknowledgment, to learn whether small packets pass, or how long they take.
+    fn ping_at(&self, now: Instant) -> Option<Instant> {
+        let (rtt, flight) = (self.rtt(), self.flight.state());
+        if flight.round_trip.is_disputed { Some(now) } else { flight.stall.ping_at(rtt) }
+    }
+
+    fn ping_if_due(&mut self, now: Instant) {
+        if self.ping_at(now).is_some_and(|at| at <= now) {
+            let mut flight = self.flight.state();
+            flight.stall.note_pinged();
+            flight.round_trip.is_disputed = false;
+            self.connection.ping();
+        }
+    }
+
     /// Whether all that has gone unanswered is probes. Their owner sends the next, so QUIC need not ask after them.
     fn is_only_probing(&self) -> bool {
         let acknowledged = self.flight.state().acknowledged_through;
@@ -213,6 +235,9 @@ impl QuicMux {
         // Pulses must not reassure a worker whose acknowledgments no longer arrive.
         if self.pulse_at.take_if(|at| *at <= now).is_some() && self.flight.state().is_all_acknowledged() {
             port::send_beside(&*self.socket, &self.connection, PULSE);
+            // A follower's timers rest on the round trip, and no pulse measures it.
+            let is_doubtful = self.end == End::Worker && self.rtt() > DOUBTFUL;
+            self.flight.state().round_trip.is_disputed |= is_doubtful;
         }
         let gap = if self.end == End::Guard { PULSE_GAP } else { KEEP_ALIVE_GAP };
         self.pulse_at = self.streams.has_onions().then(|| self.pulse_at.unwrap_or(now + gap));
@@ -271,13 +296,23 @@ impl Mux for QuicMux {
             self.flight.state().note_asked(now);
             self.connection.ping();
         }
+        if self.flight.state().stall.is_certain(now) {
+            return Err(io::Error::other(Obstacle::Stalled));
+        }
+        self.ping_if_due(now);
         let next = OUTGOING.with_borrow_mut(|bytes| self.send(cx, now, outbox, events, bytes))?;
         let pulse_at = self.pulse(now);
+        let ping_at = self.ping_at(now);
         let ask_at = self.flight.state().ask_at(rtt);
         let copy_at = self.copier.next_at().filter(|at| *at > now);
-        self.timer.wake_at(cx, [next, pulse_at, copy_at, ask_at, self.connection.poll_timeout()]);
+        self.timer.wake_at(cx, [next, pulse_at, copy_at, ask_at, ping_at, self.connection.poll_timeout()]);
         // What arrived before the connection ended can still be read.
-        self.failure.take_if(|_| !self.streams.has_unread()).map_or(Ok(()), |failure| Err(failure.into()))
+        match self.failure.take_if(|_| !self.streams.has_unread()) {
+            Some(ConnectionError::ApplicationClosed(close)) if close.error_code == STALLED => {
+                Err(io::Error::other(Obstacle::Stalled))
+            }
+            failure => failure.map_or(Ok(()), |failure| Err(failure.into())),
+        }
     }
 
     fn cancel(&mut self, stream: u64) {
@@ -290,7 +325,7 @@ impl Mux for QuicMux {
     }
 
     fn rtt(&self) -> Duration {
-        self.connection.rtt()
+        self.flight.state().round_trip.believed(self.connection.rtt())
     }
 
     fn share(&mut self, gauge: Arc<Mutex<Gauge>>) {
@@ -314,7 +349,9 @@ impl Drop for QuicMux {
     fn drop(&mut self) {
         if self.end == End::Guard || self.connection.stats().udp_rx.datagrams > 0 {
             let mut bytes = Vec::new();
-            self.connection.close(now(), VarInt::from_u32(0), Bytes::new());
+            let code =
+                if self.flight.state().stall.is_certain(now()) { STALLED } else { VarInt::from_u32(0) };
+            self.connection.close(now(), code, Bytes::new());
             if let Some(transmit) = self.connection.poll_transmit(now(), 1, &mut bytes) {
                 port::send(&*self.socket, &transmit, &bytes).ok();
             }

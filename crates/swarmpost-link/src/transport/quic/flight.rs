@@ -15,7 +15,9 @@ use quinn_proto::congestion::{Controller, ControllerFactory};
 
 use super::controller::RateController;
 use super::now;
+use super::round_trip::RoundTrip;
 use super::settings::FIRST_PACKET_BYTES;
+use super::stall::Stall;
 use crate::lock;
 
 /// What may leave in one burst, after a pause: this many packets, or more on a link too fast for a timer to keep up with.
@@ -37,6 +39,8 @@ pub struct Flight(Arc<Mutex<State>>);
 
 pub struct State {
     pub controller: RateController,
+    pub stall: Stall,
+    pub round_trip: RoundTrip,
     bytes: u64,
     /// Whether quinn may hold lost data, which goes before any new.
     pub owes_resends: bool,
@@ -63,6 +67,8 @@ impl State {
         let controller = RateController::new(now, packet_bytes.into());
         Self {
             controller,
+            stall: Stall::default(),
+            round_trip: RoundTrip::default(),
             bytes: 0,
             owes_resends: false,
             acknowledged_through: None,
@@ -138,8 +144,12 @@ impl Controller for Flight {
         self.state().controller.note_sent(now);
     }
 
-    fn on_ack(&mut self, _now: Instant, sent: Instant, bytes: u64, _app_limited: bool, _: &RttEstimator) {
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _app_limited: bool, rtt: &RttEstimator) {
         let mut state = self.state();
+        state.stall.note_acknowledged(sent, bytes as usize);
+        if state.acknowledged_through < Some(sent) {
+            state.round_trip.note_sample(now - sent, rtt.get());
+        }
         state.acknowledged_through = state.acknowledged_through.max(Some(sent));
         state.controller.note_acknowledged(sent, bytes);
     }
@@ -157,7 +167,8 @@ impl Controller for Flight {
     }
 
     fn on_mtu_update(&mut self, packet_bytes: u16) {
-        self.state().controller.packet_bytes = packet_bytes.into();
+        let mut state = self.state();
+        (state.controller.packet_bytes, state.stall) = (packet_bytes.into(), Stall::default());
     }
 
     fn window(&self) -> u64 {

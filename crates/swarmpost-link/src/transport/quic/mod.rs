@@ -11,7 +11,9 @@ mod flight;
 mod guard;
 mod handshake;
 mod port;
+mod round_trip;
 mod settings;
+mod stall;
 mod streams;
 
 use std::future::poll_fn;

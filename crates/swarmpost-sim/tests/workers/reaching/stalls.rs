@@ -1,6 +1,7 @@
 //! Mail that stops though the guard still answers.
 
 use swarmpost_client::social::GROUPS_MAX;
+use swarmpost_radio::LinkSpec;
 use swarmpost_wire::peer::{Back, PeerFrame};
 
 use super::*;
@@ -67,4 +68,51 @@ fn a_follower_of_a_thousand_mailboxes_reads_them_all_and_its_own_at_once() {
     owners.iter().for_each(|owner| _ = world.queue(bob, owner.address(), Message::text("news")));
     await_outbox(&mut world, bob, MINUTE);
     wait(&mut world, "all", 65 * SECOND, |world| delivered(world, gateway).len() == 1001);
+}
+
+#[test]
+fn a_link_that_begins_to_lose_full_packets_is_left_for_tcp() {
+    for seed in 832..836 {
+        let mut world = world(seed, 9, 5);
+        let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+        world.run(5 * SECOND);
+        world.set_profile(alice, LinkSpec { mtu: Some(1100), ..Profile::MOBILE.into() });
+        let before = world.traffic(alice).up_bytes;
+        let (down, _) = file(&mut world, bob, alice, 3000);
+        // A worker that only reads is told by its guard.
+        let up = (seed % 2 == 0).then(|| file(&mut world, alice, bob, 100_000).0);
+        wait(&mut world, "both", 20 * SECOND, |world| {
+            delivered(world, alice) == [down] && up.is_none_or(|id| is_saved(world, alice, id))
+        });
+        let spent = world.traffic(alice).up_bytes - before;
+        assert!(spent < 300_000, "{spent} bytes");
+    }
+}
+
+#[test]
+fn tcp_is_used_where_a_quic_handshake_passes_and_its_flow_is_then_dropped() {
+    let mut world = world(836, 9, 5);
+    let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+    world.set_online(alice, false);
+    world.link_of(alice).cut_udp_flows();
+    let (there, back) = (text(&mut world, alice, bob), text(&mut world, bob, alice));
+    world.set_online(alice, true);
+    wait(&mut world, "both", 20 * SECOND, |world| {
+        is_saved(world, alice, there) && delivered(world, alice) == [back]
+    });
+}
+
+#[test]
+fn a_round_trip_that_was_long_a_minute_ago_does_not_delay_a_change_of_guard() {
+    let mut world = world_of(837, Layout { relays: 9, ..Layout::default() });
+    let alice = worker_on(&mut world, Profile { rtt: 4 * SECOND, ..LAN });
+    let bob = writer(&mut world);
+    world.set_profile(alice, LAN);
+    world.run(MINUTE);
+    let calm = text(&mut world, bob, alice);
+    wait(&mut world, "a first text", SECOND, |world| delivered(world, alice) == [calm]);
+    world.set_paused(guard(&world, alice, Duty::Read), true);
+    let id = text(&mut world, bob, alice);
+    wait(&mut world, "the send", 10 * SECOND, |world| is_saved(world, bob, id));
+    wait(&mut world, "the message", 5 * SECOND, |world| delivered(world, alice) == [calm, id]);
 }
