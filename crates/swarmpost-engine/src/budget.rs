@@ -1,25 +1,35 @@
 //! The one budget for failure. Every dial, probe and repeated request is paid for from it, in bytes on the link.
 //!
-//! Only time, and mail that has really moved, refill it. So whatever fails, and for however long, the cost stays under
-//! 300 kB in the first minute and 1 MB an hour after that, beside subscribing to groups on each new link.
+//! Only time, and mail that has really moved, refill it. It slows tries down, and never stops them: when it is empty, each
+//! kind of try still gets a loan often enough to keep the promised times. Loans take up what time brings in, so a lasting
+//! fault costs under 300 kB in the first minute and 1 MB an hour after that.
 
 use std::time::Duration;
 
 use swarmpost_base::Moment;
+use swarmpost_map::Duty;
+
+use crate::timing::{PATIENCE, SCOUT_GAP_MAX, TRY_GAP_MAX};
 
 /// A handshake with its first words, or a first flight and its repeats that meet silence.
 pub(crate) const DIAL_BYTES: usize = 11_000;
 /// What a request takes beyond its own bytes: padding, routes, headers, acknowledgments and a small answer.
 pub(crate) const REQUEST_BYTES: usize = 900;
+/// A larger try leaves this much of the income, so that small ones can still see a fault end.
+pub(crate) const SMALL_BYTES: usize = 6_000;
 
 /// What any try may spend. It holds one part of an attachment, and fills at this many bytes a second.
 const INCOME_MAX: f64 = 40_000.0;
 const INCOME_RATE: f64 = 180.0;
-/// A large try leaves this much, so that small ones can still see a fault end.
-const SMALL_TRIES: f64 = 6_000.0;
+/// The deepest debt, which takes a minute to pay. What would go below it is forgiven.
+const INCOME_MIN: f64 = -(DIAL_BYTES as f64);
 /// What only a [`Claim::Fresh`] may, so that a lasting fault leaves enough to get round a new one.
 const RESERVE_MAX: f64 = 200_000.0;
 const RESERVE_RATE: f64 = 30.0;
+/// The last of the reserve is for dials alone.
+const RESERVE_FOR_DIALS: f64 = 3.0 * DIAL_BYTES as f64;
+/// After so many large loans in a row are lost, they come no faster than the income pays for them.
+const LARGE_LOANS_LOST_MAX: u32 = 3;
 
 /// How likely a try is to work.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,40 +38,131 @@ pub(crate) enum Claim {
     Fresh,
     /// The same has failed again and again.
     Stale,
-    /// The like of it has just worked, or a person asks for it. It may be paid for afterwards, if little else is owed.
-    Sure,
+    /// The swarm had no room for it. It gives way to all else.
+    Refused,
+}
+
+/// The kinds of try that go at a slow beat even when nothing is left to pay with.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Loan {
+    /// A dial for a duty that has no link to speak of. The duties take turns.
+    Dial(Duty),
+    /// The same, where no relay's own process has shown that it runs.
+    BlindDial,
+    /// A dial after the other duty's has worked.
+    SecondDial,
+    /// A small try that watches for the end of an outage.
+    Scout,
+    /// Any other small try.
+    Small,
+    /// A try for which the swarm had no room.
+    Refused,
+    /// A large try, after a probe has shown the way to be open.
+    Large,
+}
+
+impl Loan {
+    fn place(self) -> usize {
+        match self {
+            Self::Dial(_) | Self::BlindDial => 0,
+            Self::SecondDial => 1,
+            Self::Scout => 2,
+            Self::Small => 3,
+            Self::Refused => 4,
+            Self::Large => 5,
+        }
+    }
+}
+
+/// What a try has cost, so that a refund goes back to where it came from.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Paid {
+    income: f64,
+    reserve: f64,
+    loan: Option<Loan>,
 }
 
 pub(crate) struct Budget {
     income: f64,
-    /// Below zero after a loss that could not be refused.
     reserve: f64,
     filled_at: Moment,
+    /// When each kind of loan was last made, by [`Loan::place`].
+    lent: [Option<(Moment, Loan)>; 6],
+    large_loans_lost: u32,
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        Self { income: INCOME_MAX, reserve: RESERVE_MAX, filled_at: Moment::default() }
+        Self {
+            income: INCOME_MAX,
+            reserve: RESERVE_MAX,
+            filled_at: Moment::default(),
+            lent: [None; 6],
+            large_loans_lost: 0,
+        }
     }
 }
 
 impl Budget {
-    /// Pays for a try, or says when there will be enough.
-    pub(crate) fn spend(&mut self, now: Moment, bytes: usize, claim: Claim) -> Result<(), Moment> {
+    /// Pays for a repeated request, or says when it can.
+    pub(crate) fn pay_request(
+        &mut self,
+        now: Moment,
+        bytes: usize,
+        claim: Claim,
+        loan: Option<Loan>,
+    ) -> Result<Paid, Moment> {
+        self.pay(now, bytes, claim, RESERVE_FOR_DIALS, loan)
+    }
+
+    /// The same for a dial.
+    pub(crate) fn pay_dial(&mut self, now: Moment, claim: Claim, loans: &[Loan]) -> Result<(), Moment> {
+        let loan = loans.iter().copied().min_by_key(|&loan| self.loan_at(loan, DIAL_BYTES));
+        self.pay(now, DIAL_BYTES, claim, 0.0, loan).map(drop)
+    }
+
+    /// Pays for what is too small or too promising to be refused.
+    pub(crate) fn pay_anyway(&mut self, now: Moment, bytes: usize) -> Paid {
         self.fill(now);
-        let reserve = if claim == Claim::Stale { 0.0 } else { self.reserve.max(0.0) };
-        let left = if bytes as f64 > SMALL_TRIES { SMALL_TRIES } else { 0.0 };
-        let lacking = (bytes as f64 + left).min(INCOME_MAX) - self.income - reserve;
-        if lacking > 0.0 && claim == Claim::Sure && self.reserve > -(DIAL_BYTES as f64) {
-            self.reserve -= bytes as f64;
-            return Ok(());
+        self.draw(bytes as f64, 0.0)
+    }
+
+    /// Pays for what has crossed the link already, and turned out to be in vain. Returns how long time takes to make up
+    /// for what was lacking.
+    pub(crate) fn lose(&mut self, now: Moment, bytes: usize) -> Duration {
+        self.fill(now);
+        let lacking = bytes as f64 - self.reserve - self.income.max(0.0);
+        self.draw(bytes as f64, self.reserve);
+        Duration::from_secs_f64(lacking.max(0.0) / INCOME_RATE)
+    }
+
+    /// A try has worked.
+    pub(crate) fn refund(&mut self, paid: Paid) {
+        self.add(paid.income, paid.reserve);
+        if paid.loan == Some(Loan::Large) {
+            (self.lent[Loan::Large.place()], self.large_loans_lost) = (None, 0);
         }
-        if lacking > 0.0 {
-            return Err(now + Duration::from_secs_f64((lacking + 1.0) / INCOME_RATE));
-        }
-        let drawn = reserve.min(bytes as f64);
-        (self.reserve, self.income) = (self.reserve - drawn, self.income - (bytes as f64 - drawn));
-        Ok(())
+    }
+
+    /// A try that seemed to work has failed after all.
+    pub(crate) fn take_back(&mut self, paid: Paid) {
+        self.draw(paid.income + paid.reserve, paid.reserve.min(self.reserve));
+    }
+
+    /// A try has failed beyond the worker's own link.
+    pub(crate) fn write_off(&mut self, paid: Paid) {
+        self.large_loans_lost += u32::from(paid.loan == Some(Loan::Large));
+    }
+
+    /// A dial has cost nothing, or was worth what it cost.
+    pub(crate) fn refund_dial(&mut self) {
+        self.earn(DIAL_BYTES);
+        self.lent[Loan::Dial(Duty::Read).place()] = None;
+    }
+
+    /// Takes in mail that has moved.
+    pub(crate) fn earn(&mut self, bytes: usize) {
+        self.add(bytes as f64, 0.0);
     }
 
     /// Whether there is enough for what nobody is waiting for.
@@ -69,30 +170,53 @@ impl Budget {
         self.reserve >= RESERVE_MAX / 2.0
     }
 
-    /// Pays for a probe or a knock, which are too small and too slow ever to be refused.
-    pub(crate) fn spend_anyway(&mut self, now: Moment, bytes: usize) {
+    /// It leaves `kept` in the reserve.
+    fn pay(
+        &mut self,
+        now: Moment,
+        bytes: usize,
+        claim: Claim,
+        kept: f64,
+        loan: Option<Loan>,
+    ) -> Result<Paid, Moment> {
         self.fill(now);
-        self.income -= bytes as f64;
+        let price = bytes as f64;
+        let reserve = if claim == Claim::Fresh { (self.reserve - kept).max(0.0) } else { 0.0 };
+        let left = if bytes > SMALL_BYTES || claim == Claim::Refused { SMALL_BYTES as f64 } else { 0.0 };
+        let lacking = (price - reserve + left).min(INCOME_MAX) - self.income;
+        if price <= reserve || lacking <= 0.0 {
+            return Ok(self.draw(price, reserve));
+        }
+        let paid_at = now + Duration::from_secs_f64((lacking + 1.0) / INCOME_RATE);
+        let Some(loan) = loan else { return Err(paid_at) };
+        let lent_at = self.loan_at(loan, bytes);
+        if lent_at > now {
+            return Err(paid_at.min(lent_at));
+        }
+        self.lent[loan.place()] = Some((now, loan));
+        Ok(Paid { loan: Some(loan), ..self.draw(price, reserve) })
     }
 
-    /// Pays for what has crossed the link already, and turned out to be in vain.
-    pub(crate) fn lose(&mut self, now: Moment, bytes: usize) {
-        self.fill(now);
-        self.reserve -= bytes as f64;
+    /// When the next loan of that kind is due.
+    fn loan_at(&self, loan: Loan, bytes: usize) -> Moment {
+        let Some((at, last)) = self.lent[loan.place()] else { return Moment::default() };
+        at + match loan {
+            Loan::Dial(_) if loan == last => TRY_GAP_MAX + PATIENCE,
+            Loan::BlindDial => 3 * TRY_GAP_MAX,
+            Loan::Scout => SCOUT_GAP_MAX,
+            Loan::Large if self.large_loans_lost >= LARGE_LOANS_LOST_MAX => {
+                Duration::from_secs_f64(bytes as f64 / INCOME_RATE)
+            }
+            _ => TRY_GAP_MAX,
+        }
     }
 
-    /// The same for a fault that makes no tries of its own to be refused. Returns when work may go on.
-    pub(crate) fn pay_off(&mut self, now: Moment, bytes: usize) -> Moment {
-        let drawn = self.reserve.clamp(0.0, bytes as f64) as usize;
-        self.lose(now, drawn);
-        self.spend_anyway(now, bytes - drawn);
-        now + Duration::from_secs_f64((-self.income).max(0.0) / INCOME_RATE)
-    }
-
-    /// Takes in mail that has moved, or what was paid for a try that worked.
-    pub(crate) fn earn(&mut self, bytes: usize) {
-        let owed = (-self.reserve).clamp(0.0, bytes as f64);
-        self.add(bytes as f64 - owed, owed);
+    /// Takes `bytes`, of which up to `reserve` from the reserve.
+    fn draw(&mut self, bytes: f64, reserve: f64) -> Paid {
+        let reserve = reserve.min(bytes);
+        let income = (bytes - reserve).min(self.income - INCOME_MIN);
+        (self.reserve, self.income) = (self.reserve - reserve, self.income - income);
+        Paid { income, reserve, loan: None }
     }
 
     fn fill(&mut self, now: Moment) {
@@ -117,7 +241,14 @@ mod tests {
             let (mut budget, start, mut spent) = (Budget::default(), Moment(1), Vec::new());
             let mut now = start;
             while now - start < Duration::from_mins(61) {
-                match budget.spend(now, bytes, Claim::Fresh) {
+                let paid = match bytes {
+                    DIAL_BYTES => budget.pay_dial(now, Claim::Fresh, &[Loan::Dial(Duty::Read)]),
+                    700 => budget.pay_request(now, bytes, Claim::Fresh, Some(Loan::Scout)).map(drop),
+                    _ => budget
+                        .pay_request(now, bytes, Claim::Fresh, Some(Loan::Large))
+                        .map(|it| budget.write_off(it)),
+                };
+                match paid {
                     Ok(()) => spent.push(now - start),
                     Err(at) => now = at,
                 }
@@ -130,7 +261,22 @@ mod tests {
     #[test]
     fn a_lasting_fault_leaves_enough_for_a_new_one() {
         let (mut budget, now) = (Budget::default(), Moment(1));
-        while budget.spend(now, 700, Claim::Stale).is_ok() {}
-        assert!((0..10).all(|_| budget.spend(now, DIAL_BYTES, Claim::Fresh).is_ok()));
+        while budget.pay_request(now, 700, Claim::Stale, None).is_ok() {}
+        assert!((0..10).all(|_| budget.pay_dial(now, Claim::Fresh, &[]).is_ok()));
+    }
+
+    #[test]
+    fn no_loss_puts_a_dial_or_a_request_off_for_much_over_a_minute() {
+        let (mut budget, now) = (Budget::default(), Moment(1));
+        budget.lose(now, 10_000_000);
+        (0..10_000).for_each(|_| _ = budget.pay_anyway(now, 180));
+        let dial = |budget: &mut Budget| budget.pay_dial(now, Claim::Stale, &[Loan::Dial(Duty::Send)]);
+        let part =
+            |budget: &mut Budget| budget.pay_request(now, 33_000, Claim::Stale, Some(Loan::Large)).map(drop);
+        assert_eq!([dial(&mut budget), part(&mut budget)], [Ok(()); 2]);
+        assert_eq!(
+            [dial(&mut budget), part(&mut budget)],
+            [68, 60].map(|it| Err(now + Duration::from_secs(it)))
+        );
     }
 }

@@ -281,7 +281,7 @@ impl Inquiry {
 
     fn knock(&mut self, cx: &mut Context, witness: Witness, target: Target, tcp: bool) {
         let addresses = if let Target::Relay { addresses, .. } = &target { addresses.len() } else { 1 };
-        cx.budget.spend_anyway(cx.now, addresses * KNOCK_BYTES[usize::from(tcp)]);
+        cx.budget.pay_anyway(cx.now, addresses * KNOCK_BYTES[usize::from(tcp)]);
         let link = cx.new_link_id();
         self.knocks.insert(link, (witness, cx.now, target.clone()));
         self.has_knocked_by_tcp |= tcp && key_of(&target).is_some();
@@ -290,6 +290,6 @@ impl Inquiry {
 }
 
 pub(crate) fn probe(cx: &mut Context, link: LinkId) {
-    cx.budget.spend_anyway(cx.now, PROBE_BYTES);
+    cx.budget.pay_anyway(cx.now, PROBE_BYTES);
     cx.out.push(Output::Probe { link });
 }

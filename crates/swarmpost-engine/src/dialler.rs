@@ -15,7 +15,7 @@ use swarmpost_map::Duty;
 use swarmpost_wire::link::{Hello, LinkId, Target};
 
 use crate::Output;
-use crate::budget::{Claim, DIAL_BYTES};
+use crate::budget::{Claim, Loan};
 use crate::context::{Context, RelayKey, key_of, relay_of};
 use crate::detector::Inquiry;
 use crate::link::Link;
@@ -43,6 +43,8 @@ pub(crate) struct Dialler {
     next_at: Moment,
     /// Whether a person is waiting for the next.
     is_hurried: bool,
+    /// Whether a handshake has finished since the last dial.
+    has_come_up: bool,
     search: Search,
 }
 
@@ -107,6 +109,7 @@ impl Dialler {
 
     /// A handshake has finished. It is in vain until a member answers.
     pub(crate) fn note_up(&mut self, cx: &mut Context, link: &Link) {
+        self.has_come_up = true;
         if self.tried.get(&link.key).is_none_or(|&at| at < link.dialled_at) {
             self.note_try(cx, link.key, link.rtt);
         }
@@ -190,12 +193,14 @@ impl Dialler {
             .other_dialled_at
             .filter(|&at| at > self.last_at && need.suspect.is_none())
             .map(|at| at + PATIENCE);
-        let claim = match sure_at {
-            Some(at) if at <= cx.now => Claim::Sure,
-            _ if self.is_hurried => Claim::Fresh,
-            _ => claim,
-        };
-        if let Err(at) = cx.budget.spend(cx.now, DIAL_BYTES, claim) {
+        let is_sure = sure_at.is_some_and(|at| at <= cx.now);
+        // A guard that is only of no use still carries the tries that would see the fault end.
+        let lacks_link = need.suspect.is_none_or(|link| link.doubted_since.is_some() || link.leaving);
+        let is_promising = self.has_come_up || self.has_answered_since_try(inquiry, key, false);
+        let loan = if is_promising { Loan::Dial(hello.duty) } else { Loan::BlindDial };
+        let loans = [is_sure.then_some(Loan::SecondDial), lacks_link.then_some(loan)];
+        let claim = if is_sure || self.is_hurried { Claim::Fresh } else { claim };
+        if let Err(at) = cx.budget.pay_dial(cx.now, claim, &Vec::from_iter(loans.into_iter().flatten())) {
             return Some(sure_at.filter(|&at| at > cx.now).map_or(at, |sure_at| at.min(sure_at)));
         }
         let (link, target) = (cx.new_link_id(), inquiry.door_of(target));
@@ -206,6 +211,7 @@ impl Dialler {
         }
         tracing::debug!(?link, duty = ?hello.duty, vain = self.vain_dials, "dialling");
         (self.last_at, self.is_hurried, self.search.is_decided) = (cx.now, false, false);
+        self.has_come_up = false;
         if self.dials.len() >= DIALS_AT_ONCE {
             cx.close(self.dials.remove(0));
         }

@@ -71,6 +71,8 @@ pub(crate) struct Network {
     /// The one estimate of what the link carries, which sizes batches and downloads.
     rates: Rates,
     revision: u64,
+    /// That of the last tick, which comes before any work.
+    now: Moment,
 }
 
 impl Network {
@@ -101,6 +103,7 @@ impl Network {
             out: Vec::new(),
             rates: Rates::default(),
             revision: 0,
+            now: Moment::default(),
         })
     }
 
@@ -115,7 +118,7 @@ impl Network {
                 (self.slots.link(duty).map(|link| link.id), &mut self.requests[place(duty)]);
             if std::mem::replace(&mut self.carriers[place(duty)], link) != link {
                 requests.on_link_lost();
-                self.retries.relief.has_way = true;
+                self.retries.note_new_link(now);
                 if duty == Duty::Read {
                     self.discretion.expect_read();
                 }
@@ -213,6 +216,7 @@ impl Network {
 
     /// Runs the timers of links and requests. It needs no store.
     pub(crate) fn tick(&mut self, now: Moment) {
+        self.now = now;
         self.is_send_waiting &= self.send_link().is_none();
         if let Some(has_outbox) = self.has_outbox.map(|has_outbox| has_outbox || self.is_send_waiting) {
             let owed = self.owed();
@@ -327,8 +331,8 @@ impl Network {
         }
         let swarm = map.placement(map.shard_of(mailbox)).swarm;
         let bytes = codec::encoded_len(&ask.request) + REQUEST_BYTES;
-        retry.is_group_subscription = ask.priority == Priority::Group
-            && matches!(&ask.request.op, mail::Op::Fetch(fetch) if fetch.follow);
+        retry.is_subscription = matches!(&ask.request.op, mail::Op::Fetch(fetch) if fetch.follow);
+        retry.is_write = duty == Duty::Send;
         if !self.retries.admits(now, (swarm, bytes), retry, &mut self.budget, &mut self.random) {
             return None;
         }
@@ -338,13 +342,13 @@ impl Network {
             lost_middles: &link.lost_middles,
             mailbox,
             aim: ask.aim,
-            routes: if ask.spare || retry.failures() > 0 { 2 } else { 1 },
+            routes: if (ask.spare || retry.failures() > 0) && !retry.is_watching() { 2 } else { 1 },
         };
         let paths = self.paths.choose(now, &trip, retry, &mut self.random);
         let Ok((mut onion, reader)) =
             swarmpost_onion::seal(&ask.request, ask.key, &paths, false, &mut self.random)
         else {
-            self.retries.fail(now, retry, &Failure::Busy(REST / 2), &mut self.random);
+            self.retries.fail(now, retry, &Failure::Busy(REST / 2), &mut self.budget, &mut self.random);
             return None;
         };
         if duty == Duty::Read {
@@ -408,7 +412,7 @@ impl Network {
 
     /// A reply was of use, and has saved or brought so many bytes of mail.
     pub(crate) fn succeed(&mut self, retry: &mut Retry, mail_bytes: usize) {
-        self.retries.succeed(retry, &mut self.budget);
+        self.retries.succeed(self.now, retry, &mut self.budget);
         self.moved_bytes += mail_bytes;
     }
 
@@ -421,12 +425,7 @@ impl Network {
         [middle, member]: [NodeId; 2],
     ) {
         tracing::debug!(%failure, %middle, %member, "a request failed");
-        let refund = retry.take_refund();
-        // A lost link is paid for by its dial. Charging for each group too would leave nothing to dial with.
-        if !(retry.is_group_subscription && *failure == Failure::LinkLost) {
-            self.budget.lose(now, refund);
-        }
-        self.retries.fail(now, retry, failure, &mut self.random);
+        self.retries.fail(now, retry, failure, &mut self.budget, &mut self.random);
         // What a member says is sealed, and must not show in the choice of middles.
         if matches!(failure, Failure::Middle | Failure::Member | Failure::Silence) {
             retry.note_middle(middle);
@@ -487,7 +486,7 @@ impl Network {
         }
         self.stored = None;
         self.map_cache.save_again();
-        (lost, self.budget.pay_off(now, lost + asked))
+        (lost, now + self.budget.lose(now, lost + asked))
     }
 
     pub(crate) fn take_outputs(&mut self, out: &mut Vec<Output>) {

@@ -9,8 +9,10 @@ use swarmpost_base::limits::SWARM_MEMBERS_MAX;
 use swarmpost_base::{Moment, NodeId, Random, SwarmId};
 use swarmpost_wire::mail::Refusal;
 
-use crate::budget::{Budget, Claim};
-use crate::timing::{FLEET_TRIP, HOLD, PAUSE, PROBE_GAP, REST, SMALL_TRY_GAP_MAX, TRY_GAP_MAX};
+use crate::budget::{Budget, Claim, Loan, Paid, SMALL_BYTES};
+use crate::timing::{
+    FLEET_TRIP, HOLD, PATIENCE, PAUSE, PROBE_GAP, REST, SCOUT_GAP_MAX, SMALL_TRY_GAP_MAX, TRY_GAP_MAX,
+};
 
 /// Failures in a row that are retried at once, while such retries are few beside successes.
 const QUICK_RETRIES: u32 = 3;
@@ -19,6 +21,13 @@ const RETRY_COST: u32 = 5;
 const DEBT_MAX: u32 = 20 * RETRY_COST;
 /// Back-off doubles up to here. Beyond, it is a quarter of the time spent failing.
 const BACKOFF_DOUBLES_TO: Duration = Duration::from_secs(3);
+/// A subscription that has been open for this long has worked, whatever ends it.
+const SUBSCRIPTION_WORKS_AFTER: Duration = SCOUT_GAP_MAX;
+/// A repeat that works lets so many small ones follow, whatever is left in the budget. So does a new link.
+const FOLLOWERS_OF_SUCCESS: u32 = 4;
+/// New mail for a swarm that is down goes this far apart, after a burst, and leaves the link to other mail.
+const FIRST_TRY_GAP: Duration = Duration::from_millis(250);
+const FIRST_TRIES_AT_ONCE: u32 = 8;
 pub(crate) const ANSWER_WAIT_MIN: Duration = Duration::from_millis(350);
 
 /// Why a request came to nothing.
@@ -54,6 +63,29 @@ impl fmt::Display for Failure {
     }
 }
 
+impl Failure {
+    /// Whether the swarm has said that it has no room.
+    pub(crate) fn is_want_of_room(&self) -> bool {
+        matches!(self, Self::Declined(Refusal::MailboxFull | Refusal::DiskFull | Refusal::TooManyMailboxes))
+    }
+
+    /// Whether the swarm could not be reached, or not enough of it.
+    fn is_unreached(&self) -> bool {
+        matches!(self, Self::Silence | Self::Member | Self::Declined(Refusal::NoQuorum))
+    }
+
+    /// Whether the same request may well work once the nodes have recovered.
+    fn is_passing(&self) -> bool {
+        match self {
+            Self::Declined(refusal) => matches!(
+                refusal,
+                Refusal::NoQuorum | Refusal::Elsewhere(_) | Refusal::Busy { .. } | Refusal::Damaged
+            ),
+            _ => true,
+        }
+    }
+}
+
 /// Whether no member, at any later time, would answer an owner's request differently.
 pub(crate) fn is_final(refusal: &Refusal) -> bool {
     matches!(refusal, Refusal::Diverged | Refusal::NotOwner | Refusal::Malformed)
@@ -79,15 +111,33 @@ pub(crate) struct Retry {
     fell_short: bool,
     /// Whether it found no member, or too few.
     is_unreached: bool,
+    was_silent: bool,
+    /// Whether the swarm had no room for it.
+    is_short_of_room: bool,
+    /// Whether somebody is waiting to see the fault end. Such work may try before `backoff_until`, one piece at a time.
+    is_scout: bool,
+    backoff_until: Moment,
     /// Whether the next attempt repeats one that came to nothing, and so must be paid for.
     is_repeat: bool,
     /// What the budget paid for the last attempt. It gets that back unless the attempt fails.
-    price: usize,
-    is_refunded: bool,
+    paid: Paid,
+    /// When the last attempt was first answered.
+    answered_at: Option<Moment>,
     awaits_budget: bool,
-    pub is_group_subscription: bool,
-    /// Why the next attempt need not wait its turn, and what it may draw on.
-    favour: Option<Claim>,
+    /// How often it has been put off since its last attempt.
+    delays: u32,
+    pub is_subscription: bool,
+    pub is_write: bool,
+    favour: Option<Favour>,
+}
+
+/// Why an attempt need not wait its turn.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Favour {
+    /// What it was waiting for has changed.
+    Relieved,
+    /// The like of it has just worked.
+    Proved,
 }
 
 impl Retry {
@@ -102,15 +152,31 @@ impl Retry {
 
     /// The like of it has just worked.
     pub(crate) fn hurry(&mut self, now: Moment) {
-        (self.due_at, self.favour) = (self.due_at.min(now), Some(Claim::Sure));
+        (self.due_at, self.favour) = (self.due_at.min(now), Some(Favour::Proved));
     }
 
-    /// A person asks for it, and is owed a fresh verdict unless one is on its way.
+    /// A person asks for it, and is owed a fresh verdict unless one is on its way. That is a first try again.
     pub(crate) fn restart(&mut self, now: Moment) {
         if self.has_missed_all() {
-            *self = Self { is_repeat: self.is_repeat, price: self.price, ..Self::default() };
+            *self = Self { is_short_of_room: self.is_short_of_room, ..Self::default() };
         }
+        self.is_repeat = false;
         self.hurry(now);
+    }
+
+    pub(crate) fn is_short_of_room(&self) -> bool {
+        self.is_short_of_room
+    }
+
+    /// Whether it only watches for the end of an outage that the nodes themselves report. A spare route helps against
+    /// silence alone.
+    pub(crate) fn is_watching(&self) -> bool {
+        self.is_scout && self.is_unreached && self.has_missed_all() && !self.was_silent
+    }
+
+    /// Whether it was last put off for want of bytes.
+    pub(crate) fn awaits_budget(&self) -> bool {
+        self.awaits_budget
     }
 
     /// Whether every member has been missed, and most of them twice. One miss may be the middle's fault.
@@ -135,15 +201,10 @@ impl Retry {
         let is_swarm_back =
             self.is_unreached && self.swarm.is_some_and(|swarm| relief.swarms.contains(&swarm));
         if self.fell_short && relief.has_way || is_swarm_back {
-            (self.due_at, self.favour) = (self.due_at.min(now), self.favour.or(Some(Claim::Stale)));
-        } else if self.awaits_budget && relief.has_bytes {
+            (self.due_at, self.favour) = (self.due_at.min(now), self.favour.or(Some(Favour::Relieved)));
+        } else if self.awaits_budget && !self.is_short_of_room && (relief.has_bytes || relief.has_way) {
             self.due_at = self.due_at.min(now);
         }
-    }
-
-    /// What the budget got back for an attempt that was answered, and has failed after all.
-    pub(crate) fn take_refund(&mut self) -> usize {
-        if self.is_refunded { std::mem::take(&mut self.price) } else { 0 }
     }
 
     pub(crate) fn last_middle(&self) -> Option<NodeId> {
@@ -154,10 +215,27 @@ impl Retry {
         self.last_middle = Some(middle);
     }
 
-    /// What it keeps failing at, if it does.
+    /// What its last attempt failed at.
+    fn obstacle(&self) -> Option<Blocker> {
+        match self.swarm {
+            _ if self.fell_short => Some(Blocker::Middles),
+            swarm if self.is_unreached => swarm.map(Blocker::Swarm),
+            swarm => swarm.map(Blocker::Refusals),
+        }
+    }
+
+    /// The same, if it keeps failing.
     fn blocker(&self) -> Option<Blocker> {
-        let blocker = if self.fell_short { Some(Blocker::Middles) } else { self.swarm.map(Blocker::Swarm) };
-        blocker.filter(|_| self.is_persistent())
+        self.obstacle().filter(|_| self.is_persistent())
+    }
+
+    /// How long after one scout the next goes.
+    fn scouts_gap(&self, now: Moment) -> Duration {
+        let failing_for = now - self.first_failure_at;
+        match self.fell_short {
+            true => (failing_for / 16).min(SMALL_TRY_GAP_MAX - REST / 2),
+            false => (failing_for / 4).clamp(PAUSE, SCOUT_GAP_MAX),
+        }
     }
 
     pub(crate) fn silences(&self) -> u32 {
@@ -201,7 +279,10 @@ pub(crate) struct Relief {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Blocker {
     Middles,
+    /// It cannot be reached.
     Swarm(SwarmId),
+    /// It answers, and turns the work down.
+    Refusals(SwarmId),
 }
 
 /// Spares the nodes, as the budget spares the link. It keeps quick retries to a fifth of successes, and however much
@@ -211,12 +292,20 @@ pub(crate) struct Retries {
     debt: u32,
     /// When each may be tried next.
     blockers: BTreeMap<Blocker, Moment>,
+    /// When the next scout goes to each.
+    scouts: BTreeMap<Blocker, Moment>,
+    /// How many attempts in a row, of any work, have failed to reach each swarm.
+    misses: BTreeMap<SwarmId, usize>,
+    /// For each swarm that is down, when the first tries so far would all have gone at their pace.
+    first_tries: BTreeMap<SwarmId, Moment>,
+    /// How many small repeats may go whatever is left in the budget, and until when.
+    passes: (u32, Moment),
     is_budget_awaited: bool,
     pub relief: Relief,
 }
 
 impl Retries {
-    /// Whether an attempt of `bytes` on `swarm` may go now. If not, the work is put off. New work is never held back.
+    /// Whether an attempt of `bytes` on `swarm` may go now. If not, the work is put off. A first try is free.
     pub(crate) fn admits(
         &mut self,
         now: Moment,
@@ -226,44 +315,112 @@ impl Retries {
         random: &mut Random,
     ) -> bool {
         retry.swarm = Some(swarm);
-        let turn = retry.blocker().and_then(|blocker| self.blockers.get_mut(&blocker));
-        let turn_at = turn.as_deref().copied().filter(|&at| at > now && retry.favour.is_none());
-        let claim = match retry.favour {
-            Some(Claim::Sure) => Claim::Sure,
-            _ if retry.is_persistent() => Claim::Stale,
-            _ => Claim::Fresh,
-        };
-        let price = if retry.is_repeat { bytes } else { 0 };
+        let is_scout = retry.is_scout && bytes <= SMALL_BYTES;
+        let turn_at = self.turn_at(now, swarm, retry, is_scout).filter(|&at| at > now);
         let paid = match turn_at {
             Some(at) => Err(at),
-            None if price == 0 => Ok(()),
-            None => budget.spend(now, price, claim),
+            None if retry.is_repeat => self.pay(now, (swarm, bytes), retry, is_scout, budget),
+            None => Ok(Paid::default()),
         };
         retry.awaits_budget = paid.is_err() && turn_at.is_none();
         self.is_budget_awaited |= retry.awaits_budget;
-        if let Err(at) = paid {
-            retry.due_at = at + random.random_range(Duration::ZERO..2 * PAUSE);
-            return false;
+        let paid = match paid {
+            Ok(paid) => paid,
+            Err(at) => {
+                // A crowd that waits for one turn looks ever more seldom. A success sets it off.
+                let spread =
+                    if is_scout { PROBE_GAP } else { (2 * PAUSE * (1 + retry.delays)).min(PATIENCE) };
+                (retry.due_at, retry.delays) =
+                    (at + random.random_range(Duration::ZERO..spread), retry.delays + 1);
+                return false;
+            }
+        };
+        if let Some(turn) = retry.blocker().and_then(|blocker| self.blockers.get_mut(&blocker)) {
+            *turn = now + if retry.fell_short { retry.scouts_gap(now) } else { PAUSE };
         }
-        if let Some(turn) = turn {
-            let scouts_gap = ((now - retry.first_failure_at) / 16).min(SMALL_TRY_GAP_MAX - REST / 2);
-            *turn = now + if retry.fell_short { scouts_gap } else { PAUSE };
-        }
-        (retry.price, retry.is_refunded, retry.favour) = (price, false, None);
+        self.scouts.extend(retry.obstacle().filter(|_| is_scout).map(|it| (it, now + retry.scouts_gap(now))));
+        (retry.paid, retry.answered_at, retry.favour, retry.delays) = (paid, None, None, 0);
         true
     }
 
-    pub(crate) fn succeed(&mut self, retry: &mut Retry, budget: &mut Budget) {
-        self.relief
-            .swarms
-            .extend(retry.swarm.filter(|&swarm| self.blockers.remove(&Blocker::Swarm(swarm)).is_some()));
-        self.relief.has_way |= self.blockers.remove(&Blocker::Middles).is_some();
-        self.debt = self.debt.saturating_sub(1);
-        if !retry.is_refunded {
-            self.earn(retry.price, budget);
+    /// When its turn comes, if it must wait for one.
+    fn turn_at(&mut self, now: Moment, swarm: SwarmId, retry: &mut Retry, is_scout: bool) -> Option<Moment> {
+        if retry.favour.is_some() {
+            return None;
         }
-        let Retry { price, is_group_subscription, .. } = *retry;
-        *retry = Retry { price, is_group_subscription, is_refunded: true, ..Retry::default() };
+        if retry.is_write && retry.failures == 0 && self.blockers.contains_key(&Blocker::Swarm(swarm)) {
+            let paced = self.first_tries.entry(swarm).or_default();
+            if *paced >= now + FIRST_TRIES_AT_ONCE * FIRST_TRY_GAP {
+                retry.is_unreached = true;
+                return Some(*paced);
+            }
+            *paced = (*paced).max(now) + FIRST_TRY_GAP;
+        }
+        let turn_at = retry.blocker().and_then(|blocker| self.blockers.get(&blocker)).copied();
+        let usual = turn_at.max(Some(retry.backoff_until));
+        if is_scout { usual.min(self.scout_at(retry)) } else { usual }
+    }
+
+    fn scout_at(&self, retry: &Retry) -> Option<Moment> {
+        self.scouts.get(&retry.obstacle()?).copied()
+    }
+
+    fn pay(
+        &mut self,
+        now: Moment,
+        (swarm, bytes): (SwarmId, usize),
+        retry: &Retry,
+        is_scout: bool,
+        budget: &mut Budget,
+    ) -> Result<Paid, Moment> {
+        let (is_small, is_proved) = (bytes <= SMALL_BYTES, retry.favour == Some(Favour::Proved));
+        let is_blocked =
+            [Blocker::Middles, Blocker::Swarm(swarm)].iter().any(|it| self.blockers.contains_key(it));
+        let claim = match () {
+            () if retry.is_short_of_room => Claim::Refused,
+            () if !is_proved && (retry.is_persistent() || is_blocked) => Claim::Stale,
+            () => Claim::Fresh,
+        };
+        let loan = match () {
+            () if is_proved && !is_small => Some(Loan::Large),
+            () if retry.is_short_of_room => (bytes <= 2 * SMALL_BYTES).then_some(Loan::Refused),
+            () if is_scout => Some(Loan::Scout),
+            () => is_small.then_some(Loan::Small),
+        };
+        let (passes, until) = &mut self.passes;
+        if is_small && claim != Claim::Refused && *passes > 0 && now < *until {
+            *passes -= 1;
+            return Ok(budget
+                .pay_request(now, bytes, claim, None)
+                .unwrap_or_else(|_| budget.pay_anyway(now, bytes)));
+        }
+        budget.pay_request(now, bytes, claim, loan)
+    }
+
+    /// A link has come or gone.
+    pub(crate) fn note_new_link(&mut self, now: Moment) {
+        (self.relief.has_way, self.passes) = (true, (2, now + REST));
+    }
+
+    /// A reply was of use.
+    pub(crate) fn succeed(&mut self, now: Moment, retry: &mut Retry, budget: &mut Budget) {
+        let mut clear =
+            |blocker| self.blockers.remove(&blocker).is_some() | self.scouts.remove(&blocker).is_some();
+        if let Some(swarm) = retry.swarm {
+            self.misses.remove(&swarm);
+            clear(Blocker::Refusals(swarm));
+            self.relief.swarms.extend(clear(Blocker::Swarm(swarm)).then_some(swarm));
+        }
+        self.relief.has_way |= clear(Blocker::Middles);
+        self.debt = self.debt.saturating_sub(1);
+        if retry.answered_at.is_none() && retry.is_repeat {
+            budget.refund(retry.paid);
+            let (passes, until) = self.passes;
+            self.passes = (FOLLOWERS_OF_SUCCESS + if now < until { passes } else { 0 }, now + REST);
+            self.relief.has_bytes |= std::mem::take(&mut self.is_budget_awaited);
+        }
+        let Retry { paid, is_subscription, answered_at, .. } = *retry;
+        *retry = Retry { paid, is_subscription, answered_at: answered_at.or(Some(now)), ..Retry::default() };
     }
 
     pub(crate) fn earn(&mut self, bytes: usize, budget: &mut Budget) {
@@ -272,8 +429,26 @@ impl Retries {
     }
 
     /// Notes a failure, and sets when the work is next due.
-    pub(crate) fn fail(&mut self, now: Moment, retry: &mut Retry, failure: &Failure, random: &mut Random) {
-        retry.is_repeat = true;
+    pub(crate) fn fail(
+        &mut self,
+        now: Moment,
+        retry: &mut Retry,
+        failure: &Failure,
+        budget: &mut Budget,
+        random: &mut Random,
+    ) {
+        let (paid, answered_at) = (std::mem::take(&mut retry.paid), retry.answered_at.take());
+        let has_worked =
+            retry.is_subscription && answered_at.is_some_and(|at| now >= at + SUBSCRIPTION_WORKS_AFTER);
+        retry.is_repeat = !has_worked;
+        retry.is_scout = retry.is_subscription && failure.is_passing() || *failure == Failure::Middle;
+        // A lost link is paid for by its dial. Charging for each subscription too would leave nothing to dial with.
+        let is_link_lost = *failure == Failure::LinkLost;
+        if answered_at.is_some() && !has_worked && !(retry.is_subscription && is_link_lost) {
+            budget.take_back(paid);
+        } else if !is_link_lost {
+            budget.write_off(paid);
+        }
         let least = match failure {
             // Redialling has its own back-off, and the path beyond the guard is not to blame.
             Failure::LinkLost => return,
@@ -294,15 +469,24 @@ impl Retries {
         }
         retry.failures += 1;
         retry.fell_short = *failure == Failure::Middle;
-        retry.is_unreached = matches!(failure, Failure::Member | Failure::Declined(Refusal::NoQuorum));
-        retry.silences += u32::from(*failure == Failure::Silence);
+        retry.is_unreached = failure.is_unreached();
+        retry.is_short_of_room = failure.is_want_of_room();
+        retry.was_silent = *failure == Failure::Silence;
+        retry.silences += u32::from(retry.was_silent);
         if let Some(blocker) = retry.blocker() {
             self.blockers.entry(blocker).or_insert(now);
+        }
+        if let Some(swarm) = retry.swarm.filter(|_| retry.is_unreached) {
+            let misses = self.misses.entry(swarm).or_default();
+            *misses += 1;
+            if *misses > 2 * SWARM_MEMBERS_MAX {
+                self.blockers.entry(Blocker::Swarm(swarm)).or_insert(now);
+            }
         }
         let is_rare = self.debt + RETRY_COST <= DEBT_MAX;
         if least.is_zero() && !retry.is_persistent() && is_rare {
             self.debt += RETRY_COST;
-            retry.due_at = now;
+            (retry.due_at, retry.backoff_until) = (now, now);
             return;
         }
         let doubled = (PROBE_GAP * (1 << (retry.failures - 1).min(8))).min(BACKOFF_DOUBLES_TO);
@@ -314,7 +498,15 @@ impl Retries {
         let failing_for = if has_members_left { Duration::ZERO } else { now - retry.first_failure_at };
         let longest = if retry.fell_short { SMALL_TRY_GAP_MAX } else { TRY_GAP_MAX };
         let ceiling = doubled.max(floor).max(failing_for / 4).min(longest);
-        retry.due_at = now + least.min(TRY_GAP_MAX) + random.random_range(Duration::ZERO..=ceiling);
+        let earliest = now + least.min(TRY_GAP_MAX);
+        retry.backoff_until = earliest + random.random_range(Duration::ZERO..=ceiling);
+        retry.due_at = retry.backoff_until;
+        // A crowd that has lost a member together is still spread out, since no scout has gone yet.
+        if let Some(obstacle) = retry.obstacle().filter(|_| retry.is_scout) {
+            let scout_at = *self.scouts.entry(obstacle).or_insert(now + REST);
+            let spread = random.random_range(Duration::ZERO..=least.min(REST));
+            retry.due_at = retry.due_at.min(scout_at.max(earliest + spread));
+        }
     }
 }
 
@@ -355,7 +547,7 @@ mod tests {
     fn waits(retries: &mut Retries, failure: &Failure, count: usize, seed: u64) -> Vec<Duration> {
         let (mut now, mut retry, mut random) = (Moment(1), Retry::default(), Random::seed_from_u64(seed));
         let fail = |_| {
-            retries.fail(now, &mut retry, failure, &mut random);
+            retries.fail(now, &mut retry, failure, &mut Budget::default(), &mut random);
             retry.due_at - std::mem::replace(&mut now, retry.due_at)
         };
         (0..count).map(fail).collect()
@@ -374,7 +566,8 @@ mod tests {
         let mut retries = Retries::default();
         let quick = (0..100).filter(|&seed| waits(&mut retries, &Failure::Silence, 1, seed)[0].is_zero());
         assert_eq!(quick.count(), 20);
-        (0..RETRY_COST).for_each(|_| retries.succeed(&mut Retry::default(), &mut Budget::default()));
+        (0..RETRY_COST)
+            .for_each(|_| retries.succeed(Moment(1), &mut Retry::default(), &mut Budget::default()));
         assert!(waits(&mut retries, &Failure::Silence, 1, 1)[0].is_zero());
     }
 
@@ -382,10 +575,18 @@ mod tests {
     fn damaged_copies_found_after_an_outage_are_passed_over_within_seconds() {
         let (mut retries, mut retry, mut random) =
             (Retries::default(), Retry::default(), Random::seed_from_u64(1));
-        (0..10).for_each(|_| retries.fail(Moment(1), &mut retry, &Failure::Member, &mut random));
+        (0..10).for_each(|_| {
+            retries.fail(Moment(1), &mut retry, &Failure::Member, &mut Budget::default(), &mut random)
+        });
         let now = Moment(1) + Duration::from_hours(1);
         let waits = [(); 3 * SWARM_MEMBERS_MAX].map(|()| {
-            retries.fail(now, &mut retry, &Failure::Declined(Refusal::Damaged), &mut random);
+            retries.fail(
+                now,
+                &mut retry,
+                &Failure::Declined(Refusal::Damaged),
+                &mut Budget::default(),
+                &mut random,
+            );
             retry.due_at - now
         });
         let (first, rest) = waits.split_at(SWARM_MEMBERS_MAX);

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use swarmpost_base::limits::{BATCH_ITEMS_MAX, PART_BYTES_MAX};
 use swarmpost_base::{MailboxId, Moment};
 use swarmpost_wire::link::{Priority, StreamId};
-use swarmpost_wire::mail::{NotSaved, Refusal, Reply};
+use swarmpost_wire::mail::{ItemId, ItemKind, NotSaved, Op, Refusal, Reply};
 
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
@@ -23,15 +23,17 @@ const HEAD_JOBS_IN_FLIGHT: usize = 48;
 const PART_JOBS_IN_FLIGHT: usize = 24;
 /// One on the link and two behind it.
 const UNSENT_UPLOADS: usize = 3;
-/// Jobs that only wait for their next try hold no bodies, so there can be many.
-const JOBS_MAX: usize = 4096;
 /// A late attempt is kept beside its retry, and the first answer wins.
 const ATTEMPTS_OPEN: usize = 2;
 /// Past this, or what the link carries in a round trip, asking whether a body was saved beats sending it again.
 const PROBE_ABOVE_BYTES: usize = 12 * 1024;
 
 pub(crate) struct Sender {
+    /// Those that only wait for their next try hold no bodies, so every mailbox in the outbox can have one.
     jobs: BTreeMap<u64, Job>,
+    jobs_by_mailbox: BTreeSet<(MailboxId, u64)>,
+    /// Those with an attempt that is not late.
+    flying: BTreeSet<u64>,
     jobs_made: u64,
     /// Mailboxes that may have heads, or parts, that no job has taken.
     heads: Turns,
@@ -58,8 +60,8 @@ struct Job {
     just_probed: bool,
     /// Whether the swarm has turned it down for want of room or members.
     refused: bool,
-    /// Whether the last refusal was for want of room, which a probe does not show.
-    is_short_of_room: bool,
+    /// Whether the budget has put it off. It then asks first, and goes in small pieces.
+    is_thrifty: bool,
 }
 
 struct Attempt {
@@ -73,6 +75,8 @@ impl Sender {
     pub(crate) fn new() -> Self {
         Self {
             jobs: BTreeMap::new(),
+            jobs_by_mailbox: BTreeSet::new(),
+            flying: BTreeSet::new(),
             jobs_made: 0,
             heads: Turns::default(),
             parts: Turns::default(),
@@ -94,7 +98,7 @@ impl Sender {
 
     /// Whether a person's text, or a file's head, is on its way.
     pub(crate) fn is_sending_heads(&self) -> bool {
-        self.jobs.values().any(|job| job.parts.is_none() && job.is_in_flight())
+        self.flying.iter().any(|id| self.jobs[id].parts.is_none())
     }
 
     pub(crate) fn timers(&self) -> impl Iterator<Item = Moment> {
@@ -124,30 +128,25 @@ impl Sender {
         }
         let urgent = self.put_urgent_first(tx)?;
         let is_due = |job: &Job| !job.is_in_flight() && job.retry.due_at() <= now;
-        let mut due: Vec<_> = self
-            .jobs
-            .iter()
-            .filter(|(_, job)| is_due(job))
-            .map(|(&id, job)| (id, job.mailbox, job.parts.is_some()))
-            .collect();
-        due.sort_by_key(|(_, mailbox, _)| !urgent.contains(mailbox));
-        for (id, mailbox, is_parts) in due {
-            if self.has_room(network, &urgent, &mailbox, is_parts) {
-                self.try_job(tx, network, now, id)?;
-            }
-        }
+        let mut due: Vec<_> = self.jobs.iter().filter(|(_, job)| is_due(job)).map(|(&id, _)| id).collect();
+        due.sort_by_key(|id| !urgent.contains(&self.jobs[id].mailbox));
+        // Text that keeps failing lets new text go first.
+        let (failing, due): (Vec<_>, Vec<_>) = due.into_iter().partition(|id| {
+            let job = &self.jobs[id];
+            job.parts.is_none() && job.retry.failures() > 1 && !urgent.contains(&job.mailbox)
+        });
+        self.try_jobs(tx, network, now, &urgent, due)?;
         while let Some(mailbox) = self.heads.first()
-            && self.jobs.len() < JOBS_MAX
             && self.has_room(network, &urgent, &mailbox, false)
         {
             self.heads.leave();
-            if !self.jobs.values().any(|job| job.mailbox == mailbox && job.parts.is_none()) {
+            if !self.jobs_for(mailbox).any(|(_, job)| job.parts.is_none()) {
                 let id = self.add_job(mailbox, None);
                 self.try_job(tx, network, now, id)?;
             }
         }
+        self.try_jobs(tx, network, now, &urgent, failing)?;
         while let Some(mailbox) = self.parts.first()
-            && self.jobs.len() < JOBS_MAX
             && self.has_room(network, &urgent, &mailbox, true)
         {
             match self.untaken_parts(tx, network, now, &mailbox)? {
@@ -163,6 +162,27 @@ impl Sender {
                 if tx.outgoing().way(&mailbox)? == Way::Held {
                     tx.outgoing().hold(&mailbox)?;
                 }
+            }
+        }
+        Ok(())
+    }
+
+    fn jobs_for(&self, mailbox: MailboxId) -> impl Iterator<Item = (u64, &Job)> {
+        self.jobs_by_mailbox.range((mailbox, 0)..=(mailbox, u64::MAX)).map(|(_, id)| (*id, &self.jobs[id]))
+    }
+
+    fn try_jobs(
+        &mut self,
+        tx: &Tx,
+        network: &mut Network,
+        now: Moment,
+        urgent: &BTreeSet<MailboxId>,
+        ids: Vec<u64>,
+    ) -> Result<()> {
+        for id in ids {
+            let Job { mailbox, parts, .. } = &self.jobs[&id];
+            if self.has_room(network, urgent, mailbox, parts.is_some()) {
+                self.try_job(tx, network, now, id)?;
             }
         }
         Ok(())
@@ -189,7 +209,7 @@ impl Sender {
         is_parts: bool,
     ) -> bool {
         let flying =
-            || self.jobs.values().filter(|job| job.parts.is_some() == is_parts && job.is_in_flight());
+            || self.flying.iter().map(|id| &self.jobs[id]).filter(|job| job.parts.is_some() == is_parts);
         let is_urgent = |job: &&Job| urgent.contains(&job.mailbox);
         let in_flight = match urgent.contains(mailbox) {
             true if !is_parts => flying().filter(is_urgent).count(),
@@ -219,9 +239,10 @@ impl Sender {
             routes: 0,
             just_probed: false,
             refused: false,
-            is_short_of_room: false,
+            is_thrifty: false,
         };
         self.jobs.insert(self.jobs_made, job);
+        self.jobs_by_mailbox.insert((mailbox, self.jobs_made));
         self.jobs_made
     }
 
@@ -236,7 +257,7 @@ impl Sender {
         mailbox: &MailboxId,
     ) -> Result<Option<Parts>> {
         let mut taken = BTreeSet::new();
-        for job in self.jobs.values().filter(|job| job.mailbox == *mailbox) {
+        for (_, job) in self.jobs_for(*mailbox) {
             let Some((place, indexes)) = &job.parts else { continue };
             if job.refused || job.retry.due_at() > now {
                 return Ok(None);
@@ -276,13 +297,23 @@ impl Sender {
             job.attempts.remove(0).abandon(tx, network)?;
         }
         // A probe is also the cheap way to learn that a swarm which keeps failing is back.
-        let is_doubtful = !job.attempts.is_empty() || job.retry.failures() > 1 && !job.is_short_of_room;
+        // For parts it also shows whether there is room.
+        let is_doubtful = !job.attempts.is_empty() || job.retry.failures() > 1 || job.is_thrifty;
         let in_doubt = parcels.iter().filter(|parcel| parcel.tried || is_doubtful);
         let bytes: usize = in_doubt.map(|parcel| parcel.item.body.len()).sum();
         let worth_asking = if job.retry.is_persistent() { PROBE_ABOVE_BYTES / 4 } else { PROBE_ABOVE_BYTES };
-        let probe =
-            !job.just_probed && bytes > network.round_trip_bytes().clamp(PROBE_ABOVE_BYTES / 4, worth_asking);
-        let (request, key) = tx.outgoing().request(&job.mailbox, &parcels, probe)?;
+        let is_large = bytes > network.round_trip_bytes().clamp(PROBE_ABOVE_BYTES / 4, worth_asking);
+        let is_head_refused = job.parts.is_none() && job.retry.is_short_of_room();
+        let probe = !job.just_probed && !is_head_refused && (is_large || job.is_thrifty);
+        let (mut request, key) = tx.outgoing().request(&job.mailbox, &parcels, probe)?;
+        // A swarm judges the room by the parts that come before the last one named.
+        if let (Op::Probe(items), Some(last)) = (&mut request.op, parcels.last())
+            && let ItemKind::Part { index } = last.item.kind
+            && job.retry.is_short_of_room()
+            && last.item.body.len() == PART_BYTES_MAX
+        {
+            items.push(ItemId { id: last.item.id, part: Some(index + 1) });
+        }
         let ask = Ask {
             owner: Owner::Sender(id),
             request,
@@ -291,18 +322,28 @@ impl Sender {
             aim: Aim::Leader,
             spare: true,
         };
-        let Some(stream) = network.ask(now, ask, &mut job.retry) else { return Ok(()) };
+        let Some(stream) = network.ask(now, ask, &mut job.retry) else {
+            let is_cheaper = job.retry.awaits_budget()
+                && !probe
+                && !job.is_thrifty
+                && parcels.iter().map(|parcel| parcel.item.body.len()).sum::<usize>() > PROBE_ABOVE_BYTES / 4;
+            job.is_thrifty |= is_cheaper;
+            return if is_cheaper { self.try_job(tx, network, now, id) } else { Ok(()) };
+        };
         if !probe {
             tx.outgoing().open_attempt(&parcels)?;
         }
         (job.routes, job.just_probed) = (job.routes + 1, false);
         tx.outgoing().count_route(&parcels, job.routes)?;
         job.attempts.push(Attempt { stream, parcels, probe, late: false });
+        self.flying.insert(id);
         Ok(())
     }
 
     fn end_job(&mut self, tx: &Tx, network: &mut Network, id: u64) -> Result<()> {
         let Some(job) = self.jobs.remove(&id) else { return Ok(()) };
+        self.jobs_by_mailbox.remove(&(job.mailbox, id));
+        self.flying.remove(&id);
         if job.routes > 0 {
             self.wake(job.mailbox);
         }
@@ -313,8 +354,7 @@ impl Sender {
     fn narrow(&mut self, tx: &Tx, network: &mut Network, id: u64) -> Result<()> {
         let mailbox = self.jobs[&id].mailbox;
         self.parts_taken.remove(&mailbox);
-        let is_taken =
-            self.jobs.iter().any(|(&other, job)| other != id && job.mailbox == mailbox && job.refused);
+        let is_taken = self.jobs_for(mailbox).any(|(other, job)| other != id && job.refused);
         match self.jobs.get_mut(&id) {
             Some(Job { parts: Some(_), .. }) if is_taken => return self.end_job(tx, network, id),
             Some(Job { parts: Some((_, indexes)), refused, .. }) => {
@@ -346,6 +386,9 @@ impl Sender {
             News::Scrap { .. } => (Vec::new(), Some(Failure::Unsettled), false),
             News::Late => {
                 job.attempts[place].late = true;
+                if !job.is_in_flight() {
+                    self.flying.remove(&id);
+                }
                 network.fail(now, &mut job.retry, &Failure::Silence, report.hops);
                 return Ok(());
             }
@@ -357,6 +400,9 @@ impl Sender {
             }
         };
         let attempt = job.attempts.remove(place);
+        if !job.is_in_flight() {
+            self.flying.remove(&id);
+        }
         network.close(attempt.stream);
         let mut unsaved = Vec::new();
         let bytes = attempt.parcels.iter().map(|parcel| parcel.item.body.len()).sum();
@@ -382,7 +428,9 @@ impl Sender {
             if let Some((_, indexes)) = job.parts.as_ref().filter(|_| !attempt.probe) {
                 *self.parts_taken.entry(mailbox).or_default() += indexes.len();
             }
-            self.jobs.values_mut().filter(|job| job.mailbox == mailbox).for_each(|job| job.retry.hurry(now));
+            for (_, other) in self.jobs_by_mailbox.range((mailbox, 0)..=(mailbox, u64::MAX)) {
+                self.jobs.entry(*other).and_modify(|job| job.retry.hurry(now));
+            }
             return self.end_job(tx, network, id);
         }
         if !attempt.probe {
@@ -405,8 +453,6 @@ impl Sender {
         if !attempt.late {
             network.fail(now, &mut job.retry, &failure, report.hops);
         }
-        job.is_short_of_room =
-            matches!(&failure, Failure::Declined(refusal) if *refusal != Refusal::NoQuorum);
         let (persistent, has_missed_all) = (job.retry.is_persistent(), job.retry.has_missed_all());
         let mailbox = job.mailbox;
         match failure {
@@ -415,6 +461,8 @@ impl Sender {
                 tx.outgoing().upload_again(&unsaved[0])
             }
             Failure::Declined(Refusal::Behind) if tx.outgoing().record_changed(&mailbox)? => Ok(()),
+            // It says when to try again, and nothing of this mail.
+            Failure::Declined(Refusal::Busy { .. }) => Ok(()),
             Failure::Declined(Refusal::Elsewhere(_) | Refusal::Damaged) if !persistent => Ok(()),
             Failure::Declined(refusal) => {
                 tx.outgoing().mark_refused(&mailbox, &unsaved, &refusal)?;
@@ -436,7 +484,7 @@ impl Job {
     /// What is left to send. Beside an open attempt it takes nothing new, so that either answer ends the job.
     fn load(&self, tx: &Tx, network: &Network) -> Result<Vec<Parcel>> {
         // What keeps failing goes in small pieces, since every try is paid for by the byte.
-        let is_failing = self.retry.is_persistent() && self.attempts.is_empty();
+        let is_failing = self.is_thrifty || self.retry.is_persistent() && self.attempts.is_empty();
         if let Some((place, indexes)) = &self.parts {
             return indexes
                 .iter()
@@ -446,6 +494,8 @@ impl Job {
         }
         let heads = match self.attempts.last() {
             Some(open) => open.parcels.iter().map(|parcel| parcel.place).collect(),
+            // The rest would only be refused with the first.
+            None if self.retry.is_short_of_room() => tx.outgoing().ready_heads(&self.mailbox, 1)?,
             None => tx.outgoing().ready_heads(&self.mailbox, BATCH_ITEMS_MAX)?,
         };
         let (mut parcels, mut bytes) = (Vec::new(), 0);

@@ -9,7 +9,6 @@ use swarmpost_base::Moment;
 use swarmpost_map::{Contact, Duty};
 use swarmpost_wire::link::{Hello, LinkId, Obstacle};
 
-use crate::budget::DIAL_BYTES;
 use crate::context::Context;
 use crate::detector::{self, Inquiry, Round, Verdict};
 use crate::dialler::{Dialler, Need};
@@ -106,7 +105,9 @@ impl GuardSlot {
     pub(crate) fn close(&mut self, cx: &mut Context) {
         self.end_search(cx);
         if let Some(link) = self.link.take() {
-            cx.budget.earn(if link.is_welcome { DIAL_BYTES } else { 0 });
+            if link.is_welcome {
+                cx.budget.refund_dial();
+            }
             cx.close(link);
         }
     }
@@ -145,8 +146,10 @@ impl GuardSlot {
     pub(crate) fn on_closed(&mut self, cx: &mut Context, id: LinkId, obstacle: &Obstacle) {
         self.standby.take_if(|link| link.id == id);
         if self.dialler.take(id).is_some() {
-            // Nothing has left the device.
-            cx.budget.earn(if *obstacle == Obstacle::NoRoute { DIAL_BYTES } else { 0 });
+            if *obstacle == Obstacle::NoRoute {
+                // Nothing has left the device.
+                cx.budget.refund_dial();
+            }
             self.inquiry.iter_mut().for_each(|inquiry| inquiry.round_at = cx.now);
         }
         if let Some(link) = self.link.take_if(|link| link.id == id) {

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use swarmpost_base::{MailboxId, MessageId, limits::MESSAGE_BYTES_MAX};
+use swarmpost_base::{
+    MailboxId, MessageId,
+    limits::{MESSAGE_BYTES_MAX, PART_BYTES_MAX},
+};
 use swarmpost_wire::held::RecordError;
 use swarmpost_wire::mail::{Cursor, Item, ItemId, ItemKind, Lane, NotSaved, Refusal, Reply, Tag};
 
@@ -85,6 +88,16 @@ impl Desk<'_> {
                 || self.holds(mailbox, item)?)
         };
         let held = items.iter().map(is_held).collect::<Result<Vec<_>, Fault>>()?;
+        // A full mailbox can then be watched without sending it a part each time.
+        let lacks_part = items.iter().zip(&held).any(|(item, held)| item.part.is_some() && !held);
+        if let Some(before) = items.iter().filter_map(|item| item.part).max().filter(|_| lacks_part) {
+            if !self.replicas.has_room(self.now, self.shard) {
+                return Ok(Verdict::Now(Reply::Declined(Refusal::DiskFull)));
+            }
+            if u64::from(before) * PART_BYTES_MAX as u64 > self.free_bytes(mailbox) {
+                return Ok(Verdict::Now(Reply::Declined(Refusal::MailboxFull)));
+            }
+        }
         let verdict = if held.contains(&true) { Verdict::OnCommit } else { Verdict::Now };
         Ok(verdict(Reply::Probed(held)))
     }
@@ -173,7 +186,7 @@ impl Desk<'_> {
         let (applied, proposed) =
             (self.ledger.mailbox(mailbox), self.leader.draft.tail(mailbox).unwrap_or_default());
         let (quota, bytes) = (self.rules().mailbox_bytes_max, item.body.len() as u64);
-        let free = quota.saturating_sub(applied.map_or(0, Mailbox::bytes) + proposed.charge);
+        let free = self.free_bytes(mailbox);
         match item.kind {
             ItemKind::Head { .. } | ItemKind::LabelledHead { .. } => {
                 bytes + parts.iter().map(|part| u64::from(part.bytes)).sum::<u64>() <= free
@@ -186,6 +199,13 @@ impl Desk<'_> {
                     && unclaimed + proposed.part_bytes + bytes <= quota.max(UNCLAIMED_BYTES_MIN)
             }
         }
+    }
+
+    fn free_bytes(&self, mailbox: &MailboxId) -> u64 {
+        let proposed = self.leader.draft.tail(mailbox).map_or(0, |tail| tail.charge);
+        self.rules()
+            .mailbox_bytes_max
+            .saturating_sub(self.ledger.mailbox(mailbox).map_or(0, Mailbox::bytes) + proposed)
     }
 
     pub(super) fn pay_if_new(&mut self, mailbox: &MailboxId) -> Result<(), Refusal> {

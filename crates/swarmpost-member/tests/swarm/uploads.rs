@@ -127,3 +127,10 @@ fn an_old_part_that_no_disk_can_read_is_asked_of_its_sender() {
     assert_eq!(fleet.send(LEADER, &ada, vec![part(1, 0), head(1, 1)]), saved(2));
     assert_eq!(fleet.has_parts(LEADER, &ada, 1, 1), [true]);
 }
+
+#[test]
+fn a_probe_for_missing_parts_says_when_those_before_them_could_not_fit() {
+    let (mut fleet, ada) = with_quota(2 * PART_BYTES_MAX as u64);
+    let mut probe = |index| fleet.ask(LEADER, &ada, Op::Probe(vec![part(1, index).item_id()]));
+    assert_eq!([probe(2), probe(3)], [Reply::Probed(vec![false]), Reply::Declined(Refusal::MailboxFull)]);
+}

@@ -1,6 +1,7 @@
 //! Finding a guard, and keeping it.
 
 mod floods;
+mod resuming;
 mod returns;
 mod stalls;
 
