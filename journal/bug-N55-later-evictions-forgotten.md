@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** `new-history` evicted only nodes on the restored roster, and then overwrote the folder's map. Later hosts' roles and duties were dropped too. Reading showed two more ways: `admit` before `new-history` knew nothing of the folder's map, and a change to the restored network could overwrite that map first.
 
-**Fix.** A request, `Exclude`, carries the departed keys and the hosts that the restored roster lacks. `new-history` and `admit` send it. The folder notes the map at each admission, retirement and invite too, and drops a map only for one that shuts out as much. A later key for monitoring is put back as well.
+**Fix.** A request, `Exclude`, carries the departed keys and the hosts that the restored roster lacks. `new-history` and `admit` send it. The folder notes the map at each admission, retirement and invite too, and drops a map only for one that shuts out as much.
 
 **Cost.** One more kind of request, which a directory of 0.3.0 refuses; it is sent only after a restore. The folder may hold `map-1` and so on beside `map`.
 

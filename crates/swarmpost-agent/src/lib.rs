@@ -13,6 +13,7 @@ mod liaison;
 mod overload;
 mod peers;
 mod progress;
+mod proofs;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, rc::Rc, sync::Arc};
@@ -81,6 +82,7 @@ pub struct Agent<R> {
     /// Each job that stores them, and the call that waits for it.
     storing_addresses: BTreeMap<JobId, Option<CallId>>,
     machine: Machine,
+    proofs: proofs::Proofs,
 }
 
 impl<R: Role> Agent<R> {
@@ -124,6 +126,7 @@ impl<R: Role> Agent<R> {
             cache,
             gossip: Gossip::default(),
             machine: Machine::default(),
+            proofs: proofs::Proofs::default(),
         })
     }
 
@@ -233,6 +236,9 @@ impl<R: Role> Agent<R> {
             Control::Addresses(list) if from_directory => _ = self.renumber(now, list, None, out),
             Control::Progress(progress) if self.my_role == Some(NodeRole::Directory) => {
                 self.progress.hear(&self.network, from, progress)
+            }
+            Control::ProveDisk if from_directory => {
+                self.proofs.prove_disk(from, &self.disks, &mut self.last_job, out)
             }
             Control::Leading if from_directory => self.liaison.follow(now.moment, from),
             _ => {}
@@ -443,6 +449,12 @@ impl<R: Role> Agent<R> {
                 send(out, to, &Control::Overloaded);
             }
             send(out, to, &Control::Report(Box::new(report)));
+            let unlinked = self
+                .me
+                .map(|me| self.proofs.unlinked(now.moment, me, &self.network, self.gossip.connected()));
+            if let Some(hops) = unlinked.filter(|hops| !hops.is_empty()) {
+                send(out, to, &Control::Unlinked(hops));
+            }
         }
     }
 }
@@ -482,6 +494,7 @@ impl<R: Role> Service for Agent<R> {
                 self.liaison.turn_from(now.moment, peer, None, &mut self.random);
                 self.pass_to_role(now, event, out);
             }
+            Event::JobDone(job, _) if self.proofs.owns(job) => self.proofs.written(out),
             Event::JobDone(job, result) if self.cache.owns(job) => self.cache.written(now.moment, result),
             Event::JobDone(job, result) if self.progress.owns(job) => self.progress.written(result),
             Event::JobDone(job, result) if self.storing_addresses.contains_key(&job) => {

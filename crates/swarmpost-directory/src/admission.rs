@@ -21,35 +21,44 @@ impl Draft {
         duty: Option<Duty>,
         fleet: &Fleet,
     ) -> Result<Vec<NodeId>, String> {
-        let roster = &mut self.roster;
-        let mut known: BTreeMap<_, _> =
-            roster.nodes.iter().map(|(&node, record)| (record.contact.key, node)).collect();
-        let mut named = roster.hosts_by_name();
-        let mut admitted = Vec::new();
-        for card in cards {
-            let refusal = |reason: &str| format!("the node at {}: {reason}", card.contact.address);
-            card.check().map_err(refusal)?;
-            if roster.departure(card.contact.key).is_some() {
-                return Err(refusal("it has been retired; give it a new key and an empty data folder"));
-            }
-            let node = *known.entry(card.contact.key).or_insert_with(|| {
-                roster.nodes_admitted += 1;
-                NodeId(roster.nodes_admitted)
-            });
-            record(roster, &mut named, node, card, |roster| {
-                duty.unwrap_or_else(|| most_needed_duty(roster, fleet))
-            })
-            .map_err(|reason| refusal(&reason))?;
-            admitted.push(node);
-        }
-        if roster.nodes.len() > NODES_MAX {
-            return Err(format!("a network has at most {NODES_MAX} nodes"));
-        }
-        if roster.with_role(NodeRole::Directory).count() > DIRECTORY_NODES_MAX {
-            return Err(format!("a directory has at most {DIRECTORY_NODES_MAX} nodes; retire one first"));
-        }
-        check_size(roster).map(|()| admitted)
+        admit(&mut self.roster, cards, |roster| duty.unwrap_or_else(|| most_needed_duty(roster, fleet)))
     }
+}
+
+/// Says why a directory with `roster` would refuse `cards`, if it would.
+pub fn check_cards(roster: &Roster, cards: &[NodeCard]) -> Result<(), String> {
+    admit(&mut roster.clone(), cards, |_| Duty::Middle).map(drop)
+}
+
+fn admit(
+    roster: &mut Roster,
+    cards: &[NodeCard],
+    free_duty: impl Fn(&Roster) -> Duty,
+) -> Result<Vec<NodeId>, String> {
+    let mut known: BTreeMap<_, _> =
+        roster.nodes.iter().map(|(&node, record)| (record.contact.key, node)).collect();
+    let mut named = roster.hosts_by_name();
+    let mut admitted = Vec::new();
+    for card in cards {
+        let refusal = |reason: &str| format!("the node at {}: {reason}", card.contact.address);
+        card.check().map_err(refusal)?;
+        if roster.departure(card.contact.key).is_some() {
+            return Err(refusal("it has been retired; give it a new key and an empty data folder"));
+        }
+        let node = *known.entry(card.contact.key).or_insert_with(|| {
+            roster.nodes_admitted += 1;
+            NodeId(roster.nodes_admitted)
+        });
+        record(roster, &mut named, node, card, &free_duty).map_err(|reason| refusal(&reason))?;
+        admitted.push(node);
+    }
+    if roster.nodes.len() > NODES_MAX {
+        return Err(format!("a network has at most {NODES_MAX} nodes"));
+    }
+    if roster.with_role(NodeRole::Directory).count() > DIRECTORY_NODES_MAX {
+        return Err(format!("a directory has at most {DIRECTORY_NODES_MAX} nodes; retire one first"));
+    }
+    check_size(roster).map(|()| admitted)
 }
 
 pub(crate) fn check_size(roster: &Roster) -> Result<(), String> {

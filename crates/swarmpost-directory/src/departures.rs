@@ -8,7 +8,7 @@ use swarmpost_map::{DIRECTORY_NODES_MIN, Departure, Duty, NodeRole, NodeState, R
 
 use crate::founding::DUTY_HOSTS_MIN;
 use crate::status::some;
-use crate::{fleet::Fleet, moves, planner, state::Draft};
+use crate::{fleet::Fleet, moves, planner, reach, state::Draft};
 
 impl Draft {
     pub fn retire(&mut self, nodes: &[NodeId], fleet: &Fleet) -> Result<(), String> {
@@ -115,7 +115,7 @@ impl Draft {
     }
 }
 
-/// Refuses to leave fewer than `least` hosts of one kind. A node that runs may give way only to nodes that run.
+/// Refuses to leave fewer than `least` hosts of one kind. A node that runs may give way only to nodes that run, and can be dialled.
 fn check_hosts(
     roster: &Roster,
     fleet: &Fleet,
@@ -128,8 +128,10 @@ fn check_hosts(
     let must_run = leavers.iter().any(|&node| fleet.is_up(node));
     let staying =
         roster.nodes.iter().filter(|(node, record)| record.state == NodeState::Active && is_of_kind(**node));
+    let undiallable = reach::undiallable(roster, fleet);
+    let works = |node| fleet.is_up(node) && !undiallable.contains(&node);
     let hosts: BTreeSet<_> =
-        staying.filter(|(node, _)| !must_run || fleet.is_up(**node)).map(|(_, record)| record.host).collect();
+        staying.filter(|(node, _)| !must_run || works(**node)).map(|(_, record)| record.host).collect();
     if leavers.is_empty() || hosts.len() >= least {
         return Ok(());
     }

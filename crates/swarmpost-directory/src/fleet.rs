@@ -54,6 +54,10 @@ pub(crate) struct Sighting {
     /// When it last reported with a disk that worked.
     heard_sound: Moment,
     connected: bool,
+    /// When its present run of reports began.
+    connected_at: Moment,
+    /// The next hops to which it has no link, in order, if it is a relay. They follow each report.
+    unlinked: Vec<NodeId>,
 }
 
 impl Fleet {
@@ -84,6 +88,9 @@ impl Fleet {
         }
         let clock_offset_ms = report.wall.0.wrapping_sub(now.wall.0) as i64;
         let old = self.sightings.get(&node).filter(|old| old.connected);
+        let connected_at = old
+            .filter(|old| now.moment - old.heard < self.patience)
+            .map_or(now.moment, |old| old.connected_at);
         let version_sent = old.map_or(0, |old| old.version_sent).max(report.version);
         let since = |shard| old.and_then(|old| old.stranded_since.get(&shard).copied()).unwrap_or(now.moment);
         // A copy that has just begun a new history starts its count again.
@@ -112,6 +119,8 @@ impl Fleet {
             heard: now.moment,
             heard_sound,
             connected: true,
+            connected_at,
+            unlinked: Vec::new(),
         };
         self.sightings.entry(node).insert_entry(sighting).into_mut()
     }
@@ -120,6 +129,21 @@ impl Fleet {
         if let Some(sighting) = self.sightings.get_mut(&node) {
             sighting.report.version = version;
         }
+    }
+
+    pub fn hear_unlinked(&mut self, relay: NodeId, mut hops: Vec<NodeId>) {
+        hops.sort_unstable();
+        self.sightings.entry(relay).and_modify(|sighting| sighting.unlinked = hops);
+    }
+
+    pub fn lacks_link(&self, relay: NodeId, hop: NodeId) -> bool {
+        self.sightings.get(&relay).is_some_and(|sighting| sighting.unlinked.binary_search(&hop).is_ok())
+    }
+
+    /// For how long a node that is up has been reporting to this leader without a break.
+    pub fn up_for(&self, node: NodeId) -> Duration {
+        let sighting = self.sightings.get(&node).filter(|_| self.is_up(node));
+        sighting.map_or(Duration::ZERO, |sighting| self.now - sighting.connected_at)
     }
 
     pub fn disconnect(&mut self, node: NodeId) {

@@ -55,16 +55,16 @@ pub(crate) fn shortage(roster: &Roster, fleet: &Fleet) -> Option<String> {
     };
     shortages(running_hosts).next().or_else(|| {
         Duty::ALL.into_iter().find_map(|duty| {
-            let hosts = running_hosts_with(roster, fleet, duty);
+            let hosts = hosts_with(roster, duty, |node| fleet.is_up(node));
             (hosts < DUTY_HOSTS_MIN).then(|| format!("{duty}s on {DUTY_HOSTS_MIN} hosts; {hosts} so far"))
         })
     })
 }
 
-/// How many hosts have a relay with `duty` that is running and staying.
-pub(crate) fn running_hosts_with(roster: &Roster, fleet: &Fleet, duty: Duty) -> usize {
+/// How many hosts have a relay with `duty` that is staying, and `works`.
+pub(crate) fn hosts_with(roster: &Roster, duty: Duty, works: impl Fn(NodeId) -> bool) -> usize {
     let running = roster.with_role(NodeRole::Relay).filter(|(node, record)| {
-        record.state == NodeState::Active && fleet.is_up(*node) && roster.duty(*node) == Some(duty)
+        record.state == NodeState::Active && works(*node) && roster.duty(*node) == Some(duty)
     });
     running.map(|(_, record)| record.host).collect::<BTreeSet<_>>().len()
 }

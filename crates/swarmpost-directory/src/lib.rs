@@ -15,6 +15,7 @@ mod moves;
 mod office;
 mod outlook;
 pub mod planner;
+mod reach;
 mod recall;
 mod released;
 mod requests;
@@ -37,6 +38,7 @@ use swarmpost_map::{Genesis, Network, NodeRole};
 use swarmpost_service::{Action, Disks, Event, Service};
 use swarmpost_wire::report::RoleReport;
 
+pub use admission::check_cards;
 pub use founding::shortages;
 
 use crate::{seat::Seat, state::State};

@@ -136,7 +136,24 @@ impl Office {
         self.fleet.holds_version(node, version);
     }
 
+    pub fn hear_unlinked(&mut self, relay: NodeId, hops: Vec<NodeId>) {
+        self.fleet.hear_unlinked(relay, hops);
+    }
+
+    pub fn hear_of_write(&mut self, node: NodeId, is_done: bool) {
+        for roll_call in
+            self.roll_calls.iter_mut().filter(|roll_call| roll_call.asked.request == Request::RollCall)
+        {
+            if is_done {
+                roll_call.writing.remove(&node)
+            } else {
+                roll_call.writing.insert(node)
+            };
+        }
+    }
+
     pub fn disconnect(&mut self, node: NodeId) {
+        self.hear_of_write(node, true);
         self.roll_calls.iter_mut().for_each(|roll_call| roll_call.tick_off(node));
         self.fleet.disconnect(node);
     }
@@ -191,6 +208,11 @@ impl Office {
             | Request::Retire(_)
             | Request::RevokePass(_)
             | Request::Evict(_) => {
+                if asked.request == Request::RollCall {
+                    let has_log = |node: &NodeId| cx.network.roster.duty(*node).is_none();
+                    let keepers: Vec<_> = self.fleet.up().filter(has_log).collect();
+                    keepers.into_iter().for_each(|node| cx.send(node, Control::ProveDisk.frame()));
+                }
                 self.roll_calls.push(RollCall::start(cx, asked, self.fleet.up()));
             }
             _ => self.queue(cx.now.moment, asked),
@@ -224,7 +246,8 @@ impl Office {
         for roll_call in over {
             roll_call.absentees().for_each(|node| self.fleet.disconnect(node));
             self.fleet.advance(cx.now.moment, &state.network);
-            let (status, asked) = (self.status(cx, state), roll_call.asked);
+            let (mut status, asked) = (self.status(cx, state), roll_call.asked);
+            status.nodes.iter_mut().for_each(|node| node.ready &= !roll_call.writing.contains(&node.node));
             match &asked.request {
                 Request::RollCall | Request::Survey => {
                     answer(cx, asked.call, &Answer::Good(Response::Status(Box::new(status))))

@@ -16,13 +16,15 @@ pub(crate) struct RollCall {
     pub asked: Asked,
     pub deadline: Moment,
     awaited: BTreeSet<NodeId>,
+    /// Those who have begun a write for it, and not finished.
+    pub writing: BTreeSet<NodeId>,
 }
 
 impl RollCall {
     pub fn start(cx: &mut Context<'_>, asked: Asked, nodes: impl Iterator<Item = NodeId>) -> Self {
         let awaited: BTreeSet<_> = nodes.collect();
         awaited.iter().for_each(|&node| cx.send(node, Control::Leading.frame()));
-        Self { asked, deadline: cx.now.moment + ANSWER_WAIT, awaited }
+        Self { asked, deadline: cx.now.moment + ANSWER_WAIT, awaited, writing: BTreeSet::new() }
     }
 
     /// `node` has reported, or hung up.
@@ -31,7 +33,7 @@ impl RollCall {
     }
 
     pub fn is_over(&self, now: Moment) -> bool {
-        self.awaited.is_empty() || now >= self.deadline
+        self.awaited.is_empty() && self.writing.is_empty() || now >= self.deadline
     }
 
     /// Those who never answered, and whose last reports therefore count no longer.

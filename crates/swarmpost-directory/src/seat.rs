@@ -130,6 +130,8 @@ impl Seat {
                 office.hear(cx, from, *report, &self.state, &mut self.updates);
             }
             Control::Overloaded => office.note_overload(cx.now.moment, from),
+            Control::Unlinked(hops) => office.hear_unlinked(from, hops),
+            Control::DiskProof { is_done } => office.hear_of_write(from, is_done),
             Control::Have(version) => office.holds_version(from, version),
             // Anyone else could repeat a signer's number, and so spoil every set of signatures.
             Control::Endorse { version, map, handover } if role == Some(NodeRole::Directory) => {

@@ -75,7 +75,7 @@ pub struct NodeStatus {
     pub disk_failure: Option<String>,
     /// A second process with its key, which some node turns away.
     pub twin: Option<Twin>,
-    /// It reaches other nodes, but some cannot dial it at `address`.
+    /// It runs, but does not answer at `address`, or no onion can pass it for want of links.
     pub undiallable: bool,
     /// See [`swarmpost_wire::machine::Machine::capped_udp_bytes`].
     pub capped_udp_bytes: Option<(u64, u64)>,
@@ -184,12 +184,13 @@ impl Status {
         }
         for shard in self.shards.iter().filter(|shard| shard.voters.iter().any(|voter| nodes.contains(voter)))
         {
-            let counted = |copy: &&CopyStatus| {
-                copy.health == Some(CopyHealth::Current) && shard.voters.contains(&copy.node)
+            // A copy is of no help on a node that is not ready, as when its disk has just hung.
+            let is_lost_to_it = |copy: &&CopyStatus| {
+                copy.health == Some(CopyHealth::Current)
+                    && shard.voters.contains(&copy.node)
+                    && (nodes.contains(&copy.node) || self.node(copy.node).is_none_or(|node| !node.ready))
             };
-            let stopping =
-                shard.copies.iter().filter(counted).filter(|copy| nodes.contains(&copy.node)).count();
-            if shard.spare_voters < stopping as i32 {
+            if shard.spare_voters < shard.copies.iter().filter(is_lost_to_it).count() as i32 {
                 return Some(format!("{} in {} would be left without a majority", shard.shard, shard.swarm));
             }
         }
@@ -220,7 +221,7 @@ impl Status {
             let why = match &status.disk_failure {
                 Some(reason) => &format!("has a failing disk: {reason}"),
                 None if !status.up => "is not reporting",
-                None if status.undiallable => "cannot be dialled",
+                None if status.undiallable => "cannot be dialled, or lacks its links",
                 None if !status.ready => "is not ready",
                 None if is_behind(status.node) => "is still catching up",
                 None => return None,

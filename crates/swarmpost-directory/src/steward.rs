@@ -11,6 +11,7 @@ use crate::fleet::Fleet;
 use crate::founding::{self, DUTY_HOSTS_MIN};
 use crate::moves::Pace;
 use crate::planner::{self, Candidate, Weight};
+use crate::reach;
 use crate::state::Draft;
 
 /// Joins and departures come in batches. Planning for half a batch would copy shards that the other half moves again.
@@ -23,6 +24,8 @@ const UNPLANNED_MAX: Duration = Duration::from_secs(30);
 const FOUNDING_GRACE: Duration = Duration::from_secs(30);
 /// How long a node stays after the map stops naming it, for requests that were made on the map before.
 const DRAIN: Duration = Duration::from_secs(3);
+/// A new node's address has been tried by now, even if a firewall drops the attempt.
+const DIALLED_BY: Duration = Duration::from_secs(5);
 
 /// The timers behind the decisions. A new leader starts them again.
 #[derive(Default)]
@@ -196,9 +199,11 @@ fn publish_nodes(draft: &mut Draft, fleet: &Fleet) {
             let hosts: BTreeMap<_, _> = others.map(|(_, relay)| (relay.host, relay.duty)).collect();
             let is_listed_enough = hosts.len() >= RELAY_HOSTS_MIN
                 && hosts.values().filter(|other| **other == duty).count() >= DUTY_HOSTS_MIN;
-            // Its replacements may have died since its retirement was granted.
+            // Its replacements may have died since its retirement was granted, or have been too new to have been dialled.
+            let undiallable = reach::undiallable(roster, fleet);
+            let works = |other| fleet.up_for(other) >= DIALLED_BY && !undiallable.contains(&other);
             if is_listed_enough
-                && (!fleet.is_up(node) || founding::running_hosts_with(roster, fleet, duty) >= DUTY_HOSTS_MIN)
+                && (!fleet.is_up(node) || founding::hosts_with(roster, duty, works) >= DUTY_HOSTS_MIN)
             {
                 map.relays.remove(&node);
             }

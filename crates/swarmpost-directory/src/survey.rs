@@ -11,7 +11,7 @@ use crate::fleet::Fleet;
 use crate::outlook::Prospects;
 use crate::state::Ledger;
 use crate::status::{CopyStatus, Move, NodeStatus, Outlook, ShardStatus, Status, SwarmStatus};
-use crate::{founding, moves, planner};
+use crate::{founding, moves, planner, reach};
 
 const KEY_UNPUBLISHED: &str =
     "it has a new onion key, and no worker can reach it until the directory publishes that";
@@ -128,8 +128,8 @@ fn node_statuses(network: &Network, ledger: &Ledger, fleet: &Fleet) -> Vec<NodeS
     }
     let machines = network.roster.nodes.keys().filter_map(|&node| Some(&fleet.fresh_report(node)?.machine));
     let twins: BTreeMap<_, _> =
-        machines.clone().flat_map(|machine| &machine.twins).map(|twin| (twin.node, *twin)).collect();
-    let undiallable: BTreeSet<_> = machines.flat_map(|machine| &machine.undiallable).collect();
+        machines.flat_map(|machine| &machine.twins).map(|twin| (twin.node, *twin)).collect();
+    let cut_off = reach::cut_off(network, fleet);
     let median_offset_ms = fleet.median_clock_offset_ms();
     let statuses = network.roster.nodes.iter().map(|(&node, record)| {
         let last = fleet.last_sighting(node);
@@ -153,7 +153,7 @@ fn node_statuses(network: &Network, ledger: &Ledger, fleet: &Fleet) -> Vec<NodeS
                 .and_then(|report| report.disk_failure())
                 .map(str::to_owned),
             twin: twins.get(&node).copied(),
-            undiallable: fleet.is_up(node) && undiallable.contains(&node),
+            undiallable: cut_off.contains(&node),
             capped_udp_bytes: fleet.report(node).and_then(|report| report.machine.capped_udp_bytes),
             metrics_address,
             silent_for: fleet.silence(node),

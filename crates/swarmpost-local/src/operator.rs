@@ -154,7 +154,7 @@ impl Operator {
         pass: Option<PassRecord>,
     ) -> Result<(), AdminError> {
         let asked = async {
-            let epoch = self.network().await?.roster.newest_pass_epoch().saturating_add(1);
+            let epoch = self.network().await?.next_pass_epoch();
             self.ask(&Request::ReplaceOperator {
                 key: key.public(),
                 pass: pass.unwrap_or(PassRecord::derive(key, epoch)),

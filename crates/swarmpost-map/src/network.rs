@@ -3,13 +3,14 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec;
-use swarmpost_base::{NodeId, PublicKey, SigningKey};
+use swarmpost_base::{NodeId, PublicKey, SigningKey, WallTime};
 
 use crate::changes::{Changes, MapPatch, RosterPatch};
 use crate::trust::{MAP_PURPOSE, Trust, digest, statement};
 use crate::worker::WorkerUpdate;
 use crate::{
-    Endorsement, FORMAT, Handover, Invite, Map, NodeRole, Pass, Roster, Signers, UpdateError, released,
+    Endorsement, FORMAT, Handover, History, Invite, Map, NodeRole, Pass, Roster, Signers, UpdateError,
+    released,
 };
 
 /// One version of the network, as nodes hold it.
@@ -109,6 +110,13 @@ impl Network {
     /// The nodes that were admitted once, and have left for good.
     pub fn departed(&self) -> impl Iterator<Item = NodeId> {
         (1..=self.roster.nodes_admitted).map(NodeId).filter(|node| !self.roster.nodes.contains_key(node))
+    }
+
+    /// The epoch for a new pass. A pass derives from its epoch, and a lost history may have revoked the next few, so
+    /// each later history numbers its passes from its own start.
+    pub fn next_pass_epoch(&self) -> u32 {
+        let seconds = self.map.about.history_start() / History::start_at(WallTime(1000));
+        self.roster.newest_pass_epoch().saturating_add(1).max(seconds.try_into().unwrap_or(0))
     }
 
     /// An invite with today's keys and relays.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use swarmpost_base::{NodeId, ShardId};
 use swarmpost_directory::admin::{Outlook, Request, Response, Status};
-use swarmpost_map::NodeRole;
+use swarmpost_map::{Duty, NodeRole};
 use swarmpost_sim::{Layout, Sent, World};
 use swarmpost_wire::report::CopyHealth;
 
@@ -281,4 +281,42 @@ fn a_directory_that_has_moved_comes_back_from_its_keys() {
     }
     let has_map = |world: &World, node| !world.report(node).metrics.contains(&("map_version".to_owned(), 0));
     world.wait_for("the map", seconds(60), |world| new.iter().all(|node| has_map(world, *node)));
+}
+
+#[test]
+fn a_member_whose_idle_disk_has_just_hung_is_not_counted_on() {
+    let (mut world, members) = swarm_of_five(1);
+    world.run(seconds(10));
+    assert_eq!(roll_call(&mut world).why_not_stop(&members[..2]), None);
+    world.hold_jobs(members[4], true);
+    let status = roll_call(&mut world);
+    assert!(status.why_not_stop(&members[..2]).is_some() && status.why_not_ready(&members[4..]).is_some());
+    assert_eq!(status.why_not_stop(&members[3..]), None);
+}
+
+#[test]
+fn relays_that_reach_no_next_hop_carry_no_mail_and_one_such_guard_stops_none() {
+    let mut world = World::new(1, Layout { relays: 9, ..Layout::default() });
+    let (relays, members) = (world.nodes(NodeRole::Relay), world.nodes(NodeRole::Storage));
+    let (middles, guards): (Vec<_>, Vec<_>) =
+        relays.iter().partition(|relay| world.network().roster.duty(**relay) == Some(Duty::Middle));
+    let cases = [
+        (&middles[..], &members[..], &middles[..], true),
+        (&guards, &middles, &guards, true),
+        (&guards[..1], &middles, &guards[..1], false),
+        (&members[..1], &middles, &members[..1], false),
+    ];
+    for (these, those, blamed, stops_mail) in cases {
+        world.partition(these, those);
+        // As TCP's keep-alive would.
+        these.iter().for_each(|this| those.iter().for_each(|that| world.reset_connection(*this, *that)));
+        world.run(seconds(40));
+        let status = roll_call(&mut world);
+        let named: Vec<_> =
+            status.nodes.iter().filter(|node| node.undiallable).map(|node| node.node).collect();
+        assert_eq!((&named[..], status.serving), (blamed, !stops_mail));
+        world.rejoin(these, those);
+        world.run(seconds(30));
+        assert!(roll_call(&mut world).nodes.iter().all(|node| !node.undiallable));
+    }
 }

@@ -56,6 +56,15 @@ pub enum Control {
     Progress(Progress),
     /// From a node to the directory, ahead of a report: it keeps turning requests away. See [`TURNED_AWAY`].
     Overloaded,
+    /// From a relay, after a report: the next hops to which it has had no link for a while, if there are any.
+    Unlinked(Vec<NodeId>),
+    /// From the directory's leader, before a roll call: asks for a write to the data folder.
+    ProveDisk,
+    /// The answer, which is sent at once and again when the write has ended.
+    DiskProof {
+        /// Whether it has ended.
+        is_done: bool,
+    },
 }
 
 impl Control {

@@ -1,10 +1,11 @@
 //! Who may leave, who takes their place, and what is remembered of them.
 
-use swarmpost_base::{NodeId, SigningKey, WallTime};
+use swarmpost_base::{NodeId, Now, SigningKey, WallTime};
 use swarmpost_map::{Contact, Duty, NodeCard, NodeRole};
 
 use super::{Bench, FIRST_STORAGE, card};
 use crate::admin::{Request, Response};
+use crate::survey;
 
 const GB: u64 = 1_000_000_000;
 
@@ -96,4 +97,43 @@ fn entries_stay_small_however_many_hosts_have_come_and_gone_and_a_full_roster_is
         .unwrap();
     draft.ledger.layout.swarms_formed += 1;
     assert!(bench.state.entry_for(draft).unwrap().len() < 1_000);
+}
+
+/// `reporter` says that it cannot dial `nodes`.
+fn complain(bench: &mut Bench, reporter: NodeId, nodes: &[NodeId]) {
+    let mut report = bench.fleet.report(reporter).unwrap().clone();
+    report.machine.undiallable = nodes.to_vec();
+    bench.fleet.hear(Now::new(bench.now, WallTime(0)), reporter, report);
+}
+
+#[test]
+fn a_guard_that_cannot_dial_out_does_not_make_its_peers_undiallable() {
+    let mut bench = Bench::new(5, 1);
+    let relays = (5..FIRST_STORAGE).map(NodeId).collect::<Vec<_>>();
+    for (reporter, is_serving) in [(NodeId(4), true), (NodeId(1), false)] {
+        complain(&mut bench, reporter, &relays);
+        let status =
+            survey::status(NodeId(1), &bench.state.network, &bench.state.ledger, &bench.fleet, false);
+        assert_eq!(status.serving, is_serving);
+    }
+}
+
+#[test]
+fn a_relay_gives_way_only_to_one_that_has_been_dialled() {
+    let (mut bench, leaver) = (Bench::new(5, 1), NodeId(4));
+    bench.run(20);
+    let duty = bench.state.network.roster.duty(leaver).unwrap();
+    bench.decide(Some(Request::AdmitAs(duty, vec![card(100, NodeRole::Relay)]))).unwrap();
+    let newcomer = NodeId(bench.state.network.roster.nodes_admitted);
+    bench.run(1);
+    complain(&mut bench, NodeId(1), &[newcomer]);
+    assert!(bench.decide(Some(Request::Retire(vec![leaver]))).is_err());
+
+    // Nobody has tried its address yet.
+    bench.run(1);
+    bench.decide(Some(Request::Retire(vec![leaver]))).unwrap();
+    bench.run(2);
+    assert!(bench.state.network.map.relays.contains_key(&leaver));
+    bench.run(10);
+    assert!(!bench.state.network.map.relays.contains_key(&leaver));
 }

@@ -26,6 +26,8 @@ const CHECK_GAP: Duration = Duration::from_secs(5);
 const REFUSAL_MEMORY: Duration = Duration::from_secs(8);
 /// The most nodes of each kind in one report.
 const REPORTED_MAX: usize = 16;
+/// Only the directory's list counts, so it must have room for a whole site.
+const UNDIALLABLE_MAX: usize = 4096;
 
 /// One run of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +61,7 @@ impl Doubts {
         Machine {
             displaced: self.displaced_at.is_some(),
             twins: self.twins.values().map(|(twin, _)| *twin).take(REPORTED_MAX).collect(),
-            undiallable: self.undiallable.iter().copied().take(REPORTED_MAX).collect(),
+            undiallable: self.undiallable.iter().copied().take(UNDIALLABLE_MAX).collect(),
             ..Machine::default()
         }
     }

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use serde_json::json;
 use swarmpost_directory::admin::{CARDS_MAX, Request, Response};
+use swarmpost_directory::check_cards;
+use swarmpost_local::Operator;
 use swarmpost_map::{Departure, Duty, Network, NodeCard, NodeRole, Renumbering, Roster};
 use swarmpost_node::files::NETWORK_FILE;
 use tokio::task::JoinSet;
@@ -123,6 +125,17 @@ fn say_what_changed(
 pub async fn renumber(mut session: Session, source: &Cards, output: Output) -> anyhow::Result<()> {
     let cards = source.read()?;
     source.check_addresses(&cards, &Roster::default())?;
+    // Nodes keep to the list whatever the directory then says, so it is judged first, by the newest map that they have.
+    if let Some(Network { roster, .. }) = newest_map(&session, &cards).await {
+        let is_news = |card: &&NodeCard| {
+            let known = roster.nodes.values().find(|record| record.contact.key == card.contact.key);
+            roster.departure(card.contact.key).is_none()
+                && known.is_none_or(|known| known.serial < card.serial)
+        };
+        let news: Vec<_> = cards.iter().filter(is_news).cloned().collect();
+        source.check_addresses(&news, &roster)?;
+        check_cards(&roster, &news).map_err(|reason| Exit::Refused.because(reason))?;
+    }
     let list = Renumbering::new(&session.operator.key, &session.operator.genesis.salt, &cards);
     let mut untold = Vec::new();
     for batch in cards.chunks(CALLS_AT_ONCE) {
@@ -156,4 +169,21 @@ pub async fn renumber(mut session: Session, source: &Cards, output: Output) -> a
         "Workers who know none of the guards' new addresses need the network's DNS name, or a new invite.",
     );
     Ok(())
+}
+
+/// By the first few of `cards`' nodes that answer.
+async fn newest_map(session: &Session, cards: &[NodeCard]) -> Option<Network> {
+    for batch in cards.chunks(CALLS_AT_ONCE) {
+        let mut calls = JoinSet::new();
+        for card in batch {
+            let (key, address) = (session.operator.key.clone(), card.contact.address);
+            calls.spawn(async move { Operator::describe(&key, address).await.ok() });
+        }
+        let described = calls.join_all().await.into_iter().flatten();
+        let maps = described.filter(|(genesis, _)| genesis.salt == session.operator.genesis.salt);
+        if let Some(newest) = maps.filter_map(|(_, map)| map).max_by_key(|map| map.version) {
+            return Some(newest);
+        }
+    }
+    None
 }

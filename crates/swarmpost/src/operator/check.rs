@@ -27,6 +27,8 @@ const SHARDS_AT_ONCE: usize = 64;
 const ATTEMPTS: u32 = 5;
 /// Gaps grow from this, and add up to more than the five seconds that a saved message may take to be visible.
 const RETRY_STEP: Duration = Duration::from_millis(200);
+/// Other checks may be running, and still be looking for theirs.
+const CANARIES_KEPT: u64 = 16;
 
 pub async fn run(mut session: Session, output: Output) -> anyhow::Result<()> {
     let network = session.network().await?;
@@ -152,7 +154,8 @@ impl Prober {
             let tidy = replies.iter().find_map(|reply| match reply {
                 Reply::Page(page) => {
                     let place = page.items.iter().position(|item| *item == canary)? as u64;
-                    Some(Op::Drop { through: page.after + page.gone() + place, cursor: page.cursor() })
+                    let through = (page.after + page.gone() + place).saturating_sub(CANARIES_KEPT);
+                    Some(Op::Drop { through, cursor: page.cursor() })
                 }
                 _ => None,
             });

@@ -12,7 +12,17 @@ use super::{nodes::Selection, words};
 use crate::{exit::Exit, output::Output};
 
 pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> anyhow::Result<()> {
-    let (mut session, nodes) = selection.open().await?;
+    let (mut session, nodes) = selection.open_to_remove().await?;
+    if nodes.is_empty() {
+        // An earlier run may have ended before every node had the map, or before it was noted.
+        session.ask(Request::Evict(Vec::new())).await?;
+        session.remember().await?;
+        return output.result(
+            "evicted",
+            &json!({ "nodes": nodes, "costs": [] }),
+            "Every node there has left already.",
+        );
+    }
     let costs = costs(&session.glance().await?, &nodes);
     let lines: String = costs.iter().map(|cost| format!("\n- {cost}")).collect();
     let warning = format!("Evicting {} cannot be undone.{lines}", words::some(&nodes));

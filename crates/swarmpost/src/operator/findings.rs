@@ -65,6 +65,14 @@ impl Findings {
         self.0.iter().filter(|finding| finding.verdict == verdict).map(|finding| finding.kind).collect()
     }
 
+    /// Only the operator's folder can tell this.
+    pub fn add_earlier_key(&mut self) {
+        let message =
+            "the network answers only a key that has been replaced: run `swarmpost network new-history`";
+        self.add(Verdict::Degraded, "earlier_key", message.to_owned());
+        self.0.sort_by_key(|finding| finding.verdict);
+    }
+
     fn add(&mut self, verdict: Verdict, kind: &'static str, message: String) {
         self.0.push(Finding { verdict, kind, message });
     }
@@ -260,7 +268,7 @@ impl Findings {
         self.add_explained(status, "stuck", "copies that cannot go on", |node| {
             stuck.get(&node.node).cloned().cloned()
         });
-        let lead = "cannot be dialled; open the port, or admit the node's new card";
+        let lead = "cannot be dialled, or lacks its links; open the ports, or admit the node's new card";
         self.add_explained(status, "undiallable", lead, |node| {
             node.undiallable.then(|| node.address.to_string())
         });

@@ -4,15 +4,18 @@ use std::time::{Duration, Instant};
 
 use serde_json::json;
 use swarmpost_directory::admin::Status;
+use swarmpost_local::Operator;
 use swarmpost_map::NodeRole;
 
 use super::findings::{Findings, Verdict};
-use super::{overview, session::Session, words};
+use super::session::{MONITOR_KEY_FILE, Session};
+use super::{overview, words};
 use crate::{exit::Exit, output::Output};
 
 const LOOK_GAP: Duration = Duration::from_millis(250);
 
 pub async fn status(mut session: Session, wait: Option<Duration>, output: Output) -> anyhow::Result<()> {
+    session.fall_back_to_earlier_key().await?;
     let (start, timeout) = (Instant::now(), session.timeout);
     // The directory's own nodes may be the ones that have yet to start.
     session.timeout = timeout.max(wait.unwrap_or_default());
@@ -28,7 +31,13 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
         status = overview::status(&mut session).await?;
     }
     let overloaded = overview::overloaded(&mut session, &status).await?;
-    let Findings(findings) = Findings::of(&status).with_overloaded(&overloaded);
+    let mut findings = Findings::of(&status).with_overloaded(&overloaded);
+    if Operator::read_key(&session.folder).is_ok_and(|key| key.public() != session.operator.key.public())
+        && !session.folder.join(MONITOR_KEY_FILE).exists()
+    {
+        findings.add_earlier_key();
+    }
+    let Findings(findings) = findings;
     let verdict = findings.first().map_or(Verdict::Healthy, |worst| worst.verdict);
     let with = |role| status.nodes.iter().filter(|node| node.role == role).count();
     let (relays, storage, directory) =

@@ -33,7 +33,13 @@ pub fn group(text: &str) -> Result<Group, String> {
     }
 }
 
-pub async fn accept(session: Session, group: Group, confirmed: bool, output: Output) -> anyhow::Result<()> {
+pub async fn accept(
+    mut session: Session,
+    group: Group,
+    confirmed: bool,
+    output: Output,
+) -> anyhow::Result<()> {
+    session.fall_back_to_earlier_key().await?;
     match group {
         Group::Directory => in_directory(session, confirmed, output).await,
         Group::Swarm(swarm) => in_swarm(session, swarm, confirmed, output).await,

@@ -11,8 +11,9 @@ use std::time::Duration;
 use anyhow::Context;
 use axum::http::StatusCode;
 use axum::{Json, Router, routing::get};
+use data_encoding::HEXLOWER;
 use serde_json::{Value, json};
-use swarmpost_base::{NodeId, SigningKey, system_random};
+use swarmpost_base::{NodeId, PublicKey, SigningKey, system_random};
 use swarmpost_directory::admin::{Request, Status};
 use swarmpost_map::NodeState;
 use swarmpost_node::files::{self, NETWORK_FILE};
@@ -24,6 +25,8 @@ use super::session::{MONITOR_KEY_FILE, Session};
 use super::{overview, swarms};
 use crate::{exit::Exit, output::Output};
 
+/// Public keys, in the operator's folder. Versions cannot say which is the later, since a restored directory may skip some.
+const KEYS_SO_FAR_FILE: &str = "monitor-keys";
 /// The pages are never older than this and the gap together.
 const LOOK_WAIT: Duration = Duration::from_secs(20);
 const LOOK_GAP: Duration = Duration::from_secs(5);
@@ -47,11 +50,34 @@ pub async fn make_key(mut session: Session, folder: &Path, output: Output) -> an
     if !files::is_written(&network_file) {
         files::write_text(&network_file, &session.operator.genesis.to_toml())?;
     }
-    session.ask(Request::SetMonitor(Some(files::read_key(&key_file)?.public()))).await?;
-    let network = session.network().await?;
-    session.try_to_remember(&network, output);
+    let (old, new) = (session.network().await?.roster.monitor, files::read_key(&key_file)?.public());
+    session.ask(Request::SetMonitor(Some(new))).await?;
+    let mut keys = keys_so_far(&session)?;
+    keys.extend(old.into_iter().chain([new]));
+    let lines: String = keys.iter().map(|key| HEXLOWER.encode(&key.0) + "\n").collect();
+    files::rewrite_text(&session.folder.join(KEYS_SO_FAR_FILE), &lines)
+        .context("the change is made, but cannot be noted")?;
     let text = format!("{} may now see the status, and can change nothing.", folder.display());
     output.result("monitor_key", &json!({ "folder": folder.to_string_lossy() }), text)
+}
+
+/// The keys for monitoring that the operator's folder has known, the present one last.
+fn keys_so_far(session: &Session) -> anyhow::Result<Vec<PublicKey>> {
+    let path = session.folder.join(KEYS_SO_FAR_FILE);
+    let text = if path.exists() { files::read_text(&path)? } else { String::new() };
+    Ok(text
+        .lines()
+        .filter_map(|line| HEXLOWER.decode(line.as_bytes()).ok()?.try_into().ok().map(PublicKey))
+        .collect())
+}
+
+/// Puts the present key back, if a restore has brought back one that this folder replaced, or none.
+pub async fn set_key_again(session: &mut Session) -> anyhow::Result<()> {
+    let (keys, restored) = (keys_so_far(session)?, session.network().await?.roster.monitor);
+    if keys.last() != restored.as_ref() && restored.is_none_or(|key| keys.contains(&key)) {
+        session.ask(Request::SetMonitor(keys.last().copied())).await?;
+    }
+    Ok(())
 }
 
 pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> anyhow::Result<()> {

@@ -31,14 +31,29 @@ pub struct Selection {
 
 impl Selection {
     pub async fn open(&self) -> anyhow::Result<(Session, Vec<NodeId>)> {
+        self.select(false).await
+    }
+
+    /// For a command that takes nodes off the roster, and may have done so already. A host that has none left is no mistake.
+    pub async fn open_to_remove(&self) -> anyhow::Result<(Session, Vec<NodeId>)> {
+        self.select(true).await
+    }
+
+    async fn select(&self, may_have_left: bool) -> anyhow::Result<(Session, Vec<NodeId>)> {
         let (mut session, mut nodes) = (self.folder.open()?, self.nodes.clone());
+        session.fall_back_to_earlier_key().await?;
         if !self.host.is_empty() {
             let status = overview::glance(&mut session).await?;
-            if let Some(host) = self
+            let mut empty: Vec<_> = self
                 .host
                 .iter()
-                .find(|host| status.nodes.iter().all(|node| !Host::same_name(&node.host, host)))
-            {
+                .filter(|host| status.nodes.iter().all(|node| !Host::same_name(&node.host, host)))
+                .collect();
+            if may_have_left && !empty.is_empty() {
+                let known = session.network().await?.roster.hosts_by_name();
+                empty.retain(|host| !known.contains_key(&host.to_ascii_lowercase()));
+            }
+            if let Some(host) = empty.first() {
                 return Err(
                     Exit::BadInput.because(format!("there is no host {host}; see `swarmpost node list`"))
                 );
@@ -113,6 +128,7 @@ pub fn find(status: &Status, node: NodeId) -> anyhow::Result<&NodeStatus> {
 }
 
 pub async fn list(mut session: Session, output: Output) -> anyhow::Result<()> {
+    session.fall_back_to_earlier_key().await?;
     overview::status(&mut session)
         .await?
         .nodes
@@ -159,9 +175,12 @@ pub async fn show(mut session: Session, node: NodeId, output: Output) -> anyhow:
 }
 
 pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow::Result<()> {
-    let (mut session, mut nodes) = selection.open().await?;
+    let (mut session, mut nodes) = selection.open_to_remove().await?;
+    if nodes.is_empty() {
+        output.note("Every node there has left already.");
+    }
     session.ask(Request::Retire(nodes.clone())).await?;
-    if !wait {
+    if !wait && !nodes.is_empty() {
         let text = format!("Retiring {}. Run this without --no-wait to follow it.", words::some(&nodes));
         return output.result("retiring", &json!({ "nodes": nodes }), text);
     }

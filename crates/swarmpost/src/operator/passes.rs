@@ -29,12 +29,12 @@ pub async fn run(mut session: Session, command: Command, output: Output) -> anyh
             })
         }
         Command::Rotate => {
-            let old = session.network().await?.roster.newest_pass_epoch();
-            session.ask(Request::AddPass(PassRecord::derive(&session.operator.key, old + 1))).await?;
+            let network = session.network().await?;
+            let (old, new) = (network.roster.newest_pass_epoch(), network.next_pass_epoch());
+            session.ask(Request::AddPass(PassRecord::derive(&session.operator.key, new))).await?;
             session.remember().await?;
             output.note(format!(
-                "This invite has pass {}. Once workers have it, run `swarmpost network pass revoke {old}`.",
-                old + 1
+                "This invite has pass {new}. Once workers have it, run `swarmpost network pass revoke {old}`."
             ));
             invite(session, output).await
         }

@@ -13,7 +13,7 @@ use swarmpost_map::{Departure, History, Network, NodeRole, PassRecord, Roster};
 use swarmpost_node::files::{self, NETWORK_FILE};
 
 use super::session::{Folder, Session};
-use super::{loss, words};
+use super::{loss, monitor, words};
 use crate::{exit::Exit, output::Output};
 
 /// Writes the network file again, from what one node knows.
@@ -66,6 +66,7 @@ pub async fn start_over(mut session: Session, confirmed: bool, output: Output) -
              mount it. To go ahead, start the nodes and add --yes.",
         ));
     }
+    session.fall_back_to_earlier_key().await?;
     if !session.finds_leader().await? {
         loss::revive_directory(&mut session).await?;
     }
@@ -86,7 +87,7 @@ pub async fn start_over(mut session: Session, confirmed: bool, output: Output) -
 }
 
 async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<()> {
-    let present = session.operator.key.clone();
+    let present = Operator::read_key(&session.folder)?;
     let replaced = Operator::replaced_keys(&session.folder)?;
     let mut keys: Vec<_> = [present.clone()].into_iter().chain(replaced.into_iter().rev()).collect();
     let answered = find_answered_key(session, &keys).await?;
@@ -98,6 +99,7 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
     for lost in &lost {
         shut_out_again(session, lost, output).await?;
     }
+    monitor::set_key_again(session).await?;
     let now = SystemTime::now().duration_since(UNIX_EPOCH).context("this machine's clock is before 1970")?;
     let history =
         History::new(&session.network().await?, WallTime(0) + now, keys.iter().take(History::KEYS_MAX));
@@ -142,13 +144,10 @@ pub async fn exclude_again(session: &mut Session, restored: &Roster, lost: &Rost
     Ok(!missing.is_empty())
 }
 
-/// Makes again the evictions, and the changes of passes and of the key for monitoring, that `lost` has, and the restored network lacks.
+/// Makes again the evictions and the changes of passes that `lost` has, and the restored network lacks.
 async fn shut_out_again(session: &mut Session, lost: &Network, output: Output) -> anyhow::Result<()> {
-    let Network { version, roster: restored, .. } = session.network().await?;
+    let restored = session.network().await?.roster;
     exclude_again(session, &restored, &lost.roster).await?;
-    if lost.version > version && lost.roster.monitor != restored.monitor {
-        session.ask(Request::SetMonitor(lost.roster.monitor)).await?;
-    }
     let is_evicted = |key| lost.roster.departure(key) == Some(Departure::Evicted);
     let evicted: Vec<_> = restored
         .nodes

@@ -98,6 +98,30 @@ impl Session {
         self.persist(Exit::Unreachable, async |operator| informed(operator.roll_call().await?)).await
     }
 
+    /// Takes up the newest of the folder's keys that any directory node answers. A restored network knows only an earlier one,
+    /// and may need nodes declared lost before it can be given a new history.
+    pub async fn fall_back_to_earlier_key(&mut self) -> anyhow::Result<()> {
+        let earlier = Operator::replaced_keys(&self.folder)?;
+        if earlier.is_empty() {
+            return Ok(());
+        }
+        let mut asks = Vec::new();
+        for key in [self.operator.key.clone()].into_iter().chain(earlier.into_iter().rev()) {
+            let mut operator = self.operator.clone();
+            operator.key = key;
+            asks.push(tokio::spawn(async move {
+                operator.ask(&Request::Network { from_version: u64::MAX }).await.map(|_| operator)
+            }));
+        }
+        for ask in asks {
+            if let Ok(operator) = ask.await? {
+                self.operator = operator;
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Whether the directory has a leader, or soon elects one.
     pub async fn finds_leader(&mut self) -> anyhow::Result<bool> {
         let start = Instant::now();

@@ -75,3 +75,15 @@ fn a_first_card_that_lacks_its_start_is_not_passed_over() {
     site.write("cards", &format!("The cards of rack-7, from /var/lib/swarmpost/directory-nodes:\n{cards}"));
     assert_eq!(site.json("network init cards")[0]["nodes"], 4);
 }
+
+#[test]
+fn checks_that_overlap_do_not_fail_each_other() {
+    let mut site = Site::up(5);
+    // Each fetch that tries this member waits, and meanwhile the other check tidies up.
+    site.node(14).stop().unwrap();
+    std::thread::scope(|scope| {
+        for _ in 0..2 {
+            scope.spawn(|| (0..2).for_each(|_| _ = site.ok("check --timeout 60s")));
+        }
+    });
+}

@@ -56,3 +56,65 @@ fn a_directory_from_its_keys_confirms_no_change_that_the_fleets_map_would_undo()
     site.ok("network pass revoke 1");
     assert!(!is_let_in(&first_invite));
 }
+
+#[test]
+fn an_eviction_before_the_new_history_forgets_no_revocation_and_no_monitors_key() {
+    let mut site = Site::with_workers();
+    site.grow("relay", 1);
+    site.settle();
+    site.ok("network monitor-key old");
+    site.back_up(1..=15);
+    site.ok("node evict --host h15 --yes");
+    site.ok("network monitor-key new");
+    site.ok("network pass rotate");
+    site.ok("network pass revoke 1");
+    site.restore(ALL);
+    site.start(ALL);
+    site.until("network status", "until it hears from n15:");
+    for _ in 0..2 {
+        site.ok("node evict --host h15 --yes --timeout 60s");
+    }
+    site.ok("node retire --host h15");
+    site.ok("network new-history --yes");
+    assert_eq!(site.ok("network pass list"), "pass 2 (in new invites)\n");
+    site.fails("node list --dir old", 3, "only the operator's key");
+    site.ok("node list --dir new");
+}
+
+#[test]
+fn a_pass_of_a_lost_history_is_never_issued_again() {
+    let mut site = Site::with_workers();
+    site.back_up(ALL);
+    site.copy_operator_to("restored");
+    let leaked = site.ok("network pass rotate");
+    site.restore(ALL);
+    site.start(ALL);
+    site.ok("network new-history --yes --timeout 60s --dir restored");
+    site.ok("network pass rotate --dir restored");
+    site.ok("network pass revoke 1 --dir restored");
+    assert!(!is_let_in(&leaked));
+}
+
+#[test]
+fn a_network_from_before_its_key_was_replaced_comes_back_without_a_directory_node() {
+    let mut site = Site::with_workers();
+    site.back_up(ALL);
+    site.ok("network replace-key");
+    site.restore(ALL);
+    site.start(ALL.filter(|node| *node != 3));
+    site.fails("network status --timeout 60s", 6, "answers only a key that has been replaced");
+    site.ok("node declare-lost n3 --timeout 60s");
+    site.ok("network new-history --yes --timeout 60s");
+    site.ok("network pass rotate");
+    site.passes_mail("second");
+}
+
+#[test]
+fn a_renumbering_that_is_refused_reaches_no_node() {
+    let mut site = Site::up(5);
+    site.readdress(10);
+    site.edit(10, "host = \"h10\"", "host = \"h4\"");
+    site.start([10]);
+    site.fails("network renumber h1 h2 h3 h10 h11", 3, "relay host for good");
+    assert!(ALL.into_iter().all(|node| !site.path(&format!("h{node}/keys/addresses")).exists()));
+}
