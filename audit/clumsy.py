@@ -12,7 +12,7 @@ from pathlib import Path
 
 from blunders import WEIGHTS, Operator
 from check import VISIBLE_SECONDS, Checker
-from disasters import DISASTERS
+from disasters import DISASTERS, drawn_by
 from estate import Estate, say
 from record import Record, Violation
 from remedies import Mender
@@ -64,7 +64,7 @@ def exercise(estate: Estate, operator: Operator, seed: int, disaster: str | None
             draw.choice(crew.readers[2:-1]).fetch()
             operator.begin_round()
             if disaster or draw.random() < DISASTER_ODDS:
-                DISASTERS[disaster or draw.choice(list(DISASTERS))](operator, mender, crew)
+                DISASTERS[disaster or draw.choice(drawn_by(seed))](operator, mender, crew)
                 disaster = None
             else:
                 operator.blunder_about(BLUNDERS_IN_A_ROUND)

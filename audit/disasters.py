@@ -3,9 +3,10 @@
 import os
 import time
 from functools import partial
+from signal import SIGTERM
 
 from blunders import Operator
-from estate import Identity, say
+from estate import Estate, Identity, say
 from fleet import wait_until
 from record import now
 from remedies import Mender
@@ -160,6 +161,96 @@ def restore_everything(operator: Operator, mender: Mender, _: Crew) -> None:
     mender.mend()
 
 
+def add_a_swarm(estate: Estate) -> list[Identity]:
+    estate.enrol([estate.create("storage") for _ in range(6)], "admit")
+    estate.learn_names(estate.ask("node", "list"))
+    return estate.identities[-6:]
+
+
+def lose_a_swarm_in_mid_move(operator: Operator, mender: Mender, _: Crew) -> None:
+    """All its members are gone while its shards are being copied to new nodes."""
+    estate, swarm = operator.estate, first_swarm(operator)
+    estate.must("network", "set", "--copy-bytes-per-second", 20_000)
+    add_a_swarm(estate)
+    time.sleep(operator.draw.uniform(2, 6))
+    lose(operator, swarm)
+    estate.must("network", "set", "--copy-bytes-per-second", 10**8)
+    mender.mend(on_accepting=lambda: None)
+
+
+def restore_from_before_a_move(operator: Operator, mender: Mender, _: Crew) -> None:
+    """Every storage disk is lost. Only the nodes that the shards have left have backups."""
+    estate, old = operator.estate, operator.estate.having("storage")
+    new = add_a_swarm(estate)
+    mender.mend()
+    estate.stop([each.home for each in (*old, *new)])
+    estate.gave_up_at = now()
+    for identity in new:
+        identity.harmed = True
+        estate.delete(identity.home.folder / "data")
+    restore(operator, old)
+    mender.mend(on_accepting=lambda: None)
+
+
+def set_the_directory_up_from_its_keys(operator: Operator, mender: Mender, _: Crew) -> None:
+    """In a power cut. The first node back is a relay that missed a revocation."""
+    estate, directory = operator.estate, operator.estate.having("directory")
+    estate.must("network", "pass", "rotate")
+    epoch = max(row["pass"] for row in estate.ask("network", "pass", "list"))
+    estate.must("network", "pass", "rotate")
+    time.sleep(1)
+    stale = operator.draw.choice(estate.having("relay")).home
+    operator.halt([stale])
+    estate.must("network", "pass", "revoke", epoch)
+    time.sleep(1)
+    estate.stop(estate.nodes)
+    for identity in directory:
+        identity.harmed = True
+        for part in ("data", "keys"):
+            estate.delete(identity.home.folder / part)
+    operator.resume([*(each.home for each in directory), stale])
+    time.sleep(17)
+    for minutes in (41, 42):
+        estate.order("network", "set", "--replace-after", f"{minutes}m")
+    mender.mend()
+    epochs = [row["pass"] for row in estate.ask("network", "pass", "list")]
+    estate.record.expect(epoch not in epochs, "revoked", f"pass {epoch} is back")
+
+
+def admit_again_in_another_order(operator: Operator, mender: Mender, _: Crew) -> None:
+    """After everything is restored, so that the later nodes get other numbers."""
+    estate, backed_up = operator.estate, list(operator.estate.identities)
+    later = add_a_swarm(estate)
+    mender.mend()
+    estate.stop(estate.nodes)
+    estate.gave_up_at = now()
+    restore(operator, backed_up)
+    wait_until("a new history", lambda: estate.order("network", "new-history", "--yes")[0] == 0)
+    operator.draw.shuffle(later)
+    for identity in later:
+        identity.name = ""
+        estate.delete(identity.home.folder / "data")
+    estate.must("network", "admit", *(each.home.folder for each in later))
+    mender.mend()
+    estate.stop([each.home for each in later], SIGTERM)
+    mender.mend()
+
+
+def stop_as_soon_as_allowed(operator: Operator, mender: Mender, crew: Crew) -> None:
+    """A member that crashed is still catching up. Mail must flow whenever `ok-to-stop` agrees."""
+    estate, (crashed, *others) = operator.estate, first_swarm(operator)
+    sender, stopping = crew.guest("hasty"), others[: (len(others) // 2)]
+    estate.stop([crashed.home])
+    time.sleep(5)
+    estate.start([crashed.home])
+    estate.must("node", "ok-to-stop", *(each.name for each in stopping), "--wait", "60s")
+    estate.stop([each.home for each in stopping], SIGTERM)
+    for reader in crew.readers:
+        send = sender.send(crew.letter(operator.draw, reader.name), 15)
+        estate.record.expect(send.code == 0, "hidden-outage", str(send))
+    mender.mend()
+
+
 def restore(operator: Operator, identities: list[Identity]) -> None:
     say(f"restore {', '.join(identity.name for identity in identities)}")
     for identity in identities:
@@ -179,5 +270,15 @@ DISASTERS = {
         evict_while_short,
         restore_the_directory,
         restore_everything,
+        lose_a_swarm_in_mid_move,
+        restore_from_before_a_move,
+        set_the_directory_up_from_its_keys,
+        admit_again_in_another_order,
+        stop_as_soon_as_allowed,
     )
 }
+
+
+def drawn_by(seed: int) -> list[str]:
+    """Seeds below 200 draw from the first six, so that each stays the run that it has been."""
+    return list(DISASTERS)[: 6 if seed < 200 else None]
