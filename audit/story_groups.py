@@ -4,7 +4,7 @@ import random
 from functools import partial
 from itertools import count
 
-from fleet import wait_until
+from fleet import Fleet, Node, wait_until
 from ledger import NEVER, Person, Town
 from privacy import PLAINTEXT, public_key
 from scenes import at_once, back_up, everyone_reads, give_up_all, reboot, restore_machines, wipe
@@ -163,6 +163,11 @@ def full_group(town: Town, draw: random.Random) -> None:
     everyone_reads(ann, bob, hog)
 
 
+def keepers(fleet: Fleet) -> list[Node]:
+    """A swarm goes back unnoticed only if the directory, which knows how far it had got, does too."""
+    return [*fleet.of("storage"), *fleet.of("directory")]
+
+
 def lost_removal(town: Town, _: random.Random) -> None:
     """The swarm goes back to before a removal, and later loses everything."""
     fleet, storage = town.fleet, town.fleet.of("storage")
@@ -170,12 +175,12 @@ def lost_removal(town: Town, _: random.Random) -> None:
     ann.create("team", bob, cat, dan)
     at_once(bob.catch_up, cat.catch_up, dan.catch_up)
     ann.deliver("team")
-    back_up(fleet, storage, "before")
+    back_up(fleet, keepers(fleet), "before")
     town.expect(ann.remove("team", dan), "a removal is confirmed")
     bob.deliver("team").given_up = True
     bob.deliver(cat).given_up = True
     at_once(bob.catch_up, cat.catch_up)
-    restore_machines(fleet, storage, "before")
+    restore_machines(fleet, keepers(fleet), "before")
     fleet.settle()
     # A member puts it back, with the admin away.
     bob.deliver("team")
@@ -191,6 +196,11 @@ def lost_removal(town: Town, _: random.Random) -> None:
     accept = ("network", "accept-loss", "swarm1", "--yes")
     wait_until("the loss to be accepted", lambda: town.run(*accept).code == 0)
     fleet.settle()
+    # This loss was declared, so a post waits for the admin, who is away, or for its author's choice.
+    held = cat.send("team", 5)
+    town.expect(held.saved == NEVER, "a post waits for the admin after a loss")
+    cat.change("join", "team")
+    cat.flush(held)
     cat.deliver("team")
     cat.deliver(bob)
     town.expect('"loss"' in bob.catch_up().said, "a reader is told of an accepted loss")
@@ -265,15 +275,15 @@ def old_intents(town: Town, draw: random.Random) -> None:
 
 def forked_record(town: Town, _: random.Random) -> None:
     """The swarm is restored, and an admin who knew nothing of a removal gets there first."""
-    fleet, storage = town.fleet, town.fleet.of("storage")
+    fleet = town.fleet
     ann, bob, cat, dan, eve, fay = town.people("ann bob cat dan eve fay")
     ann.create("team", bob, cat, dan, fay)
     ann.change("admin", "add", "team", bob)
     at_once(bob.catch_up, cat.catch_up, dan.catch_up, fay.catch_up)
-    back_up(fleet, storage, "before")
+    back_up(fleet, keepers(fleet), "before")
     town.expect(ann.remove("team", dan), "a removal is confirmed")
     cat.catch_up()
-    restore_machines(fleet, storage, "before")
+    restore_machines(fleet, keepers(fleet), "before")
     fleet.settle()
     bob.change("add", "team", eve)
     eve.boxes.add("team")
@@ -350,11 +360,11 @@ def posts_across_keys(town: Town, draw: random.Random) -> None:
         town.expect(files == [film] * (person is not dan), "only members get a file", person.name)
 
     # What a reader has deleted stays deleted when a restore makes her read again.
-    back_up(fleet, fleet.of("storage"), "before")
+    back_up(fleet, keepers(fleet), "before")
     bob.deliver("team").given_up = True
     cat.catch_up()
     cat.must("delete", "--conversation", "team")
-    restore_machines(fleet, fleet.of("storage"), "before")
+    restore_machines(fleet, keepers(fleet), "before")
     fleet.settle()
     bob.deliver("team")
     everyone_reads(ann, cat)

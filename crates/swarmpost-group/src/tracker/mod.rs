@@ -338,6 +338,11 @@ impl Tracker {
         matches!(self.standing, Standing::Invited | Standing::Member | Standing::Leaving)
     }
 
+    /// Whether the device follows the record, and may find new keys there.
+    pub fn can_get_keys(&self) -> bool {
+        self.is_in() && self.standing != Standing::Invited
+    }
+
     /// Whether the device cannot tell yet if the worker is in: it has heard of a seat, and has not tried it.
     pub fn is_unsure(&self) -> bool {
         self.standing != Standing::Invited

@@ -244,8 +244,14 @@ impl Tx<'_> {
         let to_person = entry.outgoing && about.group.is_none() && entry.conversation == entry.mailbox.0;
         let is_waiting = about.group.is_some() && LineState::of(&entry.state).is_unsent();
         let hold = if is_waiting { self.groups().hold(&entry.conversation)? } else { None };
+        let mut file =
+            File::of(&entry, entry.parts == 0 || self.db.files().parts_held(entry.row)? == entry.parts);
+        let is_unjoined = about.group.is_some_and(|group| group.membership == Membership::Invited);
+        if let Some(file) = file.as_mut().filter(|_| is_unjoined && entry.loss == Some(Loss::Barred)) {
+            file.reason = Some("it comes once you have joined that group");
+        }
         Ok(Line {
-            file: File::of(&entry, entry.parts == 0 || self.db.files().parts_held(entry.row)? == entry.parts),
+            file,
             row: entry.row,
             id: entry.message.label.unwrap_or_else(|| HEXLOWER.encode(&entry.id.0)),
             from: self.address_text(&entry.from)?,

@@ -27,7 +27,7 @@ impl Story {
         }
         match verdict {
             Ok(roll) => {
-                let verdict = self.check_secrecy(&roll);
+                let verdict = self.check_secrecy(&roll).and_then(|()| self.check_names());
                 self.world.check(verdict);
                 self.world.note(format_args!(
                     "calm: {:?} of {:?}",

@@ -1,6 +1,7 @@
 //! Real groups on real engines: helpers for tests, and a random story for each seed.
 
 mod checks;
+mod returns;
 mod stale;
 mod story;
 
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rusqlite::{Connection, backup::Backup};
-use swarmpost_base::{Random, WallTime};
+use swarmpost_base::{NodeId, Random, WallTime};
 use swarmpost_client::engine::Engine;
 use swarmpost_client::{Error, Receive, Store, Tx};
 use swarmpost_mail::Followed;
@@ -74,9 +75,9 @@ impl World {
             workers.iter().find(|&&worker| !is_synced(self, worker) && self.failure.is_none())
         {
             if self.elapsed > deadline {
-                let engine = self.engine(worker);
+                let (engine, tasks) = (self.engine(worker), self.look(worker, |tx| tx.groups().tasks(1)));
                 return self.fail(format!(
-                    "{worker:?} never synced: {:?}, {:?}",
+                    "{worker:?} never synced: {:?}, {:?}, with {tasks:?}",
                     engine.is_fetched(),
                     engine.is_flushed()
                 ));
@@ -124,19 +125,23 @@ impl World {
         restored
     }
 
-    /// Copies the disks of all storage nodes.
+    /// Copies the disks of all storage nodes, and of the directory, which knows how far they have got.
     pub fn back_up_swarms(&mut self) -> Vec<crate::Backup> {
-        self.nodes(NodeRole::Storage).into_iter().map(|node| self.backup(node)).collect()
+        self.keepers().into_iter().map(|node| self.backup(node)).collect()
     }
 
     /// Puts all of them back, so that no node knows of what is lost.
     pub fn restore_swarms(&mut self, backups: &[crate::Backup]) {
-        let nodes = self.nodes(NodeRole::Storage);
+        let nodes = self.keepers();
         for (&node, backup) in nodes.iter().zip(backups) {
             self.power_cut(node);
             self.roll_back(node, backup);
         }
         nodes.into_iter().for_each(|node| self.start(node));
+    }
+
+    fn keepers(&self) -> Vec<NodeId> {
+        [self.nodes(NodeRole::Storage), self.nodes(NodeRole::Directory)].concat()
     }
 
     /// The heads that the swarm holds for the one group that `reader` reads.

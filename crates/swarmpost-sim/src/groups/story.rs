@@ -71,6 +71,10 @@ pub(super) struct Story {
     pub posts: Vec<Post>,
     /// Whether any leaver has agreed that the group may close.
     pub may_be_closed: bool,
+    /// The first members, whose lists have their contacts' names.
+    pub listed: BTreeSet<Address>,
+    /// Those who have given the group a contact's name.
+    pub namers: BTreeSet<Address>,
     backups: Vec<HomeBackup>,
     acts: u64,
 }
@@ -88,6 +92,13 @@ pub(crate) fn simulate(seed: u64) -> Outcome {
             2 => story.loss(),
             3..6 => story.stale_change(),
             _ => story.rush(),
+        }
+    }
+    if story.world.failure.is_none() && !story.roll.admins.is_empty() {
+        match story.world.random.random_range(0..3) {
+            0 => story.comings_and_goings(),
+            1 => story.declared_loss(),
+            _ => {}
         }
     }
     let Story { world, acts, posts, .. } = story;
@@ -129,6 +140,8 @@ impl Story {
             people,
             devices,
             away: BTreeSet::new(),
+            listed: roll.members.clone(),
+            namers: BTreeSet::new(),
             roll,
             changes: BTreeMap::new(),
             shut_out: BTreeSet::new(),
@@ -259,7 +272,7 @@ impl Story {
         self.world.pick(&devices)
     }
 
-    fn restore_from_phrase(&mut self, device: Worker) -> Worker {
+    pub(super) fn restore_from_phrase(&mut self, device: Worker) -> Worker {
         let restored = self.world.restore_from_phrase(device);
         self.world.note(format_args!("{restored:?} is restored from the phrase of {device:?}"));
         self.devices.push(restored);
@@ -375,7 +388,11 @@ impl Story {
     }
 
     /// A device may turn a command down, by what it knows. Nothing else may fail.
-    fn attempt<T>(&mut self, device: Worker, work: impl FnOnce(&Tx) -> Result<T, Error>) -> Option<T> {
+    pub(super) fn attempt<T>(
+        &mut self,
+        device: Worker,
+        work: impl FnOnce(&Tx) -> Result<T, Error>,
+    ) -> Option<T> {
         let group = self.group;
         let known_only = |tx: &Tx| tx.admin_of(&group)?.map(|_| work(tx)).transpose();
         match self.world.command(device, known_only) {

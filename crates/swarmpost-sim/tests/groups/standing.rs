@@ -1,6 +1,7 @@
 //! Whether a device is in a group, through restores, leaves and additions that are made again.
 
 use swarmpost_client::social::OwedKind;
+use swarmpost_wire::mail::Page;
 
 use super::*;
 
@@ -375,4 +376,41 @@ fn a_removed_member_is_told_that_they_may_have_missed_posts() {
     world.sync(&[bob]);
     let news = world.command(bob, |tx| tx.take_group_events()).unwrap();
     assert!(texts(&world, bob, group).is_empty() && news.iter().any(|event| event.text.contains("missed")));
+}
+
+#[test]
+fn an_end_page_from_before_a_close_does_not_end_the_reading() {
+    let mut world = world(88);
+    let (group, [admin, bob]) = team(&mut world, 0);
+    world.set_receive(bob, Receive::Manual);
+    let followed =
+        world.look(bob, |tx| tx.incoming().mailboxes()).into_iter().find(|one| one.shared).unwrap();
+    post(&mut world, admin, group, "last words");
+    world.command(admin, |tx| tx.close_group(&group)).unwrap();
+    world.sync(&[admin]);
+
+    // One process gets the record, and then another, on a slow link, the end of the mailbox as it once was.
+    world.command(bob, |tx| tx.incoming().key_refused(&followed.mailbox)).unwrap();
+    world.wait_for("the record", Duration::from_secs(10), |world| state(world, bob) == Membership::Closed);
+    let late = Page { after: followed.cursor.number, tag: followed.cursor.tag, end: true, ..Page::default() };
+    world.command(bob, |tx| tx.incoming().take_page(&followed.mailbox, &late)).unwrap();
+    world.sync(&[bob]);
+    assert_eq!(texts(&world, bob, group), ["last words"]);
+    assert!(world.look(bob, |tx| tx.incoming().mailboxes()).iter().all(|one| !one.shared));
+}
+
+#[test]
+fn a_change_that_waits_can_be_asked_for_again_and_is_made_once() {
+    let mut world = world(89);
+    let (group, [ann, bob, cat, dan]) = team(&mut world, 0);
+    make(&mut world, ann, PROMOTE, group, &[bob, cat]);
+    go_offline(&mut world, &[ann]);
+    for (change, whom) in [(REMOVE, dan), (DEMOTE, cat), (LEAVE, ann)] {
+        (0..2).for_each(|_| queue(&mut world, ann, change, group, &[whom]));
+    }
+    assert_eq!(summaries(&world, ann)[0].changes_waiting, 3);
+    world.sync(&[ann]);
+    world.sync(&[bob]);
+    let summary = summaries(&world, bob).remove(0);
+    assert_eq!((summary.member_count, summary.admins.len()), (2, 1));
 }

@@ -289,3 +289,28 @@ fn a_removed_founder_cannot_bring_a_mailbox_of_the_first_release_into_the_group(
     world.command(bob, |tx| testing::hear_notice(tx, former, &welcome)).unwrap();
     assert!(world.look(bob, |tx| tx.incoming().mailboxes()).iter().all(|one| one.mailbox != mailbox));
 }
+
+#[test]
+fn a_file_of_a_group_that_waits_to_be_joined_holds_up_no_sync_and_comes_once_it_is() {
+    let mut world = world(90);
+    let (group, [stranger, bob]) = strangers_group(&mut world, 1);
+    world.command(bob, |tx| tx.set_low_data(true)).unwrap();
+    let file = Message::file("map", swarmpost_base::testing::noise(7, 100_000));
+    world.command(stranger, |tx| tx.post(&group, file, None)).unwrap();
+    world.sync(&[stranger]);
+    world.sync(&[bob]);
+    world.set_online(bob, false);
+    let crowd = Vec::from_iter(strangers(600));
+    world.command(stranger, |tx| tx.add_members(&group, &crowd[1..])).unwrap();
+    world.command(stranger, |tx| tx.remove_members(&group, &crowd[..1])).unwrap();
+    world.sync(&[stranger]);
+    world.sync(&[bob]);
+    assert_eq!(summaries(&world, bob)[0].state, Membership::Invited);
+
+    let row = world.look(bob, |tx| tx.history(&group, None, 1))[0].row;
+    world.command(bob, |tx| tx.request_attachment(row)).unwrap();
+    world.sync(&[bob]);
+    world.command(bob, |tx| tx.join_group(&group).and_then(|()| tx.request_attachment(row))).unwrap();
+    world.sync(&[bob]);
+    assert_eq!(world.look(bob, |tx| tx.entry(row)).state, State::Delivered);
+}

@@ -219,7 +219,11 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
             queue(group, "Left", delivery, &|tx, key| leave(tx, key).map(|()| Some(Goal::Out)))
         }
         GroupCommand::Confirm(Own { group, delivery }) => {
-            queue(group, "Changed", delivery, &|tx, key| tx.confirm_changes(key).map(|()| None))
+            queue(group, "Changed", delivery, &|tx, key| match tx.confirm_changes(key) {
+                // An earlier run has confirmed it.
+                Err(Error::Input(InputError::NothingHeld)) if tx.unfinished_changes(key)?[0] > 0 => Ok(None),
+                confirmed => confirmed.map(|()| None),
+            })
         }
         GroupCommand::Cancel(Own { group, delivery }) => {
             queue(group, "Gave up the held changes to", delivery, &|tx, key| {
@@ -336,8 +340,14 @@ async fn move_posts(
         Ok::<_, Error>((key, tx.move_posts(&tx.look_up(from)?, &key)?))
     })?;
     flush(client, output, &key, &delivery).await?;
-    let unsent =
-        client.read(|tx| tx.outbox_rows())?.into_iter().filter(|row| rows.contains(row)).count() as u64;
+    let unsent = client.read(|tx| {
+        // If nothing was left to move, an earlier run may have moved it.
+        let is_moved = |row: &_| match rows.is_empty() {
+            true => tx.entry(*row).is_ok_and(|entry| entry.conversation == key),
+            false => rows.contains(row),
+        };
+        Ok::<_, Error>(tx.outbox_rows()?.into_iter().filter(is_moved).count() as u64)
+    })?;
     let text = format!("Moved {} to {to}.", count(rows.len() as u64, "post"));
     output.result("posts_moved", &json!({ "rows": rows, "unsent": unsent }), text)?;
     match delivery.wait && unsent > 0 {

@@ -41,7 +41,7 @@ impl Groups<'_> {
         Ok(former.is_some_and(|former| former.has_ended(author, record)))
     }
 
-    fn turns(self, key: &PublicKey) -> Result<BTreeMap<u32, u64>> {
+    pub(super) fn turns(self, key: &PublicKey) -> Result<BTreeMap<u32, u64>> {
         Ok(self.0.setting(&setting(TURNS, key))?.unwrap_or_default())
     }
 

@@ -59,7 +59,8 @@ impl Tx<'_> {
         if people.contains(&self.identity().address()) {
             return Err(InputError::AdminStays.into());
         }
-        all_in(&members, people).and_then(|()| self.queue_change(kept, Wish::Remove(people.to_vec())))
+        all_in(&members.iter().copied().chain(self.members(key, GROUP_MEMBERS_MAX)?).collect(), people)?;
+        self.queue_end(kept, &members, people, Wish::Remove)
     }
 
     /// Makes members admins.
@@ -74,12 +75,13 @@ impl Tx<'_> {
     /// Makes admins ordinary members. This worker may be one of them.
     pub fn remove_admins(&self, key: &PublicKey, people: &[Address]) -> Result<()> {
         let (kept, admins) = (self.administered(key)?, self.admins_to_be(key)?);
-        if !people.iter().all(|person| admins.contains(person)) {
+        let present = self.admins(key)?;
+        if !people.iter().all(|person| admins.contains(person) || present.contains(person)) {
             Err(InputError::NotAnAdmin.into())
         } else if admins.iter().all(|admin| people.contains(admin)) {
             Err(InputError::Rejected(Rejection::LastAdmin).into())
         } else {
-            self.queue_change(kept, Wish::Demote(people.to_vec()))
+            self.queue_end(kept, &admins, people, Wish::Demote)
         }
     }
 
@@ -139,6 +141,12 @@ impl Tx<'_> {
     fn begin_leaving(&self, key: &PublicKey, may_close: bool) -> Result<()> {
         let group = self.group(key)?.ok_or(InputError::NotAGroup)?;
         match self.groups().get(key)? {
+            // The leave is under way, and is asked for again.
+            Some(mut kept)
+                if group.membership == Membership::Left && self.unfinished_changes(key)? != [0; 3] =>
+            {
+                self.groups().step(&mut kept, |_, cx| cx.decisions.may_close |= may_close)
+            }
             _ if !matches!(group.membership, Membership::Active | Membership::Invited) => {
                 Err(InputError::NotInGroup.into())
             }
@@ -359,6 +367,18 @@ impl Tx<'_> {
             }
         }
         Ok(admins)
+    }
+
+    /// Queues `wish` for those of `people` who would stay otherwise. For the others it waits already.
+    fn queue_end(
+        &self,
+        kept: Kept,
+        staying: &BTreeSet<Address>,
+        people: &[Address],
+        wish: fn(Vec<Address>) -> Wish,
+    ) -> Result<()> {
+        let new = Vec::from_iter(people.iter().copied().filter(|person| staying.contains(person)));
+        if new.is_empty() && !people.is_empty() { Ok(()) } else { self.queue_change(kept, wish(new)) }
     }
 
     pub(super) fn queue_change(&self, mut kept: Kept, wish: Wish) -> Result<()> {

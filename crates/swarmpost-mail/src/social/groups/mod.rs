@@ -209,7 +209,7 @@ impl Groups<'_> {
         }
         if !kept.tracker.is_in() {
             self.close_epochs(&key)?;
-        } else if old.as_ref().is_some_and(|old| !old.tracker.is_in()) {
+        } else if kept.tracker.can_get_keys() && old.as_ref().is_some_and(|old| !old.tracker.can_get_keys()) {
             tx.incoming().unbar_files(&entry.charter.mailbox)?;
         }
         if old.as_ref().is_none_or(|old| old.tracker.entry != *entry) {
@@ -245,7 +245,13 @@ impl Groups<'_> {
             Keys::Group(key)
                 if self.0.group(&key)?.is_some_and(|group| group.membership == Membership::Closed) =>
             {
-                self.update(&key, |kept| kept.is_read_out = true)
+                // The page may be from before the close, if another process has fetched the record.
+                let closed_in = self.reader(&key)?.map_or(0, |(_, known)| known.id.number);
+                match self.turns(&key)?.get(&closed_in) {
+                    Some(&first) if mailbox.cursor.number + 1 < first => Ok(()),
+                    Some(_) => self.update(&key, |kept| kept.is_read_out = true),
+                    None => self.doubt(&key).map(drop),
+                }
             }
             Keys::Group(_) => Ok(()),
             Keys::Shared(_) => self.epoch_ended(&mailbox.name),

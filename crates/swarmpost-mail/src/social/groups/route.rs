@@ -74,7 +74,7 @@ impl Groups<'_> {
 
     /// Has a group's record fetched again. Returns whether that can bring new keys.
     pub(crate) fn doubt(self, key: &PublicKey) -> Result<bool> {
-        let is_in = self.get(key)?.is_none_or(|kept| kept.tracker.is_in());
+        let is_in = self.get(key)?.is_none_or(|kept| kept.tracker.can_get_keys());
         if is_in { self.update(key, |kept| kept.tracker.doubt()).map(|()| true) } else { Ok(false) }
     }
 
