@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-**Known** from a trial at 0.1.0, where two links did it in 30 s. In the member's test model the next text to any mailbox got `DiskFull`.
+**Known** from a trial at 0.1.0, where two links did it in 30 s. On five disks of 200 MB, 17 files from one worker stopped every shard. Now the ninth is refused, and other mail flows.
 
 **Cause.** The quota was the only bound. A drop frees quota but no disk, and mailboxes cost nothing to make.
 
@@ -14,4 +14,4 @@ A limit on each link's bytes was rejected, since links cost nothing. So was a li
 
 **Left.** A flood that goes on takes about half of what is left every day or two, and fills the disk in the end. The count is in each leader's memory, so a restart begins it again.
 
-**Tests.** `floods::a_flood_of_files_leaves_every_other_mailbox_a_share_of_the_disk`, which failed without the fix, and those in `ration.rs`. `open_k32_a_flood_that_goes_on_for_days_…` is expected to fail.
+**Tests.** `regressions/known/k32_flood_fills_disks` and `floods::a_flood_of_files_leaves_every_other_mailbox_a_share_of_the_disk`, which both failed without the fix, and those in `ration.rs`. `open_k32_a_flood_that_goes_on_for_days_…` is expected to fail.

@@ -10,6 +10,6 @@ Status: fixed
 `network status` and the monitor are then Degraded, and name the nodes. A link that is only past its own limit, or a mailbox past its quota, does not count.
 
 **Cost.** One new control frame and one new request, both appended, so 0.3.0's nodes and commands work beside them. A directory led by 0.3.0 names nobody.
-Nobody can tell a flood from an honest overload, so that is Degraded too. A flood that only slows mail is not shown.
+Nobody can tell a flood from an honest overload, so that is Degraded too. A flood that only slows mail is not shown, nor are refusals that come over 10 s apart.
 
-**Tests.** `floods::the_directory_names_a_member_…` in the simulator, and those in the agent's `overload.rs` and in `findings.rs`.
+**Tests.** `regressions/known/k32_flood_fills_disks`, `floods::the_directory_names_a_member_…` in the simulator, and those in the agent's `overload.rs` and in `findings.rs`.
