@@ -79,4 +79,12 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    #[should_panic(expected = "a guard finds whom it has marked")]
+    fn open_k34_a_read_guard_does_not_find_the_worker_to_whom_it_wrote() {
+        let trial = Trial::run(Conditions { is_heavy: false, polls: false, has_faults: false }, 400, 1);
+        let marked = guesses::marked_workers(&trial).unwrap();
+        assert!(!marked.beats_chance(), "a guard finds whom it has marked: {marked}");
+    }
 }
