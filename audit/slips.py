@@ -225,7 +225,9 @@ class Slips:
     def lose_swarm(self, laptop: Laptop) -> None:
         """Every disk is lost, or goes back to a backup. A reader who had read past it is told."""
         fleet, storage = self.town.fleet, self.town.fleet.of("storage")
-        back_up(fleet, storage, "before")
+        # A directory that has seen the later mail stops a swarm that lacks it.
+        restored = storage + fleet.of("directory")
+        back_up(fleet, restored, "before")
         other = self.draw.choice([each for each in self.laptops if each.owner != laptop.owner])
         mail = self.compose(other, laptop.owner)
         self.send(other, mail, online=True)
@@ -233,7 +235,7 @@ class Slips:
         at_once(*(each.look for each in self.laptops))
         losses = laptop.status()["losses"]
         if self.draw.random() < 0.5:
-            restore_machines(fleet, storage, "before")
+            restore_machines(fleet, restored, "before")
         else:
             fleet.stop(storage)
             reboot(storage)

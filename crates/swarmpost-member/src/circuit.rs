@@ -1,6 +1,6 @@
 //! The member's end of one onion's path.
 
-use swarmpost_base::NodeId;
+use swarmpost_base::{Moment, NodeId};
 use swarmpost_onion::ReplyWriter;
 use swarmpost_service::Context;
 use swarmpost_wire::mail::Reply;
@@ -12,6 +12,8 @@ pub type CircuitKey = (NodeId, CircuitId);
 pub struct Circuit {
     pub key: CircuitKey,
     pub writer: ReplyWriter,
+    /// When its onion came. Any read index that is asked for later will do, so a reader that has queued seldom waits for one.
+    pub arrived: Moment,
 }
 
 impl Circuit {

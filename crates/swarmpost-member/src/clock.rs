@@ -35,14 +35,25 @@ impl Sub for ShardTime {
 pub struct Clock {
     logged: ShardTime,
     since: Moment,
+    /// Since when the shard has had no leader, as far as this member knows.
+    stopped_at: Option<Moment>,
 }
 
 impl Clock {
     pub fn starting_at(logged: ShardTime, now: Now) -> Self {
-        Self { logged, since: now.running }
+        Self { logged, since: now.running, stopped_at: None }
+    }
+
+    /// Time in which nobody could fetch the mail does not count against it.
+    pub fn run_if(&mut self, is_served: bool, now: Now) {
+        if !is_served {
+            self.stopped_at.get_or_insert(now.running);
+        } else if let Some(stopped_at) = self.stopped_at.take() {
+            self.since = self.since + (now.running - stopped_at);
+        }
     }
 
     pub fn read(&self, now: Now) -> ShardTime {
-        self.logged + (now.running - self.since)
+        self.logged + (self.stopped_at.unwrap_or(now.running) - self.since)
     }
 }

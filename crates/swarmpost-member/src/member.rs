@@ -36,6 +36,8 @@ const STALL: Duration = Duration::from_secs(10);
 /// It then takes no write for as long as its sockets need to empty. An old send could bring back mail that has expired since.
 const AFTER_STALL_MS: u32 = 1000;
 
+const BALLAST_BYTES_MAX: u64 = 16 << 20;
+
 /// No leader's answer is longer. It goes to the worker whole, with no wait for credit.
 const OUTCOME_BYTES_MAX: usize = 1024;
 
@@ -84,7 +86,8 @@ impl Member {
         disks: &Disks,
         index: Arc<dyn Index>,
     ) -> io::Result<Self> {
-        Self::with_settings(Settings::new(me, network), now, random, disks, index)
+        let settings = Settings { ballast_bytes_max: BALLAST_BYTES_MAX, ..Settings::new(me, network) };
+        Self::with_settings(settings, now, random, disks, index)
     }
 
     /// As [`Member::open`], with other sizes for segments or for the disk's reserve.
@@ -183,7 +186,7 @@ impl Member {
                 return circuit::reset(cx, key);
             }
         };
-        let circuit = Circuit { key, writer };
+        let circuit = Circuit { key, writer, arrived: place.arrived };
         // Whoever carries a request out checks it again. This only spares the leader what is plainly malformed.
         let unchecked = match request.and_then(|unchecked| unchecked.request.check().map(|()| unchecked)) {
             Ok(unchecked) => unchecked,

@@ -44,7 +44,7 @@ pub struct Place {
     pub key: CircuitKey,
     /// In the order of arrival.
     number: u64,
-    arrived: Moment,
+    pub arrived: Moment,
     bytes: usize,
 }
 

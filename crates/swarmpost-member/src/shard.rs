@@ -85,6 +85,9 @@ impl Shard {
         replicas: &mut Replicas,
         keeper: &mut Keeper,
     ) -> Result<Step, Fault> {
+        // An election is over in a moment, or else there is no quorum.
+        let is_served = !matches!(replicas.lead(now, id), Lead::NoQuorum | Lead::Absent);
+        self.clock.run_if(is_served, now);
         let (Some(committed), Some(snapshot)) = (replicas.committed(id), replicas.snapshot(id)) else {
             if !matches!(self.standing, Standing::Absent(_)) {
                 self.standing = Standing::Absent(now.moment);
@@ -123,6 +126,7 @@ impl Shard {
         if ledger.calendar().time() != time {
             self.clock = Clock::starting_at(ledger.calendar().time(), now);
         }
+        self.clock.run_if(is_served, now);
         let lag = committed.saturating_sub(ledger.applied());
         step.more = lag > 0 && !held_up;
         self.standing = if held_up || lag > LAG_ENTRIES_MAX { Standing::Lagging } else { Standing::InStep };

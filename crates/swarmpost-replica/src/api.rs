@@ -30,6 +30,8 @@ pub struct Settings {
     pub voters_min: usize,
     /// With less free space than this, the node says that its disk is full.
     pub reserve_bytes: u64,
+    /// The most that is kept in a file, to be given up for votes and snapshots when the disk is full.
+    pub ballast_bytes_max: u64,
     /// The size at which a log starts a new file.
     pub segment_bytes: u32,
 }
@@ -38,7 +40,14 @@ impl Settings {
     /// The settings of a swarm member.
     pub fn new(me: NodeId, network: NetworkId) -> Self {
         let swarmpost_log::Config { segment_bytes } = swarmpost_log::Config::default();
-        Self { me, network, voters_min: limits::SWARM_MEMBERS_MIN, reserve_bytes: 64 << 20, segment_bytes }
+        Self {
+            me,
+            network,
+            voters_min: limits::SWARM_MEMBERS_MIN,
+            reserve_bytes: 64 << 20,
+            ballast_bytes_max: 0,
+            segment_bytes,
+        }
     }
 }
 

@@ -50,6 +50,8 @@ pub struct Group {
     pub plan: Plan,
     /// Whether the owner would rather not lead.
     owner_declines_lead: bool,
+    /// Whether it would rather not have, for any reason, at the last tick.
+    declined_lead: bool,
     /// Under way once the operator has accepted a loss.
     survey: Option<history::Survey>,
     outgrown_until: Moment,
@@ -113,6 +115,7 @@ impl Group {
             membership: membership.clone(),
             plan,
             owner_declines_lead: false,
+            declined_lead: false,
             survey: None,
             outgrown_until: Moment::default(),
             has_best_log: false,

@@ -18,6 +18,7 @@ use swarmpost_disk::Disk;
 use swarmpost_service::{Action, Event, Job, JobId};
 use swarmpost_wire::{peer::PeerFrame, report::Reached};
 
+use crate::ballast::Ballast;
 use crate::group::Group;
 use crate::node::{Node, Totals};
 use crate::peers::{Arrival, Peers, TICK, next_tick};
@@ -82,6 +83,7 @@ impl Replicas {
         let (lost, totals) = (BTreeSet::new(), Totals::default());
         Ok(Self {
             node: Node {
+                ballast: Ballast::new(&settings, data.clone()),
                 settings,
                 now: Moment::default(),
                 random,
@@ -133,6 +135,10 @@ impl Replicas {
                 result.inspect_err(|error| tracing::warn!(%error, "could not note a clean stop")).ok();
                 return None;
             }
+            Event::JobDone(job, result) if self.node.ballast.job == Some(job) => {
+                self.node.ballast.end_job(result.is_ok());
+                return None;
+            }
             Event::JobDone(job, _) if self.copier.job_done(job) => return None,
             Event::JobDone(job, _) if self.salvage.owns(job) => {
                 self.end_salvage();
@@ -173,6 +179,9 @@ impl Replicas {
         self.node.peers.take_silent(now).into_iter().for_each(|peer| self.peer_lost(peer));
         if now >= self.tick_due {
             self.tick();
+            if !self.node.peers.disk_full && self.parked.is_empty() {
+                self.node.ballast.resize(self.groups.len(), io);
+            }
         }
         if now >= self.campaign_due {
             let due = self.groups.values().filter_map(|group| Some((group.id, group.campaign_due()?)));
@@ -233,7 +242,7 @@ impl Replicas {
     /// If that cannot be done now, as on a full disk, [`Replicas::snapshot`] stays as it was.
     pub fn compact(&mut self, group: GroupId, index: u64, snapshot: Bytes) {
         if snapshot.len() <= crate::SNAPSHOT_BYTES_MAX {
-            self.with_group(group, |group, _| group.compact(index, snapshot));
+            self.with_group(group, |group, node| group.compact(node, index, snapshot));
         }
     }
 

@@ -8,6 +8,7 @@
 //! calls [`Replicas::flush`].
 
 mod api;
+mod ballast;
 mod group;
 mod host;
 mod identity;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use swarmpost_base::{Moment, NodeId, Random};
 use swarmpost_wire::report::Reached;
 
+use crate::ballast::Ballast;
 use crate::peers::Peers;
 use crate::watermark::Watermarks;
 use crate::{GroupId, Settings};
@@ -22,6 +23,7 @@ pub struct Node {
     /// How far it then said that each group had got.
     pub reached: BTreeMap<GroupId, Reached>,
     pub watermarks: Watermarks,
+    pub ballast: Ballast,
     pub totals: Totals,
 }
 
@@ -45,6 +47,11 @@ impl Node {
     /// Whether `node` is this one, or has been heard from lately.
     pub fn is_live(&self, now: Moment, node: NodeId) -> bool {
         node == self.settings.me || self.peers.live(now, node).is_some()
+    }
+
+    /// Whether `node` is live, and hears this one too.
+    pub fn is_in_touch(&self, now: Moment, node: NodeId) -> bool {
+        node == self.settings.me || self.peers.live(now, node).is_some_and(|header| header.echo != 0)
     }
 
     /// Whether the plans have been confirmed since `node` came. Its disk was put in before that, so any move that it has

@@ -1,5 +1,6 @@
 //! Groups on a simulated network. They are inside the crate so that a test can hold back one kind of note.
 
+mod ailing;
 mod basics;
 mod clones;
 mod cluster;

@@ -237,6 +237,7 @@ impl World {
                     let settings = Settings {
                         segment_bytes,
                         reserve_bytes,
+                        ballast_bytes_max: reserve_bytes / 8,
                         ..Settings::new(cx.me, cx.network.map.network_id())
                     };
                     Member::with_settings(settings, cx.now, cx.random, &own_disks, index)

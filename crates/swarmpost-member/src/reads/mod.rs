@@ -121,10 +121,10 @@ impl Reads {
             self.newly_followed.push((shard, topic(&mailbox)));
         }
         let stream = Stream {
+            asked_at: circuit.arrived,
             circuit,
             shard,
             mailbox,
-            asked_at: cx.now.moment,
             reader: Some(reader),
             ready: false,
             awaiting_freshness_since: None,

@@ -30,6 +30,8 @@ pub struct Pages {
     generation: Option<Generation>,
     /// The newest items and then those behind them, as the numbers just before each. They go before any later mail.
     runs: VecDeque<Range<u64>>,
+    /// Whether this copy has been shown to hold all that was committed when the reader asked.
+    is_proven: bool,
     /// How many more items are wanted.
     left: u32,
     /// Whether the last page claimed the end.
@@ -41,10 +43,20 @@ pub struct Pages {
 impl Pages {
     pub fn new(fetch: Fetch) -> Self {
         let left = fetch.limit.unwrap_or(u32::MAX);
-        Self { fetch, generation: None, runs: VecDeque::new(), left, at_end: false, subscribed: false }
+        Self {
+            fetch,
+            generation: None,
+            runs: VecDeque::new(),
+            is_proven: false,
+            left,
+            at_end: false,
+            subscribed: false,
+        }
     }
 
     pub fn next(&mut self, source: &mut Source<'_>) -> Result<Next, Failure> {
+        // Asked first, so that the disk is read meanwhile.
+        self.is_proven = self.is_proven || source.is_certain()?;
         let sequence = source.ledger.mailbox(source.mailbox).map(|mailbox| &mailbox.lanes.main);
         let (dropped, gone, last) = sequence.map_or((0, 0, 0), |lane| (lane.dropped, lane.gone, lane.last));
         match self.generation {
@@ -78,6 +90,10 @@ impl Pages {
             .map(|item| source.item(item)?.ok_or(Failure::Cold(Want::Heads(item.number, wanted_through))));
         let items = items.collect::<Result<_, _>>()?;
         let next = gone_through + slots.len() as u64;
+        // A copy that is behind may lack mail that has been saved, and hold mail that is gone.
+        if !self.is_proven {
+            return Ok(Next::AwaitFreshness);
+        }
 
         let mut end = false;
         if next == last && !is_in_run {

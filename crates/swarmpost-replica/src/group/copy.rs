@@ -20,6 +20,8 @@ use crate::wire::{Append, Body, Position, SnapshotPart};
 
 /// The most unacknowledged bytes in all copies to one node.
 const WINDOW_BYTES: usize = 4 * 1024 * 1024;
+/// What an entry takes in a frame besides its data, or more.
+const ENTRY_FRAMING_BYTES: i64 = 80;
 const SNAPSHOT_PART_BYTES: usize = 1024 * 1024;
 /// The most entries that one job reads.
 const READ_ENTRIES_MAX: usize = 4096;
@@ -41,6 +43,8 @@ pub struct Copying {
     rests_until: Moment,
     /// Whether anything has gone on the connection for copies, which the rest must not overtake.
     has_begun: bool,
+    /// What may be sent beyond the pace, because the log has grown by as much. It may be overdrawn by one frame.
+    unpaced_bytes: i64,
     /// The first index that a job is reading, and where its entries will come.
     reading: Option<(u64, mpsc::Receiver<Vec<Entry>>)>,
 }
@@ -78,6 +82,12 @@ pub enum Turn {
 impl Copying {
     pub fn next(&self) -> u64 {
         self.next
+    }
+
+    /// The pace is for the backlog. If it covered new entries too, a copy of a busy group would never end.
+    pub fn allow_for(&mut self, new_bytes: usize) {
+        self.unpaced_bytes =
+            (self.unpaced_bytes + new_bytes as i64 + ENTRY_FRAMING_BYTES).min(WINDOW_BYTES as i64);
     }
 
     fn enter(&mut self, stage: Stage) {
@@ -150,6 +160,7 @@ impl Group {
                 rest: Duration::ZERO,
                 rests_until: Moment::default(),
                 has_begun: false,
+                unpaced_bytes: 0,
                 reading: None,
             });
         }
@@ -216,7 +227,8 @@ impl Group {
             // A voter that was only away is needed for the quorum, and has missed little.
             let is_paced = !self.membership.votes(id) || matches!(standing, Standing::Refilling(_));
             while allowance.in_flight.get(&id).is_none_or(|bytes| *bytes < WINDOW_BYTES) {
-                if is_paced && allowance.paced_bytes <= 0 {
+                let is_free = self.copy_mut(id).is_some_and(|copy| copy.unpaced_bytes > 0);
+                if is_paced && !is_free && allowance.paced_bytes <= 0 {
                     is_held_back = true;
                     break;
                 }
@@ -226,7 +238,11 @@ impl Group {
                     break;
                 };
                 *allowance.in_flight.entry(id).or_default() += bytes;
-                allowance.paced_bytes -= if is_paced { bytes as i64 } else { 0 };
+                match self.copy_mut(id) {
+                    Some(copy) if is_free => copy.unpaced_bytes -= bytes as i64,
+                    _ if is_paced => allowance.paced_bytes -= bytes as i64,
+                    _ => {}
+                }
                 node.totals.copied_bytes += bytes as u64;
             }
         }

@@ -36,6 +36,9 @@ const TERM_JUMP_MAX: u64 = 1 << 16;
 /// Every peer has been asked for a damaged entry several times by now.
 const REPAIR_WAIT: Duration = Duration::from_secs(3);
 
+/// A leader that has committed nothing for this long is replaced, if a majority is without one.
+const STUCK_LEADER_MAX: Duration = Duration::from_secs(2);
+
 /// A copy's part in finding a leader.
 #[derive(Default)]
 pub struct Election {
@@ -47,6 +50,10 @@ pub struct Election {
     backed: Option<NodeId>,
     /// The last entry of a leader that has invited this node to take over.
     invitation: Option<Position>,
+    /// When each voter last asked for a trial vote, while this copy had a leader.
+    leaderless: BTreeMap<NodeId, Moment>,
+    /// The commit index when one of them found later entries waiting, and when that first was.
+    stuck: Option<(u64, Moment)>,
     /// The round of the request that the library is answering, and whether a damaged tail is being overlooked.
     pub answering: (u64, bool),
 }
@@ -133,7 +140,10 @@ impl Group {
     pub(super) fn campaign_if_due(&mut self, node: &mut Node) {
         let is_ready =
             |last: Position| last.term == self.raft.term && self.term_at(last.index) == Some(last.term);
-        if self.election.invitation.is_some_and(is_ready) && self.may_campaign(node) {
+        if self.election.invitation.is_some_and(is_ready)
+            && self.may_campaign(node)
+            && self.reaches_majority(node)
+        {
             node.totals.campaigns += 1;
             self.leader_heard_at = node.now;
             return self.call(node, |raft| raft.campaign(raft::CAMPAIGN_ELECTION));
@@ -250,6 +260,7 @@ impl Group {
             self.tell_whereabouts(from);
         }
         if trial && self.leader().is_some() {
+            self.take_over_if_stuck(node, from);
             // One member's bad link must not depose a leader that the others can hear.
             return self.send_heartbeat(node, from);
         }
@@ -276,6 +287,27 @@ impl Group {
             && self.precedence(from) < self.precedence(self.me)
         {
             self.stand_down(node);
+        }
+    }
+
+    /// A leader that has lost some voters keeps its quorum of heartbeats even if the disk of another hangs. Those who
+    /// have lost it are behind, so it falls to a member that hears both sides.
+    fn take_over_if_stuck(&mut self, node: &Node, leaderless: NodeId) {
+        let (now, committed, last) =
+            (node.now, self.raft.raft_log.committed, self.position(self.last_index()));
+        let election = &mut self.election;
+        election.leaderless.retain(|_, asked_at| now - *asked_at < LEADERLESS_MAX);
+        election.leaderless.insert(leaderless, now);
+        let since = election.stuck.filter(|(known, _)| *known == committed).map_or(now, |(_, since)| since);
+        election.stuck = (committed < last.index).then_some((committed, since));
+        let would_vote = |voter| {
+            (voter == self.me || election.leaderless.contains_key(&voter)) && node.has_room(now, voter)
+        };
+        if now - since >= STUCK_LEADER_MAX
+            && self.leadership.is_none()
+            && rule::is_majority(&self.membership, would_vote)
+        {
+            election.invitation = Some(last);
         }
     }
 

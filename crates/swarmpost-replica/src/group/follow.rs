@@ -97,7 +97,7 @@ impl Group {
         self.learn_commit(position);
         let cannot_write_it = self.disk.is_refusing && position.index > self.log().last_index();
         if position.index > self.raft.raft_log.committed || cannot_write_it {
-            let result = self.reset_to(snapshot, part);
+            let result = self.reset_to(node, snapshot, part);
             if !self.survive(result) {
                 return;
             }
@@ -171,6 +171,10 @@ impl Group {
     }
 
     pub(super) fn tick_follower(&mut self, node: &mut Node) {
+        let declines = self.declines_lead(node);
+        if std::mem::replace(&mut self.declined_lead, declines) != declines {
+            self.report_to_leader(node);
+        }
         if self.leader().is_some_and(|leader| {
             node.now - self.leader_heard_at >= LEADER_SILENCE || !node.is_live(node.now, leader)
         }) {

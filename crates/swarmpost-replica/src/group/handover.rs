@@ -43,7 +43,15 @@ impl Group {
     }
 
     pub(super) fn declines_lead(&self, node: &Node) -> bool {
-        self.owner_declines_lead || node.now < self.disk.slow_until
+        self.owner_declines_lead
+            || node.now < self.disk.slow_until
+            || self.is_ailing(node.now)
+            || !self.reaches_majority(node)
+    }
+
+    /// Otherwise a handover to this copy would only interrupt the leader.
+    pub(super) fn reaches_majority(&self, node: &Node) -> bool {
+        rule::is_majority(&self.membership, |voter| node.is_in_touch(node.now, voter))
     }
 
     /// Whether a handover is under way, or its outcome has yet to be heard.
@@ -64,6 +72,13 @@ impl Group {
                 .is_none_or(|member| member.copy.is_none() && self.matched(id) >= self.commit_marks[0])
     }
 
+    /// Whether `id` answers, and has fsynced nothing of the term that began at `start`. The heir might need its vote.
+    fn may_be_hung(&self, node: &Node, id: NodeId, start: u64) -> bool {
+        let is_present = node.has_room(node.now, id)
+            && self.answering(node, node.now, id).is_some_and(Standing::is_current);
+        is_present && self.matched(id) < start
+    }
+
     /// Who should lead instead of this node, if anyone.
     pub(super) fn choose_heir(&self, node: &Node) -> Option<NodeId> {
         let leadership = self.leadership.as_ref()?;
@@ -72,7 +87,8 @@ impl Group {
         let is_full =
             node.peers.full_since().is_some_and(|since| node.now - since > TICK + self.round_trip(node));
         let should_go = must_go || is_full || self.declines_lead(node);
-        let is_outranked = self.plan.preferred.is_some_and(|preferred| preferred != self.me);
+        let is_outranked = self.plan.preferred.is_some_and(|preferred| preferred != self.me)
+            && !self.membership.all_voters().any(|voter| self.may_be_hung(node, voter, leadership.start));
         let may_try = leadership.handover.is_none() && node.now >= leadership.next_handover_at;
         // A voter with a full disk cannot record a vote. Without enough that can, leaving would end reads as well.
         let can_elect = || rule::is_majority(&self.membership, |voter| node.has_room(node.now, voter));
@@ -85,10 +101,16 @@ impl Group {
         let is_willing = |id: NodeId| {
             node.has_room(node.now, id) && self.member(id).is_some_and(|member| !member.declines_lead)
         };
+        // A stalled leader acknowledges nothing, so a disk that was slow a moment ago will do.
+        let is_better_than_stalled = |id: NodeId| {
+            self.disk.is_stalled
+                && node.has_room(node.now, id)
+                && self.matched(id) >= self.raft.raft_log.committed
+        };
         let heirs = self.membership.voters.iter().copied().filter(|id| {
             node.peers.live(node.now, *id).is_some_and(|header| !header.stopping)
                 && self.is_caught_up(node, *id)
-                && (must_go || is_willing(*id))
+                && (must_go || is_willing(*id) || is_better_than_stalled(*id))
                 && (should_go || self.plan.preferred == Some(*id))
         });
         heirs.max_by_key(|id| {

@@ -69,6 +69,8 @@ pub struct Member {
     /// When it was sent a heartbeat that it has not answered.
     pub asked_at: Option<Moment>,
     pub answering_at: Moment,
+    /// How much of the log it held, and since when it has lacked more and taken none.
+    pub stuck: Option<(u64, Moment)>,
     pub declines_lead: bool,
     pub copy: Option<Copying>,
 }
@@ -175,7 +177,9 @@ impl Group {
         let answer = |id| match self.answering(node, now, id) {
             Some(standing) if counts(id) => Answer::Yes(standing),
             Some(Standing::Refilling(_)) => Answer::Bad,
-            None if node.lost.contains(&id) => Answer::Bad,
+            // One that follows this leader and cannot write is not waited for, but uses up the allowance for bad disks.
+            Some(_) if !node.has_room(now, id) => Answer::Bad,
+            _ if node.lost.contains(&id) => Answer::Bad,
             _ => Answer::Silent,
         };
         self.suffices(node, now, answer)
@@ -238,6 +242,11 @@ impl Group {
         leadership.uncommitted.push_back((index, data.len() + ENTRY_OVERHEAD_BYTES));
         leadership.uncommitted_bytes += data.len() + ENTRY_OVERHEAD_BYTES;
         leadership.notices.note_proposed(index, topic);
+        leadership
+            .members
+            .values_mut()
+            .flat_map(|member| &mut member.copy)
+            .for_each(|copy| copy.allow_for(data.len()));
         Ok(self.append(KIND_DATA, data))
     }
 
@@ -273,8 +282,11 @@ impl Group {
             let is_keeping_up = self
                 .progress(id)
                 .is_some_and(|progress| progress.matched >= due && progress.committed_index >= commit_due);
-            is_settled &= self.matched(id) == last;
+            let matched = self.matched(id);
+            is_settled &= matched == last;
             let Some(member) = self.member_mut(id) else { continue };
+            let since = member.stuck.filter(|(held, _)| *held == matched).map_or(now, |(_, since)| since);
+            member.stuck = (matched < due).then_some((matched, since));
             member.answering_at = if standing.is_some() { now } else { member.answering_at };
             let is_at_rest =
                 is_keeping_up && standing.is_some_and(Standing::is_current) && member.asked_at.is_none();

@@ -31,6 +31,8 @@ const SLOW_DISK_REST: Duration = Duration::from_secs(30);
 const UNSYNCED_WRITES_MAX: usize = 16 * 1024;
 /// The most notes that wait for one write. Past this they are dropped, and asked for again.
 const HELD_NOTES_MAX: usize = 256;
+/// The ballast is spent on no larger entry than this. A seat, a change of members and an expiry are smaller, and mail is not.
+const SMALL_ENTRY_BYTES_MAX: usize = 128;
 const SCAN_BYTES: usize = 1024 * 1024;
 
 /// What has been written, and how much of it is durable.
@@ -60,6 +62,8 @@ pub struct Writes {
     files_checked_at: Moment,
     busy_at: Moment,
     pub slow_until: Moment,
+    /// Whether the running fsync is a slow one.
+    pub is_stalled: bool,
 }
 
 struct Write {
@@ -90,6 +94,7 @@ impl Writes {
             sync_time: Duration::ZERO,
             busy_at: Moment::default(),
             slow_until: Moment::default(),
+            is_stalled: false,
         }
     }
 
@@ -166,17 +171,21 @@ impl Group {
 
     /// Writes what the library has taken in, and whatever follows from it.
     pub(super) fn write(&mut self, node: &mut Node) {
-        let result = self.write_entries().and_then(|()| {
+        let unwritten = self.raft.raft_log.unstable_entries();
+        let is_small = unwritten.iter().all(|entry| entry.data.len() <= SMALL_ENTRY_BYTES_MAX);
+        let mut write = || {
+            self.write_entries()?;
             self.find_changes();
             self.record_committed_changes();
             self.write_entries()
-        });
+        };
+        let result = if is_small { node.ballast.make_way(write) } else { write() };
         self.disk.is_refusing = matches!(result, Err(Error::Full));
         match result {
             Ok(()) => {}
             Err(Error::Full) => {
                 node.peers.disk_full = true;
-                return self.disk.held.clear();
+                return self.write_vote(node);
             }
             Err(error) => return self.end = Some(End::Failed(error.to_string())),
         }
@@ -188,6 +197,21 @@ impl Group {
         for (to, body) in std::mem::take(&mut self.disk.held) {
             self.send_after_fsync(node, to, body);
         }
+    }
+
+    /// Writes the term and the vote without the entries that do not fit. Only ballots may then be sent.
+    fn write_vote(&mut self, node: &mut Node) {
+        let (mut held, stored) = (std::mem::take(&mut self.disk.held), self.log().hard_state());
+        if (stored.term, stored.vote) != (self.raft.term, self.raft.vote) {
+            let state = self.hard_state();
+            let result = node.ballast.make_way(|| self.raft.mut_store().append(Vec::new(), state.clone()));
+            let result = result.map(|ticket| self.await_sync(ticket));
+            if !self.survive(result) {
+                return;
+            }
+        }
+        held.retain(|(_, body)| matches!(body, Body::Ballot(_)));
+        held.into_iter().for_each(|(to, body)| self.send_after_fsync(node, to, body));
     }
 
     /// A power cut before the fsync would leave the receiver counting a copy, or a vote, that does not exist.
@@ -294,13 +318,19 @@ impl Group {
     }
 
     /// Replaces the log with a leader's snapshot.
-    pub(super) fn reset_to(&mut self, snapshot: Snapshot, part: &SnapshotPart) -> swarmpost_log::Result<()> {
+    pub(super) fn reset_to(
+        &mut self,
+        node: &mut Node,
+        snapshot: Snapshot,
+        part: &SnapshotPart,
+    ) -> swarmpost_log::Result<()> {
         let mut recorded = self.disk.recorded.clone();
         recorded.catch_up(&part.membership, &part.seats);
         let mut restored = raft::eraftpb::Snapshot::default();
         (restored.mut_metadata().index, restored.mut_metadata().term) = (snapshot.index, snapshot.term);
         let (index, state) = (snapshot.index, HardState { extra: recorded.encode(), ..self.hard_state() });
-        let ticket = self.raft.mut_store().reset(snapshot, state)?;
+        let ticket =
+            node.ballast.make_way(|| self.raft.mut_store().reset(snapshot.clone(), state.clone()))?;
         // Entries that a full disk refused go too, committed or not. They were never acknowledged or applied.
         self.raft.raft_log.committed = self.raft.raft_log.committed.min(index);
         self.raft.raft_log.restore(restored);
@@ -323,6 +353,7 @@ impl Group {
     pub fn end_sync(&mut self, node: &mut Node, result: io::Result<Bytes>) {
         self.disk.sync_time = node.now - self.disk.sync_started_at.unwrap_or(node.now);
         (self.disk.sync_started_at, self.disk.overtaken_at, self.disk.busy_at) = (None, None, node.now);
+        self.disk.is_stalled = false;
         let cause = result.as_ref().err().map(|error| format!("an fsync failed: {error}"));
         let synced = match self.raft.mut_store().log.end_sync(result) {
             Ok(ticket) => ticket,
@@ -366,7 +397,7 @@ impl Group {
                         >= OVERTAKEN_MAX + head_start
             };
             if is_slow {
-                self.disk.slow_until = node.now + SLOW_DISK_REST;
+                (self.disk.slow_until, self.disk.is_stalled) = (node.now + SLOW_DISK_REST, true);
             }
         } else if node.now - self.disk.busy_at >= QUIET {
             self.raft.mut_store().log.settle();
@@ -412,7 +443,7 @@ impl Group {
         })
     }
 
-    pub fn compact(&mut self, index: u64, data: Bytes) {
+    pub fn compact(&mut self, node: &mut Node, index: u64, data: Bytes) {
         if self.disk.must_record {
             return;
         }
@@ -423,7 +454,7 @@ impl Group {
         };
         let log = &mut self.raft.mut_store().log;
         log.set_commit(commit);
-        let result = log.compact(Snapshot { index, term, data });
+        let result = node.ballast.make_way(|| log.compact(Snapshot { index, term, data: data.clone() }));
         self.survive(result);
     }
 

@@ -120,6 +120,10 @@ impl Group {
             return Freshness::Fresh;
         }
         self.reads.must_ask |= newest.is_none() && !is_asking;
+        // While answers come and are applied, a reader that needs a newer one is only waiting its turn.
+        let answered_at =
+            self.reads.answers.iter().rfind(|answer| answer.index <= applied).map(|answer| answer.asked_at);
+        self.reads.waiting.take_if(|(first, _)| answered_at >= Some(*first));
         let waiting_since = self.reads.waiting.map_or(now, |(first, _)| first);
         self.reads.waiting = Some((waiting_since, now));
         if now - waiting_since >= WAIT_MAX || self.lead(node, now) == Lead::NoQuorum {

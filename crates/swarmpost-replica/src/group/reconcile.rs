@@ -94,7 +94,10 @@ impl Group {
 
     fn is_absent(&self, node: &Node, id: NodeId) -> bool {
         let has_been_away = self.member(id).is_some_and(|member| node.now - member.answering_at >= ABSENCE);
-        (has_been_away || node.lost.contains(&id)) && self.answering(node, node.now, id).is_none()
+        // A hung or full disk still answers heartbeats.
+        let stuck = self.member(id).and_then(|member| member.stuck).filter(|_| self.membership.votes(id));
+        stuck.is_some_and(|(held, since)| held == self.matched(id) && node.now - since >= ABSENCE)
+            || (has_been_away || node.lost.contains(&id)) && self.answering(node, node.now, id).is_none()
     }
 
     fn choose_voters(&self, node: &Node, target: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {

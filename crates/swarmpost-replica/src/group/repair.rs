@@ -19,6 +19,9 @@ const SNAPSHOT_FETCH_RETRY: Duration = Duration::from_secs(3);
 const REPAIR_TIME_MAX: Duration = Duration::from_secs(10);
 /// What a copy that damage has stopped reads at each tick, so that all of its damage can be given up at once.
 const SEARCH_STEP_BYTES: u64 = 4 << 20;
+/// Damage to new entries, so many times within so long, is no accident.
+const RELAPSES_MAX: u32 = 3;
+const RELAPSE_MEMORY: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub struct Repair {
@@ -30,6 +33,18 @@ pub struct Repair {
     pub former_holders: BTreeSet<NodeId>,
     /// Since when no damaged entry has been repaired, and how many passes of the scrub have ended since.
     stalled: Option<(Moment, u32)>,
+    last_damage: Option<Damage>,
+    /// An entry that this log lacks and the leader keeps asking for, with the first and the last time that it did.
+    leader_lacks: Option<(u64, Moment, Moment)>,
+}
+
+#[derive(Clone, Copy)]
+struct Damage {
+    found_at: Moment,
+    /// Where the log ended then.
+    last_index: u64,
+    /// How many times running it was in entries that were written after the damage before it.
+    relapses: u32,
 }
 
 impl Group {
@@ -103,9 +118,37 @@ impl Group {
         known.filter(|id| *id != self.me).collect()
     }
 
+    /// Whether the disk takes new entries and does not give them back.
+    pub(super) fn is_ailing(&self, now: Moment) -> bool {
+        self.repair
+            .last_damage
+            .is_some_and(|last| last.relapses >= RELAPSES_MAX && now - last.found_at < RELAPSE_MEMORY)
+    }
+
+    /// After damage, reads the newest entry back at each tick.
+    fn watch_for_relapse(&mut self, now: Moment) {
+        self.repair.last_damage.take_if(|last| now - last.found_at >= RELAPSE_MEMORY);
+        let (log, last) = (self.log(), self.repair.last_damage);
+        if last.is_some_and(|last| log.last_index() > last.last_index) {
+            log.entry(log.last_index()).ok();
+        }
+        if log.damaged().last().is_some_and(|index| last.is_none_or(|last| *index > last.last_index)) {
+            let relapses = last.map_or(0, |last| last.relapses.saturating_add(1));
+            self.repair.last_damage = Some(Damage { found_at: now, last_index: log.last_index(), relapses });
+        }
+    }
+
+    /// The entry at which this copy's filling has stopped, because no member has it sound.
+    pub(super) fn blocking_damage(&self, now: Moment) -> Option<u64> {
+        let (index, first, last) = self.repair.leader_lacks?;
+        (index == self.last_index() + 1 && last - first >= REPAIR_TIME_MAX && now - last < RELAPSE_MEMORY)
+            .then_some(index)
+    }
+
     /// Asks at random, so that neither a peer nor an entry that cannot help holds up the rest.
     pub(super) fn fetch_damaged(&mut self, node: &mut Node) {
         self.raft.mut_store().log.look_past_damage();
+        self.watch_for_relapse(node.now);
         let damaged = self.log().damaged();
         self.repair.fetching.clear();
         if damaged.is_empty() {
@@ -149,6 +192,10 @@ impl Group {
         if !self.knows(from) {
             return;
         }
+        if self.leader() == Some(from) && index == self.last_index() + 1 {
+            let known = self.repair.leader_lacks.filter(|(known, ..)| *known == index);
+            self.repair.leader_lacks = Some((index, known.map_or(node.now, |(_, first, _)| first), node.now));
+        }
         match self.entries(index, index, 0).map(|mut entries| entries.pop()) {
             Ok(Some(entry)) if entry.term == term => {
                 self.send(node, from, Body::Fetched { index, entry: entry.into() })
@@ -184,7 +231,7 @@ impl Group {
             && self.term_at(snapshot.index) == Some(snapshot.term)
         {
             self.skip_unscanned(node, part);
-            self.compact(snapshot.index, snapshot.data);
+            self.compact(node, snapshot.index, snapshot.data);
         }
     }
 

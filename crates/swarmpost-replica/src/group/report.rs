@@ -25,6 +25,13 @@ impl Group {
         }
         let health = if let Some(failure) = self.log().read_failure() {
             CopyHealth::Failing(failure)
+        } else if self.is_ailing(now) {
+            CopyHealth::Failing("what it writes cannot be read back".into())
+        } else if let Some(index) = self.blocking_damage(now).filter(|_| self.has_enough_voters(node)) {
+            CopyHealth::Waiting(format!(
+                "entry {index} of {} is damaged in every running copy; this one is filled once a sound copy returns, or that mail expires",
+                self.id
+            ))
         } else if self.is_held_up_by_damage(node) && !self.is_superseded() {
             CopyHealth::Waiting(self.what_damage_awaits(node, now))
         } else if self.is_stranded(node, now) {

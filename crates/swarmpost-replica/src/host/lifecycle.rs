@@ -26,6 +26,8 @@ const FOLDER: &str = "groups";
 pub const SET_ASIDE: &str = "set-aside";
 /// The pause before a disk that failed is tried again.
 const REST: Duration = Duration::from_secs(1);
+/// For its file, and for the folder if it is the first.
+const TOMBSTONE_ROOM_BYTES: u64 = 8 * 1024;
 
 type Opened = Arc<Mutex<Option<swarmpost_log::Result<Found>>>>;
 
@@ -197,6 +199,9 @@ impl Replicas {
             Some(End::Reopen) => drop(self.parked.insert(id, Parked::new(State::Unopened))),
             Some(End::Left(tombstone)) => {
                 tracing::debug!(group = %id, "deleting a copy that has moved away");
+                if self.node.peers.disk_full {
+                    self.node.ballast.give_up(TOMBSTONE_ROOM_BYTES).ok();
+                }
                 self.tombstones.insert(id, tombstone);
                 self.parked.insert(id, Parked::new(State::Unwanted(Fate::Delete)));
             }

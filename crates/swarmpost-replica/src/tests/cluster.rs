@@ -80,6 +80,7 @@ pub struct Cluster {
     /// Copies of [`GROUP`] in earlier histories than this are not checked against the ledger.
     history: u64,
     voters_min: usize,
+    ballast_bytes_max: u64,
     filter: Option<Filter>,
     leaders: BTreeMap<(GroupId, u64), u32>,
     queue: BTreeMap<(Moment, u64), (u32, u64, Pending)>,
@@ -136,6 +137,7 @@ impl Cluster {
             sent_bytes: BTreeMap::new(),
             sent_notes: 0,
             voters_min,
+            ballast_bytes_max: 0,
             filter: None,
             history: 0,
             leaders: BTreeMap::new(),
@@ -153,6 +155,16 @@ impl Cluster {
         cluster.plan(GROUP, 1..=voters, Some(1));
         cluster.run(secs(2));
         assert_eq!(cluster.leader(GROUP), Some(1));
+        cluster
+    }
+
+    /// Five voters that keep room for a full disk.
+    pub fn with_ballast() -> Self {
+        let mut cluster = Self::new(5, 5);
+        cluster.ballast_bytes_max = 4 << 20;
+        cluster.kill(1..=5);
+        cluster.start(1..=5);
+        cluster.run(secs(2));
         cluster
     }
 
@@ -217,6 +229,7 @@ impl Cluster {
             let settings = Settings {
                 voters_min: self.voters_min,
                 reserve_bytes: 4096,
+                ballast_bytes_max: self.ballast_bytes_max,
                 segment_bytes: 64 * 1024,
                 ..Settings::new(NodeId(id % TWIN), self.network)
             };

@@ -79,3 +79,34 @@ fn old_members_delete_their_copies_as_soon_as_the_new_voters_have_the_last_step(
     });
     cluster.until("the deletions", ms(30), |cluster| (1..=5).all(|id| cluster.lead(id) == Lead::Absent));
 }
+
+#[test]
+fn a_leader_whose_disk_stays_hung_gives_way_to_members_whose_disks_have_only_just_recovered() {
+    let mut cluster = Cluster::new(5, 5);
+    (2..=5).for_each(|id| cluster.machine(id).sync_time = secs(3));
+    cluster.machine(1).sync_time = secs(1000);
+    cluster.propose_at(1, GROUP, 0).unwrap();
+    cluster.run(ms(10));
+    (2..=5).for_each(|id| cluster.machine(id).sync_time = ms(1));
+    cluster.run(secs(3));
+    cluster.until("an heir", ms(1500), |cluster| cluster.leader(GROUP).is_some_and(|leader| leader != 1));
+    cluster.save();
+}
+
+#[test]
+fn a_leader_keeps_the_lead_from_a_preferred_member_that_reaches_no_majority() {
+    for is_one_way in [false, true] {
+        let mut cluster = Cluster::new(5, 5);
+        cluster.kill([1]);
+        cluster.save();
+        let leader = cluster.leader(GROUP).unwrap();
+        for other in (2..=5).filter(|id| *id != leader) {
+            cluster.cut.extend([(1, other)].into_iter().chain((!is_one_way).then_some((other, 1))));
+        }
+        cluster.start([1]);
+        cluster.run(secs(30));
+        assert_eq!(cluster.total("handovers_total"), 0);
+        cluster.heal();
+        cluster.until("the preferred leader", secs(3), |cluster| cluster.leader(GROUP) == Some(1));
+    }
+}

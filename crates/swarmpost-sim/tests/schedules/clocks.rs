@@ -37,3 +37,17 @@ fn a_new_leader_does_not_count_the_time_for_which_it_ran_before_the_mail_came() 
     let second = world.leader(SHARD).expect("four are left");
     assert_eq!(world.read(second, &mailbox).ids, ids);
 }
+
+#[test]
+fn time_without_a_quorum_does_not_count_against_mail_at_a_member_that_stayed_on() {
+    let policy = swarmpost_map::Policy { retention: seconds(60), ..Default::default() };
+    let (mut world, mailbox, [on, off @ ..]) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+    world.run(seconds(2));
+    each(&mut world, &off, World::kill);
+    world.run(seconds(90));
+    each(&mut world, &off, World::start);
+    world.run(seconds(15));
+    assert_eq!(world.read(on, &mailbox).ids.len(), 1);
+    world.run(seconds(60));
+    assert_eq!(world.read(on, &mailbox).ids, []);
+}

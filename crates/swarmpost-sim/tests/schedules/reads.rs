@@ -103,3 +103,34 @@ fn losing_a_node_wakes_every_idle_shard_that_it_led() {
         (0..24).all(|shard| world.leader(ShardId(shard)).is_some())
     });
 }
+
+#[test]
+fn a_fetch_that_follows_a_send_never_ends_without_it() {
+    let harms: [fn(&mut World, NodeId, &[NodeId]); 2] = [
+        |world, node, others| world.partition(&[node], others),
+        |world, node, _| world.hold_jobs(node, true),
+    ];
+    for harm in harms {
+        let (mut world, mailbox, [others @ .., e]) = swarm::<5>();
+        assert!(world.read(e, &mailbox).end);
+        harm(&mut world, e, &others);
+        let item = world.item(100);
+        assert_eq!(world.send(others[0], &mailbox, std::slice::from_ref(&item)), Sent::Saved);
+        let fetched = world.fetch(e, &mailbox, Cursor::default(), None);
+        assert!(!fetched.end || fetched.ids.contains(&item.id), "it ended after {}", fetched.next);
+    }
+}
+
+#[test]
+fn a_member_that_is_behind_serves_no_page_of_mail_that_is_gone() {
+    let policy = swarmpost_map::Policy { retention: seconds(20), ..Default::default() };
+    let (mut world, mailbox, [others @ .., e]) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+    for _ in 0..4 {
+        let item = world.item(7000);
+        world.save(&mailbox, &item);
+    }
+    world.run(seconds(1));
+    world.partition(&[e], &others);
+    world.wait_for("expiry", seconds(60), |world| world.read(others[0], &mailbox).ids.is_empty());
+    assert_eq!(world.fetch(e, &mailbox, Cursor::default(), None).ids, []);
+}

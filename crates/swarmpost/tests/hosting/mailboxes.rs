@@ -92,7 +92,9 @@ async fn a_reader_gets_all_new_mail_after_every_disk_is_restored_from_a_backup()
     let (mut fleet, ann, bob) = (Fleet::start().await, person(1), person(2));
     let (sender, reader) = (fleet.client(&ann), fleet.reader(&bob));
     let mut while_all_are_off = async |script: &str| {
-        let members = fleet.network.nodes_with(NodeRole::Storage);
+        // The directory's disks too, or it would know what the swarm has lost, and stop it.
+        let members =
+            [NodeRole::Storage, NodeRole::Directory].map(|role| fleet.network.nodes_with(role)).concat();
         members.iter().for_each(|&member| fleet.network.node(member).switch_off().unwrap());
         for member in members {
             let data = fleet.network.node(member).config().data_folder();

@@ -1,0 +1,152 @@
+//! Members that answer, but whose disks are hung, full or unreadable. Each costs only itself.
+
+use swarmpost_wire::report::CopyHealth;
+
+use super::cluster::{Cluster, GROUP, ids, ms, secs};
+
+const HUNG: std::time::Duration = secs(100_000);
+
+fn fill(cluster: &mut Cluster, id: u32) {
+    let disk = &cluster.machines[&id].data;
+    disk.set_capacity(Some(disk.used_bytes()));
+}
+
+#[test]
+fn a_voter_whose_disk_has_hung_for_a_minute_becomes_a_learner() {
+    let mut cluster = Cluster::new(6, 6);
+    cluster.machine(6).sync_time = HUNG;
+    cluster.save();
+    cluster.run(secs(65));
+    assert_eq!(cluster.node(1).voters(GROUP), ids(1..=5));
+    cluster.kill([4, 5]);
+    cluster.save();
+}
+
+#[test]
+fn a_hung_member_that_is_declared_lost_is_not_waited_for() {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.machine(5).sync_time = HUNG;
+    cluster.save();
+    cluster.declare_lost([5]);
+    cluster.power_off([3, 4]);
+    cluster.start([3, 4]);
+    cluster.run(secs(1));
+    cluster.save();
+}
+
+#[test]
+fn a_swarm_recovers_from_a_power_cut_though_one_disk_is_full_and_behind() {
+    let mut cluster = Cluster::with_ballast();
+    fill(&mut cluster, 5);
+    cluster.save_many(GROUP, 20, 3000);
+    cluster.power_off(1..=5);
+    fill(&mut cluster, 5);
+    cluster.start(1..=5);
+    cluster.save();
+}
+
+#[test]
+fn full_disks_elect_a_leader_and_serve_reads() {
+    let mut cluster = Cluster::with_ballast();
+    cluster.save();
+    cluster.run(secs(2));
+    for _ in 0..5 {
+        (1..=5).for_each(|id| fill(&mut cluster, id));
+        let leader = cluster.leader(GROUP).unwrap();
+        cluster.kill([leader]);
+        let reader = leader % 5 + 1;
+        cluster.run(secs(3));
+        cluster.until("a read", secs(3), |cluster| cluster.read(reader, GROUP) == crate::Freshness::Fresh);
+        cluster.start([leader]);
+        cluster.run(secs(1));
+    }
+}
+
+#[test]
+fn a_full_disk_with_one_segment_frees_what_has_expired() {
+    let mut cluster = Cluster::with_ballast();
+    let index = cluster.save_many(GROUP, 10, 3000);
+    cluster.run(secs(2));
+    fill(&mut cluster, 5);
+    cluster.act(5, |replicas, _| replicas.compact(GROUP, index, "state".into()));
+    cluster.run(ms(100));
+    assert!(cluster.report(5, GROUP).unwrap().bytes < 3000);
+}
+
+#[test]
+fn a_learner_catches_up_with_a_group_that_is_written_faster_than_the_pace() {
+    let mut cluster = Cluster::new(5, 6);
+    cluster.save_many(GROUP, 100, 10_000);
+    cluster.run(secs(2));
+    cluster.act(1, |replicas, _| replicas.set_copy_pace(100_000));
+    cluster.plan(GROUP, 1..=6, Some(1));
+    let began = cluster.now;
+    while cluster.node(1).voters(GROUP).len() < 6 {
+        assert!(cluster.now - began < secs(20), "a backlog of 10 s is not copied in 20");
+        cluster.save_many(GROUP, 3, 10_000);
+        cluster.run(ms(100));
+    }
+    assert!(cluster.now - began > secs(4), "the backlog was not paced");
+}
+
+/// Flips a bit in the entry at `index`, on each of `nodes`.
+fn damage(cluster: &mut Cluster, nodes: impl IntoIterator<Item = u32>, index: u64) {
+    let data = cluster.ledger[&(GROUP, index)].data.clone();
+    for id in nodes {
+        let (disk, mut place) = (&cluster.machines[&id].data, None);
+        disk.any_durable(|path, bytes| {
+            place =
+                bytes.windows(data.len()).position(|window| window == data).map(|at| (path.to_owned(), at));
+            place.is_some()
+        });
+        let (path, at) = place.unwrap();
+        disk.flip_bit(&path, at as u64);
+    }
+    cluster.counts_copies = false;
+}
+
+#[test]
+fn a_copy_that_an_entry_damaged_everywhere_holds_up_says_so() {
+    let mut cluster = Cluster::new(5, 6);
+    let index = cluster.save();
+    cluster.save();
+    cluster.run(secs(2));
+    damage(&mut cluster, 1..=5, index);
+    cluster.plan(GROUP, 1..=6, Some(1));
+    cluster.run(secs(20));
+    let health = cluster.report(6, GROUP).unwrap().health;
+    assert!(matches!(&health, CopyHealth::Waiting(why) if why.contains("damaged")), "{health:?}");
+    cluster.save();
+}
+
+#[test]
+fn a_leader_whose_new_entries_keep_going_bad_is_failing_and_hands_over() {
+    let mut cluster = Cluster::new(5, 5);
+    let is_failing =
+        |cluster: &Cluster| matches!(cluster.report(1, GROUP).unwrap().health, CopyHealth::Failing(_));
+    for round in 0..5 {
+        assert!(round > 2 || !is_failing(&cluster));
+        let index = cluster.save();
+        cluster.run(ms(5));
+        damage(&mut cluster, [1], index);
+        cluster.node(1).log(GROUP).unwrap().entry(index).unwrap_err();
+        cluster.run(secs(1));
+    }
+    assert!(is_failing(&cluster) && cluster.leader(GROUP).is_some_and(|leader| leader != 1));
+    cluster.until("it to be trusted again", secs(130), |cluster| cluster.leader(GROUP) == Some(1));
+}
+
+#[test]
+fn three_sound_members_replace_a_leader_that_leans_on_a_hung_one() {
+    let mut cluster = Cluster::new(5, 5);
+    cluster.cut.extend([(1, 4), (4, 1), (1, 5), (5, 1)]);
+    cluster.run(secs(5));
+    cluster.save();
+    cluster.machine(3).sync_time = HUNG;
+    cluster.propose_at(1, GROUP, 0).unwrap();
+    cluster.until("another leader", secs(6), |cluster| cluster.leader(GROUP) == Some(2));
+    for _ in 0..10 {
+        cluster.save();
+        cluster.run(secs(2));
+    }
+}
