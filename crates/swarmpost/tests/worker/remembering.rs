@@ -198,7 +198,9 @@ fn lose_what_was_shown((kept, all): (usize, usize), is_second_process: bool) {
         alice.ok(&["sync"]);
     };
     send(&sent[..kept], &bob.address);
-    copy_disks(&mut world, &[NodeRole::Storage], "data", "backup");
+    // A directory that knew what the swarm has lost would stop it.
+    let restored = [NodeRole::Storage, NodeRole::Directory];
+    copy_disks(&mut world, &restored, "data", "backup");
     send(&sent[kept..130], &bob.address);
 
     // The link stops with the newest across, and not all of the backlog.
@@ -213,7 +215,7 @@ fn lose_what_was_shown((kept, all): (usize, usize), is_second_process: bool) {
     assert!(bob.status()["new"].as_u64() < Some(30));
     bob.environment.clear();
 
-    copy_disks(&mut world, &[NodeRole::Storage], "backup", "data");
+    copy_disks(&mut world, &restored, "backup", "data");
     send(&sent[130..], &bob.address);
     let lock = fs::File::create(bob.home.join("transfers.lock")).unwrap();
     if is_second_process {
