@@ -33,7 +33,7 @@ pub struct Send {
     /// An address, or the name of a contact or group
     #[arg(value_name = "ADDRESS")]
     to: String,
-    /// The message, or - to read it from standard input
+    /// The message, or - to read it from standard input. After --, it is always taken as it is
     #[arg(required_unless_present_any = ["file", "photo"], allow_negative_numbers = true)]
     text: Option<String>,
     /// Attach a file of up to 25 MiB. Every byte arrives
@@ -163,12 +163,24 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
     }
 }
 
+/// Whether the text stands after `--`. It is then a script's data, and a cell that holds `-` must not read the rest of its list.
+fn has_ended_options() -> bool {
+    let words: Vec<_> = std::env::args_os().collect();
+    words.last().is_some_and(|last| last == "-")
+        && words.windows(2).any(|pair| pair[0] != "--id" && pair[1] == "--")
+}
+
 fn compose(send: &Send) -> anyhow::Result<Message> {
     let text = match send.text.as_deref() {
-        Some("-") => String::from_utf8(read_bounded(Ok(io::stdin()), "standard input", MESSAGE_LIMIT)?)
-            .map_err(|_| anyhow::anyhow!("standard input is not UTF-8 text; send it with --file"))?,
+        Some("-") if !has_ended_options() => {
+            String::from_utf8(read_bounded(Ok(io::stdin()), "standard input", MESSAGE_LIMIT)?)
+                .map_err(|_| anyhow::anyhow!("standard input is not UTF-8 text; send it with --file"))?
+        }
         text => text.unwrap_or_default().to_owned(),
     };
+    if text.is_empty() && send.text.as_deref() == Some("-") && send.file.is_none() && send.photo.is_none() {
+        anyhow::bail!("standard input is empty, so there is nothing to send");
+    }
     let name = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
     let read = |path: &Path, limit| read_bounded(File::open(path), &path.to_string_lossy(), limit);
     let attached = match (&send.photo, &send.file) {

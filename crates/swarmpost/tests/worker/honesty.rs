@@ -119,3 +119,18 @@ fn mail_from_a_later_release_is_kept_and_what_cannot_be_is_never_dropped() {
     assert_eq!(tablet.fetch(), ["behind them"]);
     assert_eq!([&tablet.status()["dropped"], &tablet.status()["unopened"]], [UNOPENED_HEADS_MAX, 1]);
 }
+
+#[test]
+fn a_dash_after_the_options_is_text_and_empty_input_uses_up_no_id() {
+    let world = World::stopped();
+    let me = world.worker("me");
+    let send = |words: &[&str], input: &str| {
+        me.run_with_input(&[&["send", "--timeout", "0"], words].concat(), input).stderr
+    };
+    send(&["--", &me.address, "-"], "somebody else's row\n");
+    send(&[&me.address, "--", "-"], "somebody else's row\n");
+    assert!(send(&[&me.address, "-", "--id", "report"], "").contains("nothing to send"));
+    send(&["--id", "report", &me.address, "-"], "the report");
+    send(&["--id", "--", &me.address, "-"], "piped");
+    assert_eq!(texts(&me.json(&["outbox"])), ["-", "-", "the report", "piped"]);
+}
