@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** Scaling takes seconds, so the page's server answered first and kept the message in a list in memory. Edit moved it from there into the browser.
 
 **Fix.** The message is sealed into `mail.db` as it was written, before the page is answered (`social/unqueued.rs`). One transaction removes it and queues the packed message, so two processes cannot both send it.
-`ui` and `sync` both take up what waits, and `sync` exits 3 while one could not be queued. Edit leaves the stored one in place until its replacement is stored.
+Every command takes up what waits, and `sync` exits 3 while one could not be queued. Edit leaves the stored one in place until its replacement is stored.
 Until the server has answered, the page says "Not stored yet", and asks before it is closed.
 
 **Cost.** A photo's original, of up to 100 MiB, is written to the store and overwritten once it is queued. Photos are now prepared one at a time, and not one for each conversation.

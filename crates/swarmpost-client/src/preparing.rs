@@ -5,6 +5,9 @@ use swarmpost_envelope::location;
 use crate::social::{Preparation, Problem, Unqueued};
 use crate::{Client, Error, Message, Packed, Result};
 
+/// Running out of memory ends the process, and must not end every later one too.
+const TRIES_MAX: u8 = 3;
+
 impl Client {
     /// Packs and queues each message that waits for that, in the order written. It blocks for seconds on a photo.
     ///
@@ -19,6 +22,12 @@ impl Client {
     }
 
     fn prepare(&self, next: &Unqueued) -> Result<Result<(), Problem>> {
+        if next.tries >= TRIES_MAX {
+            return Ok(Err(problem(
+                "the program ended each time that it prepared this, perhaps for lack of memory.",
+            )));
+        }
+        self.write(|tx| tx.update_unqueued(next.id, |one| one.tries = one.tries.saturating_add(1)))?;
         let packed = match self.read(|tx| tx.unqueued_message(next.id)) {
             Ok(message) => pack(message, next.preparation),
             Err(Error::NoMessage) => Err(problem("damage to this device has lost its contents")),
@@ -34,7 +43,9 @@ impl Client {
             false => Ok(()),
         });
         match queued {
-            Err(error @ (Error::Input(_) | Error::Seal(_) | Error::OutboxFull)) => Ok(Err(problem(error))),
+            Err(error @ (Error::Input(_) | Error::Seal(_) | Error::OutboxFull | Error::NoRoom { .. })) => {
+                Ok(Err(problem(error)))
+            }
             queued => queued.map(Ok),
         }
     }

@@ -112,6 +112,10 @@ impl Tx<'_> {
             ..Salvage::default()
         };
         self.start_afresh()?;
+        let unqueued = self.mend_unqueued()?;
+        for count in [&mut salvage.lost_messages, &mut salvage.lost_unsent] {
+            *count = count.map(|count| count + unqueued);
+        }
 
         self.mend_outbox(mixed, &mut salvage)?;
         db.tidy()?;

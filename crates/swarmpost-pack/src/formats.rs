@@ -7,11 +7,15 @@ use memchr::{memchr, memmem};
 const OTHER_STARTS: [&[u8]; 8] =
     [b"nut/multimedia", b"\x1f\x07\0", b"FOVb", b"\0MRM", b"IIRO", b"IIRS", b"MMOR", b"IIU\0"];
 
+const SVG_PROLOGUE_BYTES_MAX: usize = 4096;
+
 pub(crate) enum Family {
     /// It is one piece of Exif data, as many cameras' raw files are.
     Tiff,
     /// A picture or video that has room for metadata.
     Picture,
+    /// An SVG.
+    Drawing,
     /// Text, sound, a document, an archive, or a picture with nowhere to keep a place.
     Other,
     /// Nothing is known of it.
@@ -22,7 +26,14 @@ pub(crate) fn family(file: &[u8]) -> Family {
     use FileFormat::*;
     // A table may start with the letters that some format does, but has no zero in it.
     if memchr(0, file).is_none() {
-        return Family::Other;
+        let start = &file[..file.len().min(SVG_PROLOGUE_BYTES_MAX)];
+        let is_markup =
+            start.strip_prefix(b"\xef\xbb\xbf").unwrap_or(start).trim_ascii_start().starts_with(b"<");
+        return if is_markup && memmem::find(start, b"<svg").is_some() {
+            Family::Drawing
+        } else {
+            Family::Other
+        };
     }
     if file.starts_with(b"II*\0") || file.starts_with(b"MM\0*") {
         return Family::Tiff;

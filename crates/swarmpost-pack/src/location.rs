@@ -27,8 +27,7 @@ const PLAIN_TAGS: [u16; 16] =
 
 /// The names that XMP, drones and QuickTime give to a place, or two coordinates in a row.
 static PLACE: LazyLock<Regex> = LazyLock::new(|| {
-    let names =
-        r"latitude|longitude|gps(?:lat|lon|coord|pos)|[:.]location|:city|:country|photoshop:state|\xa9xyz";
+    let names = r"latitude|longitude|gps(?:lat|lon|coord|pos)|[:.]\w*(?:location|locality)|gpsarea|:city|:country|:coverage|photoshop:state|\xa9xyz";
     // A PNG's text starts with its keyword.
     let keywords = "^(?:location|place|city|gps)";
     Regex::new(&format!(r"(?i-u){names}|{keywords}|\d\.\d{{3,}}[ns]?(?:[,;] ?[+-]?|[+-])\d+\.\d{{3}}"))
@@ -99,7 +98,10 @@ fn in_other_format(file: &[u8]) -> Location {
         Family::Picture => in_opaque(file),
         // Whatever it is, only pictures and videos carry these.
         Family::Unknown if metadata::marks(file).next().is_some() => in_opaque(file),
-        Family::Unknown | Family::Other => Location::Absent,
+        // Its own lines are all coordinates, so only a picture inside it is asked about.
+        Family::Drawing if memmem::find(file, b"data:image/").is_some() => Location::Unknown,
+        Family::Drawing if metadata::marks(file).next().is_some() => Location::Unknown,
+        Family::Unknown | Family::Drawing | Family::Other => Location::Absent,
     }
 }
 

@@ -215,3 +215,19 @@ fn a_video_keeps_sound_that_is_counted_in_packets() {
         assert!(without_metadata(&video).unwrap()[data.clone()] == video[data], "{name}");
     }
 }
+
+#[test]
+fn a_place_is_found_under_other_names_in_a_drawing_and_in_frames_that_are_not_followed() {
+    for name in ["xmpDM:shotLocation", "exif:GPSAreaInformation", "dc:coverage", "dwc:locality"] {
+        let xmp = format!("http://ns.adobe.com/xap/1.0/\0<{name}>Goma</{name}>");
+        assert_eq!(location(&with_segment(0xe1, xmp.as_bytes())), Location::Present, "{name}");
+    }
+    assert!(holds_location(b"<?xml version='1.0'?><svg><image href='data:image/jpeg;base64,/9j/'/></svg>"));
+    assert!(!holds_location(b"<svg><path d='M4.8517,31.5825'/></svg>"));
+    for (name, codec) in [("plain.mp4", b"tiff"), ("frag.mp4", b"png ")] {
+        let mut video = sample(name);
+        let at = memchr::memmem::find(&video, b"stsd").unwrap() + 16;
+        video[at..at + 4].copy_from_slice(codec);
+        assert!(holds_location(&video) && without_metadata(&video).is_err(), "{name}");
+    }
+}

@@ -165,3 +165,26 @@ test("a first post to a stranger's group is asked about", async (context) => {
     ["Who are you?"],
   );
 });
+
+test("a double click answers for one unsent message only", async (context) => {
+  const { me, page, button, open, write } = await start(context);
+  await open("Amina");
+  for (const name of ["first.png", "second.png"]) {
+    await page.locator("#file").setInputFiles(file(name, randomBytes(5000)));
+    await write("The chart");
+    await page.locator(".unqueued", { hasText: name }).getByText("Not sent").waitFor();
+  }
+  const box = await button("Discard").last().boundingBox();
+  assert.ok(box);
+  await page.mouse.move(box.x + 5, box.y + 5);
+  for (const clickCount of [1, 2]) {
+    await page.mouse.down({ clickCount });
+    await page.mouse.up({ clickCount });
+    await page.locator(".unqueued", { hasText: "second.png" }).waitFor({ state: "detached" });
+  }
+  await page.waitForTimeout(1000);
+  assert.deepEqual(
+    me.run("outbox").map((line) => line.file),
+    ["first.png"],
+  );
+});

@@ -80,6 +80,7 @@
  * @typedef {object} Unqueued A message that is being prepared, waits behind one, or could not be queued.
  * @property {number} id
  * @property {string} key
+ * @property {string} [address]
  * @property {string} text
  * @property {string | null} file_name
  * @property {boolean} urgent

@@ -100,6 +100,10 @@ function unqueuedOf(key) {
 export function withUnsent(conversations, unqueued) {
   held = unqueued;
   const keys = new Set(conversations.map(({ key }) => key));
+  for (const { key, address = null } of unqueued.filter(({ key }) => !keys.has(key) && !visited.has(key))) {
+    const nothing = { name: null, inviter: null, last: null, group: null, unread: 0 };
+    visited.set(key, { key, address, request: false, blocked: false, urgent: false, ...nothing });
+  }
   const unlisted = [...visited.values()].filter(({ key }) => !keys.has(key));
   const all = [...conversations, ...unlisted].map((conversation) => {
     const messages = unqueuedOf(conversation.key);

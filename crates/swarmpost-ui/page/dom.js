@@ -64,6 +64,8 @@ let failure;
  */
 export function attempt(work) {
   return async (event) => {
+    // The first click may have put another message's button under the pointer.
+    if (event instanceof MouseEvent && event.detail > 1) return;
     if (event?.type === "submit") event.preventDefault();
     const [problem, before] = [find("p", "problem"), failure];
     const isRetry = before?.work === work || ["submit", "click", "change"].includes(event?.type ?? "");

@@ -12,7 +12,7 @@ let backlogBytes = 0;
  * @param {State} state
  * @param {string} [trouble] Why it may be out of date.
  */
-export function showStatus({ online, progress, unqueued }, trouble) {
+export function showStatus({ online, progress }, trouble) {
   const { queued, unknown, refused, expired, messages_left, file_bytes_left, files_waiting, files_expire_at } =
     progress;
   showLink(online && !trouble, trouble ?? (online ? "Connected" : "Offline: messages wait on this device"));
@@ -32,7 +32,6 @@ export function showStatus({ online, progress, unqueued }, trouble) {
     unknown && `${unknown} unconfirmed`,
     refused && `${refused} refused`,
     progress.held && `${progress.held} held for your answer`,
-    unqueued.length && `${unqueued.length} not in the outbox yet`,
   ];
   find("span", "outbox").textContent = outbox.filter(Boolean).join(", ");
   const missed = [

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_client::social::{
     Conversation, GroupEvent, Line, Owed, Preparation, Progress, Unqueued, parse_key,
 };
-use swarmpost_client::{Client, Error, Message, PHOTO_FILE_BYTES_MAX, Row, Tx};
+use swarmpost_client::{Address, Client, Error, Message, PHOTO_FILE_BYTES_MAX, Row, Tx};
 use tokio::sync::{Semaphore, watch};
 
 use crate::sending::{self, Written};
@@ -84,6 +84,8 @@ struct PageState {
 #[derive(Serialize)]
 struct Keyed {
     key: String,
+    /// For a person who is not on the list of conversations.
+    address: String,
     #[serde(flatten)]
     message: Unqueued,
 }
@@ -98,16 +100,19 @@ async fn state(State(app): Shared, Query(seen): Query<Seen>) -> Result<Json<Opti
         return Ok(Json(None));
     }
     let (change, online) = (*change.borrow(), app.client.link().is_some());
-    let keyed =
-        |message: Unqueued| Keyed { key: data_encoding::HEXLOWER.encode(&message.conversation.0), message };
     app.client.read(|tx| {
+        let keyed = |message: Unqueued| {
+            let (key, person) =
+                (data_encoding::HEXLOWER.encode(&message.conversation.0), Address(message.conversation));
+            Ok::<_, Error>(Keyed { key, address: tx.address_text(&person)?, message })
+        };
         Ok(Json(Some(PageState {
             change,
             address: tx.own_address_text()?,
             online,
             progress: tx.progress()?,
             conversations: tx.conversations()?,
-            unqueued: tx.unqueued()?.into_iter().map(keyed).collect(),
+            unqueued: tx.unqueued()?.into_iter().map(keyed).collect::<Result<_, _>>()?,
         })))
     })
 }
@@ -345,9 +350,9 @@ fn perform(tx: &Tx, action: Action) -> Result<Option<swarmpost_base::PublicKey>,
         Action::CancelChanges { key } => tx.cancel_changes(&parse_key(&key)?)?,
         Action::MarkRead { key, row } => tx.mark_read_but_urgent(&parse_key(&key)?, row)?,
         Action::MarkSeen { rows } => rows.into_iter().try_for_each(|row| tx.mark_one_read(row))?,
-        Action::SendWithLocation { id } => {
-            tx.update_unqueued(id, |one| (one.preparation, one.problem) = (Preparation::WithLocation, None))?
-        }
+        Action::SendWithLocation { id } => tx.update_unqueued(id, |one| {
+            (one.preparation, one.tries, one.problem) = (Preparation::WithLocation, 0, None)
+        })?,
         Action::Discard { id } => drop(tx.remove_unqueued(id)?),
         Action::Cancel { row } => drop(tx.withdraw(row)?),
         Action::Delete { row } => tx.delete(row)?,

@@ -2,6 +2,7 @@
 //!
 //! Scaling a photo takes seconds, so the message is stored first as it was written.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Message;
@@ -51,9 +52,14 @@ pub struct Unqueued {
     pub bytes: u64,
     /// What is to be done with the file.
     pub preparation: Preparation,
+    /// How often a process has begun to prepare it.
+    pub tries: u8,
     /// Set once queueing has failed.
     pub problem: Option<Problem>,
 }
+
+/// A second copy of its place in the list, its text and its file.
+type Contents = (Unqueued, String, Bytes);
 
 #[derive(Default, Serialize, Deserialize)]
 struct List {
@@ -69,9 +75,13 @@ impl Tx<'_> {
 
     /// Stores a message that is still to be packed.
     pub fn keep_unqueued(&self, conversation: &PublicKey, message: &Message, how: Preparation) -> Result<()> {
+        if message.file_name.is_some() {
+            // It lies in the store and its log, and overwriting it takes the log again.
+            self.check_room(3 * message.data.len() as u64)?;
+        }
         let mut list = self.unqueued_list()?;
         list.last_id += 1;
-        list.messages.push(Unqueued {
+        let listed = Unqueued {
             id: list.last_id,
             conversation: *conversation,
             text: message.text[..message.text.floor_char_boundary(START_BYTES_MAX)].to_owned(),
@@ -79,18 +89,19 @@ impl Tx<'_> {
             urgent: message.urgent,
             bytes: (message.text.len() + message.data.len()) as u64,
             preparation: how,
+            tries: 0,
             problem: None,
-        });
-        self.set_setting(&contents_name(list.last_id), &(&message.text, &message.data))?;
+        };
+        self.set_setting(&contents_name(listed.id), &(&listed, &message.text, &message.data))?;
         // That empties the log, which must not hold its only copy.
         self.db.erase_after_commit()?;
-        self.set_setting(LIST, &list)
+        list.messages.push(listed);
+        self.put_unqueued_list(&list)
     }
 
     /// The whole message, as it was written.
     pub fn unqueued_message(&self, id: u64) -> Result<Message> {
-        let listed = self.unqueued()?.into_iter().find(|one| one.id == id).ok_or(Error::NoMessage)?;
-        let (text, data) = self.setting(&contents_name(id))?.ok_or(Error::NoMessage)?;
+        let (listed, text, data): Contents = self.setting(&contents_name(id))?.ok_or(Error::NoMessage)?;
         Ok(Message { text, data, file_name: listed.file_name, urgent: listed.urgent, ..Message::default() })
     }
 
@@ -98,7 +109,7 @@ impl Tx<'_> {
     pub fn update_unqueued(&self, id: u64, change: impl FnOnce(&mut Unqueued)) -> Result<()> {
         let mut list = self.unqueued_list()?;
         list.messages.iter_mut().find(|one| one.id == id).map(change);
-        self.set_setting(LIST, &list)
+        self.put_unqueued_list(&list)
     }
 
     /// Removes and overwrites one, since an original may hold a location. Returns whether it was there.
@@ -108,7 +119,29 @@ impl Tx<'_> {
         list.messages.remove(place);
         self.execute("DELETE FROM settings WHERE name = ?", [contents_name(id)])?;
         self.db.erase_after_commit()?;
-        self.set_setting(LIST, &list).map(|()| true)
+        self.put_unqueued_list(&list).map(|()| true)
+    }
+
+    /// After a repair, lists all whose contents are intact. Returns how many others there were.
+    pub(crate) fn mend_unqueued(&self) -> Result<u64> {
+        let (mut list, counted) =
+            (self.unqueued_list()?, self.column("SELECT count FROM tally WHERE name = ?", [LIST])?);
+        let before = counted.into_iter().fold(list.messages.len() as u32, u32::max);
+        let mut intact = Vec::new();
+        for name in self.column::<String>("SELECT name FROM settings WHERE name LIKE ? || ' %'", [LIST])? {
+            let Some((copy, ..)) = self.setting::<Contents>(&name)? else { continue };
+            list.last_id = list.last_id.max(copy.id);
+            intact.push(list.messages.iter().find(|one| one.id == copy.id).cloned().unwrap_or(copy));
+        }
+        intact.sort_by_key(|one| one.id);
+        list.messages = intact;
+        self.put_unqueued_list(&list)?;
+        Ok(u64::from(before).saturating_sub(list.messages.len() as u64))
+    }
+
+    fn put_unqueued_list(&self, list: &List) -> Result<()> {
+        self.execute("INSERT OR REPLACE INTO tally VALUES (?, ?)", (LIST, list.messages.len() as u32))?;
+        self.set_setting(LIST, list)
     }
 
     fn unqueued_list(&self) -> Result<List> {

@@ -64,10 +64,12 @@ struct Walk<'a, 'm> {
     used: Vec<Range<usize>>,
     /// Whether a track holds something other than pictures or sound.
     has_other_tracks: bool,
+    /// Whether a track's frames are pictures in their own right.
+    has_pictures: bool,
 }
 
 pub(super) fn walk<'a>(file: &'a [u8], found: &mut Metadata<'a>) -> Option<()> {
-    let mut walk = Walk { file, found, used: Vec::new(), has_other_tracks: false };
+    let mut walk = Walk { file, found, used: Vec::new(), has_other_tracks: false, has_pictures: false };
     let (mut data, mut at, mut is_fragmented) = (Vec::new(), 0, false);
     while let Some(part) = Box::first(&file[at..], at) {
         match part.name {
@@ -86,7 +88,7 @@ pub(super) fn walk<'a>(file: &'a [u8], found: &mut Metadata<'a>) -> Option<()> {
     walk.found.add(at..file.len(), Content::Opaque(&file[at..]))?;
     if is_fragmented {
         // Fragments mix their tracks in ways that are not followed here.
-        return (!walk.has_other_tracks).then_some(());
+        return (!walk.has_other_tracks && !walk.has_pictures).then_some(());
     }
     // A file whose data stops short would otherwise be blanked, and called clean.
     let data: Vec<_> = data.iter().map(|data| data.contents_start..data.end()).collect();
@@ -138,8 +140,13 @@ impl<'a> Walk<'a, '_> {
             self.has_other_tracks = true;
             return self.free(track);
         }
-        let chunks = samples::chunks(media.child(b"minf")?.child(b"stbl")?)?;
+        let table = media.child(b"minf")?.child(b"stbl")?;
+        let chunks = samples::chunks(table)?;
         if kind != b"soun" {
+            let description = table.child(b"stsd")?.contents;
+            let codec = description.get(12..16)?;
+            (!frames::is_unread(codec)).then_some(())?;
+            self.has_pictures |= frames::is_picture_codec(codec, description);
             chunks.iter().try_for_each(|chunk| frames::walk(self.file, chunk.clone(), self.found))?;
         }
         self.account_for(chunks)?;

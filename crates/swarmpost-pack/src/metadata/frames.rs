@@ -8,6 +8,18 @@ use super::{Content, Metadata};
 const UNUSED_SEGMENT: [u8; 2] = [0xff, 0xef];
 const PADDING_BYTES_MAX: usize = 64;
 
+/// Whether frames of this codec may have metadata of a kind that is not followed here.
+pub(super) fn is_unread(codec: &[u8]) -> bool {
+    matches!(codec, b"tiff" | b"mjp2" | b"gif " | b"exr " | b"dpx " | b"8BPS")
+}
+
+/// Whether its frames are JPEGs or PNGs. An MP4 says so only deep in its `description`.
+pub(super) fn is_picture_codec(codec: &[u8], description: &[u8]) -> bool {
+    let is_named = |kind| memchr::memmem::find(description, &[kind, 0x11]).is_some();
+    matches!(codec, b"jpeg" | b"mjpa" | b"mjpb" | b"png ")
+        || codec == b"mp4v" && (is_named(0x6c) || is_named(0x6d))
+}
+
 /// Notes the metadata of the JPEGs or PNGs in a run of samples. It fails for any that cannot be overwritten in place.
 pub(super) fn walk<'a>(file: &'a [u8], mut run: Range<usize>, found: &mut Metadata<'a>) -> Option<()> {
     let is_jpeg = |bytes: &[u8]| bytes.starts_with(b"\xff\xd8\xff");

@@ -49,6 +49,11 @@ pub fn delete(session: &Session, delete: Delete) -> anyhow::Result<()> {
     if let Some(row) = unsent.into_iter().find(|row| rows.binary_search(row).is_ok()) {
         return Err(Error::from(InputError::StillInOutbox(row)).into());
     }
+    if client.read(|tx| tx.unqueued())?.iter().any(|one| Some(one.conversation) == conversation) {
+        let why =
+            "that conversation has a message that was not sent; send or discard it in `swarmpost ui` first";
+        return Err(crate::exit::Exit::BadInput.because(why));
+    }
     // `drop` reaches neither a group's mailbox nor a recipient's.
     let is_received = |entry: Entry| !entry.outgoing && entry.mailbox == client.identity().mailbox();
     let is_in_own_mailbox = rows.iter().any(|row| client.read(|tx| tx.entry(*row)).is_ok_and(is_received));

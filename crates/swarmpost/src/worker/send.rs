@@ -5,8 +5,9 @@ use std::{fs::File, path::Path, path::PathBuf, time::Duration};
 
 use clap::Args;
 use serde::Serialize;
+use serde_json::json;
 use swarmpost_base::limits::MESSAGE_BYTES_MAX;
-use swarmpost_client::social::{Line, LineState};
+use swarmpost_client::social::{Line, LineState, Unqueued};
 use swarmpost_client::{
     Client, Error, Message, OUTBOX_MESSAGES_MAX, PHOTO_FILE_BYTES_MAX, Packed, Row, State, Tx,
 };
@@ -222,7 +223,8 @@ pub fn outbox(session: &Session) -> anyhow::Result<()> {
     let client = session.offline()?;
     let (entries, owed) =
         client.read(|tx| Ok::<_, Error>((tx.outbox(OUTBOX_MESSAGES_MAX)?, tx.owed(None)?)))?;
-    if entries.is_empty() && owed.is_empty() && !session.output.is_json() {
+    let unqueued = client.read(|tx| tx.unqueued())?;
+    if entries.is_empty() && owed.is_empty() && unqueued.is_empty() && !session.output.is_json() {
         session.output.note("The outbox is empty.");
     }
     for entry in entries {
@@ -230,6 +232,16 @@ pub fn outbox(session: &Session) -> anyhow::Result<()> {
         let line = client.read(|tx| tx.line(entry))?;
         let line = if notice { Line { text: "(a change to a group)".to_owned(), ..line } } else { line };
         session.output.result("message", &line, words::message(&line, None))?;
+    }
+    for Unqueued { text, file_name, problem, .. } in unqueued {
+        let reason = problem.map_or("it is still to be prepared".to_owned(), |problem| problem.text);
+        let words =
+            format!("Not sent, from the chat page: {:?}. {reason:?}", file_name.as_ref().unwrap_or(&text));
+        session.output.result(
+            "unqueued",
+            &json!({ "text": text, "file": file_name, "reason": reason }),
+            words,
+        )?;
     }
     owed.iter().try_for_each(|one| session.output.result("owed", one, owed::describe(one)))
 }

@@ -26,10 +26,17 @@ impl Session {
 
     /// A client that only works on the store.
     pub fn offline(&self) -> anyhow::Result<Client> {
-        Ok(Client::open(&self.unlock()?, Options { online: false, ..Options::default() })?)
+        self.open(Options { online: false, ..Options::default() })
     }
 
     pub fn online(&self, receive: Receive) -> anyhow::Result<Client> {
-        Ok(Client::open(&self.unlock()?, Options { receive, ..Options::default() })?)
+        self.open(Options { receive, ..Options::default() })
+    }
+
+    fn open(&self, options: Options) -> anyhow::Result<Client> {
+        let client = Client::open(&self.unlock()?, options)?;
+        // What the chat page was given was written first, so it is queued first. If that fails, it waits and is listed.
+        client.queue_unqueued().ok();
+        Ok(client)
     }
 }

@@ -3,6 +3,7 @@
 use std::{fs, process::Command};
 
 use swarmpost_base::WallTime;
+use swarmpost_client::social::Preparation;
 use swarmpost_client::{Draft, Error, Home, Message, StoreMode, Tx, UNOPENED_HEADS_MAX};
 use swarmpost_map::{NodeRole, Policy};
 use swarmpost_store::{Body, Record};
@@ -63,7 +64,9 @@ fn a_reader_whose_swarm_is_restored_is_told_drops_nothing_unseen_and_gets_all_ne
         }
     };
     let copy_disks = |world: &mut World, from: &str, to: &str| {
-        for node in world.network.nodes_with(NodeRole::Storage) {
+        for node in
+            [NodeRole::Storage, NodeRole::Directory].map(|role| world.network.nodes_with(role)).concat()
+        {
             world.network.node(node).switch_off().unwrap();
             let [from, to] = [from, to].map(|name| world.path(&format!("network/nodes/{node}/{name}")));
             fs::remove_dir_all(&to).ok();
@@ -133,4 +136,67 @@ fn a_dash_after_the_options_is_text_and_empty_input_uses_up_no_id() {
     send(&["--id", "report", &me.address, "-"], "the report");
     send(&["--id", "--", &me.address, "-"], "piped");
     assert_eq!(texts(&me.json(&["outbox"])), ["-", "-", "the report", "piped"]);
+}
+
+/// Leaves these texts as the chat page does when it ends before it has queued them, and then a broken photo.
+fn leave_unqueued(worker: &Worker, to: &Worker, texts: &[&str]) {
+    let store = Home::unlock(&worker.home, None).unwrap().store(StoreMode::Shared).unwrap();
+    let keep = |tx: &Tx| {
+        texts.iter().try_for_each(|text| {
+            tx.keep_unqueued(&to.key().0, &Message::text(*text), Preparation::Original)
+        })?;
+        tx.keep_unqueued(&to.key().0, &Message::file("broken.png", &b"?"[..]), Preparation::Photo)
+    };
+    store.write(WallTime(0), keep).unwrap();
+}
+
+#[test]
+fn what_the_page_left_goes_first_is_listed_and_is_not_deleted_unasked() {
+    let world = World::stopped();
+    let [me, amina] = ["me", "amina"].map(|name| world.worker(name));
+    leave_unqueued(&me, &amina, &["first"]);
+    me.ok(&["send", &amina.address, "second", "--timeout", "0"]);
+    let outbox = me.json(&["outbox"]);
+    assert_eq!(texts(&outbox[..2]), ["first", "second"]);
+    assert_eq!(outbox[2]["file"], "broken.png");
+    for row in ["1", "2"] {
+        me.ok(&["cancel", row]);
+    }
+    me.fails(&["delete", "--conversation", &amina.address], 2, "was not sent");
+}
+
+#[test]
+fn a_repair_brings_back_what_the_page_left_or_counts_it_as_lost() {
+    let world = World::stopped();
+    for (setting, kept, lost) in [("unqueued", vec!["first", "second"], 0), ("unqueued 1", vec!["second"], 1)]
+    {
+        let [me, amina] = ["me", "amina"].map(|name| world.worker(&format!("{name} {setting}")));
+        leave_unqueued(&me, &amina, &["first", "second"]);
+        let store = Home::unlock(&me.home, None).unwrap().store(StoreMode::Shared).unwrap();
+        let sql = "SELECT sealed FROM settings WHERE name = ?";
+        let sealed: Vec<u8> =
+            store.database().connection().query_row(sql, [setting], |found| found.get(0)).unwrap();
+        store.move_log();
+        drop(store);
+        let mut bytes = std::fs::read(me.home.join("mail.db")).unwrap();
+        let at = bytes.windows(sealed.len()).position(|found| found == sealed).unwrap();
+        bytes[at + 30] ^= 1;
+        std::fs::write(me.home.join("mail.db"), bytes).unwrap();
+        assert_eq!(me.run(&["--json", "repair"]).lines()[0]["lost_unsent"], lost, "{setting}");
+        assert_eq!(texts(&me.json(&["outbox"])[..kept.len()]), kept);
+    }
+}
+
+#[test]
+fn a_photo_that_keeps_ending_the_program_is_not_tried_for_ever() {
+    let world = World::stopped();
+    let me = world.worker("me");
+    let store = Home::unlock(&me.home, None).unwrap().store(StoreMode::Shared).unwrap();
+    let keep = |tx: &Tx| {
+        let photo = Message::file("field.jpg", swarmpost_pack::testing::picture(64, 48));
+        tx.keep_unqueued(&me.key().0, &photo, Preparation::Photo)?;
+        tx.update_unqueued(1, |one| one.tries = 3)
+    };
+    store.write(WallTime(0), keep).unwrap();
+    assert!(me.json(&["outbox"])[0]["reason"].as_str().is_some_and(|why| why.contains("ended")));
 }
