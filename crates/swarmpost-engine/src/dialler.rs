@@ -30,6 +30,8 @@ const QUICK_DIALS: u32 = 2;
 const GAP_GROWTH: f64 = 1.5;
 /// After this many, a dial no longer draws on the budget's reserve.
 const FRESH_DIALS: u32 = 6;
+/// After more handshakes than this in a row have not finished, a host that answers by TCP is likely to be frozen.
+const UNFINISHED_BY_CHANCE: u32 = 6;
 
 /// One duty's dials. It outlasts searches, so that a link which keeps failing does not start afresh each time.
 #[derive(Default)]
@@ -43,8 +45,8 @@ pub(crate) struct Dialler {
     next_at: Moment,
     /// Whether a person is waiting for the next.
     is_hurried: bool,
-    /// Whether a handshake has finished since the last dial.
-    has_come_up: bool,
+    /// Dials since a handshake last finished.
+    unfinished_dials: u32,
     search: Search,
 }
 
@@ -109,7 +111,7 @@ impl Dialler {
 
     /// A handshake has finished. It is in vain until a member answers.
     pub(crate) fn note_up(&mut self, cx: &mut Context, link: &Link) {
-        self.has_come_up = true;
+        self.unfinished_dials = 0;
         if self.tried.get(&link.key).is_none_or(|&at| at < link.dialled_at) {
             self.note_try(cx, link.key, link.rtt);
         }
@@ -196,7 +198,8 @@ impl Dialler {
         let is_sure = sure_at.is_some_and(|at| at <= cx.now);
         // A guard that is only of no use still carries the tries that would see the fault end.
         let lacks_link = need.suspect.is_none_or(|link| link.doubted_since.is_some() || link.leaving);
-        let is_promising = self.has_come_up || self.has_answered_since_try(inquiry, key, false);
+        let is_promising =
+            self.unfinished_dials <= UNFINISHED_BY_CHANCE || self.has_answered_since_try(inquiry, key, false);
         let loan = if is_promising { Loan::Dial(hello.duty) } else { Loan::BlindDial };
         let loans = [is_sure.then_some(Loan::SecondDial), lacks_link.then_some(loan)];
         let claim = if is_sure || self.is_hurried { Claim::Fresh } else { claim };
@@ -211,7 +214,7 @@ impl Dialler {
         }
         tracing::debug!(?link, duty = ?hello.duty, vain = self.vain_dials, "dialling");
         (self.last_at, self.is_hurried, self.search.is_decided) = (cx.now, false, false);
-        self.has_come_up = false;
+        self.unfinished_dials += 1;
         if self.dials.len() >= DIALS_AT_ONCE {
             cx.close(self.dials.remove(0));
         }

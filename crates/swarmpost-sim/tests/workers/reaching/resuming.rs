@@ -211,3 +211,21 @@ fn a_broadcast_to_a_hung_swarm_holds_up_no_other_mail() {
     let id = world.queue(alice, others[0], Message::text("news"));
     wait(&mut world, "the text", 5 * SECOND, |world| is_saved(world, alice, id));
 }
+
+#[test]
+fn a_follower_over_tcp_hears_within_ninety_seconds_of_a_spell_of_restarting_guards() {
+    for seed in 885..897 {
+        let mut world = world(seed, 6, 5);
+        let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+        world.link_of(alice).block_udp(Direction::Up, true);
+        world.run(30 * SECOND);
+        let guards = relays(&world, Duty::Read);
+        for _ in 0..80 {
+            outage(&mut world, &guards, SECOND / 2);
+            let up_for = Duration::from_millis(world.random().random_range(200..2000));
+            world.run(up_for);
+        }
+        let id = text(&mut world, bob, alice);
+        wait(&mut world, "the text", 90 * SECOND, |world| delivered(world, alice) == [id]);
+    }
+}
