@@ -13,4 +13,4 @@ Each fetch asks in the worker's own mailbox. Groups are asked at most every six 
 
 **Cost.** One small request for each group with a held file, four times a day at most. Nodes of 0.3.0 do not say, and nothing is corrected then.
 
-**Tests.** `a_held_file_is_warned_of_when_the_retention_is_shortened`, and `regressions/field/held_file_expires_unwarned`, also with `--clock`.
+**Tests.** `a_held_file_is_warned_of_when_the_retention_is_shortened`, and `regressions/field/held_file_expires_unwarned`. The case of a fast clock has the test `a_held_files_expiry_is_corrected_once_the_clock_has_been_set_right`; its script needs `faketime`, and was not run.

@@ -55,9 +55,10 @@ impl Downloads {
         if path.parent().and_then(real) != real(&self.0) {
             return Ok(());
         }
+        let copy = copy_name(path, &fs::read(path).map_err(at(path))?);
         client.write(|tx| {
             let copies = tx.tables().copies();
-            Ok(if is_new { copies.add(row, name_of(path)) } else { copies.share(row, name_of(path)) }?)
+            Ok(if is_new { copies.add(row, &copy) } else { copies.share(row, &copy) }?)
         })
     }
 
@@ -75,7 +76,7 @@ impl Downloads {
                 if !unless_gone(Self::is_copy(path, &message.data)).map_err(at(path))? {
                     continue;
                 }
-                if client.read(|tx| goes_with(tx, path, row, &file.name, &going))? {
+                if client.read(|tx| goes_with(tx, path, row, (&file.name, &message.data), &going))? {
                     unless_gone(erase(path)).map_err(at(path))?;
                     staying.remove(path);
                 } else {
@@ -87,10 +88,16 @@ impl Downloads {
     }
 }
 
-/// Whether the program wrote `path` for the file of `row`, which has this `name`, and for no message that is kept.
-fn goes_with(tx: &Tx, path: &Path, row: Row, name: &str, going: &BTreeSet<Row>) -> Result<bool> {
+/// Whether the program wrote `path` for the file of `row`, which has this name and data, and for no message that is kept.
+fn goes_with(
+    tx: &Tx,
+    path: &Path,
+    row: Row,
+    (name, data): (&str, &[u8]),
+    going: &BTreeSet<Row>,
+) -> Result<bool> {
     let copies = tx.tables().copies();
-    let owners = copies.rows_of(name_of(path))?;
+    let owners = copies.rows_of(&copy_name(path, data))?;
     if !owners.is_empty() {
         let is_kept = |owner: &Row| !going.contains(owner) && tx.entry(*owner).is_ok();
         return Ok(owners.contains(&row) && !owners.iter().any(is_kept));
@@ -100,6 +107,11 @@ fn goes_with(tx: &Tx, path: &Path, row: Row, name: &str, going: &BTreeSet<Row>) 
     let mut numbers = found.split(['-', '.']).filter_map(|digits| digits.parse().ok()).chain([1]);
     let is_named_so = numbers.any(|number| Downloads::numbered(name, number) == found);
     Ok(is_named_so && copies.is_unlisted(row)? && !tx.entry(row)?.outgoing)
+}
+
+/// What the store knows a copy by. Once the worker has edited it, it is their own, whatever comes later with those bytes.
+fn copy_name(path: &Path, data: &[u8]) -> Vec<u8> {
+    [&blake3::hash(data).as_bytes()[..], name_of(path)].concat()
 }
 
 fn name_of(path: &Path) -> &[u8] {

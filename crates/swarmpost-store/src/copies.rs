@@ -1,4 +1,4 @@
-//! Which files in a home's `downloads` the program wrote, and for which messages.
+//! Which files in a home's `downloads` the program wrote, and for which messages. A `name` covers a file's contents too.
 
 use crate::{Result, Row, Transaction};
 

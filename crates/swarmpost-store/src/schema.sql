@@ -369,8 +369,8 @@ CREATE TABLE noted (
     PRIMARY KEY (row, lost)
 ) WITHOUT ROWID;
 
--- The files in the home's `downloads` that the program wrote for each message, by their names, blinded. An empty name
--- says that an earlier release, which kept no such list, may have written any for the messages up to `row`.
+-- The files in the home's `downloads` that the program wrote for each message, by their names and contents, blinded.
+-- An empty name says that an earlier release, which kept no such list, may have written any for the messages up to `row`.
 CREATE TABLE copies (
     row INTEGER NOT NULL,
     name BLOB NOT NULL,

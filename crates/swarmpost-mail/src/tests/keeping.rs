@@ -118,3 +118,23 @@ fn a_message_that_is_cancelled_in_flight_turns_saved_when_the_answer_comes() {
     device.with(|tx| tx.outgoing().mark_saved(&parcels[0]));
     assert_eq!(device.state(row), State::Saved);
 }
+
+#[test]
+fn a_held_files_expiry_is_corrected_once_the_clock_has_been_set_right() {
+    let (device, fast) = (Device::new(), WallTime(1_000_000_000));
+    device.wall.set(fast);
+    device.with(|tx| tx.set_low_data(true));
+    let heads = [2, 3].map(|sequence| device.letter(sequence, &photo()).pop().unwrap());
+    device.receive(0, &[&[device.text(1)][..], &heads].concat());
+    let is_asked = || !device.with(|tx| tx.incoming().doubtful_files(true)).is_empty();
+    assert_eq!([is_asked(), is_asked()], [true, false]);
+
+    device.wall.set(WallTime(0));
+    assert!(is_asked());
+    let span = device.with(|tx| tx.incoming().span_of_held(&device.mailbox()));
+    assert_eq!(span, swarmpost_wire::mail::Span::Newest(2));
+    let look = Page { after: 1, age_seconds: 20, expires_in_seconds: 40, ..Page::default() };
+    device.with(|tx| tx.incoming().take_look(&device.mailbox(), &look));
+    let held = [40_000, 60_000].map(|at| State::Held { expires_at: WallTime(at) });
+    assert_eq!([2, 3].map(|row| device.state(Row(row))), held);
+}

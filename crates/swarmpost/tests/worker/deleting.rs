@@ -49,6 +49,21 @@ fn a_file_goes_only_if_the_program_wrote_it_and_with_the_last_message_that_it_se
 }
 
 #[test]
+fn a_copy_that_was_edited_stays_when_the_same_bytes_come_back_under_its_name() {
+    let world = World::running();
+    let (ann, bob) = (world.worker("ann"), world.worker("bob"));
+    let receive = |file: &str| {
+        ann.ok(&["send", &bob.address, "--file", file, "--wait"]);
+        path(&bob.json(&["fetch"])[0])
+    };
+    let form = receive(&world.file("form.bin", 100).0);
+    fs::write(&form, "filled in").unwrap();
+    assert_eq!(receive(form.to_str().unwrap()), form);
+    bob.ok(&["delete", "--conversation", &ann.address]);
+    assert_eq!(fs::read(&form).unwrap(), b"filled in");
+}
+
+#[test]
 fn a_store_that_a_repair_set_aside_is_named_and_left_alone() {
     let world = World::stopped();
     let ann = world.worker("ann");
