@@ -178,7 +178,15 @@ class Checker:
                 if doubted and after.code == 3:
                     yield Violation("refused", f"refused after {before.state}: {after}")
             for send in attempts:
-                if send.code not in (0, 3, 4) or (send.code == 0) != (send.state == "saved"):
+                # Other words under an ID that has been saved are turned down, and never saved.
+                first = self.saved.get(send.label, send)
+                is_other = first.digest != send.digest and first.ended <= send.began
+                codes = (2, 3, 4) if is_other else (0, 3, 4)
+                said = (send.code == 0, send.code == 2)
+                if send.code not in codes or said != (
+                    send.state == "saved",
+                    send.state == "failed",
+                ):
                     yield Violation("exit-code", str(send))
 
     def removed_members(self) -> Iterator[Violation]:

@@ -47,6 +47,9 @@ def forgeries(record: Record) -> Iterator[tuple[str, Record]]:
     yield "refused", replace(record, withdrawn=[first.label])
     yield "refused", replace(record, sends=[send, replace(send, code=3, ended=send.ended + 1)])
     yield "exit-code", replace(record, sends=[replace(send, state="queued")])
+    other = replace(send, digest="other", began=send.ended + 1, ended=send.ended + 2)
+    yield "exit-code", replace(record, sends=[send, other])
+    yield "exit-code", replace(record, sends=[replace(send, code=2, state="failed")])
     yield "removed", replace(record, removals=[Removal(device, first.mailbox, 0)])
 
     # An hour before the run began, so that no real mail spoils the follower's idleness.
