@@ -189,8 +189,17 @@ pub fn parse_key(text: &str) -> Result<PublicKey> {
 impl Tx<'_> {
     /// Every contact and group, and the 1,000 other people who wrote or were written to last. The latest comes first.
     pub fn conversations(&self) -> Result<Vec<Conversation>> {
+        self.conversations_with(UNNAMED_MAX)
+    }
+
+    /// [`Tx::conversations`], however many strangers there are.
+    pub fn all_conversations(&self) -> Result<Vec<Conversation>> {
+        self.conversations_with(u32::MAX)
+    }
+
+    fn conversations_with(&self, unnamed: u32) -> Result<Vec<Conversation>> {
         let mut all = Vec::new();
-        for (key, about) in self.db.display().conversations(UNNAMED_MAX)? {
+        for (key, about) in self.db.display().conversations(unnamed)? {
             all.push((self.db.display().last(&key)?, self.conversation(key, about)?));
         }
         all.retain(|(_, one)| one.name.is_some() || one.blocked || one.last.is_some());

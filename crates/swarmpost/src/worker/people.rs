@@ -68,7 +68,7 @@ pub fn contact(session: &Session, command: ContactCommand) -> anyhow::Result<()>
             change(&person, "Unblocked", &|tx, address| tx.set_blocked(address, false))
         }
         ContactCommand::List => {
-            let mut people = client.read(|tx| tx.conversations())?;
+            let mut people = client.read(|tx| tx.all_conversations())?;
             people.retain(|one| one.group.is_none() && (one.name.is_some() || one.request || one.blocked));
             people.sort_by_cached_key(|one| (one.name.is_none(), one.name.as_deref().map(str::to_lowercase)));
             list(
@@ -95,7 +95,7 @@ pub fn history(session: &Session, history: History) -> anyhow::Result<()> {
         Some(with) => client.read(|tx| tx.history(&tx.look_up(with)?, history.before.map(Row), asked))?,
         None if history.waiting => client.read(|tx| tx.downloads(asked))?,
         None => {
-            let mut all = client.read(|tx| tx.conversations())?;
+            let mut all = client.read(|tx| tx.all_conversations())?;
             all.retain(|one| one.last.is_some());
             return list(output, "conversation", &all, "No messages yet.", |one| {
                 let when = one.last.as_ref().map(|last| words::time(last.written_at)).unwrap_or_default();

@@ -200,3 +200,19 @@ fn a_photo_that_keeps_ending_the_program_is_not_tried_for_ever() {
     store.write(WallTime(0), keep).unwrap();
     assert!(me.json(&["outbox"])[0]["reason"].as_str().is_some_and(|why| why.contains("ended")));
 }
+
+#[test]
+fn the_lists_leave_out_nobody_behind_a_thousand_strangers() {
+    let world = World::stopped();
+    let me = world.worker("me");
+    let store = Home::unlock(&me.home, None).unwrap().store(StoreMode::Shared).unwrap();
+    let write_and_block = |tx: &Tx| {
+        (0..1005).try_for_each(|_| {
+            let person = swarmpost_client::Identity::generate(&mut swarmpost_base::system_random()).address();
+            tx.post(&person.0, Message::text("No more, please"), None)?;
+            tx.set_blocked(&person, true)
+        })
+    };
+    store.write(WallTime(0), write_and_block).unwrap();
+    assert_eq!([me.json(&["contact", "list"]).len(), me.json(&["history"]).len()], [1005; 2]);
+}
