@@ -12,3 +12,4 @@ Status: partly fixed
 and posts are owed within 5 s, so 60 groups cost 44 kB at least twelve times a minute. Both promises cannot hold, and the five seconds were kept. The story is unchanged, and fails on that count.
 
 **Test.** `reaching::resuming::a_follower_over_tcp_hears_within_ninety_seconds_…` in the simulator.
+`open_k28_…` beside it is expected to fail.

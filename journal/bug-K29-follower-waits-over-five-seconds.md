@@ -11,3 +11,5 @@ Status: partly fixed
 - If only some members come back, or several of a follower's swarms are down together, a try can go to the wrong place, and each such costs 4 s more.
 - After links that keep being cut a follower can wait 90 s. Five seconds would take a dial every four, about 10 MB an hour, for as long as the cuts last.
 - Reads that are lost twice running or while other mailboxes answer, two relays that die together, and a dead guard on a slow link were not worked on.
+
+`open_k29_…` there is expected to fail, for cut links.

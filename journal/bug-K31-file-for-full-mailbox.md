@@ -13,3 +13,4 @@ Status: partly fixed
 **Left.** If only a file's short last part does not fit, a probe cannot show it, and the wait can still be three minutes. Saturated relays still give no push-back.
 
 **Tests.** `uploads::a_probe_for_missing_parts_…` in the member, and `reaching::resuming::texts_and_files_go_…` in the simulator.
+`open_k31_…` there is expected to fail.

@@ -229,3 +229,48 @@ fn a_follower_over_tcp_hears_within_ninety_seconds_of_a_spell_of_restarting_guar
         wait(&mut world, "the text", 90 * SECOND, |world| delivered(world, alice) == [id]);
     }
 }
+
+#[test]
+#[should_panic(expected = "in the first minute")]
+fn open_k28_a_follower_of_many_groups_keeps_to_the_budget_while_its_guards_restart() {
+    let mut world = world(900, 6, 5);
+    let ((alice, ..), guards) = (follower_of(&mut world, 60), relays(&world, Duty::Read));
+    let before = world.traffic(alice);
+    for _ in 0..15 {
+        outage(&mut world, &guards, SECOND / 2);
+        world.run(7 * SECOND / 2);
+    }
+    let after = world.traffic(alice);
+    let spent = after.up_bytes + after.down_bytes - before.up_bytes - before.down_bytes;
+    assert!(spent < 300_000, "{spent} bytes in the first minute");
+}
+
+#[test]
+#[should_panic(expected = "waited 5s for the text")]
+fn open_k29_a_follower_hears_within_five_seconds_of_a_spell_of_cut_links() {
+    let mut world = world(901, 9, 5);
+    let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
+    for _ in 0..90 {
+        world.run(SECOND);
+        world.cut_links(alice);
+    }
+    let id = text(&mut world, bob, alice);
+    await_outbox(&mut world, bob, MINUTE);
+    wait(&mut world, "the text", 5 * SECOND, |world| delivered(world, alice) == [id]);
+}
+
+#[test]
+#[should_panic(expected = "waited 90s for the outbox")]
+fn open_k31_a_file_of_which_only_the_last_part_did_not_fit_goes_within_ninety_seconds() {
+    for minutes in [20, 21, 22] {
+        let mut world = with_quota(902, 150_000);
+        let (alice, bob) = (worker_on(&mut world, OFFICE), writer(&mut world));
+        file(&mut world, alice, bob, 100_000);
+        await_outbox(&mut world, alice, MINUTE);
+        let (id, _) = file(&mut world, alice, bob, 60_000);
+        await_refusal(&mut world, alice, id);
+        world.run(minutes * MINUTE);
+        empty_mailbox(&mut world, bob);
+        await_outbox(&mut world, alice, 90 * SECOND);
+    }
+}
