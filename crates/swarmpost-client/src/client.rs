@@ -221,9 +221,8 @@ impl Client {
     /// Runs `work` in one transaction, which commits if it succeeds.
     pub fn write<T, E: From<Error>>(&self, work: impl FnOnce(&Tx) -> Result<T, E>) -> Result<T, E> {
         self.with_driver(|driver| {
-            let wall = driver.now().wall;
             let (value, has_queued) =
-                driver.engine.write(wall, |tx| work(tx).map(|value| (value, tx.has_changed_outbox())))?;
+                driver.write(|tx| work(tx).map(|value| (value, tx.has_changed_outbox())))?;
             if has_queued {
                 self.move_log(driver);
             }

@@ -17,6 +17,9 @@ use crate::{Downloads, Error, Home, Result, Store};
 
 /// How long to wait for another process's transaction.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Together, long enough for an earlier release's brief command to end.
+const UPGRADE_TRIES: u32 = 100;
+const UPGRADE_GAP: Duration = Duration::from_millis(50);
 /// It fills only with use. With less, a catch-up writes the same pages of the indexes over and over.
 const PAGE_CACHE_KIB: i32 = 8192;
 /// One process may hold thousands of these stores.
@@ -115,13 +118,37 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
         let id = id_of(&file);
         (file, id)
     });
+    let upgrading = match mode {
+        StoreMode::Shared => lock_for_upgrade(&connection, &folder, &path.with_file_name(""))?,
+        StoreMode::Scratch => None,
+    };
     let folder = Folder { open: folder, path: path.with_file_name(""), copied: Cell::default(), files };
     let free_bytes = folder.free_bytes();
     let store = Store::open(connection, identity, Box::new(folder), &mut system_random())?;
+    upgrading.map_or(Ok(()), |folder| folder.lock_shared()).map_err(at(path))?;
     if let Err(error) = start_vacuuming(&store, is_older, free_bytes) {
         tracing::warn!(%error, "the store will reuse the room of deleted files, but not give it back");
     }
     Ok(store)
+}
+
+/// If the store is an earlier release's, trades the shared lock on its folder for the only one, and returns that.
+///
+/// A program of that release could not go on with the upgraded store, and would not say so.
+fn lock_for_upgrade(connection: &Connection, folder: &File, path: &Path) -> Result<Option<File>> {
+    for _ in 0..UPGRADE_TRIES {
+        if !(1..i64::from(Store::VERSION)).contains(&pragma(connection, "user_version")?) {
+            return Ok(None);
+        }
+        folder.unlock().map_err(at(path))?;
+        if folder.try_lock().is_ok() {
+            return folder.try_clone().map(Some).map_err(at(path));
+        }
+        // The other may be of this release, and about to upgrade it. Then this waits until it has.
+        std::thread::sleep(UPGRADE_GAP);
+        folder.lock_shared().map_err(at(path))?;
+    }
+    Err(Error::OlderProgram(path.to_owned()))
 }
 
 fn pragma(connection: &Connection, name: &str) -> Result<i64> {

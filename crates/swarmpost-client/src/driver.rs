@@ -11,7 +11,8 @@ use tokio::sync::{Notify, broadcast, mpsc, watch};
 
 use crate::engine::{Engine, Output};
 use crate::sharing::Sharing;
-use crate::{Event, GuardLinks, Observer, Options, Result, Usage, WallClock};
+use crate::transfer_lock::{Backlog, TransferLock};
+use crate::{Error, Event, GuardLinks, Observer, Options, Result, Tx, Usage, WallClock};
 
 /// The data used is recorded this often while it is worth a write, and otherwise seldom.
 const USAGE_INTERVAL: Duration = Duration::from_secs(5);
@@ -63,6 +64,7 @@ pub(crate) struct Driver {
     sharing: Option<Sharing>,
     foreign_version: i64,
     online: bool,
+    uses_proxy: bool,
     stopped: bool,
     wall_clock: WallClock,
     observer: Option<Observer>,
@@ -89,6 +91,7 @@ impl Driver {
         let mut driver = Self {
             engine,
             usage_recorded: options.dialer.bytes(),
+            uses_proxy: options.dialer.uses_proxy(),
             links: GuardLinks::new(options.dialer, link_events),
             sharing,
             foreign_version,
@@ -102,7 +105,7 @@ impl Driver {
             usage_recorded_at: moment(),
         };
         // Even offline, taking the lock for one step settles the attempts that a dead process left open.
-        driver.hold_lock(true);
+        driver.with_lock(|lock, _| lock.try_take());
         driver.set_online(options.online);
         Ok((driver, inbox))
     }
@@ -139,7 +142,7 @@ impl Driver {
         if self.stopped {
             return now.moment + IDLE_WAIT;
         }
-        self.watch_others();
+        self.watch_others(now);
         for (link, event) in events {
             self.engine.handle(now.moment, link, GuardLinks::input(event));
         }
@@ -151,7 +154,7 @@ impl Driver {
         let next = self.engine.flush(now, &mut outputs);
         outputs.into_iter().for_each(|output| self.act(output));
         if !self.online {
-            self.hold_lock(false);
+            self.with_lock(|lock, _| lock.release());
         }
         if std::mem::replace(&mut self.revision, self.engine.revision()) != self.revision {
             self.changes.send_replace(());
@@ -170,9 +173,15 @@ impl Driver {
         }
     }
 
-    fn watch_others(&mut self) {
+    fn watch_others(&mut self, now: Now) {
+        if let Some(sharing) = &mut self.sharing {
+            sharing.set_direct(self.online && !self.uses_proxy);
+        }
         if self.online {
-            self.hold_lock(true);
+            self.with_lock(|lock, engine| {
+                let backlog = || engine.store().read(now.wall, backlog).unwrap_or(Backlog::Nothing);
+                lock.contend(now.moment, engine.link().is_some(), backlog);
+            });
         }
         if self.sharing.is_some()
             && let Ok(version) = self.engine.store().foreign_version()
@@ -182,10 +191,30 @@ impl Driver {
         }
     }
 
-    fn hold_lock(&mut self, is_wanted: bool) {
-        if self.sharing.as_mut().is_some_and(|sharing| sharing.hold_lock(is_wanted)) {
-            self.engine.set_transfers(is_wanted);
+    /// Tells the engine if `act` has taken the lock or lost it.
+    fn with_lock(&mut self, act: impl FnOnce(&mut TransferLock, &Engine)) {
+        let Some(Sharing { lock, .. }) = &mut self.sharing else { return };
+        let was_held = lock.is_held();
+        act(lock, &self.engine);
+        if lock.is_held() != was_held {
+            self.engine.set_transfers(!was_held);
         }
+    }
+
+    /// [`Engine::write`], which with a proxy queues nothing that another process would send without one.
+    pub(crate) fn write<T, E: From<Error>>(
+        &mut self,
+        work: impl FnOnce(&Tx) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let (wall, others) = (self.now().wall, self.sharing.as_ref().filter(|_| self.uses_proxy));
+        self.engine.write(wall, |tx| {
+            if !others.is_some_and(Sharing::has_direct_sender) {
+                return work(tx);
+            }
+            let queued = || Ok::<_, Error>(tx.tables().outbox().count()? + tx.owed_counts()?[0]);
+            let (before, value) = (queued()?, work(tx)?);
+            if queued()? > before { Err(Error::RoundProxy.into()) } else { Ok(value) }
+        })
     }
 
     fn record_usage(&mut self, now: Now) {
@@ -208,4 +237,15 @@ impl Driver {
             self.usage_recorded = (sent, received);
         }
     }
+}
+
+fn backlog(tx: &Tx) -> Result<Backlog> {
+    let outbox = tx.tables().outbox();
+    Ok(if outbox.rows(1)?.is_empty() && tx.downloading().is_done()? {
+        Backlog::Nothing
+    } else if outbox.attempting()?.is_empty() {
+        Backlog::Waiting
+    } else {
+        Backlog::InFlight
+    })
 }

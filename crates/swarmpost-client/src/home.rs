@@ -11,6 +11,7 @@ use swarmpost_map::Invite;
 
 use crate::database;
 use crate::sharing::Sharing;
+use crate::transfer_lock::TransferLock;
 use crate::wreck::{Log, Wreck};
 use crate::{Error, Options, Result, Salvage, Store, StoreMode};
 
@@ -27,6 +28,7 @@ pub(crate) const STORE_SUFFIXES: [&str; 3] = ["", "-wal", "-shm"];
 /// A spare copy of the invite, sealed like a record, for [`Home::rebuild`].
 const INVITE_FILE: &str = "invite";
 const LOCK_FILE: &str = "transfers.lock";
+const DIRECT_FILE: &str = "direct.lock";
 /// There until a new home has its key. Only then is a store without a key known to hold nothing.
 const UNFINISHED_FILE: &str = "unfinished.lock";
 const SET_ASIDE_PREFIX: &str = "damaged-";
@@ -270,9 +272,11 @@ impl Home {
         Store::vault(&self.identity).open(sealed).map_err(|_| Error::NoInvite)
     }
 
-    /// The file whose lock says which process sends the outbox and downloads attachments.
+    /// The locks that say which process sends the outbox and downloads attachments, and how.
     pub(crate) fn sharing(&self, wake: std::sync::Arc<tokio::sync::Notify>) -> Result<Sharing> {
-        Ok(Sharing::new(&self.path, self.lock_file()?, wake))
+        let [lock, direct] = [LOCK_FILE, DIRECT_FILE].map(|name| self.path.join(name));
+        let lock = TransferLock::open(lock.clone()).map_err(at(&lock))?;
+        Ok(Sharing::new(&self.path, lock, private().open(&direct).map_err(at(&direct))?, wake))
     }
 
     fn lock_file(&self) -> Result<File> {
@@ -312,7 +316,7 @@ fn create_folders(path: &Path) -> io::Result<()> {
     path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
-fn private() -> OpenOptions {
+pub(crate) fn private() -> OpenOptions {
     let mut options = OpenOptions::new();
     options.write(true).create(true).truncate(false).mode(0o600);
     options

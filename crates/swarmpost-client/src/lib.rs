@@ -27,6 +27,7 @@ mod home;
 mod options;
 mod preparing;
 mod sharing;
+mod transfer_lock;
 mod wreck;
 
 pub use client::Client;

@@ -1,17 +1,20 @@
 //! Shares a home with other processes, without polling it unless the system has no watcher to spare.
 //!
 //! Any process may read mailboxes. Only the holder of the home's lock sends the outbox and downloads attachments, so
-//! that no large body crosses the link twice. The others see its work in the store, and take over when it leaves.
+//! that no large body crosses the link twice. The others see its work in the store, and take over when it leaves or fails to
+//! answer; see [`TransferLock`].
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use notify::{RecommendedWatcher, RecursiveMode, Watcher};
 use swarmpost_base::Moment;
 use tokio::sync::Notify;
+
+use crate::transfer_lock::TransferLock;
 
 /// A commit's writes are announced before it is synced and can be seen. So looks follow them, at gaps that double from this.
 const LOOK_GAP_MIN: Duration = Duration::from_millis(10);
@@ -20,8 +23,10 @@ const UNWATCHED_LOOK_GAP: Duration = Duration::from_millis(40);
 const WATCH_RETRY: Duration = Duration::from_secs(60);
 
 pub(crate) struct Sharing {
-    lock: File,
-    is_held: bool,
+    pub lock: TransferLock,
+    /// Each process that is online without a proxy has a shared lock on it.
+    direct: File,
+    is_direct: bool,
     is_stirred: Arc<AtomicBool>,
     stirred_at: Moment,
     home: PathBuf,
@@ -32,11 +37,12 @@ pub(crate) struct Sharing {
 
 impl Sharing {
     /// `wake` is notified whenever a file in `home` changes, from the first [`Sharing::next_look`] on.
-    pub(crate) fn new(home: &Path, lock: File, wake: Arc<Notify>) -> Self {
+    pub(crate) fn new(home: &Path, lock: TransferLock, direct: File, wake: Arc<Notify>) -> Self {
         let (is_stirred, start) = (Arc::default(), Moment::default());
         Self {
             lock,
-            is_held: false,
+            direct,
+            is_direct: false,
             is_stirred,
             stirred_at: start,
             home: home.into(),
@@ -57,10 +63,11 @@ impl Sharing {
         if self.is_stirred.swap(false, Ordering::Relaxed) {
             self.stirred_at = now;
         }
-        match self.watcher {
+        let look = match self.watcher {
             Ok(_) => now + (now - self.stirred_at).max(LOOK_GAP_MIN),
             Err(_) => now + UNWATCHED_LOOK_GAP,
-        }
+        };
+        self.lock.due_at(now).map_or(look, |due| due.min(look))
     }
 
     fn watch(&self) -> notify::Result<RecommendedWatcher> {
@@ -72,18 +79,17 @@ impl Sharing {
         watcher.watch(&self.home, RecursiveMode::NonRecursive).map(|()| watcher)
     }
 
-    /// Takes the lock or gives it up, and returns whether that changed anything.
-    pub(crate) fn hold_lock(&mut self, is_wanted: bool) -> bool {
-        let has_changed = match (self.is_held, is_wanted) {
-            (false, true) => self.lock.try_lock().is_ok(),
-            (true, false) => self.lock.unlock().is_ok(),
-            _ => false,
-        };
-        if has_changed && !is_wanted {
-            // Unlocking is not announced, and this is.
-            self.lock.set_modified(SystemTime::now()).ok();
+    /// Says whether this process would send the home's mail without a proxy.
+    pub(crate) fn set_direct(&mut self, is_direct: bool) {
+        if is_direct != self.is_direct {
+            let changed =
+                if is_direct { self.direct.try_lock_shared().is_ok() } else { self.direct.unlock().is_ok() };
+            self.is_direct ^= changed;
         }
-        self.is_held ^= has_changed;
-        has_changed
+    }
+
+    /// Whether another would. Ask inside a write to the store, or two that ask at once would find each other.
+    pub(crate) fn has_direct_sender(&self) -> bool {
+        matches!(self.direct.try_lock().map(|()| self.direct.unlock()), Err(TryLockError::WouldBlock))
     }
 }

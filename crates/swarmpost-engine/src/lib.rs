@@ -352,11 +352,13 @@ impl Engine {
         self.work.network.map()
     }
 
-    /// Whether this engine sends the outbox and downloads attachments. It may be turned off only while offline.
+    /// Whether this engine sends the outbox and downloads attachments. What is under way is given up at the next flush,
+    /// which must come before it is turned on again.
     pub fn set_transfers(&mut self, transfers: bool) {
-        self.stir();
-        (self.work.transfers, self.work.sender, self.work.downloads) =
-            (transfers, Sender::new(), Downloads::new());
+        self.stir().transfers = transfers;
+        if transfers {
+            (self.work.sender, self.work.downloads) = (Sender::new(), Downloads::new());
+        }
     }
 
     /// Looks at the whole store again, after another process has changed it.
@@ -496,6 +498,9 @@ impl Work {
                 downloads.advance(tx, network, now)?;
             }
             sender.advance(tx, network, reader, now)?;
+        } else {
+            downloads.give_up(network);
+            sender.give_up(tx, network)?;
         }
         keeper.advance(tx, network, reader, now, sender.is_sending_heads())
     }

@@ -103,7 +103,12 @@ impl Dialer {
         Self::with_random(sockets, rand::make_rng())
     }
 
-    /// The same, so that a simulation replays. Keys do not come from `random`.
+    /// See [`Sockets::uses_proxy`].
+    pub fn uses_proxy(&self) -> bool {
+        self.sockets.uses_proxy()
+    }
+
+    /// [`Dialer::new`], so that a simulation replays. Keys do not come from `random`.
     pub fn with_random(sockets: Arc<dyn Sockets>, random: Random) -> Self {
         Self { sockets, device: Arc::default(), udp: Arc::default(), random: Arc::new(random.into()) }
     }

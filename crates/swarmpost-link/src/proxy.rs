@@ -35,7 +35,10 @@ impl ProxySockets {
         };
         let (variable, proxy) = VARIABLES.into_iter().find_map(|name| Some((name, value(name)?)))?;
         let exempt = value("no_proxy").or_else(|| value("NO_PROXY")).unwrap_or_default();
-        Some(Self { variable, matcher: Matcher::builder().all(proxy).no(exempt).build_strict().ok() })
+        Some(Self {
+            variable,
+            matcher: Matcher::builder().all(usual_form(&proxy)).no(exempt).build_strict().ok(),
+        })
     }
 
     /// The proxy for `guard`, and `guard` as the proxy is to be told it. `None` if `NO_PROXY` exempts it.
@@ -75,6 +78,21 @@ impl Sockets for ProxySockets {
     fn connect_by_name(&self, name: &str) -> Connecting {
         self.connect_or(name, || SystemSockets::default().connect_by_name(name))
     }
+
+    fn uses_proxy(&self) -> bool {
+        true
+    }
+}
+
+/// Takes what other programs take: a scheme in capitals, `socks://`, and a bare `@` in a password.
+fn usual_form(proxy: &str) -> String {
+    let (scheme, rest) = proxy.split_once("://").unwrap_or(("http", proxy));
+    let scheme =
+        if scheme.eq_ignore_ascii_case("socks") { "socks5".into() } else { scheme.to_ascii_lowercase() };
+    match rest.rsplit_once('@') {
+        Some((login, host)) => format!("{scheme}://{}@{host}", login.replace('@', "%40")),
+        None => format!("{scheme}://{rest}"),
+    }
 }
 
 /// The proxy looks up any name, so that this device's resolver never hears of it.
@@ -103,4 +121,19 @@ async fn tunnel(proxy: Intercept, guard: Uri) -> Result<TcpStream, Box<dyn std::
 /// Names the variable and not its value, which may hold a password.
 fn failure(variable: &str, why: impl std::fmt::Display) -> io::Error {
     io::Error::other(Obstacle::Proxy(format!("{variable}: {why}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proxy_is_read_as_other_programs_read_it() {
+        for written in ["SOCKS5://ann:p@ss@proxy:9050", "socks://ann:p%40ss@proxy:9050"] {
+            let matcher = Matcher::builder().all(usual_form(written)).build_strict().unwrap();
+            let proxy = matcher.intercept(&Uri::from_static("https://guard:1")).unwrap();
+            assert_eq!(proxy.uri().to_string(), "socks5://proxy:9050/");
+            assert_eq!(proxy.raw_auth(), Some(("ann", "p@ss")));
+        }
+    }
 }

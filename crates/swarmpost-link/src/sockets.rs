@@ -28,6 +28,10 @@ pub trait Sockets: Send + Sync {
     fn connect_by_name(&self, _name: &str) -> Connecting {
         Box::pin(std::future::ready(Err(io::ErrorKind::NetworkUnreachable.into())))
     }
+    /// Whether they go through a proxy, which mail must then not go round.
+    fn uses_proxy(&self) -> bool {
+        false
+    }
 }
 
 /// The operating system's sockets.

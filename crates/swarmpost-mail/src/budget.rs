@@ -84,8 +84,21 @@ impl Tx<'_> {
     pub(crate) fn want_if_it_fits(&self, row: Row) -> Result<()> {
         let listed = self.listed(row)?;
         let bytes = stored::manifest(&listed.record).map_or(0, cost);
-        if !self.low_data()? && self.fits(&listed.conversation, bytes)? && self.check_room(bytes).is_ok() {
+        let is_welcome = !self.low_data()? && !self.is_blocked(&listed.record.from)?;
+        if is_welcome && self.fits(&listed.conversation, bytes)? && self.check_room(bytes).is_ok() {
             self.want(row, &listed.conversation, bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Holds the files of somebody who has just been blocked, or wants again those of somebody who no longer is.
+    pub(crate) fn review_files_from(&self, sender: &PublicKey) -> Result<()> {
+        let is_blocked = self.is_blocked(sender)?;
+        self.changes.borrow_mut().downloads = true;
+        for row in self.db.files().downloads(u32::MAX)? {
+            if self.intact(row)?.is_some_and(|record| record.from == *sender) {
+                if is_blocked { self.db.files().hold(row)? } else { self.want_if_it_fits(row)? }
+            }
         }
         Ok(())
     }

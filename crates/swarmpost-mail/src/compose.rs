@@ -64,6 +64,11 @@ impl Tx<'_> {
 
     /// [`Tx::queue`], where the draft's message has been packed already.
     pub fn queue_packed(&self, draft: &Draft, packed: &Packed) -> Result<Row> {
+        if let Destination::Person(person) = &draft.to
+            && draft.conversation == person.0
+        {
+            self.note_written_to(person)?;
+        }
         let Some(id) = draft.id else { return self.queue_first(draft, packed, self.random_id()) };
         let id = self.id_to_queue(&draft.conversation, id, packed)?;
         let meaning = self.meaning(&draft.conversation, id)?;

@@ -84,8 +84,22 @@ impl Tx<'_> {
         self.changes.borrow_mut().deleted = true;
         self.drop_parts(row)?;
         if !entry.outgoing {
-            self.db.messages().set_phase(row, Phase::Done)?;
+            self.deliver_text_alone(row)?;
         }
         Ok(self.db.messages().put(row, &Record { body, ..record })?)
+    }
+
+    /// A message that waited for its file has nothing more to wait for, and its text is still owed to its reader.
+    fn deliver_text_alone(&self, row: Row) -> Result<()> {
+        let (messages, listed) = (self.db.messages(), self.listed(row)?);
+        if listed.phase == Phase::Done || self.db.files().is_noted(row)? {
+            messages.set_phase(row, Phase::Done)?;
+        } else if self.db.ahead().is_early(row)? {
+            // The cursor delivers it, in its turn.
+            messages.set_phase(row, Phase::UnderWay)?;
+        } else {
+            messages.deliver(row)?;
+        }
+        Ok(())
     }
 }

@@ -36,6 +36,16 @@ pub enum Error {
     /// The store cannot be rebuilt while it is open.
     #[error("another program is using {0}; close it first")]
     HomeInUse(PathBuf),
+    /// The store is an earlier release's, and is not upgraded while that may be using it.
+    #[error(
+        "an earlier Swarmpost is still using {0}, perhaps as `fetch --follow` or `ui`; end it, so that the store can be upgraded"
+    )]
+    OlderProgram(PathBuf),
+    /// This process has a proxy, and another on its home would send its mail without one. Nothing was queued.
+    #[error(
+        "another program on this home, such as `fetch --follow` or `ui`, would send this without the proxy; end it, or start it with the proxy too. Nothing was queued"
+    )]
+    RoundProxy,
     /// The key file gave no identity.
     #[error(transparent)]
     Key(#[from] KeyFileError),

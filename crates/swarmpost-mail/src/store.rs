@@ -44,6 +44,9 @@ pub struct Store {
 }
 
 impl Store {
+    /// Opening a store of an earlier version upgrades it to this.
+    pub const VERSION: u32 = Database::VERSION;
+
     /// A new store that lives only in memory.
     pub fn in_memory(identity: Identity, invite: &Invite, random: &mut Random) -> Result<Self> {
         let store = Self::around(Connection::open_in_memory()?, identity, random)?;

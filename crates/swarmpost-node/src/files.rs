@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
@@ -21,7 +21,9 @@ const TEXT_BYTES_MAX: u64 = 32 << 20;
 pub fn read_text(path: &Path) -> anyhow::Result<String> {
     let read = || {
         let facts = fs::metadata(path)?;
-        ensure!(facts.is_file() && facts.len() <= TEXT_BYTES_MAX, "it is not a file of at most 32 MiB");
+        // A pipe keeps a secret off the disk, as in `<(pass show swarmpost)`.
+        let is_text = facts.is_file() && facts.len() <= TEXT_BYTES_MAX || facts.file_type().is_fifo();
+        ensure!(is_text, "it is not a file of at most 32 MiB");
         read_text_from(File::open(path)?)
     };
     read().with_context(|| format!("cannot read {}", path.display()))

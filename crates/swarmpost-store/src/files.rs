@@ -101,11 +101,19 @@ impl Files<'_> {
         bytes: u64,
         expires_at: WallTime,
     ) -> Result<()> {
+        // A file that was lost and is there again is news, and so is what becomes of it.
+        let sql = "DELETE FROM noted WHERE row = ?1 AND NOT EXISTS (SELECT 1 FROM downloads WHERE row = ?1)";
+        self.0.run(sql, [row])?;
         self.0.run(
             "INSERT INTO downloads VALUES (?1, ?2, ?3, 0, ?4 - (SELECT total(length(body)) FROM parts WHERE row = ?1), ?5)
              ON CONFLICT DO UPDATE SET number = ?3, bytes_left = excluded.bytes_left, expires_at = ?5",
             (row, mailbox.as_bytes(), number as i64, bytes as i64, expires_at.0 as i64),
         )
+    }
+
+    /// Whether a person has been told that a message's file is held or lost.
+    pub fn is_noted(&self, row: Row) -> Result<bool> {
+        self.0.value("SELECT EXISTS (SELECT 1 FROM noted WHERE row = ?)", [row])
     }
 
     /// Ends a download. Returns whether there was one.

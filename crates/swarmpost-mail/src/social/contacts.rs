@@ -65,7 +65,20 @@ impl Tx<'_> {
 
     /// From now on, passes over what a person sends, in groups too; or stops doing so. They are not told.
     pub fn set_blocked(&self, address: &Address, blocked: bool) -> Result<()> {
-        self.put_about(&address.0, &About { blocked, ..self.person(&address.0)? })
+        self.put_about(&address.0, &About { blocked, ..self.person(&address.0)? })?;
+        self.review_files_from(&address.0)
+    }
+
+    /// Somebody whom the worker has written to is no stranger.
+    pub(crate) fn note_written_to(&self, person: &Address) -> Result<()> {
+        match self.about(&person.0)?.unwrap_or_default() {
+            about if about.written_to || about.group.is_some() => Ok(()),
+            about => self.put_about(&person.0, &About { written_to: true, ..about }),
+        }
+    }
+
+    pub(crate) fn is_blocked(&self, person: &PublicKey) -> Result<bool> {
+        Ok(self.about(person)?.is_some_and(|about| about.blocked))
     }
 
     /// After a repair: mail is listed only under a conversation, so people whose name was lost get one without.

@@ -13,6 +13,7 @@ pub mod testing;
 #[cfg(test)]
 mod tests;
 mod unqueued;
+mod untold;
 
 use swarmpost_base::{MailboxId, MessageId, PublicKey};
 use swarmpost_envelope::{Address, Content, Destination, Message, Opened, Packed};
@@ -29,6 +30,7 @@ pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, 
 pub use names::NAME_CHARACTERS_MAX;
 pub use progress::Progress;
 pub use unqueued::{Preparation, Problem, Unqueued};
+pub use untold::Missed;
 
 use crate::{Draft, Result, Row, State, Tx};
 
@@ -52,12 +54,9 @@ impl Tx<'_> {
         };
         let message = packed.message().clone();
         let id = label.map(|label| self.id_for(conversation, label, &packed)).transpose()?;
-        let mut about = self.about(conversation)?.unwrap_or_default();
+        let about = self.about(conversation)?.unwrap_or_default();
         if !about.written_to && about.group.is_some() {
             self.groups().take_up(conversation)?;
-        } else if !about.written_to {
-            about.written_to = true;
-            self.put_about(conversation, &about)?;
         }
         if about.group.is_none() {
             return self.queue_packed(&Draft { id, ..Draft::to(Address(*conversation), message) }, &packed);
@@ -119,7 +118,7 @@ pub(crate) fn admit(
     if opened.from == tx.identity().address() && tx.echoed(&group, id, opened.record)? {
         return Ok(None);
     }
-    let blocked = tx.about(&opened.from.0)?.is_some_and(|about| about.blocked);
+    let blocked = tx.is_blocked(&opened.from.0)?;
     let shown = matches!(opened.content, Content::Chat { .. }) && !blocked;
     Ok(shown.then_some(group))
 }

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use swarmpost_base::{WallTime, limits::PART_BYTES_MAX};
 
-use crate::{Entry, Result, State, Tx};
+use crate::{Entry, Result, Row, State, Tx};
 
 /// What a text message usually takes on the link. Only progress bars use it.
 const MESSAGE_BYTES_USUAL: u64 = 400;
@@ -97,6 +97,11 @@ impl Tx<'_> {
     /// The first `limit` messages that [`Tx::new_messages`] leaves out because their attachment is held or lost.
     pub fn unnoted_files(&self, limit: u32) -> Result<Vec<Entry>> {
         self.db.messages().unnoted(limit)?.into_iter().map(|row| self.entry(row)).collect()
+    }
+
+    /// Whether a person has had all of a message's text, when they were told of its attachment.
+    pub fn is_text_noted(&self, row: Row) -> Result<bool> {
+        Ok(self.db.files().is_noted(row)? && self.entry(row)?.text_bytes == 0)
     }
 
     /// Takes a message out of [`Tx::unnoted_files`], until its attachment is lost.

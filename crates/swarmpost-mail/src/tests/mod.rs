@@ -1,6 +1,7 @@
 mod ahead;
 mod deleting;
 mod display;
+mod held;
 mod histories;
 mod keeping;
 mod labels;

@@ -44,6 +44,9 @@ pub(crate) const MIGRATIONS: [Migration; 4] = [
 ];
 
 impl Database {
+    /// The version of the tables that this release uses.
+    pub const VERSION: u32 = CURRENT.version;
+
     /// Makes the tables this release's, if they are an earlier one's.
     pub fn migrate(&self) -> Result<()> {
         if self.read()?.version()? == CURRENT.version {

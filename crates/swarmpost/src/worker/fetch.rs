@@ -1,12 +1,19 @@
 //! `fetch`: reading the mailboxes, and printing what is new.
 
-use std::{path::PathBuf, time::Duration};
+use std::{io, path::PathBuf, time::Duration};
 
 use clap::Args;
-use swarmpost_client::{Client, Receive};
+use swarmpost_client::{Client, Error, Receive};
 
 use super::link::{self, Patience};
-use super::{printer::Printer, session::Session, status};
+use super::printer::{self, Printer};
+use super::{session::Session, warnings::Warnings};
+use crate::output::Output;
+
+/// A follower looks for something to warn of no more often than this, and at least this often, since files age.
+const WARNING_GAP_MIN: Duration = Duration::from_secs(1);
+const WARNING_GAP_MAX: Duration = Duration::from_secs(600);
+const TROUBLE_REST: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct Fetch {
@@ -24,20 +31,16 @@ pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
     let client = session.offline()?;
     let turn_wait = if fetch.follow { Duration::MAX } else { fetch.patience.timeout };
     let mut printer = Printer::new(session, &client, fetch.downloads, turn_wait)?;
-    let mut warned = client.read(|tx| tx.progress())?;
+    let mut warnings = Warnings::new(session.output);
     client.set_online(true);
 
     if fetch.follow {
         client.set_receive(Receive::Push);
-        let following = async {
-            loop {
-                printer.print_while(client.fetch()).await??;
-                warned = status::warn(&client, session.output, &warned)?;
-                printer.print_while(disconnection(&client)).await?;
-            }
-        };
+        let following = follow(&client, session.output, &mut printer, &mut warnings);
         let ended = link::until_interrupted::<()>(&client, following).await;
         printer.finish().await;
+        // What is not told now is kept for the next command.
+        warnings.tell(&client).ok();
         return ended.map(drop);
     }
     // What was queued offline goes on the same link, but only the fetch decides the exit code.
@@ -53,14 +56,65 @@ pub async fn fetch(session: &Session, fetch: Fetch) -> anyhow::Result<()> {
     let printed = printer.finish().await;
     let ended = ended?.ok_or_else(link::interrupted)?;
     let fetched = if is_fetched { Ok(()) } else { ended };
-    status::warn(&client, session.output, &warned)?;
+    warnings.tell(&client)?;
     if fetched.is_ok() && printed == 0 && !session.output.is_json() {
         session.output.note("No new messages.");
     }
     fetched
 }
 
-async fn disconnection(client: &Client) {
+/// Ends only with an error that waiting will not mend.
+async fn follow(
+    client: &Client,
+    output: Output,
+    printer: &mut Printer,
+    warnings: &mut Warnings,
+) -> anyhow::Result<()> {
+    let mut told = None;
+    loop {
+        let watching = async {
+            tokio::select! {
+                ended = stay_fetched(client) => ended,
+                ended = keep_warning(client, warnings) => ended,
+            }
+        };
+        let error = match printer.print_while(watching).await {
+            Ok(Ok(())) => continue,
+            Ok(Err(error)) => error.into(),
+            Err(error) => error,
+        };
+        let is_passing = matches!(error.downcast_ref(), Some(Error::Stalled(_) | Error::Store(_)))
+            || error.downcast_ref::<io::Error>().is_some_and(printer::is_full);
+        if !is_passing {
+            return Err(error);
+        }
+        if let Err(replaced @ Error::Replaced) = client.write(|_| Ok(())) {
+            return Err(replaced.into());
+        }
+        let text = format!("Warning: {error:#}. Nothing is lost, and this keeps trying.");
+        if told.as_ref() != Some(&text) {
+            output.note(told.insert(text));
+        }
+        tokio::time::sleep(TROUBLE_REST).await;
+    }
+}
+
+/// Fetches again after each lost link, which is how a follower learns that it is being turned away.
+async fn stay_fetched(client: &Client) -> Result<(), Error> {
+    loop {
+        client.fetch().await?;
+        let mut changes = client.changes();
+        while client.link().is_some() && changes.changed().await.is_ok() {}
+        tokio::task::yield_now().await;
+    }
+}
+
+async fn keep_warning(client: &Client, warnings: &mut Warnings) -> Result<(), Error> {
     let mut changes = client.changes();
-    while client.link().is_some() && changes.changed().await.is_ok() {}
+    loop {
+        warnings.tell(client)?;
+        tokio::time::timeout(WARNING_GAP_MAX, changes.changed()).await.ok();
+        tokio::time::sleep(WARNING_GAP_MIN).await;
+        changes.mark_unchanged();
+    }
 }

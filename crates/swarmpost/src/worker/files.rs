@@ -1,12 +1,13 @@
 //! Writing attachments out of the store.
 
 use std::fs::{self, DirBuilder, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use clap::Args;
+use rustix::io::Errno;
 use serde_json::json;
 use swarmpost_client::social::FileState;
 use swarmpost_client::{Client, Downloads, Error, FREE_BYTES_MIN, Home, Options, Row, State};
@@ -72,7 +73,10 @@ pub async fn save(session: &Session, save: Save) -> anyhow::Result<()> {
             )?;
         }
     }
-    client.write(|tx| tx.mark_shown(row))?;
+    // Otherwise nothing has printed its text, and `fetch` is still to.
+    if line.file.is_none() || client.read(|tx| tx.is_text_noted(row))? {
+        client.write(|tx| tx.mark_shown(row))?;
+    }
     Ok(())
 }
 
@@ -85,10 +89,30 @@ pub fn write_copy(
     name: &str,
     data: &[u8],
 ) -> anyhow::Result<PathBuf> {
-    let (path, is_new) = write_new(folder, name, data)?;
+    let (path, is_new) = match write_new(folder, name, data) {
+        Err(error) if error.downcast_ref().is_some_and(is_name_refused) => {
+            write_new(folder, &plain_name(row, name), data)
+        }
+        written => written,
+    }?;
     // That must not hold up the mail. `delete` then leaves the file, and names it.
     Downloads::of(home).note_copy(client, row, &path, is_new).ok();
     Ok(path)
+}
+
+/// Some file systems take only short names, or only some characters.
+fn is_name_refused(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::NAMETOOLONG | Errno::INVAL | Errno::ILSEQ))
+}
+
+/// A name that any folder takes.
+fn plain_name(row: Row, name: &str) -> String {
+    let is_plain =
+        |end: &&str| (1..=8).contains(&end.len()) && end.bytes().all(|byte| byte.is_ascii_alphanumeric());
+    match name.rsplit_once('.').map(|(_, end)| end).filter(is_plain) {
+        Some(extension) => format!("file-{row}.{extension}"),
+        None => format!("file-{row}"),
+    }
 }
 
 /// Writes `data` under a safe `name`, or under that name and a number. It replaces nothing, and follows no link.

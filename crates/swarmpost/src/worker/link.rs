@@ -9,7 +9,7 @@ use swarmpost_client::{Client, Dropped, Error, Receive, Row, State, Tx, social::
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
-use super::{owed, session::Session, status, words::count};
+use super::{owed, session::Session, warnings::Warnings, words::count};
 use crate::{exit::Exit, output::Output};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -124,7 +124,7 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     };
     let left = patience.run(&client, progress_bar(output), work).await?;
     let after = client.read(|tx| tx.progress())?;
-    status::warn(&client, output, &before)?;
+    Warnings::new(output).tell(&client)?;
 
     // A message also leaves the outbox when it is damaged, or its author turns out to have been removed from the group.
     let sent = client.read(|tx| {

@@ -16,6 +16,8 @@ mod send;
 mod session;
 mod status;
 mod unfinished;
+mod warnings;
+mod whole_lines;
 mod words;
 
 use std::path::PathBuf;

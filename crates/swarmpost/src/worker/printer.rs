@@ -3,34 +3,34 @@
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::{path::Path, path::PathBuf, sync::Arc, time::Duration};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, codec};
-use swarmpost_client::{Client, Downloads, Entry, Error, Home, Row, State, Tx, social::Line};
+use swarmpost_client::social::{FileState, Line};
+use swarmpost_client::{Client, Downloads, Entry, Error, Home, Row, State, StillPacked, Tx};
 use tokio::{sync::watch, task::JoinSet, time::Instant};
 
-use super::{files, session::Session, words};
-use crate::output::{self, Output};
+use super::{files, session::Session, whole_lines::WholeLines, words};
+use crate::output::Output;
 
-/// Messages are printed and then marked, this many to a commit. A kill between the two repeats them, and loses none.
+/// Each message is marked in the lock file as soon as it is printed, and in the store with this many to a commit.
 const BATCH_MESSAGES: u32 = 256;
-const BATCH_TEXT_BYTES: usize = 32 * 1024;
 const LOCK_FILE: &str = "printing.lock";
 /// Enough for a batch of [`Mark`]s.
 const LOCK_FILE_BYTES: usize = 32 * BATCH_MESSAGES as usize;
 const LOCK_RETRY: Duration = Duration::from_millis(20);
-/// After a signal, how long the batch under way has to be printed and marked.
-const LAST_BATCH_WAIT: Duration = Duration::from_secs(2);
+/// After a signal, how long a reader has to take the rest of a line that is larger than its pipe.
+const LAST_LINE_WAIT: Duration = Duration::from_secs(2);
 
 /// Prints on another thread, since a pager can hold up a write for as long as it likes.
 pub struct Printer {
     writer: Arc<Writer>,
     /// How long to wait while another `fetch` is printing.
     turn_wait: Duration,
-    under_way: JoinSet<anyhow::Result<usize>>,
-    printed: usize,
+    under_way: JoinSet<anyhow::Result<bool>>,
 }
 
 impl Printer {
@@ -44,8 +44,9 @@ impl Printer {
         let lock =
             options.read(true).write(true).create(true).mode(0o600).open(session.folder.join(LOCK_FILE))?;
         let (client, home) = (client.clone(), session.folder.clone());
-        let writer = Arc::new(Writer { client, output: session.output, home, downloads, lock });
-        Ok(Self { writer, turn_wait, under_way: JoinSet::new(), printed: 0 })
+        let (output, out, printed) = (session.output, WholeLines::stdout()?, AtomicUsize::new(0));
+        let writer = Arc::new(Writer { client, output, out, home, downloads, lock, printed });
+        Ok(Self { writer, turn_wait, under_way: JoinSet::new() })
     }
 
     /// Prints what arrives until `work` ends, and then what is left.
@@ -73,10 +74,11 @@ impl Printer {
         Ok(tokio::try_join!(working, printing)?.0)
     }
 
-    /// Lets a batch that a signal cut into end, so that it is not repeated. Returns how many messages were printed.
+    /// Lets a line that a signal cut into end, and begins no other. Returns how many messages were printed.
     pub async fn finish(mut self) -> usize {
-        let _ = tokio::time::timeout(LAST_BATCH_WAIT, self.under_way.join_next()).await;
-        self.printed
+        self.writer.out.stop();
+        let _ = tokio::time::timeout(LAST_LINE_WAIT, self.under_way.join_next()).await;
+        self.writer.printed.load(Ordering::Relaxed)
     }
 
     async fn print_new(&mut self) -> anyhow::Result<()> {
@@ -84,9 +86,10 @@ impl Printer {
         loop {
             let writer = self.writer.clone();
             self.under_way.spawn_blocking(move || writer.print_batch());
-            match self.under_way.join_next().await.expect("one was just started")?? {
-                0 => return Ok(self.writer.lock.unlock()?),
-                printed => self.printed += printed,
+            let has_more = self.under_way.join_next().await.expect("one was just started")?;
+            if !matches!(has_more, Ok(true)) {
+                self.writer.lock.unlock()?;
+                return has_more.map(drop);
             }
         }
     }
@@ -110,12 +113,14 @@ impl Printer {
 struct Writer {
     client: Client,
     output: Output,
+    out: WholeLines,
     home: PathBuf,
     /// The folder that was asked for.
     downloads: Option<PathBuf>,
     /// Keeps two `fetch`es from printing the same batch, without holding up the store while a pipe is full.
-    /// It also keeps the marks that a full disk has kept out of the store, in room that it took beforehand.
+    /// It also keeps the marks that are not yet in the store, in room that it took beforehand.
     lock: File,
+    printed: AtomicUsize,
 }
 
 #[derive(Serialize)]
@@ -166,31 +171,36 @@ impl Writer {
         self.lock.write_all_at(&[0; LOCK_FILE_BYTES], 0).context("cannot write in the home")
     }
 
-    /// Returns how many were printed.
-    fn print_batch(&self) -> anyhow::Result<usize> {
+    /// Returns whether there may be more to print.
+    fn print_batch(&self) -> anyhow::Result<bool> {
         self.store_kept_marks()?;
         let mut entries = self.client.read(|tx| {
             Ok::<_, Error>([tx.new_messages(BATCH_MESSAGES)?, tx.unnoted_files(BATCH_MESSAGES)?].concat())
         })?;
         entries.sort_by_key(|entry| entry.row);
-        let (mut lines, mut bytes) = (Vec::new(), 0);
-        for entry in entries.iter().take(BATCH_MESSAGES as usize) {
-            lines.push(self.render(entry)?);
-            bytes += lines[lines.len() - 1].len();
-            if bytes > BATCH_TEXT_BYTES {
-                break;
+        entries.truncate(BATCH_MESSAGES as usize);
+        let printed = self.print_each(&entries);
+        if let Err(error) = self.store_kept_marks() {
+            self.lock.sync_data().ok();
+            return Err(error);
+        }
+        Ok(printed? && !entries.is_empty())
+    }
+
+    /// Returns `false` if it was stopped.
+    fn print_each(&self, entries: &[Entry]) -> anyhow::Result<bool> {
+        let mut marks = Vec::new();
+        for entry in entries {
+            // The next batch has what has changed, in its place.
+            let Some(line) = self.render(entry)? else { break };
+            if !self.out.print(&line)? {
+                return Ok(false);
             }
+            marks.push(Mark::of(entry));
+            self.lock.write_all_at(&codec::encode(&marks), 0).context("cannot write in the home")?;
+            self.printed.fetch_add(1, Ordering::Relaxed);
         }
-        if lines.is_empty() {
-            return Ok(0);
-        }
-        output::print_line(&lines.join("\n"))?;
-        let marks = Vec::from_iter(entries[..lines.len()].iter().map(Mark::of));
-        if let Err(error) = self.client.write(|tx| marks.iter().try_for_each(|mark| mark.store(tx))) {
-            self.lock.write_all_at(&codec::encode(&marks), 0).and_then(|()| self.lock.sync_data()).ok();
-            return Err(error.into());
-        }
-        Ok(lines.len())
+        Ok(true)
     }
 
     /// Files in the home would undo what a passphrase is for, and one may be set while this follows.
@@ -200,40 +210,67 @@ impl Writer {
     }
 
     /// Returns the file's path. A file that cannot be had now must not hold up the mail behind it.
-    fn write_file(&self, entry: &Entry, folder: &Path, name: &str) -> anyhow::Result<Option<String>> {
-        let data = match self.client.content(entry.row) {
+    fn write_file(&self, row: Row, name: &str, packed: StillPacked) -> anyhow::Result<Option<PathBuf>> {
+        let data = match packed.unpack() {
             Err(error @ Error::Unpack) => {
-                self.output.note(format!("#{}: {error}.", entry.row));
+                self.output.note(format!("#{row}: {error}."));
                 return Ok(None);
             }
             message => message?.data,
         };
-        let is_full = |error: &io::Error| error.kind() == ErrorKind::StorageFull;
-        match files::write_copy(&self.client, &self.home, entry.row, folder, name, &data) {
+        // Unpacking is slow, and the file may have been deleted meanwhile, or a passphrase set.
+        let is_kept = self.client.read(|tx| find(tx, row))?.is_some_and(|entry| !entry.file_deleted);
+        let Some(folder) = self.folder().filter(|_| is_kept) else { return Ok(None) };
+        match files::write_copy(&self.client, &self.home, row, &folder, name, &data) {
             // The store keeps it for `save`.
             Err(error) if error.downcast_ref().is_some_and(is_full) => {
-                self.output.note(format!(
-                    "There is no room in {} for the file of #{}.",
-                    folder.display(),
-                    entry.row
-                ));
+                self.output.note(format!("There is no room in {} for the file of #{row}.", folder.display()));
                 Ok(None)
             }
-            path => Ok(Some(
-                path.context("choose another folder with --downloads")?.to_string_lossy().into_owned(),
-            )),
+            path => Ok(Some(path.context("choose another folder with --downloads")?)),
         }
     }
 
-    fn render(&self, entry: &Entry) -> anyhow::Result<String> {
-        let line = self.client.read(|tx| tx.line(entry.clone()))?;
-        let whole = entry.state == State::Delivered;
-        let file = line.file.as_ref().filter(|_| whole && !entry.file_deleted);
-        let path = match file.and_then(|file| Some((self.folder()?, file))) {
-            Some((folder, file)) => self.write_file(entry, &folder, &file.name)?,
-            _ => None,
+    /// `None` if another command has deleted or changed the message since it was listed.
+    fn render(&self, entry: &Entry) -> anyhow::Result<Option<String>> {
+        let is_unchanged = |tx: &Tx| {
+            let is_same = |now: Entry| now.state == entry.state && now.file_deleted == entry.file_deleted;
+            Ok::<_, Error>(find(tx, entry.row)?.is_some_and(is_same))
         };
+        let whole = entry.state == State::Delivered;
+        let found = self.client.read(|tx| {
+            if !is_unchanged(tx)? {
+                return Ok::<_, Error>(None);
+            }
+            let line = tx.line(entry.clone())?;
+            let is_here = whole && line.file.as_ref().is_some_and(|file| file.state == FileState::Here);
+            let packed =
+                (is_here && self.folder().is_some()).then(|| tx.packed_content(entry.row)).transpose()?;
+            Ok(Some((line, packed)))
+        })?;
+        let Some((line, packed)) = found else { return Ok(None) };
+        let mut path = None;
+        if let Some((file, packed)) = line.file.as_ref().zip(packed) {
+            path = self
+                .write_file(entry.row, &file.name, packed)?
+                .map(|path| path.to_string_lossy().into_owned());
+            if !self.client.read(is_unchanged)? {
+                return Ok(None);
+            }
+        }
         let text = words::message(&line, path.as_deref());
-        Ok(self.output.render(if whole { "message" } else { "preview" }, &Printed { line, path }, text))
+        Ok(Some(self.output.render(if whole { "message" } else { "preview" }, &Printed { line, path }, text)))
     }
+}
+
+fn find(tx: &Tx, row: Row) -> Result<Option<Entry>, Error> {
+    match tx.entry(row) {
+        Err(Error::NoMessage) => Ok(None),
+        entry => entry.map(Some),
+    }
+}
+
+/// Whether a write may go through once room has been made.
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge)
 }

@@ -1,18 +1,12 @@
-//! `status`, low-data mode, and warnings about mail that is gone or soon will be.
-
-use std::time::Duration;
+//! `status`, and low-data mode.
 
 use indicatif::DecimalBytes;
 use serde::Serialize;
 use serde_json::json;
-use swarmpost_client::{Client, Error, social::Progress};
+use swarmpost_client::social::Progress;
 
-use super::session::Session;
 use super::words::{count, time};
-use crate::output::Output;
-
-/// A worker may be days from the next link, so the warning has to come early.
-const EXPIRY_WARNING: Duration = Duration::from_hours(4 * 24);
+use super::{session::Session, warnings::Warnings};
 
 pub fn status(session: &Session) -> anyhow::Result<()> {
     #[derive(Serialize)]
@@ -60,7 +54,7 @@ pub fn status(session: &Session) -> anyhow::Result<()> {
         text += "\nLoss       a swarm has given up some mail, which may have been for you";
     }
     session.output.result("status", &Status { address, progress }, text)?;
-    warn(&client, session.output, &progress).map(drop)
+    Ok(Warnings::new(session.output).tell_lasting(&client)?)
 }
 
 pub fn low_data(session: &Session, on: bool) -> anyhow::Result<()> {
@@ -70,42 +64,4 @@ pub fn low_data(session: &Session, on: bool) -> anyhow::Result<()> {
         false => "Low-data mode is off. Files that were waiting come when you next connect.",
     };
     session.output.result("low_data", &json!({ "on": on }), text)
-}
-
-/// Warns of mail that has been missed since `before`, and of files that soon will be. Returns the counts now.
-pub fn warn(client: &Client, output: Output, before: &Progress) -> anyhow::Result<Progress> {
-    let (progress, now) = client.read(|tx| Ok::<_, Error>((tx.progress()?, tx.wall())))?;
-    let missed = [
-        ("expired", progress.expired.saturating_sub(before.expired), "expired before you could fetch"),
-        (
-            "dropped",
-            progress.dropped.saturating_sub(before.dropped),
-            "dropped by another of your devices before this one fetched",
-        ),
-        (
-            "unopened",
-            progress.unopened.saturating_sub(before.unopened),
-            "from a newer Swarmpost, to be opened when you upgrade",
-        ),
-    ];
-    for (kind, number, what) in missed.into_iter().filter(|(_, number, _)| *number > 0) {
-        output.notice(
-            kind,
-            &json!({ "count": number }),
-            format!("warning: {} {what}", count(number, "message")),
-        );
-    }
-    super::groups::tell_news(client, output)?;
-    if progress.losses > before.losses {
-        let text = "warning: a swarm that holds your mail has given some up after a failure. You get all that it still has; ask for anything that you were expecting";
-        output.notice("loss", &json!({}), text);
-    }
-    if let Some(at) = progress.files_expire_at.filter(|at| *at - now < EXPIRY_WARNING) {
-        let text = format!(
-            "warning: files that you have not fetched start to expire at {}; `swarmpost history --waiting` lists them",
-            time(at)
-        );
-        output.notice("expiring", &json!({ "files": progress.files_waiting, "first_at": at }), text);
-    }
-    Ok(progress)
 }

@@ -158,3 +158,13 @@ fn a_text_of_8000_bytes_is_not_held_back_with_its_picture() {
     let fetched = bob.json(&["fetch"]);
     assert_eq!((&fetched[0]["file"]["state"], texts(&fetched)), (&"waiting".into(), vec![text]));
 }
+
+#[test]
+fn an_invite_and_a_passphrase_can_come_through_a_pipe() {
+    let world = World::stopped();
+    let (mut ann, invite) = (world.newcomer("ann"), std::fs::read(world.invite_file()).unwrap());
+    assert_eq!(ann.run_with_input(&["init", "--invite", "/dev/stdin"], invite).code, 0);
+    assert_eq!(ann.run_with_input(&["passphrase"], "a long secret\n").code, 0);
+    ann.passphrase_file = Some("/dev/stdin".into());
+    assert_eq!(ann.run_with_input(&["status"], "a long secret\n").code, 0);
+}

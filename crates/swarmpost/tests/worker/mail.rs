@@ -2,6 +2,8 @@
 
 use swarmpost_map::NodeRole;
 
+use std::sync::mpsc::RecvTimeoutError::Timeout;
+
 use crate::harness::*;
 
 #[test]
@@ -80,9 +82,15 @@ fn a_finished_fetch_succeeds_though_the_outbox_is_stuck() {
     let (alice, bob) = (world.worker("alice"), world.worker("bob"));
     alice.send(&bob.address, "in");
     bob.ok(&["send", &alice.address, "out", "--timeout", "0"]);
-    // As if a suspended command had the job of sending.
-    let lock = std::fs::File::open(bob.home.join("transfers.lock")).unwrap();
+    // As if a command that has a link, and gets nowhere, had the job of sending.
+    let lock = std::fs::File::create(bob.home.join("transfers.lock")).unwrap();
     lock.lock().unwrap();
+    let (_running, ended) = std::sync::mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        while ended.recv_timeout(std::time::Duration::from_millis(50)).is_err_and(|why| why == Timeout) {
+            lock.set_len(0).unwrap();
+        }
+    });
     assert_eq!(texts(&bob.json(&["fetch", "--timeout", "3"])), ["in"]);
     assert_eq!(texts(&bob.json(&["outbox"])), ["out"]);
 }

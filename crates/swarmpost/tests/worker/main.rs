@@ -19,4 +19,6 @@ mod pictures;
 mod printing;
 mod remembering;
 mod routes;
+mod sharing;
+mod telling;
 mod upgrade;

@@ -1,0 +1,54 @@
+//! Files that wait in the swarm: whose they are, and what their reader is told.
+
+use super::*;
+
+fn holding() -> (Device, Item, Row) {
+    let device = Device::new();
+    let head = device.letter(1, &photo()).pop().unwrap();
+    device.with(|tx| tx.set_low_data(true));
+    device.receive(0, std::slice::from_ref(&head));
+    let row = device.with(|tx| tx.unnoted_files(9))[0].row;
+    (device, head, row)
+}
+
+#[test]
+fn a_blocked_senders_files_are_fetched_only_on_request() {
+    let (device, _, row) = holding();
+    let block = |blocked| device.with(|tx| tx.set_blocked(&peer().address(), blocked));
+    block(true);
+    device.with(|tx| tx.set_low_data(false).and_then(|()| tx.set_disk_budget(DiskBudget::default())));
+    assert_eq!(device.wanted(), None);
+    block(false);
+    assert_eq!(device.wanted(), Some(row));
+    block(true);
+    assert_eq!(device.wanted(), None);
+    device.with(|tx| tx.request_attachment(row));
+    assert_eq!(device.wanted(), Some(row));
+}
+
+#[test]
+fn a_lost_file_that_is_sent_again_is_announced_again() {
+    let (device, head, _) = holding();
+    let announce = || {
+        let entry = device.with(|tx| tx.unnoted_files(9)).pop()?;
+        device.with(|tx| tx.note_file(&entry));
+        Some(entry.state == State::Lost)
+    };
+    let expire = |after| device.with(|tx| device.page(tx, after, 1, &[]));
+    assert_eq!([announce(), announce()], [Some(false), None]);
+    expire(0);
+    assert_eq!([announce(), announce()], [Some(true), None]);
+    device.receive(1, &[head]);
+    assert_eq!([announce(), announce()], [Some(false), None]);
+    expire(1);
+    assert_eq!([announce(), announce()], [Some(true), None]);
+}
+
+#[test]
+fn somebody_written_to_by_a_draft_is_no_stranger() {
+    let device = Device::new();
+    device.with(|tx| tx.set_disk_budget(DiskBudget { stranger_bytes: 0, ..DiskBudget::default() }));
+    device.queue(Message::text("reports?"));
+    device.receive(0, &[device.letter(1, &photo()).pop().unwrap()]);
+    assert!(device.wanted().is_some());
+}

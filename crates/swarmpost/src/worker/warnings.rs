@@ -1,0 +1,105 @@
+//! Warnings about mail that is gone or soon will be. The store keeps what is yet to be told, whichever command learnt it.
+
+use std::time::Duration;
+
+use serde_json::json;
+use swarmpost_base::WallTime;
+use swarmpost_client::social::{Missed, Owed};
+use swarmpost_client::{Client, Error, Tx};
+
+use super::groups;
+use super::words::{count, time};
+use crate::output::Output;
+
+/// A worker may be days from the next link, so the warning has to come early.
+const EXPIRY_WARNING: Duration = Duration::from_hours(4 * 24);
+const EXPIRY_REMINDER: Duration = Duration::from_hours(24);
+
+/// Says each thing once, however often it is asked to look.
+pub struct Warnings {
+    output: Output,
+    /// What has been told, while a full disk keeps that out of the store.
+    unrecorded: Option<Missed>,
+    /// The questions and troubles of groups that were last told.
+    standing: (Vec<Owed>, Vec<(String, String)>),
+    /// When it last warned of files that will expire, and how many have waited ever since.
+    expiring: Option<(WallTime, u64)>,
+}
+
+impl Warnings {
+    pub fn new(output: Output) -> Self {
+        Self { output, unrecorded: None, standing: Default::default(), expiring: None }
+    }
+
+    pub fn tell(&mut self, client: &Client) -> Result<(), Error> {
+        self.tell_missed(client)?;
+        self.tell_lasting(client)
+    }
+
+    /// All but the mail that was missed, which is left for a command that fetches.
+    pub fn tell_lasting(&mut self, client: &Client) -> Result<(), Error> {
+        self.tell_of_groups(client)?;
+        self.tell_expiring(client)
+    }
+
+    fn tell_missed(&mut self, client: &Client) -> Result<(), Error> {
+        self.record(client)?;
+        let Some(missed) = client.read(|tx| tx.untold())? else { return Ok(()) };
+        let kinds = [
+            ("expired", missed.expired, "expired before you could fetch"),
+            ("dropped", missed.dropped, "dropped by another of your devices before this one fetched"),
+            ("unopened", missed.unopened, "from a newer Swarmpost, to be opened when you upgrade"),
+        ];
+        for (kind, number, what) in kinds.into_iter().filter(|(_, number, _)| *number > 0) {
+            let text = format!("warning: {} {what}", count(number, "message"));
+            self.output.notice(kind, &json!({ "count": number }), text);
+        }
+        if missed.losses > 0 {
+            let text = "warning: a swarm that holds your mail has given some up after a failure. You get all that it still has; ask for anything that you were expecting";
+            self.output.notice("loss", &json!({}), text);
+        }
+        self.unrecorded = Some(missed);
+        self.record(client)
+    }
+
+    fn record(&mut self, client: &Client) -> Result<(), Error> {
+        if let Some(missed) = &self.unrecorded {
+            client.write(|tx| tx.mark_told(missed))?;
+        }
+        self.unrecorded = None;
+        Ok(())
+    }
+
+    fn tell_of_groups(&mut self, client: &Client) -> Result<(), Error> {
+        let look = |tx: &Tx| {
+            let mut questions = if tx.owed_counts()?[1] > 0 { tx.owed(None)? } else { Vec::new() };
+            questions.retain(|owed| owed.held);
+            Ok::<_, Error>((tx.has_group_events()?, (questions, tx.groups_in_trouble()?)))
+        };
+        let (has_events, standing) = client.read(look)?;
+        if has_events || standing != self.standing {
+            groups::tell_news(client, self.output)?;
+            self.standing = standing;
+        }
+        Ok(())
+    }
+
+    fn tell_expiring(&mut self, client: &Client) -> Result<(), Error> {
+        let (progress, now) = client.read(|tx| Ok::<_, Error>((tx.progress()?, tx.wall())))?;
+        let files = progress.files_waiting;
+        let Some(at) = progress.files_expire_at.filter(|at| *at - now < EXPIRY_WARNING) else {
+            self.expiring = None;
+            return Ok(());
+        };
+        let recent = self.expiring.filter(|(then, before)| now - *then < EXPIRY_REMINDER && files <= *before);
+        if recent.is_none() {
+            let text = format!(
+                "warning: files that you have not fetched start to expire at {}; `swarmpost history --waiting` lists them",
+                time(at)
+            );
+            self.output.notice("expiring", &json!({ "files": files, "first_at": at }), text);
+        }
+        self.expiring = Some((recent.map_or(now, |(then, _)| then), files));
+        Ok(())
+    }
+}

@@ -1,0 +1,92 @@
+//! Standard output, written so that a signal or a full disk leaves each line whole or absent.
+
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom, Write};
+use std::os::{fd::AsFd, unix::fs::FileTypeExt};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{Errno, ioctl_fionread};
+
+/// What a pipe takes in one piece once it says that it has room.
+const ATOMIC_BYTES: usize = if cfg!(target_os = "linux") { 4096 } else { 512 };
+/// What a pipe is sure to hold, however its pages are cut up.
+const PIPE_BYTES_MIN: u64 = 16 * 1024;
+const STOP_CHECK: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
+/// Nothing announces that a pipe has drained, so it is looked at, with gaps that double.
+const DRAIN_GAP_MIN: Duration = Duration::from_micros(100);
+const DRAIN_GAP_MAX: Duration = Duration::from_millis(250);
+
+pub struct WholeLines {
+    out: File,
+    is_pipe: bool,
+    is_stopped: AtomicBool,
+}
+
+impl WholeLines {
+    pub fn stdout() -> io::Result<Self> {
+        let out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        let is_pipe = out.metadata()?.file_type().is_fifo();
+        Ok(Self { out, is_pipe, is_stopped: AtomicBool::new(false) })
+    }
+
+    /// No line is begun from now on.
+    pub fn stop(&self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns `false`, with nothing written, if it was stopped first.
+    pub fn print(&self, line: &str) -> io::Result<bool> {
+        let bytes = [line.as_bytes(), b"\n"].concat();
+        if !self.await_room(bytes.len())? {
+            return Ok(false);
+        }
+        let mut written = 0;
+        while written < bytes.len() {
+            match (&self.out).write(&bytes[written..]) {
+                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Ok(more) => written += more,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => {
+                    self.take_back(written as u64).ok();
+                    return Err(error);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Waits here, and not in the write, which a signal would leave half done.
+    fn await_room(&self, bytes: usize) -> io::Result<bool> {
+        let mut gap = DRAIN_GAP_MIN;
+        while !self.is_stopped.load(Ordering::Relaxed) {
+            let mut out = [PollFd::new(&self.out, PollFlags::OUT)];
+            match poll(&mut out, Some(&STOP_CHECK)) {
+                Ok(0) | Err(Errno::INTR) => continue,
+                polled => polled?,
+            };
+            // If the reader has gone, the write says so.
+            if out[0].revents() != PollFlags::OUT || !self.is_pipe || bytes <= ATOMIC_BYTES {
+                return Ok(true);
+            }
+            let unread = ioctl_fionread(&self.out).unwrap_or(0);
+            if unread == 0 || unread + bytes as u64 <= PIPE_BYTES_MIN {
+                return Ok(true);
+            }
+            std::thread::sleep(gap);
+            gap = (2 * gap).min(DRAIN_GAP_MAX);
+        }
+        Ok(false)
+    }
+
+    /// Cuts the start of a line off the end of a file, so that the next line does not run on from it.
+    fn take_back(&self, bytes: u64) -> io::Result<()> {
+        let (facts, end) = (self.out.metadata()?, (&self.out).stream_position()?);
+        if let Some(start) = end.checked_sub(bytes).filter(|_| facts.is_file() && facts.len() == end) {
+            self.out.set_len(start)?;
+            (&self.out).seek(SeekFrom::Start(start))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! One process on a home that is stopped, cut off, older or differently routed.
+
+use std::fs::{self, File};
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::harness::*;
+use crate::routes::{Proxy, closed_address, use_proxy};
+
+fn is_sending(worker: &Worker) -> bool {
+    File::open(worker.home.join("transfers.lock")).unwrap().try_lock_shared().is_err()
+}
+
+#[test]
+fn mail_leaves_past_a_suspended_follower_which_then_carries_on() {
+    let world = World::running();
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    let mut command = Command::new(PROGRAM);
+    command.arg("--home").arg(&alice.home).args(["fetch", "--follow"]).stdout(Stdio::null());
+    let mut follower = command.stderr(Stdio::null()).spawn().unwrap();
+    let signal = |signal| kill_process(Pid::from_child(&follower), signal).unwrap();
+    eventually(|| !alice.status()["last_sync"].is_null());
+    // Nothing can write past a process that is stopped inside a write.
+    let store = swarmpost_client::Home::unlock(&alice.home, None).unwrap().store(Default::default()).unwrap();
+    let stop = |_: &swarmpost_client::Tx| {
+        signal(Signal::STOP);
+        let stat = format!("/proc/{}/stat", follower.id());
+        eventually(|| fs::read_to_string(&stat).unwrap().contains(") T "));
+        Ok::<_, swarmpost_client::Error>(())
+    };
+    store.write(Default::default(), stop).unwrap();
+    let sent = alice.run(&["send", &bob.address, "urgent", "--urgent", "--wait"]);
+    signal(Signal::CONT);
+    alice.ok(&["send", &bob.address, "later", "--timeout", "0"]);
+    eventually(|| alice.json(&["outbox"]).is_empty());
+    follower.kill().and_then(|()| follower.wait()).unwrap();
+    assert_eq!(sent.code, 0, "{sent:?}");
+    assert_eq!(bob.fetch(), ["urgent", "later"]);
+}
+
+#[test]
+fn mail_leaves_past_a_follower_that_has_no_link() {
+    let (world, (nowhere, _kept)) = (World::running(), closed_address());
+    let (mut alice, bob) = (world.worker("alice"), world.worker("bob"));
+    use_proxy(&mut alice, "ALL_PROXY", format!("socks5://{nowhere}"));
+    let _follower = alice.start(&["fetch", "--follow"]);
+    eventually(|| is_sending(&alice));
+    alice.environment.clear();
+    alice.send(&bob.address, "help");
+    assert_eq!(bob.fetch(), ["help"]);
+}
+
+#[test]
+fn nothing_is_queued_with_a_proxy_while_another_process_would_send_it_without() {
+    let (world, (nowhere, _kept)) = (World::running(), closed_address());
+    let (mut alice, bob) = (world.worker("alice"), world.worker("bob"));
+    let direct = alice.start(&["fetch", "--follow"]);
+    eventually(|| !alice.status()["last_sync"].is_null());
+    let proxy = Proxy::with_allowance(nowhere, usize::MAX);
+    use_proxy(&mut alice, "ALL_PROXY", format!("socks5://{}", proxy.address));
+    alice.fails(&["send", &bob.address, "round", "--wait"], 1, "without the proxy");
+    alice.fails(&["group", "create", "pair", &bob.address], 1, "without the proxy");
+    alice.ok(&["contact", "add", "Bob", &bob.address]);
+    drop(direct);
+    let _proxied = alice.start(&["fetch", "--follow"]);
+    alice.send(&bob.address, "through");
+    assert_eq!(bob.fetch(), ["through"]);
+}
+
+#[test]
+fn a_store_is_not_upgraded_under_an_earlier_program() {
+    let world = World::stopped();
+    let mut worker = world.newcomer("unpacked");
+    fs::create_dir(&worker.home).unwrap();
+    let archive = format!("{}/tests/releases/0.2.0-groups.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    assert!(Command::new("tar").args(["xzf", &archive, "-C"]).arg(&worker.home).status().unwrap().success());
+    worker.home.push("ann");
+    // Every release has this lock for as long as it has the store open.
+    let (earlier, before) =
+        (File::open(&worker.home).unwrap(), fs::read(worker.home.join("mail.db")).unwrap());
+    earlier.lock_shared().unwrap();
+    worker.fails(&["status"], 1, "an earlier Swarmpost is still using");
+    assert!(fs::read(worker.home.join("mail.db")).unwrap() == before);
+    drop(earlier);
+    std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(|| worker.status()))));
+}

@@ -1,0 +1,20 @@
+# K23 and N165: a process that was suspended, or had no link, stopped all sending
+
+Status: partly fixed
+
+**Found by** its caveat in the documents. N165 was found by the tester of the worker's commands (a model).
+
+**How it showed.** With a follower under SIGSTOP, or behind a proxy that had gone, `send --urgent --wait` exited 4 on a sound network.
+
+**Cause.** Only the holder of `transfers.lock` sends, and it kept the lock for as long as it lived.
+
+**Fix.** A process with something to transfer asks the holder, through the length of the file, and a holder with a link answers. Without an answer the asker renames a locked file of its own into place.
+The former holder sees that at its next step, and gives up its jobs but not its links. It takes the lock by force again only once it has a link, so two that have none do not take turns.
+A heartbeat was not used, since it would wake an idle device. Attempts that are open at a takeover become unknown, as after a crash, so two senders at once cannot make `refused` false.
+
+**Cost.** 2.5 s before a takeover, or 10 s with a message in flight.
+
+**What is left.** A process that is suspended inside a write keeps SQLite's lock, which nothing can take from it. Others then fail after 30 s with an error, and queue nothing. A suspended `fetch` that is in mid-batch keeps others from printing.
+
+**Tests.** `mail_leaves_past_a_suspended_follower_which_then_carries_on`, `mail_leaves_past_a_follower_that_has_no_link`, those in `transfer_lock.rs`, and `regressions/known/k23_frozen_process_stops_sending` and `device/linkless_process_blocks_sending`.
+`a_finished_fetch_succeeds_though_the_outbox_is_stuck` had used this bug to keep its outbox stuck. Its holder now answers.
