@@ -64,13 +64,23 @@ impl Incoming {
         }
     }
 
-    /// Whether each of `wanted` that is new to the shard is up, and has room for it.
-    fn fits(&self, fleet: &Fleet, shard: ShardId, plan: &ShardPlan, wanted: &[NodeId]) -> bool {
+    /// `wanted`, if each that is new to the shard is up and has room for it. A shard that is short of a copy does not
+    /// wait for one who has not, as long as the rest make a swarm.
+    fn target(
+        &self,
+        fleet: &Fleet,
+        shard: ShardId,
+        plan: &ShardPlan,
+        wanted: &[NodeId],
+    ) -> Option<Vec<NodeId>> {
         let bytes = fleet.view(shard, plan).bytes;
-        let mut new = wanted.iter().filter(|&&member| plan.members().all(|old| old != member));
-        new.all(|member| {
-            has_room(fleet, *member, bytes.saturating_add(self.0.get(member).copied().unwrap_or(0)))
-        })
+        let fits = |member: &NodeId| {
+            plan.members().any(|old| old == *member)
+                || has_room(fleet, *member, bytes.saturating_add(self.0.get(member).copied().unwrap_or(0)))
+        };
+        let target: Vec<_> = wanted.iter().copied().filter(fits).collect();
+        let is_short = plan.holders.iter().any(|holder| !fleet.is_up(*holder) && !wanted.contains(holder));
+        (target.len() == wanted.len() || is_short && target.len() >= SWARM_MEMBERS_MIN).then_some(target)
     }
 }
 
@@ -133,8 +143,8 @@ impl Draft {
             if !has_arrived(plan, &fleet.view(ShardId(shard as u32), plan), fleet) {
                 // A move under way follows the plan at once, rather than finish a copy that nobody wants.
                 let id = ShardId(shard as u32);
-                if incoming.fits(fleet, id, plan, wanted) {
-                    plan.target.clone_from(wanted);
+                if let Some(target) = incoming.target(fleet, id, plan, wanted) {
+                    plan.target = target;
                 }
                 incoming.add(fleet, id, plan);
                 lanes(shard).0.into_iter().for_each(|lane| *running.entry(lane).or_default() += 1);
@@ -153,11 +163,11 @@ impl Draft {
             let (id, plan) = (ShardId(shard as u32), &mut self.roster.shards[shard]);
             let (is_repair, wanted) = (copies_up < plan.holders.len(), &layout.swarms[&layout.shards[shard]]);
             if lanes.iter().all(|lane| running.get(lane).is_none_or(|&count| count < limit))
-                && incoming.fits(fleet, id, plan, wanted)
+                && let Some(target) = incoming.target(fleet, id, plan, wanted)
                 && (is_repair || pace.admits(self.map.shards[shard].swarm, fleet.now(), gap))
             {
                 lanes.into_iter().for_each(|lane| *running.entry(lane).or_default() += 1);
-                plan.target.clone_from(wanted);
+                plan.target = target;
                 incoming.add(fleet, id, plan);
             }
         }

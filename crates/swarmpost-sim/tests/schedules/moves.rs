@@ -227,3 +227,20 @@ fn members_that_missed_a_move_and_former_members_on_backups_acknowledge_nothing(
         assert_waits(&mut world, &mailbox, &away);
     }
 }
+
+#[test]
+fn a_new_node_without_room_does_not_keep_a_sound_one_from_replacing_a_lost_member() {
+    let (mut world, _, [.., lost]) = swarm::<5>();
+    world.destroy(lost);
+    world.insist(Request::DeclareLost(vec![lost]));
+    let full = world.admit(NodeRole::Storage);
+    world.set_free_space(full, Some(1 << 20));
+    world.start(full);
+    world.run(seconds(5));
+    let sound = world.join(NodeRole::Storage);
+    world.wait_for("its copy", seconds(30), |world| {
+        is_current(world, sound) && world.copy(sound, SHARD).is_some_and(|copy| copy.voters.contains(&sound))
+    });
+    assert!(world.copy(full, SHARD).is_none());
+    world.heal();
+}

@@ -73,6 +73,13 @@ impl Findings {
         self.0.sort_by_key(|finding| finding.verdict);
     }
 
+    pub fn add_restore(&mut self) {
+        let message = "every node has gone back to a backup, and later mail is lost: this folder has seen a later map. \
+                       To tell workers, run `swarmpost network new-history`";
+        self.add(Verdict::Degraded, "restored", message.to_owned());
+        self.0.sort_by_key(|finding| finding.verdict);
+    }
+
     fn add(&mut self, verdict: Verdict, kind: &'static str, message: String) {
         self.0.push(Finding { verdict, kind, message });
     }

@@ -198,3 +198,22 @@ fn a_swarm_with_no_copy_left_begins_again_once_and_a_repeat_loses_nothing() {
     site.fails("network accept-loss swarm1 --yes", 3, "no loss to accept");
     site.bob_gets("second");
 }
+
+#[test]
+fn the_status_tells_a_restore_of_everything_from_a_restart_if_it_has_seen_a_later_map() {
+    let mut site = Site::with_workers();
+    site.back_up(ALL);
+    site.settle();
+    for quota in 1..=8 {
+        site.ok(&format!("network set --mailbox-bytes {quota}00000000"));
+    }
+    site.switch_off(ALL);
+    site.start(ALL);
+    site.settle();
+
+    site.restore(ALL);
+    site.start(ALL);
+    site.until("network status", "gone back to a backup");
+    site.ok("network new-history --yes --timeout 60s");
+    site.settle();
+}

@@ -1,0 +1,14 @@
+# An entry that is damaged in every copy blocks a refill
+
+Status: partly fixed
+
+**Found by** the manual's own caveat. The tester of known bugs (a model) showed it on real processes.
+
+**How it showed.** One flipped bit in one entry on all four survivors. The lost member was never replaced, and the status said only "1 shard moving".
+
+**Cause.** A copy waits at a damaged entry, and only a new history reported that.
+
+**Fix.** The member that is being filled reports the entry, once its leader has asked for it in vain for 10 s, and the status is Degraded. **The refill still waits** until a sound copy returns or the mail expires.
+Sending a blank in its place would hide a message that the others may still serve from their files of heads. Rebuilding the entry from those files was not tried.
+
+**Test.** `a_copy_that_an_entry_damaged_everywhere_holds_up_says_so`, in `swarmpost-replica`.
