@@ -10,4 +10,4 @@ Status: open
 
 **What a fix needs.** Not tried. In the first case the status names the node to stop, and nothing is lost. Seed 2063481 no longer draws it, since every change shifts the seeds.
 
-**Test.** `members_that_wait_only_for_a_lost_futures_tombstone_name_its_node_and_lose_nothing` shows the wait.
+**Test.** `open_k20_members_get_past_a_lost_futures_tombstone_by_themselves`, expected to fail. The second case has none.

@@ -11,4 +11,4 @@ Status: partly fixed
 **Fix.** The member that is being filled reports the entry, once its leader has asked for it in vain for 10 s, and the status is Degraded. **The refill still waits** until a sound copy returns or the mail expires.
 Sending a blank in its place would hide a message that the others may still serve from their files of heads. Rebuilding the entry from those files was not tried.
 
-**Test.** `a_copy_that_an_entry_damaged_everywhere_holds_up_says_so`, in `swarmpost-replica`.
+**Test.** `a_copy_that_an_entry_damaged_everywhere_holds_up_says_so`, in `swarmpost-replica`. `open_k21_…` beside it is expected to fail.

@@ -11,4 +11,4 @@ Status: partly fixed
 **Fix.** After any damage a copy reads its newest entry back at each tick. If new entries go bad three times running, it is reported as failing and declines the lead.
 It takes new mail to show, so a node whose shards are all idle is still not named. It was not tried on real processes.
 
-**Test.** `a_leader_whose_new_entries_keep_going_bad_is_failing_and_hands_over`, in `swarmpost-replica`.
+**Test.** `a_leader_whose_new_entries_keep_going_bad_is_failing_and_hands_over`, in `swarmpost-replica`. `open_n9_…` beside it is expected to fail.

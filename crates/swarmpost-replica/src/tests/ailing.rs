@@ -150,3 +150,27 @@ fn three_sound_members_replace_a_leader_that_leans_on_a_hung_one() {
         cluster.run(secs(2));
     }
 }
+
+#[test]
+#[should_panic(expected = "for the refill")]
+fn open_k21_a_new_member_is_filled_though_one_entry_is_damaged_everywhere() {
+    let mut cluster = Cluster::new(5, 6);
+    let index = cluster.save();
+    cluster.save();
+    cluster.run(secs(2));
+    damage(&mut cluster, 1..=5, index);
+    cluster.plan(GROUP, 1..=6, Some(1));
+    cluster.until("the refill", secs(60), |cluster| cluster.node(1).voters(GROUP).len() == 6);
+}
+
+#[test]
+#[should_panic(expected = "for a report of it")]
+fn open_n9_an_idle_copy_whose_entries_all_go_bad_is_reported() {
+    let mut cluster = Cluster::new(5, 5);
+    let indexes = [(); 20].map(|()| cluster.save());
+    cluster.run(secs(2));
+    indexes.into_iter().for_each(|index| damage(&mut cluster, [1], index));
+    cluster.until("a report of it", secs(90), |cluster| {
+        cluster.report(1, GROUP).unwrap().health != CopyHealth::Current
+    });
+}

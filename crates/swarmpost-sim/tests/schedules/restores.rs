@@ -165,8 +165,8 @@ fn a_directory_member_that_missed_a_replacement_elects_no_leader_with_a_clone() 
     world.heal();
 }
 
-#[test]
-fn members_that_wait_only_for_a_lost_futures_tombstone_name_its_node_and_lose_nothing() {
+/// Five suspects, of which the one returned has a tombstone from a future that a restore gave up.
+fn suspects_with_a_lost_tombstone() -> (World, NodeId) {
     let (mut world, mailbox, members @ [.., leaver]) = swarm::<5>();
     let backup = world.backup_everything();
     let newcomer = world.join(NodeRole::Storage);
@@ -180,7 +180,19 @@ fn members_that_wait_only_for_a_lost_futures_tombstone_name_its_node_and_lose_no
     each(&mut world, &members, World::power_cut);
     world.roll_back(leaver, &lost_future);
     each(&mut world, &members, World::start);
+    (world, leaver)
+}
 
+#[test]
+#[should_panic(expected = "for a leader")]
+fn open_k20_members_get_past_a_lost_futures_tombstone_by_themselves() {
+    let (mut world, _) = suspects_with_a_lost_tombstone();
+    world.wait_for("a leader", seconds(60), |world| world.leader(SHARD).is_some());
+}
+
+#[test]
+fn members_that_wait_only_for_a_lost_futures_tombstone_name_its_node_and_lose_nothing() {
+    let (mut world, leaver) = suspects_with_a_lost_tombstone();
     world.run(seconds(20));
     let shard = world.status().shards.remove(0);
     let names_it = |health: &CopyHealth| matches!(health, CopyHealth::Waiting(why) if why.contains(&format!("stop {leaver}")));
