@@ -12,4 +12,4 @@ Status: partly fixed
 
 **Test.** `a_member_whose_idle_disk_has_just_hung_is_not_counted_on`, in `swarmpost-sim/tests/directory_recovery.rs`.
 
-**Left.** Bytes that are overwritten in an old segment are still found only when they are read or scrubbed. To know sooner, each question would have to read every disk of the swarm whole; that was not tried.
+**Left.** Bytes that are overwritten in an old segment are still found only when they are read or scrubbed. To know sooner, each question would have to read every disk of the swarm whole; that was not tried. `regressions/known/k15_overwritten_segment_counts.py` shows it.

@@ -106,7 +106,9 @@ fn a_survivor_takes_its_log_back_if_the_founder_dies_before_it_is_refilled() {
     for has_begun in [true, false] {
         let (mut world, members) = swarm_of_five(1);
         let mailbox = world.mailbox_in(SHARD);
-        let saved = world.save_many(&mailbox, 300);
+        let items: Vec<_> = (0..100).map(|_| world.item(7_000)).collect();
+        items.iter().for_each(|item| world.save(&mailbox, item));
+        let saved: Vec<_> = items.iter().map(|item| item.id).collect();
         world.run(seconds(2));
         world.set_copy_pace(20_000);
         let (lost, survivors) = members.split_at(3);
@@ -121,7 +123,7 @@ fn a_survivor_takes_its_log_back_if_the_founder_dies_before_it_is_refilled() {
         let other = survivors[usize::from(survivors[0] == founder)];
         world.wait_for("the other log to be set aside", seconds(30), |world| {
             match world.copy(other, SHARD) {
-                Some(copy) => has_begun && copy.history > 0 && copy.synced > 20,
+                Some(copy) => has_begun && copy.history > 0 && (2..100).contains(&copy.synced),
                 None => !has_begun,
             }
         });
