@@ -75,9 +75,9 @@ impl World {
             workers.iter().find(|&&worker| !is_synced(self, worker) && self.failure.is_none())
         {
             if self.elapsed > deadline {
-                let (engine, tasks) = (self.engine(worker), self.look(worker, |tx| tx.groups().tasks(1)));
+                let (engine, owed) = (self.engine(worker), self.look(worker, |tx| tx.owed(None)));
                 return self.fail(format!(
-                    "{worker:?} never synced: {:?}, {:?}, with {tasks:?}",
+                    "{worker:?} never synced: {:?}, {:?}, with {owed:?}",
                     engine.is_fetched(),
                     engine.is_flushed()
                 ));

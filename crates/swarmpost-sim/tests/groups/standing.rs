@@ -414,3 +414,25 @@ fn a_change_that_waits_can_be_asked_for_again_and_is_made_once() {
     let summary = summaries(&world, bob).remove(0);
     assert_eq!((summary.member_count, summary.admins.len()), (2, 1));
 }
+
+/// A known issue: only the device that sent an invitation repeats it.
+#[test]
+#[should_panic(expected = "the newcomer has no group")]
+fn an_invitation_that_expired_comes_again_though_the_inviting_device_is_lost() {
+    let mut world = world(91);
+    let (group, [admin]) = team(&mut world, 0);
+    let late = world.add_worker();
+    go_offline(&mut world, &[late]);
+    make(&mut world, admin, ADD, group, &[late]);
+    go_offline(&mut world, &[admin]);
+    let restored = world.restore_from_phrase(admin);
+    for _ in 0..3 {
+        world.sync(&[restored]);
+        world.run(Duration::from_secs(5));
+        world.leap(8 * DAY);
+    }
+    world.run(Duration::from_secs(5));
+    world.sync(&[restored]);
+    world.sync(&[late]);
+    assert!(!summaries(&world, late).is_empty(), "the newcomer has no group");
+}
