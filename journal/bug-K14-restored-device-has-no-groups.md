@@ -15,3 +15,5 @@ fix. On real processes: `known/k14_restored_device_has_no_groups`.
 
 **Left.** If the shard of a worker's list alone has a loss, no admin hears of it. The list then comes back only from another device of the worker's,
 or by `group add`. A device cannot tell a lost list from none, so its `sync` exits 0, with the general warning of a loss.
+
+`losses::open_k14_…`, in the simulator's tests of groups, shows what is open, and is expected to fail.

@@ -12,5 +12,5 @@ would lie.
 invitations if the answer's place were derived from the record, but every admin's device would then probe for every member. Neither was built. Two
 neighbouring cases are mended: adding somebody whom another admin has added invites them, and admins invite everybody after a loss.
 
-**Test.** `standing::an_invitation_that_expired_comes_again_though_the_inviting_device_is_lost` in the simulator's tests of groups, which is expected
+**Test.** `standing::open_k17_an_invitation_that_expired_comes_again_though_the_inviting_device_is_lost` in the simulator's tests of groups, which is expected
 to fail.

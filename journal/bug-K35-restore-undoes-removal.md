@@ -21,3 +21,8 @@ then make a new group; members' posts wait. One who runs an altered program can 
 alike to whoever saw neither, and only a time signed by the swarm could order them. A removal is lost for good if every device that knew of it is, and
 a loss that the operator never declares starts no era. Having each admin vouch with a record of their own was the first plan, but an admin who knew
 nothing would then fork the record every time.
+
+`losses::open_k35_…`, in the simulator's tests of groups, shows what is open, and is expected to fail.
+
+The fix at first took `Lost` for a failure, so a new group's first record rested for 2 to 4 s on any shard that had ever had a loss. The clumsy worker found that,
+and `losses::a_loss_long_ago_does_not_slow_the_making_of_a_group` shows it.

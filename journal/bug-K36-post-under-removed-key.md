@@ -16,3 +16,5 @@ seen to fail without the fix.
 
 **Left.** A reader who has missed more than 64 turns cannot place the older posts. A group of over 200 that only 0.2.0 has changed has no roll until
 an admin connects, and nothing else that a member holds names its members. Refusing its posts would lose them.
+
+`trust::open_k36_…`, in the simulator's tests of groups, shows what is open, and is expected to fail.

@@ -14,3 +14,5 @@ in the tree would let any member make the new key, but the swarm would have to t
 new protocol, and it was not tried.
 
 **Test.** `known/k35c_leaver_reads_on`, which is expected to fail.
+
+`standing::open_k40_…`, in the simulator's tests of groups, shows what is open, and is expected to fail.

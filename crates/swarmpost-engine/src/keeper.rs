@@ -7,7 +7,7 @@ use swarmpost_base::Moment;
 use swarmpost_mail::social::{Answered, Task, TaskName, Urgency};
 use swarmpost_mail::{Result, Tx};
 use swarmpost_wire::link::Priority;
-use swarmpost_wire::mail::{Op, Reply};
+use swarmpost_wire::mail::{Op, Refusal, Reply};
 use swarmpost_wire::record::RecordPage;
 
 use crate::exchange::{Exchange, Heard};
@@ -185,6 +185,10 @@ impl Keeper {
             },
         })?;
         if let Some(Failure::Declined(refusal)) = failure {
+            if matches!(refusal, Refusal::Lost(_)) {
+                // That is news, and no failure. The next request names the swarm's era.
+                network.succeed(&mut job.writes.retry, 0);
+            }
             answered = Some(tx.groups().take_reply(task, &Reply::Declined(refusal))?);
         }
         match answered {

@@ -103,6 +103,8 @@ impl Groups {
             for (group, founder) in founders.filter(|(_, founder)| *founder != tx.identity().address()) {
                 tx.add_contact(&format!("founder {group}"), &founder)?;
             }
+            // A real device would have put its contacts' names on the list long before the measured time.
+            swarmpost_client::social::testing::forget_chosen_names(tx)?;
             tx.groups().read_list_again()?;
             while let names = tx.groups().tasks(0)?
                 && !names.is_empty()

@@ -64,6 +64,11 @@ fn post_with(
     Ok((Request { mailbox, op: Op::Post { record, items } }, signer))
 }
 
+/// Forgets which names the worker chose, so that a list of groups that was made without them is complete.
+pub fn forget_chosen_names(tx: &Tx) -> Result<()> {
+    tx.execute("DELETE FROM reserved_names", []).map(drop)
+}
+
 /// What a group's ID is made from, with its founder's address.
 pub fn nonce(tx: &Tx, group: &PublicKey) -> Result<Option<[u8; 16]>> {
     Ok(tx.group(group)?.map(|group| group.nonce))

@@ -237,3 +237,41 @@ fn a_member_can_go_on_at_a_fork_that_lost_a_removal() {
     world.command(bob, |tx| tx.join_group(&group)).unwrap();
     await_saved(&mut world, bob, row);
 }
+
+#[test]
+fn a_loss_long_ago_does_not_slow_the_making_of_a_group() {
+    let mut world = network(92);
+    lose(&mut world, Loss::Accepted, |_| {});
+    let ann = world.add_worker();
+    world.sync(&[ann]);
+    let group = world.command(ann, |tx| tx.create_group("team")).unwrap();
+    let row = post(&mut world, ann, group, "hello");
+    assert!(await_saved(&mut world, ann, row) < Duration::from_secs(2));
+}
+
+#[test]
+#[should_panic(expected = "the real admin is shut out")]
+fn open_k35_the_real_admin_overrules_a_former_one_who_insists() {
+    let (mut world, group, [ann, max, bob]) = former_admin(Loss::Restored);
+    world.command(max, |tx| tx.confirm_changes(&group)).unwrap();
+    [max, ann, bob].into_iter().for_each(|worker| world.sync(&[worker]));
+    assert!(
+        world.look(ann, |tx| tx.admins(&group)) == world.look(bob, |tx| tx.admins(&group)),
+        "the real admin is shut out"
+    );
+}
+
+#[test]
+#[should_panic(expected = "it has no group")]
+fn open_k14_a_device_whose_list_was_lost_finds_its_group_with_no_admin() {
+    let mut world = network(94);
+    let (group, [admin]) = team(&mut world, 0);
+    let bob = world.add_worker();
+    lose(&mut world, Loss::Restored, |world| {
+        make(world, admin, super::standing::ADD, group, &[bob]);
+        world.sync(&[bob]);
+    });
+    let restored = world.restore_from_phrase(bob);
+    world.sync(&[restored]);
+    assert!(!summaries(&world, restored).is_empty(), "it has no group, and calls the sync done");
+}

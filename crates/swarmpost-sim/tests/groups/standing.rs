@@ -418,7 +418,7 @@ fn a_change_that_waits_can_be_asked_for_again_and_is_made_once() {
 /// A known issue: only the device that sent an invitation repeats it.
 #[test]
 #[should_panic(expected = "the newcomer has no group")]
-fn an_invitation_that_expired_comes_again_though_the_inviting_device_is_lost() {
+fn open_k17_an_invitation_that_expired_comes_again_though_the_inviting_device_is_lost() {
     let mut world = world(91);
     let (group, [admin]) = team(&mut world, 0);
     let late = world.add_worker();
@@ -435,4 +435,19 @@ fn an_invitation_that_expired_comes_again_though_the_inviting_device_is_lost() {
     world.sync(&[restored]);
     world.sync(&[late]);
     assert!(!summaries(&world, late).is_empty(), "the newcomer has no group");
+}
+
+#[test]
+#[should_panic(expected = "the copy has read")]
+fn open_k40_a_copy_of_a_leavers_home_reads_nothing_after_the_leave() {
+    let mut world = world(93);
+    let (group, [admin, bob, leaver]) = team(&mut world, 0);
+    go_offline(&mut world, &[admin]);
+    let backup = world.back_up_home(leaver);
+    make(&mut world, leaver, LEAVE, group, &[]);
+    post(&mut world, bob, group, "after the leave");
+    world.sync(&[bob]);
+    let (copy, stored) = (world.restore_home(&backup), world.stored_posts(bob));
+    let opens = world.look(copy, |tx| swarmpost_client::social::testing::opens(tx, &group, &stored[0]));
+    assert!(!opens, "the copy has read the post");
 }
