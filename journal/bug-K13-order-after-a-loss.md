@@ -11,3 +11,5 @@ In `history`, an answer by a slow clock can also stand before its question.
 
 **Why it is open.** Giving the whole gap new rows would put mail that survived after its successors, which breaks the swarm's order for saved mail in order to place lost mail. A fix needs the swarm to say where
 its history forked, and the envelope to name the last message that its sender had. Neither was built. Mail that the swarm still has is always in its order, and the loss is told.
+
+**Test.** `open_k13_after_a_loss_new_mail_from_anybody_follows_what_was_shown` is expected to fail.

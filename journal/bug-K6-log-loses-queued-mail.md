@@ -1,6 +1,6 @@
 # K6: harm to `mail.db-wal` lost queued mail without a word
 
-Status: fixed
+Status: partly fixed
 
 **Found by** earlier work: it was a caveat in the manual, and a tester (a model) then showed it on real processes.
 
@@ -15,4 +15,4 @@ If a reader holds that up for half a second, a mark has whichever process ends i
 
 **Tests.** `queued_mail_outlives_the_loss_of_the_log_after_a_crash`, and `regressions/known/k6_wal_loses_queued_mail`. Two older tests need mail in the log, and now commit it through `Store`.
 
-**What is left.** The engine's own commits stay in the log. Losing them has received mail fetched and printed again, and forgets attempts, so `cancel` may not warn that one arrived.
+**What is left.** The engine's own commits stay in the log. Losing them has received mail fetched and printed again, and forgets attempts, so `cancel` may not warn that one arrived. `open_k6_an_attempt_outlives_the_loss_of_the_log` shows it.

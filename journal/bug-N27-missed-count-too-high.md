@@ -14,4 +14,4 @@ Status: partly fixed
 
 **Tests.** `what_was_shown_is_not_counted_as_missed`, and `regressions/device/missed_count_too_high`.
 
-**What is left.** Posts that expired before a worker joined a group are still counted, since a page says only how many are gone. A swarm keeps one number for all that was ever dropped, so mail that expired before a later drop is called dropped (K18). Neither was attempted.
+**What is left.** Posts that expired before a worker joined a group are still counted, since a page says only how many are gone. A swarm keeps one number for all that was ever dropped, so mail that expired before a later drop is called dropped (K18). Neither was attempted. `open_n27_posts_that_expired_before_one_joined_are_not_counted` shows the first.

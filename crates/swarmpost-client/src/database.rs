@@ -12,6 +12,7 @@ use swarmpost_envelope::Identity;
 use swarmpost_mail::Disk;
 
 use crate::home::{STORE_SUFFIXES, at};
+use crate::overwriting::Overwriting;
 use crate::wreck::PAGE_BYTES;
 use crate::{Downloads, Error, Home, Result, Store};
 
@@ -48,6 +49,8 @@ struct Folder {
     copied: Cell<Option<(SystemTime, u64)>>,
     /// The store's files, and which each was when it was opened.
     files: [(PathBuf, Option<FileId>); 3],
+    /// Only for a store that others may use.
+    overwriting: Option<Overwriting>,
 }
 
 /// A file's device and inode.
@@ -60,6 +63,7 @@ fn id_of(path: &Path) -> Option<FileId> {
 impl Disk for Folder {
     fn is_in_place(&self) -> bool {
         self.files.iter().all(|(path, id)| id.is_none() || id_of(path) == *id)
+            && !self.overwriting.as_ref().is_some_and(Overwriting::has_happened)
     }
 
     fn free_bytes(&self) -> u64 {
@@ -122,7 +126,9 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
         StoreMode::Shared => lock_for_upgrade(&connection, &folder, &path.with_file_name(""))?,
         StoreMode::Scratch => None,
     };
-    let folder = Folder { open: folder, path: path.with_file_name(""), copied: Cell::default(), files };
+    let overwriting = (mode == StoreMode::Shared).then(|| Overwriting::watch(whole_path));
+    let folder =
+        Folder { overwriting, open: folder, path: path.with_file_name(""), copied: Cell::default(), files };
     let free_bytes = folder.free_bytes();
     let store = Store::open(connection, identity, Box::new(folder), &mut system_random())?;
     upgrading.map_or(Ok(()), |folder| folder.lock_shared()).map_err(at(path))?;

@@ -25,6 +25,7 @@ mod driver;
 mod guard_links;
 mod home;
 mod options;
+mod overwriting;
 mod preparing;
 mod sharing;
 mod transfer_lock;

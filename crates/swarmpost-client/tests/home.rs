@@ -322,6 +322,7 @@ async fn nothing_is_queued_into_a_store_that_has_been_replaced() {
     fs::copy(backup.path().join("mail.db"), home.path().join("mail.db")).unwrap();
     let next = open(&home).unwrap();
     assert!(matches!(client.send(&Draft::to(identity().address(), message(9))), Err(Error::Replaced)));
+    assert!(matches!(client.read(|tx| tx.summary()), Err(Error::Replaced)));
     drop(client);
     queue(&next, 1);
     assert_eq!(outbox(&home).unwrap(), [message(0), message(1)]);
@@ -397,4 +398,68 @@ async fn a_rebuild_uses_no_row_again_and_owns_up_to_lost_settings_and_ids() {
         assert_eq!(home.rebuild(None).unwrap().is_whole(), table == "messages_by_id", "{table}");
         assert!(queue(&open(&home).unwrap(), 1) > deleted, "{table}");
     }
+}
+
+#[tokio::test]
+async fn a_damaged_index_fails_no_message_and_sends_none_for_another() {
+    let (_folder, home) = new_home(None);
+    let (client, mailbox) = (open(&home).unwrap(), Identity::from_seed([2; 32]).mailbox());
+    let ids =
+        [0, 1, 2].map(|number| queue(&client, number)).map(|row| client.read(|tx| tx.entry(row)).unwrap().id);
+    drop(client);
+    // The last entry is its size, three bytes of header, its row and its place.
+    for (byte, bit) in [(4, 32), (5, 1), (5, 32)] {
+        let copy = copy_of(&home);
+        let home = Home::unlock(copy.path(), None).unwrap();
+        damage(&home, "sqlite_autoindex_outbox_1", |page| {
+            page[usize::from(u16::from_be_bytes([page[12], page[13]])) + byte] ^= bit
+        });
+        let client = open(&home).unwrap();
+        for (place, id) in (1..).zip(ids) {
+            match client.write(|tx| tx.outgoing().head_parcel(&mailbox, place)) {
+                Ok(parcel) => assert_eq!(parcel.map(|parcel| parcel.item.id), Some(id)),
+                Err(error) => assert!(matches!(error, Error::Damaged(_))),
+            }
+        }
+        drop(client);
+        assert!(home.rebuild(None).unwrap().is_whole());
+        assert_eq!(outbox(&home).unwrap(), [0, 1, 2].map(message));
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_queued_into_a_store_that_a_backup_has_been_copied_over() {
+    let (_folder, home) = new_home(None);
+    queue(&open(&home).unwrap(), 0);
+    let backup = copy_of(&home);
+    queue(&open(&home).unwrap(), 1);
+    let client = open(&home).unwrap();
+    fs::copy(backup.path().join("mail.db"), home.path().join("mail.db")).unwrap();
+    for _ in 0..2 {
+        assert!(matches!(client.send(&Draft::to(identity().address(), message(9))), Err(Error::Replaced)));
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the attempt is forgotten")]
+async fn open_k6_an_attempt_outlives_the_loss_of_the_log() {
+    let (_folder, home) = new_home(None);
+    let row = queue(&open(&home).unwrap(), 0);
+    let store = home.store(Default::default()).unwrap();
+    store.write(WallTime(0), |tx| tx.outgoing().doubt(row)).unwrap();
+    let copy = copy_of(&home);
+    fs::remove_file(copy.path().join("mail.db-wal")).unwrap();
+    let entry = open(&Home::unlock(copy.path(), None).unwrap()).unwrap().read(|tx| tx.entry(row));
+    assert_eq!(entry.unwrap().state, State::Unknown, "the attempt is forgotten");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the copy went unnoticed")]
+async fn open_n208_a_backup_with_the_same_messages_is_noticed_too() {
+    let (_folder, home) = new_home(None);
+    let backup = copy_of(&home);
+    open(&home).unwrap().write(|tx| tx.set_low_data(true)).unwrap();
+    let client = open(&home).unwrap();
+    fs::copy(backup.path().join("mail.db"), home.path().join("mail.db")).unwrap();
+    assert!(client.send(&Draft::to(identity().address(), message(0))).is_err(), "the copy went unnoticed");
 }

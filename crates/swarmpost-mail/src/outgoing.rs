@@ -213,7 +213,11 @@ impl Outgoing<'_> {
     ) -> Result<Option<Item>> {
         let record = self.0.db.outbox().record(row).map_err(Error::from);
         match record.and_then(|record| record.as_ref().map_or(Ok(None), load)) {
-            Ok(None) | Err(Error::Damaged(_)) => self.end(row, Phase::Failed, State::Failed).map(|()| None),
+            Ok(None) | Err(Error::Damaged(_)) => {
+                // If only the way to it is damaged, a repair will find it whole.
+                ["outbox", "parts"].into_iter().try_for_each(|table| self.0.db.check_indexes(table))?;
+                self.end(row, Phase::Failed, State::Failed).map(|()| None)
+            }
             loaded => loaded,
         }
     }

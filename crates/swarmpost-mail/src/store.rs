@@ -102,6 +102,7 @@ impl Store {
         wall: WallTime,
         work: impl FnOnce(&Tx) -> Result<T, E>,
     ) -> Result<T, E> {
+        self.check_in_place()?;
         let before = self.own_version();
         let result = work(&self.lend(wall, self.database.read().map_err(Error::from)?));
         let has_written = self.own_version() != before;

@@ -166,6 +166,12 @@ impl Transaction<'_> {
         CURRENT.tallied.iter().try_for_each(|table| self.check_tally(table))
     }
 
+    /// Checks that one table's indexes agree with it.
+    pub fn check_indexes(&self, table: &str) -> Result<()> {
+        let report: String = self.value(&format!("PRAGMA integrity_check({table})"), [])?;
+        if report == "ok" { Ok(()) } else { Err(Error::Damaged(report)) }
+    }
+
     pub(crate) fn check_rows(&self, table: &Table) -> Result<()> {
         let mut statement = self.sql().prepare(&format!("SELECT * FROM {}", table.name))?;
         let mut rows = statement.query([])?;

@@ -5,7 +5,7 @@ use swarmpost_base::{MailboxId, PublicKey};
 
 use crate::layout;
 use crate::mailboxes::mailbox_id;
-use crate::{Record, Result, Row, Transaction};
+use crate::{Error, Record, Result, Row, Transaction};
 
 /// A row's [`Stage`]. Every state and count of the outbox comes from this.
 const STAGE: &str =
@@ -89,7 +89,12 @@ impl Outbox<'_> {
 
     /// A message's stay, if it is here.
     pub fn get(&self, row: Row) -> Result<Option<Queued>> {
-        Ok(self.list("row = ?", [row])?.pop())
+        // A damaged index may lead to another message's stay.
+        let Some(place) = self.0.column("SELECT place FROM outbox WHERE row = ?", [row])?.pop() else {
+            return Ok(None);
+        };
+        let queued = self.at(place)?.filter(|queued| queued.row == row);
+        queued.map(Some).ok_or_else(|| Error::Damaged("an index of its outbox is wrong".into()))
     }
 
     /// The stay at a place, unless it has ended.
@@ -104,7 +109,8 @@ impl Outbox<'_> {
 
     /// The outbox's own copy of a message.
     pub fn record(&self, row: Row) -> Result<Option<Record>> {
-        self.0.unseal_first("SELECT sealed FROM outbox WHERE row = ?", [row])
+        let place = self.get(row)?.map(|queued| queued.place);
+        self.0.unseal_first("SELECT sealed FROM outbox WHERE place = ?", [place])
     }
 
     /// The first `limit` messages.

@@ -123,3 +123,16 @@ fn a_late_page_does_not_bring_what_was_counted_as_dropped_unless_the_history_has
         assert_eq!(device.with(|tx| tx.summary()).dropped, 1);
     }
 }
+
+#[test]
+#[should_panic(expected = "new mail took a row before")]
+fn open_k13_after_a_loss_new_mail_from_anybody_follows_what_was_shown() {
+    let device = Device::new();
+    device.keep(2, device.texts(3..=3));
+    device.with(|tx| tx.incoming().diverged(&device.mailbox(), Cursor::default()));
+    let (other, to) = (Identity::from_seed([3; 32]), Destination::Person(device.store.identity().address()));
+    let new =
+        swarmpost_envelope::seal(&other, &to, MessageId([9; 16]), Stamp::default(), &Message::text("new"));
+    device.receive(0, &[device.texts(1..=1), new.unwrap()].concat());
+    assert_eq!(device.shown(), ["1", "3", "new"], "new mail took a row before mail that was shown");
+}

@@ -101,3 +101,19 @@ fn a_groups_rows_stay_set_aside_while_it_waits_for_its_record() {
     });
     assert!(device.with(|tx| Ok(tx.db.ahead().is_awaited(&name)?)));
 }
+
+#[test]
+#[should_panic(expected = "counted as missed")]
+fn open_n27_posts_that_expired_before_one_joined_are_not_counted() {
+    let (device, charter) = (Device::new(), Charter::new(&peer(), [1; 16]));
+    device.receive(
+        0,
+        &[device.notice(1, codec::encode(&(2u8, 0u8, charter, "team", Seat::FIRST, None::<()>)))],
+    );
+    let (name, keys) = (charter.mailbox, swarmpost_store::Keys::Group(charter.conversation()));
+    device.with(|tx| {
+        tx.db.mailboxes().start(&swarmpost_store::Mailbox::new(name, keys))?;
+        tx.incoming().take_page(&name, &Page { expired: 5, ..Page::default() })
+    });
+    assert_eq!(device.with(|tx| tx.summary()).expired, 0, "they are counted as missed");
+}
