@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** Enter took the first match, and matches were sorted by their latest mail, which a stranger controls. And the page sends by a conversation's key, so it never met the check by which the commands refuse a stranger's group.
 
-**Fix.** A whole name sorts first, and only a whole name is opened by Enter. Part of one moves the focus to the list. The server now asks `Tx::resolve`, as the commands do, so nothing goes to a stranger's group until it is joined. The page asks "Join and send", with the text still in the box.
-It costs one more Enter for a partial name.
+**Fix.** A whole name sorts first, and only a whole name is opened by Enter. The server now asks `Tx::resolve`, as the commands do, so nothing goes to a stranger's group until it is joined. The page asks "Join and send", with the text still in the box.
+A partial name now takes the arrow key as well.
 
 **Tests.** "Enter in the search opens only a whole name" and "a first post to a stranger's group is asked about", in `browser/keeping.test.js`. Both fail on 0.3.0.
 

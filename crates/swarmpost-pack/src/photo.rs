@@ -90,7 +90,9 @@ fn long_side((width, height): (u32, u32)) -> u32 {
 
 fn is_animated(file: &[u8], format: ImageFormat) -> bool {
     match format {
-        ImageFormat::Png => PngDecoder::new(Cursor::new(file)).and_then(|png| png.is_apng()).unwrap_or(false),
+        ImageFormat::Png => PngDecoder::with_limits(Cursor::new(file), pixels::png_limits())
+            .and_then(|png| png.is_apng())
+            .unwrap_or(false),
         ImageFormat::WebP => WebPDecoder::new(Cursor::new(file)).is_ok_and(|webp| webp.has_animation()),
         _ => false,
     }

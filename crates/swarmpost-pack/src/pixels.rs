@@ -10,6 +10,7 @@ use crate::jpeg;
 
 /// Enough for a camera's JPEG of 160 megapixels, or a progressive one of 55.
 const DECODED_BYTES_MAX: u64 = 512 << 20;
+const PNG_EXTRA_BYTES_MAX: u64 = 8 << 20;
 /// Two copies of the result, and the JPEG encoder's planes and coefficients.
 const ENCODER_PIXEL_BYTES: f64 = 40.0;
 
@@ -53,7 +54,7 @@ pub(crate) fn decode(file: &[u8], side: impl Fn((u32, u32)) -> u32) -> Result<Op
         let mut limits = Limits::default();
         limits.max_alloc = Some(DECODED_BYTES_MAX);
         let mut reader = ImageReader::with_format(Cursor::new(file), format);
-        reader.limits(limits.clone());
+        reader.limits(if format == ImageFormat::Png { png_limits() } else { limits.clone() });
         let mut decoder = reader.into_decoder()?;
         let (width, height) = decoder.dimensions();
         limits.reserve(decoder.total_bytes())?;
@@ -77,6 +78,13 @@ pub(crate) fn decode(file: &[u8], side: impl Fn((u32, u32)) -> u32) -> Result<Op
         ImageError::Limits(_) => PhotoError::TooLarge,
         _ => PhotoError::Damaged,
     })
+}
+
+/// What a PNG's decoder may take beside the picture. Its colour profile is compressed, and is copied more than once.
+pub(crate) fn png_limits() -> Limits {
+    let mut limits = Limits::default();
+    limits.max_alloc = Some(PNG_EXTRA_BYTES_MAX);
+    limits
 }
 
 /// The decoder sets aside whatever length a WebP claims for these, and ignores the limit that `image` was given.

@@ -34,6 +34,15 @@ fn screenshot(width: u32, height: u32) -> Vec<u8> {
     file
 }
 
+/// A PNG with a colour profile of so many MiB of zeros.
+fn with_empty_profile(png: &[u8], mebibytes: usize) -> Vec<u8> {
+    let mut packer = flate2::write::ZlibEncoder::new(b"iCCPx\0\0".to_vec(), flate2::Compression::fast());
+    (0..mebibytes).for_each(|_| packer.write_all(&vec![0; 1 << 20]).unwrap());
+    let (chunk, (header, rest)) = (packer.finish().unwrap(), png.split_at(33));
+    [header, &(chunk.len() as u32 - 4).to_be_bytes(), &chunk, &crc32fast::hash(&chunk).to_be_bytes(), rest]
+        .concat()
+}
+
 fn boxed(name: &[u8], contents: &[u8]) -> Vec<u8> {
     [&(8 + contents.len() as u32).to_be_bytes(), name, contents].concat()
 }
@@ -80,6 +89,9 @@ fn no_picture_takes_more_memory_than_is_promised() {
         let (found, taken) = peak(|| location(&file));
         assert!(taken < 64 && found == Location::Unknown, "a {name} took {taken} MiB, and is {found:?}");
     }
+    let file = with_empty_profile(&screenshot(64, 48), 400);
+    let (_, taken) = peak(|| (photo(&file), preview(&file)));
+    assert!(taken < 64, "a colour profile took {taken} MiB");
     // The first is about the longest that is scaled.
     for (width, height) in [(1080, 13_000), (1080, 30_000), (11_000, 11_000)] {
         let file = screenshot(width, height);

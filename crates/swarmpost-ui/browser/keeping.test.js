@@ -133,7 +133,7 @@ test("Enter in the search opens only a whole name, and ends the search", async (
   await open("Amina");
   await page.keyboard.press("Escape");
   await page.locator("#search:focus").waitFor();
-  await page.keyboard.type("al\n");
+  await page.keyboard.type("al\nThe convoy\nleaves at six\n");
   assert.ok(await page.locator("#thread").isHidden());
   await page.locator("#search").fill("ALI");
   await page.keyboard.press("Enter");

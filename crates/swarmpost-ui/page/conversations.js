@@ -80,9 +80,8 @@ function moveFocus(event) {
   const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
   if (event.key === "Enter" && event.target === search) {
     event.preventDefault();
-    // What is typed next goes to whoever is opened, so part of a name only points at the first match.
+    // What is typed next goes to whoever is opened, so part of a name opens nobody.
     if (isNamed) links()[0].click();
-    else links()[0]?.focus();
   }
   if (!step) return;
   event.preventDefault();

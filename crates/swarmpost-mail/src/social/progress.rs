@@ -63,11 +63,13 @@ impl Tx<'_> {
     /// Counts what is queued, waiting and used.
     pub fn progress(&self) -> Result<Progress> {
         let (all, [owed, held]) = (self.summary()?, self.owed_counts()?);
+        let unqueued = self.unqueued()?;
+        let not_sent = unqueued.iter().filter(|one| one.problem.is_some()).count() as u64;
         Ok(Progress {
-            queued: all.outbox - all.refused - all.unknown + owed,
+            queued: all.outbox - all.refused - all.unknown + owed + unqueued.len() as u64 - not_sent,
             owed,
             held,
-            refused: all.refused,
+            refused: all.refused + not_sent,
             unknown: all.unknown,
             failed: all.failed,
             new: all.new,

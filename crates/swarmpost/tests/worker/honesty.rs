@@ -159,6 +159,7 @@ fn what_the_page_left_goes_first_is_listed_and_is_not_deleted_unasked() {
     let outbox = me.json(&["outbox"]);
     assert_eq!(texts(&outbox[..2]), ["first", "second"]);
     assert_eq!(outbox[2]["file"], "broken.png");
+    assert_eq!([&me.status()["queued"], &me.status()["refused"]], [2, 1]);
     for row in ["1", "2"] {
         me.ok(&["cancel", row]);
     }
