@@ -133,7 +133,8 @@ impl TransferLock {
     /// A new file has a new holder, which has yet to be asked.
     fn follow_path(&mut self) -> io::Result<()> {
         if self.is_replaced() {
-            (self.file, self.standing) = (private().open(&self.path)?, Standing::Idle);
+            // Making it anew at once would keep a home from being removed. A takeover makes it, if there is work.
+            (self.file, self.standing) = (private().create(false).open(&self.path)?, Standing::Idle);
         }
         Ok(())
     }
