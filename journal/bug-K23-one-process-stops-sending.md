@@ -14,7 +14,7 @@ A heartbeat was not used, since it would wake an idle device. Attempts that are 
 
 **Cost.** 2.5 s before a takeover, or 10 s with a message in flight.
 
-**What is left.** A process that is suspended inside a write keeps SQLite's lock, which nothing can take from it. Others then fail after 30 s with an error, and queue nothing. A suspended `fetch` that is in mid-batch keeps others from printing.
+**What is left.** A process that is suspended inside a write keeps SQLite's lock, which nothing can take from it. Others then queue nothing, and fail with an error: each try waits 30 s, and one `send` took about three minutes. `open_k23_…` shows it. A suspended `fetch` that is in mid-batch keeps others from printing.
 
 **Tests.** `mail_leaves_past_a_suspended_follower_which_then_carries_on`, `mail_leaves_past_a_follower_that_has_no_link`, those in `transfer_lock.rs`, and `regressions/known/k23_frozen_process_stops_sending` and `device/linkless_process_blocks_sending`.
 `a_finished_fetch_succeeds_though_the_outbox_is_stuck` had used this bug to keep its outbox stuck. Its holder now answers.

@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by** reasoning from the code; it has not been shown.
+**Found by** reasoning from the code.
 
 **How it showed.** Strangers can fill a device with text. A file that its sender packed wrongly counts as delivered, and fails when it is read.
 
@@ -11,4 +11,4 @@ Status: open
 **Fix.** None was tried. Past a budget the device could only throw a stranger's text away, which loses saved mail, or stop the cursor, which lets a stranger stop a contact's mail. A fix needs a way to leave single heads in the swarm
 and fetch them later. Unpacking before delivery would hold the store for 0.2 s for each megabyte of a JPEG, so it has to be done outside the transaction. `fetch` says that such a file cannot be unpacked, and goes on.
 
-**Tests.** None.
+**Tests.** `open_k42_strangers_text_keeps_to_their_budget`, which is expected to fail. The wrongly packed file has none.

@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None was tried. The urgent text would have to wait for those parts at both ends, and in low-data mode they wait for `save`. The manual now says what happens, which is not a fix.
 
-**Tests.** None.
+**Tests.** `open_n265_an_urgent_text_does_not_overtake_an_earlier_long_one`, which is expected to fail.

@@ -52,3 +52,22 @@ fn somebody_written_to_by_a_draft_is_no_stranger() {
     device.receive(0, &[device.letter(1, &photo()).pop().unwrap()]);
     assert!(device.wanted().is_some());
 }
+
+#[test]
+#[should_panic(expected = "past the strangers' budget")]
+fn open_k42_strangers_text_keeps_to_their_budget() {
+    let device = Device::new();
+    device.with(|tx| tx.set_disk_budget(DiskBudget { stranger_bytes: 10_000, ..DiskBudget::default() }));
+    let letter = |sequence| device.letter(sequence, &Message::text("spam ".repeat(200))).remove(0);
+    device.receive(0, &Vec::from_iter((1..=50).map(letter)));
+    assert!(device.shown().concat().len() <= 10_000, "past the strangers' budget");
+}
+
+#[test]
+#[should_panic(expected = "the urgent text goes first")]
+fn open_n265_an_urgent_text_does_not_overtake_an_earlier_long_one() {
+    let device = Device::new();
+    device.queue(Message::text(data_encoding::HEXLOWER.encode(&swarmpost_base::testing::noise(7, 20_000))));
+    let urgent = device.queue(Message { urgent: true, ..Message::text("now") });
+    assert!(device.ready().first().is_none_or(|parcel| parcel.row != urgent), "the urgent text goes first");
+}

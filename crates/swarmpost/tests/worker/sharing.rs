@@ -85,3 +85,18 @@ fn a_store_is_not_upgraded_under_an_earlier_program() {
     drop(earlier);
     std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(|| worker.status()))));
 }
+
+#[test]
+#[should_panic(expected = "nothing was queued")]
+fn open_k23_mail_is_queued_past_a_process_that_is_suspended_inside_a_write() {
+    let world = World::stopped();
+    let ann = world.worker("ann");
+    let store = swarmpost_client::Home::unlock(&ann.home, None).unwrap().store(Default::default()).unwrap();
+    let _suspended = store.database().write().unwrap();
+    let mut command = Command::new(PROGRAM);
+    command.arg("--home").arg(&ann.home).args(["send", &ann.address, "urgent", "--timeout", "0"]);
+    let mut send = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(15));
+    send.kill().unwrap();
+    assert!(send.wait().unwrap().success(), "nothing was queued");
+}
