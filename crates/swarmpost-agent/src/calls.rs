@@ -44,6 +44,7 @@ impl<R: Role> Agent<R> {
                 Some(node) if !self.network.map.shards.is_empty() => encode_call(&Confirmation {
                     update: (theirs < version).then(|| self.network.update_for_node(theirs)),
                     progress: self.progress.of_member(&self.network, node),
+                    lost: self.role.as_ref().map(R::told_lost).unwrap_or_default(),
                 }),
                 _ => Bytes::new(),
             },

@@ -1,6 +1,7 @@
 //! Asking the signers whether the map is the newest, for a swarm whose members may all be on old disks.
 //!
-//! Any newer map was signed by a majority, so one of a majority knows of it. They need no leader to say so.
+//! Any newer map was signed by a majority, so one of a majority knows of it. They need no leader to say so. If a majority
+//! is gone for good, the operator says so to those that are left, and their word must do.
 
 use std::collections::BTreeMap;
 use std::{io, time::Duration};
@@ -23,7 +24,7 @@ pub(crate) struct Confirmations {
     calls: u64,
     open: BTreeMap<CallId, Question>,
     /// When each signer was asked the last question that it answered, and what it said.
-    answers: BTreeMap<NodeId, (Moment, Progress)>,
+    answers: BTreeMap<NodeId, (Moment, Progress, Vec<NodeId>)>,
     next_round: Moment,
     gap: Duration,
 }
@@ -85,22 +86,22 @@ impl<R: Role> Agent<R> {
     ) {
         let Some(question) = self.confirmations.open.remove(&call) else { return };
         let Some(answer) = answer.ok().filter(|answer| !answer.is_empty()) else { return };
-        let Confirmation { update, progress } = if question.is_enrolment {
+        let Confirmation { update, progress, lost } = if question.is_enrolment {
             let update = match decode_call(&answer) {
                 Ok(Enrolment::Update(update)) => Some(update),
                 Ok(Enrolment::NothingNew) => None,
                 _ => return,
             };
-            Confirmation { update, progress: Progress::default() }
+            Confirmation { update, progress: Progress::default(), lost: Vec::new() }
         } else if let Ok(confirmation) = decode_call(&answer) {
             confirmation
         } else {
             return self.put_question(Question { is_enrolment: true, ..question }, out);
         };
         let answers = &self.confirmations.answers;
-        let is_latest = answers.get(&question.signer).is_none_or(|(known, _)| *known <= question.asked_at);
+        let is_latest = answers.get(&question.signer).is_none_or(|(known, ..)| *known <= question.asked_at);
         if update.is_none_or(|update| self.update(now, &update, out).is_ok()) && is_latest {
-            self.confirmations.answers.insert(question.signer, (question.asked_at, progress));
+            self.confirmations.answers.insert(question.signer, (question.asked_at, progress, lost));
             self.pass_confirmation_on();
         }
     }
@@ -111,7 +112,9 @@ impl<R: Role> Agent<R> {
         let answers =
             self.network.signing_nodes().filter_map(|signer| self.confirmations.answers.get(&signer));
         let (mut times, mut reached) = (Vec::new(), BTreeMap::<ShardId, Reached>::new());
-        for (asked_at, progress) in answers {
+        let mut left: Vec<_> = self.network.signing_nodes().collect();
+        for (asked_at, progress, lost) in answers {
+            left.retain(|signer| !lost.contains(signer));
             times.push(*asked_at);
             if progress.history_start == self.network.map.about.history_start() {
                 for (shard, said) in &progress.shards {
@@ -120,6 +123,7 @@ impl<R: Role> Agent<R> {
             }
         }
         times.sort_unstable();
-        role.map_confirmed(times.into_iter().nth_back(self.network.signers().majority() - 1), &reached);
+        let needed = self.network.signers().majority().min(left.len()).max(1);
+        role.map_confirmed(times.into_iter().nth_back(needed - 1), &reached);
     }
 }

@@ -459,6 +459,10 @@ impl Role for Seat {
         }
     }
 
+    fn told_lost(&self) -> Vec<NodeId> {
+        self.told_lost.iter().copied().collect()
+    }
+
     fn report(&self, now: Now) -> RoleReport {
         let mut metrics = self.replicas.metrics();
         metrics.push(("directory_leader".to_owned(), self.office.is_some().into()));

@@ -26,6 +26,10 @@ pub trait Role {
     }
     /// A majority of the signers, asked at `asked_at` or later, knew of no newer map, and of shards that had got so far.
     fn map_confirmed(&mut self, _asked_at: Option<Moment>, _reached: &BTreeMap<ShardId, Reached>) {}
+    /// The directory nodes that the operator has told it are lost, and that no map calls so yet.
+    fn told_lost(&self) -> Vec<NodeId> {
+        Vec::new()
+    }
     /// How far the shards that it leads have got.
     fn progress(&self) -> BTreeMap<ShardId, Reached> {
         BTreeMap::new()

@@ -103,6 +103,8 @@ pub struct Confirmation {
     pub update: Option<Bytes>,
     /// Of the caller's shards.
     pub progress: Progress,
+    /// Signers that the operator has declared lost, while there was no leader to put that in a map.
+    pub lost: Vec<NodeId>,
 }
 
 /// How far shards have got.

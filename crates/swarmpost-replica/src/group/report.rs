@@ -123,7 +123,7 @@ impl Group {
             && self.has_room(node, now)
             && self.has_enough_voters(node)
         {
-            "too few voters are current; waiting for most of the directory's nodes to say that the shard has not moved".into()
+            "too few voters are current; waiting for most of the directory's nodes to say that the shard has not moved: start them, or declare them lost".into()
         } else if !buried.is_empty() {
             let buried = names(&buried);
             format!(

@@ -232,3 +232,17 @@ fn without_the_directory_a_swarm_restarts_and_reboots_one_by_one_but_waits_after
     world.save_many(&mailbox, 1);
     world.heal();
 }
+
+#[test]
+fn a_swarm_outlives_most_of_the_directory_once_the_operator_has_declared_that_lost() {
+    let (mut world, mailbox, members) = swarm::<5>();
+    let gone = world.nodes(swarmpost_map::NodeRole::Directory).split_off(1);
+    each(&mut world, &gone, World::destroy);
+    each(&mut world, &members, World::power_cut);
+    each(&mut world, &members, World::start);
+    assert_waits(&mut world, &mailbox, &members[..1]);
+    world.order(swarmpost_directory::admin::Request::DeclareLost(gone));
+    world.wait_for("a leader", seconds(20), |world| world.leader(SHARD).is_some());
+    world.save_many(&mailbox, 1);
+    assert_eq!(world.read(members[0], &mailbox).ids.len(), 2);
+}

@@ -184,7 +184,7 @@ impl Session {
         let outcome = tokio::time::timeout(self.timeout, attempts).await;
         outcome.unwrap_or_else(|_| {
             Err(on_silence.because(format!(
-                "{trouble}. Mail does not depend on it. If it has moved, run `swarmpost network find`."
+                "{trouble}. Mail does not depend on it, until most of a swarm reboots. If it has moved, run `swarmpost network find`."
             )))
         })
     }
