@@ -22,6 +22,8 @@ use crate::updates::Updates;
 
 const GROUP: GroupId = ShardId(0);
 const SEGMENT_BYTES: u32 = 4 << 20;
+/// Room for the votes of some dozens of elections, on a full disk.
+const BALLAST_BYTES: u64 = 32 << 10;
 const READ_BYTES_MAX: usize = 4 << 20;
 /// Each entry replayed at a start costs a hash of the whole network.
 const ENTRIES_PER_SNAPSHOT: u64 = 128;
@@ -62,6 +64,7 @@ impl Seat {
         let settings = Settings {
             voters_min: DIRECTORY_NODES_MIN,
             segment_bytes: SEGMENT_BYTES,
+            ballast_bytes_max: BALLAST_BYTES,
             ..Settings::new(cx.me, genesis.network.map.network_id())
         };
         let mut replicas = Replicas::open(settings, disks.data, disks.runtime, Random::from_rng(cx.random))?;
