@@ -30,12 +30,18 @@ impl GuardLinks {
     /// Carries out one of the engine's outputs, or gives it back if it is an event.
     pub fn act(&mut self, output: Output) -> Option<Event> {
         match output {
-            Output::Dial { link, target, hello, twice, tcp } => {
+            Output::Dial { link, target, hello, twice, tcp, map_start } => {
                 if tcp {
                     self.dialer.expect_tcp();
                 }
-                self.open
-                    .insert(link, self.dialer.dial_with(link, target, hello, twice, self.events.clone()));
+                let dialled = self.dialer.resuming(map_start).dial_with(
+                    link,
+                    target,
+                    hello,
+                    twice,
+                    self.events.clone(),
+                );
+                self.open.insert(link, dialled);
             }
             Output::Knock { link, target, tcp } => self.dialer.knock(link, target, tcp, self.events.clone()),
             Output::Probe { link } => self.open.get(&link)?.probe(),
@@ -68,6 +74,7 @@ impl GuardLinks {
             GuardEvent::Notice(notice) => Input::Notice(notice),
             GuardEvent::Delivered(stream) => Input::Delivered(stream),
             GuardEvent::Down(stream, down) => Input::Down(stream, down),
+            GuardEvent::MapStart(start) => Input::MapStart(start),
             GuardEvent::Echo => Input::Echo,
             GuardEvent::Closed(obstacle) => {
                 tracing::debug!(%obstacle, "a link to a guard ended");

@@ -223,7 +223,11 @@ impl Dialler {
         if !cx.has_duty(hello.duty, key) {
             hello.map_version = Some(cx.map_cache.version_to_ask_from());
         }
-        cx.out.push(Output::Dial { link, target, hello, twice, tcp: inquiry.is_udp_blocked() });
+        // A dial now and then leaves it out, since a relay of an earlier release hangs up on it.
+        let may_resume =
+            hello.map_version.is_some() && (self.vain_dials < FRESH_DIALS / 2 || cx.random.random());
+        let map_start = if may_resume { cx.map_cache.update_start() } else { Default::default() };
+        cx.out.push(Output::Dial { link, target, hello, twice, tcp: inquiry.is_udp_blocked(), map_start });
         Some(cx.now + timing::handshake(rtt))
     }
 

@@ -29,6 +29,7 @@ mod timing;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId, Now, Random, WallTime};
 use swarmpost_map::{Contact, Duty, WorkerMap};
 use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Obstacle, Onion, Rates, StreamId, Target};
@@ -61,6 +62,8 @@ pub enum Input {
     },
     /// The guard said something unasked.
     Notice(Notice),
+    /// All that has come so far of an update to the map.
+    MapStart(Bytes),
     /// The guard has the whole onion. A request's timer starts only now.
     Delivered(StreamId),
     /// A frame on an onion's stream.
@@ -99,6 +102,8 @@ pub enum Output {
         twice: bool,
         /// Whether UDP is known to be blocked, so that TCP need not wait for it.
         tcp: bool,
+        /// What earlier links brought of an update, which the guard need not send again.
+        map_start: Bytes,
     },
     /// Asks a relay for an [`Input::Echo`], with one small packet and no link. Nothing follows if it is silent.
     Knock {
@@ -167,6 +172,8 @@ pub struct LinkReport {
     pub tcp: bool,
     /// The version of the worker's map.
     pub map_version: u64,
+    /// Rises while a send guard is acknowledging a large request, which on a slow link is long before anything is saved.
+    pub upload_steps: u64,
 }
 
 /// Where an engine's map comes from and goes.

@@ -64,6 +64,8 @@ pub(crate) struct Link {
     pub is_welcome: bool,
     /// Whether it has ever brought a member's reply.
     pub has_answered: bool,
+    /// Whether it has brought some of a map that the worker lacked.
+    pub has_brought_map: bool,
     /// The relay has asked the worker to go elsewhere, or its stream has stopped.
     pub leaving: bool,
     pub heard_at: Moment,
@@ -109,6 +111,7 @@ impl Link {
             spoke: false,
             is_welcome: false,
             has_answered: false,
+            has_brought_map: false,
             leaving: false,
             heard_at: now,
             reached_at: now,
@@ -136,7 +139,7 @@ impl Link {
 
     /// What a link that has ended brought for nothing, beyond the price of its dial.
     pub(crate) fn wasted_bytes(&self) -> usize {
-        let bytes = self.received_bytes.filter(|_| !self.has_answered).unwrap_or(0);
+        let bytes = self.received_bytes.filter(|_| !self.has_answered && !self.has_brought_map).unwrap_or(0);
         (bytes as usize).saturating_sub(DIAL_BYTES / 2)
     }
 

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, PoisonError};
 
+use bytes::Bytes;
 use swarmpost_base::codec;
 use swarmpost_map::{Invite, Map, UpdateError, WorkerMap};
 
@@ -10,6 +11,8 @@ use crate::Settings;
 use swarmpost_mail::{Result, Tx};
 
 const MEMO_MAPS: usize = 16;
+/// The setting that holds the start of an update whose link was cut.
+const UPDATE_START: &str = "map update start";
 
 /// Remembers what recent updates led to, so that many clients in one process verify and hold each map once.
 #[derive(Clone, Default)]
@@ -44,6 +47,9 @@ pub(crate) struct MapCache {
     history: Option<u64>,
     /// An update did not fit. The map in hand may be one that the network lost in a restore.
     wants_whole: bool,
+    /// Nothing vouches for it until the rest has come.
+    update_start: Bytes,
+    is_start_unsaved: bool,
 }
 
 impl MapCache {
@@ -71,6 +77,8 @@ impl MapCache {
             first_history,
             history: None,
             wants_whole: false,
+            update_start: tx.setting(UPDATE_START).unwrap_or_default().unwrap_or_default(),
+            is_start_unsaved: false,
         })
     }
 
@@ -82,8 +90,24 @@ impl MapCache {
         if self.wants_whole { 0 } else { self.verified.version() }
     }
 
+    pub(crate) fn update_start(&self) -> Bytes {
+        self.update_start.clone()
+    }
+
+    /// Keeps what has come of an update, unless it has more of the same. Returns by how much that is longer.
+    pub(crate) fn keep_start(&mut self, start: Bytes) -> usize {
+        if self.update_start.starts_with(&start) {
+            return 0;
+        }
+        self.is_start_unsaved = true;
+        tracing::debug!(bytes = start.len(), "some of a map has come");
+        let before = std::mem::replace(&mut self.update_start, start);
+        self.update_start.len().saturating_sub(before.len())
+    }
+
     /// Returns whether the map is now newer.
     pub(crate) fn apply(&mut self, update: &[u8]) -> Result<bool, UpdateError> {
+        self.is_start_unsaved |= !std::mem::take(&mut self.update_start).is_empty();
         let before = self.verified.version();
         let name = blake3::Hasher::new()
             .update(&codec::encode(&(&self.invite.signers, before)))
@@ -107,6 +131,9 @@ impl MapCache {
     }
 
     pub(crate) fn save(&mut self, tx: &Tx) -> Result<()> {
+        if std::mem::take(&mut self.is_start_unsaved) && self.store_map {
+            tx.set_setting(UPDATE_START, &self.update_start)?;
+        }
         let start = self.map().map_or(self.first_history, |map| map.about.history_start());
         if self.history.replace(start) != Some(start) {
             tx.incoming().note_history(self.first_history, start)?;

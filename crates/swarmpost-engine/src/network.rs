@@ -10,7 +10,7 @@ use swarmpost_wire::link::{
 };
 use swarmpost_wire::mail::{self, Refusal};
 
-use crate::budget::{Budget, REQUEST_BYTES};
+use crate::budget::{Budget, REQUEST_BYTES, SMALL_BYTES};
 use crate::context::{Context, Memory, Stored, relay_of};
 use crate::discretion::Discretion;
 use crate::link::Owed;
@@ -19,7 +19,7 @@ use crate::paths::{Aim, Paths, Trip};
 use crate::requests::{Answered, Owner, Report, Request, Requests};
 use crate::retry::{Failure, Relief, Retries, Retry};
 use crate::slots::{GuardSlots, place};
-use crate::timing::REST;
+use crate::timing::{REST, SLACK};
 use crate::{Input, LinkReport, Output, Settings};
 use swarmpost_mail::{Error, Event, Result, Tx};
 
@@ -71,6 +71,7 @@ pub(crate) struct Network {
     /// The one estimate of what the link carries, which sizes batches and downloads.
     rates: Rates,
     revision: u64,
+    upload_steps: u64,
     /// That of the last tick, which comes before any work.
     now: Moment,
 }
@@ -103,6 +104,7 @@ impl Network {
             out: Vec::new(),
             rates: Rates::default(),
             revision: 0,
+            upload_steps: 0,
             now: Moment::default(),
         })
     }
@@ -153,6 +155,13 @@ impl Network {
                 self.with_slots(now, |slots, cx| slots.on_closed(cx, id, obstacle))
             }
             (Input::Echo, _) => self.slots.on_echo(now, id),
+            (Input::MapStart(start), _) => {
+                let gained = self.map_cache.keep_start(start);
+                if gained > 0 {
+                    self.retries.earn(gained, &mut self.budget);
+                    self.with_slots(now, |slots, cx| slots.on_map_progress(cx, id));
+                }
+            }
             (Input::Notice(notice), _) => {
                 self.revision += 1;
                 self.with_slots(now, |slots, cx| slots.on_notice(cx, id, &notice));
@@ -165,7 +174,14 @@ impl Network {
                 let Some(link) = self.slots.find(id) else { return };
                 (link.rtt, link.tcp) = (rtt.unwrap_or(link.rtt), tcp);
                 link.least_rtt = link.least_rtt.min(link.rtt);
+                let heard_at = link.heard_at;
                 link.note_status(now, silent_for, received_bytes, rates);
+                // A guard sends a send link nothing unasked, so what is heard of it now is acknowledgments.
+                let is_uploading = duty == Some(Duty::Send)
+                    && self.requests[place(Duty::Send)].unsent_requests().any(|it| it.bytes > SMALL_BYTES);
+                self.upload_steps += u64::from(
+                    is_uploading && link.heard_at > heard_at + SLACK && link.doubted_since.is_none(),
+                );
                 if let Some(duty) = duty {
                     self.requests[place(duty)].note_traffic(link);
                 }
@@ -503,6 +519,7 @@ impl Network {
             guards: self.guards().to_vec(),
             rtt: link.rtt,
             tcp: link.tcp,
+            upload_steps: self.upload_steps,
             map_version: self.map_cache.verified.version(),
         })
     }

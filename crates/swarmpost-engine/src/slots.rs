@@ -148,7 +148,18 @@ impl GuardSlots {
                 self.bad_passes += 1;
                 self.on_closed(cx, id, Obstacle::HungUp);
             }
-            Notice::Map(_) => {}
+            Notice::Map(_) | Notice::MapRest(_) => {}
+        }
+    }
+
+    /// More of an update has come than any link has brought before, so this dial was not in vain.
+    pub(crate) fn on_map_progress(&mut self, cx: &mut Context, id: LinkId) {
+        cx.memory.map_checked_at = None;
+        for slot in &mut self.slots {
+            if let Some(link) = slot.find(id) {
+                link.has_brought_map = true;
+                slot.dialler.note_success();
+            }
         }
     }
 

@@ -5,10 +5,13 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::RngExt;
 use swarmpost_base::Random;
 use swarmpost_base::limits::{PEER_FRAME_BYTES_MAX, REPLY_FRAME_BYTES_MAX};
-use swarmpost_wire::link::{Breakage, Down, Hello, LinkId, Notice, Obstacle, Onion, Rates, StreamId, Target};
+use swarmpost_wire::link::{
+    Breakage, Down, Hello, LinkId, MapStart, Notice, Obstacle, Onion, Rates, StreamId, Target,
+};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
@@ -26,6 +29,8 @@ use crate::{Sockets, SystemSockets, lock};
 const NOTICE_BYTES_MAX: usize = PEER_FRAME_BYTES_MAX;
 /// A dial or a link that is given up sooner than this, beside two round trips, has not had its chance.
 const CHANCE: Duration = Duration::from_millis(500);
+/// An unfinished update is told of when it has grown by this much, and by a sixteenth.
+const MAP_STEP_BYTES: usize = 512;
 const DOWN_BYTES_MAX: usize = REPLY_FRAME_BYTES_MAX + 64;
 
 /// Opens one worker's links. Clones share their byte counts.
@@ -35,6 +40,7 @@ pub struct Dialer {
     device: Arc<Mutex<Gauge>>,
     udp: Arc<Mutex<UdpRecord>>,
     random: Arc<Mutex<Random>>,
+    map_start: Bytes,
 }
 
 /// A link to a guard, from the start of its dial. Dropping it hangs up, without a [`GuardEvent::Closed`].
@@ -54,6 +60,8 @@ pub enum GuardEvent {
     },
     /// The guard said something unasked.
     Notice(Notice),
+    /// All that has come so far of an update to the map, for [`Dialer::resuming`] if the link is cut.
+    MapStart(Bytes),
     /// The guard has acknowledged the whole onion.
     Delivered(StreamId),
     /// A frame on an onion's stream.
@@ -110,7 +118,18 @@ impl Dialer {
 
     /// [`Dialer::new`], so that a simulation replays. Keys do not come from `random`.
     pub fn with_random(sockets: Arc<dyn Sockets>, random: Random) -> Self {
-        Self { sockets, device: Arc::default(), udp: Arc::default(), random: Arc::new(random.into()) }
+        Self {
+            sockets,
+            device: Arc::default(),
+            udp: Arc::default(),
+            random: Arc::new(random.into()),
+            map_start: Bytes::new(),
+        }
+    }
+
+    /// The same dialler, whose links ask only for the rest of the update that begins with `map_start`.
+    pub fn resuming(&self, map_start: Bytes) -> Self {
+        Self { map_start, ..self.clone() }
     }
 
     /// Starts to dial, by QUIC and then by TCP too if UDP is silent. Events are tagged with `id`.
@@ -143,7 +162,7 @@ impl Dialer {
             twice,
             random: self.random.clone(),
         };
-        let udp = self.udp.clone();
+        let (udp, map_start) = (self.udp.clone(), self.map_start.clone());
         let task = tokio::spawn(async move {
             let (meter, is_stranger) = (dial.meter.clone(), matches!(target, Target::Name(_)));
             let tcp = lock(&udp).tcp();
@@ -156,8 +175,11 @@ impl Dialer {
                         lock(&udp).expects_tcp = is_tcp;
                     }
                     (lock(&meter.link).is_tcp, trial.since) = (is_tcp, (!is_tcp).then(Instant::now));
-                    let obstacle =
-                        obstacle(Session::new(wire).run(hello, inbox, &mut trial, id, &events).await);
+                    let obstacle = obstacle(
+                        Session { map_start, ..Session::new(wire) }
+                            .run(hello, inbox, &mut trial, id, &events)
+                            .await,
+                    );
                     if obstacle == Obstacle::Stalled {
                         lock(&udp).shun();
                     }
@@ -253,13 +275,23 @@ impl Drop for Trial {
 pub(crate) struct Session {
     pub wire: Wire,
     notices: Deframer,
+    /// What earlier links brought of an update.
+    map_start: Bytes,
+    /// How much of the unfinished notice has been told of.
+    told_bytes: usize,
     /// Streams that have yet to end, by their number on the wire.
     streams: HashMap<u64, Deframer>,
 }
 
 impl Session {
     pub fn new(wire: Wire) -> Self {
-        Self { wire, streams: HashMap::new(), notices: Deframer::default() }
+        Self {
+            wire,
+            streams: HashMap::new(),
+            notices: Deframer::default(),
+            map_start: Bytes::new(),
+            told_bytes: 0,
+        }
     }
 
     async fn run(
@@ -270,7 +302,10 @@ impl Session {
         id: LinkId,
         events: &mpsc::Sender<(LinkId, GuardEvent)>,
     ) -> io::Error {
-        self.wire.outbox.push(CONTROL_STREAM, Class::Text, &hello, 0);
+        match &self.map_start[..] {
+            [] => self.wire.outbox.push(CONTROL_STREAM, Class::Text, &hello, 0),
+            start => self.wire.outbox.push(CONTROL_STREAM, Class::Text, &(hello, MapStart::of(start)), 0),
+        }
         let mut news = vec![GuardEvent::Up { rtt: self.wire.mux.rtt() }];
         let mut outcome = Ok(());
         let meter = trial.meter.clone();
@@ -324,12 +359,32 @@ impl Session {
         }
     }
 
+    fn read_notices(&mut self, bytes: &[u8], news: &mut Vec<GuardEvent>) -> io::Result<()> {
+        let Self { notices, map_start, told_bytes, .. } = self;
+        let joined = |rest: &[u8]| Bytes::from([map_start, rest].concat());
+        notices.feed(bytes, NOTICE_BYTES_MAX, |notice| {
+            *told_bytes = 0;
+            let notice = if let Notice::MapRest(rest) = notice { Notice::Map(joined(&rest)) } else { notice };
+            news.push(GuardEvent::Notice(notice));
+        })?;
+        if let Some((is_rest, so_far)) = Notice::map_so_far(notices.unfinished())
+            && so_far.len() >= *told_bytes + MAP_STEP_BYTES.max(*told_bytes / 16)
+            // No update is larger than one notice, however it is cut up.
+            && map_start.len() + so_far.len() <= NOTICE_BYTES_MAX
+        {
+            *told_bytes = so_far.len();
+            news.push(GuardEvent::MapStart(if is_rest {
+                joined(so_far)
+            } else {
+                Bytes::copy_from_slice(so_far)
+            }));
+        }
+        Ok(())
+    }
+
     pub fn handle(&mut self, event: MuxEvent, news: &mut Vec<GuardEvent>) -> io::Result<()> {
         match event {
-            MuxEvent::Data(CONTROL_STREAM, bytes) => {
-                self.notices
-                    .feed(&bytes, NOTICE_BYTES_MAX, |notice| news.push(GuardEvent::Notice(notice)))?;
-            }
+            MuxEvent::Data(CONTROL_STREAM, bytes) => self.read_notices(&bytes, news)?,
             MuxEvent::End(CONTROL_STREAM) | MuxEvent::Cancelled(CONTROL_STREAM) => {
                 return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "the guard closed the link"));
             }

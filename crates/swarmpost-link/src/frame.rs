@@ -122,7 +122,13 @@ impl Deframer {
         self.partial.len()
     }
 
-    fn cut(
+    /// Its bytes so far.
+    pub fn unfinished(&self) -> &[u8] {
+        if self.len.is_some() { &self.partial } else { &[] }
+    }
+
+    /// Passes the bytes of each frame that `chunk` completes to `take`.
+    pub fn cut(
         &mut self,
         mut chunk: &[u8],
         bytes_max: usize,

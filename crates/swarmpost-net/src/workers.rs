@@ -10,10 +10,10 @@ use std::time::Duration;
 use quinn::AsyncUdpSocket;
 use swarmpost_base::limits::PAYLOAD_BYTES_MAX;
 use swarmpost_base::{Random, SigningKey};
-use swarmpost_link::frame::Deframer;
+use swarmpost_link::frame::{self, Deframer};
 use swarmpost_link::transport::{CONTROL_STREAM, Class, End, MuxEvent, TcpMux, Wire, quic::Port};
 use swarmpost_service::{Event, LinkAction, LinkEvent};
-use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, StreamId, TWICE_BYTES_MAX};
+use swarmpost_wire::link::{Down, Hello, LinkId, MapStart, Notice, Onion, StreamId, TWICE_BYTES_MAX};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -164,7 +164,7 @@ impl WorkerLinks {
         id: LinkId,
         mut session: Session,
         mut actions: mpsc::UnboundedReceiver<LinkAction>,
-        hello: Hello,
+        (hello, mut map_start): Greeting,
         mut happened: Vec<MuxEvent>,
     ) {
         let mut news = vec![LinkEvent::Opened(hello)];
@@ -185,6 +185,10 @@ impl WorkerLinks {
                             is_welcome = true;
                             session.wire.mux.welcome();
                         }
+                        let notice = match map_start.take_if(|_| matches!(notice, Notice::Map(_))) {
+                            Some(start) => start.shorten(notice),
+                            None => notice,
+                        };
                         session.wire.outbox.push(CONTROL_STREAM, Class::Notice, &notice, 0);
                         Vec::new()
                     }
@@ -232,7 +236,7 @@ async fn linger(mut wire: Wire) {
 /// A way in for fuzzers: what a guard hears of `bytes` over TCP, until they end or break a rule.
 pub async fn read_as_guard(bytes: &[u8]) -> Vec<LinkEvent> {
     let mut wire = swarmpost_link::testing::wire(bytes, End::Guard);
-    let Ok((hello, mut happened)) = read_hello(&mut wire).await else { return Vec::new() };
+    let Ok(((hello, _), mut happened)) = read_hello(&mut wire).await else { return Vec::new() };
     let (mut session, mut news) = (Session::new(wire, Arc::default(), None), vec![LinkEvent::Opened(hello)]);
     while happened.into_iter().try_for_each(|event| session.handle(event, &mut news)).is_ok()
         && let Ok(more) = session.wire.next_events().await
@@ -242,15 +246,25 @@ pub async fn read_as_guard(bytes: &[u8]) -> Vec<LinkEvent> {
     news
 }
 
+/// What a worker's first frame holds.
+type Greeting = (Hello, Option<MapStart>);
+
+fn decode_greeting(bytes: &[u8]) -> io::Result<Greeting> {
+    let with_start = |_| frame::decode(bytes).map(|(hello, start)| (hello, Some(start)));
+    frame::decode(bytes).map(|hello| (hello, None)).or_else(with_start)
+}
+
 /// Returns the hello, and whatever overtook it.
-async fn read_hello(wire: &mut Wire) -> io::Result<(Hello, Vec<MuxEvent>)> {
+async fn read_hello(wire: &mut Wire) -> io::Result<(Greeting, Vec<MuxEvent>)> {
     let (mut deframer, mut hello) = (Deframer::default(), None);
     let (mut early, mut early_bytes) = (Vec::new(), 0);
     loop {
         for event in wire.next_events().await? {
             match event {
                 MuxEvent::Data(CONTROL_STREAM, bytes) => {
-                    deframer.feed(&bytes, HELLO_BYTES_MAX, |first| hello = Some(first))?;
+                    deframer.cut(&bytes, HELLO_BYTES_MAX, |first| {
+                        decode_greeting(&first).map(|it| hello = Some(it))
+                    })?;
                 }
                 other => {
                     early_bytes += size_of::<MuxEvent>();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use swarmpost_base::{NodeId, PublicKey};
+use swarmpost_base::{NodeId, PublicKey, codec};
 use swarmpost_map::{Contact, Duty, Pass};
 
 use crate::mail::Op;
@@ -109,6 +109,32 @@ pub struct Hello {
     pub map_version: Option<u64>,
 }
 
+/// May follow a [`Hello`] in its frame. It names the start of an update that an earlier link brought before it was cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapStart {
+    bytes: u32,
+    hash: [u8; 16],
+}
+
+impl MapStart {
+    /// Names these bytes.
+    pub fn of(start: &[u8]) -> Self {
+        let mut hash = [0; 16];
+        blake3::Hasher::new().update(start).finalize_xof().fill(&mut hash);
+        Self { bytes: start.len() as u32, hash }
+    }
+
+    /// Leaves out of an update what the worker has of it, if it has any.
+    pub fn shorten(self, notice: Notice) -> Notice {
+        match notice {
+            Notice::Map(update) if update.get(..self.bytes as usize).map(Self::of) == Some(self) => {
+                Notice::MapRest(update.slice(self.bytes as usize..))
+            }
+            other => other,
+        }
+    }
+}
+
 /// What a guard says unasked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Notice {
@@ -130,6 +156,22 @@ pub enum Notice {
     WrongDuty,
     /// A full guard closes its longest silent send link. Dial again only with something to send.
     Idle,
+    /// In place of a [`Notice::Map`] that begins with the worker's [`MapStart`]: the rest of it.
+    MapRest(Bytes),
+}
+
+impl Notice {
+    /// If `encoded` is the start of a notice with an update: whether that is only its rest, and its bytes so far.
+    pub fn map_so_far(encoded: &[u8]) -> Option<(bool, &[u8])> {
+        const MAP_VARIANT: u32 = 1;
+        const MAP_REST_VARIANT: u32 = 6;
+        match codec::decode_prefix::<(u32, usize)>(encoded).ok()? {
+            ((variant @ (MAP_VARIANT | MAP_REST_VARIANT), _), bytes) => {
+                Some((variant == MAP_REST_VARIANT, bytes))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// A request as its guard sees it.

@@ -256,3 +256,20 @@ fn an_upload_over_many_days_repeats_only_the_parts_that_have_expired() {
     let is_thrifty = days_apart < at_once + 100_000 && weeks_apart < at_once + 450_000;
     assert!(is_thrifty, "{at_once}, {days_apart} and {weeks_apart} bytes");
 }
+
+#[test]
+fn a_slow_upload_shows_progress_long_before_a_part_is_saved_and_a_dark_link_shows_none() {
+    let mut world = world(26, 6, 5);
+    let (alice, bob) =
+        (worker_on(&mut world, Profile { up_kbit: 10, ..Profile::MOBILE }), writer(&mut world));
+    let moves = |world: &mut World| {
+        let before = world.engine(alice).link_for(Duty::Send).unwrap().upload_steps;
+        world.run(8 * SECOND);
+        world.engine(alice).link_for(Duty::Send).unwrap().upload_steps > before
+    };
+    file(&mut world, alice, bob, 65_000);
+    assert_eq!([(); 3].map(|()| moves(&mut world)), [true; 3]);
+    world.set_dark(alice, true);
+    world.run(3 * SECOND);
+    assert!(!moves(&mut world));
+}

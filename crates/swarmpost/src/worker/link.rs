@@ -70,11 +70,13 @@ impl Patience {
 
     /// Moves the bar, and ends only with an error.
     async fn watch<T>(self, client: &Client, bar: &ProgressBar) -> anyhow::Result<T> {
-        let (mut last, mut moved_at) = (None, Instant::now());
+        let (mut last, mut moved_at, mut upload_steps) = (None, Instant::now(), 0);
         while moved_at.elapsed() < self.timeout {
             let progress = client.read(|tx| tx.progress())?;
             let left = progress.fetch_bytes_left.saturating_add(progress.send_bytes_left);
-            let marks = (progress.new, progress.bytes_received / PROGRESS_BYTES);
+            // On a slow uplink one part can take longer than the timeout.
+            upload_steps = client.link().map_or(upload_steps, |link| link.upload_steps);
+            let marks = (progress.new, progress.bytes_received / PROGRESS_BYTES, upload_steps);
             if last.is_some_and(|last| last != (left, marks)) {
                 moved_at = Instant::now();
             }

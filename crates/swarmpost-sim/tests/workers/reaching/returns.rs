@@ -65,3 +65,22 @@ fn a_follower_whose_read_relays_have_all_gone_gets_the_map_from_its_send_guard()
 fn a_send_guard_is_asked_for_the_map_as_soon_among_hundreds() {
     return_by_send_guard(240, true);
 }
+
+#[test]
+fn a_map_that_takes_longer_than_any_link_lasts_comes_all_the_same() {
+    for is_restarted in [false, true] {
+        let mut world = world_of(862, Layout { relays: 150, ..Layout::default() });
+        let alice = world.add_worker();
+        world.set_profile(alice, Profile { rtt: SECOND, up_kbit: 200, down_kbit: 24, loss: 0.0 });
+        let has_map = (0..20).any(|_| {
+            world.run(6 * SECOND);
+            if is_restarted {
+                world.crash_worker(alice)
+            } else {
+                world.cut_links(alice)
+            }
+            world.engine(alice).map().version() > 0
+        });
+        assert!(has_map);
+    }
+}
