@@ -179,9 +179,7 @@ impl Network {
                 // A guard sends a send link nothing unasked, so what is heard of it now is acknowledgments.
                 let is_uploading = duty == Some(Duty::Send)
                     && self.requests[place(Duty::Send)].unsent_requests().any(|it| it.bytes > SMALL_BYTES);
-                self.upload_steps += u64::from(
-                    is_uploading && link.heard_at > heard_at + SLACK && link.doubted_since.is_none(),
-                );
+                self.upload_steps += u64::from(is_uploading && link.heard_at > heard_at + SLACK);
                 if let Some(duty) = duty {
                     self.requests[place(duty)].note_traffic(link);
                 }

@@ -155,7 +155,7 @@ impl QuicMux {
             };
             let after = self.connection.stats().frame_tx;
             let has_data = after.stream > before.stream;
-            if self.is_only_probing() && is_ping(&before, &after) {
+            if self.is_only_probing(now) && is_ping(&before, &after) {
                 continue;
             }
             self.data_sent_at = self.data_sent_at.max(has_data.then_some(now));
@@ -212,9 +212,11 @@ impl QuicMux {
     }
 
     /// Whether all that has gone unanswered is probes. Their owner sends the next, so QUIC need not ask after them.
-    fn is_only_probing(&self) -> bool {
+    fn is_only_probing(&self, now: Instant) -> bool {
         let acknowledged = self.flight.state().acknowledged_through;
-        self.probed_at > acknowledged && self.data_sent_at <= acknowledged
+        // An owner who has heard a pulse meanwhile sends no more, and then the keep-alives must go.
+        let probed_at = self.probed_at.filter(|&at| now < at + KEEP_ALIVE_GAP);
+        probed_at > acknowledged && self.data_sent_at <= acknowledged
     }
 
     /// Returns whether the socket has taken all that it was given. If not, it arranges to be woken.
