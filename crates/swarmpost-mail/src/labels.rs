@@ -35,6 +35,9 @@ impl Tx<'_> {
         // What stands in for a long label is what is printed, and may be given back.
         if let Some(stand_in) = packed.message().label.as_deref().filter(|travels| *travels != label) {
             self.db.seen().add_label(self.identity().message_id(conversation, stand_in), id)?;
+            self.db
+                .seen()
+                .add_label(long_name(conversation, id), self.identity().message_id(conversation, label))?;
         }
         Ok(id)
     }
@@ -131,22 +134,40 @@ impl Tx<'_> {
     /// Whether a message that another device sent as `other` is this one of the same label, however either is packed.
     ///
     /// An earlier release's ID for a message without parts says nothing of it, and is taken for the same.
-    pub(crate) fn is_same_message(&self, conversation: &PublicKey, own: &Record, other: MessageId) -> bool {
-        let released = match &own.body {
-            Body::Chat { label: Some(label), parts, .. } => {
-                let name = self.identity().message_id(conversation, label);
-                Some(self.released_id(name, parts.map(|parts| parts.digest)))
-            }
-            _ => None,
-        };
-        says_same(own.id, other) || released == Some(other)
+    pub(crate) fn is_same_message(
+        &self,
+        conversation: &PublicKey,
+        row: Row,
+        own: &Record,
+        other: MessageId,
+    ) -> Result<bool> {
+        if says_same(own.id, other) {
+            return Ok(true);
+        }
+        let Body::Chat { label: Some(label), .. } = &own.body else { return Ok(false) };
+        let name = self.db.seen().labelled(long_name(conversation, own.id))?;
+        let name = name.unwrap_or_else(|| self.identity().message_id(conversation, label));
+        let Some(parts) = stored::manifest(own) else { return Ok(other == name) };
+        let is_of = |digest| self.released_id(name, digest) == other;
+        if is_of(Some(parts.digest)) || is_of(Some(parts.unpacked_digest())) {
+            return Ok(true);
+        }
+        // It may have been compressed, where this is not.
+        let whole = parts.packing.is_none().then(|| self.content(row).ok()).flatten();
+        Ok(whole
+            .and_then(|message| Packed::new(&message).ok())
+            .is_some_and(|packed| is_of(packed.parts_digest())))
     }
 
     /// This device's ID for a post that has come back as `id`.
     pub(crate) fn own_id_for(&self, group: &PublicKey, id: MessageId) -> Result<MessageId> {
         let Some(own) = self.tied_id(group, id)?.filter(|own| *own != id) else { return Ok(id) };
-        let record = self.find(group, own, true)?.map(|row| self.intact(row)).transpose()?.flatten();
-        let is_same = record.map_or(says_same(own, id), |record| self.is_same_message(group, &record, id));
+        let is_same = match self.find(group, own, true)? {
+            Some(row) if let Some(record) = self.intact(row)? => {
+                self.is_same_message(group, row, &record, id)?
+            }
+            _ => says_same(own, id),
+        };
         Ok(if is_same { own } else { id })
     }
 
@@ -164,7 +185,7 @@ impl Tx<'_> {
     }
 
     /// The ID that releases up to 0.3.0 gave a label's message. A swarm may still hold it.
-    fn released_id(&self, name: MessageId, parts_digest: Option<[u8; 32]>) -> MessageId {
+    pub(crate) fn released_id(&self, name: MessageId, parts_digest: Option<[u8; 32]>) -> MessageId {
         let (mut id, Some(digest)) = (name, parts_digest) else { return name };
         let secret =
             self.identity().derive_secret("swarmpost 2 id in parts", &[&name.0[..], &digest].concat());
@@ -179,6 +200,11 @@ impl Tx<'_> {
 
 fn says_same(one: MessageId, other: MessageId) -> bool {
     one.0[..CONTENT_END] == other.0[..CONTENT_END]
+}
+
+/// Where the name of a label is kept that is too long for its message to hold.
+fn long_name(conversation: &PublicKey, id: MessageId) -> MessageId {
+    MessageId(short_hash(&conversation.0, &id.0))
 }
 
 fn tie_name(conversation: &PublicKey, id: MessageId) -> MessageId {

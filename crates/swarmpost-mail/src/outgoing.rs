@@ -291,7 +291,7 @@ impl Outgoing<'_> {
         let Some((conversation, record)) = tx.db.messages().conversation(row)?.zip(tx.intact(row)?) else {
             return self.end(row, Phase::Failed, State::Failed);
         };
-        if tx.is_same_message(&conversation, &record, other) {
+        if tx.is_same_message(&conversation, row, &record, other)? {
             return self.mark_saved(head);
         }
         if tx.db.outbox().get(row)?.is_some() {

@@ -62,3 +62,25 @@ fn a_label_that_an_earlier_release_used_keeps_its_id() {
     other.with(|tx| tx.outgoing().mark_taken(&head, released));
     assert_eq!(other.state(row), State::Saved);
 }
+
+#[test]
+fn what_an_earlier_release_sent_is_known_under_any_label_and_packing() {
+    use swarmpost_envelope::Packed;
+    let to = peer().address().0;
+    for label in ["x".to_owned(), "long ".repeat(40)] {
+        for (message, is_same) in [(Message::text("a"), true), (report(1), true), (report(2), false)] {
+            for (then, now) in [(true, true), (true, false), (false, true)] {
+                let first = if is_same { message.clone() } else { report(1) };
+                let digest = Packed::with_compression(&first, then).unwrap().parts_digest();
+                let (device, packed) = (Device::new(), Packed::with_compression(&message, now).unwrap());
+                let row = device.with(|tx| tx.post_packed(&to, packed, Some(&label)));
+                device.with(|tx| {
+                    let released = tx.released_id(tx.identity().message_id(&to, &label), digest);
+                    let head = tx.outgoing().head_parcel(&peer().mailbox(), 1)?.unwrap();
+                    tx.outgoing().mark_taken(&head, released)
+                });
+                assert_eq!(device.state(row), if is_same { State::Saved } else { State::Failed });
+            }
+        }
+    }
+}
