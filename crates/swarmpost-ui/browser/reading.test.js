@@ -184,3 +184,14 @@ test("on a second device the worker's own posts are theirs, and are not unread",
   await open("Depot");
   assert.match((await message("From the laptop").getAttribute("class")) ?? "", /\bmine\b/);
 });
+
+test("open, N303: a text that is taller than the screen is not read until its start has been shown", async (context) => {
+  const { me, amina, page, message, open } = await start(context);
+  amina.run("send", "Me", `Leave now\n${"More\n".repeat(150)}`, "--urgent", "--wait");
+  await page.locator("nav .unread").waitFor();
+  await open("Amina");
+  await message("Leave now").waitFor();
+  const read = page.locator("nav .unread").waitFor({ state: "detached" });
+  await read.catch(() => {});
+  assert.throws(() => assert.equal(me.run("history")[0].unread, 1), assert.AssertionError, "this bug is fixed");
+});

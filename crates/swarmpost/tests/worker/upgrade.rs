@@ -150,3 +150,16 @@ fn released_groups_move_whole_with_their_waiting_and_queued_posts() {
     assert_eq!(carol.fetch(), ["two"]);
     carol.fails(&["send", "Team", "hello?"], 2, "no longer in that group");
 }
+
+#[test]
+#[should_panic(expected = "its posts wait for an admin who never returns")]
+fn open_k41_a_group_of_the_first_release_works_without_its_admin() {
+    let (_folder, _network, [.., dan, _]) = released("0.1.0");
+    assert_eq!(dan.fetch(), ["two", "three"]);
+    dan.run(&["sync"]);
+    let waiting = texts(&dan.json(&["outbox"]));
+    assert!(
+        !waiting.contains(&"for the orphans".to_owned()),
+        "its posts wait for an admin who never returns"
+    );
+}
