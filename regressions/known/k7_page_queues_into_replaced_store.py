@@ -17,8 +17,8 @@ for what in "the whole home", "only mail.db":
     page = Page(sender, OFFLINE)
     key = page.ask("state")["conversations"][0]["key"]
     if not CONTROL and what == "the whole home":
-        shutil.rmtree(sender.home)
-        shutil.copytree(backup, sender.home)
+        shutil.rmtree(sender.home, ignore_errors=True)
+        shutil.copytree(backup, sender.home, dirs_exist_ok=True)
     elif not CONTROL:
         for path in sender.home.glob("mail.db*"):
             path.unlink()
