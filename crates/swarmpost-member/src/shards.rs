@@ -180,6 +180,8 @@ impl Shards {
             return None;
         }
         self.proposing.insert(id);
+        // The lead may have come since the last step, and the leader keeps its copy of the clock for its whole term.
+        shard.clock.run_if(true, cx.now);
         let leader = shard
             .leader
             .get_or_insert_with(|| Leader::new(term, shard.clock, Random::from_rng(&mut self.random)));

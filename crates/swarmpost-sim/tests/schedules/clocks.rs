@@ -51,3 +51,40 @@ fn time_without_a_quorum_does_not_count_against_mail_at_a_member_that_stayed_on(
     world.run(seconds(60));
     assert_eq!(world.read(on, &mailbox).ids, []);
 }
+
+#[test]
+fn mail_expires_under_a_leader_whose_first_send_came_with_its_last_vote() {
+    (0..6).for_each(elect_amid_sends);
+}
+
+/// Who wins, and in which turn, depends on when the third member returns.
+fn elect_amid_sends(phase: u32) {
+    let policy = swarmpost_map::Policy { retention: seconds(20), ..Default::default() };
+    let (mut world, mailbox, [off @ .., a, b]) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+    // The one that returns is behind, so one that stayed on wins.
+    world.kill(off[1]);
+    world.save_many(&mailbox, 1);
+    world.run(seconds(1));
+    each(&mut world, &off, World::kill);
+    world.run(seconds(8) + Duration::from_millis(90) * phase);
+    // It connects first, which paused nodes cannot do.
+    world.filter_frames(|_, _, frame| !matches!(frame, swarmpost_wire::peer::PeerFrame::Replica(_)));
+    world.start(off[1]);
+    world.run(seconds(2));
+    world.heal_network();
+    // The three take turns, so that each finds its votes and a send in one batch.
+    let running = [a, b, off[1]];
+    each(&mut world, &running, |world, node| world.set_paused(node, true));
+    for node in running.into_iter().cycle().take(120) {
+        let item = world.item(100);
+        world.begin_send(node, &mailbox, &[item]);
+        world.run(Duration::from_millis(15));
+        world.set_paused(node, false);
+        world.run(Duration::from_millis(5));
+        world.set_paused(node, true);
+    }
+    each(&mut world, &running, |world, node| world.set_paused(node, false));
+    world.save_many(&mailbox, 1);
+    world.run(seconds(40));
+    assert_eq!(world.read(a, &mailbox).ids, []);
+}
