@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use rustix::time::{ClockId, clock_gettime};
 use swarmpost_base::{Moment, Now};
 use swarmpost_link::GuardEvent;
+use swarmpost_map::Duty;
 use swarmpost_wire::link::LinkId;
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 
@@ -180,7 +181,14 @@ impl Driver {
         if self.online {
             self.with_lock(|lock, engine| {
                 let backlog = || engine.store().read(now.wall, backlog).unwrap_or(Backlog::Nothing);
-                lock.contend(now.moment, engine.link().is_some(), backlog);
+                // A holder that can only read, or whose store is gone, must not say that it is at work.
+                let can_send = || {
+                    let waiting =
+                        engine.store().read(now.wall, |tx| Ok::<_, Error>(tx.tables().outbox().count()?));
+                    waiting.is_ok_and(|waiting| waiting == 0 || engine.link_for(Duty::Send).is_some())
+                };
+                let is_able = engine.link().is_some() && (!(lock.is_held() && lock.is_asked()) || can_send());
+                lock.contend(now.moment, is_able, backlog);
             });
         }
         if self.sharing.is_some()
@@ -201,7 +209,7 @@ impl Driver {
         }
     }
 
-    /// [`Engine::write`], which with a proxy queues nothing that another process would send without one.
+    /// [`Engine::write`], which with a proxy queues nothing that another process would send or fetch without one.
     pub(crate) fn write<T, E: From<Error>>(
         &mut self,
         work: impl FnOnce(&Tx) -> Result<T, E>,
@@ -211,7 +219,10 @@ impl Driver {
             if !others.is_some_and(Sharing::has_direct_sender) {
                 return work(tx);
             }
-            let queued = || Ok::<_, Error>(tx.tables().outbox().count()? + tx.owed_counts()?[0]);
+            let queued = || {
+                let (downloads, _) = tx.tables().files().wanted_totals()?;
+                Ok::<_, Error>(tx.tables().outbox().count()? + tx.owed_counts()?[0] + downloads)
+            };
             let (before, value) = (queued()?, work(tx)?);
             if queued()? > before { Err(Error::RoundProxy.into()) } else { Ok(value) }
         })

@@ -1,7 +1,7 @@
 //! The lock whose holder sends a home's outbox and downloads its attachments.
 //!
 //! A process that has such work and not the lock asks whether the holder is at work, by making the file one byte long.
-//! A holder with a link empties it again. If none does, as when it is suspended or its proxy has gone, the asker puts a
+//! A holder that can send empties it again. If none does, as when it is suspended or its proxy has gone, the asker puts a
 //! locked file of its own in that one's place. The former holder sees this before it next does anything.
 
 use std::fs::{self, File};
@@ -97,6 +97,10 @@ impl TransferLock {
             Standing::Asked { at } if now >= at + wait && self.take_over().is_ok() => Standing::Held,
             waiting @ Standing::Asked { .. } => waiting,
             resting @ Standing::Answered { at } if now < at + ASK_GAP => resting,
+            // A brief command may have asked already, and ended before the wait did.
+            _ if let Some(age) = self.asked_for() => {
+                Standing::Asked { at: Moment::default() + (now - Moment::default()).saturating_sub(age) }
+            }
             _ if self.file.set_len(1).is_ok() => Standing::Asked { at: now },
             _ => Standing::Answered { at: now },
         };
@@ -112,8 +116,13 @@ impl TransferLock {
         }
     }
 
-    fn is_asked(&self) -> bool {
+    pub(crate) fn is_asked(&self) -> bool {
         self.file.metadata().is_ok_and(|facts| facts.len() > 0)
+    }
+
+    /// How long a question has gone unanswered.
+    fn asked_for(&self) -> Option<Duration> {
+        self.file.metadata().ok().filter(|facts| facts.len() > 0)?.modified().ok()?.elapsed().ok()
     }
 
     fn answer(&self) {
@@ -188,6 +197,15 @@ mod tests {
             holder.contend(Moment::default(), true, || backlog);
             assert_ne!(holder.is_held(), asker.is_held());
         }
+    }
+
+    #[test]
+    fn a_question_that_an_earlier_command_left_counts_towards_the_wait() {
+        let (_folder, _holder, mut asker) = pair();
+        asker.file.set_len(1).unwrap();
+        asker.file.set_modified(SystemTime::now() - BUSY_ANSWER_WAIT).unwrap();
+        seconds(62).skip(60).for_each(|now| asker.contend(now, true, || Backlog::InFlight));
+        assert!(asker.is_held());
     }
 
     #[test]

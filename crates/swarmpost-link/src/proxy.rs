@@ -24,6 +24,8 @@ pub struct ProxySockets {
     variable: &'static str,
     /// `None` if the variable cannot be read.
     matcher: Option<Matcher>,
+    /// Whether `NO_PROXY` switches it off altogether.
+    exempts_all: bool,
 }
 
 impl ProxySockets {
@@ -37,6 +39,7 @@ impl ProxySockets {
         let exempt = value("no_proxy").or_else(|| value("NO_PROXY")).unwrap_or_default();
         Some(Self {
             variable,
+            exempts_all: exempt.split(',').any(|host| host.trim() == "*"),
             matcher: Matcher::builder().all(usual_form(&proxy)).no(exempt).build_strict().ok(),
         })
     }
@@ -80,7 +83,7 @@ impl Sockets for ProxySockets {
     }
 
     fn uses_proxy(&self) -> bool {
-        true
+        !self.exempts_all
     }
 }
 

@@ -34,6 +34,9 @@ pub trait Sockets: Send + Sync {
     }
 }
 
+/// With its headers it is under 1,280 bytes, so that TCP fits a path that drops larger packets without a word.
+const SEGMENT_BYTES_MAX: u32 = 1200;
+
 /// The operating system's sockets.
 #[derive(Clone, Copy, Default)]
 pub struct SystemSockets {
@@ -57,6 +60,8 @@ impl Sockets for SystemSockets {
             if let Some(source) = source {
                 socket.bind((source, 0).into())?;
             }
+            // Only a preference. It is set before the handshake, so that the guard keeps to it too.
+            socket2::SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES_MAX).ok();
             let stream = socket.connect(guard).await?;
             tune_for_bad_links(&stream)?;
             Ok(Box::new(stream) as Box<dyn ByteStream>)
@@ -90,4 +95,17 @@ pub fn tune_for_bad_links(stream: &TcpStream) -> io::Result<()> {
         socket.set_tcp_congestion(b"bbr").ok();
     }
     stream.set_nodelay(true)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_guard_is_told_to_keep_its_segments_small() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _link = SystemSockets::default().connect(listener.local_addr().unwrap()).await.unwrap();
+        let (guard, _) = listener.accept().await.unwrap();
+        assert!(socket2::SockRef::from(&guard).tcp_mss().unwrap() <= SEGMENT_BYTES_MAX);
+    }
 }

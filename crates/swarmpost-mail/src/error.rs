@@ -43,7 +43,7 @@ pub enum Error {
     OlderProgram(PathBuf),
     /// This process has a proxy, and another on its home would send its mail without one. Nothing was queued.
     #[error(
-        "another program on this home, such as `fetch --follow` or `ui`, would send this without the proxy; end it, or start it with the proxy too. Nothing was queued"
+        "another program on this home, such as `fetch --follow` or `ui`, would send or fetch this without the proxy; end it, or start it with the proxy too. Nothing was queued"
     )]
     RoundProxy,
     /// The key file gave no identity.

@@ -1,7 +1,9 @@
 //! Results go to standard output and notes to standard error, as text or as one JSON object a line.
 
 use std::fmt::{Display, Write as _};
-use std::io::{self, Write};
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom, Write};
+use std::os::fd::AsFd;
 
 use serde::Serialize;
 use serde_json::json;
@@ -32,7 +34,8 @@ impl Output {
     /// Like [`Output::result`], but to standard error, for what a script may want and did not ask for.
     pub fn notice(self, kind: &str, fields: &impl Serialize, text: impl Display) {
         // With standard error closed there is nowhere left to complain.
-        let _ = writeln!(io::stderr(), "{}", self.render(kind, fields, text));
+        let (stderr, line) = (io::stderr().lock(), self.render(kind, fields, text));
+        let _ = stderr.as_fd().try_clone_to_owned().and_then(|out| write_whole_line(&out.into(), &line));
     }
 
     /// Tells a person something, on standard error.
@@ -63,6 +66,32 @@ impl Output {
 /// Prints the program's own text as it is. Unlike `println!`, it fails without a panic on a closed pipe.
 pub fn print_line(line: &str) -> anyhow::Result<()> {
     Ok(writeln!(io::stdout().lock(), "{line}")?)
+}
+
+/// If a full disk cuts the line short, its start is taken back, so that the next does not run on from it.
+pub fn write_whole_line(mut out: &File, line: &str) -> io::Result<()> {
+    let (bytes, mut written) = ([line.as_bytes(), b"\n"].concat(), 0);
+    while written < bytes.len() {
+        match out.write(&bytes[written..]) {
+            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Ok(more) => written += more,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => {
+                take_back(out, written as u64).ok();
+                return Err(error);
+            }
+        }
+    }
+    Ok(())
+}
+
+fn take_back(mut out: &File, bytes: u64) -> io::Result<()> {
+    let (facts, end) = (out.metadata()?, out.stream_position()?);
+    if let Some(start) = end.checked_sub(bytes).filter(|_| facts.is_file() && facts.len() == end) {
+        out.set_len(start)?;
+        out.seek(SeekFrom::Start(start))?;
+    }
+    Ok(())
 }
 
 /// Spells out whatever could move the cursor, recolour the screen or reverse a line. JSON reads `\u001b` back.

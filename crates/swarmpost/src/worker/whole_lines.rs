@@ -1,13 +1,15 @@
 //! Standard output, written so that a signal or a full disk leaves each line whole or absent.
 
 use std::fs::File;
-use std::io::{self, Seek, SeekFrom, Write};
+use std::io;
 use std::os::{fd::AsFd, unix::fs::FileTypeExt};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ioctl_fionread};
+
+use crate::output::write_whole_line;
 
 /// What a pipe takes in one piece once it says that it has room.
 const ATOMIC_BYTES: usize = if cfg!(target_os = "linux") { 4096 } else { 512 };
@@ -38,23 +40,10 @@ impl WholeLines {
 
     /// Returns `false`, with nothing written, if it was stopped first.
     pub fn print(&self, line: &str) -> io::Result<bool> {
-        let bytes = [line.as_bytes(), b"\n"].concat();
-        if !self.await_room(bytes.len())? {
+        if !self.await_room(line.len() + 1)? {
             return Ok(false);
         }
-        let mut written = 0;
-        while written < bytes.len() {
-            match (&self.out).write(&bytes[written..]) {
-                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
-                Ok(more) => written += more,
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => {
-                    self.take_back(written as u64).ok();
-                    return Err(error);
-                }
-            }
-        }
-        Ok(true)
+        write_whole_line(&self.out, line).map(|()| true)
     }
 
     /// Waits here, and not in the write, which a signal would leave half done.
@@ -78,15 +67,5 @@ impl WholeLines {
             gap = (2 * gap).min(DRAIN_GAP_MAX);
         }
         Ok(false)
-    }
-
-    /// Cuts the start of a line off the end of a file, so that the next line does not run on from it.
-    fn take_back(&self, bytes: u64) -> io::Result<()> {
-        let (facts, end) = (self.out.metadata()?, (&self.out).stream_position()?);
-        if let Some(start) = end.checked_sub(bytes).filter(|_| facts.is_file() && facts.len() == end) {
-            self.out.set_len(start)?;
-            (&self.out).seek(SeekFrom::Start(start))?;
-        }
-        Ok(())
     }
 }

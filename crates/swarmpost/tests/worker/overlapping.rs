@@ -57,3 +57,31 @@ fn sync_does_not_succeed_while_another_process_tries_a_refused_message_again() {
         assert_eq!(sync.join().unwrap().code, 3);
     });
 }
+
+#[test]
+fn a_page_whose_store_was_replaced_keeps_no_command_from_sending() {
+    let world = World::running();
+    let (ann, bob) = (world.worker("ann"), world.worker("bob"));
+    std::fs::copy(ann.home.join("mail.db"), world.path("backup")).unwrap();
+    let _page = ann.start(&["ui"]);
+    bob.send(&ann.address, "hello");
+    eventually(|| ann.status()["new"] == 1);
+    ["mail.db-wal", "mail.db-shm"].iter().for_each(|name| std::fs::remove_file(ann.home.join(name)).unwrap());
+    std::fs::rename(world.path("backup"), ann.home.join("mail.db")).unwrap();
+    ann.send(&bob.address, "help");
+}
+
+#[test]
+fn a_follower_whose_proxy_is_switched_off_sends_and_fetches_nothing_for_a_command_that_has_one() {
+    let (world, (nowhere, _kept)) = (World::running(), crate::routes::closed_address());
+    let (mut ann, bob) = (world.worker("ann"), world.worker("bob"));
+    ann.ok(&["low-data", "on"]);
+    bob.ok(&["send", &ann.address, "--file", &world.file("map.bin", 50_000).0, "--wait"]);
+    crate::routes::use_proxy(&mut ann, "ALL_PROXY", format!("socks5://{nowhere}"));
+    ann.environment.extend(["no_proxy", "NO_PROXY"].map(|name| (name, "*".to_owned())));
+    let follower = ann.start(&["fetch", "--follow"]);
+    let row = follower.next_line()["row"].to_string();
+    ann.environment.truncate(ann.environment.len() - 2);
+    ann.fails(&["send", &bob.address, "only by the proxy"], 1, "without the proxy");
+    ann.fails(&["save", &row], 1, "without the proxy");
+}
