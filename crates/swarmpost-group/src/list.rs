@@ -63,6 +63,11 @@ pub struct Reserved {
     pub group: Option<PublicKey>,
 }
 
+impl Reserved {
+    /// No name has this hash. It says that the worker has had more than one device.
+    pub const SEVERAL_DEVICES: Self = Self { name: [0; 32], group: None };
+}
+
 /// The keys to one worker's list.
 pub struct List {
     secret: Secret,

@@ -33,6 +33,8 @@ pub enum Cause {
     Behind,
     /// It puts out an admin who has not vouched for the record since its swarm's loss.
     Unvouched,
+    /// It is a stepping down, after which its author could not send the announcements that wait.
+    PostsWait,
 }
 
 /// A group's recent past, against which one device's intents are judged.

@@ -8,7 +8,7 @@ use swarmpost_envelope::Address;
 use swarmpost_wire::record::{Known, Put, Shelves};
 
 use super::{Ask, Context, Effect, Standing, Tracker, Trouble, Upload, is_time_to_repeat};
-use crate::{Group, Intent, Rejection, Secret, Wish};
+use crate::{Cause, Group, Intent, Rejection, Secret, Wish};
 
 impl Tracker {
     /// Whether [`Tracker::ask`] has anything to do.
@@ -156,7 +156,7 @@ impl Tracker {
         changed.questions.into_iter().for_each(|question| cx.hold(question));
         cx.effects.extend(changed.seated.into_iter().map(|(person, seat)| Effect::Invite(person, seat)));
         self.settle(cx, Some(&group), &changed.settled);
-        if self.hold_stepping_down(cx) {
+        if !cx.decisions.questions.is_empty() && self.hold_stepping_down(cx, Cause::Behind) {
             return self.plan_change(cx);
         }
         if let Some((next, reader)) = changed.next {

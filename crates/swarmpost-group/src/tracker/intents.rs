@@ -80,15 +80,14 @@ impl Tracker {
         }
     }
 
-    /// Holds the worker's stepping down while they have a question to answer, which only an admin can. Returns whether it did.
-    pub(super) fn hold_stepping_down(&mut self, cx: &mut Context<impl CryptoRng>) -> bool {
-        let (me, is_asked) = (cx.me.address(), !cx.decisions.questions.is_empty());
-        let is_held = |intent: &mut Intent| {
-            is_asked && matches!(intent.wish, Wish::Demote(_)) && intent.wish.unseats(&me)
-        };
+    /// Holds the worker's stepping down, since they have something to do first. Returns whether there was one.
+    pub fn hold_stepping_down(&mut self, cx: &mut Context<impl CryptoRng>, cause: Cause) -> bool {
+        let me = cx.me.address();
+        let is_held =
+            |intent: &mut Intent| matches!(intent.wish, Wish::Demote(_)) && intent.wish.unseats(&me);
         let held = Vec::from_iter(cx.archive.intents.extract_if(.., is_held));
         for Intent { wish, made_at, .. } in held.iter().cloned() {
-            cx.hold(Question { wish, made_at, cause: Cause::Behind });
+            cx.hold(Question { wish, made_at, cause });
         }
         self.count_intents(cx);
         !held.is_empty()

@@ -181,6 +181,8 @@ pub struct Context<'a, R> {
     pub decisions: &'a mut Decisions,
     /// The device's clock, which only says when to repeat something.
     pub now: WallTime,
+    /// Whether the worker has had other devices.
+    pub has_other_devices: bool,
     /// For new keys.
     pub random: &'a mut R,
     /// Where it leaves what it cannot do itself.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_envelope::Address;
 use swarmpost_wire::mail::Era;
 
-use super::{Context, Effect, Standing, Tracker};
+use super::{Context, Effect, Tracker};
 use crate::{ADMINS_MAX, Cause, Group, Mark, Question, Wish};
 
 /// Anyone can send their word, and this device may not know yet who is an admin.
@@ -77,6 +77,12 @@ impl Tracker {
         !self.vouching.is_sound() && self.vouching.chosen_in != Some(self.vouching.era)
     }
 
+    /// Whether the worker is an admin who has not said, with [`Tracker::hear_word`], that they know of nothing more.
+    pub fn lacks_own_word(&self, me: &Address) -> bool {
+        let is_admin = self.view.as_ref().is_some_and(|view| view.is_admin);
+        is_admin && !self.vouching.is_sound() && !self.is_disputed() && !self.vouching.has_word_of(me)
+    }
+
     /// Whether an admin was put out who had not vouched for the record, so that none ever will.
     pub fn is_disputed(&self) -> bool {
         self.vouching.mark == Some(Mark::Disputed(self.vouching.era))
@@ -108,11 +114,11 @@ impl Tracker {
             self.vouching.sound_in = era;
         }
         let is_settled = !self.is_in_doubt() && cx.archive.intents.is_empty() && self.readmitted.is_empty();
-        if !group.is_admin() || !is_settled || self.standing != Standing::Member || self.is_disputed() {
+        if !group.is_admin() || !is_settled || !self.can_get_keys() || self.is_disputed() {
             return;
         }
         if !self.vouching.is_sound() {
-            let others = Vec::from_iter(other_admins(group, me));
+            let others = Vec::from_iter(other_admins(group, me).filter(|_| self.may_give_word(cx)));
             let untold = others.iter().filter(|admin| !self.vouching.told.contains(admin));
             cx.effects.extend(untold.map(|&admin| Effect::Vouch(admin, era)));
             self.vouching.told = others;
@@ -122,7 +128,7 @@ impl Tracker {
                 self.vouching.invited_in = era;
             }
         }
-        let is_due = self.next_mark(group, me) != group.mark();
+        let is_due = self.next_mark(cx, group) != group.mark();
         if let Some(view) = &mut self.view {
             view.state.needs_renewal |= is_due;
         }
@@ -156,14 +162,21 @@ impl Tracker {
         questions.into_iter().for_each(|question| cx.hold(question));
         // What is still to be made again must be in force before the mark is.
         if cx.archive.intents.is_empty() || self.vouching.is_sound() {
-            self.next_mark(group, me)
+            self.next_mark(cx, group)
         } else {
             group.mark()
         }
     }
 
-    fn next_mark(&self, group: &Group, me: Address) -> Option<Mark> {
+    /// Another of the worker's devices may know of a removal, and only they can say that none does.
+    fn may_give_word<R>(&self, cx: &Context<R>) -> bool {
+        !cx.has_other_devices || self.vouching.has_word_of(&cx.me.address())
+    }
+
+    fn next_mark<R>(&self, cx: &Context<R>, group: &Group) -> Option<Mark> {
+        let me = cx.me.address();
         let has_all_words = other_admins(group, me).all(|admin| self.vouching.has_word_of(&admin))
+            && self.may_give_word(cx)
             && self.readmitted.is_empty();
         let is_vouched = (self.vouching.is_sound() || has_all_words) && !self.is_disputed();
         match self.vouching.era {

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use swarmpost_base::{MailboxId, SigningKey, system_random};
 use swarmpost_client::Client;
 use swarmpost_envelope::{Address, Identity};
-use swarmpost_group::{Charter, Choice, Entry, Group, Intent, List, Seat, Wish};
+use swarmpost_group::{Charter, Choice, Entry, Group, Intent, List, Reserved, Seat, Wish};
 use swarmpost_wire::{
     held::Held,
     mail::{Op, Reply, Request},
@@ -141,7 +141,7 @@ impl Groups {
             (charter.conversation(), Choice { name: name.clone(), named_after: name.clone() })
         };
         let choices = entries.iter().map(choice).collect();
-        let next = |held: &Held| list.with_names(held, &entries, &choices, &[]);
+        let next = |held: &Held| list.with_names(held, &entries, &choices, &[Reserved::SEVERAL_DEVICES]);
         let records = std::iter::successors(next(&Held::default()), next).collect();
         (list, records)
     }

@@ -247,7 +247,10 @@ impl Tx<'_> {
 
     pub(super) fn numbered(&self, stem: &str) -> Result<String> {
         let mut number = 2;
-        while !self.is_unused(&format!("{stem}-{number}"))? {
+        let sql = "SELECT EXISTS (SELECT 1 FROM reserved_names WHERE name = ?)";
+        while let name = format!("{stem}-{number}")
+            && (!self.is_unused(&name)? || self.value(sql, [self.former_hash(&name)])?)
+        {
             number += 1;
         }
         Ok(format!("{stem}-{number}"))

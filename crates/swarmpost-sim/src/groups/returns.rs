@@ -74,7 +74,7 @@ impl Story {
         self.world.run(RESTART_TIME);
         self.posts.clear();
 
-        // Its author's other devices would vouch for what they never saw.
+        // A copy of its author's home would vouch for what it never saw.
         self.away.retain(|&device| self.world.address(device) != author);
         for device in std::mem::take(&mut self.away) {
             self.post(device);
@@ -83,6 +83,16 @@ impl Story {
             }
         }
         self.world.sync(&[admin]);
+        // Admins who have several devices give their word when they are asked to.
+        self.world.sync(&self.present());
+        let group = self.group;
+        for device in self.present() {
+            let summary =
+                self.world.look(device, |tx| Ok(tx.conversations()?.into_iter().find_map(|one| one.group)));
+            if summary.and_then(|one| one.waiting).is_some_and(|reason| reason.contains("wait for you")) {
+                self.attempt(device, |tx| tx.join_group(&group));
+            }
+        }
         self.calm();
     }
 

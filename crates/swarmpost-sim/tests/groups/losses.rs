@@ -3,7 +3,7 @@
 use swarmpost_base::ShardId;
 use swarmpost_directory::admin::Request;
 
-use super::standing::{PROMOTE, REMOVE, drop_mail, go_offline, make, queue};
+use super::standing::{ADD, PROMOTE, REMOVE, drop_mail, go_offline, make, queue};
 use super::*;
 
 #[derive(Clone, Copy, Debug)]
@@ -268,10 +268,67 @@ fn open_k14_a_device_whose_list_was_lost_finds_its_group_with_no_admin() {
     let (group, [admin]) = team(&mut world, 0);
     let bob = world.add_worker();
     lose(&mut world, Loss::Restored, |world| {
-        make(world, admin, super::standing::ADD, group, &[bob]);
+        make(world, admin, ADD, group, &[bob]);
         world.sync(&[bob]);
     });
     let restored = world.restore_from_phrase(bob);
     world.sync(&[restored]);
     assert!(!summaries(&world, restored).is_empty(), "it has no group, and calls the sync done");
+}
+
+#[test]
+fn an_admin_with_several_devices_vouches_only_when_they_say_so() {
+    for is_spare_first in [true, false] {
+        let mut world = network(96);
+        let (group, [first, bob, carol]) = team(&mut world, 0);
+        let second = world.restore_from_phrase(first);
+        world.sync(&[second]);
+        world.sync(&[first]);
+        let (spare, laptop) = if is_spare_first { (first, second) } else { (second, first) };
+        lose(&mut world, Loss::Restored, |world| remove(world, laptop, group, carol));
+        let row = post(&mut world, bob, group, "not for carol");
+        [spare, bob].into_iter().for_each(|worker| world.sync(&[worker]));
+        assert!(is_held(&world, bob, row));
+        assert!(summaries(&world, spare).remove(0).waiting.unwrap().contains("your other devices"));
+
+        world.sync(&[laptop]);
+        world.command(laptop, |tx| tx.join_group(&group)).unwrap();
+        [laptop, bob, spare, carol].into_iter().for_each(|worker| world.sync(&[worker]));
+        assert_eq!([spare, carol].map(|worker| texts(&world, worker, group).len()), [1, 0]);
+    }
+}
+
+#[test]
+fn an_admin_whose_leave_waits_behind_a_post_vouches_too() {
+    let mut world = network(97);
+    let (group, [leaver, ann]) = team(&mut world, 0);
+    make(&mut world, leaver, PROMOTE, group, &[ann]);
+    world.sync(&[ann]);
+    lose(&mut world, Loss::Restored, |_| {});
+    post(&mut world, leaver, group, "goodbye");
+    world.command(leaver, |tx| tx.leave_group(&group)).unwrap();
+    [leaver, ann, leaver, ann].into_iter().for_each(|worker| world.sync(&[worker]));
+    assert_eq!(
+        (texts(&world, ann, group), summaries(&world, ann)[0].member_count),
+        (vec!["goodbye".into()], 1)
+    );
+}
+
+#[test]
+fn stepping_down_does_not_overtake_an_announcement_that_waits_for_the_admins() {
+    let mut world = network(98);
+    let [ann, bob] = [(); 2].map(|()| world.add_worker());
+    let own = world.address(ann);
+    world.command(bob, |tx| tx.add_contact("Ann", &own)).unwrap();
+    let group = world.command(ann, |tx| tx.create_announcement_group("news")).unwrap();
+    [ADD, PROMOTE].into_iter().for_each(|change| make(&mut world, ann, change, group, &[bob]));
+    world.sync(&[bob]);
+    lose(&mut world, Loss::Restored, |_| {});
+    post(&mut world, ann, group, "my last notice");
+    world.command(ann, |tx| tx.remove_admins(&group, &[own])).unwrap();
+    [ann, bob, ann, bob].into_iter().for_each(|worker| world.sync(&[worker]));
+    assert_eq!(texts(&world, bob, group), ["my last notice"]);
+    world.command(ann, |tx| tx.confirm_changes(&group)).unwrap();
+    world.sync(&[ann]);
+    assert!(!summaries(&world, ann)[0].you_are_admin);
 }

@@ -97,3 +97,23 @@ fn a_post_that_is_moved_keeps_its_label() {
     world.sync(&[bob]);
     assert_eq!(texts(&world, bob, group), ["pay"]);
 }
+
+#[test]
+fn a_groups_old_numbered_name_goes_to_no_other_group() {
+    let mut world = world(99);
+    let (_, [lead, bob]) = team(&mut world, 0);
+    let [second, third] = [(); 2].map(|()| world.add_worker());
+    let person = world.address(bob);
+    for (admin, name) in [(second, "second"), (third, "third")] {
+        let address = world.address(admin);
+        world.command(bob, |tx| tx.add_contact(name, &address)).unwrap();
+        world.command(admin, |tx| tx.add_members(&tx.create_group("team")?, &[person])).unwrap();
+        [admin, bob].into_iter().for_each(|worker| world.sync(&[worker]));
+        if admin == second {
+            let group = named(&world, bob, "team-2").unwrap();
+            world.command(second, |tx| tx.rename_group(&group, "north")).unwrap();
+            [second, lead, bob].into_iter().for_each(|worker| world.sync(&[worker]));
+        }
+    }
+    assert!(named(&world, bob, "team-2").is_none() && named(&world, bob, "team-3").is_some());
+}

@@ -98,7 +98,20 @@ impl Tx<'_> {
     /// Takes up a stranger's group, or one that waits at a limit. For a group that is taken up already, it accepts a
     /// record that a former admin may have made, or that its admins have not vouched for since its swarm's loss.
     pub fn join_group(&self, key: &PublicKey) -> Result<()> {
-        match self.group(key)?.ok_or(InputError::NotAGroup)?.membership {
+        let (kept, me) = (self.groups().get(key)?, self.identity().address());
+        let is_leaving =
+            kept.as_ref().is_some_and(|kept| kept.tracker.is_in() && kept.tracker.awaits_admins());
+        let is_word = kept.as_ref().map_or(Ok(false), |kept| self.groups().awaits_own_word(kept))?;
+        let membership = match self.group(key)?.ok_or(InputError::NotAGroup)?.membership {
+            // Their leave waits behind their posts.
+            Membership::Left if is_leaving => Membership::Active,
+            membership => membership,
+        };
+        match membership {
+            Membership::Active if is_word => {
+                self.groups().update(key, |kept| kept.tracker.hear_word(me, kept.tracker.era()))?;
+                self.retry_refused()?;
+            }
             Membership::Active if crate::social::is_request(self, key)? => {}
             Membership::Active => {
                 self.groups().step_in(key, |tracker, cx| {

@@ -2,6 +2,7 @@
 
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_envelope::Address;
+use swarmpost_group::Reserved;
 use swarmpost_store::Keys;
 use swarmpost_wire::mail::{Era, LossMark};
 
@@ -49,6 +50,18 @@ impl Groups<'_> {
         let Some(mut kept) = self.get(key)? else { return Ok(false) };
         let era = Era { maps: era.maps.max(kept.tracker.era().maps), ..era };
         self.hear_era(&mut kept, era).map(|()| true)
+    }
+
+    /// Whether another device of the worker's may know of changes that this one never saw.
+    pub(super) fn has_other_devices(self) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM reserved_names WHERE name = ?)";
+        self.0.value(sql, [Reserved::SEVERAL_DEVICES.name])
+    }
+
+    /// Whether a group waits for the word of this admin, which the device does not give unasked.
+    pub(super) fn awaits_own_word(self, kept: &Kept) -> Result<bool> {
+        Ok(kept.tracker.lacks_own_word(&self.0.identity().address())
+            && (self.has_other_devices()? || crate::social::is_request(self.0, &kept.key())?))
     }
 
     pub(super) fn hear_word(self, from: Address, key: &PublicKey, era: Era) -> Result<()> {

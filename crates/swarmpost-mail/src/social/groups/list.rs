@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use swarmpost_base::WallTime;
 use swarmpost_group::tracker::{Standing, Tracker, is_time_to_repeat};
-use swarmpost_group::{Entry, List};
+use swarmpost_group::{Entry, List, Reserved};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::mail::Op;
 use swarmpost_wire::record::{Known, Put, RecordPage, Shelves};
@@ -107,6 +107,10 @@ impl Groups<'_> {
         let next = next.unwrap_or_default();
         self.0.db.set_setting(RECORD, &next)?;
         list.entries(&next).iter().try_for_each(|(_, entry)| self.take_entry(entry))?;
+        if next.record().is_some() && self.list_state()?.renewed_at.is_none() {
+            // This device has never written it.
+            self.0.adopt_reserved(&Reserved::SEVERAL_DEVICES)?;
+        }
         self.take_names(&list, &held, &next)?;
         self.change_list(|state| {
             (state.is_behind, state.renewed_at) =

@@ -122,12 +122,14 @@ impl Groups<'_> {
         let before = (self.archive(&key)?, self.decisions(&key)?);
         let (mut archive, mut decisions) = before.clone();
         let was_gone = kept.tracker.standing == Standing::Gone;
+        let has_other_devices = self.has_other_devices()?;
         let (value, mut effects) = tx.random(|random| {
             let mut cx = Context {
                 me: tx.identity(),
                 archive: &mut archive,
                 decisions: &mut decisions,
                 now: tx.wall(),
+                has_other_devices,
                 random,
                 effects: Vec::new(),
             };

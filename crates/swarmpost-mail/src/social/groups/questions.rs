@@ -63,6 +63,7 @@ impl Tx<'_> {
             (Cause::Unvouched, _) => {
                 "the group's swarm has had a loss, and that admin has not connected since. If you confirm before they do, every member's posts wait until they run `group join`".to_owned()
             }
+            (Cause::PostsWait, _) => "your announcements had to wait; confirm it once they have gone".to_owned(),
             (Cause::Forgotten, _) => "damage to this device has lost whom".to_owned(),
         };
         Ok(format!("{} is held: {why}", self.wish_text(&question.wish)?))

@@ -1,8 +1,8 @@
 //! The requests that groups need besides posts and fetches. The engine makes them, and knows nothing of what they mean.
 
 use swarmpost_base::{MailboxId, PublicKey, Random, SigningKey};
-use swarmpost_group::Wish;
 use swarmpost_group::tracker::{Ask, Context, Standing, Tracker};
+use swarmpost_group::{Cause, Wish};
 use swarmpost_store::Keys;
 use swarmpost_wire::mail::{NotSaved, Op, Refusal, Reply, Request};
 use swarmpost_wire::record::{Known, RecordPage};
@@ -241,7 +241,17 @@ impl Groups<'_> {
 
     fn group_task(self, mut kept: Kept) -> Result<Option<Task>> {
         let (name, mailbox) = (TaskName::Group(kept.key()), kept.tracker.entry.charter.mailbox);
-        Ok(self.step(&mut kept, |tracker, cx| tracker.ask(cx))?.map(|ask| match ask {
+        let is_announced = kept.tracker.view.as_ref().is_some_and(|view| view.state.announce);
+        let posts_wait = is_announced
+            && kept.tracker.awaits_admins()
+            && self.0.outgoing().has_mail(&MailboxId(kept.key()))?;
+        let ask = |tracker: &mut Tracker, cx: &mut Context<Random>| {
+            if posts_wait && tracker.hold_stepping_down(cx, Cause::PostsWait) {
+                tracker.doubt();
+            }
+            tracker.ask(cx)
+        };
+        Ok(self.step(&mut kept, ask)?.map(|ask| match ask {
             Ask::Get(known, doubts) => {
                 Task { doubts, ..Task::new(name, mailbox, Op::GetRecord(known), None) }
             }
