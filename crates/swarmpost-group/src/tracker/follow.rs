@@ -131,7 +131,7 @@ impl Tracker {
             cx.effects.push(Effect::Forked);
         }
         group.settle(self.forked_after, &mut self.readmitted);
-        let effects_before = cx.effects.len();
+        let (effects_before, is_old_seat) = (cx.effects.len(), self.entry.seats.contains(&group.seat));
 
         // Keys of lost records stay, for posts that were fetched and not yet opened.
         let keys: Vec<_> = group.seal_keys().into_iter().map(|(number, key)| (number, Secret(key))).collect();
@@ -157,7 +157,7 @@ impl Tracker {
         self.offers.retain(|seat| seat.joined > id.number);
         self.entry.name.clone_from(&group.state.name);
         self.entry.merge(&crate::Entry { seats: [group.seat].into(), ..self.entry.clone() });
-        self.take_seat(cx, &group);
+        self.take_seat(cx, &group, is_old_seat);
         // A leaver is shown nothing, unless they prove to stay.
         if self.is_in() {
             let shown = self.shown_through.replace(id.number).unwrap_or(group.seat.joined.saturating_sub(1));
@@ -172,7 +172,7 @@ impl Tracker {
         }
     }
 
-    fn take_seat(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
+    fn take_seat(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group, is_old_seat: bool) {
         let (me, joined, may_close) = (cx.me.address(), group.seat.joined, cx.decisions.may_close);
         let release = if may_close { Wish::Close(me, joined) } else { Wish::Release(me, joined) };
         // Only a leave that would have closed the group makes an admin give themselves a seat.
@@ -198,6 +198,11 @@ impl Tracker {
                 self.standing = Standing::Leaving;
             }
             Standing::Member | Standing::Invited => {}
+            // The swarm has lost their going, and perhaps more. A record of theirs would shut out those who know.
+            Standing::Gone if group.is_admin() && self.entry.left.contains(&group.seat) => self.shut_out(cx),
+            Standing::Removed if is_old_seat && group.is_admin() && group.state.admins.len() == 1 => {
+                self.shut_out(cx)
+            }
             _ if !self.entry.left.contains(&group.seat) => {
                 (self.standing, cx.decisions.may_close) = (Standing::Member, false);
             }

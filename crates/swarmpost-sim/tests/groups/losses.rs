@@ -332,3 +332,25 @@ fn stepping_down_does_not_overtake_an_announcement_that_waits_for_the_admins() {
     world.sync(&[ann]);
     assert!(!summaries(&world, ann)[0].you_are_admin);
 }
+
+#[test]
+fn an_admin_who_knows_that_they_are_out_does_not_take_the_group_back() {
+    for (loss, has_left) in [(Loss::Restored, true), (Loss::Restored, false), (Loss::Accepted, true)] {
+        let mut world = network(100);
+        let (group, [founder, heir, bob, carol]) = team(&mut world, 0);
+        lose(&mut world, loss, |world| {
+            make(world, founder, PROMOTE, group, &[heir]);
+            world.sync(&[heir]);
+            match has_left {
+                true => world.command(founder, |tx| tx.leave_group(&group)).unwrap(),
+                false => remove(world, heir, group, founder),
+            }
+            world.sync(&[founder]);
+            world.sync(&[heir]);
+            remove(world, heir, group, carol);
+        });
+        post(&mut world, bob, group, "not for carol");
+        [founder, bob, carol, heir, bob, heir].into_iter().for_each(|worker| world.sync(&[worker]));
+        assert_eq!([heir, carol].map(|worker| texts(&world, worker, group).len()), [1, 0], "{loss:?}");
+    }
+}

@@ -117,3 +117,18 @@ fn a_groups_old_numbered_name_goes_to_no_other_group() {
     }
     assert!(named(&world, bob, "team-2").is_none() && named(&world, bob, "team-3").is_some());
 }
+
+#[test]
+fn a_post_whose_label_is_taken_in_the_other_group_is_moved_without_it() {
+    let mut world = world(101);
+    let (group, [admin, bob]) = team(&mut world, 0);
+    let move_one = |tx: &Tx| {
+        let old = tx.create_group("old")?;
+        tx.post(&group, Message::text("first"), Some("monday"))?;
+        tx.post(&old, Message::text("second"), Some("monday"))?;
+        tx.move_posts(&old, &group)
+    };
+    world.command(admin, move_one).unwrap();
+    [admin, bob].into_iter().for_each(|worker| world.sync(&[worker]));
+    assert_eq!(texts(&world, bob, group), ["first", "second"]);
+}

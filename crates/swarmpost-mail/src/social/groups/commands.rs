@@ -179,10 +179,15 @@ impl Tx<'_> {
         let move_one = |row| {
             let compress =
                 matches!(self.listed(row)?.record.body, swarmpost_store::Body::Chat { compress: true, .. });
-            let message = self.content(row)?;
+            let mut message = self.content(row)?;
             let packed = swarmpost_envelope::Packed::with_compression(&message, compress)?;
             self.cancel(row)?;
-            self.post_packed(to, packed, message.label.as_deref())
+            match self.post_packed(to, packed, message.label.take().as_deref()) {
+                // There its label stands for another post.
+                Err(crate::Error::Input(InputError::IdReused(_) | InputError::IdRetired)) => self
+                    .post_packed(to, swarmpost_envelope::Packed::with_compression(&message, compress)?, None),
+                moved => moved,
+            }
         };
         self.db.outbox().rows_for(&MailboxId(*from))?.into_iter().map(move_one).collect()
     }

@@ -1,0 +1,18 @@
+"""`move-posts` moves a closed group's posts, though one's `--id` has been used in the other group. Promise: G13 (N161).
+Control: the other group's post has another ID."""
+
+from local_network import CONTROL, Worker, group, up, verdict
+from teams import change, sync
+
+up()
+admin, member = Worker(), Worker()
+group("team", admin, [member])
+change(admin, "create", "next", member.address)
+sync(member)
+member("send", "next", "for next", "--id", "other" if CONTROL else "monday", "--wait").must()
+change(admin, "leave", "team", "--close")
+member("send", "team", "for team", "--id", "monday", "--timeout", 0).must()
+member("send", "team", "no ID", "--timeout", 0).must()
+sync(member)
+code = member("group", "move-posts", "team", "next", "--wait").code
+verdict({"for team", "no ID"} <= set(admin.fetch()), f"move-posts exits {code}; the admin has {admin.shown}")
