@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use swarmpost_base::limits::{CRASHES_TOLERATED, RELAY_HOSTS_MIN};
+use swarmpost_base::limits::{CRASHES_TOLERATED, RELAY_HOSTS_MIN, SWARM_MEMBERS_MIN};
 use swarmpost_base::{Moment, NodeId, ShardId};
 use swarmpost_map::{DIRECTORY_NODES_MIN, Departure, NodeRecord, NodeRole, NodeState, Roster, Signers};
 
@@ -138,6 +138,15 @@ impl Steward {
         let swarms = map.swarms.values().chain(ledger.layout.swarms.values()).flatten();
         for needed in members.chain(swarms).chain(map.relays.keys()).chain(&ledger.directory).chain(voters) {
             unneeded.remove(needed);
+        }
+        // While a new history hangs on its founder, a running node may have set the only other whole log aside.
+        for (shard, plan) in (0..).map(ShardId).zip(&roster.shards).filter(|(_, plan)| plan.history > 0) {
+            if fleet.view(shard, plan).config.is_none_or(|config| config.voters.len() < SWARM_MEMBERS_MIN) {
+                unneeded.retain(|&node| {
+                    !fleet.is_up(node)
+                        || roster.nodes.get(&node).is_none_or(|record| record.role != NodeRole::Storage)
+                });
+            }
         }
         self.unneeded_since.retain(|node, _| unneeded.contains(node));
         for node in unneeded {

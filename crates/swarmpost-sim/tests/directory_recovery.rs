@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use swarmpost_base::{NodeId, ShardId};
+use swarmpost_base::{MessageId, NodeId, ShardId};
 use swarmpost_directory::admin::{Outlook, Request, Response, Status};
 use swarmpost_map::{Duty, NodeRole};
-use swarmpost_sim::{Layout, Sent, World};
+use swarmpost_sim::{Layout, Mailbox, Sent, World};
 use swarmpost_wire::report::CopyHealth;
 
 const SHARD: ShardId = ShardId(0);
@@ -137,6 +137,124 @@ fn a_survivor_takes_its_log_back_if_the_founder_dies_before_it_is_refilled() {
         world.heal();
         assert!(world.read(other, &mailbox).ids.starts_with(&saved), "has begun: {has_begun}");
     }
+}
+
+/// A shard just after `accept-loss`, with more mail than its founder can hand on for a while.
+struct Refill {
+    world: World,
+    mailbox: Mailbox,
+    saved: Vec<MessageId>,
+    founder: NodeId,
+    other: NodeId,
+}
+
+impl Refill {
+    fn begin(other_leaves: bool) -> Self {
+        let (mut world, members) = swarm_of_five(1);
+        let mailbox = world.mailbox_in(SHARD);
+        let items: Vec<_> = (0..100).map(|_| world.item(7_000)).collect();
+        items.iter().for_each(|item| world.save(&mailbox, item));
+        world.run(seconds(2));
+        world.set_copy_pace(20_000);
+        let (lost, survivors) = members.split_at(3);
+        each(&mut world, lost, World::destroy);
+        join_five(&mut world);
+        world.insist(Request::DeclareLost(lost.to_vec()));
+        if other_leaves {
+            world.insist(Request::Retire(survivors.to_vec()));
+        }
+        world.await_stranded(SHARD);
+        world.give_up(&[SHARD], survivors);
+        world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
+        world.wait_for("a founder", seconds(5), |world| world.network().roster.shards[0].founder.is_some());
+        let founder = world.network().roster.shards[0].founder.unwrap().node();
+        let other = survivors[usize::from(survivors[0] == founder)];
+        world.run(seconds(8));
+        // The world's own checks do not look in logs that are set aside.
+        world.give_up(&[SHARD], &[]);
+        Self { world, mailbox, saved: items.iter().map(|item| item.id).collect(), founder, other }
+    }
+
+    fn assert_next_acceptance_loses_nothing(mut self) {
+        self.world.await_stranded(SHARD);
+        self.world.insist(Request::AcceptLoss(vec![SHARD]));
+        self.assert_all_is_there();
+    }
+
+    fn assert_all_is_there(mut self) {
+        self.world.set_copy_pace(1 << 30);
+        self.world.heal();
+        let member = self.world.members(&self.mailbox)[0];
+        assert!(self.world.read(member, &self.mailbox).ids.starts_with(&self.saved), "mail is lost");
+    }
+
+    fn await_part_of_a_copy(&mut self) {
+        self.world.wait_for("part of a copy", seconds(60), |world| {
+            world
+                .copy(self.other, SHARD)
+                .is_some_and(|copy| copy.history > 0 && (2..100).contains(&copy.synced))
+        });
+    }
+
+    fn wipe_founder(&mut self) {
+        self.world.power_cut(self.founder);
+        self.world.wipe(self.founder);
+        self.world.start(self.founder);
+        self.world.run(seconds(20));
+    }
+}
+
+#[test]
+fn a_survivor_that_the_shard_is_leaving_has_its_log_if_the_founder_loses_its_disk() {
+    let mut refill = Refill::begin(true);
+    refill.wipe_founder();
+    refill.assert_next_acceptance_loses_nothing();
+}
+
+#[test]
+fn a_survivor_that_the_shard_is_leaving_has_its_log_if_the_founder_dies() {
+    let mut refill = Refill::begin(true);
+    refill.world.destroy(refill.founder);
+    refill.world.insist(Request::DeclareLost(vec![refill.founder]));
+    refill.assert_next_acceptance_loses_nothing();
+}
+
+#[test]
+fn a_survivor_that_leaves_in_the_refill_takes_its_log_back_if_the_founder_dies() {
+    let mut refill = Refill::begin(false);
+    refill.await_part_of_a_copy();
+    refill.world.insist(Request::Retire(vec![refill.other]));
+    refill.world.wait_for("it to leave", seconds(10), |world| world.copy(refill.other, SHARD).is_none());
+    refill.world.run(seconds(8));
+    refill.world.destroy(refill.founder);
+    refill.world.insist(Request::DeclareLost(vec![refill.founder]));
+    refill.assert_next_acceptance_loses_nothing();
+}
+
+#[test]
+fn a_log_that_was_taken_back_outlasts_a_restart() {
+    let mut refill = Refill::begin(false);
+    refill.wipe_founder();
+    refill.world.kill(refill.other);
+    refill.world.start(refill.other);
+    refill.world.run(seconds(2));
+    assert!(refill.world.copy(refill.other, SHARD).is_some_and(|copy| copy.history == 0), "it is given up");
+    refill.assert_next_acceptance_loses_nothing();
+}
+
+#[test]
+fn a_survivor_with_a_full_disk_takes_its_log_back() {
+    let mut refill = Refill::begin(false);
+    refill.await_part_of_a_copy();
+    refill.world.set_free_space(refill.other, Some(0));
+    refill.world.run(seconds(3));
+    refill.world.destroy(refill.founder);
+    refill.world.insist(Request::DeclareLost(vec![refill.founder]));
+    refill.world.await_stranded(SHARD);
+    refill.world.insist(Request::AcceptLoss(vec![SHARD]));
+    refill.world.run(seconds(10));
+    refill.world.set_free_space(refill.other, None);
+    refill.assert_all_is_there();
 }
 
 #[test]

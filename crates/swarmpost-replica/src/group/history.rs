@@ -79,11 +79,14 @@ impl Group {
         let is_outdone =
             theirs.number == mine.number && lacks_voters && is_bid && (!note.lacks_voters || theirs > mine);
         // A copy that is itself being filled may have less than this one, and nobody left to fill it.
-        let is_needed =
-            self.has_best_log || self.plan.holders.iter().any(|holder| node.lost.contains(holder));
-        let may_have_less =
-            is_needed && self.is_superseded() && matches!(note.standing, Standing::Refilling(_)) && !is_bid;
-        if (theirs.number > mine.number || is_outdone) && self.knows(from) && !may_have_less {
+        let may_have_less = matches!(note.standing, Standing::Refilling(_)) && !is_bid;
+        // A copy that makes way for no refill can wait until the new history no longer hangs on its founder.
+        // Damaged entries are served only from what is set aside.
+        let can_wait = note.lacks_voters
+            && !matches!(note.body, Body::Fetch { .. })
+            && !self.plan.target.contains(&self.me);
+        let is_kept = self.is_superseded() && (may_have_less || can_wait);
+        if (theirs.number > mine.number || is_outdone) && self.knows(from) && !is_kept {
             self.end = Some(End::SetAside("the operator accepted a loss, and it is from before".into()));
         } else if theirs.number < mine.number && !matches!(note.body, Body::Where(_)) {
             self.repair.former_holders.insert(from);
@@ -121,7 +124,7 @@ impl Group {
             && self.plan.history > 0
             && !self.is_superseded()
             && self.position(self.last_index()).term < self.history().first_term()
-            && self.is_stranded(node, now)
+            && self.can_elect_nobody(node, now)
     }
 
     /// The last entry that a new history could keep. It could never hand on a damaged one that nobody else has.

@@ -82,13 +82,18 @@ impl Group {
     /// Whether it can elect nobody, although every voter is in touch or declared lost, and lack of space is not why.
     pub(super) fn is_stranded(&self, node: &Node, now: Moment) -> bool {
         let has_room = |voter| !node.is_live(now, voter) || node.has_room(now, voter);
+        self.can_elect_nobody(node, now)
+            && !self.disk.is_refusing
+            && rule::is_majority(&self.membership, has_room)
+    }
+
+    /// Whether it has no quorum, and awaits nobody who could make one.
+    pub(super) fn can_elect_nobody(&self, node: &Node, now: Moment) -> bool {
         self.lacks_quorum(node, now)
             && !self.is_leader()
             && !self.lacks_confirmation(node, now)
             && away(self.membership.all_voters(), node, now).is_empty()
             && self.tombstones_in_the_way(node, now).is_empty()
-            && !self.disk.is_refusing
-            && rule::is_majority(&self.membership, has_room)
     }
 
     fn lacks_quorum(&self, node: &Node, now: Moment) -> bool {

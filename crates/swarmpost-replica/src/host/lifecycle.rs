@@ -350,6 +350,8 @@ impl Replicas {
                 .get(&id)
                 .filter(|left| left.buries(recorded.identity.history, recorded.membership.index))
                 .map(|left| left.identity)
+                // A survivor may have left a new history that had only its founder.
+                .filter(|left| *left == recorded.identity || !self.salvage.fallback.taken_back.contains(&id))
         };
         match found {
             Ok(Found::Copy { log, recorded, is_unnamed }) => match has_left(&recorded) {

@@ -182,6 +182,11 @@ fn a_founder_whose_log_is_cut_after_it_was_chosen_gives_way_to_a_better_one() {
 
 #[test]
 fn a_restarted_founder_names_a_lost_survivor_that_is_off_and_asks_it_once_it_runs() {
+    [true, false].into_iter().for_each(assert_restarted_founder_asks);
+}
+
+/// A survivor whose log is set aside says nothing unasked.
+fn assert_restarted_founder_asks(is_set_aside: bool) {
     let (mut world, mailbox, letters, survivors @ [best, other]) = two_survivors();
     world.kill(other);
     world.insist(Request::DeclareLost(vec![other]));
@@ -198,10 +203,12 @@ fn a_restarted_founder_names_a_lost_survivor_that_is_off_and_asks_it_once_it_run
     assert!(matches!(&health, CopyHealth::Waiting(why) if why.contains(&other.to_string())), "{health:?}");
 
     world.kill(best);
+    if is_set_aside {
+        swarmpost_disk::Disk::rename(world.disk(other), "groups/0", "set-aside/0-1").unwrap();
+    }
     world.start(other);
-    world.wait_for("its log to be set aside", seconds(10), |world| {
-        world.disk(other).files().iter().any(|(path, _)| path.starts_with("set-aside"))
-    });
+    world.run(seconds(10));
+    assert_eq!(world.copy(other, SHARD).is_none(), is_set_aside);
     world.start(best);
     world.heal();
     assert!(world.read(best, &mailbox).ids.contains(&letters[2].id));

@@ -96,7 +96,19 @@ impl Replicas {
                     let last = group.last_index();
                     orphans.push((id, plan.history, (group.term_at(last).unwrap_or(0), last)));
                 }
-            } else if is_member && !self.parked.contains_key(&id) {
+            } else if self.parked.contains_key(&id) {
+                continue;
+            } else if !is_member {
+                // The plan may have changed since the log was set aside, and then no leader speaks to this node.
+                let has_left = self.tombstones.get(&id).is_some_and(|left| {
+                    left.identity.history.number >= plan.history
+                        && left.membership.voters.len() >= node.settings.voters_min
+                });
+                if has_lost_more && !has_left && plan.holders.iter().any(|holder| node.lost.contains(holder))
+                {
+                    orphans.push((id, plan.history, (0, 0)));
+                }
+            } else {
                 let vacancy =
                     vacancies.entry(id).or_insert(Vacancy { leader: None, heard_at: Some(node.now) });
                 let is_gone = vacancy.leader.map_or(has_lost_more, |leader| !node.is_live(node.now, leader));
