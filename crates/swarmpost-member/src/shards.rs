@@ -13,7 +13,7 @@ use swarmpost_wire::mail::Refusal;
 use crate::command::{Command, Rules};
 use crate::index::Index;
 use crate::keeper::Keeper;
-use crate::leader::{Asker, Chores, Desk, Leader, NodeBacklog, Ration, refused};
+use crate::leader::{Asker, Chores, Desk, Leader, NodeBacklog, Ration, Survey, refused};
 use crate::ledger::{Fault, Ledger, stamp_gap};
 use crate::peer::Outcome;
 use crate::shard::{Shard, Standing};
@@ -202,7 +202,12 @@ impl Shards {
     pub fn take(&mut self, cx: &Context<'_>, id: ShardId, asker: Asker, request: &UncheckedRequest) {
         self.ration.review(cx.now.running, || {
             let ledgers = self.held.values().filter_map(|shard| shard.ledger.as_ref());
-            Some((self.replicas.room_bytes()?, ledgers.map(Ledger::mailbox_count).sum()))
+            let logs = self.held.keys().filter_map(|&id| self.replicas.log(id));
+            Some(Survey {
+                room: self.replicas.room_bytes()?,
+                logged: logs.map(|log| log.size_bytes()).sum(),
+                mailboxes: ledgers.map(Ledger::mailbox_count).sum(),
+            })
         });
         let backlog = NodeBacklog::of(self.held.values().filter_map(|shard| shard.leader.as_ref()));
         let outcome = match self.desk(cx, id).map(|mut desk| desk.take(asker, request, backlog)) {

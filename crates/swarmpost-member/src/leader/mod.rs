@@ -15,7 +15,7 @@ use swarmpost_base::{MailboxId, Moment, NodeId, Now, Random, ShardId};
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_replica::{ProposeError, Replicas};
 use swarmpost_wire::held::RecordError;
-use swarmpost_wire::mail::{Era, LossMark, NotSaved, Op, Refusal, Reply};
+use swarmpost_wire::mail::{Era, Lane, LossMark, NotSaved, Op, Refusal, Reply};
 
 use self::allowance::Allowance;
 pub use self::backlog::NodeBacklog;
@@ -24,7 +24,7 @@ pub use self::chores::Chores;
 use self::draft::Draft;
 use self::parts::Renewals;
 use self::ration::Account;
-pub use self::ration::Ration;
+pub use self::ration::{Ration, Survey};
 use crate::checked::CheckedRequest;
 use crate::clock::{Clock, ShardTime};
 use crate::command::{Command, Rules};
@@ -221,6 +221,7 @@ impl Desk<'_> {
 
     fn propose(&mut self, command: &Command<'_>) -> Result<u64, Refusal> {
         let account = match command {
+            Command::Mail(mail) if mail.kind.lane() == Lane::Bulk => Some(Account::Parts(mail.mailbox)),
             Command::Mail(mail) => Some(Account::Mail(mail.mailbox)),
             Command::Put { mailbox, .. } => Some(Account::Record(*mailbox)),
             _ => None,

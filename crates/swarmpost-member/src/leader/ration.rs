@@ -16,11 +16,21 @@ const MAILBOXES_MIN: usize = 64;
 /// Asking the disk costs a system call.
 const LOOK_GAP: Duration = Duration::from_millis(10);
 
-/// A group's record has a share apart from its posts, so that a flooder can still be removed.
+/// A group's record has a share apart from its posts, so that a flooder can still be removed. Parts have one too,
+/// so that a file which is too large for it keeps no text out.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Account {
     Mail(MailboxId),
+    Parts(MailboxId),
     Record(MailboxId),
+}
+
+/// How a node's disk stands.
+pub struct Survey {
+    pub room: u64,
+    /// What the shards' logs take.
+    pub logged: u64,
+    pub mailboxes: usize,
 }
 
 /// One for a node, over all the shards that it leads.
@@ -39,12 +49,12 @@ pub struct Ration {
 #[derive(Clone, Copy, Default)]
 struct Day {
     most_room: u64,
+    least_logged: Option<u64>,
     proposed_bytes: u64,
 }
 
 impl Ration {
-    /// `survey` gives the room left on the disk, and the number of mailboxes on it.
-    pub fn review(&mut self, now: Moment, survey: impl FnOnce() -> Option<(u64, usize)>) {
+    pub fn review(&mut self, now: Moment, survey: impl FnOnce() -> Option<Survey>) {
         if now < self.next_look {
             return;
         }
@@ -55,9 +65,14 @@ impl Ration {
             self.day_ends = now + DAY;
             self.taken.clear();
         }
-        let Some((room, mailboxes)) = survey() else { return };
+        let Some(Survey { room, logged, mailboxes }) = survey() else { return };
         self.today.most_room = self.today.most_room.max(room);
-        let has_halved = room < self.today.most_room.max(self.yesterday.most_room) / 2;
+        let least_logged =
+            *self.today.least_logged.insert(self.today.least_logged.unwrap_or(logged).min(logged));
+        let most_room = self.today.most_room.max(self.yesterday.most_room);
+        let grown = logged - least_logged.min(self.yesterday.least_logged.unwrap_or(logged));
+        // What another program writes here takes nothing from the other members' disks.
+        let has_halved = room < most_room / 2 && grown > (most_room - room) / 2;
         // Shards that move here take room too, and are no flood. Each of a swarm's members may lead a part of one.
         let proposed = self.today.proposed_bytes + self.yesterday.proposed_bytes;
         let is_flood = proposed > MESSAGE_BYTES_MAX as u64 && proposed * SWARM_MEMBERS_MAX as u64 > room;
@@ -91,9 +106,9 @@ mod tests {
     /// After a day on which this node proposed so much, and a disk's 50 GB of room became 20.
     fn after(proposed_bytes: u64) -> Ration {
         let mut ration = Ration::default();
-        ration.review(Moment(1), || Some((50 * GB, 200)));
+        ration.review(Moment(1), || Some(Survey { room: 50 * GB, logged: 0, mailboxes: 200 }));
         ration.charge(Account::Mail(mailbox(1)), proposed_bytes);
-        ration.review(Moment(1) + DAY, || Some((20 * GB, 200)));
+        ration.review(Moment(1) + DAY, || Some(Survey { room: 20 * GB, logged: 30 * GB, mailboxes: 200 }));
         ration
     }
 

@@ -205,6 +205,42 @@ fn a_flood_of_files_leaves_every_other_mailbox_a_share_of_the_disk() {
 }
 
 #[test]
+fn files_that_have_used_a_mailboxs_share_keep_no_text_from_it() {
+    let mut fleet = with_small_disks();
+    fill_disks(&mut fleet, (2..20).map(Owner::new));
+    assert_eq!(fleet.send(LEADER, &Owner::new(3), texts(2001..=2100)), saved(100));
+}
+
+#[test]
+fn another_programs_files_on_the_leaders_disk_ration_no_mail() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    let disk = fleet.nodes[&LEADER].data.clone();
+    disk.set_capacity(Some(400 << 20));
+    for number in 0..260 {
+        if number == 240 {
+            disk.set_capacity(Some(disk.used_bytes() + (120 << 20)));
+        }
+        assert_eq!(fleet.send(LEADER, &ada, eighth_of_a_mebibyte(number)), saved(4));
+        fleet.run_for(SECOND / 50);
+    }
+}
+
+#[test]
+#[should_panic(expected = "four members have room")]
+fn open_n232_a_leader_with_the_only_small_disk_rations_no_mail() {
+    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
+    fleet.nodes[&LEADER].data.set_capacity(Some(128 << 20));
+    for number in 0..320 {
+        assert_eq!(
+            fleet.send(LEADER, &ada, eighth_of_a_mebibyte(number)),
+            saved(4),
+            "four members have room"
+        );
+        fleet.run_for(SECOND / 50);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the disks are full")]
 fn open_k32_a_flood_that_goes_on_for_days_fills_no_disk() {
     let (mut fleet, ada) = (with_small_disks(), Owner::new(1));
