@@ -15,7 +15,11 @@ impl Operator {
     pub fn remember(&self, folder: &Path, network: &Network) -> anyhow::Result<()> {
         let disk: &dyn Disk = &RealDisk::new(folder)?;
         let kept = self.kept_maps(disk)?;
-        let covers = |one: &Network, other: &Network| one.roster.shuts_out_as_much_as(&other.roster);
+        let covers = |one: &Network, other: &Network| {
+            // A node that a restore has forgotten may yet have to be evicted, and only that map has its key.
+            one.roster.shuts_out_as_much_as(&other.roster)
+                && one.roster.forgotten_from(&other.roster).next().is_none()
+        };
         if kept.iter().any(|(_, kept)| kept.version >= network.version && covers(kept, network)) {
             return Ok(());
         }

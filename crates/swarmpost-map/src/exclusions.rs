@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use swarmpost_base::HostId;
+use swarmpost_base::{HostId, PublicKey};
 
 use crate::roster::first_bytes;
-use crate::{Departure, Host, Roster};
+use crate::{Departure, Host, NodeRecord, Roster};
 
 /// One thing that a roster rules out for good.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,7 +17,22 @@ pub enum Exclusion {
     Host(Host),
 }
 
+impl Exclusion {
+    /// Bars `key`, as an eviction does.
+    pub fn evicted(key: PublicKey) -> Self {
+        Self::Key(first_bytes(key), Departure::Evicted)
+    }
+}
+
 impl Roster {
+    /// The nodes of `lost` that this roster neither lists nor bars.
+    pub fn forgotten_from<'a>(&'a self, lost: &'a Self) -> impl Iterator<Item = &'a NodeRecord> {
+        let listed = self.listed_keys();
+        lost.nodes.values().filter(move |record| {
+            !listed.contains(&first_bytes(record.contact.key)) && self.departure(record.contact.key).is_none()
+        })
+    }
+
     /// What `lost` rules out and this roster does not. Its own nodes are left alone: only an eviction takes one off.
     pub fn exclusions_missing_from(&self, lost: &Self) -> Vec<Exclusion> {
         let (listed, named) = (self.listed_keys(), self.hosts_by_name());

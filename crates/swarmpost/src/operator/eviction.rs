@@ -2,18 +2,33 @@
 
 use std::collections::BTreeSet;
 
+use anyhow::Context;
 use serde_json::json;
 use swarmpost_base::NodeId;
 use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
 use swarmpost_directory::admin::{Request, ShardStatus, Status};
-use swarmpost_map::{NodeRole, NodeState};
+use swarmpost_map::{Exclusion, NodeRole, NodeState};
+use swarmpost_node::files;
 
-use super::{nodes::Selection, words};
+use super::{nodes::Selection, recovery, session::Session, words};
 use crate::{exit::Exit, output::Output};
+
+/// In the operator's folder: the nodes and hosts that were evicted. A map shows one that had left already only as retired.
+const EVICTED_FILE: &str = "evicted";
 
 pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> anyhow::Result<()> {
     let (mut session, nodes) = selection.open_to_remove().await?;
+    let forgotten = forgotten_keys(&mut session, selection).await?;
+    if nodes.is_empty() && !forgotten.is_empty() && !confirmed {
+        return Err(Exit::Refused.because(
+            "A node there joined after the backup. Barring its key cannot be undone.\nTo go ahead, add --yes.",
+        ));
+    }
     if nodes.is_empty() {
+        bar(&mut session, &forgotten, output).await?;
+        if confirmed {
+            note_evicted(&session, selection)?;
+        }
         // An earlier run may have ended before every node had the map, or before it was noted.
         session.ask(Request::Evict(Vec::new())).await?;
         session.remember().await?;
@@ -31,12 +46,65 @@ pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> an
     }
     output.note(warning);
     session.ask(Request::Evict(nodes.clone())).await?;
+    // First, so that the eviction is noted even if the directory is too old to bar the rest.
+    if !forgotten.is_empty() {
+        session.remember().await?;
+        bar(&mut session, &forgotten, output).await?;
+    }
     session.remember().await?;
+    note_evicted(&session, selection)?;
     let text = format!(
         "Evicted {}. No running node talks to it any more, any other learns that when it starts, and its key is never admitted again.",
         words::some(&nodes)
     );
     output.result("evicted", &json!({ "nodes": nodes, "costs": costs }), text)
+}
+
+pub fn node_line(node: NodeId) -> String {
+    format!("node {node}")
+}
+
+pub fn host_line(host: &str) -> String {
+    format!("host {}", host.to_ascii_lowercase())
+}
+
+/// The lines for all that this folder has evicted.
+pub fn noted(session: &Session) -> anyhow::Result<BTreeSet<String>> {
+    let path = session.folder.join(EVICTED_FILE);
+    let text = if path.exists() { files::read_text(&path)? } else { String::new() };
+    Ok(text.lines().map(str::to_owned).collect())
+}
+
+fn note_evicted(session: &Session, selection: &Selection) -> anyhow::Result<()> {
+    let mut lines = noted(session)?;
+    lines.extend(selection.lines());
+    let text: String = lines.into_iter().map(|line| line + "\n").collect();
+    files::rewrite_text(&session.folder.join(EVICTED_FILE), &text)
+        .context("the change is made, but cannot be noted")
+}
+
+/// The keys that the folder's maps list on the selected hosts, and that a restore has made the roster forget.
+async fn forgotten_keys(session: &mut Session, selection: &Selection) -> anyhow::Result<Vec<Exclusion>> {
+    let (roster, mut keys) = (session.network().await?.roster, Vec::new());
+    for lost in session.remembered()? {
+        let forgotten = roster.forgotten_from(&lost.roster);
+        let selected = forgotten.filter(|record| selection.names(&lost.roster.hosts[&record.host].name));
+        keys.extend(selected.map(|record| Exclusion::evicted(record.contact.key)));
+    }
+    Ok(keys)
+}
+
+async fn bar(session: &mut Session, keys: &[Exclusion], output: Output) -> anyhow::Result<()> {
+    if !keys.is_empty() {
+        if !recovery::exclude(session, keys).await? {
+            return Err(Exit::Refused.because(
+                "a node there joined after the backup, and this directory is too old to bar its key. \
+                 It is not on the roster. Upgrade the directory's nodes, and run this again",
+            ));
+        }
+        output.note("Barred the keys of the nodes that joined there after the backup.");
+    }
+    Ok(())
 }
 
 fn costs(status: &Status, nodes: &[NodeId]) -> Vec<String> {

@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::json;
-use swarmpost_directory::admin::{Change, Request, Response};
+use swarmpost_directory::admin::{Change, ChangeLog, Request, Response};
 
 use super::{session::Session, words};
 use crate::{exit::Exit, output::Output};
@@ -11,10 +11,15 @@ use crate::{exit::Exit, output::Output};
 /// The last moment that has a date with four digits for the year.
 const MILLISECONDS_MAX: u64 = 253_402_300_799_000;
 
-pub async fn list(mut session: Session, output: Output) -> anyhow::Result<()> {
+pub async fn fetch(session: &mut Session) -> anyhow::Result<ChangeLog> {
     let answer =
         session.persist(Exit::Unreachable, async |operator| operator.ask(&Request::Log).await).await?;
     let Response::Log(log) = answer else { anyhow::bail!("the directory's answer makes no sense") };
+    Ok(log)
+}
+
+pub async fn list(mut session: Session, output: Output) -> anyhow::Result<()> {
+    let log = fetch(&mut session).await?;
     if log.forgotten > 0 {
         output.note(format!("{} no longer fit.", words::count(log.forgotten as usize, "earlier change")));
     }

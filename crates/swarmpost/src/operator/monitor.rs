@@ -22,7 +22,7 @@ use tokio::sync::watch;
 
 use super::findings::{Findings, Verdict};
 use super::session::{MONITOR_KEY_FILE, Session};
-use super::{overview, swarms};
+use super::{log, overview, swarms};
 use crate::{exit::Exit, output::Output};
 
 /// Public keys, in the operator's folder. Versions cannot say which is the later, since a restored directory may skip some.
@@ -57,6 +57,7 @@ pub async fn make_key(mut session: Session, folder: &Path, output: Output) -> an
     let lines: String = keys.iter().map(|key| HEXLOWER.encode(&key.0) + "\n").collect();
     files::rewrite_text(&session.folder.join(KEYS_SO_FAR_FILE), &lines)
         .context("the change is made, but cannot be noted")?;
+    session.remember().await?;
     let text = format!("{} may now see the status, and can change nothing.", folder.display());
     output.result("monitor_key", &json!({ "folder": folder.to_string_lossy() }), text)
 }
@@ -74,10 +75,19 @@ fn keys_so_far(session: &Session) -> anyhow::Result<Vec<PublicKey>> {
 /// Puts the present key back, if a restore has brought back one that this folder replaced, or none.
 pub async fn set_key_again(session: &mut Session) -> anyhow::Result<()> {
     let (keys, restored) = (keys_so_far(session)?, session.network().await?.roster.monitor);
-    if keys.last() != restored.as_ref() && restored.is_none_or(|key| keys.contains(&key)) {
-        session.ask(Request::SetMonitor(keys.last().copied())).await?;
+    let Some(&present) = keys.last().filter(|&&present| Some(present) != restored) else { return Ok(()) };
+    if restored.is_none_or(|key| keys.contains(&key)) || is_later_than_restored(session, present).await? {
+        session.ask(Request::SetMonitor(Some(present))).await?;
     }
     Ok(())
+}
+
+/// Whether a kept map has `key`, and is later than the change that set the restored network's, which this folder never listed.
+async fn is_later_than_restored(session: &mut Session, key: PublicKey) -> anyhow::Result<bool> {
+    let changes = log::fetch(session).await?.changes;
+    let set = changes.iter().rfind(|change| change.what == "set the key for monitoring");
+    let is_later = |version| set.is_some_and(|change| version > change.version);
+    Ok(session.remembered()?.iter().any(|map| map.roster.monitor == Some(key) && is_later(map.version)))
 }
 
 pub async fn run(mut session: Session, listen: SocketAddr, output: Output) -> anyhow::Result<()> {

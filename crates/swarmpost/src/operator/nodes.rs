@@ -10,7 +10,7 @@ use swarmpost_directory::admin::{NodeStatus, Request, Response, Status};
 use swarmpost_map::{Host, NodeRole, NodeState};
 
 use super::session::{Folder, Session};
-use super::{overview, words};
+use super::{eviction, overview, words};
 use crate::{exit::Exit, output::Output};
 
 const LOOK_GAP: Duration = Duration::from_secs(1);
@@ -39,6 +39,17 @@ impl Selection {
         self.select(true).await
     }
 
+    /// Each node and host that was given, as a line of text.
+    pub fn lines(&self) -> impl Iterator<Item = String> {
+        let nodes = self.nodes.iter().map(|&node| eviction::node_line(node));
+        nodes.chain(self.host.iter().map(|host| eviction::host_line(host)))
+    }
+
+    /// Whether `host` was given by name.
+    pub fn names(&self, host: &str) -> bool {
+        self.host.iter().any(|named| Host::same_name(named, host))
+    }
+
     async fn select(&self, may_have_left: bool) -> anyhow::Result<(Session, Vec<NodeId>)> {
         let (mut session, mut nodes) = (self.folder.open()?, self.nodes.clone());
         session.fall_back_to_earlier_key().await?;
@@ -58,13 +69,7 @@ impl Selection {
                     Exit::BadInput.because(format!("there is no host {host}; see `swarmpost node list`"))
                 );
             }
-            nodes.extend(
-                status
-                    .nodes
-                    .iter()
-                    .filter(|node| self.host.iter().any(|host| Host::same_name(&node.host, host)))
-                    .map(|node| node.node),
-            );
+            nodes.extend(status.nodes.iter().filter(|node| self.names(&node.host)).map(|node| node.node));
         }
         nodes.sort_unstable();
         nodes.dedup();

@@ -5,7 +5,7 @@ use serde_json::json;
 use swarmpost_directory::admin::Request;
 use swarmpost_map::PassRecord;
 
-use super::session::Session;
+use super::{log, session::Session};
 use crate::{exit::Exit, output::Output};
 
 #[derive(Subcommand)]
@@ -39,11 +39,25 @@ pub async fn run(mut session: Session, command: Command, output: Output) -> anyh
             invite(session, output).await
         }
         Command::Revoke { number } => {
+            if is_skipped(&mut session, number).await? {
+                return Err(Exit::Refused
+                    .because(format!("there is no pass {number}; see `swarmpost network pass list`")));
+            }
             session.ask(Request::RevokePass(number)).await?;
             session.remember().await?;
             output.result("revoked", &json!({ "pass": number }), format!("Pass {number} is revoked."))
         }
     }
+}
+
+/// After a new history the numbers leap, and the directory takes any in the gap for a pass that is revoked already.
+async fn is_skipped(session: &mut Session, number: u32) -> anyhow::Result<bool> {
+    let network = session.network().await?;
+    if network.map.about.history.is_none() || network.roster.passes.iter().any(|pass| pass.epoch == number) {
+        return Ok(false);
+    }
+    let revocation = format!("revoked pass {number}");
+    Ok(log::fetch(session).await?.changes.iter().all(|change| change.what != revocation))
 }
 
 pub async fn invite(mut session: Session, output: Output) -> anyhow::Result<()> {

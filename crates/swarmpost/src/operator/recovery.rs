@@ -6,15 +6,18 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
 use serde_json::json;
-use swarmpost_base::{SigningKey, WallTime};
+use swarmpost_base::{NodeId, SigningKey, WallTime};
 use swarmpost_directory::admin::{AdminError, CARDS_MAX, Outlook, Request};
 use swarmpost_local::Operator;
-use swarmpost_map::{Departure, History, Network, NodeRole, PassRecord, Roster};
+use swarmpost_map::{Departure, Exclusion, History, Network, NodeRecord, NodeRole, PassRecord};
 use swarmpost_node::files::{self, NETWORK_FILE};
 
 use super::session::{Folder, Session};
-use super::{loss, monitor, words};
+use super::{eviction, loss, monitor, words};
 use crate::{exit::Exit, output::Output};
+
+/// How a directory refuses a kind of request that is later than its release.
+const UNREADABLE: &str = "the request is unreadable";
 
 /// Writes the network file again, from what one node knows.
 pub async fn find(folder: &Folder, node: &str, output: Output) -> anyhow::Result<()> {
@@ -134,25 +137,38 @@ async fn find_answered_key(session: &mut Session, keys: &[SigningKey]) -> anyhow
     session.persist(Exit::Unreachable, find).await
 }
 
-/// Has the directory rule out the keys, and the roles and duties for hosts, that `lost` does and `restored` does not.
-/// Returns whether there were any.
-pub async fn exclude_again(session: &mut Session, restored: &Roster, lost: &Roster) -> anyhow::Result<bool> {
-    let missing = restored.exclusions_missing_from(lost);
-    for batch in missing.chunks(CARDS_MAX) {
-        session.ask(Request::Exclude(batch.to_vec())).await?;
+/// Has the directory rule these out. Returns `false` if it cannot, as after a restore from before an upgrade.
+pub async fn exclude(session: &mut Session, exclusions: &[Exclusion]) -> anyhow::Result<bool> {
+    for batch in exclusions.chunks(CARDS_MAX) {
+        match session.ask(Request::Exclude(batch.to_vec())).await {
+            Err(error) if error.to_string().starts_with(UNREADABLE) => return Ok(false),
+            answer => _ = answer?,
+        }
     }
-    Ok(!missing.is_empty())
+    Ok(true)
 }
 
 /// Makes again the evictions and the changes of passes that `lost` has, and the restored network lacks.
 async fn shut_out_again(session: &mut Session, lost: &Network, output: Output) -> anyhow::Result<()> {
     let restored = session.network().await?.roster;
-    exclude_again(session, &restored, &lost.roster).await?;
-    let is_evicted = |key| lost.roster.departure(key) == Some(Departure::Evicted);
+    if !exclude(session, &restored.exclusions_missing_from(&lost.roster)).await? {
+        output.note(
+            "This directory is too old to take back later hosts and barred keys. \
+             Admit nodes only from this folder, until an admission after its upgrade has handed them on.",
+        );
+    }
+    let noted = eviction::noted(session)?;
+    let is_evicted = |node: NodeId, record: &NodeRecord| match lost.roster.departure(record.contact.key) {
+        Some(Departure::Evicted) => true,
+        Some(_) => [eviction::node_line(node), eviction::host_line(&restored.hosts[&record.host].name)]
+            .iter()
+            .any(|line| noted.contains(line)),
+        None => false,
+    };
     let evicted: Vec<_> = restored
         .nodes
         .iter()
-        .filter(|(_, record)| is_evicted(record.contact.key))
+        .filter(|(node, record)| is_evicted(**node, record))
         .map(|(&node, _)| node)
         .collect();
     if !evicted.is_empty() {

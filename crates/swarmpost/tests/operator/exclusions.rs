@@ -37,6 +37,60 @@ fn a_new_history_bars_later_keys_and_keeps_later_hosts_roles() {
 }
 
 #[test]
+fn evicting_a_host_bars_a_node_that_joined_there_after_the_backup() {
+    let site = restored_from_before_two_nodes();
+    site.ok("network new-history --yes --timeout 60s");
+    site.fails("node evict --host h16", 3, "add --yes");
+    for _ in 0..2 {
+        site.ok("node evict --host h16 --yes --timeout 60s");
+    }
+    site.copy_operator_to("bare");
+    let again = site.run("network admit h16 --dir bare --timeout 60s");
+    assert!(again.code == 0 && again.errors.contains("has been evicted"), "{}{}", again.out, again.errors);
+}
+
+#[test]
+fn a_new_history_repeats_the_eviction_of_a_node_that_had_retired() {
+    let mut site = Site::with_workers();
+    site.grow("relay", 1);
+    site.settle();
+    site.back_up(1..=15);
+    site.ok("node retire n15");
+    site.ok("node evict n15 --yes --timeout 60s");
+    site.restore(1..=15);
+    site.start(1..=15);
+    site.ok("network new-history --yes --timeout 60s");
+    assert!(!site.ok("node list --timeout 60s").contains("n15"));
+}
+
+#[test]
+fn a_new_history_replaces_a_monitors_key_that_the_folder_never_listed() {
+    let mut site = Site::with_workers();
+    site.ok("network monitor-key first");
+    site.back_up(ALL);
+    site.ok("network monitor-key second");
+    // As an earlier release leaves the folder.
+    std::fs::remove_file(site.path("monitor-keys")).unwrap();
+    site.ok("network monitor-key third");
+    site.restore(ALL);
+    site.start(ALL);
+    site.ok("network new-history --yes --timeout 60s");
+    site.fails("node list --dir first", 3, "only the operator's key");
+    site.ok("node list --dir third");
+}
+
+#[test]
+fn a_number_that_was_never_a_pass_is_not_called_revoked() {
+    let site = Site::with_workers();
+    site.ok("network new-history --yes --timeout 60s");
+    site.ok("network pass rotate");
+    site.fails("network pass revoke 2", 3, "there is no pass 2");
+    for _ in 0..2 {
+        site.ok("network pass revoke 1");
+    }
+}
+
+#[test]
 fn a_restored_network_admits_no_evicted_key_before_its_new_history_either() {
     assert_both_stay_out(&restored_from_before_two_nodes(), ".");
 }

@@ -1,0 +1,30 @@
+"""`new-history` puts the present monitor's key back, even if the backup's was made and replaced with release 0.3.0's command.
+Promises: O29, O15. Control: this release made them all. It needs $SWARMPOST_0_3."""
+
+import os
+import signal
+
+from fleet import Machine, found, op, run, settle
+from local_network import CONTROL, PROGRAM, ROOT, each, need, verdict
+
+EARLIER = PROGRAM if CONTROL else os.environ.get("SWARMPOST_0_3")
+need(EARLIER, "$SWARMPOST_0_3 names no build of 0.3.0")
+machines = sum(found(), [])
+op("network", "monitor-key", ROOT / "first", program=EARLIER).must()
+settle().must()
+each(Machine.stop, machines, 20)
+each(Machine.back_up, machines)
+each(Machine.start, machines)
+settle().must()
+op("network", "monitor-key", ROOT / "second", program=EARLIER).must()
+op("network", "monitor-key", ROOT / "third").must()
+
+each(lambda machine: machine.switch_off(signal.SIGKILL), machines)
+each(Machine.restore, machines)
+each(Machine.start, machines)
+op("network", "new-history", "--yes", "--timeout", "60s").must()
+settle().must()
+working = [
+    name for name in ("first", "second", "third") if run("network", "status", "--dir", ROOT / name).code in (0, 6)
+]
+verdict(working == ["third"], f"of three keys in turn, these work: {working}")

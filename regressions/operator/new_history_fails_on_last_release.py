@@ -1,0 +1,34 @@
+"""After a whole restore from before an upgrade, `new-history` repeats the revocations, and `admit` works, although the nodes
+run release 0.3.0 again. Promises: O15, O18. Control: no node joined after the backup. It needs $SWARMPOST_0_3."""
+
+import os
+import signal
+
+from fleet import Machine, found, op, run, say, settle
+from local_network import CONTROL, each, need, verdict
+
+OLD = os.environ.get("SWARMPOST_0_3")
+need(OLD, "$SWARMPOST_0_3 names no build of 0.3.0")
+first = sum(found(program=OLD), [])
+each(Machine.stop, first, 20)
+each(Machine.back_up, first)
+each(Machine.start, first)
+settle().must()
+later = Machine("later", "storage", OLD)
+if not CONTROL:
+    op("network", "admit", later.folder).must()
+run("network", "pass", "rotate").must()
+op("network", "pass", "revoke", 1).must()
+
+say("everything is restored")
+each(lambda machine: machine.switch_off(signal.SIGKILL), first)
+each(Machine.restore, first)
+each(Machine.start, first)
+settle(program=OLD).must()
+history = op("network", "new-history", "--yes")
+admission = op("network", "admit", later.folder)
+passes = [line["pass"] for line in run("network", "pass", "list", "--json").must().lines("pass")]
+verdict(
+    (history.code, admission.code, passes) == (0, 0, [2]),
+    f"new-history exits {history.code}, admit {admission.code}; pass 1 was revoked, and guards accept {passes}",
+)
