@@ -1,4 +1,4 @@
-# N240: a process that could not send kept the lock for sending
+# N240 and N244: a process that could not send kept the lock for sending
 
 Status: fixed
 

@@ -18,6 +18,8 @@ use crate::home::private;
 const ANSWER_WAIT: Duration = Duration::from_millis(2500);
 /// A holder that has mail in flight may only be waiting for a slow disk, and a takeover makes that mail unknown.
 const BUSY_ANSWER_WAIT: Duration = Duration::from_secs(10);
+/// A holder that has taken the lock back is alive, and probably behind the same cut link.
+const RIVAL_ANSWER_WAIT: Duration = Duration::from_secs(60);
 const ASK_GAP: Duration = Duration::from_secs(5);
 
 /// What waits for the holder.
@@ -34,6 +36,8 @@ pub(crate) struct TransferLock {
     standing: Standing,
     /// Whether it was taken from this process. Two that have no link would otherwise take it in turns for ever.
     was_taken: bool,
+    /// Whether this process has ever taken it from another.
+    has_taken: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,7 +52,13 @@ impl TransferLock {
     pub(crate) fn open(path: PathBuf) -> io::Result<Self> {
         // The program may change its working folder.
         let path = std::path::absolute(path)?;
-        Ok(Self { file: private().open(&path)?, path, standing: Standing::Idle, was_taken: false })
+        Ok(Self {
+            file: private().open(&path)?,
+            path,
+            standing: Standing::Idle,
+            was_taken: false,
+            has_taken: false,
+        })
     }
 
     pub(crate) fn is_held(&self) -> bool {
@@ -89,7 +99,11 @@ impl TransferLock {
             return;
         }
         let backlog = if has_link || !self.was_taken { backlog() } else { Backlog::Nothing };
-        let wait = if backlog == Backlog::InFlight { BUSY_ANSWER_WAIT } else { ANSWER_WAIT };
+        let wait = match backlog {
+            _ if self.has_taken && self.was_taken => RIVAL_ANSWER_WAIT,
+            Backlog::InFlight => BUSY_ANSWER_WAIT,
+            _ => ANSWER_WAIT,
+        };
         let standing = self.standing;
         self.standing = match standing {
             _ if backlog == Backlog::Nothing => Standing::Idle,
@@ -153,7 +167,7 @@ impl TransferLock {
         let file = private().open(&next)?;
         file.try_lock()?;
         fs::rename(next, &self.path)?;
-        self.file = file;
+        (self.file, self.has_taken) = (file, true);
         Ok(())
     }
 }
@@ -206,6 +220,20 @@ mod tests {
         asker.file.set_modified(SystemTime::now() - BUSY_ANSWER_WAIT).unwrap();
         seconds(62).skip(60).for_each(|now| asker.contend(now, true, || Backlog::InFlight));
         assert!(asker.is_held());
+    }
+
+    #[test]
+    fn two_on_a_link_that_keeps_being_cut_do_not_take_it_in_turns() {
+        let (_folder, mut first, mut second) = pair();
+        let mut holders = vec![true];
+        for (count, now) in seconds(300).enumerate() {
+            // Each has its link for five seconds in fifteen.
+            first.contend(now, count % 15 < 5, || Backlog::Waiting);
+            second.contend(now, (count + 7) % 15 < 5, || Backlog::Waiting);
+            holders.push(first.is_held());
+        }
+        holders.dedup();
+        assert!(holders.len() <= 3, "it changed hands {} times", holders.len() - 1);
     }
 
     #[test]
