@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use crate::frame::Deframer;
 use crate::gauge::Gauge;
 use crate::knock::knock;
-use crate::meter::Meter;
+use crate::meter::{Meter, Readings};
 use crate::proxy::ProxySockets;
 use crate::transport::{CONTROL_STREAM, Class, MuxEvent, Wire};
 use crate::udp_record::UdpRecord;
@@ -166,7 +166,8 @@ impl Dialer {
         let task = tokio::spawn(async move {
             let (meter, is_stranger) = (dial.meter.clone(), matches!(target, Target::Name(_)));
             let tcp = lock(&udp).tcp();
-            let mut trial = Trial { udp: udp.clone(), meter: meter.clone(), since: Some(Instant::now()) };
+            let mut trial =
+                Trial { udp: udp.clone(), meter: meter.clone(), since: Some(Instant::now()), asked_at: None };
             let obstacle = match Box::pin(dial.run(target, tcp)).await {
                 Ok(Connected { wire, key, is_tcp }) => {
                     if is_stranger {
@@ -252,18 +253,24 @@ impl Drop for GuardLink {
     }
 }
 
-/// Tells the dialler's record what became of a dial by QUIC, also when its owner hangs up.
+/// Tells the dialler's record what became of a dial, also when its owner hangs up.
 struct Trial {
     udp: Arc<Mutex<UdpRecord>>,
     meter: Arc<Meter>,
     /// When the dial began, or the link came up, until the guard speaks or the link proves to be TCP.
     since: Option<Instant>,
+    /// When the hello or the first probe left, of those that the guard has not spoken since.
+    asked_at: Option<Instant>,
 }
 
 impl Drop for Trial {
     fn drop(&mut self) {
-        let (rtt, heard_at) = (lock(&self.meter.link).rtt, lock(&self.meter.device).udp_heard_at);
+        let Readings { rtt, is_tcp, .. } = *lock(&self.meter.link);
+        let heard_at = lock(&self.meter.device).udp_heard_at;
         let had_chance = |since: &Instant| since.elapsed() > CHANCE + 2 * rtt.unwrap_or(CHANCE);
+        if is_tcp && self.asked_at.zip(rtt).is_some_and(|(at, rtt)| at.elapsed() > rtt) {
+            lock(&self.udp).note_mute_tcp();
+        }
         // In an outage nothing else is heard either.
         if self.since.filter(had_chance).is_some_and(|since| heard_at > Some(since + CHANCE / 2)) {
             let mut udp = lock(&self.udp);
@@ -309,17 +316,17 @@ impl Session {
         let mut news = vec![GuardEvent::Up { rtt: self.wire.mux.rtt() }];
         let mut outcome = Ok(());
         let meter = trial.meter.clone();
+        trial.asked_at = Some(Instant::now());
         self.wire.mux.share(meter.device.clone());
         loop {
             lock(&meter.link).rtt = Some(self.wire.mux.rtt());
-            if trial
-                .since
-                .take_if(|_| {
-                    news.iter().any(|event| matches!(event, GuardEvent::Notice(_) | GuardEvent::Down(..)))
-                })
-                .is_some()
-            {
+            let has_spoken =
+                news.iter().any(|event| matches!(event, GuardEvent::Notice(_) | GuardEvent::Down(..)));
+            if trial.since.take_if(|_| has_spoken).is_some() {
                 lock(&trial.udp).note_word_over_quic();
+            }
+            if has_spoken || news.iter().any(|event| matches!(event, GuardEvent::Echo)) {
+                trial.asked_at = None;
             }
             for event in std::mem::take(&mut news) {
                 self.wire.meanwhile(events.send((id, event))).await.ok();
@@ -330,6 +337,9 @@ impl Session {
             outcome = tokio::select! {
                 biased;
                 Some(command) = inbox.recv() => {
+                    if matches!(command, Command::Probe) {
+                        trial.asked_at.get_or_insert_with(Instant::now);
+                    }
                     self.obey(command);
                     Ok(())
                 }

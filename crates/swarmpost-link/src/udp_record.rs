@@ -55,6 +55,11 @@ impl UdpRecord {
         }
     }
 
+    /// A TCP link was left with a question unanswered, so TCP is no better, and QUIC gets its turn again.
+    pub fn note_mute_tcp(&mut self) {
+        self.shunned_until = None;
+    }
+
     pub fn shun(&mut self) {
         self.shunned_until = Some(Instant::now() + SHUNNED_FOR);
     }

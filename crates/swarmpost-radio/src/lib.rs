@@ -42,6 +42,7 @@ struct State {
     /// Up, and down.
     passes_udp: [bool; 2],
     cuts_udp_flows: bool,
+    loses_full_segments: bool,
     /// Where it was made, and when, for the trace of its packets.
     span: tracing::Span,
     made: Instant,
@@ -56,6 +57,7 @@ impl Link {
             plugged: false,
             passes_udp: [passes_udp; 2],
             cuts_udp_flows: false,
+            loses_full_segments: false,
             span: tracing::Span::current(),
             made: Instant::now(),
         })))
@@ -94,6 +96,11 @@ impl Link {
     /// From now on lets the start of each QUIC handshake through, and loses all else that its socket sends.
     pub fn cut_udp_flows(&self) {
         self.state().cuts_udp_flows = true;
+    }
+
+    /// From now on loses each TCP segment of full size, under [`TcpModel::Linux`]. Neither end is told.
+    pub fn lose_full_segments(&self) {
+        self.state().loses_full_segments = true;
     }
 
     /// In seconds.

@@ -122,7 +122,11 @@ impl<'a> Flow<'a> {
             self.sender.acknowledge(&arrived, now);
         }
         while let Some(packet) = self.sender.next(now) {
-            let arrival = self.link.offer(self.direction, packet.bytes + HEADER_BYTES)?;
+            let bytes = packet.bytes + HEADER_BYTES;
+            let arrival = self.link.offer(self.direction, bytes)?.filter(|_| {
+                let state = self.link.state();
+                !state.loses_full_segments || bytes < state.shaper.mtu()
+            });
             self.crossing.extend(arrival.map(|arrival| (arrival, packet)));
         }
         Ok(())

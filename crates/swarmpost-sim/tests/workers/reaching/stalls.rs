@@ -90,6 +90,25 @@ fn a_link_that_begins_to_lose_full_packets_is_left_for_tcp() {
 }
 
 #[test]
+fn a_device_that_left_quic_comes_back_to_it_when_tcp_carries_no_data() {
+    for seed in 840..846 {
+        let mut world = world(seed, 9, 5);
+        let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
+        world.run(5 * SECOND);
+        world.set_profile(alice, LinkSpec { mtu: Some(1100), ..Profile::MOBILE.into() });
+        let (first, _) = file(&mut world, bob, alice, 3000);
+        wait(&mut world, "a file by TCP", 20 * SECOND, |world| delivered(world, alice) == [first]);
+        world.set_profile(alice, Profile::MOBILE);
+        world.link_of(alice).lose_full_segments();
+        let (down, _) = file(&mut world, bob, alice, 30_000);
+        let up = (seed % 2 == 0).then(|| file(&mut world, alice, bob, 30_000).0);
+        wait(&mut world, "both", 30 * SECOND, |world| {
+            delivered(world, alice) == [first, down] && up.is_none_or(|id| is_saved(world, alice, id))
+        });
+    }
+}
+
+#[test]
 fn tcp_is_used_where_a_quic_handshake_passes_and_its_flow_is_then_dropped() {
     let mut world = world(836, 9, 5);
     let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
