@@ -17,7 +17,7 @@ pub use crate::status::{
 pub const CARDS_MAX: usize = 2_500;
 
 /// The refusal of any other key.
-pub(crate) const NOT_THE_OPERATOR: &str = "only the operator's key may do that";
+pub const NOT_THE_OPERATOR: &str = "only the operator's key may do that";
 
 /// A request. One that changes something is answered once the change is committed and signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,9 +18,9 @@ pub enum Exclusion {
 }
 
 impl Exclusion {
-    /// Bars `key`, as an eviction does.
-    pub fn evicted(key: PublicKey) -> Self {
-        Self::Key(first_bytes(key), Departure::Evicted)
+    /// Bars `key`, as leaving in that way does.
+    pub fn departed(key: PublicKey, how: Departure) -> Self {
+        Self::Key(first_bytes(key), how)
     }
 }
 

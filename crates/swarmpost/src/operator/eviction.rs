@@ -7,7 +7,7 @@ use serde_json::json;
 use swarmpost_base::NodeId;
 use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
 use swarmpost_directory::admin::{Request, ShardStatus, Status};
-use swarmpost_map::{Exclusion, NodeRole, NodeState};
+use swarmpost_map::{Departure, Exclusion, NodeRole, NodeState};
 use swarmpost_node::files;
 
 use super::{nodes::Selection, recovery, session::Session, words};
@@ -89,7 +89,7 @@ async fn forgotten_keys(session: &mut Session, selection: &Selection) -> anyhow:
     for lost in session.remembered()? {
         let forgotten = roster.forgotten_from(&lost.roster);
         let selected = forgotten.filter(|record| selection.names(&lost.roster.hosts[&record.host].name));
-        keys.extend(selected.map(|record| Exclusion::evicted(record.contact.key)));
+        keys.extend(selected.map(|record| Exclusion::departed(record.contact.key, Departure::Evicted)));
     }
     Ok(keys)
 }

@@ -185,6 +185,8 @@ pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow
         output.note("Every node there has left already.");
     }
     session.ask(Request::Retire(nodes.clone())).await?;
+    let network = session.network().await?;
+    session.try_to_remember(&network, output);
     if !wait && !nodes.is_empty() {
         let text = format!("Retiring {}. Run this without --no-wait to follow it.", words::some(&nodes));
         return output.result("retiring", &json!({ "nodes": nodes }), text);
@@ -243,6 +245,8 @@ pub async fn retire(selection: &Selection, wait: bool, output: Output) -> anyhow
 pub async fn cancel_retire(selection: &Selection, output: Output) -> anyhow::Result<()> {
     let (mut session, nodes) = selection.open().await?;
     session.ask(Request::CancelRetire(nodes.clone())).await?;
+    let network = session.network().await?;
+    session.try_to_remember(&network, output);
     output.result("kept", &json!({ "nodes": nodes }), format!("Keeping {}.", words::some(&nodes)))
 }
 

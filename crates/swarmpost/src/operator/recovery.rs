@@ -9,7 +9,7 @@ use serde_json::json;
 use swarmpost_base::{NodeId, SigningKey, WallTime};
 use swarmpost_directory::admin::{AdminError, CARDS_MAX, Outlook, Request};
 use swarmpost_local::Operator;
-use swarmpost_map::{Departure, Exclusion, History, Network, NodeRecord, NodeRole, PassRecord};
+use swarmpost_map::{Departure, Exclusion, History, Network, NodeRecord, NodeRole, NodeState, PassRecord};
 use swarmpost_node::files::{self, NETWORK_FILE};
 
 use super::session::{Folder, Session};
@@ -151,7 +151,11 @@ pub async fn exclude(session: &mut Session, exclusions: &[Exclusion]) -> anyhow:
 /// Makes again the evictions and the changes of passes that `lost` has, and the restored network lacks.
 async fn shut_out_again(session: &mut Session, lost: &Network, output: Output) -> anyhow::Result<()> {
     let restored = session.network().await?.roster;
-    if !exclude(session, &restored.exclusions_missing_from(&lost.roster)).await? {
+    let mut missing = restored.exclusions_missing_from(&lost.roster);
+    // The folder sees the end of a retirement only if it was followed.
+    let retiring = restored.forgotten_from(&lost.roster).filter(|record| record.state == NodeState::Retiring);
+    missing.extend(retiring.map(|record| Exclusion::departed(record.contact.key, Departure::Retired)));
+    if !exclude(session, &missing).await? {
         output.note(
             "This directory is too old to take back later hosts and barred keys. \
              Admit nodes only from this folder, until an admission after its upgrade has handed them on.",
