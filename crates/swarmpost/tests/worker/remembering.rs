@@ -1,11 +1,11 @@
 //! A device keeps its IDs and its rows, and says what has become of mail, whatever is deleted, expires or is restored.
 
-use std::{fs, process::Command};
+use std::{collections::BTreeMap, fs, process::Command, time::Duration};
 
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::Value;
-use swarmpost_base::WallTime;
-use swarmpost_client::{Client, Draft, Error, Home, Message, Options, StoreMode};
+use swarmpost_base::{WallTime, system_random};
+use swarmpost_client::{Client, Draft, Error, Home, Identity, Message, Options, State, StoreMode};
 use swarmpost_map::{NodeRole, Policy};
 
 use crate::harness::*;
@@ -24,13 +24,32 @@ fn operate(world: &World, command: &[&str]) {
     world.newcomer("operator").ok(&[&["network", "--dir", &world.path("network")], command].concat());
 }
 
-/// Lets all mail so far expire, and none after it.
-fn expire(world: &World, sender: &Worker) {
-    let witness = world.worker("witness");
-    sender.send(&witness.address, "the last");
+/// Lets all mail so far expire, and none after it. Each shard has its own clock, and so needs its own witness.
+fn expire(world: &World) {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let invite = fs::read_to_string(world.invite_file()).unwrap().parse().unwrap();
+    let open =
+        |identity: &Identity| Client::in_memory(identity.clone(), &invite, Options::default()).unwrap();
+    let stranger = || Identity::generate(&mut system_random());
+    let (sender, mut witnesses) = (open(&stranger()), BTreeMap::new());
+    runtime.block_on(sender.connected()).unwrap();
+    while witnesses.len() < world.network.operator.genesis.shard_count as usize {
+        let witness = stranger();
+        witnesses.insert(sender.map().map().unwrap().shard_of(&witness.mailbox()), witness);
+    }
+    for witness in witnesses.values() {
+        let row = sender.send(&Draft::to(witness.address(), Message::text("the last"))).unwrap();
+        assert_eq!(runtime.block_on(sender.wait_saved(row, Duration::from_secs(60))).unwrap(), State::Saved);
+    }
     operate(world, &["set", "--retention", "2s", "--yes"]);
-    let mut twins = 0..;
-    eventually(|| twin_of(world, &witness, &format!("witness {:?}", twins.next())).fetch().is_empty());
+    for witness in witnesses.values() {
+        eventually(|| {
+            let device = open(witness);
+            runtime.block_on(device.fetch()).unwrap();
+            device.read(|tx| tx.new_messages(1)).unwrap().is_empty()
+        });
+    }
     operate(world, &["set", "--retention", "14d", "--yes"]);
 }
 
@@ -85,7 +104,7 @@ fn what_expired_unread_can_be_sent_again_and_only_what_others_wrote_counts_as_mi
     sends.iter().for_each(|send| drop(alice.ok(send)));
     ["mine", "mine too"].iter().for_each(|text| alice.send("team", text));
     bob.send("team", "his");
-    expire(&world, &alice);
+    expire(&world);
     alice.send("team", "mine, and still there");
     sends.iter().for_each(|send| drop(alice.ok(send)));
 
@@ -121,7 +140,7 @@ fn a_drop_says_where_it_stopped_and_a_file_that_is_gone_says_why() {
     assert_lost("another of your devices dropped it");
     send_file();
     assert_eq!(bob.json(&["fetch"])[0]["file"]["state"], "waiting");
-    expire(&world, &alice);
+    expire(&world);
     assert_lost("it expired");
 }
 

@@ -12,8 +12,10 @@ use tempfile::TempDir;
 
 use crate::harness::*;
 
-/// Gives the nodes addresses that no other run has, and returns their new cards.
-fn readdress(folder: &Path) -> Vec<String> {
+/// Gives the nodes addresses and runtime folders that no other run has, and returns their new cards.
+///
+/// A runtime folder is otherwise named by its node's key, which every run of one archive shares.
+fn readdress(folder: &Path, memory: &Path) -> Vec<String> {
     let (old, new) = (Config::load(&folder.join("nodes/n1")).unwrap().address, draw_address());
     let edit = |node: std::io::Result<std::fs::DirEntry>| {
         let node = node.unwrap().path();
@@ -23,15 +25,16 @@ fn readdress(folder: &Path) -> Vec<String> {
             let moved = SocketAddr::new(new.ip(), new.port() + (address.port() - old.port()));
             text = text.replace(&address.to_string(), &moved.to_string());
         }
-        std::fs::write(file, text).unwrap();
+        let runtime = memory.join(node.file_name().unwrap());
+        std::fs::write(file, format!("runtime = {runtime:?}\n{text}")).unwrap();
         Config::load(&node).unwrap().check().unwrap().to_string()
     };
     folder.join("nodes").read_dir().unwrap().map(edit).collect()
 }
 
 /// Starts the released nodes' folders with this program, at new addresses, and admits middles if need be.
-async fn upgraded(folder: &Path, lacks_middles: bool) -> LocalNetwork {
-    let cards = readdress(folder);
+async fn upgraded(folder: &Path, memory: &Path, lacks_middles: bool) -> LocalNetwork {
+    let cards = readdress(folder, memory);
     let mut network = LocalNetwork::open(folder, Path::new(PROGRAM)).unwrap();
     for role in [NodeRole::Directory, NodeRole::Relay, NodeRole::Storage] {
         network.nodes_with(role).into_iter().for_each(|node| network.node(node).start().unwrap());
@@ -55,14 +58,15 @@ async fn upgraded(folder: &Path, lacks_middles: bool) -> LocalNetwork {
 }
 
 /// The release's network, running, and the homes of Ann, her backup, Bob, Carol, Dan and Erin.
-fn released(release: &str) -> (TempDir, LocalNetwork, [Worker; 6]) {
-    let folder = TempDir::new().unwrap();
+fn released(release: &str) -> ([TempDir; 2], LocalNetwork, [Worker; 6]) {
+    let (folder, memory) = (TempDir::new().unwrap(), TempDir::new_in("/dev/shm").unwrap());
     let archive = format!("{}/tests/releases/{release}-groups.tar.gz", env!("CARGO_MANIFEST_DIR"));
     assert!(
         Command::new("tar").args(["-xzf", &archive, "-C"]).arg(folder.path()).status().unwrap().success()
     );
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let network = runtime.block_on(upgraded(&folder.path().join("network"), release == "0.1.0"));
+    let network =
+        runtime.block_on(upgraded(&folder.path().join("network"), memory.path(), release == "0.1.0"));
     let workers = ["ann", "ann-backup", "bob", "carol", "dan", "erin"].map(|name| {
         let worker = Worker {
             home: folder.path().join(name),
@@ -73,7 +77,7 @@ fn released(release: &str) -> (TempDir, LocalNetwork, [Worker; 6]) {
         worker.ok(&["rejoin", "--invite", network.invite_file().to_str().unwrap()]);
         Worker { address: worker.ok(&["address"]).trim_end().to_owned(), ..worker }
     });
-    (folder, network, workers)
+    ([folder, memory], network, workers)
 }
 
 /// A group's state and size, after a sync.
