@@ -127,6 +127,10 @@ impl Sender {
             }
         }
         let urgent = self.put_urgent_first(tx)?;
+        // Urgent mail gets its job now, or text whose job was put off would go before it.
+        while self.heads.first().is_some_and(|mailbox| urgent.contains(&mailbox)) {
+            self.add_next_heads_job();
+        }
         let is_due = |job: &Job| !job.is_in_flight() && job.retry.due_at() <= now;
         let mut due: Vec<_> = self.jobs.iter().filter(|(_, job)| is_due(job)).map(|(&id, _)| id).collect();
         due.sort_by_key(|id| !urgent.contains(&self.jobs[id].mailbox));
@@ -139,9 +143,7 @@ impl Sender {
         while let Some(mailbox) = self.heads.first()
             && self.has_room(network, &urgent, &mailbox, false)
         {
-            self.heads.leave();
-            if !self.jobs_for(mailbox).any(|(_, job)| job.parts.is_none()) {
-                let id = self.add_job(mailbox, None);
+            if let Some(id) = self.add_next_heads_job() {
                 self.try_job(tx, network, now, id)?;
             }
         }
@@ -233,6 +235,13 @@ impl Sender {
             }
             false => in_flight < HEAD_JOBS_IN_FLIGHT,
         }
+    }
+
+    /// Ends the first mailbox's wait, and gives its heads a job unless they have one.
+    fn add_next_heads_job(&mut self) -> Option<u64> {
+        let mailbox = self.heads.leave()?;
+        let has_job = self.jobs_for(mailbox).any(|(_, job)| job.parts.is_none());
+        (!has_job).then(|| self.add_job(mailbox, None))
     }
 
     fn add_job(&mut self, mailbox: MailboxId, parts: Option<Parts>) -> u64 {
