@@ -91,6 +91,8 @@ impl Tx<'_> {
         }
         for (holder, theirs) in self.look_alikes(&name, owner, GROUPS_ONLY)? {
             if self.is_named_by_another(&holder, &theirs)? {
+                // It is typed otherwise, so the worker's own name does not reserve it.
+                self.keep_former_name(&theirs, &holder)?;
                 self.step_aside(&holder, &theirs)?;
             }
         }
@@ -105,10 +107,7 @@ impl Tx<'_> {
         let (about, is_contact) = (self.about(owner)?.unwrap_or_default(), self.is_contact(chooser)?);
         let is_chosen = is_contact || about.written_to;
         if let Some(old) = about.name.filter(|_| is_chosen) {
-            self.execute(
-                "INSERT OR REPLACE INTO reserved_names VALUES (?, ?)",
-                (self.former_hash(&old), owner.0),
-            )?;
+            self.keep_former_name(&old, owner)?;
         }
         let sql = "SELECT EXISTS (SELECT 1 FROM reserved_names WHERE name = ? AND key != ?)";
         match self.named(&name)? {
@@ -238,6 +237,11 @@ impl Tx<'_> {
             }
         }
         Ok(())
+    }
+
+    fn keep_former_name(&self, name: &str, owner: &PublicKey) -> Result<()> {
+        let sql = "INSERT OR REPLACE INTO reserved_names VALUES (?, ?)";
+        self.execute(sql, (self.former_hash(name), owner.0)).map(drop)
     }
 
     fn step_aside(&self, holder: &PublicKey, name: &str) -> Result<()> {

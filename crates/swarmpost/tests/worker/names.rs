@@ -55,6 +55,21 @@ fn a_group_gets_a_number_if_its_name_only_looks_like_another() {
 }
 
 #[test]
+fn a_name_that_a_group_gave_up_for_a_look_alike_goes_to_no_other_group() {
+    let world = World::running();
+    let [me, north, vendor, ali] = ["me", "north", "vendor", "ali"].map(|name| world.worker(name));
+    me.ok(&["contact", "add", "North", &north.address]);
+    me.ok(&["contact", "add", "Vendor", &vendor.address]);
+    north.ok(&["group", "create", "All", &me.address, "--wait"]);
+    me.ok(&["sync"]);
+    me.ok(&["contact", "add", "AlI", &ali.address]);
+    me.ok(&["contact", "remove", "AlI"]);
+    vendor.ok(&["group", "create", "All", &me.address, "--wait"]);
+    me.ok(&["sync"]);
+    assert_eq!(group_names(&me), ["All-2", "All-3"]);
+}
+
+#[test]
 fn names_that_look_alike_are_one_name() {
     let world = World::stopped();
     let [me, zoe, other] = ["me", "zoe", "other"].map(|name| world.worker(name));
