@@ -99,3 +99,240 @@ One file for each decision: the problem, the options that were tried with their 
 - [Checking 0.3.0 from outside](outside-check.md)
 - [Taking the whole fleet to real machines](fleet.md)
 - [What the code assumes of its libraries and the file system](assumptions.md)
+
+## Bugs
+
+One file for each bug, or each cause of one: who found it, how it showed, its cause, the fix and its cost, and the test. K numbers were known before 0.3.0 was searched.
+
+### Open
+
+- [Expired mail is stored again after a short pause of a guard](bug-K12-expired-mail-comes-back.md)
+- [K13: new mail can take a row before mail that was shown and then lost](bug-K13-order-after-a-loss.md)
+- [A backup carries out old changes, and only one device repeats an invitation](bug-K17-old-changes-and-invitations.md)
+- [A lying guard can deliver a send that was called refused](bug-K19-lying-guard-delivers-refused.md)
+- [After some restores a shard waits for the operator](bug-K20-shard-waits-for-the-operator.md)
+- [In a storm a post takes over five seconds to reach followers](bug-K30-hot-group-posts-late.md)
+- [One device can pass for many workers](bug-K32-one-device-passes-for-many.md)
+- [A read guard can mark a mailbox's reader, and one node can guess from timing](bug-K34-marking-and-timing.md)
+- [A power cut lets a replay in, a guard can withhold maps, and replaced keys can still deceive](bug-K38-replays-withheld-maps-old-keys.md)
+- [A leaver's keys work until an admin connects](bug-K40-leaver-keeps-keys.md)
+- [A group from 0.1.0 is stuck if its admin never returns](bug-K41-first-release-groups.md)
+- [K42: strangers' text has no disk budget](bug-K42-strangers-text-has-no-budget.md)
+- [Sizes and hashes can test guesses at a text](bug-K43-guesses-at-a-text.md)
+- [N73: an invitation that a full mailbox refused is called queued](bug-N73-refused-invitation-called-queued.md)
+- [N74: a rename that is given up still renames another group](bug-N74-queued-rename-takes-the-name.md)
+- [`retire` is granted for disks that cannot hold mail which is all texts](bug-N152-retire-fills-the-new-disks.md)
+- [Two full disks and a crash stop reads](bug-N155-two-full-disks-stop-reads.md)
+- [A pause of most of a swarm uses up the retention](bug-N212-pause-uses-up-retention.md)
+- [An admin who has not taken a group up does not vouch for it](bug-N223-stranger-admin-never-vouches.md)
+- [A change by an admin on 0.3.0 drops the record's mark](bug-N225-old-admin-drops-the-mark.md)
+- [A moved post loses an `--id` of over 128 bytes](bug-N228-moved-post-loses-long-id.md)
+- [An idle follower spends more on a link with a long round trip](bug-N246-idle-cost-on-long-round-trips.md)
+- [N263: a closed group's name can never be used again](bug-N263-closed-groups-name-is-lost.md)
+- [N265: an urgent text overtakes an earlier long text](bug-N265-urgent-overtakes-long-text.md)
+- [N303: five small faults beside the fixes of the page, pictures and `delete`](bug-N303-five-small-faults.md)
+
+### Partly fixed
+
+- [A restore of every node, with no command, goes unnoticed](bug-K4-whole-restore-unnoticed.md)
+- [K6: harm to `mail.db-wal` lost queued mail without a word](bug-K6-log-loses-queued-mail.md)
+- [K7: an open page queued into a store that had been replaced](bug-K7-replaced-store.md)
+- [A restored device had no groups after its swarm's loss](bug-K14-restored-device-has-no-groups.md)
+- [`ok-to-stop` counted a member whose disk had hung, or whose file had been overwritten](bug-K15-unnoticed-bad-disk-counts.md)
+- [An entry that is damaged in every copy blocks a refill](bug-K21-damaged-everywhere.md)
+- [K23 and N165: a process that was suspended, or had no link, stopped all sending](bug-K23-one-process-stops-sending.md)
+- [With restarting guards a follower overspent, and then waited](bug-K28-restarting-guards.md)
+- [A follower could wait over five seconds](bug-K29-follower-waits-over-five-seconds.md)
+- [A file for a full mailbox resumed after four minutes](bug-K31-file-for-full-mailbox.md)
+- [A flood of files filled the disks, and stopped everybody's mail](bug-K32-flood-fills-the-disks.md)
+- [A few large records kept new groups out of a shard for 400 days](bug-K32-records-fill-a-shard.md)
+- [A swarm's restore quietly undid a removal](bug-K35-restore-undoes-removal.md)
+- [A post could be shown under a removed person's key](bug-K36-post-under-removed-key.md)
+- [A node whose segments could not be read stayed Healthy](bug-N9-unreadable-segments.md)
+- [N27: the count of missed mail was too high](bug-N27-missed-count-too-high.md)
+- [N36: six small faults of the commands and the library](bug-N36-small-faults-of-the-commands.md)
+- [N76: small faults of the chat page](bug-N76-small-faults-of-the-page.md)
+- [An outage used up the retention at a member that stayed on](bug-N153-outage-uses-up-retention.md)
+- [`sync` gave up in mid-upload on a slow link](bug-N167-sync-gives-up-in-mid-upload.md)
+- [N208: a backup that was copied over an open store went unnoticed](bug-N208-backup-copied-over-open-store.md)
+- [An admin's spare device vouched for a lost removal](bug-N221-spare-device-vouches.md)
+- [A founder who had left took the group back after a loss](bug-N229-departed-founder-vouches.md)
+- [One member's short disk rationed a whole swarm](bug-N232-one-short-disk-rations-a-swarm.md)
+
+### Fixed
+
+- [A second `accept-loss` blanked a message that a running survivor held](bug-K1-second-accept-loss.md)
+- [Former members on backups acknowledged a send](bug-K2-former-members-acknowledge.md)
+- [Declaring a directory node lost could fork the directory's log](bug-K3-directory-log-forks.md)
+- [Three old disks lost mail, and nobody was told](bug-K4-three-old-disks.md)
+- [One foreign log of 0.1.0 spoiled four sound members](bug-K5-foreign-groups-folder.md)
+- [Two leftover watermarks of 0.1.0 lost mail](bug-K5-leftover-watermarks.md)
+- [K8: an update gave a damaged row a fresh checksum](bug-K8-fresh-checksum.md)
+- [K9: the page lost a photo, and the texts behind it, when `ui` ended](bug-K9-page-loses-what-it-prepares.md)
+- [A removed member was not told of the posts that they missed](bug-K10-removed-member-not-told.md)
+- [K11: a second device's other message under one `--id` was called saved](bug-K11-one-id-two-messages.md)
+- [A learner never caught up with a shard that was written faster than the pace](bug-K21-learner-never-catches-up.md)
+- [A disk with no byte left could neither vote nor free itself](bug-K22-full-disks-cannot-vote-or-free-themselves.md)
+- [One full new node kept a sound one from getting any shard](bug-K22-full-newcomer-blocks-repair.md)
+- [K23: the store was upgraded under an earlier program](bug-K23-upgrade-under-older-program.md)
+- [A large record started again after each cut](bug-K25-record-starts-again.md)
+- [One flood of sends took all of a guard's, a member's or a leader's queue](bug-K32-one-flood-fills-shared-queues.md)
+- [The status was Healthy while a flood turned mail away](bug-K32-status-healthy-in-a-flood.md)
+- [Idle subscriptions kept every other reader out](bug-K32-subscriptions-crowd-out-readers.md)
+- [Mail that posed as a later release's kept an owner from emptying their mailbox](bug-K33-posing-mail-stops-drop.md)
+- [A node that was admitted again ran under its old number](bug-N1-renumbered-nodes.md)
+- [`start-over` went back to an earlier retention](bug-N2-start-over-forgets-settings.md)
+- [An upload that took more than a day never ended](bug-N3-upload-over-days.md)
+- [A reader's drop undid an upload that was under way](bug-N4-drop-undoes-upload.md)
+- [A fetch that followed a send missed it](bug-N5-fetch-after-send-misses.md)
+- [A member that was behind served mail that was gone](bug-N6-stale-member-serves-gone-mail.md)
+- [A leader with a hung disk kept the lead for 33 s](bug-N7-stalled-leader-keeps-the-lead.md)
+- [A leader handed over again and again to an heir that reached no majority](bug-N8-handover-loop.md)
+- [N10 and N11: a label's ID was derived, and recorded, apart from what was queued](bug-N10-id-belongs-to-the-bytes.md)
+- [N11: other content under one label was `Saved` and hidden, after a `labelled_id` in a read](bug-N11-label-forgotten-in-read.md)
+- [N12: `sync` exited 0 with a refused message unsaved](bug-N12-sync-ok-with-unsaved.md)
+- [N13: `delete` destroyed any file with the same bytes](bug-N13-delete-shreds-own-work.md)
+- [N14: `delete --conversation` took mail that was queued meanwhile](bug-N14-delete-takes-unsent.md)
+- [N15: `init` set aside a store whose key was lost](bug-N15-init-hides-old-store.md)
+- [N16: a held file expired with no warning](bug-N16-held-file-expires-unwarned.md)
+- [N17: a second process put a backlog out of order, and warned of a loss](bug-N17-backlog-out-of-order.md)
+- [N18: a group's newest posts were delivered before its backlog](bug-N18-late-record-reorders-posts.md)
+- [N19: `--file` sent a location in formats and fields that it did not read](bug-N19-location-passes.md)
+- [N20: `delete` said `erased` while the home still held the text](bug-N20-deleted-text-stays.md)
+- [N21: a held file's caption was printed before the backlog](bug-N21-preview-before-backlog.md)
+- [N22: sending again under the ID that `send` printed delivered twice](bug-N22-resend-by-printed-id.md)
+- [N23: `fetch` repeated messages after a signal or a full disk](bug-N23-fetch-repeats-a-batch.md)
+- [N24: a post that a second device sent again was twice in its history](bug-N24-resent-post-twice.md)
+- [N25 and N163: `save` and `delete --file` swallowed a message's text](bug-N25-text-never-printed.md)
+- [N26 and N260: losses and expiries went untold](bug-N26-losses-go-untold.md)
+- [N26: a file that was sent again was never announced](bug-N26-resent-file-unannounced.md)
+- [N28: one message, or a full disk, ended a follower](bug-N28-one-message-ends-fetch.md)
+- [N29: `repair` used rows again, and said that nothing was lost](bug-N29-repair-reuses-rows-and-hides-losses.md)
+- [N30: somebody written to by `Client::send` stayed a stranger](bug-N30-correspondent-stays-stranger.md)
+- [N31: `flush` returned without trying a refused invitation](bug-N31-flush-skips-invitation.md)
+- [N31: overlapping calls of `fetch` never ended](bug-N31-overlapping-fetches.md)
+- [N31: `flush` hung behind a refused urgent file](bug-N31-urgent-file-hangs-flush.md)
+- [N32: a picture could abort its sender, or take a gigabyte or minutes](bug-N32-picture-costs.md)
+- [N32: a sound MOV with µ-law or ADPCM sound was called damaged](bug-N32-sound-video-called-damaged.md)
+- [N33: `init` overwrote a file named `invite`](bug-N33-init-overwrites-invite.md)
+- [N33: `init --passphrase` ignored the passphrase file](bug-N33-passphrase-file-ignored.md)
+- [N34: a text of 7,400 to 8,000 bytes was held back with its photo](bug-N34-caption-held-with-its-photo.md)
+- [N35: each file of a much-used name took longer to write](bug-N35-much-used-name-is-slow.md)
+- [A name went to another's group on a restored device](bug-N37-name-moves-on-restore.md)
+- [An admin's device threw a saved leave away](bug-N38-leave-thrown-away.md)
+- [A held removal vanished behind a leave](bug-N39-held-removal-vanishes.md)
+- [`group add --wait` exited 0 with no invitation saved](bug-N40-added-but-not-invited.md)
+- [`group leave --wait` exited 0 with the leaver still in](bug-N40-left-but-still-in.md)
+- [`group admin add --wait` exited 0 with the person no admin](bug-N40-promotion-undone.md)
+- [A close that a swarm lost was never put back](bug-N41-lost-close.md)
+- [Old seats pushed a restored member's present one out](bug-N41-old-seats.md)
+- [Past groups crowded the present one out of a restore](bug-N41-past-groups.md)
+- [An addition that was made again locked its member out](bug-N41-same-seat-again.md)
+- [`fetch` exited 0 without a post for a member who was added again](bug-N42-readded-fetch.md)
+- [Nobody could post while an admin added people](bug-N43-posts-starve.md)
+- [The log lacked the changes that a held leave fetched](bug-N44-log-lacks-changes.md)
+- [An admin's own leave was a removal on their other device](bug-N44-own-leave-as-removal.md)
+- [Stepping down in an announcement group stranded a queued file](bug-N44-step-down-strands-file.md)
+- [A returning worker never called the DNS name](bug-N45-name-never-called.md)
+- [A follower who returned with queued mail never read](bug-N46-returning-follower-deaf.md)
+- [With push, mailboxes past about 640 were never read](bug-N47-mailboxes-never-read.md)
+- [A rolling restart left a follower of many groups deaf](bug-N48-restarts-deafen-follower.md)
+- [The retry budget ran into debt, and mail resumed after minutes](bug-N49-budget-runs-into-debt.md)
+- [A QUIC link that carried no data was kept for good](bug-N50-link-of-small-packets.md)
+- [`sync` gave up at the first push-back](bug-N51-sync-gives-up-on-busy.md)
+- [Thousands of refusing mailboxes, or one dead swarm, stopped all other mail](bug-N52-refused-crowd-blocks-outbox.md)
+- [An old round trip delayed a change of guard](bug-N53-stale-round-trip.md)
+- [A directory that was set up from its keys undid a revocation](bug-N54-directory-from-keys.md)
+- [A new history forgot the eviction of a node that joined after the backup](bug-N55-later-evictions-forgotten.md)
+- [A member that was far behind counted as ready](bug-N56-ready-while-far-behind.md)
+- [No command revived a shard that died in mid-move, or whose backups were from before a move](bug-N57-shards-that-nothing-revived.md)
+- [A directory that had moved never came back from its keys](bug-N58-moved-directory-from-keys.md)
+- [One `accept-loss` freed only sixteen shards of a swarm that was gone](bug-N59-sixteen-shards-a-run.md)
+- [The status was only Degraded while stale onion keys stopped all mail](bug-N60-unpublished-onion-keys.md)
+- [There was no status while two directory hosts were silent](bug-N61-silent-directory-hosts.md)
+- [A full disk left an empty key file that failed every later run](bug-N62-empty-key-file.md)
+- [A node stayed down after a passing fault at its start, or after SIGHUP](bug-N63-passing-fault-at-start.md)
+- [A card that lacked its first letter was passed over in silence](bug-N64-first-card-dropped.md)
+- [The status was Healthy with no inodes left](bug-N64-no-inodes-left.md)
+- [N65: a Cyrillic letter or a blank of Braille escaped the numbering of names](bug-N65-look-alike-names.md)
+- [N65: Enter in the page's search opened somebody else's conversation](bug-N65-search-opens-a-partial-match.md)
+- [N66: the page marked mail as read that was never on screen](bug-N66-unseen-mail-marked-read.md)
+- [N67: offline, the page said "You left this group."](bug-N67-leave-called-done-offline.md)
+- [N68: a post stood above the removal that it followed](bug-N68-own-post-above-the-change.md)
+- [N69: the page could not read on, and moved under its reader](bug-N69-cannot-read-on.md)
+- [N70: with eight tabs, a text took 24 s to leave](bug-N70-many-tabs-hold-up-sending.md)
+- [N71: the page said "stopped" of a running program, and "Connected" of a dead one](bug-N71-false-stopped-and-connected.md)
+- [N72: a reload discarded drafts, and a question took the focus from a typist](bug-N72-drafts-and-focus.md)
+- [N74: a group's details kept old names, and its "Waiting" lines multiplied](bug-N74-details-go-stale.md)
+- [N75: on a second device, one's own posts showed as a stranger's, and unread](bug-N75-own-posts-as-a-strangers.md)
+- [A loop of drops held up other workers' sends](bug-N77-drop-loop-slows-others.md)
+- [After a swarm's short outage, an upload stood still for minutes](bug-N78-upload-stands-still.md)
+- [A map update started again after each cut](bug-N79-map-starts-again.md)
+- [N80: a text that was just `-` sent the rest of a script's list](bug-N80-dash-reads-a-scripts-list.md)
+- [A founder whose log was cut obeyed an order meant for its last process](bug-N100-late-order-to-a-founder.md)
+- [After one lost probe, a follower's idle link timed out](bug-N130-keep-alives-stop-after-lost-probe.md)
+- [Text that had been put off went before urgent mail](bug-N135-put-off-text-passes-urgent-mail.md)
+- [A restore forgot a retirement that nobody had followed](bug-N145-unwatched-retirement.md)
+- [`status --wait` was refused if it began before the restored nodes](bug-N146-waiting-status-misses-earlier-key.md)
+- [One full disk kept a swarm down after a power cut](bug-N150-power-cut-with-one-full-disk.md)
+- [A voter with a hung disk never became a learner](bug-N151-hung-voter-keeps-its-vote.md)
+- [A hung member that was declared lost was still waited for](bug-N154-lost-hung-member-blocks-recovery.md)
+- [N156: shards never went on after their founder died in the refill](bug-N156-founder-dies-in-refill.md)
+- [A leader leaned on a hung member, and three sound ones could not replace it](bug-N157-leader-leans-on-hung-member.md)
+- [N158: a late page showed a message that had been counted as dropped](bug-N158-late-page-passes-the-cursor.md)
+- [A group's old name went to a contact's new group](bug-N160-old-name-moves.md)
+- [`move-posts` dropped a post's `--id`](bug-N161-moved-post-loses-id.md)
+- [N162: a blocked sender's held files still came](bug-N162-blocked-senders-files.md)
+- [N164: mail that was sent with a proxy set went round it](bug-N164-mail-goes-round-the-proxy.md)
+- [A change that was still queued could not be asked for again](bug-N166-repeated-change.md)
+- [A file of a group that waits to be joined stopped every `sync`](bug-N168-file-of-waiting-group.md)
+- [N169: `history` and `contact list` stopped silently at 1,000 strangers](bug-N169-lists-stop-at-1000.md)
+- [An eviction after a restore made `new-history` forget a revocation](bug-N170-eviction-overwrote-the-kept-map.md)
+- [A network restored from before `replace-key`, less one directory node, waited for good](bug-N171-restore-from-before-a-new-key.md)
+- [The status was Healthy while no relay could reach its next hops](bug-N172-healthy-while-relays-are-cut-off.md)
+- [One guard that could not dial out made the status Failing](bug-N173-one-guard-blamed-the-middles.md)
+- [Guards were retired in favour of guards that nobody could dial](bug-N174-retired-for-undiallable-relays.md)
+- [A founder's death during the refill lost mail that a running survivor had](bug-N175-founder-dies-in-refill.md)
+- [Two checks at once failed each other](bug-N176-checks-failed-each-other.md)
+- [`pass rotate` issued a revoked pass again after a restore](bug-N177-revoked-pass-issued-again.md)
+- [A `renumber` that was refused took effect](bug-N178-refused-renumber-took-effect.md)
+- [`new-history` brought back a monitor's key that had been replaced](bug-N179-monitors-key-returned.md)
+- [N200: `delete --conversation` said "erased" and left the page's unsent message](bug-N200-delete-leaves-what-was-not-sent.md)
+- [N201: what the page had not yet queued was unlisted, and later mail overtook it](bug-N201-prepared-mail-is-overtaken.md)
+- [N202: damage lost the page's unqueued mail, and `repair` called it a setting](bug-N202-prepared-mail-lost-unreported.md)
+- [N203: a location still passed under other names, in an SVG, and in other frames](bug-N203-more-ways-for-a-location.md)
+- [N204: a photo on the page filled a tight disk, and stopped all mail](bug-N204-photo-fills-a-tight-disk.md)
+- [N205: `delete` still destroyed an edited copy whose bytes had come back](bug-N205-delete-shreds-returned-edit.md)
+- [N206: a photo that the device lacked the memory for ended every later `sync`](bug-N206-photo-kills-every-start.md)
+- [N207: a double click sent the next picture with its location too](bug-N207-double-click-answers-twice.md)
+- [N209: a damaged index of the outbox made `sync` give up intact mail](bug-N209-outbox-index-fails-mail.md)
+- [With most of the directory gone, a reboot locked a swarm's mail away](bug-N210-swarm-dies-with-the-directory.md)
+- [One full disk kept the directory leaderless after a power cut](bug-N211-full-directory-disk.md)
+- [After an outage, a leader's clock could stay stopped](bug-N213-clock-stays-stopped.md)
+- [An admin whose leave waited held everybody's posts](bug-N220-leaving-admin-never-vouches.md)
+- [N222: a sound resend of what 0.3.0 had sent was called a different message](bug-N222-sound-resend-called-conflict.md)
+- [After a loss, stepping down overtook an announcement](bug-N224-step-down-after-loss.md)
+- [A group's old numbered name went to another group](bug-N226-numbered-name-moves.md)
+- [One used `--id` made `move-posts` move nothing](bug-N227-used-id-blocks-move.md)
+- [A founder's death lost mail of a survivor that the shard was leaving](bug-N230-survivor-outside-the-new-swarm.md)
+- [`evict --host` barred no key of a node that joined after the backup](bug-N231-evict-by-host-bars-nothing.md)
+- [`new-history` and `admit` failed on a directory restored to 0.3.0](bug-N233-new-history-on-the-last-release.md)
+- [A refused file kept every text from its reader](bug-N234-file-uses-the-texts-share.md)
+- [`pass revoke` confirmed a number that was never a pass](bug-N235-revoking-no-pass.md)
+- [A restart set a log aside again that had been taken back](bug-N236-restart-gives-the-log-up.md)
+- [A survivor with a full disk did not take its log back](bug-N237-full-survivor-keeps-its-log-aside.md)
+- [The eviction of a retired node was not repeated after a restore](bug-N238-evicted-after-retiring.md)
+- [`new-history` left a monitor's key that 0.3.0 had made and replaced](bug-N239-monitor-key-of-the-last-release.md)
+- [N240 and N244: a process that could not send kept the lock for sending](bug-N240-holder-that-cannot-send.md)
+- [N241: mail and files still went round a proxy](bug-N241-round-the-proxy-again.md)
+- [N242: a warning that a full disk cut short spoiled the next message](bug-N242-full-log-garbles-message.md)
+- [N243: a short fade left a device on a TCP link that carried nothing](bug-N243-stuck-on-tcp.md)
+- [N245: two followers on a link that kept being cut took the upload from each other](bug-N245-cut-link-moves-the-lock.md)
+- [A closed group's last posts were lost beside a slow follower](bug-N261-closed-group-loses-last-posts.md)
+- [N262: a passphrase or an invite could not come through a pipe](bug-N262-pipe-refused.md)
+- [N264: usual spellings of a proxy's address were refused](bug-N264-proxy-spellings.md)
+- [`evict --host` and `retire --host` were not safe to repeat](bug-N270-by-host-not-repeatable.md)
+- [N300: part of a name still led to a message for somebody else](bug-N300-partial-name-still-opens.md)
+- [N301: a PNG's colour profile could take a gigabyte](bug-N301-colour-profile-takes-a-gigabyte.md)
+- [N302: a page whose store had been replaced said "Connected", and showed nothing new](bug-N302-replaced-store-page-deaf.md)
+- [N320: a name that a group gave up for a look-alike went to another group](bug-N320-look-alike-frees-a-name.md)
