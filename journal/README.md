@@ -131,6 +131,12 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N263: a closed group's name can never be used again](bug-N263-closed-groups-name-is-lost.md)
 - [N265: an urgent text overtakes an earlier long text](bug-N265-urgent-overtakes-long-text.md)
 - [N303: five small faults beside the fixes of the page, pictures and `delete`](bug-N303-five-small-faults.md)
+- [N350: an admin's lost leave stopped everybody's posts](bug-N350-admins-lost-leave.md)
+- [N351: a spare device from before the upgrade still vouches for a lost removal](bug-N351-spare-of-last-release-vouches.md)
+- [N352: `new-history` evicted a node that had only inherited an evicted one's number](bug-N352-evicted-number-hits-another-node.md)
+- [N353: behind a slow proxy a small file was not saved](bug-N353-slow-proxy-never-uploads.md)
+- [N360: a queued message whose ID is taken fails, and `sync` then exits 0](bug-N360-taken-id-fails-unsaid.md)
+- [N361: `sync` calls a sound store damaged when a `send` beside it finds its ID taken](bug-N361-taken-id-called-damage.md)
 
 ### Partly fixed
 

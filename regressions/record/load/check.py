@@ -4,13 +4,14 @@ python3 check.py FOLDER/record.jsonl [--all]
 """
 
 import json
+import re
 import sys
 from collections import Counter, defaultdict
 from functools import cached_property
 
 NEVER = float("inf")
 SLACK = 1.5  # For a line that another process printed, and this script read a little later.
-UNSENT = ("queued", "unknown", "refused")
+ID_TAKEN = "another of your devices has sent a different message under that ID"
 CODES = {
     "send": {0, 2, 3, 4},
     "fetch": {0, 5},
@@ -27,15 +28,17 @@ CODES = {
 class Message:
     """All that was sent under one ID, by one person to one mailbox."""
 
-    def __init__(self, sender, to, id):
-        self.sender, self.to, self.id = sender, to, id
+    def __init__(self, sender, to, id, retention):
+        self.sender, self.to, self.id, self.retention = sender, to, id, retention
         self.sends, self.saved, self.first_saved = [], NEVER, None
 
     written = cached_property(lambda self: min(send["t0"] for send in self.sends))
     large = cached_property(lambda self: any(send["letter"]["bytes"] > 7700 for send in self.sends))
 
-    # Either is over 8,000 bytes, so the swarm may hold both: the exception of C11.
-    is_ambiguous = cached_property(lambda self: self.large and len({send["letter"]["tag"] for send in self.sends}) > 1)
+    # A second text may have been stored after the first expired: the exception of C11.
+    is_ambiguous = cached_property(
+        lambda self: self.retention < NEVER and len({send["letter"]["tag"] for send in self.sends}) > 1
+    )
 
     def __repr__(self):
         return f"{self.sender}>{self.to}:{self.id}"
@@ -75,17 +78,34 @@ class Check:
             for link in self.events["link"]
         )
 
+    def told_of_taken(self, command):
+        said = command["err"][-1].get("message", "") if command["err"] else ""
+        return any(
+            c["device"] == command["device"] and said.endswith(f"under the ID of #{line['row']}")
+            for c, line in self.failures
+        )
+
     def person(self, device):
         return self.devices[device]["person"]
 
     def gather_sends(self):
         self.messages, self.by_tag, self.states = {}, {}, defaultdict(list)
         self.outgoing = {}
+        self.failures = [(c, line) for c in self.commands for line in c["out"] if line.get("state") == "failed"]
+        saved = {
+            (c["device"], line.get("tag")) for c in self.commands for line in c["out"] if line.get("state") == "saved"
+        }
+        # These count as never sent, so nobody may be shown them. `rule_taken` judges each failure.
+        turned_down = {(command["device"], line["tag"]) for command, line in self.failures} - saved
         for command in self.commands:
-            if command["words"][0] == "send" and command["code"] != 2:
+            if (
+                command["words"][0] == "send"
+                and command["code"] != 2
+                and (command["device"], command["letter"]["tag"]) not in turned_down
+            ):
                 letter, sent = command["letter"], (command["out"] or [{}])[0]
                 key = (self.person(command["device"]), letter["to"], letter["label"] or letter["tag"])
-                message = self.messages.setdefault(key, Message(*key))
+                message = self.messages.setdefault(key, Message(*key, self.retention))
                 message.sends.append(command)
                 self.by_tag[letter["tag"]] = message
                 if "row" in sent:
@@ -222,12 +242,7 @@ class Check:
                                 f"{device}: {message}",
                             )
                         later = [send for send in message.sends if send["letter"]["text"] == line["text"]]
-                        if (
-                            later
-                            and min(send["t0"] for send in later) > message.saved
-                            and not message.large
-                            and self.retention == NEVER
-                        ):
+                        if later and min(send["t0"] for send in later) > message.saved and not message.is_ambiguous:
                             self.expect(False, "C11 first text stands", f"{device} shows a later text of {message}")
                     if (line.get("file") or {}).get("state") == "lost":
                         is_out = message.to in self.groups and not self.membership(
@@ -260,6 +275,48 @@ class Check:
                         self.expect(
                             line["data"] in sent, "F1 F7 file", f"{device} saved other bytes for {rows[line['row']]}"
                         )
+
+    def rule_taken(self):
+        """A message fails only if another device's other message has its ID, and one ID has one saved text."""
+        shown, saved = defaultdict(set), defaultdict(set)
+        for seen in self.seen.values():
+            for message, sights in seen.items():
+                shown[message] |= {line["tag"] for _, line in sights} - {""}
+        for (_, message), states in self.states.items():
+            saved[message] |= {line["tag"] for _, line in states if line["state"] == "saved"} - {""}
+        for message in self.all:
+            tags = shown[message] | saved[message]
+            self.expect(
+                len(tags) <= 1 or message.is_ambiguous,
+                "C11 one text is saved and shown",
+                f"{message}: {saved[message]} saved, {shown[message]} shown",
+            )
+        letters = {c["letter"]["tag"]: c["letter"] for c in self.commands if c["words"][0] == "send"}
+        for command, line in self.failures:
+            device, letter = command["device"], letters.get(line["tag"], {})
+            message = self.messages.get((self.person(device), letter.get("to"), line["id"]))
+            stored = shown[message] | saved[message]
+            is_taken = message and any(
+                send["device"] != device and send["t0"] < line["at"] and send["letter"]["tag"] in stored - {line["tag"]}
+                for send in message.sends
+            )
+            self.expect(
+                line.get("reason") == ID_TAKEN and is_taken and (line["tag"] not in stored or message.is_ambiguous),
+                "C11 W6 only a taken ID fails",
+                f"{device} #{command['n']} called {line['tag']} failed ({line.get('reason')}); {message} is {stored}",
+            )
+
+    def rule_failure_is_told(self):
+        """A device on which a queued message failed says so, unless one of its commands was killed."""
+        told = {(c["device"], line["row"]) for c, line in self.failures if c["words"][0] == "send"}
+        for device in sorted({c["device"] for c, line in self.failures if (c["device"], line["row"]) not in told}):
+            commands = self.by_device[device]
+            said = any("the ID of #" in line.get("message", "") for command in commands for line in command["err"])
+            self.expect(
+                said or any(c["code"] == -9 for c in commands),
+                "W15 a failure is told",
+                f"{device} never said that a queued message failed",
+            )
 
     def rule_once(self):
         for device, seen in self.seen.items():
@@ -457,7 +514,7 @@ class Check:
                 or code in CODES.get(verb, {0})
                 and "--follow" not in words
                 or code == 1
-                and self.was_frozen(command),
+                and (self.was_frozen(command) or verb == "sync" and self.told_of_taken(command)),
                 "W1 exit code",
                 said,
             )
@@ -468,6 +525,9 @@ class Check:
                 or verb == "sync"
                 and code in (3, 4)
                 and (self.options["quota"] or was_removed)
+                or verb == "sync"
+                and code == 1
+                and self.told_of_taken(command)
             )
             self.expect(not command.get("last") or code == 0 or may_fail, "C14 L4 works at the end", said)
             for line in command["out"] + command["err"]:
@@ -478,6 +538,7 @@ class Check:
                     float(words[words.index("--timeout") + 1]) if "--timeout" in words else 4,
                 )
                 wanted = {"saved": 0, "refused": 3}.get(state, 4) if "--wait" in words else 0
+                wanted = 2 if state == "failed" else wanted
                 if state != "cancelled":
                     self.expect(code == wanted or code == 2 and not state, "W4 W5 exit code fits state", said)
                 self.expect(took < limit + 4 or self.was_frozen(command), "W4 W5 time", said)
@@ -492,7 +553,11 @@ class Check:
                     and not interrupted
                 ):
                     self.expect(code == 2, "W6 reused ID", said)
-                if code == 2 and letter["to"] not in self.groups:
+                has_failed = any(line.get("state") == "failed" for line in command["out"])
+                has_failed |= any(
+                    (c["device"], line["tag"]) == (command["device"], letter["tag"]) for c, line in self.failures
+                )
+                if code == 2 and not has_failed and letter["to"] not in self.groups:
                     others = [
                         c
                         for c in self.by_device[command["device"]]
@@ -507,6 +572,7 @@ class Check:
                     )
                 if (
                     code == 2
+                    and not has_failed
                     and letter["to"] in self.groups
                     and letter["label"] in (None, letter["tag"])
                     and self.by_tag.get(letter["tag"]) is None
@@ -618,9 +684,22 @@ class Check:
                                 f"{device} got {message}, which #{drop['n']} dropped",
                             )
 
+    def was_removed(self, device, group, by):
+        return any(
+            (change["group"], change["person"], change["verb"]) == (group, self.person(device), "remove")
+            and change["t0"] < by
+            for change in self.events["member"]
+        )
+
     def rule_no_loss(self):
+        """The only loss to be told of is that of a group's unfetched posts, after a removal from it."""
         for command in self.commands:
-            told = any(line["type"] == "loss" or line.get("losses") for line in command["out"] + command["err"])
+            told = any(
+                line["type"] == "loss"
+                and not self.was_removed(command["device"], line.get("group"), line["at"])
+                or line.get("losses")
+                for line in command["out"] + command["err"]
+            )
             self.expect(
                 not told,
                 "C9 no false loss",
@@ -633,7 +712,10 @@ class Check:
             status = next((line for command in last for line in command["out"] if line["type"] == "status"), None)
             if not status:
                 continue
-            self.expect(not status["failed"] and not status["unreadable"], "W30 no damage", f"{device}: {status}")
+            taken = {line["row"] for command, line in self.failures if command["device"] == device}
+            self.expect(
+                status["failed"] == len(taken) and not status["unreadable"], "W30 no damage", f"{device}: {status}"
+            )
             self.expect(
                 not status["expired"] or self.retention < NEVER,
                 "C4 W13 no early expiry",
@@ -648,7 +730,6 @@ class Check:
                 m for m in self.by_mailbox[person] if m.saved < NEVER
             }
             missed = stored - set(self.seen[device])
-            sum(m not in stored or m.large and len(m.sends) > 1 for m in self.by_mailbox[person])
             if self.retention == NEVER:
                 self.expect(
                     len(missed) <= status["dropped"],
@@ -687,7 +768,18 @@ class Check:
                     continue
                 self.expect(listed[row] == 1, "W19 history keeps all", f"{device} lists {message} {listed[row]} times")
                 is_member = message.to == person or self.membership(message.to, person, last[0]["t0"], NEVER)
-                if is_member and self.retention == NEVER:
+                # Another device's post that this one sends again becomes its own, and whole.
+                is_own = any(
+                    one["row"] == row and one["state"] == "saved" and one["at"] > line["at"]
+                    for _, one in self.states[device, message]
+                )
+                if (
+                    is_member
+                    and self.retention == NEVER
+                    and not (
+                        is_own and message.to in self.groups and (line.get("file") or {}).get("state") == "waiting"
+                    )
+                ):
                     state = (line.get("file") or {"state": "here"})["state"]
                     self.expect(
                         state == "here" or state == "lost" and self.may_be_dropped(device, message, NEVER),
@@ -848,8 +940,20 @@ class Check:
     def rule_nodes(self):
         for exit in self.events["exit"]:
             wanted = {"SIGKILL": -9, "SIGTERM": 0, "retire": 0}.get(exit["asked"])
+            dials = [
+                e["values"]
+                for e in self.events["dials"]
+                if (e["node"], e["dial"]) == (exit.get("node"), "fail") and e["at"] < exit["at"]
+            ]
+            could_not_start = (
+                exit["code"] == 1
+                and dials
+                and any(dials[-1])
+                and re.search(r"error: cannot open .*\(os error 5\)\n$", exit["said"])
+            )
             self.expect(
-                exit["code"] == wanted
+                could_not_start
+                or exit["code"] == wanted
                 and exit.get("took", 0) < 20
                 or exit["code"] == -15
                 and exit["asked"] == "SIGTERM"

@@ -1,7 +1,9 @@
 """A real network in namespaces of its own, one network namespace a node, and a record of all that is done to it."""
 
+import ctypes
 import itertools
 import json
+import mmap
 import os
 import shutil
 import subprocess
@@ -118,6 +120,12 @@ class Record:
             self.file.flush()
 
 
+class Dials(ctypes.Structure):
+    """Shared with shim.c. Indexed by read, write, sync, name."""
+
+    _fields_ = [("fail", ctypes.c_uint64 * 4), ("slow", ctypes.c_uint64 * 4), ("failed", ctypes.c_uint64)]
+
+
 class Node:
     def __init__(self, cluster, role):
         self.cluster, self.role, self.machine = cluster, role, new_machine()
@@ -128,16 +136,31 @@ class Node:
         options = f"--role {role} --host {self.name} --address {self.address} --metrics {self.metrics}"
         if role == "relay":
             options += f" --listen 0.0.0.0:7000 --public-address {self.machine.addresses[1]}:7000"
+        self.log, self.synced, self.env = cluster.root / f"{self.name}.log", Path(f"{self.runtime}.synced"), None
+        if role != "relay":
+            self.folder.mkdir()
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2g,mode=700", "disk", self.folder], check=True)
+            dials = Path(f"{self.runtime}.dials")
+            dials.write_bytes(bytes(ctypes.sizeof(Dials)))
+            with dials.open("r+b") as file:
+                self.dials = Dials.from_buffer(mmap.mmap(file.fileno(), 0))
+            self.env = [
+                "env",
+                f"LD_PRELOAD={cluster.shim}",
+                f"DISK_UNDER={self.folder}/data",
+                f"DISK_DIALS={dials}",
+                f"DISK_SYNCED={self.synced}",
+            ]
         cluster.must("node", "init", "--dir", self.folder, *options.split())
         with (self.folder / "node.toml").open("a") as settings:
             settings.write(f'\nruntime = "{self.runtime}"\n')
 
     def start(self):
-        with (self.folder / "node.log").open("ab") as log:
+        with self.log.open("ab") as log:
             log.write(f"== started at {now()}\n".encode())
             log.flush()
             self.process = subprocess.Popen(
-                [*self.machine.enter, PROGRAM, "node", "run", "--dir", self.folder],
+                [*self.machine.enter, *(self.env or []), PROGRAM, "node", "run", "--dir", self.folder],
                 stdout=log,
                 stderr=log,
                 start_new_session=True,
@@ -153,7 +176,11 @@ class Node:
         if process and process.poll() is not None:
             self.process = None
             self.cluster.record(
-                "exit", node=self.name, code=process.returncode, asked="retire" if self.leaving else None
+                "exit",
+                node=self.name,
+                code=process.returncode,
+                asked="retire" if self.leaving else None,
+                said=self.log.read_text(errors="replace")[-300:],
             )
             return True
         return False
@@ -178,15 +205,33 @@ class Node:
             return ""
 
     def is_current(self):
-        gauges = ("swarmpost_replica_groups_suspect", "swarmpost_replica_groups_stopped")
+        gauges = (
+            "swarmpost_replica_groups_suspect",
+            "swarmpost_replica_groups_stopped",
+            "swarmpost_replica_damaged_entries",
+        )
         values = [float(line.split()[-1]) for line in self.page("metrics").splitlines() if line.startswith(gauges)]
-        return bool(self.page("readyz")) and (self.role != "storage" or values == [0, 0])
+        return bool(self.page("readyz")) and (self.role != "storage" or values == [0, 0, 0])
 
 
 class Cluster:
     def __init__(self, root, record):
         self.root, self.record, self.nodes, self.gone = root, record, [], []
-        self.invite = root / "invite"
+        self.invite, self.shim = root / "invite", root / "shim.so"
+        subprocess.run(
+            [
+                "cc",
+                "-O1",
+                "-shared",
+                "-fPIC",
+                "-U_FORTIFY_SOURCE",
+                "-o",
+                self.shim,
+                Path(__file__).with_name("shim.c"),
+                "-ldl",
+            ],
+            check=True,
+        )
 
     def command(self, *words):
         return subprocess.run([PROGRAM, *map(str, words)], cwd=self.root, capture_output=True, text=True)
@@ -266,6 +311,10 @@ class Cluster:
                     "stuck",
                     what=f"not settled in {seconds} s; behind: {behind}",
                     status=self.command("network", "status").stdout,
+                    metrics={node.name: node.page("metrics") for node in self.nodes if node.name in behind},
                 )
+                for node in self.nodes:
+                    if node.name in behind:
+                        subprocess.run(["cp", "-a", node.folder, self.root / f"stuck-{node.name}"])
                 return False
             time.sleep(0.7)

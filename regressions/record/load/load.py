@@ -9,6 +9,7 @@ import itertools
 import json
 import os
 import random
+import resource
 import shutil
 import subprocess
 import threading
@@ -35,7 +36,7 @@ from cluster import (
     one_way,
 )
 
-FAULTS = "kill,kill,term,pause,pause,reboot,cut,cut,partition,lossy,disk,disk,relay,relay,directory,below_three,power_cut,grow,shrink,lose"
+FAULTS = "kill,kill,term,pause,pause,reboot,cut,cut,partition,lossy,disk,disk,relay,relay,directory,below_three,power_cut,grow,shrink,lose,damage,damage,index,full,full,errors,errors,slow,files,blackout,hang,one_full,clone,directory_disk"
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("folder", type=Path)
 parser.add_argument("--seed", type=int, default=1)
@@ -246,6 +247,7 @@ class Device:
             "twin": 6,
             "reuse": 2,
             "changed": 1.5,
+            "rival": 4,
             "cancel": 4,
             "sync": 3,
             "outbox": 2,
@@ -303,6 +305,14 @@ class Device:
                     Letter(draw, first.to, first.label, small=first.describe()["bytes"] < 7000 and draw.random() < 0.7),
                     *how,
                 )
+        elif act == "rival":
+            first = Letter(draw, to)
+            first.label = first.tag
+            second = Letter(draw, to, first.label)
+            each(
+                lambda pair: pair[0].send(pair[1], *how),
+                zip(draw.sample(self.person.devices, len(self.person.devices)), [first, second], strict=False),
+            )
         elif act == "cancel":
             letter = Letter(draw, to)
             letter.cancelled = True
@@ -477,6 +487,17 @@ def change_members(draw):
     is_told = (
         people[who].address not in sum((line.get("uninvited", []) for line in done["out"]), []) or not options.quota
     )
+    # Full disks refuse it too, and it is then saved later.
+    while not options.quota and any(
+        people[who].address in line.get("people", [])
+        for line in group["admin"]("outbox")["out"]
+        if line.get("kind") == "invitations" and line["group"] == name
+    ):
+        if now() - began > 400:
+            record("stuck", what=f"{who} was never invited to {name}")
+            break
+        time.sleep(0.5)
+        group["admin"]("sync", "--timeout", 5)
     record("member", group=name, person=who, verb=verb, t0=began, t1=now() if is_told else 1e9)
 
 
@@ -621,7 +642,7 @@ class Faults:
                 cluster.enrol([Node(cluster, "storage") for _ in range(count)], "admit")
 
     def shrink(self):
-        staying = [node for node in cluster.of("storage") if not node.leaving]
+        staying = [node for node in cluster.of("storage") if node.id and not node.leaving]
         count = min(self.draw.choice([1, 2, 5]), len(staying) - 11)
         if count > 0:
             with self.taking("shrink", staying, count) as nodes:
@@ -644,15 +665,194 @@ class Faults:
                 self.hold()
                 node.start()
 
+    def harm(self, node, pattern):
+        """Flips, zeroes, cuts or deletes a few files."""
+        files = [
+            path for path in (node.folder / "data").glob(pattern) if path.is_file() and "set-aside" not in path.parts
+        ]
+        for path in self.draw.sample(files, min(len(files), self.draw.choice([1, 3, 10, 25]))):
+            how = self.draw.choice(["flip", "flip", "flip", "zero", "zero", "tail", "cut", "delete"])
+            with suppress(OSError), path.open("r+b") as file:
+                size = path.stat().st_size
+                at = self.draw.randrange(max(1, min(size, 1 << 20) if path.suffix == ".jnl" else size))
+                at = {"zero": at - at % 4096, "tail": max(0, size - self.draw.randrange(1, 400))}.get(how, at)
+                if how == "delete":
+                    path.unlink()
+                elif how == "cut":
+                    file.truncate(at)
+                else:
+                    old = os.pread(file.fileno(), 4096 if how == "zero" else 1, at)
+                    os.pwrite(
+                        file.fileno(),
+                        bytes(len(old)) if how == "zero" else bytes(byte ^ 1 << self.draw.randrange(8) for byte in old),
+                        at,
+                    )
+                record("harm", node=node.name, file=str(path.relative_to(node.folder)), how=how, offset=at, size=size)
+
+    def spoil(self, nodes, pattern):
+        if self.draw.random() < 0.3:
+            [self.harm(node, pattern) for node in nodes]
+            self.hold()
+            self.bounce(nodes, self.draw.choice([SIGKILL, SIGTERM])) if self.draw.random() < 0.5 else None
+        else:
+            self.bounce(
+                nodes,
+                self.draw.choice([SIGKILL, SIGTERM]),
+                self.draw.random() < 0.3,
+                partial(self.harm, pattern=pattern),
+            )
+
+    def damage(self):
+        with self.some("damage", bad=True) as nodes:
+            self.spoil(nodes, self.draw.choice(["**/*", "groups/**/*", "groups/**/*.segment"]))
+
+    def index(self):
+        """The index is disposable, so any number may be spoiled."""
+        with self.taking("index", self.target, self.draw.choice([1, 2, 5])) as nodes:
+            self.spoil(nodes, "index/**/*")
+
+    def full(self):
+        """Other faults may strike the same nodes meanwhile."""
+        with self.taking("full", [], 0):
+            nodes = self.draw.sample(self.target, self.draw.choice([1, 2, 3, 5])) + self.draw.sample(
+                cluster.of("directory"), self.draw.choice([0, 0, 1, 3])
+            )
+            for node in nodes:
+                left = self.draw.choice([0, 0, 8192, 200_000, 30 << 20, (64 << 20) + 100_000])
+                limit = f"size={shutil.disk_usage(node.folder).used + left + 4096}"
+                if self.draw.random() < 0.15:
+                    facts = os.statvfs(node.folder)
+                    limit = f"nr_inodes={facts.f_files - facts.f_ffree + 1}"
+                subprocess.run(["mount", "-o", f"remount,{limit}", node.folder], capture_output=True)
+                record("full", node=node.name, left=left, limit=limit)
+            self.hold(), self.hold()
+            for node in nodes:
+                subprocess.run(["mount", "-o", "remount,size=2g,nr_inodes=100000", node.folder], check=True)
+
+    @contextmanager
+    def dialled(self, nodes, dial, values):
+        for node in nodes:
+            getattr(node.dials, dial)[:] = values()
+            record("dials", node=node.name, dial=dial, values=list(getattr(node.dials, dial)))
+        yield
+        for node in nodes:
+            getattr(node.dials, dial)[:] = [0] * 4
+
+    def errors(self):
+        with (
+            self.some("errors", bad=True) as nodes,
+            self.dialled(nodes, "fail", lambda: self.draw.choices([0, 0, 10, 100, 500, 1000], k=4)),
+        ):
+            self.hold()
+            self.bounce(nodes, self.draw.choice([SIGKILL, SIGTERM])) if self.draw.random() < 0.4 else None
+            self.hold()
+
+    def slow(self):
+        with self.taking("slow", [], 0):
+            with self.dialled(
+                self.draw.sample(self.target, self.draw.choice([1, 3, 5])),
+                "slow",
+                lambda: [self.draw.choice([0, 20_000]), 0, self.draw.choice([100_000, 1_500_000]), 0],
+            ):
+                self.hold(), self.hold()
+
+    def hang(self):
+        with self.some("hang") as nodes, self.dialled(nodes, "slow", lambda: [0, 0, 1, 0]):
+            self.hold(), self.hold()
+
+    def one_full(self):
+        with self.taking("one_full", self.target, 1) as nodes:
+            for node in nodes:
+                subprocess.run(
+                    ["mount", "-o", f"remount,size={shutil.disk_usage(node.folder).used + 4096}", node.folder],
+                    capture_output=True,
+                )
+                self.hold(), self.hold()
+                subprocess.run(["mount", "-o", "remount,size=2g", node.folder], check=True)
+
+    def clone(self):
+        """A copy of a running node's folder runs on another machine, while the original is paused, killed, cut off or left alone."""
+        with self.taking("clone", self.target, 1, bad=True) as nodes:
+            for node in nodes:
+                machine, folder = new_machine(), ROOT / f"clone{next(labels)}"
+                node.signal(SIGSTOP)
+                subprocess.run(["cp", "-a", node.folder, folder])
+                node.signal(SIGCONT)
+                settings = (
+                    (folder / "node.toml")
+                    .read_text()
+                    .replace(f"{node.machine.addresses[0]}:", f"{machine.addresses[0]}:")
+                )
+                (folder / "node.toml").write_text(settings.replace(str(node.runtime), f"/dev/shm/{folder.name}"))
+                with open(f"{folder}.log", "w") as log:
+                    twin = subprocess.Popen(
+                        [*machine.enter, PROGRAM, "node", "run", "--dir", folder], stdout=log, stderr=log
+                    )
+                for _ in range(2):
+                    self.draw.choice([self.bounce, self.freeze, self.sever, lambda _: self.hold()])(nodes)
+                record("clone", node=node.name, code=twin.poll())
+                twin.kill(), twin.wait()
+                shutil.rmtree(folder)
+
+    def directory_disk(self):
+        """One a round: empty, old or damaged."""
+
+        def spoil(node):
+            how = self.draw.choice(["empty", "old", "old", "damaged"])
+            if how == "damaged":
+                return self.harm(node, "**/*")
+            shutil.rmtree(node.folder / "data", ignore_errors=True)
+            if how == "old" and (node.folder / "old").exists():
+                subprocess.run(["cp", "-a", "old", "data"], cwd=node.folder, check=True)
+
+        is_first, self.directory_spoiled = not self.directory_spoiled, True
+        with self.taking("directory_disk", cluster.of("directory"), int(is_first)) as nodes:
+            self.bounce(nodes, SIGKILL, self.draw.random() < 0.5, spoil)
+
+    def files(self):
+        """Nodes run out of file descriptors."""
+        with self.taking("files", self.target, self.draw.choice([1, 2, 5])) as nodes:
+            limits = {}
+            for node in nodes:
+                with suppress(OSError):
+                    hard = resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE)[1]
+                    limits[node.process.pid] = resource.prlimit(
+                        node.process.pid,
+                        resource.RLIMIT_NOFILE,
+                        (len(os.listdir(f"/proc/{node.process.pid}/fd")) - self.draw.choice([0, 3, 30]), hard),
+                    )
+            self.hold()
+            for pid, limit in limits.items():
+                with suppress(OSError):
+                    resource.prlimit(pid, resource.RLIMIT_NOFILE, limit)
+
+    def blackout(self):
+        """A power cut that loses what was not fsynced of each segment, with fsyncs slow enough for that to be much."""
+
+        def forget(node):
+            synced = dict(map(int, line.split()) for line in node.synced.read_text().splitlines())
+            for path in node.folder.glob("data/groups/*/*.segment"):
+                facts = path.stat()
+                kept = synced.get(facts.st_ino, facts.st_size)
+                if kept < facts.st_size:
+                    os.truncate(path, self.draw.choice([kept, self.draw.randint(kept, facts.st_size)]))
+                    record("unsynced", node=node.name, bytes=facts.st_size - path.stat().st_size)
+
+        with self.taking("blackout", self.target, 7) as nodes:
+            with self.dialled(nodes, "slow", lambda: [0, 0, 400_000, 0]):
+                time.sleep(2)
+                [node.signal(SIGSTOP) for node in nodes]
+            self.bounce(nodes, reboot=True, meanwhile=forget)
+
     def back_up(self):
-        for node in self.draw.sample(cluster.of("storage"), 4):
+        for node in self.draw.sample(cluster.of("storage"), 4) + [self.draw.choice(cluster.of("directory"))]:
             shutil.rmtree(node.folder / "old", ignore_errors=True)
             node.signal(SIGSTOP)
             subprocess.run(["cp", "-a", "data", "old"], cwd=node.folder, check=True)
             node.signal(SIGCONT)
 
     def round(self):
-        began, self.bad, self.retirements = now(), 0, []
+        began, self.bad, self.retirements, self.directory_spoiled = now(), 0, [], False
         self.target = self.draw.choice(cluster.swarms())
         self.back_up()
         kinds = options.faults.split(",")
@@ -679,7 +879,7 @@ class Faults:
             for node in nodes if code else []:
                 node.leaving = node.process is None or node.process.poll() == 0
         healed = now()
-        is_settled = cluster.settle(120)
+        is_settled = cluster.settle(90)
         record(
             "round",
             t0=began,
@@ -785,7 +985,7 @@ def main():
     for node in cluster.nodes:
         node.stop(SIGKILL)
     for node in cluster.nodes + cluster.gone:
-        log = (node.folder / "node.log").read_text(errors="replace")
+        log = node.log.read_text(errors="replace")
         secrets = [WORKER_IP, *(person.address for person in people.values())]
         record(
             "log",

@@ -8,7 +8,7 @@ import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
-from check import NEVER, Check, load
+from check import ID_TAKEN, NEVER, Check, load
 
 PLANTS = {}
 
@@ -180,6 +180,17 @@ def _(check):
     again.update(t0=message.saved + 1, t1=message.saved + 2, out=[])
     again["letter"]["text"] = line["text"] = "second"
     check.extra.append(again)
+
+
+plant("C11 one text is saved and shown")(lambda c: next(sights(c))[3].update(tag="other"))
+plant("C11 W6 only a taken ID fails")(
+    lambda c: commands(c, "send")[0]["out"][0].update(state="failed", reason=ID_TAKEN)
+)
+
+
+@plant("W15 a failure is told")
+def _(check):
+    next(sights(check))[3].update(state="failed")
 
 
 @plant("C3 W20 drop takes only what a device has")

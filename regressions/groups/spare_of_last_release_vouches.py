@@ -1,0 +1,28 @@
+"""After a loss, an admin's spare device does not vouch for a removal that it never saw, though it was restored under
+0.3.0. Promise: G4 (N221). Control: it was restored after the upgrade. It needs the modules of groups/."""
+
+import os
+
+import local_network as kit
+from local_network import CONTROL, Worker, group, need, up, verdict
+from restores import back_up, restore
+from teams import change, sync
+
+need(os.environ.get("SWARMPOST_0_3"), "$SWARMPOST_0_3 is not set")
+up()
+present, kit.PROGRAM = kit.PROGRAM, os.environ["SWARMPOST_0_3"]
+laptop, member, removed = Worker(), Worker(), Worker()
+group("team", laptop, [member, removed])
+sync(laptop)
+if CONTROL:
+    kit.PROGRAM = present
+spare = laptop.restored()
+sync(spare)
+kit.PROGRAM = present
+sync(spare, laptop, member, removed, spare, laptop)
+back_up()
+change(laptop, "remove", "team", removed.address)
+restore()
+sync(spare, member)
+saved = member.send("team", "not for the removed", 8)
+verdict("not for the removed" not in removed.fetch(), f"the post is saved: {saved}; the removed has {removed.shown}")
