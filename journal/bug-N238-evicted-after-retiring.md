@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** The folder notes each evicted number and host in `evicted`. `new-history` evicts a restored node that is named there, if a kept map shows its key as retired.
 
-**Cost.** A new file to back up. If an evicted host's name is used again, and that node retires, a restore from before its retirement evicts it as well.
+**Cost.** A new file to back up. Bare names brought N352.
 
 **Tests.** `a_new_history_repeats_the_eviction_of_a_node_that_had_retired`, in the operator's tests, and `regressions/operator/evicted_after_retiring_returns`.

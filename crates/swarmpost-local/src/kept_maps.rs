@@ -7,6 +7,7 @@ use std::{io, path::Path};
 use swarmpost_agent::MAP_FILE;
 use swarmpost_disk::{Disk, RealDisk};
 use swarmpost_map::Network;
+use swarmpost_node::files;
 
 use crate::Operator;
 
@@ -14,6 +15,7 @@ impl Operator {
     /// Keeps `network` in `folder`. A map that is there stays, if it shuts out anything that this one does not.
     pub fn remember(&self, folder: &Path, network: &Network) -> anyhow::Result<()> {
         let disk: &dyn Disk = &RealDisk::new(folder)?;
+        let _lock = files::lock_folder(folder)?;
         let kept = self.kept_maps(disk)?;
         let covers = |one: &Network, other: &Network| {
             // A node that a restore has forgotten may yet have to be evicted, and only that map has its key.
@@ -34,6 +36,7 @@ impl Operator {
 
     /// What [`Operator::remember`] kept, by rising version.
     pub fn remembered(&self, folder: &Path) -> anyhow::Result<Vec<Network>> {
+        let _lock = files::lock_folder(folder)?;
         let mut maps: Vec<_> =
             self.kept_maps(&RealDisk::new(folder)?)?.into_iter().map(|(_, map)| map).collect();
         maps.sort_by_key(|map| map.version);

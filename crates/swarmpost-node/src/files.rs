@@ -86,6 +86,12 @@ pub fn rewrite_text(path: &Path, text: &str) -> anyhow::Result<()> {
     replace(&draft, path)
 }
 
+/// Keeps other commands from reading or changing the notes in `folder`, until the result is dropped.
+pub fn lock_folder(folder: &Path) -> anyhow::Result<File> {
+    let lock = || File::open(folder).and_then(|file| file.lock().map(|()| file));
+    lock().with_context(|| format!("cannot lock {}", folder.display()))
+}
+
 /// Puts the file at `from` in the place of the one at `to`, beside it, atomically and durably.
 pub fn replace(from: &Path, to: &Path) -> anyhow::Result<()> {
     let replace = || {

@@ -2,19 +2,18 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Context;
+use data_encoding::HEXLOWER;
 use serde_json::json;
-use swarmpost_base::NodeId;
 use swarmpost_base::limits::{CRASHES_TOLERATED, SWARM_MEMBERS_MIN};
+use swarmpost_base::{NodeId, PublicKey};
 use swarmpost_directory::admin::{Request, ShardStatus, Status};
 use swarmpost_map::{Departure, Exclusion, NodeRole, NodeState};
-use swarmpost_node::files;
 
 use super::{nodes::Selection, recovery, session::Session, words};
 use crate::{exit::Exit, output::Output};
 
 /// In the operator's folder: the nodes and hosts that were evicted. A map shows one that had left already only as retired.
-const EVICTED_FILE: &str = "evicted";
+pub const EVICTED_FILE: &str = "evicted";
 
 pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> anyhow::Result<()> {
     let (mut session, nodes) = selection.open_to_remove().await?;
@@ -27,7 +26,7 @@ pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> an
     if nodes.is_empty() {
         bar(&mut session, &forgotten, output).await?;
         if confirmed {
-            note_evicted(&session, selection)?;
+            note_evicted(&mut session, selection).await?;
         }
         // An earlier run may have ended before every node had the map, or before it was noted.
         session.ask(Request::Evict(Vec::new())).await?;
@@ -52,7 +51,7 @@ pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> an
         bar(&mut session, &forgotten, output).await?;
     }
     session.remember().await?;
-    note_evicted(&session, selection)?;
+    note_evicted(&mut session, selection).await?;
     let text = format!(
         "Evicted {}. No running node talks to it any more, any other learns that when it starts, and its key is never admitted again.",
         words::some(&nodes)
@@ -60,27 +59,32 @@ pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> an
     output.result("evicted", &json!({ "nodes": nodes, "costs": costs }), text)
 }
 
-pub fn node_line(node: NodeId) -> String {
+pub fn node_name(node: NodeId) -> String {
     format!("node {node}")
 }
 
-pub fn host_line(host: &str) -> String {
+pub fn host_name(host: &str) -> String {
     format!("host {}", host.to_ascii_lowercase())
 }
 
-/// The lines for all that this folder has evicted.
-pub fn noted(session: &Session) -> anyhow::Result<BTreeSet<String>> {
-    let path = session.folder.join(EVICTED_FILE);
-    let text = if path.exists() { files::read_text(&path)? } else { String::new() };
-    Ok(text.lines().map(str::to_owned).collect())
+/// Whether the `noted` evictions include this node of a restored roster, which a later map shows as retired.
+pub fn is_noted(noted: &str, node: NodeId, key: PublicKey, host: &str) -> bool {
+    let (names, key) = ([node_name(node), host_name(host)], HEXLOWER.encode(&key.0));
+    noted.lines().any(|line| {
+        let (name, retired) = line.split_once('\t').unwrap_or((line, ""));
+        names.iter().any(|own| own == name) && retired.split(' ').any(|start| key.starts_with(start))
+    })
 }
 
-fn note_evicted(session: &Session, selection: &Selection) -> anyhow::Result<()> {
-    let mut lines = noted(session)?;
-    lines.extend(selection.lines());
-    let text: String = lines.into_iter().map(|line| line + "\n").collect();
-    files::rewrite_text(&session.folder.join(EVICTED_FILE), &text)
-        .context("the change is made, but cannot be noted")
+/// A restore gives numbers out again, and a host gets new nodes, so a name means only a key that has retired by now.
+async fn note_evicted(session: &mut Session, selection: &Selection) -> anyhow::Result<()> {
+    let departed = session.network().await?.roster.departed;
+    let retired = departed.iter().filter(|(_, how)| **how == Departure::Retired);
+    let keys: Vec<_> = retired.map(|(key, _)| HEXLOWER.encode(key)).collect();
+    if keys.is_empty() {
+        return Ok(());
+    }
+    session.note(EVICTED_FILE, selection.given().map(|name| format!("{name}\t{}", keys.join(" "))))
 }
 
 /// The keys that the folder's maps list on the selected hosts, and that a restore has made the roster forget.
@@ -159,4 +163,18 @@ fn costs(status: &Status, nodes: &[NodeId]) -> Vec<String> {
     }
     costs.extend(status.why_not_stop(nodes).map(|why| format!("Service is at risk: {why}.")));
     costs
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_line_that_lists_no_keys_still_names_its_node() {
+        let key = PublicKey([7; 32]);
+        assert!(is_noted("node n15\n", NodeId(15), key, "h15"));
+        assert!(is_noted("host h15\r\n", NodeId(15), key, "H15"));
+        assert!(!is_noted("node n1\nhost h1\n", NodeId(15), key, "h15"));
+        assert!(!is_noted("host h15\t0808080808080808\n", NodeId(15), key, "h15"));
+    }
 }

@@ -52,11 +52,7 @@ pub async fn make_key(mut session: Session, folder: &Path, output: Output) -> an
     }
     let (old, new) = (session.network().await?.roster.monitor, files::read_key(&key_file)?.public());
     session.ask(Request::SetMonitor(Some(new))).await?;
-    let mut keys = keys_so_far(&session)?;
-    keys.extend(old.into_iter().chain([new]));
-    let lines: String = keys.iter().map(|key| HEXLOWER.encode(&key.0) + "\n").collect();
-    files::rewrite_text(&session.folder.join(KEYS_SO_FAR_FILE), &lines)
-        .context("the change is made, but cannot be noted")?;
+    session.note(KEYS_SO_FAR_FILE, old.into_iter().chain([new]).map(|key| HEXLOWER.encode(&key.0)))?;
     session.remember().await?;
     let text = format!("{} may now see the status, and can change nothing.", folder.display());
     output.result("monitor_key", &json!({ "folder": folder.to_string_lossy() }), text)
@@ -64,9 +60,8 @@ pub async fn make_key(mut session: Session, folder: &Path, output: Output) -> an
 
 /// The keys for monitoring that the operator's folder has known, the present one last.
 fn keys_so_far(session: &Session) -> anyhow::Result<Vec<PublicKey>> {
-    let path = session.folder.join(KEYS_SO_FAR_FILE);
-    let text = if path.exists() { files::read_text(&path)? } else { String::new() };
-    Ok(text
+    Ok(session
+        .noted(KEYS_SO_FAR_FILE)?
         .lines()
         .filter_map(|line| HEXLOWER.decode(line.as_bytes()).ok()?.try_into().ok().map(PublicKey))
         .collect())

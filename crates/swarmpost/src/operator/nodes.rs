@@ -39,10 +39,10 @@ impl Selection {
         self.select(true).await
     }
 
-    /// Each node and host that was given, as a line of text.
-    pub fn lines(&self) -> impl Iterator<Item = String> {
-        let nodes = self.nodes.iter().map(|&node| eviction::node_line(node));
-        nodes.chain(self.host.iter().map(|host| eviction::host_line(host)))
+    /// Each node and host that was given, as the list of evictions names it.
+    pub fn given(&self) -> impl Iterator<Item = String> {
+        let nodes = self.nodes.iter().map(|&node| eviction::node_name(node));
+        nodes.chain(self.host.iter().map(|host| eviction::host_name(host)))
     }
 
     /// Whether `host` was given by name.

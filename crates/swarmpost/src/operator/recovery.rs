@@ -161,12 +161,10 @@ async fn shut_out_again(session: &mut Session, lost: &Network, output: Output) -
              Admit nodes only from this folder, until an admission after its upgrade has handed them on.",
         );
     }
-    let noted = eviction::noted(session)?;
+    let noted = session.noted(eviction::EVICTED_FILE)?;
     let is_evicted = |node: NodeId, record: &NodeRecord| match lost.roster.departure(record.contact.key) {
         Some(Departure::Evicted) => true,
-        Some(_) => [eviction::node_line(node), eviction::host_line(&restored.hosts[&record.host].name)]
-            .iter()
-            .any(|line| noted.contains(line)),
+        Some(_) => eviction::is_noted(&noted, node, record.contact.key, &restored.hosts[&record.host].name),
         None => false,
     };
     let evicted: Vec<_> = restored

@@ -141,7 +141,27 @@ impl Session {
     }
 
     pub fn write_network_file(&self) -> anyhow::Result<()> {
+        let _lock = files::lock_folder(&self.folder)?;
         files::rewrite_text(&self.folder.join(NETWORK_FILE), &self.operator.genesis.to_toml())
+    }
+
+    /// The text of one of the folder's lists, which may not have been begun.
+    pub fn noted(&self, name: &str) -> anyhow::Result<String> {
+        let path = self.folder.join(name);
+        if path.exists() { files::read_text(&path) } else { Ok(String::new()) }
+    }
+
+    /// Adds to the end of one of the folder's lists, after a change has been made.
+    pub fn note(&self, name: &str, lines: impl IntoIterator<Item = String>) -> anyhow::Result<()> {
+        let note = || {
+            let _lock = files::lock_folder(&self.folder)?;
+            let (old, new) = (self.noted(name)?, Vec::from_iter(lines));
+            let kept = old.lines().filter(|line| new.iter().all(|again| again != line));
+            let text: String =
+                kept.chain(new.iter().map(String::as_str)).flat_map(|line| [line, "\n"]).collect();
+            files::rewrite_text(&self.folder.join(name), &text)
+        };
+        note().context("the change is made, but cannot be noted")
     }
 
     /// Keeps the map in the folder, so that what it revokes can be revoked again after a restore of the whole network.

@@ -71,7 +71,7 @@ impl Site {
     }
 
     /// Copies the nodes' whole folders while they are off.
-    pub fn back_up(&mut self, nodes: RangeInclusive<usize>) {
+    pub fn back_up(&mut self, nodes: impl Iterator<Item = usize> + Clone) {
         self.switch_off(nodes.clone());
         nodes.clone().for_each(|node| self.copy(&format!("h{node}"), &format!("backup-h{node}")));
         self.start(nodes);
@@ -79,7 +79,7 @@ impl Site {
     }
 
     /// Leaves them off.
-    pub fn restore(&mut self, nodes: RangeInclusive<usize>) {
+    pub fn restore(&mut self, nodes: impl Iterator<Item = usize> + Clone) {
         self.switch_off(nodes.clone());
         nodes.for_each(|node| self.copy(&format!("backup-h{node}"), &format!("h{node}")));
     }

@@ -172,3 +172,45 @@ fn a_renumbering_that_is_refused_reaches_no_node() {
     site.fails("network renumber h1 h2 h3 h10 h11", 3, "relay host for good");
     assert!(ALL.into_iter().all(|node| !site.path(&format!("h{node}/keys/addresses")).exists()));
 }
+
+#[test]
+fn a_new_history_spares_a_node_that_only_inherited_an_evicted_ones_number() {
+    let mut site = Site::with_workers();
+    site.back_up(ALL);
+    site.grow("relay", 1);
+    site.ok("node evict n15 --yes");
+    site.switch_off([15]);
+    site.restore(ALL);
+    site.start(ALL);
+    site.ok("network new-history --yes --timeout 60s");
+
+    site.grow("relay", 1);
+    site.settle();
+    let heir = || ALL.chain([16]);
+    site.back_up(heir());
+    site.ok("node retire n15");
+    site.restore(heir());
+    site.start(heir());
+    site.ok("network new-history --yes --timeout 60s");
+    assert!(site.ok("node list --timeout 60s").contains("h16"));
+}
+
+#[test]
+fn commands_that_run_at_once_each_note_their_change() {
+    let mut site = Site::with_workers();
+    site.grow("relay", 6);
+    site.settle();
+    site.back_up(1..=20);
+    site.ok("node retire n15 n16 n17 n18 n19 n20");
+    std::thread::scope(|scope| {
+        let site = &site;
+        for node in 15..=20 {
+            scope.spawn(move || site.ok(&format!("node evict n{node} --yes --timeout 60s")));
+            scope.spawn(|| site.ok("network pass rotate --timeout 60s"));
+        }
+    });
+    site.restore(1..=20);
+    site.start(1..=20);
+    site.ok("network new-history --yes --timeout 60s");
+    assert_eq!(site.json("node list --timeout 60s").len(), 14);
+}
