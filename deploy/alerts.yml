@@ -79,7 +79,7 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: "A swarm has fewer than three members, and is refusing mail"
+          summary: "A swarm has no quorum, and is refusing mail"
           runbook: docs/runbooks.md#swarmpostsendsrefused
 
       - alert: SwarmpostShardWaiting

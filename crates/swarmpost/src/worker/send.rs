@@ -40,7 +40,7 @@ pub struct Send {
     /// Attach a file of up to 25 MiB. Every byte arrives
     #[arg(long, value_name = "PATH")]
     file: Option<PathBuf>,
-    /// Attach a picture without its metadata, and scaled to 1,280 pixels if it is a JPEG, PNG or WebP
+    /// Attach a picture without its metadata, and scaled down, most often to 1,280 pixels, if it is a still JPEG, PNG or WebP
     #[arg(long, value_name = "PATH", conflicts_with = "file")]
     photo: Option<PathBuf>,
     /// Let --file send a picture or video that may say where it was taken
@@ -55,7 +55,7 @@ pub struct Send {
     /// For a message that mixes a secret with a stranger's words, since its compressed size would hint at the secret
     #[arg(long)]
     no_compress: bool,
-    /// Any name for this message. Sending under the same one again changes nothing
+    /// Any name for this message. However often it is sent under the same one, it is shown once
     #[arg(long, allow_hyphen_values = true)]
     id: Option<String>,
     #[command(flatten)]
