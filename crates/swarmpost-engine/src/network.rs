@@ -6,7 +6,7 @@ use swarmpost_base::limits::PART_BYTES_MAX;
 use swarmpost_base::{MailboxId, Moment, NodeId, Random, SigningKey, codec};
 use swarmpost_map::{Duty, WorkerMap};
 use swarmpost_wire::link::{
-    Down, LinkId, Notice, Obstacle, Priority, Rates, StreamId, TWICE_BYTES_MAX, duty_of,
+    Down, LinkId, Notice, Obstacle, Onion, Priority, Rates, StreamId, TWICE_BYTES_MAX, duty_of,
 };
 use swarmpost_wire::mail::{self, Refusal};
 
@@ -41,6 +41,34 @@ pub(crate) struct Ask<'a> {
     pub aim: Aim,
     /// Whether to give the guard a second route.
     pub spare: bool,
+}
+
+/// A request that is ready to leave.
+pub(crate) struct Sealed {
+    duty: Duty,
+    onion: Onion,
+    request: Request,
+}
+
+impl Sealed {
+    /// The same onion with its spare route alone, if it has one.
+    pub(crate) fn spare(&self) -> Option<Self> {
+        let Self { duty, onion, request } = self;
+        (onion.routes.len() > 1).then(|| Self {
+            duty: *duty,
+            onion: Onion { routes: onion.routes[1..].to_vec(), ..onion.clone() },
+            request: Request {
+                routes: request.routes[1..].to_vec(),
+                reader: request.reader.for_spares(),
+                ..*request
+            },
+        })
+    }
+
+    pub(crate) fn drop_spare(&mut self) {
+        self.onion.routes.truncate(1);
+        self.request.routes.truncate(1);
+    }
 }
 
 pub(crate) struct Network {
@@ -333,6 +361,12 @@ impl Network {
     /// Sends an onion, by the link for its kind. If it must wait its turn, or has no path, this sets when it is next due and
     /// gives `None`.
     pub(crate) fn ask(&mut self, now: Moment, ask: Ask, retry: &mut Retry) -> Option<StreamId> {
+        let sealed = self.seal(now, ask, retry)?;
+        self.send(now, sealed, retry)
+    }
+
+    /// The first half of [`Network::ask`], which takes its turn and pays for it.
+    pub(crate) fn seal(&mut self, now: Moment, ask: Ask, retry: &mut Retry) -> Option<Sealed> {
         let (duty, mailbox) = (duty_of(&ask.request.op), &ask.request.mailbox);
         let Some((link, map)) = self.slots.link_mut(duty).zip(self.map_cache.map()) else {
             self.is_send_waiting |= duty == Duty::Send;
@@ -368,13 +402,8 @@ impl Network {
         if duty == Duty::Read {
             self.discretion.note_read(now, mailbox, paths[0].member.node, &mut self.random);
         }
-        let (requests, is_read) = (&mut self.requests[place(duty)], ask.request.op.is_read());
+        let (requests, is_read) = (&self.requests[place(duty)], ask.request.op.is_read());
         onion.priority = ask.priority;
-        // A copy of a routine poll would double its cost, and one behind other requests would hold them up.
-        let is_awaited = !is_read || !link.has_answered;
-        let is_alone = requests.unsent_requests().next().is_none();
-        onion.twice =
-            is_awaited && is_alone && onion.payload.len() <= TWICE_BYTES_MAX && self.memory.copies_pay();
         let request = Request {
             owner: ask.owner,
             mailbox: *mailbox,
@@ -386,9 +415,21 @@ impl Network {
             wait: requests.wait(is_read, onion.payload.len(), retry.silences()),
             started: now,
         };
+        Some(Sealed { duty, onion, request })
+    }
+
+    /// The second half. It gives `None` if there is no link.
+    pub(crate) fn send(&mut self, now: Moment, sealed: Sealed, retry: &Retry) -> Option<StreamId> {
+        let Sealed { duty, mut onion, request } = sealed;
+        let (link, requests) = (self.slots.link_mut(duty)?, &mut self.requests[place(duty)]);
+        // A copy of a routine poll would double its cost, and one behind other requests would hold them up.
+        let is_awaited = !request.is_read || !link.has_answered;
+        let is_alone = requests.unsent_requests().next().is_none();
+        onion.twice =
+            is_awaited && is_alone && onion.payload.len() <= TWICE_BYTES_MAX && self.memory.copies_pay();
         self.streams_made += 1;
         let stream = StreamId(self.streams_made);
-        requests.open(stream, request, link, retry.failures() == 0);
+        requests.open(stream, Request { started: now, ..request }, link, retry.failures() == 0);
         tracing::trace!(?stream, ?duty, bytes = onion.payload.len(), "asking");
         link.asked_at = now;
         self.out.push(Output::Open { link: link.id, stream, onion });

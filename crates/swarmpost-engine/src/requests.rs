@@ -54,13 +54,14 @@ pub(crate) struct Report {
 pub(crate) enum News {
     /// The guard has tried one more route.
     Spare,
-    /// `alone` says that no other route has been tried.
+    /// `alone` is the guard's word that no other route has been tried.
     Reply { reply: Reply, alone: bool },
     /// The start of a part, whose rest is on its way.
     Scrap { id: MessageId, index: u16, body: Vec<u8> },
     /// The timer has run out. An answer may still come.
     Late,
-    /// The stream is over, and its owner had not closed it. `harmless` says that no member can have seen the request.
+    /// The stream is over, and its owner had not closed it. `harmless` says that the middle, under its seal, passed the request
+    /// to no member, and that it was `alone`.
     Ended { failure: Failure, harmless: bool },
 }
 
@@ -276,12 +277,11 @@ impl Requests {
                 return None;
             }
             Down::Broken(breakage) => {
-                let (failure, harmless) = match breakage {
-                    Breakage::NoRoute => (Failure::Middle, true),
+                let failure = match breakage {
+                    Breakage::NoRoute | Breakage::Lost => Failure::Middle,
                     Breakage::Busy { retry_after_ms } => {
-                        (Failure::Busy(Duration::from_millis(retry_after_ms.into())), true)
+                        Failure::Busy(Duration::from_millis(retry_after_ms.into()))
                     }
-                    Breakage::Lost => (Failure::Middle, false),
                 };
                 let routes = &flight.request.routes;
                 match breakage {
@@ -289,7 +289,8 @@ impl Requests {
                     Breakage::Lost => link.note_middles_lost(now, &routes[flight.route..=flight.route]),
                     Breakage::Busy { .. } => {}
                 }
-                self.end(stream, failure, harmless);
+                // Whatever the guard says, it has the onion, and could still send it.
+                self.end(stream, failure, false);
                 return None;
             }
         };

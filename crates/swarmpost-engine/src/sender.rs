@@ -3,6 +3,9 @@
 //! Each mailbox has one job at a time for its heads, which always starts with the oldest, so that no retry can change
 //! their order. Parts go in jobs of their own, behind all text, enough at once to keep the link full.
 //! A mailbox with urgent mail goes before all others.
+//!
+//! A guard could deliver a head by any route that it has been given, until that route has been used. So an attempt has
+//! certainly stored nothing only once each of its routes has brought a sealed answer which says so.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -11,7 +14,7 @@ use swarmpost_base::{MailboxId, Moment};
 use swarmpost_wire::link::{Priority, StreamId};
 use swarmpost_wire::mail::{ItemId, ItemKind, NotSaved, Op, Refusal, Reply};
 
-use crate::network::{Ask, Network};
+use crate::network::{Ask, Network, Sealed};
 use crate::paths::Aim;
 use crate::reader::Reader;
 use crate::requests::{News, Owner, Report};
@@ -55,6 +58,10 @@ struct Job {
     /// `None` for the mailbox's heads.
     parts: Option<Parts>,
     attempts: Vec<Attempt>,
+    /// An attempt whose first route has stored nothing. The job's next try uses up its spare.
+    half_refused: Option<Attempt>,
+    /// Whether an attempt has certainly stored nothing. The next is likely to fare the same, so it takes no spare.
+    was_turned_down: bool,
     retry: Retry,
     routes: u32,
     just_probed: bool,
@@ -69,6 +76,8 @@ struct Attempt {
     parcels: Vec<Parcel>,
     probe: bool,
     late: bool,
+    /// For heads that can still be called refused: the route that the guard holds in reserve.
+    spare: Option<Box<Sealed>>,
 }
 
 impl Sender {
@@ -193,7 +202,7 @@ impl Sender {
     /// Ends every job, for another process to carry on. A head that is in flight becomes unknown.
     pub(crate) fn give_up(&mut self, tx: &Tx, network: &mut Network) -> Result<()> {
         let jobs = std::mem::replace(self, Self::new()).jobs;
-        jobs.into_values().flat_map(|job| job.attempts).try_for_each(|attempt| attempt.abandon(tx, network))
+        jobs.into_values().try_for_each(|job| job.abandon(tx, network))
     }
 
     /// Returns the mailboxes with urgent mail.
@@ -250,6 +259,8 @@ impl Sender {
             mailbox,
             parts,
             attempts: Vec::new(),
+            half_refused: None,
+            was_turned_down: false,
             retry: Retry::default(),
             routes: 0,
             just_probed: false,
@@ -296,6 +307,10 @@ impl Sender {
     /// Makes a job's next attempt, or ends the job if nothing is left of it.
     fn try_job(&mut self, tx: &Tx, network: &mut Network, now: Moment, id: u64) -> Result<()> {
         let job = self.jobs.get_mut(&id).expect("the caller has just seen it");
+        if job.use_up_spare(tx, network, now)? {
+            self.flying.insert(id);
+            return Ok(());
+        }
         let way = tx.outgoing().way(&job.mailbox)?;
         if way == Way::Held
             && tx.outgoing().has_mail(&job.mailbox)?
@@ -337,7 +352,7 @@ impl Sender {
             aim: Aim::Leader,
             spare: true,
         };
-        let Some(stream) = network.ask(now, ask, &mut job.retry) else {
+        let Some(mut sealed) = network.seal(now, ask, &mut job.retry) else {
             let is_cheaper = job.retry.awaits_budget()
                 && !probe
                 && !job.is_thrifty
@@ -345,12 +360,18 @@ impl Sender {
             job.is_thrifty |= is_cheaper;
             return if is_cheaper { self.try_job(tx, network, now, id) } else { Ok(()) };
         };
+        let is_refusable = !probe && job.parts.is_none() && parcels.iter().any(|parcel| !parcel.tried);
+        if is_refusable && job.was_turned_down {
+            sealed.drop_spare();
+        }
+        let spare = is_refusable.then(|| sealed.spare().map(Box::new)).flatten();
+        let Some(stream) = network.send(now, sealed, &job.retry) else { return Ok(()) };
         if !probe {
             tx.outgoing().open_attempt(&parcels)?;
         }
         (job.routes, job.just_probed) = (job.routes + 1, false);
         tx.outgoing().count_route(&parcels, job.routes)?;
-        job.attempts.push(Attempt { stream, parcels, probe, late: false });
+        job.attempts.push(Attempt { stream, parcels, probe, late: false, spare });
         self.flying.insert(id);
         Ok(())
     }
@@ -362,7 +383,7 @@ impl Sender {
         if job.routes > 0 {
             self.wake(job.mailbox);
         }
-        job.attempts.into_iter().try_for_each(|attempt| attempt.abandon(tx, network))
+        job.abandon(tx, network)
     }
 
     /// While a mailbox's parts are refused, one part alone keeps trying, since every try is paid for by the byte.
@@ -419,6 +440,16 @@ impl Sender {
             self.flying.remove(&id);
         }
         network.close(attempt.stream);
+        if certain && attempt.spare.is_some() && !attempt.late && job.attempts.is_empty() {
+            // The spare will bring the same answer, which is counted then. Only push-back must be obeyed now.
+            if let Some(failure @ (Failure::Busy(_) | Failure::Declined(Refusal::Busy { .. }))) = &failure {
+                network.fail(now, &mut job.retry, failure, report.hops);
+            }
+            job.half_refused = Some(attempt);
+            return Ok(());
+        }
+        let certain = certain && attempt.spare.is_none();
+        job.was_turned_down |= certain;
         let mut unsaved = Vec::new();
         let bytes = attempt.parcels.iter().map(|parcel| parcel.item.body.len()).sum();
         for (index, parcel) in attempt.parcels.into_iter().enumerate() {
@@ -494,6 +525,27 @@ impl Sender {
 impl Job {
     fn is_in_flight(&self) -> bool {
         self.attempts.iter().any(|attempt| !attempt.late)
+    }
+
+    fn abandon(self, tx: &Tx, network: &mut Network) -> Result<()> {
+        self.attempts
+            .into_iter()
+            .chain(self.half_refused)
+            .try_for_each(|attempt| attempt.abandon(tx, network))
+    }
+
+    /// Sends a half-refused attempt by its spare route. Returns whether it has.
+    fn use_up_spare(&mut self, tx: &Tx, network: &mut Network, now: Moment) -> Result<bool> {
+        let Some(mut attempt) = self.half_refused.take() else { return Ok(false) };
+        let is_wanted = tx.outgoing().are_waiting(&attempt.parcels)?;
+        let spare = attempt.spare.take().filter(|_| is_wanted);
+        let Some(stream) = spare.and_then(|spare| network.send(now, *spare, &self.retry)) else {
+            return attempt.abandon(tx, network).map(|()| false);
+        };
+        self.routes += 1;
+        tx.outgoing().count_route(&attempt.parcels, self.routes)?;
+        self.attempts.push(Attempt { stream, ..attempt });
+        Ok(true)
     }
 
     /// What is left to send. Beside an open attempt it takes nothing new, so that either answer ends the job.

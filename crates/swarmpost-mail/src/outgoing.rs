@@ -106,6 +106,11 @@ impl Outgoing<'_> {
         Ok(!self.0.db.outbox().rows_for(mailbox)?.is_empty())
     }
 
+    /// Whether all of their messages are still in the outbox.
+    pub fn are_waiting(&self, parcels: &[Parcel]) -> Result<bool> {
+        parcels.iter().try_fold(true, |all, parcel| Ok(all && self.0.db.outbox().at(parcel.place)?.is_some()))
+    }
+
     /// Shows as refused the posts whose way is held.
     pub fn hold(&self, mailbox: &MailboxId) -> Result<()> {
         self.refuse(mailbox, 0, true, [], &Refusal::NotOwner)

@@ -62,6 +62,7 @@ impl Cipher {
 }
 
 /// What both ends know of one hop on one route.
+#[derive(Clone)]
 pub struct Layer {
     pub seed: Zeroizing<Seed>,
     pub name: HeaderName,

@@ -103,10 +103,8 @@ pub fn seal(
     Cipher::for_payload(member_seed).seal(&mut payload, 0);
     Cipher::for_payload(middle_seed).seal(&mut payload, 0);
 
-    let reader =
-        ReplyReader { layers, chosen: None, pending: BytesMut::new(), ended: false, is_queued: false };
     let priority = if bulk { Priority::Part } else { Priority::Newest };
-    Ok((Onion { priority, twice: false, routes, payload: payload.into() }, reader))
+    Ok((Onion { priority, twice: false, routes, payload: payload.into() }, ReplyReader::new(layers)))
 }
 
 /// Turns one onion's sealed frames back into replies.
@@ -131,6 +129,15 @@ pub enum ReadError {
 }
 
 impl ReplyReader {
+    fn new(layers: Vec<Option<(Layer, Layer)>>) -> Self {
+        Self { layers, chosen: None, pending: BytesMut::new(), ended: false, is_queued: false }
+    }
+
+    /// A reader for the same onion without its first route. Ask before the first frame is read.
+    pub fn for_spares(&self) -> Self {
+        Self::new(self.layers.iter().skip(1).cloned().collect())
+    }
+
     /// Opens the next frame, which came by `route`, and returns the replies that it completes.
     pub fn read(&mut self, route: u8, sealed: &[u8]) -> Result<Vec<Reply>, ReadError> {
         let is_first = self.chosen.is_none();

@@ -25,6 +25,7 @@ mod healing;
 mod ideal;
 mod keys_folder;
 mod ledger;
+mod liars;
 mod links;
 mod losses;
 mod mail;
@@ -42,6 +43,7 @@ mod world;
 
 pub use faults::Backup;
 pub use groups::HomeBackup;
+pub use liars::Lie;
 pub use losses::NetworkBackup;
 pub use mail::{Fetched, Mailbox, Sent};
 pub use probe::Exchange;

@@ -289,7 +289,8 @@ impl World {
         });
     }
 
-    pub(crate) fn deliver(&mut self, id: NodeId, mut event: Event, witness: Option<Witness>) {
+    pub(crate) fn deliver(&mut self, id: NodeId, event: Event, witness: Option<Witness>) {
+        let Some(mut event) = self.past_liar(id, event) else { return };
         if let Event::Peer(peer, _) | Event::PeerUp(peer) | Event::PeerDown(peer) = &mut event {
             let Some(name) = self.name_for(id, *peer) else { return };
             *peer = name;

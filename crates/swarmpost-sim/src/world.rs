@@ -9,8 +9,8 @@ use swarmpost_map::{Genesis, Network, NodeRole, Policy};
 use tracing_subscriber::EnvFilter;
 
 use crate::{
-    calls::Calls, clones::Clones, ledger::Ledger, links::Links, maps::Maps, network::Wires, node::Node,
-    operator::Operator, probe::Probe, radio::Airwaves, worker::Device,
+    calls::Calls, clones::Clones, ledger::Ledger, liars::Liars, links::Links, maps::Maps, network::Wires,
+    node::Node, operator::Operator, probe::Probe, radio::Airwaves, worker::Device,
 };
 
 /// The true date when a world begins.
@@ -78,6 +78,7 @@ pub struct World {
     pub(crate) wires: Wires,
     pub(crate) calls: Calls,
     pub(crate) links: Links,
+    pub(crate) liars: Liars,
     pub(crate) airwaves: Option<Airwaves>,
     pub(crate) operator: Operator,
     pub(crate) probes: Vec<Probe>,
@@ -146,6 +147,7 @@ impl World {
             wires: Wires::default(),
             calls: Calls::default(),
             links: Links::default(),
+            liars: Liars::default(),
             airwaves: None,
             probes: Vec::new(),
             devices: Vec::new(),

@@ -254,15 +254,3 @@ fn a_send_that_waited_out_a_long_stall_in_a_socket_is_not_stored() {
     assert_eq!(fleet.send(member, &ada, vec![text(2)]), saved(1));
     assert_eq!(fleet.read(member, &ada, 0), Mail::of(vec![text(2)]));
 }
-
-#[test]
-#[should_panic(expected = "a guard has delivered what was refused")]
-fn open_k19_a_spare_route_stores_nothing_once_the_first_was_refused() {
-    let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
-    fleet.isolated.insert(NodeId(5));
-    fleet.run_for(5 * SECOND);
-    let pass_on = fleet.with_spare([NodeId(5), LEADER], &ada, vec![text(1)]);
-    assert_eq!(pass_on(&mut fleet, 0), refused_after(0, Refusal::NoQuorum));
-    fleet.run_for(60 * SECOND);
-    assert_ne!(pass_on(&mut fleet, 1), saved(1), "a guard has delivered what was refused");
-}

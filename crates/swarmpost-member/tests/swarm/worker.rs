@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rand::{RngExt, SeedableRng};
-use swarmpost_base::{MailboxId, MessageId, NodeId, Random, SigningKey};
+use swarmpost_base::{MailboxId, MessageId, NodeId, SigningKey};
 use swarmpost_map::Duty;
 use swarmpost_onion::{Hop, Keyring, MiddleCircuit, Path, PeelError, Peeled, ReplyReader};
 use swarmpost_service::Event;
@@ -33,7 +32,6 @@ pub struct Stream {
     /// The onion, as the member got it.
     pub opening: Forward,
     member: NodeId,
-    route: u8,
     middle: MiddleCircuit,
     reader: ReplyReader,
 }
@@ -53,7 +51,7 @@ impl Streams {
             return None;
         };
         let frame = stream.middle.wrap(&sealed);
-        stream.replies.extend(stream.reader.read(stream.route, &frame).unwrap());
+        stream.replies.extend(stream.reader.read(0, &frame).unwrap());
         stream.frame_bytes.push(frame.len());
         stream.ended = last;
         (!last && !self.stalled).then_some(Forward::Credit(frame.len() as u32))
@@ -167,28 +165,6 @@ impl Fleet {
         self.deliver(member, duty, peeled, reader)
     }
 
-    /// Seals a send once, with a route to each of two members, and returns what passes either route on.
-    pub fn with_spare(
-        &mut self,
-        members: [NodeId; 2],
-        to: &Owner,
-        items: Vec<Item>,
-    ) -> impl Fn(&mut Self, u8) -> Reply + use<> {
-        let paths = members.map(|member| self.path_to(member));
-        let (request, random) =
-            (Request { mailbox: to.mailbox(), op: Op::Send(items) }, self.random.random());
-        move |fleet, route| {
-            let mut random = Random::from_seed(random);
-            let (onion, reader) = swarmpost_onion::seal(&request, None, &paths, false, &mut random).unwrap();
-            let header = &onion.routes[usize::from(route)].header;
-            let peeled =
-                fleet.streams.middle.peel_middle(header, onion.payload.clone(), &mut fleet.random).unwrap();
-            let circuit = fleet.deliver(peeled.member, Duty::Send, peeled, reader);
-            fleet.streams.open.get_mut(&circuit).unwrap().route = route;
-            fleet.replies(circuit).remove(0)
-        }
-    }
-
     fn path_to(&self, member: NodeId) -> Path {
         Path {
             middle: Hop { node: MIDDLE, key: self.streams.middle.newest() },
@@ -211,7 +187,6 @@ impl Fleet {
             ended: false,
             opening,
             member,
-            route: 0,
             middle: peeled.circuit,
             reader,
         };

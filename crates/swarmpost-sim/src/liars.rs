@@ -1,0 +1,74 @@
+//! Relays that lie. Each runs the honest logic, behind something that changes what it hears.
+
+use swarmpost_base::NodeId;
+use swarmpost_map::Duty;
+use swarmpost_service::{Event, LinkAction, LinkEvent};
+use swarmpost_wire::link::{Breakage, Down};
+use swarmpost_wire::peer::{Back, Channel, CircuitId, Forward, PeerFrame};
+
+use crate::World;
+
+/// What a relay does with an onion, beside keeping a copy.
+#[derive(Clone, Copy, Debug)]
+pub enum Lie {
+    /// A guard tries the first route alone.
+    KeepsSpare,
+    /// A guard tries none, and says this.
+    Says(Breakage),
+    /// A middle says that the member has dropped it unopened.
+    BlamesMember,
+}
+
+#[derive(Default)]
+pub(crate) struct Liars {
+    next: Option<Lie>,
+    /// Each liar, its next hop, and what it can send there.
+    kept: Vec<(NodeId, NodeId, Forward)>,
+    circuits_made: u64,
+}
+
+impl World {
+    /// Has the next relay that can tell `lie` about a send do so.
+    pub fn lie_once(&mut self, lie: Lie) {
+        self.liars.next = Some(lie);
+    }
+
+    /// Has the liars send every route of the onions that they have kept.
+    pub fn send_kept_onions(&mut self) {
+        for (liar, next_hop, open) in self.liars.kept.clone() {
+            self.liars.circuits_made += 1;
+            let frame = PeerFrame::Forward(CircuitId(self.liars.circuits_made), open);
+            self.send_frame(liar, next_hop, Channel::Live, frame, None);
+        }
+    }
+
+    /// What the node's honest logic hears of `event`.
+    pub(crate) fn past_liar(&mut self, node: NodeId, mut event: Event) -> Option<Event> {
+        match (self.liars.next, &mut event) {
+            (
+                Some(lie @ (Lie::KeepsSpare | Lie::Says(_))),
+                Event::Link(link, LinkEvent::Onion(stream, onion)),
+            ) if self.network.roster.duty(node) == Some(Duty::Send) => {
+                self.liars.next = None;
+                self.liars.kept.extend(onion.routes.iter().map(|route| {
+                    let (header, payload) = (route.header.clone(), onion.payload.clone());
+                    (node, route.middle, Forward::Open { header, payload, is_hedge: false })
+                }));
+                onion.routes.truncate(1);
+                let Lie::Says(why) = lie else { return Some(event) };
+                self.guard_acts(node, *link, LinkAction::Down(*stream, Down::Broken(why)), None);
+                None
+            }
+            (
+                Some(Lie::BlamesMember),
+                Event::Peer(middle, PeerFrame::Forward(circuit, open @ Forward::OpenSend { .. })),
+            ) => {
+                self.liars.next = None;
+                self.liars.kept.push((*middle, node, open.clone()));
+                self.inject(*middle, Event::Peer(node, PeerFrame::Back(*circuit, Back::Busy)));
+                None
+            }
+            _ => Some(event),
+        }
+    }
+}
