@@ -2,12 +2,14 @@
 
 mod homes;
 mod nodes;
+mod worn;
 
 use std::path::Path;
 use std::process::Command;
 
+use swarmpost_base::NodeId;
 use swarmpost_client::social::LineState;
-use swarmpost_client::{Client, Home, Message, Options};
+use swarmpost_client::{Client, Home, Identity, Message, Options};
 use swarmpost_directory::admin::{Request, Response};
 use swarmpost_envelope::Content;
 use swarmpost_envelope::MailboxKeys;
@@ -45,6 +47,23 @@ fn from_ann() -> [Message; 2] {
     [Message::text("first"), Message { text: "second".into(), ..Message::file("numbers.txt", numbers) }]
 }
 
+/// The messages that `member` holds for `bob`, opened.
+fn chat_at(nodes: &mut Nodes, member: NodeId, bob: &Identity) -> Vec<Message> {
+    let mail = nodes.fetch(member, bob);
+    let parts = nodes.parts(member, bob, &Vec::from_iter(mail.iter().map(|head| head.id)));
+    let open = |head: &Item| {
+        let opened = swarmpost_envelope::open(&MailboxKeys::Person(bob.clone()), head).unwrap();
+        let Content::Chat { mut message, manifest, .. } = opened.content else { return None };
+        if let Some(manifest) = manifest {
+            let plain =
+                (0..).zip(&parts).flat_map(|(index, part)| manifest.open_part(index, &part.body).unwrap());
+            manifest.complete(&mut message, plain.collect()).unwrap();
+        }
+        Some(message)
+    };
+    mail.iter().filter_map(open).collect()
+}
+
 #[tokio::test]
 async fn a_workers_home_keeps_its_mail_contacts_groups_outbox_and_map() {
     for folder in RELEASES.map(unpack) {
@@ -70,21 +89,7 @@ fn every_storage_node_serves_its_mail_with_its_old_onion_key() {
         let mut nodes = Nodes::open(&folder.path().join("network"), NodeRole::Storage);
         let bob = bob(&folder).identity().clone();
         for member in nodes.all() {
-            let mail = nodes.fetch(member, &bob);
-            let parts = nodes.parts(member, &bob, &Vec::from_iter(mail.iter().map(|head| head.id)));
-            let open = |head: &Item| {
-                let opened = swarmpost_envelope::open(&MailboxKeys::Person(bob.clone()), head).unwrap();
-                let Content::Chat { mut message, manifest, .. } = opened.content else { return None };
-                if let Some(manifest) = manifest {
-                    let plain = (0..)
-                        .zip(&parts)
-                        .flat_map(|(index, part)| manifest.open_part(index, &part.body).unwrap());
-                    manifest.complete(&mut message, plain.collect()).unwrap();
-                }
-                Some(message)
-            };
-            let chat: Vec<_> = mail.iter().filter_map(open).collect();
-            assert_eq!(chat, from_ann());
+            assert_eq!(chat_at(&mut nodes, member, &bob), from_ann());
             for loss in [
                 "member_index_rebuilds_total",
                 "replica_snapshots_installed_total",

@@ -42,7 +42,12 @@ impl Nodes {
         // A directory that has restarted signs nothing until it has heard from the rest, and a swarm asks it in turn.
         let runs = |of: NodeRole| of != NodeRole::Relay || role == NodeRole::Directory;
         for (node, card) in operator.genesis.numbered_nodes().filter(|(_, card)| runs(card.role)) {
-            let config = Config::load(&folder.join(format!("nodes/{node}"))).unwrap();
+            let home = folder.join(format!("nodes/{node}"));
+            // A node that has retired is not in the archive.
+            if !home.exists() {
+                continue;
+            }
+            let config = Config::load(&home).unwrap();
             let (key, genesis) = (config.key().unwrap(), config.genesis().unwrap());
             let [keys, data] = [config.keys_folder(), config.data_folder()]
                 .map(|folder| Arc::new(RealDisk::new(folder).unwrap()) as Arc<dyn Disk>);
@@ -79,6 +84,11 @@ impl Nodes {
     pub fn all(&self) -> Vec<NodeId> {
         let is_wanted = |role| role == self.role || self.role == NodeRole::Directory;
         self.services.keys().copied().filter(|node| is_wanted(self.network.roster.nodes[node].role)).collect()
+    }
+
+    pub fn swarm_of(&self, owner: &Identity) -> Vec<NodeId> {
+        let shard = self.network.map.shard_of(&owner.mailbox());
+        self.network.roster.shards[shard.0 as usize].holders.clone()
     }
 
     pub fn metric(&self, node: NodeId, name: &str) -> u64 {
