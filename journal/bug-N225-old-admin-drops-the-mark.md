@@ -1,12 +1,13 @@
 # A change by an admin on 0.3.0 drops the record's mark
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the fixes to groups (a model). On a network that has had a loss, newcomers and restored devices then cannot post until an
 admin of this release connects, or they run `group join`.
 
-**Cause.** The mark is in the record's extras, which 0.3.0 does not carry over.
+**Cause.** The mark was in the record's extras, which 0.3.0 does not carry over.
 
-**What was weighed.** A slot would be carried over, but every index on the shelves that all members fetch means something to 0.3.0. No fix was built.
+**Fix.** The mark is a slot on the shelf of sums, past those that sum a shelf. Every release carries that shelf over and fetches it, and none reads so far.
+It was first thought that no such index was free. A mark among the extras is still read, and moves with the next change. It costs nothing.
 
-**Test.** None is kept, since it takes the program of 0.3.0. The tester showed it with that, on real processes.
+**Test.** `mark::tests` in `swarmpost-group`. With the program of 0.3.0: `groups/old_admin_drops_the_mark`, seen to fail without the fix.

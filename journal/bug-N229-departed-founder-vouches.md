@@ -1,6 +1,6 @@
 # A founder who had left took the group back after a loss
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the fixes to groups (a model). The swarm went back to before a handover. The founder's plain `sync` made them admin again
 and vouched, so a removed person read on, and the heir was shut out.
@@ -14,5 +14,7 @@ put the handover back, members' posts wait for `group join`.
 **Test.** `losses::an_admin_who_knows_that_they_are_out_does_not_take_the_group_back` in the simulator's tests of groups, seen to fail without the
 fix. On real processes: `groups/departed_founder_vouches_alone`.
 
-**Left.** An admin who was only appointed in the lost records is not waited for. So the earlier admins can still vouch alone if their devices never
-saw that appointment, or if one was removed and the others did not know.
+**A second cause.** An admin who was appointed only in the lost records was not waited for, since the admin who had appointed them threw the record
+away on leaving or being removed. A device now keeps the last record that it could open, and puts it back, unless the swarm has lost its owner's seat too.
+Each record is made by an admin of the one before, so the wait now reaches every admin in turn. That costs the room of one record for each past group.
+`vouching::an_admin_who_is_out_puts_back_the_appointment_that_only_they_knew_of` was seen to fail without it.

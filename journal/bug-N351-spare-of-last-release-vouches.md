@@ -1,6 +1,6 @@
 # N351: a spare device from before the upgrade still vouches for a lost removal
 
-Status: open
+Status: fixed
 
 **Found by** the tester who tried to break the second set of fixes (a model). It is N221 on devices that were restored under 0.3.0.
 
@@ -10,4 +10,9 @@ vouches for the group, and the removed person reads the next post. 0.3.0 leaks t
 **Cause.** A device notes that its owner has several only when it first reads a list that it did not write. A device that did so under 0.3.0 has
 `renewed_at` set already, so neither ever notes it, even on finding the other's later writes.
 
-**Test.** `regressions/groups/spare_of_last_release_vouches`.
+**Fix.** A device now notes each record of the list that it makes, and any other in force means another device. Earlier releases noted none, so a home of
+theirs never counts as the only one. **Cost:** after a loss, every admin whose home is from before 0.4.0 runs `group join` for each group, and is told to.
+Having each device sign the list would spare most of them that, but would miss a device that stays on 0.3.0.
+
+**Test.** `vouching::a_home_from_an_earlier_release_does_not_vouch_unasked` in the simulator's tests of groups, seen to fail without the fix. On real
+processes: `groups/spare_of_last_release_vouches`.

@@ -70,6 +70,12 @@ impl Disk for Folder {
         rustix::fs::fstatvfs(&self.open).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
+    fn birth(&self) -> Option<u128> {
+        let facts = self.files[0].0.metadata().ok()?;
+        let born = facts.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+        Some(born.map_or(facts.ino().into(), |since| since.as_nanos()))
+    }
+
     fn keeps_copies(&self) -> bool {
         !Home::has_passphrase(&self.path)
     }

@@ -345,7 +345,7 @@ impl Work {
         random: &mut impl CryptoRng,
     ) -> Option<(Held, SigningKey)> {
         let (mailbox, mut draft) = (&group.mailbox, Draft::after(&group.held));
-        draft.extras.extend(self.mark.as_ref().map(Mark::as_extra));
+        draft.put_mark(self.mark);
         let mut admin_secret = group.admin_secret.clone()?;
         if self.new_admin_secret {
             let old = admin_key(&std::mem::replace(&mut admin_secret, Secret::generate(random)));

@@ -12,20 +12,13 @@ pub(crate) struct Draft<'a> {
     parent: &'a Held,
     pub number: u32,
     pub slots: Slots,
-    pub extras: Vec<(u8, Bytes)>,
     written: Shelves,
 }
 
 impl<'a> Draft<'a> {
     pub fn after(parent: &'a Held) -> Self {
         let number = parent.id().number.saturating_add(1);
-        Self {
-            parent,
-            number,
-            slots: parent.slots().clone(),
-            extras: Vec::new(),
-            written: Shelves::default(),
-        }
+        Self { parent, number, slots: parent.slots().clone(), written: Shelves::default() }
     }
 
     pub fn put(&mut self, shelf: u8, index: u32, data: impl Into<Bytes>) {
@@ -49,13 +42,13 @@ impl<'a> Draft<'a> {
         body: Vec<u8>,
     ) -> Held {
         let written = self.written;
-        for shelf in (0..SHELVES).filter(|&shelf| written.contains(shelf)) {
+        for shelf in (SUMS + 1..SHELVES).filter(|&shelf| written.contains(shelf)) {
             let first = self.slots.on(shelf).next().filter(|_| shelf == HISTORY).map_or(0, |slot| slot.index);
             self.put(SUMS, shelf.into(), codec::encode(&ShelfSum { first, hash: self.slots.hash(shelf) }));
         }
         let (number, sums) = (self.number, self.slots.hash(SUMS));
         let record =
-            Record { number, reader, poster: Some(poster), sums, body: body.into(), extras: self.extras };
+            Record { number, reader, poster: Some(poster), sums, body: body.into(), extras: Vec::new() };
         let changed = self.slots.since(number - 1, Shelves::ALL);
         self.parent.clone().followed_by(SignedRecord::new(mailbox, record, admin), changed)
     }

@@ -1,14 +1,17 @@
 //! What a record says of the last loss in its swarm.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec;
 use swarmpost_wire::mail::Era;
+use swarmpost_wire::record::{SHELVES, SUMS};
 
 use crate::Group;
+use crate::draft::Draft;
 
-/// Its type among a record's extras.
-const MARK: u8 = 1;
+/// Its slot, after those that sum the shelves. Every release carries that over to its next record, and none reads it.
+const SLOT: u32 = SHELVES as u32;
+/// Its type among a record's extras, where it was at first.
+const EXTRA: u8 = 1;
 
 /// A record without one is vouched for only until its network's first loss. New variants go at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,16 +22,62 @@ pub enum Mark {
     Disputed(Era),
 }
 
-impl Mark {
-    pub(crate) fn as_extra(&self) -> (u8, Bytes) {
-        (MARK, codec::encode(self).into())
-    }
-}
-
 impl Group {
     /// The mark on its record.
     pub fn mark(&self) -> Option<Mark> {
-        let (_, mark) = self.held.record()?.record.extras.iter().find(|(kind, _)| *kind == MARK)?;
-        codec::decode(mark).ok()
+        let extra = self.held.record()?.record.extras.iter().find(|(kind, _)| *kind == EXTRA);
+        codec::decode(extra.map(|(_, mark)| mark).or(self.held.slots().get(SUMS, SLOT))?).ok()
+    }
+}
+
+impl Draft<'_> {
+    pub(crate) fn put_mark(&mut self, mark: Option<Mark>) {
+        let data = mark.as_ref().map(codec::encode).unwrap_or_default();
+        if self.slots.get(SUMS, SLOT).map_or(&[][..], |old| old) != data {
+            self.put(SUMS, SLOT, data);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use swarmpost_base::Random;
+    use swarmpost_envelope::Identity;
+    use swarmpost_wire::record::SignedRecord;
+
+    use super::*;
+    use crate::charter::admin_key;
+
+    const VOUCHED: Option<Mark> = Some(Mark::Vouched(Era { maps: 7, loss: None }));
+
+    fn marked(group: &Group, me: &Identity, mark: Option<Mark>) -> Group {
+        let changed = group.change_with_mark(me.address(), &[], mark, 0, &mut Random::seed_from_u64(1));
+        Group::open(group.mailbox, changed.unwrap().next.unwrap().0, me, 0).unwrap()
+    }
+
+    #[test]
+    fn a_mark_outlasts_a_record_by_a_release_that_knows_of_none() {
+        let me = Identity::from_seed([1; 32]);
+        let group = marked(&Group::founding(&me, [0; 16], "team", false), &me, VOUCHED);
+        // Release 0.3.0 starts from the slots of the record before, and from nothing else of it.
+        let mut draft = Draft::after(&group.held);
+        draft.put_history(&[], 0);
+        let key = admin_key(group.admin_secret.as_ref().unwrap());
+        let held = draft.sign(&group.mailbox, &key, key.public(), key.public(), Vec::new());
+        assert!(held.is_authentic(&group.mailbox));
+        assert_eq!(Group { held, ..group.clone() }.mark(), VOUCHED);
+        assert_eq!(marked(&group, &me, None).mark(), None);
+    }
+
+    #[test]
+    fn a_mark_among_the_extras_is_read() {
+        let me = Identity::from_seed([1; 32]);
+        let group = marked(&Group::founding(&me, [0; 16], "team", false), &me, None);
+        let mut record = group.held.record().unwrap().record.clone();
+        record.extras.push((EXTRA, codec::encode(&VOUCHED.unwrap()).into()));
+        let key = admin_key(group.admin_secret.as_ref().unwrap());
+        let held = group.held.clone().followed_by(SignedRecord::new(&group.mailbox, record, &key), []);
+        assert_eq!(Group { held, ..group }.mark(), VOUCHED);
     }
 }

@@ -66,6 +66,9 @@ enum Command {
         /// From A up to, but not including, B
         #[arg(long, value_name = "A..B", value_parser = seed_range)]
         seeds: Range<u64>,
+        /// Run the stories of groups instead
+        #[arg(long)]
+        groups: bool,
     },
     /// Time a scenario's returning workers on the real transport and a simulated clock
     Rehearse(rehearsal::Arguments),
@@ -93,7 +96,7 @@ fn main() -> ExitCode {
         Command::Storm(arguments) => block_on(capacity::storm::main(arguments)),
         Command::VersusNats(arguments) => block_on(capacity::versus_nats(arguments)),
         Command::Cost(command) => block_on(cost::main(command)),
-        Command::Sim { seeds } => Ok(simulate(seeds)),
+        Command::Sim { seeds, groups } => Ok(simulate(seeds, groups)),
         Command::Rehearse(arguments) => rehearsal::main(arguments),
         Command::Curious(arguments) => Ok(curious::main(arguments)),
         Command::Pinned { core, command } => process::become_pinned(&core, &command),
@@ -125,9 +128,10 @@ fn seed_range(text: &str) -> Result<Range<u64>> {
     Ok(seeds)
 }
 
-fn simulate(seeds: Range<u64>) -> bool {
+fn simulate(seeds: Range<u64>, groups: bool) -> bool {
     let alone = seeds.end - seeds.start == 1;
-    let summary = swarmpost_sim::run_seeds(seeds, |outcome| {
+    let run = if groups { swarmpost_sim::run_group_seeds } else { swarmpost_sim::run_seeds };
+    let summary = run(seeds, |outcome: &swarmpost_sim::Outcome| {
         if alone || outcome.failure.is_some() {
             eprintln!("{outcome}");
         }

@@ -29,6 +29,11 @@ pub trait Disk: Send {
         true
     }
 
+    /// What tells the store's file from a copy of it, and outlasts a rename.
+    fn birth(&self) -> Option<u128> {
+        None
+    }
+
     /// What such copies take now.
     fn copied_bytes(&self) -> u64 {
         0

@@ -7,7 +7,7 @@ use swarmpost_base::{SigningKey, WallTime};
 use swarmpost_envelope::Address;
 use swarmpost_wire::record::{Known, Put, Shelves};
 
-use super::{Ask, Context, Effect, Standing, Tracker, Trouble, Upload, is_time_to_repeat};
+use super::{Ask, Context, Effect, Parting, Standing, Tracker, Trouble, Upload, is_time_to_repeat};
 use crate::{Cause, Group, Intent, Rejection, Secret, Wish};
 
 impl Tracker {
@@ -84,8 +84,8 @@ impl Tracker {
             return;
         }
         self.renewed_at = cx.now;
-        let carried = self.upload.take().and_then(|upload| upload.carried);
-        if let Some((carried, next)) = carried.zip(cx.archive.attempt.take()) {
+        let carried = self.upload.take().and_then(|upload| Some((upload.carried?, upload.reader)));
+        if let Some(((carried, reader), next)) = carried.zip(cx.archive.attempt.take()) {
             let group = self.open(cx.me, &next).ok();
             self.settle_attempt(cx, group.as_ref(), next.id().number, &carried);
             match group {
@@ -97,7 +97,10 @@ impl Tracker {
                         self.doubt();
                     }
                 }
-                None => self.shut_out(cx),
+                None => {
+                    cx.archive.parting = Some(Parting(Some((next, reader))));
+                    self.shut_out(cx);
+                }
             }
         }
     }

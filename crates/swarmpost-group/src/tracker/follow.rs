@@ -7,7 +7,7 @@ use swarmpost_envelope::Identity;
 use swarmpost_wire::held::Held;
 use swarmpost_wire::record::{Known, RecordPage, Shelves, SignedRecord};
 
-use super::{Context, Effect, Standing, Tracker, Trouble, View};
+use super::{Archive, Context, Effect, Parting, Standing, Tracker, Trouble, View};
 use crate::fork::may_follow;
 use crate::{Cause, EventKind, Group, Intent, Question, Rejection, Secret, Shut, State, Wish, shelves_for};
 
@@ -37,7 +37,13 @@ impl Tracker {
 
         let id = record.as_ref().map(SignedRecord::id).unwrap_or_default();
         let can_fill = Shelves(lacking.0 & !held.lacking().0) != Shelves::default();
-        if held.descends_from(id) && (id != held.id() || can_fill) && self.view.is_some() {
+        // Somebody who is out must not give themselves back a seat that the swarm has lost too.
+        let may_put_back =
+            self.view.as_ref().is_some_and(|view| !self.is_out() || view.seat.joined <= id.number);
+        if may_put_back && self.put_back_leave(cx, id, lacking) {
+            return self.doubt();
+        }
+        if held.descends_from(id) && (id != held.id() || can_fill) && may_put_back {
             // Only a record that has been in force is ever held, so the swarm has lost it.
             self.send_again(id.number, lacking);
             return self.doubt();
@@ -56,7 +62,12 @@ impl Tracker {
         let was_whole = known.id.number == 0 && needed & !known.shelves.0 == 0;
         let is_usurped = !may_follow(&self.entry.charter.mailbox, &cx.archive.held, &next);
         match self.open(cx.me, &next) {
-            opened @ (Ok(_) | Err(Shut::NotMember)) if is_usurped => self.resist(cx, opened.ok(), lacking),
+            Ok(group) if self.stays_out(cx, &group, is_usurped) => self.shut_out(cx),
+            // Somebody who is out takes a new seat as any newcomer does.
+            Ok(group) if is_usurped && (!self.is_out() || self.entry.seats.contains(&group.seat)) => {
+                self.resist(cx, Some(group), lacking)
+            }
+            Err(Shut::NotMember) if is_usurped && !self.is_out() => self.resist(cx, None, lacking),
             Ok(group) => self.adopt(cx, group, lacking),
             Err(Shut::Incomplete) if !was_whole && !lacking.meets(known.shelves) => {
                 self.wanted_whole = Some(Shelves(needed));
@@ -80,10 +91,14 @@ impl Tracker {
         let Some(attempt) = cx.archive.attempt.take_if(|attempt| in_force.descends_from(attempt.id())) else {
             return;
         };
-        let carried = self.upload.take_if(|upload| upload.record == attempt.id()).and_then(|one| one.carried);
+        let upload = self.upload.take_if(|upload| upload.record == attempt.id());
+        let (carried, reader) = upload.map(|upload| (upload.carried, upload.reader)).unzip();
         let group = self.open(cx.me, &attempt).ok();
+        if group.is_none() && cx.archive.parting.is_none() {
+            cx.archive.parting = Some(Parting(reader.map(|reader| (attempt.clone(), reader))));
+        }
         let listed = || Some(group.as_ref()?.steps().pop()?.intents);
-        let outcomes = carried.or_else(listed).unwrap_or_default();
+        let outcomes = carried.flatten().or_else(listed).unwrap_or_default();
         self.settle_attempt(cx, group.as_ref(), attempt.id().number, &outcomes);
     }
 
@@ -131,7 +146,7 @@ impl Tracker {
             cx.effects.push(Effect::Forked);
         }
         group.settle(self.forked_after, &mut self.readmitted);
-        let (effects_before, is_old_seat) = (cx.effects.len(), self.entry.seats.contains(&group.seat));
+        let effects_before = cx.effects.len();
 
         // Keys of lost records stay, for posts that were fetched and not yet opened.
         let keys: Vec<_> = group.seal_keys().into_iter().map(|(number, key)| (number, Secret(key))).collect();
@@ -157,7 +172,7 @@ impl Tracker {
         self.offers.retain(|seat| seat.joined > id.number);
         self.entry.name.clone_from(&group.state.name);
         self.entry.merge(&crate::Entry { seats: [group.seat].into(), ..self.entry.clone() });
-        self.take_seat(cx, &group, is_old_seat);
+        self.take_seat(cx, &group);
         // A leaver is shown nothing, unless they prove to stay.
         if self.is_in() {
             let shown = self.shown_through.replace(id.number).unwrap_or(group.seat.joined.saturating_sub(1));
@@ -172,7 +187,7 @@ impl Tracker {
         }
     }
 
-    fn take_seat(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group, is_old_seat: bool) {
+    fn take_seat(&mut self, cx: &mut Context<impl CryptoRng>, group: &Group) {
         let (me, joined, may_close) = (cx.me.address(), group.seat.joined, cx.decisions.may_close);
         let release = if may_close { Wish::Close(me, joined) } else { Wish::Release(me, joined) };
         // Only a leave that would have closed the group makes an admin give themselves a seat.
@@ -193,16 +208,15 @@ impl Tracker {
             cx.effects.push(Effect::Rejected(Rejection::Outdated));
         }
         self.is_leave_new &= self.standing == Standing::Leaving && self.entry.left.contains(&group.seat);
+        if cx.archive.parting.take().is_some() && self.standing == Standing::Gone {
+            // Its leave is lost, and is made again.
+            self.standing = Standing::Left;
+        }
         match self.standing {
             Standing::Member | Standing::Invited if self.entry.left.contains(&group.seat) => {
                 self.standing = Standing::Leaving;
             }
             Standing::Member | Standing::Invited => {}
-            // The swarm has lost their going, and perhaps more. A record of theirs would shut out those who know.
-            Standing::Gone if group.is_admin() && self.entry.left.contains(&group.seat) => self.shut_out(cx),
-            Standing::Removed if is_old_seat && group.is_admin() && group.state.admins.len() == 1 => {
-                self.shut_out(cx)
-            }
             _ if !self.entry.left.contains(&group.seat) => {
                 (self.standing, cx.decisions.may_close) = (Standing::Member, false);
             }
@@ -233,13 +247,14 @@ impl Tracker {
         })
     }
 
-    /// The worker has no seat. The record that they last held is of no more use, and must not be put back.
+    /// The worker has no seat. The record that they last held is kept: it may show an admin whom nobody else knows of.
     pub(super) fn shut_out(&mut self, cx: &mut Context<impl CryptoRng>) {
         self.standing = if self.has_left() { Standing::Gone } else { Standing::Removed };
         let outcomes: Vec<_> =
             cx.archive.intents.iter().map(|intent| (intent.id, Err(Rejection::NotAdmin))).collect();
         self.settle(cx, None, &outcomes);
-        (*cx.archive, self.is_leave_new) = (super::Archive::default(), false);
+        let Archive { held, parting, .. } = std::mem::take(cx.archive);
+        (*cx.archive, self.is_leave_new) = (Archive { held, parting, ..Archive::default() }, false);
         // Posts that are held would go if the worker were added again.
         let asked = cx.decisions.questions.len();
         cx.decisions.questions.retain(|question| matches!(question.wish, Wish::Remove(_)));

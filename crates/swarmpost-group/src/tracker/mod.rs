@@ -5,6 +5,7 @@
 mod ask;
 mod follow;
 mod intents;
+mod parting;
 mod vouch;
 mod wary;
 
@@ -20,6 +21,7 @@ use swarmpost_wire::mail::Era;
 use swarmpost_wire::record::{Known, Put, RecordId, Shelves};
 
 pub use intents::Decisions;
+pub use parting::Parting;
 pub use vouch::Vouching;
 
 use crate::{
@@ -162,12 +164,20 @@ pub struct Archive {
     intents: Vec<Intent>,
     /// The intent that carries a released group's members over.
     moving: Option<IntentId>,
+    /// Present if this device made the record by which the worker left. It is stored apart.
+    #[serde(skip)]
+    pub parting: Option<Parting>,
 }
 
 impl Archive {
     /// The wishes that wait, in order.
     pub fn wishes(&self) -> impl Iterator<Item = &Wish> {
         self.intents.iter().map(|intent| &intent.wish)
+    }
+
+    /// Whether the device has made a record since it had `earlier`.
+    pub fn has_attempt_after(&self, earlier: &Self) -> bool {
+        self.attempt.as_ref().is_some_and(|new| Some(new.id()) != earlier.attempt.as_ref().map(Held::id))
     }
 }
 
@@ -181,7 +191,7 @@ pub struct Context<'a, R> {
     pub decisions: &'a mut Decisions,
     /// The device's clock, which only says when to repeat something.
     pub now: WallTime,
-    /// Whether the worker has had other devices.
+    /// Whether the worker has had other devices, or may have.
     pub has_other_devices: bool,
     /// For new keys.
     pub random: &'a mut R,
@@ -338,6 +348,11 @@ impl Tracker {
     /// Whether the worker has, or may have, a seat that they have not given up.
     pub fn is_in(&self) -> bool {
         matches!(self.standing, Standing::Invited | Standing::Member | Standing::Leaving)
+    }
+
+    /// Whether the worker's seat is known to be free.
+    pub fn is_out(&self) -> bool {
+        matches!(self.standing, Standing::Gone | Standing::Removed)
     }
 
     /// Whether the device follows the record, and may find new keys there.

@@ -77,6 +77,11 @@ impl Tracker {
         !self.vouching.is_sound() && self.vouching.chosen_in != Some(self.vouching.era)
     }
 
+    /// Whether the record is known to lack nothing that its swarm has lost.
+    pub fn is_sound(&self) -> bool {
+        self.vouching.is_sound()
+    }
+
     /// Whether the worker is an admin who has not said, with [`Tracker::hear_word`], that they know of nothing more.
     pub fn lacks_own_word(&self, me: &Address) -> bool {
         let is_admin = self.view.as_ref().is_some_and(|view| view.is_admin);

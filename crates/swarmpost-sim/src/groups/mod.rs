@@ -121,7 +121,7 @@ impl World {
     /// Adds a worker who has only the recovery phrase of `worker`, as `swarmpost restore` leaves them.
     pub fn restore_from_phrase(&mut self, worker: Worker) -> Worker {
         let restored = self.add_worker_as(self.engine(worker).store().identity().clone());
-        self.command(restored, |tx| tx.groups().read_list_again()).expect("a new store can be written");
+        self.command(restored, |tx| tx.groups().note_restored()).expect("a new store can be written");
         restored
     }
 

@@ -7,23 +7,23 @@ use super::standing::{ADD, PROMOTE, REMOVE, drop_mail, go_offline, make, queue};
 use super::*;
 
 #[derive(Clone, Copy, Debug)]
-enum Loss {
+pub enum Loss {
     /// Every node is restored, and the operator starts a new history.
     Restored,
     /// Only a member that was away survives, and the operator accepts the loss.
     Accepted,
 }
 
-const LOSSES: [Loss; 2] = [Loss::Restored, Loss::Accepted];
+pub const LOSSES: [Loss; 2] = [Loss::Restored, Loss::Accepted];
 
-fn network(seed: u64) -> World {
+pub fn network(seed: u64) -> World {
     let mut world = World::new(shifted(seed), Layout { shards: 1, ..World::layout_for_groups() });
     world.allow_groups();
     world
 }
 
 /// The swarm loses whatever `work` does. Every worker is left offline.
-fn lose(world: &mut World, loss: Loss, work: impl FnOnce(&mut World)) {
+pub fn lose(world: &mut World, loss: Loss, work: impl FnOnce(&mut World)) {
     world.disconnect_workers();
     match loss {
         Loss::Restored => {
@@ -58,7 +58,7 @@ fn connect(world: &mut World, worker: Worker) {
     world.run(Duration::from_secs(30));
 }
 
-fn is_held(world: &World, worker: Worker, row: Row) -> bool {
+pub fn is_held(world: &World, worker: Worker, row: Row) -> bool {
     let line = world.look(worker, |tx| tx.line(tx.entry(row)?));
     line.state.is_unsent() && line.reason.is_some_and(|reason| reason.contains("group join"))
 }

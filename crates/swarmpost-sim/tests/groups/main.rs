@@ -7,6 +7,7 @@ mod names;
 mod owed;
 mod standing;
 mod trust;
+mod vouching;
 
 use std::time::Duration;
 

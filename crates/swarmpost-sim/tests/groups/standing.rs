@@ -9,8 +9,8 @@ pub type Change = fn(&Tx, &PublicKey, &[Address]) -> Result<(), Error>;
 pub const ADD: Change = |tx, group, people| tx.add_members(group, people);
 pub const REMOVE: Change = |tx, group, people| tx.remove_members(group, people);
 pub const PROMOTE: Change = |tx, group, people| tx.add_admins(group, people);
-const DEMOTE: Change = |tx, group, people| tx.remove_admins(group, people);
-const LEAVE: Change = |tx, group, _| tx.leave_group(group);
+pub const DEMOTE: Change = |tx, group, people| tx.remove_admins(group, people);
+pub const LEAVE: Change = |tx, group, _| tx.leave_group(group);
 
 pub fn queue(world: &mut World, admin: Worker, change: Change, group: PublicKey, whom: &[Worker]) {
     let people = Vec::from_iter(whom.iter().map(|&worker| world.address(worker)));

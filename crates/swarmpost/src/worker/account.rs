@@ -48,7 +48,9 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
     let (invite, mut secrets) = (read_invite(&join.invite)?, Secrets::open()?);
     let identity = secrets.identity()?;
     let passphrase = join.passphrase.then(|| first_passphrase(|| secrets.new_passphrase())).transpose()?;
-    let (home, note) = match Home::reclaim(&session.folder, identity.clone()) {
+    let reclaimed = Home::reclaim(&session.folder, identity.clone());
+    let is_new = reclaimed.is_none();
+    let (home, note) = match reclaimed {
         Some(home) => {
             // A damaged store cannot tell, and must not keep its owner from the key.
             if read(&home, |tx| tx.is_own_network(&invite)).is_ok_and(|is_own| is_own != Some(true)) {
@@ -69,7 +71,9 @@ pub fn restore(session: &Session, join: Join) -> anyhow::Result<()> {
                 .to_owned(),
         ),
     };
-    home.store(StoreMode::Shared)?.write(WallTime(0), |tx| tx.groups().read_list_again())?;
+    home.store(StoreMode::Shared)?.write(WallTime(0), |tx| {
+        if is_new { tx.groups().note_restored() } else { tx.groups().read_list_again() }
+    })?;
     if join.passphrase {
         files::lock_away(session, &home)?;
     }

@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use data_encoding::HEXLOWER;
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
 use swarmpost_group::Authors;
 use swarmpost_group::tracker::Tracker;
 use swarmpost_wire::record::{RecordId, TURNS_MAX, Turn};
 
-use super::Groups;
+use super::{Groups, setting};
 use crate::Result;
 
 const AUTHORS: &str = "authors in";
@@ -68,8 +67,4 @@ impl Groups<'_> {
         }
         Ok(Some(Arc::new(authors)))
     }
-}
-
-fn setting(what: &str, key: &PublicKey) -> String {
-    format!("{what} {}", HEXLOWER.encode(&key.0))
 }

@@ -2,12 +2,12 @@
 
 use swarmpost_base::{MailboxId, PublicKey};
 use swarmpost_envelope::Address;
-use swarmpost_group::Reserved;
 use swarmpost_store::Keys;
 use swarmpost_wire::mail::{Era, LossMark};
 
 use super::{Groups, Kept};
 use crate::Result;
+use crate::social::is_request;
 
 impl Groups<'_> {
     /// Hears that a mailbox's swarm has given something up.
@@ -16,7 +16,7 @@ impl Groups<'_> {
             // No fetch shows whether a close, a leave or a removal has gone with it.
             for mut kept in self.all()? {
                 if kept.is_read_out || !kept.tracker.is_in() {
-                    kept.tracker.doubt();
+                    kept.tracker.doubt_going(!kept.is_read_out && is_request(self.0, &kept.key())?);
                     self.put(&mut kept)?;
                 }
             }
@@ -29,7 +29,8 @@ impl Groups<'_> {
         let Keys::Group(key) = keys else { return Ok(()) };
         match self.get(key)? {
             Some(mut kept) => {
-                let era = Era { loss, ..kept.tracker.era() };
+                let era = Era { loss, maps: kept.tracker.era().maps.max(self.history()?) };
+                self.note_first_era(key, era)?;
                 self.hear_era(&mut kept, era)
             }
             None => Ok(()),
@@ -38,7 +39,7 @@ impl Groups<'_> {
 
     /// Brings groups into the history of maps that the device is in.
     pub(super) fn follow_history(self, all: &mut [Kept]) -> Result<()> {
-        let maps = self.0.db.setting(crate::incoming::HISTORY)?.unwrap_or(0);
+        let maps = self.history()?;
         all.iter_mut().filter(|kept| kept.tracker.era().maps < maps).try_for_each(|kept| {
             let era = Era { maps, ..kept.tracker.era() };
             self.hear_era(kept, era)
@@ -52,16 +53,26 @@ impl Groups<'_> {
         self.hear_era(&mut kept, era).map(|()| true)
     }
 
-    /// Whether another device of the worker's may know of changes that this one never saw.
-    pub(super) fn has_other_devices(self) -> Result<bool> {
-        let sql = "SELECT EXISTS (SELECT 1 FROM reserved_names WHERE name = ?)";
-        self.0.value(sql, [Reserved::SEVERAL_DEVICES.name])
-    }
-
     /// Whether a group waits for the word of this admin, which the device does not give unasked.
     pub(super) fn awaits_own_word(self, kept: &Kept) -> Result<bool> {
-        Ok(kept.tracker.lacks_own_word(&self.0.identity().address())
-            && (self.has_other_devices()? || crate::social::is_request(self.0, &kept.key())?))
+        Ok(self.lacks_own_word(kept)
+            && (self.has_other_devices()?
+                || is_request(self.0, &kept.key())? && !self.may_vouch_for_stranger(kept)?))
+    }
+
+    pub(super) fn lacks_own_word(self, kept: &Kept) -> bool {
+        kept.tracker.lacks_own_word(&self.0.identity().address())
+    }
+
+    /// Hears that the worker's list has shown no other device, so that this one may give its word.
+    pub(super) fn resume_vouching(self) -> Result<()> {
+        for mut kept in self.all()? {
+            if self.lacks_own_word(&kept) && !self.awaits_own_word(&kept)? {
+                kept.tracker.doubt();
+                self.put(&mut kept)?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn hear_word(self, from: Address, key: &PublicKey, era: Era) -> Result<()> {
@@ -73,6 +84,13 @@ impl Groups<'_> {
             return Ok(());
         }
         kept.tracker.hear_era(era);
+        if self.lacks_own_word(kept) {
+            self.check_list()?;
+        }
         self.put(kept)
+    }
+
+    fn history(self) -> Result<u64> {
+        Ok(self.0.db.setting(crate::incoming::HISTORY)?.unwrap_or(0))
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use swarmpost_base::WallTime;
 use swarmpost_group::tracker::{Standing, Tracker, is_time_to_repeat};
-use swarmpost_group::{Entry, List, Reserved};
+use swarmpost_group::{Entry, List};
 use swarmpost_wire::held::Held;
 use swarmpost_wire::mail::Op;
 use swarmpost_wire::record::{Known, Put, RecordPage, Shelves};
@@ -48,6 +48,10 @@ impl Groups<'_> {
             .map(|state| state.doubts > 0 && state.doubts_answered == 0 && state.renewed_at.is_none())
     }
 
+    pub(super) fn is_list_in_doubt(self) -> Result<bool> {
+        self.list_state().map(|state| state.doubts != state.doubts_answered)
+    }
+
     /// Whether the list is to be fetched, or may lack something.
     pub(super) fn is_list_owed(self) -> Result<bool> {
         self.list_state().map(|state| state.is_behind || state.doubts != state.doubts_answered)
@@ -72,6 +76,10 @@ impl Groups<'_> {
         let choices = self.choices_to_write(&all, list.choices(&held))?;
         let entries = Vec::from_iter(all.into_iter().map(|kept| kept.tracker.entry));
         let next = list.with_names(&held, &entries, &choices, &self.0.reserved_names()?);
+        if let Some(next) = &next {
+            self.note_maker_of(&held)?;
+            self.note_made_here(next)?;
+        }
         let next = next.or_else(|| is_time.then(|| held.clone()));
         match next.and_then(|next| next.upload(held.id().number, Shelves::default()).pop()) {
             Some(put) => Ok(task(Op::PutRecord(put.into()), Some(list.key().clone()))),
@@ -107,10 +115,7 @@ impl Groups<'_> {
         let next = next.unwrap_or_default();
         self.0.db.set_setting(RECORD, &next)?;
         list.entries(&next).iter().try_for_each(|(_, entry)| self.take_entry(entry))?;
-        if next.record().is_some() && self.list_state()?.renewed_at.is_none() {
-            // This device has never written it.
-            self.0.adopt_reserved(&Reserved::SEVERAL_DEVICES)?;
-        }
+        [&held, &next].into_iter().try_for_each(|record| self.note_maker_of(record))?;
         self.take_names(&list, &held, &next)?;
         self.change_list(|state| {
             (state.is_behind, state.renewed_at) =
@@ -118,7 +123,8 @@ impl Groups<'_> {
             if is_answered {
                 state.doubts_answered = doubts;
             }
-        })
+        })?;
+        if self.is_list_in_doubt()? { Ok(()) } else { self.resume_vouching() }
     }
 
     fn take_entry(self, entry: &Entry) -> Result<()> {

@@ -5,6 +5,7 @@
 mod authors;
 mod choices;
 mod commands;
+mod devices;
 mod eras;
 mod events;
 mod leaves;
@@ -19,6 +20,7 @@ mod route;
 mod strangers;
 mod tasks;
 
+use data_encoding::HEXLOWER;
 use serde::{Deserialize, Deserializer, Serialize};
 use swarmpost_base::{MailboxId, PublicKey, Random};
 use swarmpost_envelope::Address;
@@ -35,6 +37,13 @@ pub use tasks::{Answered, Task, TaskName, Urgency};
 use super::Membership;
 use super::contacts::{About, Group};
 use crate::{Result, Tx};
+
+const PARTING: &str = "parting from";
+
+/// The name of a setting that each group has.
+fn setting(what: &str, key: &PublicKey) -> String {
+    format!("{what} {}", HEXLOWER.encode(&key.0))
+}
 
 /// The sealed column of `groups`. Before version 5 of the store it ended with the first of these.
 #[derive(Deserialize)]
@@ -119,10 +128,12 @@ impl Groups<'_> {
         work: impl FnOnce(&mut Tracker, &mut Context<Random>) -> T,
     ) -> Result<T> {
         let (tx, key) = (self.0, kept.key());
-        let before = (self.archive(&key)?, self.decisions(&key)?);
+        self.notice_copy()?;
+        let mut before = (self.archive(&key)?, self.decisions(&key)?);
+        before.0.parting = tx.setting(&setting(PARTING, &key))?.flatten();
         let (mut archive, mut decisions) = before.clone();
         let was_gone = kept.tracker.standing == Standing::Gone;
-        let has_other_devices = self.has_other_devices()?;
+        let has_other_devices = self.has_other_devices()? || self.is_list_in_doubt()?;
         let (value, mut effects) = tx.random(|random| {
             let mut cx = Context {
                 me: tx.identity(),
@@ -142,9 +153,19 @@ impl Groups<'_> {
         if archive != before.0 {
             tx.db.groups().put_archive(&key, &archive)?;
         }
+        if archive.parting != before.0.parting {
+            tx.set_setting(&setting(PARTING, &key), &archive.parting)?;
+        }
         if super::is_request(tx, &key)? {
-            kept.tracker.put_off_chores(&archive);
-            effects.retain(|effect| !matches!(effect, Effect::Vouch(..) | Effect::InviteAgain(..)));
+            let is_word = |effect: &Effect| matches!(effect, Effect::Vouch(..));
+            let writes = effects.iter().any(is_word) || archive.has_attempt_after(&before.0);
+            if !self.may_vouch_for_stranger(kept)? {
+                kept.tracker.put_off_chores(&archive);
+                effects.retain(|effect| !is_word(effect));
+            } else if writes {
+                self.count_write_for_stranger(kept)?;
+            }
+            effects.retain(|effect| !matches!(effect, Effect::InviteAgain(..)));
             // A stranger could call for any number of repeats, so their group is told of a leave only once.
             if effects.iter().any(|effect| matches!(effect, Effect::Leave(..))) {
                 effects.retain(|effect| !was_gone || !matches!(effect, Effect::Leave(..)));

@@ -61,6 +61,7 @@ impl Groups<'_> {
                     }
                     _ if !tracker.awaits_admins() || tracker.is_busy() => Ok(Some(Route::Wait)),
                     _ if self.awaits_own_word(&kept)? => held(OWN_WORD),
+                    _ if self.lacks_own_word(&kept) && self.is_list_in_doubt()? => Ok(Some(Route::Wait)),
                     _ if tracker.is_disputed() => held(DISPUTED),
                     _ => held(UNVOUCHED),
                 }

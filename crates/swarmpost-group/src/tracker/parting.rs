@@ -1,0 +1,56 @@
+//! What a device still owes a group that its owner is out of. A swarm may lose their going, and what led up to it.
+
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use swarmpost_wire::held::Held;
+use swarmpost_wire::record::{RecordId, Shelves};
+
+use super::{Context, Standing, Tracker, Upload};
+use crate::{Group, Secret};
+
+/// The record by which an admin left, with the key that signs its upload, if the device still had that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parting(pub(super) Option<(Held, Secret)>);
+
+impl Tracker {
+    /// Hears that the swarm has had a loss, which may have taken the worker's leave or the word of it. A `stranger`'s
+    /// group is told of a leave only once otherwise.
+    pub fn doubt_going(&mut self, stranger: bool) {
+        match self.standing {
+            Standing::Left => self.leave(),
+            Standing::Gone if stranger => self.leave(),
+            _ => self.doubt(),
+        }
+    }
+
+    /// Whether a worker who is out leaves alone a record that has their old seat, so that its swarm has lost their going.
+    /// As an admin they would shut out, or speak for, those who know what else is lost.
+    pub(super) fn stays_out<R>(&self, cx: &Context<R>, group: &Group, is_usurped: bool) -> bool {
+        let has_old_seat = self.entry.seats.contains(&group.seat);
+        match self.standing {
+            // The device that made the leave knows all that they did before it.
+            Standing::Gone if group.is_admin() && self.entry.left.contains(&group.seat) => {
+                cx.archive.parting.is_none()
+            }
+            Standing::Removed if has_old_seat && group.is_admin() && group.state.admins.len() == 1 => true,
+            _ => self.is_out() && has_old_seat && is_usurped,
+        }
+    }
+
+    /// Sends the worker's own leave again, if the swarm has gone back to its ancestor `base`. Returns whether it has.
+    pub(super) fn put_back_leave(
+        &mut self,
+        cx: &mut Context<impl CryptoRng>,
+        base: RecordId,
+        lacking: Shelves,
+    ) -> bool {
+        let Some(Parting(Some((leave, reader)))) = &cx.archive.parting else { return false };
+        let is_lost = leave.id() != base && leave.descends_from(base);
+        if is_lost {
+            let (record, reader, carried) = (leave.id(), reader.clone(), Some(Vec::new()));
+            self.upload = Some(Upload { record, base: base.number, lacking, piece: 0, reader, carried });
+            cx.archive.attempt = Some(leave.clone());
+        }
+        is_lost
+    }
+}

@@ -1,0 +1,185 @@
+//! Whose word a group waits for after a loss, and who may give it.
+
+use super::losses::{LOSSES, Loss, is_held, lose, network};
+use super::standing::{ADD, DEMOTE, LEAVE, PROMOTE, REMOVE, go_offline, make};
+use super::*;
+
+/// Each connects alone, in this order, until all have heard from all.
+fn take_turns(world: &mut World, workers: &[Worker]) {
+    for &worker in workers.iter().cycle().take(4 * workers.len()) {
+        world.sync(&[worker]);
+        go_offline(world, &[worker]);
+    }
+}
+
+fn rename(world: &mut World, admin: Worker, group: PublicKey) {
+    world.command(admin, |tx| tx.rename_group(&group, "forked")).unwrap();
+    world.sync(&[admin]);
+}
+
+#[test]
+fn an_admin_whose_leave_was_lost_is_out_again_and_posts_go() {
+    for (loss, is_forked) in [(Loss::Restored, false), (Loss::Restored, true), (Loss::Accepted, false)] {
+        let mut world = network(110);
+        let (group, [leaver, ann, bob]) = team(&mut world, 0);
+        make(&mut world, leaver, PROMOTE, group, &[ann]);
+        world.sync(&[ann, bob]);
+        lose(&mut world, loss, |world| make(world, leaver, LEAVE, group, &[]));
+        if is_forked {
+            rename(&mut world, ann, group);
+        }
+        post(&mut world, bob, group, "help");
+        take_turns(&mut world, &[leaver, ann, bob]);
+        assert_eq!(texts(&world, ann, group), ["help"], "{loss:?}, {is_forked}");
+        assert_eq!(world.look(bob, |tx| tx.admins(&group)), [world.address(ann)]);
+        assert_eq!(summaries(&world, leaver)[0].state, Membership::Left);
+    }
+}
+
+#[test]
+fn an_admin_who_is_out_puts_back_the_appointment_that_only_they_knew_of() {
+    for going in ["leaves", "is removed", "is demoted and leaves"] {
+        let mut world = network(111);
+        let (group, [founder, unaware, heir, bob, carol]) = team(&mut world, 0);
+        make(&mut world, founder, PROMOTE, group, &[unaware]);
+        world.sync(&[unaware]);
+        lose(&mut world, Loss::Restored, |world| {
+            make(world, founder, PROMOTE, group, &[heir]);
+            world.sync(&[heir]);
+            match going {
+                "leaves" => make(world, founder, LEAVE, group, &[]),
+                "is removed" => make(world, heir, REMOVE, group, &[founder]),
+                _ => {
+                    make(world, heir, DEMOTE, group, &[founder]);
+                    world.sync(&[founder]);
+                    make(world, founder, LEAVE, group, &[]);
+                }
+            }
+            world.sync(&[heir]);
+            world.sync(&[founder]);
+            go_offline(world, &[founder]);
+            remove(world, heir, group, carol);
+        });
+        let row = post(&mut world, bob, group, "not for carol");
+        take_turns(&mut world, &[founder, unaware, bob, carol]);
+        assert!(is_held(&world, bob, row), "the founder {going}");
+        assert!(world.look(bob, |tx| tx.admins(&group)).contains(&world.address(heir)), "{going}");
+
+        take_turns(&mut world, &[heir, unaware, bob, carol, founder]);
+        assert_eq!([heir, carol, founder].map(|one| texts(&world, one, group).len()), [1, 0, 0], "{going}");
+    }
+}
+
+#[test]
+fn a_leave_whose_notice_was_lost_is_sent_again_at_once() {
+    for (loss, is_request) in [(Loss::Restored, false), (Loss::Restored, true), (Loss::Accepted, false)] {
+        let mut world = network(112);
+        let (group, [admin, friend]) = team(&mut world, 0);
+        let stranger = world.add_worker();
+        make(&mut world, admin, ADD, group, &[stranger]);
+        world.sync(&[stranger]);
+        let leaver = if is_request { stranger } else { friend };
+        lose(&mut world, loss, |world| make(world, leaver, LEAVE, group, &[]));
+        take_turns(&mut world, &[leaver, admin]);
+        assert_eq!(summaries(&world, admin)[0].member_count, 2, "{loss:?}, {is_request}");
+    }
+}
+
+#[test]
+fn an_admin_who_never_took_the_group_up_vouches_for_a_loss_that_they_lived_through() {
+    for (loss, is_alone) in [(Loss::Restored, false), (Loss::Restored, true), (Loss::Accepted, false)] {
+        let mut world = network(113);
+        let (group, [founder, bob]) = team(&mut world, 0);
+        let admin = world.add_worker();
+        [ADD, PROMOTE].into_iter().for_each(|change| make(&mut world, founder, change, group, &[admin]));
+        if is_alone {
+            make(&mut world, founder, DEMOTE, group, &[founder]);
+        }
+        world.sync(&[admin, bob]);
+        lose(&mut world, loss, |_| {});
+        post(&mut world, bob, group, "anybody there?");
+        take_turns(&mut world, &[founder, admin, bob]);
+        assert_eq!(texts(&world, founder, group), ["anybody there?"], "{loss:?}, {is_alone}");
+    }
+}
+
+#[test]
+fn a_loss_from_before_a_strangers_group_was_met_gets_it_no_word() {
+    for loss in LOSSES {
+        let mut world = network(114);
+        let (group, [founder, absent]) = team(&mut world, 0);
+        let admin = world.add_worker();
+        world.sync(&[admin]);
+        make(&mut world, founder, PROMOTE, group, &[absent]);
+        lose(&mut world, loss, |_| {});
+        world.sync(&[admin]);
+        [ADD, PROMOTE].into_iter().for_each(|change| make(&mut world, founder, change, group, &[admin]));
+        let before = world.events(admin).len();
+        take_turns(&mut world, &[admin, founder]);
+        let theirs = world.address(founder).mailbox();
+        assert!(writes(&world, admin, before).iter().all(|(_, to)| *to != theirs), "{loss:?}");
+    }
+}
+
+/// The spare must not vouch for a removal that only the laptop knows of.
+fn check_spare(world: &mut World, group: PublicKey, [laptop, spare, bob, carol]: [Worker; 4]) {
+    lose(world, Loss::Restored, |world| remove(world, laptop, group, carol));
+    let row = post(world, bob, group, "not for carol");
+    take_turns(world, &[spare, bob]);
+    assert!(is_held(world, bob, row));
+}
+
+#[test]
+fn a_device_reads_its_list_before_it_vouches() {
+    for seed in 115..119 {
+        let mut world = network(seed);
+        let (group, [first, bob, carol]) = team(&mut world, 0);
+        go_offline(&mut world, &[first]);
+        let second = world.restore_from_phrase(first);
+        world.sync(&[second]);
+        check_spare(&mut world, group, [second, first, bob, carol]);
+    }
+}
+
+#[test]
+fn a_backup_that_the_list_has_left_behind_does_not_vouch() {
+    let mut world = network(119);
+    let (group, [laptop, bob, carol]) = team(&mut world, 0);
+    let backup = world.back_up_home(laptop);
+    world.command(laptop, |tx| tx.create_group("other")).unwrap();
+    world.sync(&[laptop]);
+    let copy = world.restore_home(&backup);
+    check_spare(&mut world, group, [laptop, copy, bob, carol]);
+}
+
+#[test]
+fn a_home_from_an_earlier_release_does_not_vouch_unasked() {
+    let mut world = network(120);
+    let (group, [laptop, bob, carol]) = team(&mut world, 0);
+    let spare = world.restore_from_phrase(laptop);
+    go_offline(&mut world, &[laptop]);
+    // Those releases kept no note of other devices.
+    let forget = "DELETE FROM reserved_names WHERE name = zeroblob(32);
+                  DELETE FROM settings WHERE name = 'records of the list that were made here'";
+    let backup = world.back_up_swarms();
+    world.sync(&[spare]);
+    go_offline(&mut world, &[spare]);
+    world.restore_swarms(&backup);
+    world.engine(spare).store().database().connection().execute_batch(forget).unwrap();
+    check_spare(&mut world, group, [laptop, spare, bob, carol]);
+}
+
+#[test]
+#[should_panic(expected = "is_held")]
+fn open_n221_a_device_does_not_vouch_for_another_of_which_the_loss_left_no_trace() {
+    let mut world = network(121);
+    let (group, [first, bob, carol]) = team(&mut world, 0);
+    lose(&mut world, Loss::Restored, |world| {
+        let second = world.restore_from_phrase(first);
+        world.sync(&[second]);
+        remove(world, second, group, carol);
+    });
+    let row = post(&mut world, bob, group, "not for carol");
+    take_turns(&mut world, &[first, bob]);
+    assert!(is_held(&world, bob, row));
+}
