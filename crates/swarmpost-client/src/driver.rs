@@ -11,6 +11,7 @@ use swarmpost_wire::link::LinkId;
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 
 use crate::engine::{Engine, Output};
+use crate::routing::Direct;
 use crate::sharing::Sharing;
 use crate::transfer_lock::{Backlog, TransferLock};
 use crate::{Error, Event, GuardLinks, Observer, Options, Result, Tx, Usage, WallClock};
@@ -65,7 +66,8 @@ pub(crate) struct Driver {
     sharing: Option<Sharing>,
     foreign_version: i64,
     online: bool,
-    uses_proxy: bool,
+    /// With the version of the map that it was worked out for.
+    direct: Option<(u64, Direct)>,
     stopped: bool,
     wall_clock: WallClock,
     observer: Option<Observer>,
@@ -92,7 +94,7 @@ impl Driver {
         let mut driver = Self {
             engine,
             usage_recorded: options.dialer.bytes(),
-            uses_proxy: options.dialer.uses_proxy(),
+            direct: None,
             links: GuardLinks::new(options.dialer, link_events),
             sharing,
             foreign_version,
@@ -175,9 +177,7 @@ impl Driver {
     }
 
     fn watch_others(&mut self, now: Now) {
-        if let Some(sharing) = &mut self.sharing {
-            sharing.set_direct(self.online && !self.uses_proxy);
-        }
+        self.announce_route();
         if self.online {
             self.with_lock(|lock, engine| {
                 let backlog = || engine.store().read(now.wall, backlog).unwrap_or(Backlog::Nothing);
@@ -199,6 +199,26 @@ impl Driver {
         }
     }
 
+    fn announce_route(&mut self) {
+        let direct = if self.online { self.direct() } else { Direct::None };
+        if let Some(sharing) = &mut self.sharing {
+            sharing.routing.announce(direct);
+        }
+    }
+
+    fn direct(&mut self) -> Direct {
+        let (dialer, map) = (self.links.dialer(), self.engine.map());
+        if !dialer.uses_proxy() {
+            return Direct::All;
+        }
+        if self.direct.is_none_or(|(version, _)| version != map.version())
+            && let Ok(invite) = self.engine.store().read(self.now().wall, |tx| tx.invite())
+        {
+            self.direct = Some((map.version(), Direct::of(dialer, map, &invite)));
+        }
+        self.direct.map_or(Direct::None, |(_, direct)| direct)
+    }
+
     /// Tells the engine if `act` has taken the lock or lost it.
     fn with_lock(&mut self, act: impl FnOnce(&mut TransferLock, &Engine)) {
         let Some(Sharing { lock, .. }) = &mut self.sharing else { return };
@@ -214,9 +234,11 @@ impl Driver {
         &mut self,
         work: impl FnOnce(&Tx) -> Result<T, E>,
     ) -> Result<T, E> {
-        let (wall, others) = (self.now().wall, self.sharing.as_ref().filter(|_| self.uses_proxy));
+        // This process must not take a lock of its own, from before its map changed, for another's.
+        self.announce_route();
+        let (wall, direct, others) = (self.now().wall, self.direct(), self.sharing.as_ref());
         self.engine.write(wall, |tx| {
-            if !others.is_some_and(Sharing::has_direct_sender) {
+            if !others.is_some_and(|others| others.routing.would_go_round(direct)) {
                 return work(tx);
             }
             let queued = || {

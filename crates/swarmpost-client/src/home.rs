@@ -10,6 +10,7 @@ use swarmpost_envelope::{Identity, KeyFileError};
 use swarmpost_map::Invite;
 
 use crate::database;
+use crate::routing::Routing;
 use crate::sharing::Sharing;
 use crate::transfer_lock::TransferLock;
 use crate::wreck::{Log, Wreck};
@@ -28,7 +29,6 @@ pub(crate) const STORE_SUFFIXES: [&str; 3] = ["", "-wal", "-shm"];
 /// A spare copy of the invite, sealed like a record, for [`Home::rebuild`].
 const INVITE_FILE: &str = "invite";
 const LOCK_FILE: &str = "transfers.lock";
-const DIRECT_FILE: &str = "direct.lock";
 /// There until a new home has its key. Only then is a store without a key known to hold nothing.
 const UNFINISHED_FILE: &str = "unfinished.lock";
 const SET_ASIDE_PREFIX: &str = "damaged-";
@@ -274,9 +274,11 @@ impl Home {
 
     /// The locks that say which process sends the outbox and downloads attachments, and how.
     pub(crate) fn sharing(&self, wake: std::sync::Arc<tokio::sync::Notify>) -> Result<Sharing> {
-        let [lock, direct] = [LOCK_FILE, DIRECT_FILE].map(|name| self.path.join(name));
+        let lock = self.path.join(LOCK_FILE);
         let lock = TransferLock::open(lock.clone()).map_err(at(&lock))?;
-        Ok(Sharing::new(&self.path, lock, private().open(&direct).map_err(at(&direct))?, wake))
+        // The program may change its working folder.
+        let routing = std::path::absolute(&self.path).and_then(|home| Routing::new(&home));
+        Ok(Sharing::new(&self.path, lock, routing.map_err(at(&self.path))?, wake))
     }
 
     fn lock_file(&self) -> Result<File> {

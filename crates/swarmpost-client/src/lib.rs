@@ -27,6 +27,7 @@ mod home;
 mod options;
 mod overwriting;
 mod preparing;
+mod routing;
 mod sharing;
 mod transfer_lock;
 mod wreck;

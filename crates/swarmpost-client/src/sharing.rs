@@ -4,7 +4,6 @@
 //! that no large body crosses the link twice. The others see its work in the store, and take over when it leaves or fails to
 //! answer; see [`TransferLock`].
 
-use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,6 +13,7 @@ use notify::{RecommendedWatcher, RecursiveMode, Watcher};
 use swarmpost_base::Moment;
 use tokio::sync::Notify;
 
+use crate::routing::Routing;
 use crate::transfer_lock::TransferLock;
 
 /// A commit's writes are announced before it is synced and can be seen. So looks follow them, at gaps that double from this.
@@ -24,9 +24,7 @@ const WATCH_RETRY: Duration = Duration::from_secs(60);
 
 pub(crate) struct Sharing {
     pub lock: TransferLock,
-    /// Each process that is online without a proxy has a shared lock on it.
-    direct: File,
-    is_direct: bool,
+    pub routing: Routing,
     is_stirred: Arc<AtomicBool>,
     stirred_at: Moment,
     home: PathBuf,
@@ -37,18 +35,9 @@ pub(crate) struct Sharing {
 
 impl Sharing {
     /// `wake` is notified whenever a file in `home` changes, from the first [`Sharing::next_look`] on.
-    pub(crate) fn new(home: &Path, lock: TransferLock, direct: File, wake: Arc<Notify>) -> Self {
+    pub(crate) fn new(home: &Path, lock: TransferLock, routing: Routing, wake: Arc<Notify>) -> Self {
         let (is_stirred, start) = (Arc::default(), Moment::default());
-        Self {
-            lock,
-            direct,
-            is_direct: false,
-            is_stirred,
-            stirred_at: start,
-            home: home.into(),
-            wake,
-            watcher: Err(start),
-        }
+        Self { lock, routing, is_stirred, stirred_at: start, home: home.into(), wake, watcher: Err(start) }
     }
 
     /// When to look at the store and the lock again, if nothing stirs before.
@@ -77,19 +66,5 @@ impl Sharing {
             wake.notify_one();
         })?;
         watcher.watch(&self.home, RecursiveMode::NonRecursive).map(|()| watcher)
-    }
-
-    /// Says whether this process would send the home's mail without a proxy.
-    pub(crate) fn set_direct(&mut self, is_direct: bool) {
-        if is_direct != self.is_direct {
-            let changed =
-                if is_direct { self.direct.try_lock_shared().is_ok() } else { self.direct.unlock().is_ok() };
-            self.is_direct ^= changed;
-        }
-    }
-
-    /// Whether another would. Ask inside a write to the store, or two that ask at once would find each other.
-    pub(crate) fn has_direct_sender(&self) -> bool {
-        matches!(self.direct.try_lock().map(|()| self.direct.unlock()), Err(TryLockError::WouldBlock))
     }
 }

@@ -24,8 +24,6 @@ pub struct ProxySockets {
     variable: &'static str,
     /// `None` if the variable cannot be read.
     matcher: Option<Matcher>,
-    /// Whether `NO_PROXY` switches it off altogether.
-    exempts_all: bool,
 }
 
 impl ProxySockets {
@@ -39,7 +37,6 @@ impl ProxySockets {
         let exempt = value("no_proxy").or_else(|| value("NO_PROXY")).unwrap_or_default();
         Some(Self {
             variable,
-            exempts_all: exempt.split(',').any(|host| host.trim() == "*"),
             matcher: Matcher::builder().all(usual_form(&proxy)).no(exempt).build_strict().ok(),
         })
     }
@@ -83,7 +80,11 @@ impl Sockets for ProxySockets {
     }
 
     fn uses_proxy(&self) -> bool {
-        !self.exempts_all
+        true
+    }
+
+    fn is_exempt(&self, guard: SocketAddr) -> bool {
+        matches!(self.route(&guard.to_string()), Ok(None))
     }
 }
 

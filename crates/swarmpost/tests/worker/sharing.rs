@@ -100,3 +100,17 @@ fn open_k23_mail_is_queued_past_a_process_that_is_suspended_inside_a_write() {
     send.kill().unwrap();
     assert!(send.wait().unwrap().success(), "nothing was queued");
 }
+
+#[test]
+fn a_follower_that_exempts_the_guards_by_their_addresses_counts_as_having_no_proxy() {
+    let (world, (nowhere, _kept)) = (World::running(), closed_address());
+    let (mut alice, bob) = (world.worker("alice"), world.worker("bob"));
+    use_proxy(&mut alice, "ALL_PROXY", format!("socks5://{nowhere}"));
+    alice.environment.push(("NO_PROXY", "localhost,127.0.0.0/8".to_owned()));
+    let _exempt = alice.start(&["fetch", "--follow"]);
+    eventually(|| !alice.status()["last_sync"].is_null());
+    alice.send(&bob.address, "exempt too");
+    alice.environment.push(("NO_PROXY", "localhost,10.0.0.0/8".to_owned()));
+    alice.fails(&["send", &bob.address, "round", "--wait"], 1, "without the proxy");
+    assert_eq!(bob.fetch(), ["exempt too"]);
+}
