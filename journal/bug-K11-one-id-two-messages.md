@@ -18,4 +18,9 @@ Status: fixed
 **What was not done.** A marker inside the ID would have spared the wire a variant, but 64 bits do not hold a marker, the content and the packing safely. Matching every head by its first bytes would
 have lost the mail of a program that counts its IDs up.
 
-**What is left.** Once the first message has expired, no swarm knows of it. A device that never had it can then store another, which readers of the first hide. A device that still runs 0.3.0 is not matched.
+**After expiry.** That fix left a loss: a swarm forgets a label with its message, so a device that never had the first could then save other words, which readers of the first hid. A swarm cannot remember labels for ever,
+so the reader now knows a labelled message by its label and its content. What was called saved is shown, and the same words still come once, however they are packed. The cost is that a keyed hash of such a text outlasts `delete`
+on the reader's device, as it already did on the sender's. If an earlier release deleted the first, nothing is left to compare, and a copy under another ID is shown.
+`under_one_label_other_content_is_delivered_and_the_same_only_once` and `regressions/device/other_words_after_expiry` show it. Two tests had expected the other words to be hidden, and now expect that of the same words.
+
+**What is left.** A device that still runs 0.3.0 is not matched when it sends second, and hides other words when it reads.

@@ -78,7 +78,7 @@ pub(crate) fn has_same_parts(meaning: &Meaning, packed: &Packed) -> bool {
     packed.parts_digest().as_ref().map(short) == meaning.parts
 }
 
-fn hash_of(record: &Record) -> Option<[u8; 16]> {
+pub(crate) fn hash_of(record: &Record) -> Option<[u8; 16]> {
     let Body::Chat { file_name, text, data, .. } = &record.body else { return None };
     Some(match stored::manifest(record) {
         Some(manifest) => hash(file_name, text, manifest.text_bytes, manifest.unpacked_digest()),

@@ -6,7 +6,7 @@ use swarmpost_store::{Body, Phase, Record};
 
 use crate::ahead::Awaited;
 use crate::display::Timing;
-use crate::{Error, Event, Result, Row, Tx, social, stored};
+use crate::{Error, Event, Result, Row, Tx, sent, social, stored};
 
 /// Where a head was found.
 pub(crate) struct Arrival<'a> {
@@ -103,7 +103,7 @@ impl Tx<'_> {
         Ok(conversation.filter(|_| !is_repeat))
     }
 
-    /// Of two messages under one label, the first in the swarm's order is delivered. If the other was shown early, it
+    /// Of two copies under one label, the first in the swarm's order is delivered. If the other was shown early, it
     /// stays in its conversation, and no program is handed it.
     fn outrank_later_copy(&self, conversation: &PublicKey, record: &Record) -> Result<()> {
         if let Some(label) = label_name(conversation, record)
@@ -205,8 +205,16 @@ impl Tx<'_> {
     fn is_repeat(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
         // A post may be stored in two of a group's mailboxes, one after the other.
         let earlier = self.find(conversation, record.id, false)?.and_then(|row| self.listed(row).ok());
-        Ok(earlier.is_some_and(|earlier| earlier.record.from == record.from)
-            || label_name(conversation, record).map_or(Ok(false), |name| self.db.seen().contains(&name))?)
+        if earlier.is_some_and(|earlier| earlier.record.from == record.from) {
+            return Ok(true);
+        }
+        let Some((name, alone)) = label_name(conversation, record).zip(label_alone(conversation, record))
+        else {
+            return Ok(false);
+        };
+        let released = self.db.seen().row_of(&alone)?.map_or(Ok(None), |row| self.intact(row))?;
+        Ok(self.db.seen().contains(&name)?
+            || released.is_some_and(|released| label_name(conversation, &released) == Some(name)))
     }
 
     /// If a message lacks its parts, the swarm has them at its new number, now that its head has come again.
@@ -248,9 +256,16 @@ fn name(mailbox: &MailboxId, id: MessageId) -> [u8; 16] {
     short_hash(mailbox.as_bytes(), &id.0)
 }
 
-/// A label has two IDs if a restored device used it for other content; see [`Tx::labelled_id`].
+/// What `seen` knows a message by whatever its packing, which changes its ID; see [`Tx::labelled_id`].
+///
+/// It covers what the message says. A swarm that has forgotten a label saves other words under it, and those are owed too.
 fn label_name(conversation: &PublicKey, record: &Record) -> Option<[u8; 16]> {
-    let (Body::Chat { label, .. } | Body::FileDeleted { label, .. }) = &record.body else { return None };
+    Some(short_hash(&conversation.0, &[label_alone(conversation, record)?, sent::hash_of(record)?].concat()))
+}
+
+/// What earlier releases knew it by.
+fn label_alone(conversation: &PublicKey, record: &Record) -> Option<[u8; 16]> {
+    let Body::Chat { label, .. } = &record.body else { return None };
     let subject =
         [&record.from.0, &record.id.0[..MessageId::LABEL_BYTES], label.as_ref()?.as_bytes()].concat();
     Some(short_hash(&conversation.0, &subject))

@@ -77,11 +77,15 @@ fn a_file_that_is_whole_early_waits_for_the_cursor() {
 }
 
 #[test]
-fn of_two_messages_under_one_label_the_first_stands_though_the_other_was_shown_early() {
-    [false, true].into_iter().for_each(show_the_second_under_a_label_first);
+fn under_one_label_the_first_copy_stands_though_another_was_shown_early_and_other_words_follow() {
+    for is_deleted in [false, true] {
+        ["first", "changed"]
+            .into_iter()
+            .for_each(|text| show_the_second_under_a_label_first(text, is_deleted));
+    }
 }
 
-fn show_the_second_under_a_label_first(is_deleted: bool) {
+fn show_the_second_under_a_label_first(second: &str, is_deleted: bool) {
     let device = Device::new();
     let labelled = |sequence: u8, text: &str| {
         let mut id = MessageId([7; 16]);
@@ -90,16 +94,18 @@ fn show_the_second_under_a_label_first(is_deleted: bool) {
         let to = Destination::Person(device.store.identity().address());
         swarmpost_envelope::seal(&peer(), &to, id, stamp, &Message::text(text).with_label("report")).unwrap()
     };
-    device.keep(2, labelled(2, "changed"));
-    assert_eq!(device.thread_texts(), ["changed"]);
+    device.keep(2, labelled(2, second));
+    assert_eq!(device.thread_texts(), [second]);
     if is_deleted {
         let row = device.thread()[0].row;
         device.with(|tx| tx.delete(row));
     }
     device.fill(Page { items: [labelled(1, "first"), device.texts(1..=1)].concat(), ..Page::default() });
-    assert_eq!((device.shown(), device.cursor()), (["first", "1"].map(String::from).into(), 3));
-    // Programs get only the first. A person keeps what they were shown.
-    assert_eq!(device.thread_texts(), ["first", "1", "changed"][..if is_deleted { 2 } else { 3 }]);
+    // Programs get one copy. A person keeps what they were shown.
+    let all = ["first", "1", second];
+    assert_eq!(device.shown(), all[..if is_deleted || second == "first" { 2 } else { 3 }]);
+    assert_eq!(device.thread_texts(), all[..if is_deleted { 2 } else { 3 }]);
+    assert_eq!(device.cursor(), 3);
 }
 
 #[test]

@@ -166,7 +166,7 @@ fn an_id_that_the_swarm_stores_again_is_not_delivered_again_even_after_deletion(
 }
 
 #[test]
-fn a_label_that_a_restored_device_uses_for_other_content_is_delivered_once() {
+fn under_one_label_other_content_is_delivered_and_the_same_only_once() {
     let device = Device::new();
     let to = Destination::Person(device.store.identity().address());
     let head = |message: Message, id: Option<MessageId>| {
@@ -182,8 +182,21 @@ fn a_label_that_a_restored_device_uses_for_other_content_is_delivered_once() {
     };
     let unrelated = head(Message::text("under an ID of its own"), Some(MessageId([3; 16])));
     device.receive(0, &[head(photo(), None), head(Message::text("other"), None), unrelated]);
-    assert_eq!(device.shown(), ["under an ID of its own"]);
+    assert_eq!(device.shown(), ["other", "under an ID of its own"]);
     assert_eq!(device.state(Row(1)), State::Downloading);
+
+    // Another packing, or another release, gives the same message another ID.
+    let again = [photo(), Message::text("other")].map(|message| {
+        let mut id = Device::new().with(|tx| tx.labelled_id(&device.mailbox().0, "x", &message));
+        id.0[8..].fill(message.text.len() as u8 + u8::from(message.file_name.is_some()));
+        head(message, Some(id))
+    });
+    device.with(|tx| tx.delete(Row(2)));
+    device.receive(3, &again);
+    assert_eq!(
+        (device.cursor(), device.with(|tx| tx.rows_of(&peer().address().0))),
+        (5, vec![Row(1), Row(3)])
+    );
 }
 
 #[test]
