@@ -1,6 +1,6 @@
 # N360: a queued message whose ID is taken fails, and `sync` then exits 0
 
-Status: open
+Status: fixed
 
 **Found by** the tester who repeated the check of the record (a model), in that check, and then alone on real processes at 8a06d66.
 
@@ -10,6 +10,9 @@ the next `sync` and `outbox` all exited 0 and said nothing. Only `status` ("1 fa
 **Cause.** `worker/link.rs` reports only the failures that happen while that `sync` runs (`after.failed - before.failed`). No other command reports another message's failure.
 By reading, the same holds for a follower, and for a message that proves damaged on the device.
 
-**Idea.** Keep "not yet told" in the store, and report it once through `Warnings`, as for expired and dropped mail.
+**Fix.** The store notes which failures have been reported. The next `sync` exits 1 for each that has not, unless that message's own `send` or a `repair` said so, and `outbox` lists it until then.
+`fetch` and a follower warn of it once. A warning does not count as the report, since it may have gone to a log that nobody reads.
 
-**Test.** `regressions/device/taken_id_fails_unsaid`: 2 of 2 runs fail, and the control, in which `sync` tries it first, passes.
+**Cost.** None in format. A failure from before the upgrade is reported once more.
+
+**Tests.** `a_failure_is_reported_by_the_next_sync_whichever_command_met_it`, and `regressions/device/taken_id_fails_unsaid`.

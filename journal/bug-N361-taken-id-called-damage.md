@@ -1,6 +1,6 @@
 # N361: `sync` calls a sound store damaged when a `send` beside it finds its ID taken
 
-Status: open
+Status: fixed
 
 **Found by** a tester (a model), in the check of the record (seed 36004), and then alone on real processes at 8a06d66.
 
@@ -9,6 +9,8 @@ Status: open
 
 **Cause.** `worker/link.rs` counts all failures since `sync` began, but looks for a taken ID only among the rows that were unsent then. Any other is called damage.
 
-**Idea.** List the failed rows, with their reasons. A fix of N360 can do both.
+**Fix.** `sync` lists the failed rows, and asks each for its own reason. See N360.
 
-**Test.** `regressions/device/taken_id_called_damage`: 2 of 2 runs fail, and the control, with a free ID, passes.
+**Cost.** None.
+
+**Tests.** `regressions/device/taken_id_called_damage`. `a_failure_is_reported_by_the_next_sync_whichever_command_met_it` checks the reason for a row that was not in the outbox when `sync` began.

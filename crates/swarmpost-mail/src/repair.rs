@@ -139,6 +139,7 @@ impl Tx<'_> {
             let record = self.listed(row)?.record;
             if !self.can_be_sent(row, &record)? {
                 self.outgoing().end(row, Phase::Failed, State::Failed)?;
+                self.mark_failure_reported(row)?;
                 salvage.failed.push(row);
                 continue;
             }

@@ -175,6 +175,13 @@ impl Messages<'_> {
         self.0.count("messages WHERE phase = 3 AND outgoing")
     }
 
+    /// Those of them that have no [`Messages::note`], or none that `is_final`.
+    pub fn unnoted_failures(&self, is_final: bool) -> Result<Vec<Row>> {
+        let sql = "SELECT row FROM messages WHERE phase = 3 AND outgoing
+                   AND NOT EXISTS (SELECT 1 FROM noted WHERE row = messages.row AND lost >= ?) ORDER BY row";
+        self.0.column(sql, [is_final])
+    }
+
     /// How many of a conversation's messages are unread, counting no further than `limit`.
     pub fn unread_count(&self, conversation: &PublicKey, limit: u32) -> Result<u32> {
         let sql = "SELECT count(*) FROM (SELECT 1 FROM messages WHERE conversation = ? AND unread LIMIT ?)";

@@ -77,6 +77,8 @@ impl Outbox<'_> {
                 record.is_urgent(),
             ),
         )?;
+        // If it has failed before, another failure is news again.
+        self.0.run("DELETE FROM noted WHERE row = ?", [row])?;
         self.upload_all(row, false)
     }
 

@@ -35,7 +35,7 @@ class Message:
     written = cached_property(lambda self: min(send["t0"] for send in self.sends))
     large = cached_property(lambda self: any(send["letter"]["bytes"] > 7700 for send in self.sends))
 
-    # A second text may have been stored after the first expired: the exception of C11.
+    # A second text may have been stored after the first expired, and is then shown too.
     is_ambiguous = cached_property(
         lambda self: self.retention < NEVER and len({send["letter"]["tag"] for send in self.sends}) > 1
     )
@@ -311,7 +311,7 @@ class Check:
         told = {(c["device"], line["row"]) for c, line in self.failures if c["words"][0] == "send"}
         for device in sorted({c["device"] for c, line in self.failures if (c["device"], line["row"]) not in told}):
             commands = self.by_device[device]
-            said = any("the ID of #" in line.get("message", "") for command in commands for line in command["err"])
+            said = any("the ID of #" in str(line) for command in commands for line in command["err"])
             self.expect(
                 said or any(c["code"] == -9 for c in commands),
                 "W15 a failure is told",

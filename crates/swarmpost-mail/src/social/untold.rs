@@ -1,11 +1,11 @@
-//! What a person has yet to be told of mail that never reached the device.
+//! What a person has yet to be told of mail that never reached the device, or never left it.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::sent::echoes_of;
-use crate::{Result, Tx};
+use crate::{Loss, Result, Row, Tx};
 
 const TOLD: &str = "missed mail told";
 
@@ -55,6 +55,32 @@ impl Tx<'_> {
     /// Notes that a person has been told what [`Tx::untold`] gave.
     pub fn mark_told(&self, missed: &Missed) -> Result<()> {
         self.set_setting(TOLD, &missed.totals)
+    }
+
+    /// The messages that are [`crate::State::Failed`] and not yet passed to [`Tx::mark_failure_reported`], whichever
+    /// process tried them.
+    pub fn unreported_failures(&self) -> Result<Vec<Row>> {
+        Ok(self.db.messages().unnoted_failures(true)?)
+    }
+
+    /// Notes that whoever asked for a message to be sent has been answered that it failed.
+    pub fn mark_failure_reported(&self, row: Row) -> Result<()> {
+        Ok(self.db.messages().note(row, true)?)
+    }
+
+    /// Those of [`Tx::unreported_failures`] that have not been passed to [`Tx::mark_failure_mentioned`] either.
+    pub fn unmentioned_failures(&self) -> Result<Vec<Row>> {
+        Ok(self.db.messages().unnoted_failures(false)?)
+    }
+
+    /// Notes a warning of a failure, which may have gone to a log that nobody reads.
+    pub fn mark_failure_mentioned(&self, row: Row) -> Result<()> {
+        Ok(self.db.messages().note(row, false)?)
+    }
+
+    /// Whether a message failed because its ID is taken, and not by damage. Unlike [`Tx::entry`], it opens nothing.
+    pub fn is_id_taken(&self, row: Row) -> Result<bool> {
+        Ok(self.db.messages().loss(row)? == Loss::IdTaken)
     }
 
     /// Whether [`Tx::take_group_events`] has anything.

@@ -1,15 +1,16 @@
 //! Waiting on the network: how long to wait, what to show meanwhile, and how to hang up.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use swarmpost_client::{Client, Dropped, Error, Receive, Row, State, Tx, social::Progress};
+use swarmpost_client::{Client, Dropped, Error, Receive, State, Tx, social::Progress};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
-use super::{owed, session::Session, warnings::Warnings, words::count};
+use super::warnings::{Warnings, why_failed};
+use super::{owed, session::Session, words::count};
 use crate::{exit::Exit, output::Output};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -118,7 +119,9 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let (client, output) = (session.offline()?, session.output);
     // The chat page may have ended while it was preparing a photo.
     client.queue_unqueued()?;
-    let (before, unsent) = client.read(|tx| Ok::<_, Error>((tx.progress()?, tx.outbox_rows()?)))?;
+    let (before, unsent) = client.read(|tx| {
+        Ok::<_, Error>((tx.progress()?, [tx.unreported_failures()?, tx.outbox_rows()?].concat()))
+    })?;
     client.set_online(true);
     let work = async {
         client.sync().await?;
@@ -128,13 +131,15 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let after = client.read(|tx| tx.progress())?;
     Warnings::new(output).tell(&client)?;
 
-    // A message also leaves the outbox when it is damaged, or its author turns out to have been removed from the group.
-    let sent = client.read(|tx| {
-        let is_saved = |row: &&Row| tx.entry(**row).is_ok_and(|entry| entry.state == State::Saved);
-        Ok::<_, Error>(unsent.iter().filter(is_saved).count())
+    let (sent, failed) = client.read(|tx| {
+        let in_state = |state| {
+            unsent.iter().copied().filter(move |row| tx.entry(*row).is_ok_and(|entry| entry.state == state))
+        };
+        // Another command may have reported one meanwhile, to somebody else.
+        let failed = BTreeSet::from_iter(in_state(State::Failed).chain(tx.unreported_failures()?));
+        Ok::<_, Error>((in_state(State::Saved).count(), failed))
     })?;
     let outbox = after.queued + after.refused + after.unknown + after.held;
-    let failed = after.failed.saturating_sub(before.failed);
     let received = after.new.saturating_sub(before.new);
     let bytes =
         (after.bytes_sent + after.bytes_received).saturating_sub(before.bytes_sent + before.bytes_received);
@@ -143,17 +148,12 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let next = if after.new > 0 { " `swarmpost fetch` prints them." } else { "" };
     let text = format!("Sent {sent} and received {received}, in {}.{next}", indicatif::DecimalBytes(bytes));
     output.result("sync", &fields, text)?;
-    if failed > 0 {
-        let failed = count(failed, "message");
-        let is_taken = |row: &&Row| client.read(|tx| tx.entry(**row)).is_ok_and(|entry| entry.loss.is_some());
-        if let Some(row) = unsent.iter().find(is_taken) {
-            anyhow::bail!(
-                "{failed} not sent; another of your devices has sent a different message under the ID of #{row}"
-            );
-        }
-        anyhow::bail!(
-            "{failed} damaged on this device and not sent; run `swarmpost repair`, and see `swarmpost history`"
-        );
+    if let Some(&first) = failed.first() {
+        let why = client.write(|tx| {
+            failed.iter().try_for_each(|row| tx.mark_failure_reported(*row))?;
+            why_failed(tx, first)
+        })?;
+        anyhow::bail!("{} {why}", count(failed.len() as u64, "message"));
     }
     let unqueued = client.read(|tx| tx.unqueued())?.len() as u64;
     let exit = if left.unknown > 0 { Exit::Unknown } else { Exit::Refused };

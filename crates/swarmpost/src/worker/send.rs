@@ -134,6 +134,10 @@ pub async fn send(session: &Session, send: Send) -> anyhow::Result<()> {
     if owed.iter().any(|one| one.held) {
         owed::ask(&client, session.output)?;
     }
+    if line.state == LineState::Failed {
+        // Otherwise the next `sync` says so again.
+        client.write(|tx| tx.mark_failure_reported(row)).ok();
+    }
     match line.state {
         LineState::Saved => Ok(()),
         LineState::Failed if let Some(reason) = &line.reason => {
@@ -221,8 +225,11 @@ fn read_bounded(
 
 pub fn outbox(session: &Session) -> anyhow::Result<()> {
     let client = session.offline()?;
-    let (entries, owed) =
-        client.read(|tx| Ok::<_, Error>((tx.outbox(OUTBOX_MESSAGES_MAX)?, tx.owed(None)?)))?;
+    let (entries, owed) = client.read(|tx| {
+        let failed: Result<Vec<_>, _> =
+            tx.unreported_failures()?.into_iter().map(|row| tx.entry(row)).collect();
+        Ok::<_, Error>(([failed?, tx.outbox(OUTBOX_MESSAGES_MAX)?].concat(), tx.owed(None)?))
+    })?;
     let unqueued = client.read(|tx| tx.unqueued())?;
     if entries.is_empty() && owed.is_empty() && unqueued.is_empty() && !session.output.is_json() {
         session.output.note("The outbox is empty.");

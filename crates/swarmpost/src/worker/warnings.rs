@@ -1,11 +1,11 @@
 //! Warnings about mail that is gone or soon will be. The store keeps what is yet to be told, whichever command learnt it.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use serde_json::json;
 use swarmpost_base::WallTime;
 use swarmpost_client::social::{Missed, Owed};
-use swarmpost_client::{Client, Error, Tx};
+use swarmpost_client::{Client, Error, Row, Tx};
 
 use super::groups;
 use super::words::{count, time};
@@ -20,6 +20,8 @@ pub struct Warnings {
     output: Output,
     /// What has been told, while a full disk keeps that out of the store.
     unrecorded: Option<Missed>,
+    /// Likewise, the messages that have failed.
+    failed: BTreeSet<Row>,
     /// The questions and troubles of groups that were last told.
     standing: (Vec<Owed>, Vec<(String, String)>),
     /// When it last warned of files that will expire, and how many have waited ever since.
@@ -28,11 +30,18 @@ pub struct Warnings {
 
 impl Warnings {
     pub fn new(output: Output) -> Self {
-        Self { output, unrecorded: None, standing: Default::default(), expiring: None }
+        Self {
+            output,
+            unrecorded: None,
+            failed: BTreeSet::new(),
+            standing: Default::default(),
+            expiring: None,
+        }
     }
 
     pub fn tell(&mut self, client: &Client) -> Result<(), Error> {
         self.tell_missed(client)?;
+        self.tell_failed(client)?;
         self.tell_lasting(client)
     }
 
@@ -60,6 +69,22 @@ impl Warnings {
         }
         self.unrecorded = Some(missed);
         self.record(client)
+    }
+
+    fn tell_failed(&mut self, client: &Client) -> Result<(), Error> {
+        let rows = client.read(|tx| tx.unmentioned_failures())?;
+        for &row in &rows {
+            if self.failed.insert(row) {
+                let why = client.read(|tx| why_failed(tx, row))?;
+                let text = format!("warning: #{row} was {why}");
+                self.output.notice("failed", &json!({ "row": row, "reason": why }), text);
+            }
+        }
+        if !rows.is_empty() {
+            client.write(|tx| rows.iter().try_for_each(|row| tx.mark_failure_mentioned(*row)))?;
+        }
+        self.failed.clear();
+        Ok(())
     }
 
     fn record(&mut self, client: &Client) -> Result<(), Error> {
@@ -102,4 +127,16 @@ impl Warnings {
         self.expiring = Some((recent.map_or(now, |(then, _)| then), files));
         Ok(())
     }
+}
+
+/// To follow a message, or a count of them, of which `row` is one.
+pub fn why_failed(tx: &Tx, row: Row) -> Result<String, Error> {
+    Ok(match tx.is_id_taken(row)? {
+        true => {
+            format!("not sent; another of your devices has sent a different message under the ID of #{row}")
+        }
+        false => {
+            "damaged on this device and not sent; run `swarmpost repair`, and see `swarmpost history`".into()
+        }
+    })
 }

@@ -55,3 +55,28 @@ fn a_post_that_a_second_device_sends_again_is_once_in_every_history() {
         assert!(texts(&device.json(&["history", "team"])) == posts, "{:?}", device.home);
     }
 }
+
+#[test]
+fn a_failure_is_reported_by_the_next_sync_whichever_command_met_it() {
+    let world = World::running();
+    let (ann, bob) = (world.worker("ann"), world.worker("bob"));
+    let laptop = second_device(&world, &ann);
+    for (id, command) in [("a", &["fetch"][..]), ("b", &["send", &bob.address, "later", "--wait"])] {
+        ann.ok(&["send", &bob.address, "first", "--id", id, "--wait"]);
+        laptop.ok(&["send", &bob.address, "second", "--id", id, "--timeout", "0"]);
+        let (failed, mut said) = (laptop.status()["failed"].clone(), String::new());
+        eventually(|| {
+            said += &laptop.run(command).stderr;
+            laptop.status()["failed"] != failed
+        });
+        said += &laptop.run(&["fetch"]).stderr;
+        assert_eq!(said.matches("was not sent").count(), 1, "{said}");
+        assert_eq!(laptop.json(&["outbox"])[0]["state"], "failed");
+        laptop.fails(&["sync"], 1, "1 message not sent; another of your devices");
+        laptop.ok(&["sync"]);
+        assert!(laptop.json(&["outbox"]).is_empty());
+    }
+    ann.ok(&["send", &bob.address, "first", "--id", "c", "--wait"]);
+    laptop.fails(&["send", &bob.address, "second", "--id", "c", "--wait"], 2, "another of your devices");
+    laptop.ok(&["sync"]);
+}
