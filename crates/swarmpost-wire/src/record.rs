@@ -263,6 +263,8 @@ impl Put {
             && self.successions.len() <= SUCCESSIONS_MAX
             && body.len() + codec::encoded_len(extras) <= SLOT_BYTES_MAX
             && self.slots.iter().all(fits)
+            // A piece is kept until the last comes, and counts only by its slots.
+            && (self.last || !self.slots.is_empty())
             && self.slots.iter().map(Slot::bytes).sum::<usize>() <= PUT_BYTES_MAX
     }
 }

@@ -359,3 +359,14 @@ fn open_k32_a_large_group_can_be_made_after_a_flood_of_records() {
     fleet.age(600 * SECOND);
     assert_eq!(Group::new(8).changed(8, 100).put(&mut fleet), Ok(()), "a flood keeps a large group out");
 }
+
+/// They would count for nothing against the shard's room, and still take memory and a place in its snapshot.
+#[test]
+fn an_upload_cannot_be_made_of_empty_pieces() {
+    let (mut fleet, group) = (Fleet::new(5), Group::new(1).changed(2, 0));
+    let whole = group.pieces(0).remove(0);
+    let empty =
+        Vec::from_iter((0..100).map(|piece| Put { piece, last: false, slots: Vec::new(), ..whole.clone() }));
+    assert_eq!(group.put_pieces(&mut fleet, &empty), Err(Refusal::Malformed));
+    assert_eq!(group.put(&mut fleet), Ok(()));
+}
