@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use bytes::Bytes;
-use swarmpost_base::codec;
+use swarmpost_base::{Moment, codec};
 use swarmpost_map::{Invite, Map, UpdateError, WorkerMap};
+use swarmpost_wire::link::LinkId;
 
 use crate::Settings;
 use swarmpost_mail::{Result, Tx};
@@ -13,6 +15,12 @@ use swarmpost_mail::{Result, Tx};
 const MEMO_MAPS: usize = 16;
 /// The setting that holds the start of an update whose link was cut.
 const UPDATE_START: &str = "map update start";
+/// The setting that holds [`MapCache::lag`].
+const LAG: &str = "map lag";
+/// A guard is left once the same map has been found wanting this often: on as many links, or this far apart on one.
+/// That gives a whole map time to cross a slow link.
+const LAG_SIGHTINGS_MAX: u8 = 3;
+const LAG_SIGHTING_GAP: Duration = Duration::from_secs(120);
 
 /// Remembers what recent updates led to, so that many clients in one process verify and hold each map once.
 #[derive(Clone, Default)]
@@ -50,6 +58,10 @@ pub(crate) struct MapCache {
     /// Nothing vouches for it until the rest has come.
     update_start: Bytes,
     is_start_unsaved: bool,
+    /// A version that nodes beyond the guard have, and how often it has been found wanting. It outlasts a short command.
+    lag: (u64, u8),
+    lag_sighted: Option<(LinkId, Moment)>,
+    is_lag_unsaved: bool,
 }
 
 impl MapCache {
@@ -79,6 +91,9 @@ impl MapCache {
             wants_whole: false,
             update_start: tx.setting(UPDATE_START).unwrap_or_default().unwrap_or_default(),
             is_start_unsaved: false,
+            lag: tx.setting(LAG).unwrap_or_default().unwrap_or_default(),
+            lag_sighted: None,
+            is_lag_unsaved: false,
         })
     }
 
@@ -124,6 +139,27 @@ impl MapCache {
         Ok(newer)
     }
 
+    /// Hears that a node has `version`, which `source` should bring. If that is overdue, says whether it has had minutes to.
+    pub(crate) fn note_lag(&mut self, now: Moment, source: LinkId, version: u64) -> Option<bool> {
+        let held = self.verified.version();
+        if version <= held {
+            return None;
+        }
+        if self.lag.0 <= held {
+            (self.lag, self.lag_sighted) = ((version, 0), None);
+        }
+        let sighted_at = self.lag_sighted.filter(|&(link, _)| link == source).map(|(_, at)| at);
+        if sighted_at.is_some_and(|at| now < at + LAG_SIGHTING_GAP) {
+            return None;
+        }
+        (self.lag.1, self.lag_sighted, self.is_lag_unsaved) =
+            (self.lag.1.saturating_add(1), Some((source, now)), true);
+        (self.lag.1 >= LAG_SIGHTINGS_MAX).then(|| {
+            self.lag = (0, 0);
+            sighted_at.is_some()
+        })
+    }
+
     /// The transaction of the last save may have failed.
     pub(crate) fn save_again(&mut self) {
         self.unsaved = self.store_map && self.map().is_some();
@@ -133,6 +169,9 @@ impl MapCache {
     pub(crate) fn save(&mut self, tx: &Tx) -> Result<()> {
         if std::mem::take(&mut self.is_start_unsaved) && self.store_map {
             tx.set_setting(UPDATE_START, &self.update_start)?;
+        }
+        if std::mem::take(&mut self.is_lag_unsaved) && self.store_map {
+            tx.set_setting(LAG, &self.lag)?;
         }
         let start = self.map().map_or(self.first_history, |map| map.about.history_start());
         if self.history.replace(start) != Some(start) {

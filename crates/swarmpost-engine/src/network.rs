@@ -228,16 +228,28 @@ impl Network {
     fn on_down(&mut self, now: Moment, duty: Duty, stream: StreamId, down: Down) {
         let Some(link) = self.slots.link_mut(duty) else { return };
         link.note_word(now);
-        let Some(answered) = self.requests[place(duty)].on_down(now, link, stream, down, &mut self.out)
-        else {
-            return;
-        };
-        let Answered { mailbox, hops: [middle, member], started } = answered;
-        if let Some((guard, _)) = relay_of(&self.map_cache, link.key) {
+        let (requests, key) = (&mut self.requests[place(duty)], link.key);
+        let answered = requests.on_down(now, link, stream, down, &mut self.out);
+        let version = std::mem::take(&mut requests.map_version_heard);
+        self.hear_of_map(now, version);
+        let Some(Answered { mailbox, hops: [middle, member], started }) = answered else { return };
+        if let Some((guard, _)) = relay_of(&self.map_cache, key) {
             self.emit(Event::Path { mailbox, duty, hops: [guard, middle, member], started });
         }
         self.paths.pardon(middle);
         self.slots.note_answer(now, duty);
+    }
+
+    /// A node beyond the guard has this version. A guard that keeps failing to pass it on is left.
+    fn hear_of_map(&mut self, now: Moment, version: u64) {
+        let duty = if self.slots.link(Duty::Read).is_some() { Duty::Read } else { Duty::Send };
+        let Some(source) = self.slots.link_mut(duty) else { return };
+        let Some(is_lasting_link) = self.map_cache.note_lag(now, source.id, version) else { return };
+        tracing::warn!("a guard is not passing new maps on, so another will be used");
+        source.leaving |= is_lasting_link;
+        relay_of(&self.map_cache, source.key)
+            .into_iter()
+            .for_each(|(node, _)| self.memory.guards.demote(node));
     }
 
     fn update_map(&mut self, now: Moment, id: LinkId, update: &[u8]) {

@@ -133,6 +133,8 @@ pub(crate) struct Answered {
 pub(crate) struct Requests {
     flights: BTreeMap<StreamId, Flight>,
     pub reports: VecDeque<(Owner, Report)>,
+    /// The version of the map that the last sealed frame named, until that is taken.
+    pub map_version_heard: u64,
     /// For writes, which also wait for replication, and for reads.
     timers: [AnswerTimer; 2],
 }
@@ -302,6 +304,7 @@ impl Requests {
         // A later route's answer shows that an earlier one may have been tried, whatever the guard has said.
         flight.spares = flight.spares.max(route.into());
         let read = flight.request.reader.read(route, &sealed);
+        self.map_version_heard = flight.request.reader.map_version();
         match read {
             Err(ReadError::Damaged) => {
                 link.note_middles_lost(now, &flight.request.routes[flight.route..=flight.route])

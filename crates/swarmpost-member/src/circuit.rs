@@ -19,6 +19,7 @@ pub struct Circuit {
 impl Circuit {
     /// Sends as much of what was written as there is credit for.
     pub fn transmit(&mut self, cx: &mut Context<'_>) {
+        self.writer.map_version = cx.network.map.version;
         while let Some(frame) = self.writer.next_frame() {
             cx.send(self.key.0, PeerFrame::Back(self.key.1, frame));
         }

@@ -100,7 +100,7 @@ impl LayerSealer {
     }
 
     /// Seals `pieces`, followed by zeros, into a frame of `frame_len` bytes.
-    pub fn seal(&mut self, pieces: [&[u8]; 2], frame_len: usize) -> Vec<u8> {
+    pub fn seal<const N: usize>(&mut self, pieces: [&[u8]; N], frame_len: usize) -> Vec<u8> {
         let mut frame = Vec::with_capacity(frame_len);
         if self.is_first() {
             frame.extend_from_slice(&self.salt);

@@ -125,6 +125,7 @@ impl Opened {
             sent_bytes: 0,
             allowed_bytes: CIRCUIT_WINDOW_BYTES.into(),
             is_in_burst: false,
+            map_version: 0,
             state: WriterState::Open,
         };
         Self { request: read_request(payload, &layer.name), writer }
@@ -154,6 +155,8 @@ pub struct ReplyWriter {
     allowed_bytes: u64,
     /// Whether the last frame left bytes behind.
     is_in_burst: bool,
+    /// The member's. It goes into any padding that has room, where no guard can withhold it.
+    pub map_version: u64,
     state: WriterState,
 }
 
@@ -254,9 +257,11 @@ impl ReplyWriter {
             len if len <= COMMON_BYTES_MAX && !self.is_in_burst => len,
             len => len.next_multiple_of(OPENING_FRAME_BYTES),
         };
-        let sealed = self
-            .sealer
-            .seal([&prefix.to_le_bytes(), &self.pending[..used]], len_at_guard - middle_overhead(first));
+        let version = self.map_version.to_le_bytes();
+        let version =
+            if used + frame_overhead(first) + version.len() <= len_at_guard { &version[..] } else { &[] };
+        let pieces = [&prefix.to_le_bytes(), &self.pending[..used], version];
+        let sealed = self.sealer.seal(pieces, len_at_guard - middle_overhead(first));
         self.sent_bytes += len_at_guard as u64;
         self.pending.drain(..used);
         self.is_in_burst = !self.pending.is_empty();

@@ -72,9 +72,9 @@ impl MiddleCircuit {
         Some(std::mem::replace(&mut self.sealer, next).seal([&[RECEIPT], &[]], padded_len(0)).into())
     }
 
-    /// A last frame that tells the worker what went wrong. To the guard it looks like an acknowledgment.
-    pub fn fail(mut self, failure: MiddleFailure) -> Bytes {
-        self.sealer.seal([&[failure as u8], &[]], padded_len(0)).into()
+    /// A last frame that tells the worker what went wrong, and the middle's map version. To the guard it looks like an acknowledgment.
+    pub fn fail(mut self, failure: MiddleFailure, map_version: u64) -> Bytes {
+        self.sealer.seal([&[failure as u8], &map_version.to_le_bytes()], padded_len(0)).into()
     }
 }
 

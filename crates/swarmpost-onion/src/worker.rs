@@ -115,6 +115,7 @@ pub struct ReplyReader {
     pending: BytesMut,
     ended: bool,
     is_queued: bool,
+    map_version: u64,
 }
 
 /// Why a reply stream is of no more use.
@@ -130,7 +131,14 @@ pub enum ReadError {
 
 impl ReplyReader {
     fn new(layers: Vec<Option<(Layer, Layer)>>) -> Self {
-        Self { layers, chosen: None, pending: BytesMut::new(), ended: false, is_queued: false }
+        Self {
+            layers,
+            chosen: None,
+            pending: BytesMut::new(),
+            ended: false,
+            is_queued: false,
+            map_version: 0,
+        }
     }
 
     /// A reader for the same onion without its first route. Ask before the first frame is read.
@@ -157,13 +165,16 @@ impl ReplyReader {
             return Ok(Vec::new());
         }
         if kind != FROM_MEMBER {
+            self.map_version = version_in(inner);
             return Err(MiddleFailure::from_kind(kind).map_or(ReadError::Damaged, ReadError::Middle));
         }
         let (prefix, rest) =
             member.open(inner).and_then(|plain| plain.split_first_chunk()).ok_or(ReadError::Damaged)?;
         let prefix = u16::from_le_bytes(*prefix);
-        self.pending
-            .extend_from_slice(rest.get(..usize::from(prefix & !LAST_FLAG)).ok_or(ReadError::Damaged)?);
+        let (bytes, padding) =
+            rest.split_at_checked((prefix & !LAST_FLAG).into()).ok_or(ReadError::Damaged)?;
+        self.pending.extend_from_slice(bytes);
+        self.map_version = version_in(padding);
         self.ended = prefix & LAST_FLAG != 0;
         self.take_whole_replies()
     }
@@ -176,6 +187,11 @@ impl ReplyReader {
     /// Whether the only frame so far is a receipt: the request is waiting its turn at the member.
     pub fn is_queued(&self) -> bool {
         self.is_queued
+    }
+
+    /// The version of the map at the node that wrote the last frame, or 0 if that did not say.
+    pub fn map_version(&self) -> u64 {
+        self.map_version
     }
 
     /// Whether the member itself ended the stream.
@@ -196,4 +212,8 @@ impl ReplyReader {
         }
         if self.pending.len() > REPLY_BYTES_MAX { Err(ReadError::Damaged) } else { Ok(replies) }
     }
+}
+
+fn version_in(padding: &[u8]) -> u64 {
+    padding.first_chunk().copied().map_or(0, u64::from_le_bytes)
 }

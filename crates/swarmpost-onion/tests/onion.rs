@@ -104,7 +104,7 @@ fn a_middles_failure_is_the_size_of_an_acknowledgment() {
     let mut world = World::new();
     let (onion, mut reader) = world.seal(&send(128), None);
     let (mut middle, mut opened) = world.peel(&onion, 0).unwrap();
-    let failure = world.peel(&onion, 1).unwrap().0.fail(MiddleFailure::Unreachable);
+    let failure = world.peel(&onion, 1).unwrap().0.fail(MiddleFailure::Unreachable, 1);
     assert_eq!(failure.len(), acknowledge(&mut middle, &mut opened).len());
     assert_eq!(reader.read(1, &failure), Err(ReadError::Middle(MiddleFailure::Unreachable)));
 }
@@ -187,7 +187,7 @@ fn a_replay_forgotten_in_a_power_cut_gets_another_reply_key() {
         world.middle_disk.power_cut();
         let mut middle = Keyring::open(world.middle_disk.shared(), &mut world.random).unwrap();
         let peeled = middle.peel_middle(&onion.routes[0].header, onion.payload.clone(), &mut world.random);
-        peeled.unwrap().circuit.fail(MiddleFailure::Lost)
+        peeled.unwrap().circuit.fail(MiddleFailure::Lost, 1)
     });
     assert!(!shares_a_run(&first, &second));
 }

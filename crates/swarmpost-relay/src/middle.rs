@@ -193,7 +193,7 @@ impl Middle {
 
     fn report(&mut self, cx: &mut Context<'_>, guard: Leg, layer: MiddleCircuit, failure: MiddleFailure) {
         self.failed_total += 1;
-        back(cx, guard, Back::Reply { sealed: layer.fail(failure), last: true });
+        back(cx, guard, Back::Reply { sealed: layer.fail(failure, cx.network.map.version), last: true });
     }
 
     fn remove(&mut self, member: Leg) -> Option<Circuit> {

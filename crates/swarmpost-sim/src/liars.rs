@@ -3,7 +3,7 @@
 use swarmpost_base::NodeId;
 use swarmpost_map::Duty;
 use swarmpost_service::{Event, LinkAction, LinkEvent};
-use swarmpost_wire::link::{Breakage, Down};
+use swarmpost_wire::link::{Breakage, Down, Notice};
 use swarmpost_wire::peer::{Back, Channel, CircuitId, Forward, PeerFrame};
 
 use crate::World;
@@ -25,12 +25,24 @@ pub(crate) struct Liars {
     /// Each liar, its next hop, and what it can send there.
     kept: Vec<(NodeId, NodeId, Forward)>,
     circuits_made: u64,
+    map_withholder: Option<NodeId>,
+}
+
+impl Liars {
+    pub fn withholds(&self, guard: NodeId, action: &LinkAction) -> bool {
+        self.map_withholder == Some(guard) && matches!(action, LinkAction::Notice(Notice::Map(_)))
+    }
 }
 
 impl World {
     /// Has the next relay that can tell `lie` about a send do so.
     pub fn lie_once(&mut self, lie: Lie) {
         self.liars.next = Some(lie);
+    }
+
+    /// Has `guard` pass no map on from now on.
+    pub fn withhold_maps(&mut self, guard: NodeId) {
+        self.liars.map_withholder = Some(guard);
     }
 
     /// Has the liars send every route of the onions that they have kept.

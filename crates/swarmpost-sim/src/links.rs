@@ -139,6 +139,9 @@ impl World {
         action: LinkAction,
         witness: Option<Witness>,
     ) {
+        if self.liars.withholds(guard, &action) {
+            return;
+        }
         let Some((action, witness)) = self.radio_guard_acts(guard, link, action, witness) else { return };
         if let Some((worker, _)) = self.ends_of(link) {
             self.watch_reply(worker, guard, &action);

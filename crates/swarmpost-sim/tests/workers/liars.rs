@@ -1,4 +1,4 @@
-//! A guard that lies cannot deliver what its worker was told is not stored.
+//! What a relay that lies can and cannot do to a worker.
 
 use swarmpost_map::{NodeRole, Policy};
 use swarmpost_sim::Lie;
@@ -73,4 +73,74 @@ fn open_n540_a_middle_that_blames_the_member_cannot_deliver_what_was_refused() {
         refused_and_stored,
         "a middle has delivered what was refused"
     );
+}
+
+/// A follower whose read guard passes no more maps on.
+fn kept_in_the_dark() -> (World, Worker) {
+    let mut world = world_of(42, Layout::default());
+    let bob = world.add_worker();
+    world.run(5 * SECOND);
+    let guard = world.engine(bob).link_for(Duty::Read).unwrap().guard;
+    world.withhold_maps(guard);
+    world.join(NodeRole::Relay);
+    world.run(20 * SECOND);
+    assert!(!has_newest_map(&world, bob));
+    (world, bob)
+}
+
+fn has_newest_map(world: &World, worker: Worker) -> bool {
+    world.engine(worker).map().version() == world.network().map.version
+}
+
+#[test]
+fn a_follower_leaves_a_guard_that_withholds_maps() {
+    let (mut world, bob) = kept_in_the_dark();
+    let alice = writer(&mut world);
+    for _ in 0..7 {
+        text(&mut world, alice, bob);
+        world.run(MINUTE);
+    }
+    assert!(has_newest_map(&world, bob));
+    assert_eq!(delivered(&world, bob).len(), 7);
+}
+
+#[test]
+fn short_commands_leave_a_guard_that_withholds_maps() {
+    let (mut world, bob) = kept_in_the_dark();
+    for _ in 0..4 {
+        world.crash_worker(bob);
+        world.run(2 * SECOND);
+    }
+    assert!(has_newest_map(&world, bob));
+}
+
+#[test]
+fn a_withheld_map_is_noticed_when_every_member_in_the_old_one_has_gone() {
+    let (mut world, bob) = kept_in_the_dark();
+    let old = world.nodes(NodeRole::Storage);
+    world.set_online(bob, false);
+    old.iter().for_each(|_| _ = world.join(NodeRole::Storage));
+    old.iter().for_each(|&node| world.retire(node));
+    world.wait_for("the move", 10 * MINUTE, |world| old.iter().all(|&node| !world.is_running(node)));
+    let alice = writer(&mut world);
+    let id = text(&mut world, alice, bob);
+    world.set_online(bob, true);
+    wait(&mut world, "the text", 6 * MINUTE, |world| delivered(world, bob) == [id]);
+}
+
+#[test]
+fn a_guard_that_passes_maps_on_is_kept_however_often_they_change() {
+    let mut world = world_of(43, Layout::default());
+    let (alice, bob) = (writer(&mut world), world.add_worker());
+    world.run(5 * SECOND);
+    let guard = |world: &World| world.engine(bob).link_for(Duty::Read).unwrap().guard;
+    let first = guard(&world);
+    for _ in 0..6 {
+        for _ in 0..2 {
+            world.join(NodeRole::Storage);
+            text(&mut world, alice, bob);
+        }
+        world.run(MINUTE);
+        assert_eq!(guard(&world), first);
+    }
 }
