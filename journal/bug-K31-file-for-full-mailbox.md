@@ -10,7 +10,9 @@ Status: partly fixed
 
 **Cost.** A probe may now be answered `MailboxFull` or `DiskFull`, which earlier clients take as they take any refusal.
 
-**Left.** If only a file's short last part does not fit, a probe cannot show it, and the wait can still be three minutes. Saturated relays still give no push-back.
+A probe cannot say how short a last part is, so such a part passed the probe and was then refused, once in three minutes. A leader now stores whatever part its probe would pass.
+The file's head is refused instead, and that is tried each minute. So a full mailbox also takes the one part of a file under 32 KiB, within its bound on unclaimed parts.
 
-**Tests.** `uploads::a_probe_for_missing_parts_…` in the member, and `reaching::resuming::texts_and_files_go_…` in the simulator.
-`open_k31_…` there is expected to fail.
+**Left.** Saturated relays still give no push-back.
+
+**Tests.** `uploads::a_probe_for_missing_parts_…` in the member, and `reaching::resuming::texts_and_files_go_…` and `a_file_of_which_only_the_last_part_…` in the simulator.

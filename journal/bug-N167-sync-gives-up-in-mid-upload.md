@@ -10,8 +10,12 @@ Status: partly fixed
 
 **What failed.** Leaving out what is heard while the link is in doubt changed nothing on real processes, though the simulator's test passed.
 
-**Left.** In the one run since, the first `sync` still exited 5 and the second saved the file, for 300 kB sent in all. Why was not traced.
+**Left.** The tester's link also drops every packet that would wait half a second, which is less than one full packet takes. With a queue of four seconds one `sync` saves the file in 79 s.
+With the short queue only one of a handshake's two packets gets through, and the two duties' dials, their repeats and the probes push one another out. The first link takes 20 to 30 s,
+it is often TCP, and TCP's own timeouts then leave gaps of up to 40 s. The file does get out, in about 220 s in the simulator. That link is half as fast as the worst that is supported.
+It is no kin of [N353](bug-N353-slow-proxy-never-uploads.md), whose fix changed nothing here. Counting the first link as progress was tried, and only moved the failure to the next gap.
 
 **Cost.** `LinkReport` has one more field.
 
-**Test.** `outbox::a_slow_upload_shows_progress_…` in the simulator, and the tester's script `sync_gives_up_in_mid_upload`.
+**Test.** `outbox::a_slow_upload_shows_progress_…` and `reaching::stalls::an_upload_over_a_very_thin_link_…` in the simulator.
+`open_n167_…` there, and `regressions/links/sync_gives_up_in_mid_upload`, are expected to fail.

@@ -12,6 +12,7 @@ mod discretion;
 mod downloads;
 mod dropper;
 mod exchange;
+mod grace;
 mod guards;
 mod keeper;
 mod link;

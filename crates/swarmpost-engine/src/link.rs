@@ -38,6 +38,11 @@ impl Owed {
     pub(crate) fn is_urgent(self) -> bool {
         self.mid_stream || self.unsent.is_some()
     }
+
+    /// Whether more than a few packets are on their way.
+    pub(crate) fn is_transfer(self) -> bool {
+        self.mid_stream || self.unsent.is_some_and(|(_, bytes)| bytes >= TCP_BATCH_BYTES)
+    }
 }
 
 /// What is wrong with a link.

@@ -12,6 +12,7 @@ use swarmpost_wire::link::{Hello, LinkId, Obstacle};
 use crate::context::Context;
 use crate::detector::{self, Inquiry, Round, Verdict};
 use crate::dialler::{Dialler, Need};
+use crate::grace::Grace;
 use crate::link::{Link, Owed, Trouble};
 use crate::timing::{self, HOLD, MEMORY, PATIENCE, PROBE_GAP, SLACK, TRY_GAP_MAX};
 
@@ -31,6 +32,7 @@ pub(crate) struct GuardSlot {
     has_dialled: bool,
     /// After a dial that a false alarm caused, the next waits for the verdict.
     wary_until: Moment,
+    grace: Grace,
     pub timer: Option<Moment>,
 }
 
@@ -64,6 +66,7 @@ impl GuardSlot {
             probed_silence: None,
             has_dialled: false,
             wary_until: Moment::default(),
+            grace: Grace::default(),
             timer: None,
         }
     }
@@ -224,6 +227,12 @@ impl GuardSlot {
         });
         inquiry.forget_if_cut_off(now, rtt);
         let silent = self.link.as_ref().filter(|_| is_silent);
+        self.grace.is_standing_still = silent.is_some_and(|link| link.tcp) && owed.is_transfer();
+        let grace_until = inquiry.since + self.grace.length(inquiry.since, self.duty);
+        if self.grace.is_standing_still && now < grace_until {
+            (self.timer, self.inquiry) = (Some(grace_until), Some(inquiry));
+            return;
+        }
         let verdict = silent.map_or(Verdict::GuardDead, |link| inquiry.verdict(now, link));
         let hello =
             Hello { pass: cx.map_cache.invite.pass, duty: self.duty, map_version: setting.map_version };
@@ -259,6 +268,7 @@ impl GuardSlot {
             let busy_until = self.dialler.busy_until(&inquiry, rtt);
             has_successor = can_serve && (is_guard || self.dialler.are_guards_ruled_out(cx, &need));
             if has_successor && verdict == Verdict::GuardDead && (is_guard || busy_until <= now) {
+                self.inquiry = Some(inquiry);
                 return self.adopt(cx, trouble);
             }
             let last_sign =
@@ -313,7 +323,9 @@ impl GuardSlot {
     }
 
     fn end_search(&mut self, cx: &mut Context) {
-        self.inquiry = None;
+        if let Some(Inquiry { since, .. }) = self.inquiry.take() {
+            self.grace.note_end(cx.now, since, self.duty, self.dialler.last_at >= since);
+        }
         self.dialler.end_search(cx);
         self.standby.take().into_iter().for_each(|link| cx.close(link));
     }

@@ -5,6 +5,7 @@
 //! the simulator and in tests. The shipped program does not depend on this crate.
 
 mod memory;
+mod proxy;
 mod shaper;
 mod span;
 mod spec;
@@ -15,6 +16,7 @@ use std::{
     io,
     net::SocketAddr,
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 
 use quinn::AsyncUdpSocket;
@@ -43,6 +45,7 @@ struct State {
     passes_udp: [bool; 2],
     cuts_udp_flows: bool,
     loses_full_segments: bool,
+    proxy_rates: Option<[f64; 2]>,
     /// Where it was made, and when, for the trace of its packets.
     span: tracing::Span,
     made: Instant,
@@ -58,6 +61,7 @@ impl Link {
             passes_udp: [passes_udp; 2],
             cuts_udp_flows: false,
             loses_full_segments: false,
+            proxy_rates: None,
             span: tracing::Span::current(),
             made: Instant::now(),
         })))
@@ -101,6 +105,18 @@ impl Link {
     /// From now on loses each TCP segment of full size, under [`TcpModel::Linux`]. Neither end is told.
     pub fn lose_full_segments(&self) {
         self.state().loses_full_segments = true;
+    }
+
+    /// From now on blocks UDP, and has new connections go through a proxy that buffers. It passes each on at these rates,
+    /// in bytes a second up and down.
+    pub fn use_slow_proxy(&self, rates: [f64; 2]) {
+        let mut state = self.state();
+        (state.passes_udp, state.proxy_rates) = ([false; 2], Some(rates));
+    }
+
+    /// Drops each packet that would wait longer than this for its turn, until the link's nature is changed.
+    pub fn shorten_queues(&self, wait: Duration) {
+        self.state().shaper.wait_max = Some(wait);
     }
 
     /// In seconds.
@@ -168,7 +184,11 @@ impl Sockets for Shaped {
 
     fn connect(&self, guard: SocketAddr) -> Connecting {
         let connecting = tcp::connect(self.link.clone(), self.far.clone(), guard);
-        Box::pin(async { Ok(Box::new(connecting.await?) as Box<dyn ByteStream>) })
+        let proxy_rates = self.link.state().proxy_rates;
+        Box::pin(async move {
+            let stream: Box<dyn ByteStream> = Box::new(connecting.await?);
+            Ok(if let Some(rates) = proxy_rates { proxy::before(stream, rates) } else { stream })
+        })
     }
 }
 

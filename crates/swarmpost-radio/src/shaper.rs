@@ -39,6 +39,8 @@ pub struct Shaper {
     outages: Option<Spells>,
     /// What the rates are multiplied by, and until when.
     rate_factor: (f64, Instant),
+    /// The longest that a packet may wait for its turn, if the queue is that shallow.
+    pub wait_max: Option<Duration>,
 }
 
 #[derive(Debug)]
@@ -95,7 +97,16 @@ impl Shaper {
             spec.loss_bursts.map(|bursts| Spells::new(bursts.every, bursts.length, &mut random, now));
         let outages =
             spec.outages.map(|outages| Spells::new(outages.every, outages.length, &mut random, now));
-        Self { spec, rtt, lanes: [lane(), lane()], random, bursts, outages, rate_factor: (1.0, now) }
+        Self {
+            spec,
+            rtt,
+            lanes: [lane(), lane()],
+            random,
+            bursts,
+            outages,
+            rate_factor: (1.0, now),
+            wait_max: None,
+        }
     }
 
     pub fn rtt(&self) -> f64 {
@@ -153,6 +164,9 @@ impl Shaper {
         let lane = &mut self.lanes[direction as usize];
         while let Some((_, sent)) = lane.queue.pop_front_if(|(departure, _)| *departure <= now) {
             lane.queued_bytes -= sent;
+        }
+        if let Some((wait, (departure, _))) = self.wait_max.zip(lane.queue.back()) {
+            return *departure <= now + wait;
         }
         rate == 0.0
             || lane.queue.len() < QUEUE_PACKETS_MIN

@@ -194,8 +194,11 @@ impl Desk<'_> {
             ItemKind::Part { index } => {
                 let unclaimed =
                     applied.map_or(0, |mailbox| mailbox.unclaimed.bytes_at(self.ledger.calendar().time()));
+                // A probe cannot say how short a last part is, so the head answers for that one, and is cheap to repeat.
+                let passes_probe =
+                    item.body.len() < PART_BYTES_MAX && u64::from(index) * PART_BYTES_MAX as u64 <= free;
                 // No earlier part is smaller, so an upload stops as soon as its message cannot fit.
-                bytes * (u64::from(index) + 1) <= free
+                (bytes * (u64::from(index) + 1) <= free || passes_probe)
                     && unclaimed + proposed.part_bytes + bytes <= quota.max(UNCLAIMED_BYTES_MIN)
             }
         }

@@ -26,6 +26,8 @@ const PROBE: Bytes = Bytes::from_static(&[0]);
 /// A datagram beside QUIC, which says only that its sender is still there. Nothing acknowledges it, so it costs a quarter
 /// of a keep-alive. It is the start of a long header, so that no QUIC stack takes it for a packet of the connection.
 const PULSE: &[u8] = &[0xc0];
+/// Just short of six of the guard's pulses, so that its acknowledgment takes the place of the last.
+const PING_GAP: Duration = Duration::from_millis(23_750);
 /// The code with which an end hangs up on a path that loses all full packets.
 const STALLED: VarInt = VarInt::from_u32(1);
 /// What a short text or push may add to a full window.
@@ -234,14 +236,20 @@ impl QuicMux {
 
     /// A worker's pulses hold its NAT open for the guard's. A link with no onion open needs neither.
     fn pulse(&mut self, now: Instant) -> Option<Instant> {
+        // A follower's timers rest on the round trip, and no pulse measures it. A ping does, and holds the NAT open too.
+        let is_doubtful = self.end == End::Worker && self.rtt() > DOUBTFUL;
         // Pulses must not reassure a worker whose acknowledgments no longer arrive.
         if self.pulse_at.take_if(|at| *at <= now).is_some() && self.flight.state().is_all_acknowledged() {
-            port::send_beside(&*self.socket, &self.connection, PULSE);
-            // A follower's timers rest on the round trip, and no pulse measures it.
-            let is_doubtful = self.end == End::Worker && self.rtt() > DOUBTFUL;
-            self.flight.state().round_trip.is_disputed |= is_doubtful;
+            match is_doubtful {
+                true => self.flight.state().round_trip.is_disputed = true,
+                false => port::send_beside(&*self.socket, &self.connection, PULSE),
+            }
         }
-        let gap = if self.end == End::Guard { PULSE_GAP } else { KEEP_ALIVE_GAP };
+        let gap = match self.end {
+            End::Guard => PULSE_GAP,
+            End::Worker if is_doubtful => PING_GAP,
+            End::Worker => KEEP_ALIVE_GAP,
+        };
         self.pulse_at = self.streams.has_onions().then(|| self.pulse_at.unwrap_or(now + gap));
         self.pulse_at
     }

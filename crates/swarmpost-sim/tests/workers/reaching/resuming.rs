@@ -260,8 +260,7 @@ fn open_k29_a_follower_hears_within_five_seconds_of_a_spell_of_cut_links() {
 }
 
 #[test]
-#[should_panic(expected = "waited 90s for the outbox")]
-fn open_k31_a_file_of_which_only_the_last_part_did_not_fit_goes_within_ninety_seconds() {
+fn a_file_of_which_only_the_last_part_did_not_fit_goes_within_ninety_seconds() {
     for minutes in [20, 21, 22] {
         let mut world = with_quota(902, 150_000);
         let (alice, bob) = (worker_on(&mut world, OFFICE), writer(&mut world));

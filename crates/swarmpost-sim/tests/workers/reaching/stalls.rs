@@ -135,3 +135,89 @@ fn a_round_trip_that_was_long_a_minute_ago_does_not_delay_a_change_of_guard() {
     wait(&mut world, "the send", 10 * SECOND, |world| is_saved(world, bob, id));
     wait(&mut world, "the message", 5 * SECOND, |world| delivered(world, alice) == [calm, id]);
 }
+
+/// A worker on a quick link to a proxy with these rates, in bytes a second up and down, and a friend.
+fn behind_slow_proxy(seed: u64, rates: [f64; 2]) -> (World, Worker, Worker) {
+    let mut world = world(seed, 9, 5);
+    let office = Profile { up_kbit: 20_000, down_kbit: 20_000, ..LAN };
+    let (alice, bob) = (worker_on(&mut world, office), writer(&mut world));
+    world.link_of(alice).use_slow_proxy(rates);
+    world.cut_links(alice);
+    world.run(MINUTE);
+    (world, alice, bob)
+}
+
+#[test]
+fn files_get_out_through_a_proxy_that_buffers_however_slow_it_is() {
+    for (rate, bytes_max) in [(2000, 100_000), (1000, 200_000), (500, 300_000)] {
+        let (mut world, alice, bob) = behind_slow_proxy(860, [f64::from(rate), 1e6]);
+        let (before, (id, _)) = (world.traffic(alice).up_bytes, file(&mut world, alice, bob, 40_000));
+        let took =
+            wait(&mut world, "the file", 2 * 40_000 / rate * SECOND, |world| is_saved(world, alice, id));
+        let sent = world.traffic(alice).up_bytes - before;
+        assert!(sent < bytes_max, "{sent} bytes in {took:?}, at {rate} a second");
+    }
+}
+
+#[test]
+fn files_come_in_through_a_proxy_that_buffers_without_dial_after_dial() {
+    for rate in [4000, 2000] {
+        let (mut world, alice, bob) = behind_slow_proxy(861, [1e6, f64::from(rate)]);
+        let (before, (id, _)) = (world.traffic(alice).attempts, file(&mut world, bob, alice, 100_000));
+        let took = wait(&mut world, "the file", 2 * 100_000 / rate * SECOND, |world| {
+            delivered(world, alice) == [id]
+        });
+        let dials = world.traffic(alice).attempts - before;
+        assert!(dials <= 4, "{dials} dials in {took:?}, at {rate} a second");
+    }
+}
+
+/// `sync` gives up after 30 s without progress. The uplink carries a packet a second, and holds back at most `queue`.
+fn assert_steady_progress_on_a_very_thin_link(queue: Duration) {
+    for seed in 862..868 {
+        let mut world = world(seed, 9, 5);
+        let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
+        world.set_online(alice, false);
+        world.set_receive(alice, Receive::Manual);
+        world.set_profile(alice, Profile { rtt: 3 * SECOND / 2, up_kbit: 10, down_kbit: 20, loss: 0.0 });
+        world.link_of(alice).shorten_queues(queue);
+        world.crash_worker(alice);
+        let (id, _) = file(&mut world, alice, bob, 65_000);
+        world.set_online(alice, true);
+        world.with_engine(alice, |engine, now| engine.fetch(now.moment));
+        let mut seen = 0;
+        while !is_saved(&world, alice, id) {
+            let steps = |world: &World| world.engine(alice).link().map_or(seen, |link| link.upload_steps);
+            wait(&mut world, "progress", 30 * SECOND, |world| {
+                steps(world) > seen || is_saved(world, alice, id)
+            });
+            seen = steps(&world);
+        }
+    }
+}
+
+#[test]
+fn an_upload_over_a_very_thin_link_shows_steady_progress() {
+    assert_steady_progress_on_a_very_thin_link(4 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "waited 30s for progress")]
+fn open_n167_an_upload_shows_steady_progress_though_the_modem_queues_less_than_a_packet() {
+    assert_steady_progress_on_a_very_thin_link(SECOND / 2);
+}
+
+#[test]
+fn an_idle_follower_spends_under_40_kb_an_hour_however_long_its_round_trip() {
+    for millis in [600, 1000, 1500, 2500] {
+        let mut world = world(868, 9, 5);
+        let alice =
+            worker_on(&mut world, Profile { rtt: Duration::from_millis(millis), loss: 0.0, ..Profile::GEO });
+        world.run(MINUTE);
+        let before = world.traffic(alice);
+        world.run(20 * MINUTE);
+        let after = world.traffic(alice);
+        let hourly = 3 * (after.up_bytes + after.down_bytes - before.up_bytes - before.down_bytes);
+        assert!(hourly < 40_000, "{hourly} bytes an hour at {millis} ms");
+    }
+}
