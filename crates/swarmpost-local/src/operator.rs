@@ -1,6 +1,7 @@
 //! The operator's folder: the key that administers a network, and the network file.
 
-use std::{net::SocketAddr, path::Path, time::Duration};
+use std::path::{Path, PathBuf};
+use std::{net::SocketAddr, time::Duration};
 
 use anyhow::{Context, ensure};
 use swarmpost_agent::cached_network;
@@ -16,9 +17,13 @@ use tokio::task::JoinSet;
 /// Gives the nodes that are listed first a start.
 const KNOCK_GAP: Duration = Duration::from_millis(50);
 const KEY_FILE: &str = "operator.key";
+const FIRST_KEY_FILE: &str = "operator.key.first";
 const NEXT_KEY_FILE: &str = "operator.key.new";
 /// A network that is restored from before a key was replaced answers only that key.
 const REPLACED_KEYS_FOLDER: &str = "replaced-keys";
+/// How the names in that folder begin.
+const USED: &str = "";
+const UNUSED: &str = "unused-";
 
 /// Asks a network's directory, as its operator.
 #[derive(Clone)]
@@ -39,18 +44,29 @@ impl Operator {
         Self { directory: genesis.directory(), last_to_answer: None, key, genesis }
     }
 
-    /// Whether `folder` holds an operator's files, or part of them.
+    /// Whether `folder` holds an operator's files, or part of them. What a killed [`Operator::save`] left does not count.
     pub fn exists(folder: &Path) -> bool {
-        [KEY_FILE, NETWORK_FILE].iter().any(|name| files::is_written(&folder.join(name)))
+        let is_unfinished = || {
+            let key = files::read_key(&folder.join(FIRST_KEY_FILE))?;
+            anyhow::Ok(files::read_network(&folder.join(NETWORK_FILE))?.operator == key.public())
+        };
+        files::is_written(&folder.join(KEY_FILE))
+            || files::is_written(&folder.join(NETWORK_FILE)) && !is_unfinished().unwrap_or(false)
     }
 
-    /// Writes the key and the network file into `folder`. It replaces nothing.
+    /// Writes the key and the network file into `folder`. It replaces no network.
     pub fn save(&self, folder: &Path) -> anyhow::Result<()> {
+        RealDisk::new(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+        let _lock = files::lock_folder(folder)?;
         ensure!(!Self::exists(folder), "{} already holds a network", folder.display());
-        files::write_key(&folder.join(KEY_FILE), &self.key)?;
-        // The key alone would pass for a network whose file has been lost.
-        files::write_text(&folder.join(NETWORK_FILE), &self.genesis.to_toml())
-            .inspect_err(|_| _ = std::fs::remove_file(folder.join(KEY_FILE)))
+        let (draft, network_file) = (folder.join(FIRST_KEY_FILE), folder.join(NETWORK_FILE));
+        for leftover in [&network_file, &draft] {
+            std::fs::remove_file(leftover).ok();
+        }
+        // The key gets its name last. Alone, it would pass for a network whose file has been lost.
+        files::write_key(&draft, &self.key)?;
+        files::write_text(&network_file, &self.genesis.to_toml())?;
+        files::replace(&draft, &folder.join(KEY_FILE))
     }
 
     /// Reads what [`Operator::save`] wrote.
@@ -60,24 +76,28 @@ impl Operator {
         Ok(Self::new(files::read_key(&folder.join(KEY_FILE))?, genesis))
     }
 
-    /// The key for [`Operator::hand_over`]. It is on disk first, and the same until it is adopted, so no crash loses it.
-    pub fn prepare_next_key(folder: &Path) -> anyhow::Result<SigningKey> {
+    /// The key that an unfinished replacement left in `folder`.
+    pub fn next_key(folder: &Path) -> anyhow::Result<Option<SigningKey>> {
         let path = folder.join(NEXT_KEY_FILE);
-        if !files::is_written(&path) {
-            files::write_key(&path, &SigningKey::generate(&mut system_random()))?;
+        files::is_written(&path).then(|| files::read_key(&path)).transpose()
+    }
+
+    /// A new key for [`Operator::hand_over`]. It is on disk first, so no crash loses it.
+    ///
+    /// One that is there already may be in a copy of the folder, and is not used. It is kept, since a request to take it may still be under way.
+    pub fn prepare_next_key(folder: &Path) -> anyhow::Result<SigningKey> {
+        let (path, key) = (folder.join(NEXT_KEY_FILE), SigningKey::generate(&mut system_random()));
+        if let Some(unused) = Self::next_key(folder)? {
+            keep_key(folder, UNUSED, &unused)?;
+            std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
         }
-        files::read_key(&path)
+        files::write_key(&path, &key)?;
+        Ok(key)
     }
 
     /// Makes the prepared key the folder's own, once the network has been handed over to it.
     pub fn adopt_next_key(folder: &Path) -> anyhow::Result<()> {
-        let (old, kept) = (Self::read_key(folder)?, Self::replaced_keys(folder)?);
-        if kept.iter().all(|key| key.public() != old.public()) {
-            files::write_key(
-                &folder.join(REPLACED_KEYS_FOLDER).join(format!("{}.key", kept.len() + 1)),
-                &old,
-            )?;
-        }
+        keep_key(folder, USED, &Self::read_key(folder)?)?;
         files::replace(&folder.join(NEXT_KEY_FILE), &folder.join(KEY_FILE))
     }
 
@@ -86,10 +106,9 @@ impl Operator {
         files::read_key(&folder.join(KEY_FILE))
     }
 
-    /// The keys that `folder` has had before, oldest first.
+    /// The other keys that the network of `folder` may answer: any that were never seen in use, and then the earlier ones, oldest first.
     pub fn replaced_keys(folder: &Path) -> anyhow::Result<Vec<SigningKey>> {
-        let paths = (1..).map(|number| folder.join(REPLACED_KEYS_FOLDER).join(format!("{number}.key")));
-        paths.take_while(|path| files::is_written(path)).map(|path| files::read_key(&path)).collect()
+        Ok([kept_keys(folder, UNUSED)?, kept_keys(folder, USED)?].concat())
     }
 
     /// Asks whichever node is at `address` how its network began, and for its map.
@@ -241,6 +260,23 @@ impl Operator {
             self.genesis.updated(&blank, &update).map_err(|error| AdminError::Refused(error.to_string()))?;
         Ok(updated.unwrap_or(blank))
     }
+}
+
+fn kept_key_file(folder: &Path, kind: &str, number: usize) -> PathBuf {
+    folder.join(REPLACED_KEYS_FOLDER).join(format!("{kind}{number}.key"))
+}
+
+fn kept_keys(folder: &Path, kind: &str) -> anyhow::Result<Vec<SigningKey>> {
+    let paths = (1..).map(|number| kept_key_file(folder, kind, number));
+    paths.take_while(|path| files::is_written(path)).map(|path| files::read_key(&path)).collect()
+}
+
+fn keep_key(folder: &Path, kind: &str, key: &SigningKey) -> anyhow::Result<()> {
+    let kept = kept_keys(folder, kind)?;
+    if kept.iter().all(|kept| kept.public() != key.public()) {
+        files::write_key(&kept_key_file(folder, kind, kept.len() + 1), key)?;
+    }
+    Ok(())
 }
 
 fn map_in(folder: &Path, genesis: &Genesis) -> Option<Network> {

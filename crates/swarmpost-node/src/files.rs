@@ -1,5 +1,6 @@
 //! The small text files that nodes and operators keep: secret keys and the network file.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
@@ -13,6 +14,7 @@ use zeroize::Zeroizing;
 
 /// The name of the network file, in a node's folder and in the operator's.
 pub const NETWORK_FILE: &str = "network.toml";
+const DRAFT_PREFIX: &str = ".tmp";
 const KEY_PREFIX: &str = "swarmpost-secret-key-1:";
 /// Far above a network file for the largest fleet.
 const TEXT_BYTES_MAX: u64 = 32 << 20;
@@ -106,6 +108,11 @@ pub fn is_written(path: &Path) -> bool {
     path.exists() && !is_empty(path)
 }
 
+/// Whether a file is what a write that was killed leaves behind.
+pub fn is_draft(name: &OsStr) -> bool {
+    name.as_encoded_bytes().starts_with(DRAFT_PREFIX.as_bytes())
+}
+
 fn is_empty(path: &Path) -> bool {
     fs::symlink_metadata(path).is_ok_and(|facts| facts.is_file() && facts.len() == 0)
 }
@@ -117,8 +124,10 @@ fn write_new(path: &Path, mode: u32, text: &str) -> anyhow::Result<()> {
         let missing = folder.ancestors().take_while(|each| !each.exists()).count();
         fs::create_dir_all(folder)?;
         // The name appears only with the whole text, so that a full disk or a crash leaves nothing in the next run's way.
-        let mut draft =
-            tempfile::Builder::new().permissions(fs::Permissions::from_mode(mode)).tempfile_in(folder)?;
+        let mut draft = tempfile::Builder::new()
+            .prefix(DRAFT_PREFIX)
+            .permissions(fs::Permissions::from_mode(mode))
+            .tempfile_in(folder)?;
         draft.as_file_mut().write_all(text.as_bytes())?;
         draft.as_file().sync_all()?;
         let stored = if is_empty(&path) { draft.persist(&path) } else { draft.persist_noclobber(&path) };

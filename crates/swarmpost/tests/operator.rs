@@ -476,7 +476,12 @@ fn a_replaced_key_stays_shut_out_even_by_a_directory_restored_from_before() {
     // As if the command had died before it moved the new key into place.
     std::fs::copy(site.path("operator.key"), site.path("operator.key.new")).unwrap();
     std::fs::copy(site.path("old/operator.key"), site.path("operator.key")).unwrap();
-    assert_eq!(site.ok("network replace-key"), second);
+    site.copy_operator_to("pending");
+    std::fs::copy(site.path("operator.key.new"), site.path("pending/operator.key")).unwrap();
+    let third = site.ok("network replace-key");
+    assert!((0..100).any(|_| is_let_in(&third)) && is_let_in(&second));
+    assert_eq!(site.ok("network invite"), third);
+    site.fails("network pass rotate --dir pending", 3, "only the operator's key");
 
     site.restore_directory();
     site.ok("network accept-loss directory --yes");

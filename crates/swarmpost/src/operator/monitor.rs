@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::fs::ReadDir;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
@@ -42,7 +43,9 @@ struct Pages {
 pub async fn make_key(mut session: Session, folder: &Path, output: Output) -> anyhow::Result<()> {
     let (key_file, network_file) = (folder.join(MONITOR_KEY_FILE), folder.join(NETWORK_FILE));
     if !files::is_written(&key_file) {
-        if !key_file.exists() && folder.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+        let holds_more =
+            |entries: ReadDir| entries.flatten().any(|entry| !files::is_draft(&entry.file_name()));
+        if !key_file.exists() && folder.read_dir().is_ok_and(holds_more) {
             return Err(Exit::BadInput.because(format!("{} is not empty", folder.display())));
         }
         files::write_key(&key_file, &SigningKey::generate(&mut system_random()))?;

@@ -112,3 +112,52 @@ fn a_running_node_of_any_role_is_evicted_even_from_the_smallest_network() {
     site.until("network status", "Healthy");
     site.passes_mail("third");
 }
+
+#[test]
+fn the_key_that_a_refused_replacement_left_behind_never_becomes_the_operators() {
+    let site = Site::up(5);
+    (0..15).for_each(|_| _ = site.ok("network pass rotate"));
+    site.fails("network replace-key", 3, "revoke");
+    site.copy_operator_to("leaked");
+    std::fs::copy(site.path("operator.key.new"), site.path("leaked/operator.key")).unwrap();
+    site.ok("network pass revoke 1");
+    site.ok("network replace-key");
+    site.fails("network pass revoke 2 --dir leaked", 3, "only the operator's key");
+    site.ok("network pass revoke 2");
+}
+
+#[test]
+fn replacements_of_the_key_that_run_at_once_leave_the_folder_in_charge() {
+    let site = Site::up(5);
+    let codes: Vec<_> = std::thread::scope(|scope| {
+        let runs: Vec<_> = (0..6).map(|_| scope.spawn(|| site.run("network replace-key").code)).collect();
+        runs.into_iter().map(|run| run.join().unwrap()).collect()
+    });
+    assert!(codes.contains(&0) && codes.iter().all(|code| [0, 3].contains(code)), "{codes:?}");
+    site.ok("network pass rotate");
+}
+
+#[test]
+fn a_set_up_that_was_killed_can_be_repeated() {
+    let mut site = Site::empty();
+    site.add("directory", 3);
+    // As a kill leaves the folder, before the network file and after it.
+    for has_network_file in [false, true] {
+        site.ok("network init h1 h2 h3");
+        std::fs::rename(site.path("operator.key"), site.path("operator.key.first")).unwrap();
+        if !has_network_file {
+            std::fs::remove_file(site.path("network.toml")).unwrap();
+        }
+    }
+    site.ok("network init h1 h2 h3");
+    site.start_from(1);
+    std::fs::create_dir(site.path("monitor")).unwrap();
+    std::fs::write(site.path("monitor/.tmpA1b2C3"), "").unwrap();
+    site.ok("network monitor-key monitor --timeout 60s");
+
+    // Another network's file is not this command's to replace.
+    site.ok("network init h1 h2 h3 --dir other");
+    std::fs::rename(site.path("other/operator.key"), site.path("operator.key.first")).unwrap();
+    std::fs::remove_file(site.path("operator.key")).unwrap();
+    site.fails("network init h1 h2 h3", 2, "already holds a network");
+}
