@@ -1,6 +1,6 @@
 # `ok-to-stop` counted a member whose disk had hung, or whose file had been overwritten
 
-Status: partly fixed
+Status: fixed, but for damage that cannot be known without reading it
 
 **Known** from the documents' caveats.
 
@@ -12,4 +12,12 @@ Status: partly fixed
 
 **Test.** `a_member_whose_idle_disk_has_just_hung_is_not_counted_on`, in `swarmpost-sim/tests/directory_recovery.rs`.
 
-**Left.** Bytes that are overwritten in an old segment are still found only when they are read or scrubbed. To know sooner, each question would have to read every disk of the swarm whole; that was not tried. `regressions/known/k15_overwritten_segment_counts.py` shows it.
+**Overwritten files.** A copy counted even while it knew of damage, and it knew only once it had read it. Now it is reported as catching up while it is being mended. The log keeps each segment's time of change,
+and looks before each write to it, every 8 s, and at each roll call. A segment that another program has touched is read through first. Damage that no peer has mended in 10 s counts no longer, or one entry that was bad everywhere would stop every restart.
+It costs two `stat` calls a write, and one for each segment at those looks. Sampling entries at random was rejected on paper: it costs seeks all day, and proves nothing.
+
+The tests are `a_copy_that_another_program_has_written_to_…` in `swarmpost-replica`, and `regressions/known/k15_overwritten_segment_counts`. That script took the log for sound only if the segment's bytes were, but mended entries
+go in files of their own. It now asks at once and again, and a yes is right only when all the entries have been mended.
+
+**What cannot be known.** A medium that changes bytes by itself changes nothing else. Take two nodes that differ in one such byte: until it is read, all that they can observe is the same. Reading a member's 27 GB takes minutes, and it could
+rot behind the reader. The scrub bounds that time. A write by another program while the node is stopped is left to the scrub too, since a restore changes every time of change.

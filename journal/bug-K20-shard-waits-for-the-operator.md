@@ -1,6 +1,6 @@
 # After some restores a shard waits for the operator
 
-Status: open
+Status: partly fixed
 
 **Found by** the simulator, and it is in the manual's caveats.
 
@@ -8,6 +8,12 @@ Status: open
 
 **Cause.** Only a leader can disprove a tombstone, and suspects need nearly every vote to elect one.
 
-**What a fix needs.** Not tried. In the first case the status names the node to stop, and nothing is lost. Seed 2063481 no longer draws it, since every change shifts the seeds.
+**Fix.** A tombstone names the version of the map that its move followed. Its holder removes it if that is from before the map's present history, and the map knows of no such move and still wants the node there.
+Counting every denied tombstone as a bad disk was rejected on paper: with two disks that are really old, the former members could then revive a shard that has moved.
 
-**Test.** `open_k20_members_get_past_a_lost_futures_tombstone_by_themselves`, expected to fail. The second case has none.
+The second case could not be shown again, with or without the founder among the two backups. Its test passes, and no change was made for it.
+
+**Left.** If `new-history` has not been run, or the move was already planned in the backup's map, the members see just what they would after a real move and two old disks. They wait, the status names the node to stop, and nothing is lost.
+
+**Tests.** `members_get_past_a_lost_futures_tombstone_by_themselves` and `a_swarm_goes_on_with_two_backups_from_a_new_historys_first_moments_…`, in the simulator's schedules. `open_k20_…` shows what is left, and is expected to fail.
+The test of the status's advice now runs without `new-history`, since with it nobody waits.

@@ -1,6 +1,6 @@
-# `retire` is granted for disks that cannot hold mail which is all texts
+# `retire` was granted for disks that could not hold mail which was all texts
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the record (a model).
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** The directory asks for room for the logs and a quarter more, but the files of heads are a second copy of every text.
 
-**What a fix needs.** A shard's report must count its heads, and the ledger keeps no such total. There was no time for it.
+**Fix.** A copy's reported size now includes its heads. They are taken to be the same share of the log as they are of the mail that is waiting, which the mailboxes' counters give. No format changed.
 
-**Test.** `known/retire_fills_the_new_disks`, expected to fail.
+**Cost.** The status shows larger sizes, and a move of texts asks for twice the room. It is an estimate: dropped mail is taken to be like the rest, and a member of 0.3.0 reports its log alone.
+
+**Tests.** `a_copys_size_counts_its_texts_twice_and_its_files_once`, in the member, and `regressions/known/retire_fills_the_new_disks`.

@@ -1,6 +1,6 @@
 # An outage used up the retention at a member that stayed on
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the record (a model).
 
@@ -10,7 +10,6 @@ Status: partly fixed
 
 **Fix.** It stops while the member sees no quorum. A member that was cut off, and then leads, expires mail later by as much, until the next stamp.
 
-**Still open:** a member that is itself paused counts the pause, as a tester of this fix (a model) showed with `known/pause_uses_up_retention`, which is expected to fail.
-It cannot tell whether the others served meanwhile. The simulator also lets days pass by stalling every node, and would need another way. No mail goes early by the calendar.
+A member that was itself paused still counted the pause, which was [fixed later](bug-N212-pause-uses-up-retention.md).
 
 **Test.** `time_without_a_quorum_does_not_count_against_mail_at_a_member_that_stayed_on`, in the simulator's schedules.

@@ -1,6 +1,6 @@
-# Two full disks and a crash stop reads
+# Two full disks and a crash stopped reads
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the record (a model).
 
@@ -8,6 +8,11 @@ Status: open
 
 **Cause.** The full members can now vote, but a new leader gives no read index until it has committed an entry, and they cannot take the mail before it.
 
-**What a fix needs.** A leader whose whole log was committed before its term could confirm reads without that. The Raft library drops such requests, so the rounds would have to be counted outside it. There was no time for it.
+**Fix.** The voters' word needs no leader's commit, but the new leader's own entry spoilt it. While nothing of its term is committed, a voter now names its last entry. The asker counts that if its own log has it,
+and nothing up to it concerns the reader. A leader writes no stamp or expiry until its first entry is committed. Counting rounds of heartbeats outside the Raft library was the first idea, but it fails whenever the crash catches a send in flight.
 
-**Test.** `known/two_full_disks_stop_reads`, expected to fail.
+**Cost.** A fetch in that state takes up to 1.3 s. One new note, which makes a node of 0.3.0 drop that frame of readers' notes.
+
+**What cannot be known.** An entry that only the two sound members hold was saved if the crashed one acknowledged it, and may otherwise be replaced. Its mailbox is unreadable until that one returns or there is room. Either answer could be wrong.
+
+**Tests.** `reads_go_on_when_the_leader_dies_beside_two_full_disks`, in the simulator's schedules, and `regressions/known/two_full_disks_stop_reads`.

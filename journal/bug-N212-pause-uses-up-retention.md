@@ -1,6 +1,6 @@
-# A pause of most of a swarm uses up the retention
+# A pause of most of a swarm used up the retention
 
-Status: open
+Status: fixed
 
 **Found by** a tester (a model), who was asked to break [the fix for outages](bug-N153-outage-uses-up-retention.md).
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** A shard's clock stops only when its member sees that there is no quorum, and a frozen process sees nothing.
 
-**What a fix needs.** A stall must be taken off each shard's clock. The simulator lets days pass by stalling every node, and would need another way first.
+**Fix.** The clock that ages mail, `Now::running`, counts no more than a second of any gap between two turns of the process. It is read through one `Stopwatch`, in the node and in the simulator.
+Taking stalls off each shard's clock had been put off because the simulator lets days pass by a leap. A leap is now added after the stopwatch, and stands for time in which all ran.
 
-**Test.** `known/pause_uses_up_retention`, expected to fail.
+**Cost.** A member that was paused alone, and then leads, expires mail later by as much, unless it has applied a stamp since. So does one whose turns take over a second.
+
+**Tests.** `time_for_which_most_members_are_paused_does_not_count_against_mail`, in the simulator's schedules, and `regressions/known/pause_uses_up_retention`.

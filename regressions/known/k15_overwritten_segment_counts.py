@@ -7,7 +7,7 @@ Promise: O6. Control: nothing is overwritten.
 import os
 import time
 
-from local_network import CONTROL, ROOT, Worker, run, swarm, verdict
+from local_network import CONTROL, ROOT, Worker, run, swarm, verdict, within
 
 spoilt, *others = swarm()
 worker = Worker()
@@ -20,7 +20,17 @@ if not CONTROL:
     with segment.open("r+b") as file:
         file.seek(100_000)
         file.write(bytes(1_000_000))
-time.sleep(4)
-code = run("node", "ok-to-stop", *names).code
-is_sound = bytes(100_000) not in segment.read_bytes()[100_000:1_100_000]
-verdict((code == 0) == is_sound, f"the log is sound: {is_sound}; ok-to-stop for two other members exits {code}")
+verdicts = []
+
+
+def may_stop():
+    """A yes is right once the 30 parts that were wholly overwritten have been fetched again. Each gets a file of its own."""
+    code = run("node", "ok-to-stop", *names).code
+    verdicts.append((code, len(list(segment.parent.glob("*.patch")))))
+    return code == 0
+
+
+is_allowed = within(30, may_stop)
+verdict(
+    is_allowed and (CONTROL or verdicts[-1][1] >= 30), f"ok-to-stop's exit codes, with the entries mended: {verdicts}"
+)

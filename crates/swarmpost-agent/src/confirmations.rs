@@ -4,7 +4,7 @@
 //! is gone for good, the operator says so to those that are left, and their word must do.
 
 use std::collections::BTreeMap;
-use std::{io, time::Duration};
+use std::{cmp::Reverse, io, time::Duration};
 
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId, Now, ShardId};
@@ -109,21 +109,24 @@ impl<R: Role> Agent<R> {
     /// Tells the role what the present signers have said, of the present history of maps.
     pub(crate) fn pass_confirmation_on(&mut self) {
         let Some(role) = &mut self.role else { return };
-        let answers =
-            self.network.signing_nodes().filter_map(|signer| self.confirmations.answers.get(&signer));
-        let (mut times, mut reached) = (Vec::new(), BTreeMap::<ShardId, Reached>::new());
-        let mut left: Vec<_> = self.network.signing_nodes().collect();
-        for (asked_at, progress, lost) in answers {
-            left.retain(|signer| !lost.contains(signer));
-            times.push(*asked_at);
+        let signers = self.network.signing_nodes();
+        let mut answers =
+            Vec::from_iter(signers.filter_map(|signer| self.confirmations.answers.get(&signer)));
+        let mut reached = BTreeMap::<ShardId, Reached>::new();
+        for (_, progress, _) in &answers {
             if progress.history_start == self.network.map.about.history_start() {
                 for (shard, said) in &progress.shards {
                     reached.entry(*shard).and_modify(|known| *known = *said.max(known)).or_insert(*said);
                 }
             }
         }
-        times.sort_unstable();
-        let needed = self.network.signers().majority().min(left.len()).max(1);
-        role.map_confirmed(times.into_iter().nth_back(needed - 1), &reached);
+        // Signers that an older answer called lost may have come back since.
+        answers.sort_by_key(|(asked_at, ..)| Reverse(*asked_at));
+        let mut left: Vec<_> = self.network.signing_nodes().collect();
+        let last_needed = answers.into_iter().zip(1..).find(|((.., lost), count)| {
+            left.retain(|signer| !lost.contains(signer));
+            *count >= self.network.signers().majority().min(left.len())
+        });
+        role.map_confirmed(last_needed.map(|((asked_at, ..), _)| *asked_at), &reached);
     }
 }

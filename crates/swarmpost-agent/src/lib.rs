@@ -238,6 +238,7 @@ impl<R: Role> Agent<R> {
                 self.progress.hear(&self.network, from, progress)
             }
             Control::ProveDisk if from_directory => {
+                self.role.iter_mut().for_each(R::check_files);
                 self.proofs.prove_disk(from, &self.disks, &mut self.last_job, out)
             }
             Control::Leading if from_directory => self.liaison.follow(now.moment, from),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use swarmpost_base::NodeId;
 use swarmpost_map::{Network, NodeRole, ShardPlan};
-use swarmpost_service::Peers;
+use swarmpost_service::{Peers, stall_limit};
 use swarmpost_wire::peer::PeerFrame;
 
 use crate::addresses::Addresses;
@@ -24,6 +24,7 @@ pub(crate) fn table(network: &Network, addresses: &Addresses, me: NodeId) -> Pee
         me,
         admitted: roster.nodes.iter().map(|(&node, record)| (node, addresses.contact(record))).collect(),
         warm: wanted.into_iter().filter(|node| *node != me && roster.nodes.contains_key(node)).collect(),
+        stall_limit: stall_limit(roster.policy.retention),
     }
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub struct Now {
     /// For every timer. It counts suspended time.
     pub moment: Moment,
-    /// For the age of mail. It stands still in a suspension, and no time service or wall clock can hurry it.
+    /// For the age of mail. It stands still in a suspension or a pause, and no time service or wall clock can hurry it.
     pub running: Moment,
     /// For display only. It may be wrong, and may jump.
     pub wall: WallTime,

@@ -352,7 +352,13 @@ impl Fleet {
     pub fn view<'a>(&'a self, shard: ShardId, plan: &ShardPlan) -> ShardView<'a> {
         let mut view = ShardView { config: None, leader: None, bytes: 0 };
         let mut term = None;
-        for (node, copy) in plan.members().filter_map(|node| Some((node, self.last_copy(node, shard)?))) {
+        let copies = plan.members().filter_map(|node| Some((node, self.last_copy(node, shard)?)));
+        // A few disks in a history that the map does not know are from a future that a restore gave up.
+        let is_known = |history| {
+            let sharing = copies.clone().filter(|(_, copy)| copy.history == history);
+            history <= plan.history || sharing.count() > plan.holders.len() / 2
+        };
+        for (node, copy) in copies.clone().filter(|(_, copy)| is_known(copy.history)) {
             view.bytes = view.bytes.max(copy.bytes);
             let newest = view.config.map_or((plan.history, plan.config_index), |config| {
                 (config.history, config.config_index + 1)

@@ -1,7 +1,7 @@
 //! Accepting a loss: giving a shard's history up, and having one node begin the next.
 
 use swarmpost_base::{NodeId, ShardId, WallTime};
-use swarmpost_map::{Founder, Roster, ShardPlan};
+use swarmpost_map::{Founder, History, Roster, ShardPlan};
 use swarmpost_wire::report::{CopyHealth, Order, ShardReport};
 
 use crate::{fleet::Fleet, state::Draft};
@@ -44,7 +44,9 @@ impl Draft {
         plan.founder = Some(founder);
         let reported =
             plan.members().filter_map(|node| fleet.last_copy(node, shard)).map(|copy| copy.history);
-        plan.history = log_history_after(reported.fold(plan.history, u64::max), self.now);
+        // Every log's terms are at least as late as the start of the map's history.
+        let last = plan.history.max(History::log_number(self.map.about.history_start()));
+        plan.history = log_history_after(reported.fold(last, u64::max), self.now);
         // What is left may end before the recorded configuration, and would then never campaign or be believed.
         plan.config_index = 0;
         Ok(())
@@ -78,5 +80,5 @@ fn is_outdone(fleet: &Fleet, shard: ShardId, founder: NodeId) -> bool {
 
 /// The number of a log's next history. The clock keeps it above any that a restore has made everyone forget.
 pub(crate) fn log_history_after(last: u64, now: WallTime) -> u64 {
-    last.saturating_add(1).max((now.0 / 1000).min(u32::MAX.into()))
+    last.saturating_add(1).max(History::log_number(History::start_at(now)))
 }

@@ -407,6 +407,8 @@ impl Role for Seat {
                     self.control(cx, from, control);
                 }
             }
+            // It was only away, and may sign maps that this node does not hear of.
+            Some(Event::PeerUp(node)) if self.told_lost.remove(&node) => self.name_the_lost(cx),
             Some(Event::PeerDown(node)) => {
                 self.lookout.disconnect(node);
                 self.office.iter_mut().for_each(|office| office.disconnect(node));
@@ -464,6 +466,10 @@ impl Role for Seat {
 
     fn told_lost(&self) -> Vec<NodeId> {
         self.told_lost.iter().copied().collect()
+    }
+
+    fn check_files(&mut self) {
+        self.replicas.check_files();
     }
 
     fn report(&self, now: Now) -> RoleReport {

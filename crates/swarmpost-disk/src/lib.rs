@@ -25,6 +25,10 @@ pub trait Disk: Send + Sync {
     fn size(&self, path: &str) -> io::Result<u64> {
         self.open(path)?.size()
     }
+    /// A number that changes whenever a program writes to the file or replaces it, if the disk keeps one.
+    fn change_stamp(&self, _path: &str) -> io::Result<u64> {
+        Ok(0)
+    }
     /// The sorted names in `folder` (`""` is the root), or none if it is missing.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
     /// Replaces `to` with `from` atomically, and creates its folders. A whole folder may be moved to a name that is free.

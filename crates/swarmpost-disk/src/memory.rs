@@ -45,6 +45,7 @@ struct Contents {
     cached: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Change>,
+    changes: u64,
     /// Pages that cannot be read until they are written whole, or cut off.
     bad_pages: BTreeSet<usize>,
     /// Cloned by each open handle, which keeps a removed file readable.
@@ -220,6 +221,11 @@ impl Disk for MemoryDisk {
         tree.files.insert(file, Contents::default());
         tree.change_name(NameChange { removed: None, added: Some((path.into(), file)) });
         Ok(self.handle(&device, file))
+    }
+
+    fn change_stamp(&self, path: &str) -> io::Result<u64> {
+        let tree = &self.lock().tree;
+        tree.find(path).map(|file| (file << 32) + tree.files[&file].changes)
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
@@ -430,6 +436,7 @@ impl MemoryFile {
         contents.replace_pages(&change)?;
         change.apply(&mut contents.cached);
         contents.unsynced.push(change);
+        contents.changes += 1;
         // A file that is overwritten for ever and never synced, like a watermark, must not grow the list for ever.
         if let [.., Change::Write(old_offset, old), Change::Write(offset, new)] = &contents.unsynced[..]
             && (old_offset, old.len()) == (offset, new.len())

@@ -50,6 +50,12 @@ impl Disk for RealDisk {
         Ok(fs::metadata(&path).map_err(naming(&path))?.len())
     }
 
+    fn change_stamp(&self, path: &str) -> io::Result<u64> {
+        let path = self.root.join(path);
+        let modified = fs::metadata(&path).and_then(|file| file.modified()).map_err(naming(&path))?;
+        Ok(modified.duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_nanos() as u64)
+    }
+
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         let folder = self.root.join(folder);
         let entries = match fs::read_dir(&folder) {

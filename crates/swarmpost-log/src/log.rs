@@ -1,5 +1,6 @@
 //! A log's state, and its life from creation to destruction.
 
+mod overwrites;
 mod presence;
 mod read;
 mod reading;
@@ -51,6 +52,7 @@ pub struct Log {
     unscrubbed: Option<std::ops::Range<u64>>,
     /// Where to look for more damage, just after the last that was found.
     damage_ahead: Cell<Option<u64>>,
+    overwrites: overwrites::Overwrites,
     read_failure: RefCell<Option<String>>,
     file_checks: u32,
     cut_tail: bool,
@@ -198,11 +200,13 @@ impl Log {
             tables: Arc::default(),
             unscrubbed: None,
             damage_ahead: Cell::default(),
+            overwrites: overwrites::Overwrites::default(),
             read_failure: RefCell::default(),
             file_checks: 0,
             cut_tail: found.cut_tail,
         };
         found.segments.into_iter().for_each(|segment| log.push_segment(segment));
+        log.look_for_overwrites();
         log
     }
 

@@ -35,6 +35,11 @@ impl History {
         now.0.saturating_mul(VERSIONS_PER_MILLISECOND)
     }
 
+    /// The number for a log's history that begins when one of maps with this `start` would: the time in seconds.
+    pub fn log_number(start: u64) -> u64 {
+        (start / (1000 * VERSIONS_PER_MILLISECOND)).min(u32::MAX.into())
+    }
+
     /// Whether `operator` began it, for the network with this salt.
     pub fn is_by(&self, operator: PublicKey, salt: &[u8; 32]) -> bool {
         let message = self.message(salt);

@@ -9,7 +9,7 @@ use swarmpost_map::Founder;
 use swarmpost_map::NodeRole;
 use swarmpost_onion::{Opened, PeelError, UncheckedRequest};
 use swarmpost_replica::{Io, Replicas, Settings};
-use swarmpost_service::{Action, Context, Disks, Event, Exit, Role};
+use swarmpost_service::{Action, Context, Disks, Event, Exit, Role, stall_limit};
 use swarmpost_wire::mail::{Refusal, Reply};
 use swarmpost_wire::peer::{Forward, PeerFrame};
 use swarmpost_wire::report::{CopyHealth, Order, Reached, RoleReport, ShardReport};
@@ -31,9 +31,7 @@ use crate::shards::Shards;
 /// How long a stopping member goes on passing sends to the new leaders.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
 
-/// A member that is this late for a turn has been stalled, and those who sent to it meanwhile have long gone elsewhere.
-const STALL: Duration = Duration::from_secs(10);
-/// It then takes no write for as long as its sockets need to empty. An old send could bring back mail that has expired since.
+/// A member that has been stalled takes no write for as long as its sockets need to empty. An old send could bring back mail that has expired since.
 const AFTER_STALL_MS: u32 = 1000;
 
 const BALLAST_BYTES_MAX: u64 = 16 << 20;
@@ -207,8 +205,9 @@ impl Member {
         }
     }
 
-    fn notice_stall(&mut self, now: Moment) {
-        if now - self.next_turn >= STALL {
+    fn notice_stall(&mut self, cx: &Context<'_>) {
+        let now = cx.now.moment;
+        if now - self.next_turn >= stall_limit(cx.network.roster.policy.retention) {
             self.writes_from = now + Duration::from_millis(AFTER_STALL_MS.into());
         }
     }
@@ -230,6 +229,16 @@ impl Member {
             Ok(Message::Outcome(..)) if bytes.len() > OUTCOME_BYTES_MAX => {}
             Ok(Message::Outcome(ticket, outcome)) => {
                 self.errands.hear(cx, &mut self.totals, from, ticket, outcome)
+            }
+            Ok(Message::AskRoom) => self
+                .shards
+                .replicas
+                .room_bytes()
+                .into_iter()
+                .for_each(|room| Message::Room(room).send(cx, from)),
+            Ok(Message::Room(theirs)) => {
+                let own = self.shards.replicas.room_bytes().unwrap_or(theirs);
+                self.shards.ration.hear_room(from, theirs, own)
             }
             Err(error) => tracing::debug!(%from, %error, "ignoring a frame from another member"),
         }
@@ -276,7 +285,7 @@ impl Member {
 
 impl Role for Member {
     fn handle(&mut self, cx: &mut Context<'_>, event: Event) {
-        self.notice_stall(cx.now.moment);
+        self.notice_stall(cx);
         match self.shards.replicas.handle(cx.now, event) {
             Some(Event::Peer(from, PeerFrame::Forward(circuit, forward))) => match forward {
                 Forward::Open { header, payload, .. } => {
@@ -297,6 +306,7 @@ impl Role for Member {
                 self.queue.peer_down(peer);
                 self.errands.peer_down(peer);
                 self.reads.peer_down(peer);
+                self.shards.ration.forget(peer);
             }
             Some(Event::Stop) if self.life == Life::Serving => {
                 self.life = Life::HandingOver;
@@ -308,12 +318,15 @@ impl Role for Member {
 
     fn flush(&mut self, cx: &mut Context<'_>) -> Moment {
         let now = cx.now.moment;
-        self.notice_stall(now);
+        self.notice_stall(cx);
         self.serve_queue(cx);
         for (shard, recipients) in self.shards.advance(cx) {
             self.reads.shard_changed(&self.shards, shard, &recipients);
         }
         self.deliver_outcomes(cx);
+        for member in self.shards.ration.take_questions(now).into_iter().filter(|member| *member != self.me) {
+            Message::AskRoom.send(cx, member);
+        }
         self.errands.review(cx, &mut self.shards, &mut self.totals);
         self.reads.serve(cx, &mut self.shards, &mut self.totals);
         if self.shards.keeper.is_stranded() {
@@ -373,11 +386,16 @@ impl Role for Member {
         self.shards.replicas.progress()
     }
 
+    fn check_files(&mut self) {
+        self.shards.replicas.check_files();
+    }
+
     fn report(&self, now: Now) -> RoleReport {
         let mut shards = self.shards.replicas.reports(now);
         for report in &mut shards {
             let Some(shard) = self.shards.held.get(&report.shard) else { continue };
             report.requests_total = shard.requests_total;
+            report.bytes += shard.ledger.as_ref().map_or(0, |ledger| ledger.head_bytes_among(report.bytes));
             match &shard.standing {
                 Standing::Broken(reason) => report.health = CopyHealth::Waiting(reason.clone()),
                 Standing::InStep => {}

@@ -16,6 +16,10 @@ pub enum Message {
     Forward(Ticket, UncheckedRequest),
     /// How that ended.
     Outcome(Ticket, Outcome),
+    /// From a leader whose disk is filling fast.
+    AskRoom,
+    /// What the sender's disk can take before it counts as full.
+    Room(u64),
 }
 
 impl Message {

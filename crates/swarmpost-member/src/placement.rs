@@ -1,7 +1,7 @@
 //! What the map says of where shards are.
 
 use swarmpost_base::{NodeId, ShardId, limits::SWARM_MEMBERS_MAX};
-use swarmpost_map::NodeState;
+use swarmpost_map::{History, NodeState};
 use swarmpost_replica::{Plan, Replicas};
 use swarmpost_service::Context;
 use swarmpost_wire::mail::Refusal;
@@ -23,6 +23,7 @@ pub fn announce(cx: &Context<'_>, replicas: &mut Replicas) {
         };
         replicas.set_plan(shard, plan);
     }
+    replicas.set_plans_start(map.about.history_start(), History::log_number(map.about.history_start()));
 }
 
 /// The other nodes that may serve a shard which this one does not, likeliest first.

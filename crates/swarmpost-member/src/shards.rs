@@ -43,7 +43,7 @@ pub struct Shards {
     /// Shards whose chores were put off, and when to look at them again.
     unfinished: BTreeSet<ShardId>,
     next_retry: Option<Moment>,
-    ration: Ration,
+    pub ration: Ration,
     random: Random,
 }
 
@@ -153,8 +153,12 @@ impl Shards {
         if mem::replace(&mut shard.declined, decline) != decline {
             self.replicas.decline_lead(id, decline);
         }
-        let has_chores = |ledger: &Ledger| ledger.has_mail() || ledger.reserved() > 0;
-        if matches!(lead, Lead::Here { .. }) && shard.ledger.as_ref().is_some_and(has_chores) {
+        // If the term's first entry cannot be committed, an expiry behind it would keep every reader waiting.
+        let has_chores = |ledger: &Ledger| {
+            matches!(lead, Lead::Here { start, .. } if ledger.applied() >= start)
+                && (ledger.has_mail() || ledger.reserved() > 0)
+        };
+        if shard.ledger.as_ref().is_some_and(has_chores) {
             let is_due = cx.now.moment >= shard.next_chores;
             if is_due {
                 shard.next_chores = next_tick(cx.now.moment);
@@ -207,6 +211,7 @@ impl Shards {
                 room: self.replicas.room_bytes()?,
                 logged: logs.map(|log| log.size_bytes()).sum(),
                 mailboxes: ledgers.map(Ledger::mailbox_count).sum(),
+                voters: self.replicas.voters(id),
             })
         });
         let backlog = NodeBacklog::of(self.held.values().filter_map(|shard| shard.leader.as_ref()));

@@ -17,6 +17,7 @@ use swarmpost_wire::link::{Down, Hello, LinkId, MapStart, Notice, Onion, StreamI
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
+use crate::stalls::Stalls;
 use crate::udp::{self, GuardSocket};
 use crate::{lanes, lock, violation};
 
@@ -51,6 +52,7 @@ pub struct WorkerLinks {
     tcp_handles: Arc<Semaphore>,
     lingering_strangers: Arc<Semaphore>,
     all_partial_bytes: Arc<AtomicUsize>,
+    stalls: Arc<Stalls>,
 }
 
 #[derive(Default)]
@@ -96,10 +98,16 @@ impl WorkerLinks {
             tcp_handles: Arc::new(Semaphore::new(tcp_links_max)),
             lingering_strangers: Arc::new(Semaphore::new(LINGERING_STRANGERS_MAX)),
             all_partial_bytes: Arc::default(),
+            stalls: Arc::new(Stalls::watch()),
         };
         tokio::spawn(pass_on(queued, node_events));
         tokio::spawn(links.clone().serve_quic(port));
         links
+    }
+
+    /// A link that has lived through a stall this long passes no more onions on, and is closed at the next.
+    pub fn set_stall_limit(&self, limit: Duration) {
+        self.stalls.set_limit(limit);
     }
 
     /// Acts on a link, if it is still open.
@@ -143,6 +151,7 @@ impl WorkerLinks {
     }
 
     pub(crate) async fn greet(&self, mut wire: Wire, handles: Option<&Arc<Semaphore>>) -> io::Result<()> {
+        let stalls = self.stalls.count();
         let (hello, early) = read_hello(&mut wire).await?;
         let handle = handles.map(|handles| handles.clone().try_acquire_owned());
         let handle = handle.transpose().map_err(io::Error::other)?;
@@ -155,7 +164,7 @@ impl WorkerLinks {
             id
         };
         let session = Session::new(wire, self.all_partial_bytes.clone(), handle);
-        tokio::spawn(self.clone().serve(id, session, actions, hello, early));
+        tokio::spawn(self.clone().serve(id, session, actions, hello, early, stalls));
         Ok(())
     }
 
@@ -166,15 +175,19 @@ impl WorkerLinks {
         mut actions: mpsc::UnboundedReceiver<LinkAction>,
         (hello, mut map_start): Greeting,
         mut happened: Vec<MuxEvent>,
+        stalls: u64,
     ) {
         let mut news = vec![LinkEvent::Opened(hello)];
         let mut is_welcome = false;
         let close_gently = loop {
             let handled = happened.into_iter().try_for_each(|event| session.handle(event, &mut news));
+            let has_onions = news.iter().any(|event| matches!(event, LinkEvent::Onion(..)));
+            let is_stale = has_onions && self.stalls.count() != stalls;
+            news.retain(|event| !(is_stale && matches!(event, LinkEvent::Onion(..))));
             for event in std::mem::take(&mut news) {
                 session.wire.meanwhile(self.events.send(Event::Link(id, event))).await.ok();
             }
-            if handled.is_err() || session.wire.outbox.bytes() > UNSENT_BYTES_MAX {
+            if is_stale || handled.is_err() || session.wire.outbox.bytes() > UNSENT_BYTES_MAX {
                 break false;
             }
             happened = tokio::select! {

@@ -1,11 +1,12 @@
 //! The machine's clocks.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
 use swarmpost_base::{Moment, Now, WallTime};
+use swarmpost_service::Stopwatch;
 
 /// The clock that counts suspended time, so that a resumed node knows that its read checks are stale.
 #[cfg(target_os = "linux")]
@@ -22,18 +23,19 @@ const RUNNING: ClockId = ClockId::Monotonic;
 #[derive(Clone)]
 pub struct Clock {
     wall_offset_ms: Arc<AtomicI64>,
+    stopwatch: Arc<Mutex<Stopwatch>>,
 }
 
 impl Clock {
     pub fn new(wall_offset_ms: Arc<AtomicI64>) -> Self {
-        Self { wall_offset_ms }
+        Self { wall_offset_ms, stopwatch: Arc::default() }
     }
 
     pub fn now(&self) -> Now {
         let wall_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         Now {
             moment: read(STEADY),
-            running: read(RUNNING),
+            running: self.stopwatch.lock().unwrap_or_else(PoisonError::into_inner).read(read(RUNNING)),
             wall: WallTime(wall_ms.saturating_add_signed(self.wall_offset_ms.load(Ordering::Relaxed))),
         }
     }

@@ -196,7 +196,10 @@ impl Driver {
     fn carry_out(&self, action: Action) -> Option<Exit> {
         match action {
             Action::Send(to, channel, frame) => self.peers.send(to, channel, &frame),
-            Action::Peers(peers) => self.peers.set_peers(peers),
+            Action::Peers(peers) => {
+                self.workers.iter().for_each(|workers| workers.set_stall_limit(peers.stall_limit));
+                self.peers.set_peers(peers)
+            }
             Action::Link(link, action) => self.workers.as_ref()?.act(link, action),
             Action::Answer(call, answer) => self.calls.answer(call, answer),
             Action::Job(id, job) => {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use swarmpost_base::limits::{CIRCUIT_WINDOW_BYTES, PAYLOAD_BYTES_MAX, REPLY_FRAME_BYTES_MAX, ROUTES_MAX};
 use swarmpost_base::{Moment, NodeId};
 use swarmpost_map::Duty;
-use swarmpost_service::{Action, Context, LinkAction};
+use swarmpost_service::{Action, Context, LinkAction, stall_limit};
 use swarmpost_wire::link::{Breakage, Down, LinkId, Onion, Route, StreamId};
 use swarmpost_wire::peer::{Back, CircuitId, Forward};
 
@@ -78,6 +78,8 @@ struct Asking {
     untried: Vec<(u8, Route)>,
     legs: Vec<Leg>,
     has_left: bool,
+    /// No route is tried after this. Only a stall takes so long, and the mail may have come and gone meanwhile.
+    stale_at: Moment,
     timer: Moment,
 }
 
@@ -134,8 +136,15 @@ impl Guard {
         self.unanswered_bytes += onion.payload.len();
         let untried =
             onion.routes.into_iter().enumerate().map(|(place, route)| (place as u8, route)).rev().collect();
-        let asking =
-            Asking { payload: onion.payload, untried, legs: Vec::new(), has_left: false, timer: NEVER };
+        let stale_at = cx.now.moment + stall_limit(cx.network.roster.policy.retention);
+        let asking = Asking {
+            payload: onion.payload,
+            untried,
+            legs: Vec::new(),
+            has_left: false,
+            stale_at,
+            timer: NEVER,
+        };
         self.streams.insert(key, Stream::Asking(asking));
         self.try_next_route(cx, peers, key);
     }
@@ -281,6 +290,9 @@ impl Guard {
     fn try_next_route(&mut self, cx: &mut Context<'_>, peers: &mut Peers, key: StreamKey) {
         let Some(Stream::Asking(asking)) = self.streams.get_mut(&key) else { return };
         let now = cx.now.moment;
+        if now >= asking.stale_at {
+            asking.untried.clear();
+        }
         let mut wait = ANSWER_WAIT_MAX;
         let usable = |(_, route): &(u8, Route)| may_be_middle(cx, route.middle) && peers.usable(route.middle);
         if let Some((route, Route { middle, header })) =

@@ -341,6 +341,18 @@ fn a_receipt_says_when_the_spare_will_leave_and_an_onion_without_one_gets_none()
 }
 
 #[test]
+fn a_guard_that_wakes_from_a_long_stall_sends_no_spare() {
+    for loses_middle in [false, true] {
+        let mut bench = Bench::new();
+        bench.ask(1, &[7, 8]);
+        bench.now = bench.now + Duration::from_secs(10);
+        let woken =
+            if loses_middle { bench.event(Event::PeerDown(NodeId(7))) } else { bench.step(|_, _| ()) };
+        assert_eq!(woken.opened(), []);
+    }
+}
+
+#[test]
 fn spares_have_a_budget() {
     let mut bench = Bench::new();
     (0..200).for_each(|stream| drop(bench.ask(stream, &[7, 8])));

@@ -90,6 +90,7 @@ impl Replicas {
                 peers,
                 lost,
                 plan_version: 0,
+                first_term: None,
                 confirmed_at: Some(Moment(u64::MAX)),
                 reached: BTreeMap::new(),
                 watermarks,
@@ -261,6 +262,11 @@ impl Replicas {
         }
     }
 
+    /// Looks for the damage that is cheap to find: segments that another program has written to, and a bad entry at either end.
+    pub fn check_files(&mut self) {
+        self.groups.values_mut().for_each(Group::check_files);
+    }
+
     /// Says where a group should be. It may come before the copy does.
     pub fn set_plan(&mut self, group: GroupId, plan: Plan) {
         if self.plans.get(&group) != Some(&plan) {
@@ -275,6 +281,15 @@ impl Replicas {
     /// Says how new the plans are. A leader with older plans than those that moved a group here does not move it back.
     pub fn set_plan_version(&mut self, version: u64) {
         self.node.plan_version = version;
+    }
+
+    /// Says that the plans' history began at `version`, when a group's would have had the number `log_history`. Whatever
+    /// had been reached before a restore was given up then. Call it after [`Replicas::set_plan`].
+    ///
+    /// From then on no copy gives way to a history that its plan does not name.
+    pub fn set_plans_start(&mut self, version: u64, log_history: u64) {
+        self.node.first_term = Some(History { number: log_history, mark: 0 }.first_term());
+        self.remove_given_up_tombstones(version);
     }
 
     /// Says when the directory was asked, if it ever has confirmed the plans, and how far it knows the groups to have got.
@@ -357,7 +372,14 @@ impl Replicas {
         }
         for note in notes {
             let (id, history) = (note.group, note.history);
+            // A founder's damaged entries are served from what is set aside, so that stays there while it asks.
+            if matches!(note.body, Body::Fetch(_)) && note.lacks_voters {
+                self.salvage.fallback.hear_leader(id, from, self.node.now);
+            }
             if let Some(group) = self.groups.get_mut(&id) {
+                if history != group.history() {
+                    self.salvage.fallback.hear_other_history(&note);
+                }
                 let is_admitted = group.end.is_none() && group.admits(&mut self.node, from, &note);
                 if !is_admitted || !note.body.is_for_readers() {
                     self.touch(id);

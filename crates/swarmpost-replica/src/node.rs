@@ -8,7 +8,7 @@ use swarmpost_wire::report::Reached;
 use crate::ballast::Ballast;
 use crate::peers::Peers;
 use crate::watermark::Watermarks;
-use crate::{GroupId, Settings};
+use crate::{GroupId, History, Plan, Settings};
 
 /// What all the groups of one node share.
 pub struct Node {
@@ -18,6 +18,8 @@ pub struct Node {
     pub peers: Peers,
     pub lost: BTreeSet<NodeId>,
     pub plan_version: u64,
+    /// No leader keeps a lower term, since the plans' history began. `None` if they have none, and name none of a group's.
+    pub first_term: Option<u64>,
     /// When the directory was asked the question to which it last answered that the plans stand.
     pub confirmed_at: Option<Moment>,
     /// How far it then said that each group had got.
@@ -63,6 +65,11 @@ impl Node {
             Some(self.peers.live_since(now, node).unwrap_or(now))
         };
         self.confirmed_at.is_some() && came_at <= self.confirmed_at
+    }
+
+    /// Whether `history` is later than any that `plan` knows of.
+    pub fn is_unplanned(&self, plan: &Plan, history: History) -> bool {
+        self.first_term.is_some() && history.number > plan.history
     }
 
     /// Whether `node` is live, and has disk space.

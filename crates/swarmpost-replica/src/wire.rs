@@ -140,6 +140,11 @@ pub enum Body {
     },
     /// `None` if the sender has no copy.
     Sample(Option<Sample>),
+    /// Follows [`Body::Last`] while nothing of the sender's term is committed, and names that entry.
+    LastAt {
+        id: u64,
+        last: Position,
+    },
 }
 
 /// Enough of a log to tell it from another network's.
@@ -270,6 +275,7 @@ impl Body {
             self,
             Self::AskLast { .. }
                 | Self::Last { .. }
+                | Self::LastAt { .. }
                 | Self::Follow(_)
                 | Self::AskSample { .. }
                 | Self::Sample(_)

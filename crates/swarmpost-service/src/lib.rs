@@ -5,8 +5,9 @@
 
 mod job;
 mod role;
+mod stalls;
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId, Now, PublicKey};
@@ -19,6 +20,7 @@ use swarmpost_wire::report::RoleReport;
 
 pub use job::Running;
 pub use role::{Context, Role};
+pub use stalls::{STALL_MAX, Stopwatch, stall_limit};
 
 /// A whole node's logic.
 pub trait Service {
@@ -125,6 +127,8 @@ pub struct Peers {
     pub admitted: BTreeMap<NodeId, Contact>,
     /// Those to whom the driver keeps a live connection open, redialling with back-off.
     pub warm: Vec<NodeId>,
+    /// See [`stall_limit`]. It holds for workers' links too.
+    pub stall_limit: Duration,
 }
 
 /// Blocking work, and what it read.

@@ -34,6 +34,8 @@ pub trait Role {
     fn progress(&self) -> BTreeMap<ShardId, Reached> {
         BTreeMap::new()
     }
+    /// The operator is about to rely on its next report.
+    fn check_files(&mut self) {}
     /// The role's state, for the directory and for metrics.
     fn report(&self, now: Now) -> RoleReport;
 }

@@ -12,7 +12,7 @@ use swarmpost_map::{Contact, Network, NodeCard, NodeRole};
 use swarmpost_member::{Member, MemoryIndex};
 use swarmpost_relay::Relay;
 use swarmpost_replica::Settings;
-use swarmpost_service::{Action, Context, Disks, Event, Exit, Job, JobId, Peers, Service};
+use swarmpost_service::{Action, Context, Disks, Event, Exit, Job, JobId, Peers, Service, Stopwatch};
 use swarmpost_wire::peer::{Back, PeerFrame};
 use swarmpost_wire::report::RoleReport;
 
@@ -63,6 +63,8 @@ pub(crate) struct Node {
     pub moment_origin: Moment,
     /// How long its hardware clock has wrongly said that it was suspended.
     pub supposed_sleep: Duration,
+    /// Read at each of its process's steps.
+    stopwatch: Stopwatch,
 }
 
 pub(crate) struct Process {
@@ -147,6 +149,7 @@ impl Node {
             clock_error_ms: 0,
             moment_origin: Moment(0),
             supposed_sleep: Duration::ZERO,
+            stopwatch: Stopwatch::default(),
         }
     }
 }
@@ -196,6 +199,7 @@ impl World {
             self.node_mut(id).moment_origin = Moment(self.random.random_range(0..1 << 40));
         }
         self.node_mut(id).starts += 1;
+        self.node_mut(id).stopwatch = Stopwatch::default();
         self.node_mut(id).image = None;
         match self.open_logic(id) {
             Ok(logic) => {
@@ -315,8 +319,10 @@ impl World {
     fn now(&self, id: NodeId) -> Now {
         let node = self.node(id);
         let wall = WallTime(self.wall().0.saturating_add_signed(node.clock_error_ms));
-        let running = node.moment_origin + self.time();
-        Now { moment: running + node.supposed_sleep, running, wall }
+        // A leap stands for time in which every process ran.
+        let running =
+            { node.stopwatch }.read(node.moment_origin + self.elapsed) + (self.time() - self.elapsed);
+        Now { moment: node.moment_origin + self.time() + node.supposed_sleep, running, wall }
     }
 
     fn step(&mut self, id: NodeId) {
@@ -325,6 +331,9 @@ impl World {
         if process.next_step.take_if(|at| *at == elapsed).is_none() || process.paused {
             return;
         }
+        let node = self.node_mut(id);
+        node.stopwatch.read(node.moment_origin + elapsed);
+        let Some(process) = &mut node.process else { return };
         let _span = tracing::info_span!("at", s = elapsed.as_secs_f64(), node = %id).entered();
         let (mut actions, mut witnesses) = (Vec::new(), Vec::new());
         let was_idle = process.inbox.is_empty();

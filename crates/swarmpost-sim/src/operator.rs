@@ -45,6 +45,11 @@ impl World {
         }
     }
 
+    /// Stops repeating the requests that are waiting.
+    pub fn give_up_orders(&mut self) {
+        self.operator.waiting.clear();
+    }
+
     /// Runs until the directory has answered `request`, or refused it with a reason.
     pub fn admin(&mut self, request: Request) -> Result<Response, String> {
         self.order(request);

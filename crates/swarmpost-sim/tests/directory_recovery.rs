@@ -232,6 +232,23 @@ fn a_survivor_that_leaves_in_the_refill_takes_its_log_back_if_the_founder_dies()
 }
 
 #[test]
+fn a_survivor_that_leaves_in_the_refill_takes_its_log_back_if_the_founder_loses_its_disk() {
+    for restarts in [false, true] {
+        let mut refill = Refill::begin(false);
+        refill.await_part_of_a_copy();
+        refill.world.insist(Request::Retire(vec![refill.other]));
+        refill.world.wait_for("it to leave", seconds(10), |world| world.copy(refill.other, SHARD).is_none());
+        refill.world.run(seconds(8));
+        if restarts {
+            refill.world.kill(refill.other);
+            refill.world.start(refill.other);
+        }
+        refill.wipe_founder();
+        refill.assert_next_acceptance_loses_nothing();
+    }
+}
+
+#[test]
 fn a_log_that_was_taken_back_outlasts_a_restart() {
     let mut refill = Refill::begin(false);
     refill.wipe_founder();

@@ -227,7 +227,12 @@ mod tests {
             cores: None,
             conditions,
         });
-        let peers = Peers { me: NodeId(1), admitted: [(PEER, contact)].into(), warm: vec![PEER] };
+        let peers = Peers {
+            me: NodeId(1),
+            admitted: [(PEER, contact)].into(),
+            warm: vec![PEER],
+            stall_limit: Duration::MAX,
+        };
         wan.send(at(0), Action::Peers(Arc::new(peers)), &mut Vec::new());
         wan.partitions.extend(one_way.map(|one_way| Partition { side: vec![0], one_way }));
         wan

@@ -52,6 +52,7 @@ impl Log {
                 self.damage_ahead.set(Some(starts[0]));
                 self.readers.get_mut().clear();
             }
+            self.look_for_overwrites();
             if !self.base.is_in_place(&self.folder) {
                 self.rewrite_base();
             }

@@ -40,6 +40,7 @@ impl Log {
 
     /// Takes one step in the search for more damage after the last that was found. A reader would meet it entry by entry.
     pub fn look_past_damage(&mut self) {
+        self.read_overwritten(LOOK_AHEAD_BYTES);
         if let Some(from) = self.damage_ahead.take() {
             let known = self.is_damaged(from) || self.patched.contains(&from);
             let (next, _) = self.check(from..u64::MAX, LOOK_AHEAD_BYTES);
@@ -92,7 +93,7 @@ impl Log {
     }
 
     /// Reads about `max_bytes` of `indexes`. Returns the next index to read, and how much was read.
-    fn check(&self, indexes: Range<u64>, max_bytes: u64) -> (u64, u64) {
+    pub(super) fn check(&self, indexes: Range<u64>, max_bytes: u64) -> (u64, u64) {
         let (mut next, end) = (indexes.start.max(self.first_index()), indexes.end.min(self.last_index + 1));
         let mut bytes = 0;
         while next < end && bytes < max_bytes.max(1) {

@@ -126,10 +126,14 @@ impl Log {
 
         let file = self.tail_file(tail)?;
         let (place, tail_length) = (self.segments.len() - 1, self.last_index + 1 - segment.first_index);
+        // This write would hide another program's.
+        self.look_for_overwrite(place);
         if let Err(error) = file.write_at(&bytes, start.at.offset.into()) {
             file.truncate(start.at.offset.into()).map_err(|_| self.syncs.fail())?;
+            self.restamp(place);
             return Err(error.into());
         }
+        self.restamp(place);
         self.segments[place].size_bytes += bytes.len() as u32;
         if let Some(tail) = &mut self.tail {
             tail.spans.resize(tail_length as usize, Span::default());
@@ -176,6 +180,7 @@ impl Log {
         self.tail = Some(Tail { file: RefCell::new(Some(file)), spans: Vec::new(), carries_extra: false });
         self.last_index = segment.first_index - 1;
         self.push_segment(segment);
+        self.restamp(self.segments.len() - 1);
     }
 
     /// The first record of `segment`, whose size is set to match.

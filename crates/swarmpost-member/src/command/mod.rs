@@ -53,6 +53,20 @@ impl<'a> Command<'a> {
         if let Self::Mail(mail) = self { Some(topic(&mail.mailbox)) } else { None }
     }
 
+    /// Whether `entry` could change what is told to a reader of a mailbox for which `is_read` holds.
+    pub fn concerns(entry: &'a [u8], is_read: impl Fn(MailboxId) -> bool) -> bool {
+        match Self::decode(entry) {
+            Ok(
+                Self::Mail(Mail { mailbox, .. })
+                | Self::Drop { mailbox, .. }
+                | Self::Put { mailbox, .. }
+                | Self::Lapse(mailbox),
+            ) => is_read(mailbox),
+            Ok(Self::Confirm | Self::Stamp { .. } | Self::Rules(_)) => false,
+            Ok(Self::Expire(_)) | Err(_) => true,
+        }
+    }
+
     pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         match bytes {
             [version1::VERSION, rest @ ..] => codec::decode::<version1::Entry<'_>>(rest).map(Self::from),

@@ -2,19 +2,20 @@
 //!
 //! A quota does not protect the disk: a drop frees none of it, and anyone with the pass can make more mailboxes. So once
 //! mail has taken half of a disk's room in a day or two, each mailbox gets an even share of half of the rest each day.
-//! Nothing is evicted, and the operator has days to revoke the pass.
+//! A leader whose own disk is smaller than most of the swarm's goes by theirs. Nothing is evicted, and the operator has days to revoke the pass.
 
 use std::collections::BTreeMap;
 use std::{mem, time::Duration};
 
 use swarmpost_base::limits::{MESSAGE_BYTES_MAX, SWARM_MEMBERS_MAX};
-use swarmpost_base::{MailboxId, Moment};
+use swarmpost_base::{MailboxId, Moment, NodeId};
 
 const DAY: Duration = Duration::from_hours(24);
 /// Shares are cut for at least this many mailboxes, so that the first few leave some for those to come.
 const MAILBOXES_MIN: usize = 64;
 /// Asking the disk costs a system call.
 const LOOK_GAP: Duration = Duration::from_millis(10);
+const ASK_GAP: Duration = Duration::from_secs(1);
 
 /// A group's record has a share apart from its posts, so that a flooder can still be removed. Parts have one too,
 /// so that a file which is too large for it keeps no text out.
@@ -31,6 +32,7 @@ pub struct Survey {
     /// What the shards' logs take.
     pub logged: u64,
     pub mailboxes: usize,
+    pub voters: Vec<NodeId>,
 }
 
 /// One for a node, over all the shards that it leads.
@@ -44,6 +46,11 @@ pub struct Ration {
     share_bytes: Option<u64>,
     /// What each has taken of that.
     taken: BTreeMap<Account, u64>,
+    /// The members to ask for their room, once a quarter of this disk's has gone.
+    fellows: Vec<NodeId>,
+    next_question: Moment,
+    /// How much more room than this disk each had, when it last said. Mail fills all alike, so that lasts.
+    surpluses: BTreeMap<NodeId, u64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -65,18 +72,48 @@ impl Ration {
             self.day_ends = now + DAY;
             self.taken.clear();
         }
-        let Some(Survey { room, logged, mailboxes }) = survey() else { return };
+        let Some(Survey { room, logged, mailboxes, voters }) = survey() else { return };
         self.today.most_room = self.today.most_room.max(room);
         let least_logged =
             *self.today.least_logged.insert(self.today.least_logged.unwrap_or(logged).min(logged));
         let most_room = self.today.most_room.max(self.yesterday.most_room);
         let grown = logged - least_logged.min(self.yesterday.least_logged.unwrap_or(logged));
         // What another program writes here takes nothing from the other members' disks.
-        let has_halved = room < most_room / 2 && grown > (most_room - room) / 2;
+        let is_mail = grown > (most_room - room) / 2;
+        let surplus = self.surplus_of_most(&voters);
+        self.fellows = if room < most_room / 4 * 3 { voters } else { Vec::new() };
+        let (room, most_room) = (room.saturating_add(surplus), most_room.saturating_add(surplus));
+        let has_halved = room < most_room / 2 && is_mail;
         // Shards that move here take room too, and are no flood. Each of a swarm's members may lead a part of one.
         let proposed = self.today.proposed_bytes + self.yesterday.proposed_bytes;
         let is_flood = proposed > MESSAGE_BYTES_MAX as u64 && proposed * SWARM_MEMBERS_MAX as u64 > room;
         self.share_bytes = (has_halved && is_flood).then(|| room / 2 / mailboxes.max(MAILBOXES_MIN) as u64);
+    }
+
+    /// What a majority of `voters` has at least. One that has not said is taken to have none.
+    fn surplus_of_most(&self, voters: &[NodeId]) -> u64 {
+        let mut surpluses: Vec<_> =
+            voters.iter().map(|voter| self.surpluses.get(voter).copied().unwrap_or(0)).collect();
+        surpluses.sort_unstable();
+        surpluses.into_iter().nth_back(voters.len() / 2).unwrap_or(0)
+    }
+
+    /// Those who should now be asked for their room. Nobody is while no request comes.
+    pub fn take_questions(&mut self, now: Moment) -> Vec<NodeId> {
+        if self.fellows.is_empty() || now < self.next_question {
+            return Vec::new();
+        }
+        self.next_question = now + ASK_GAP;
+        mem::take(&mut self.fellows)
+    }
+
+    /// `member` has `theirs` left, and this disk `own`.
+    pub fn hear_room(&mut self, member: NodeId, theirs: u64, own: u64) {
+        self.surpluses.insert(member, theirs.saturating_sub(own));
+    }
+
+    pub fn forget(&mut self, member: NodeId) {
+        self.surpluses.remove(&member);
     }
 
     pub fn allows(&self, account: Account, bytes: u64) -> bool {
@@ -106,9 +143,13 @@ mod tests {
     /// After a day on which this node proposed so much, and a disk's 50 GB of room became 20.
     fn after(proposed_bytes: u64) -> Ration {
         let mut ration = Ration::default();
-        ration.review(Moment(1), || Some(Survey { room: 50 * GB, logged: 0, mailboxes: 200 }));
+        ration.review(Moment(1), || {
+            Some(Survey { room: 50 * GB, logged: 0, mailboxes: 200, voters: Vec::new() })
+        });
         ration.charge(Account::Mail(mailbox(1)), proposed_bytes);
-        ration.review(Moment(1) + DAY, || Some(Survey { room: 20 * GB, logged: 30 * GB, mailboxes: 200 }));
+        ration.review(Moment(1) + DAY, || {
+            Some(Survey { room: 20 * GB, logged: 30 * GB, mailboxes: 200, voters: Vec::new() })
+        });
         ration
     }
 

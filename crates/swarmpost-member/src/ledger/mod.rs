@@ -228,6 +228,17 @@ impl Ledger {
         heads.get(heads.len().checked_sub(1 + last.checked_sub(number)? as usize)?)
     }
 
+    /// About how many of the log's `bytes` are heads, which are kept a second time. It goes by the mail that is waiting.
+    pub fn head_bytes_among(&self, bytes: u64) -> u64 {
+        let (mut heads, mut parts) = (0, 0);
+        for Lanes { main, bulk } in self.mailboxes.iter().map(|mailbox| &mailbox.lanes) {
+            // A head is charged for its parts too.
+            heads += main.bytes.saturating_sub(bulk.bytes);
+            parts += bulk.bytes;
+        }
+        (u128::from(bytes) * u128::from(heads) / u128::from(heads + parts).max(1)) as u64
+    }
+
     pub fn head_bytes_total(&self) -> u64 {
         self.head_bytes_total
     }

@@ -26,7 +26,7 @@ use self::reader::Reader;
 use self::stream::{Stream, unavailable};
 use self::task::Next;
 use crate::circuit::{self, Circuit, CircuitKey};
-use crate::command::topic;
+use crate::command::{Command, topic};
 use crate::metrics::Totals;
 use crate::placement;
 use crate::shard::Shard;
@@ -75,6 +75,11 @@ struct Audience {
 }
 
 impl Audience {
+    fn follows(&self, mailbox: MailboxId) -> bool {
+        let mut from = self.followers.range((mailbox, (NodeId(0), CircuitId(0)))..);
+        from.next().is_some_and(|(followed, _)| *followed == mailbox)
+    }
+
     /// It takes one step for each mailbox, however many follow it.
     fn topics(&self) -> Topics {
         let after = |&(mailbox, _): &_| (mailbox, (NodeId(u32::MAX), CircuitId(u64::MAX)));
@@ -300,7 +305,10 @@ impl Reads {
             woken.append(&mut audience.awaiting_freshness);
             shards.replicas.follow(cx.now, shard, audience.topics());
             let applied = shards.held.get(&shard).and_then(Shard::serving).map(|ledger| ledger.applied());
-            match applied.map(|applied| shards.replicas.freshness(cx.now, shard, applied)) {
+            let is_wanted = |entry: &[u8]| Command::concerns(entry, |mailbox| audience.follows(mailbox));
+            match applied.map(|applied| {
+                shards.replicas.freshness_since(cx.now, shard, applied, Moment::default(), is_wanted)
+            }) {
                 Some(Freshness::Fresh) => audience.stale_since = None,
                 Some(_) if now - *audience.stale_since.get_or_insert(now) < STALE_SUBSCRIPTION_MAX => {}
                 _ => closed.extend(audience.followers.iter().map(|&(_, key)| key)),

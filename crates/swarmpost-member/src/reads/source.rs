@@ -56,7 +56,7 @@ pub struct Cold;
 impl Source<'_> {
     /// The freshness rule: only `Fresh` lets a page say "that is the end".
     pub fn freshness(&mut self) -> Freshness {
-        let is_wanted = |entry: &[u8]| matches!(Command::decode(entry), Ok(Command::Mail(mail)) if mail.mailbox == *self.mailbox);
+        let is_wanted = |entry: &[u8]| Command::concerns(entry, |mailbox| mailbox == *self.mailbox);
         self.replicas.freshness_about(
             self.now,
             self.shard,
@@ -68,7 +68,14 @@ impl Source<'_> {
 
     /// Whether this copy holds all that had been saved when the reader asked. If not yet, the reader should wait.
     pub fn is_certain(&mut self) -> Result<bool, Failure> {
-        match self.replicas.freshness_since(self.now, self.shard, self.ledger.applied(), self.asked_at) {
+        let is_wanted = |entry: &[u8]| Command::concerns(entry, |mailbox| mailbox == *self.mailbox);
+        match self.replicas.freshness_since(
+            self.now,
+            self.shard,
+            self.ledger.applied(),
+            self.asked_at,
+            is_wanted,
+        ) {
             Freshness::Fresh => Ok(true),
             freshness => self.await_freshness(freshness).map(|_| false),
         }

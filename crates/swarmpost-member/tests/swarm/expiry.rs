@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use swarmpost_base::NodeId;
-use swarmpost_wire::mail::{Cursor, Fetch, Op, Refusal, Reply};
+use swarmpost_wire::mail::{Cursor, Fetch, Item, ItemKind, Op, Refusal, Reply};
 
 use crate::fleet::{DAY, Fleet, SECOND, nodes};
-use crate::worker::{Mail, Owner, head, part, refused_after, saved, text, texts};
+use crate::worker::{Mail, Owner, head, part, refused_after, saved, sized, text, texts};
 
 const LEADER: NodeId = NodeId(1);
 
@@ -195,4 +195,28 @@ fn dropped_mail_is_counted_apart_from_expired_mail_after_a_move_too() {
         let page = fleet.pages(NodeId(7), &ada, fetch).unwrap().remove(0);
         assert_eq!((page.dropped, page.expired), counts);
     }
+}
+
+#[test]
+fn a_send_that_waited_in_a_socket_for_longer_than_a_short_retention_is_not_stored() {
+    let (mut fleet, ada, member) = (Fleet::new(5), Owner::new(1), NodeId(2));
+    fleet.change(|_, roster| roster.policy.retention = 2 * SECOND);
+    fleet.pause(member, 4 * SECOND);
+    let stale = fleet.begin(member, &ada, Op::Send(vec![text(1)]));
+    assert!(matches!(fleet.replies(stale)[..], [Reply::Declined(Refusal::Busy { .. })]));
+}
+
+#[test]
+fn a_copys_size_counts_its_texts_twice_and_its_files_once() {
+    let size = |items: Vec<Item>| {
+        let mut fleet = Fleet::new(5);
+        fleet.store(LEADER, &Owner::new(1), &items);
+        fleet.run_for(SECOND);
+        fleet.copy(NodeId(2)).unwrap().bytes
+    };
+    let heads = size((1..=100).map(|number| sized(number, ItemKind::Head { parts: 0 }, 4096)).collect());
+    assert!((800_000..900_000).contains(&heads), "{heads}");
+    let parts = (0..100).map(|index| sized(1, ItemKind::Part { index }, 4096));
+    let file = size(parts.chain([head(1, 100)]).collect());
+    assert!((400_000..450_000).contains(&file), "{file}");
 }

@@ -226,8 +226,7 @@ fn another_programs_files_on_the_leaders_disk_ration_no_mail() {
 }
 
 #[test]
-#[should_panic(expected = "four members have room")]
-fn open_n232_a_leader_with_the_only_small_disk_rations_no_mail() {
+fn a_leader_with_the_only_small_disk_rations_no_mail() {
     let (mut fleet, ada) = (Fleet::new(5), Owner::new(1));
     fleet.nodes[&LEADER].data.set_capacity(Some(128 << 20));
     for number in 0..320 {

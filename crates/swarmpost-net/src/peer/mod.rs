@@ -9,7 +9,6 @@ mod copy;
 mod live;
 mod process;
 mod queue;
-mod stalls;
 
 use std::collections::HashMap;
 use std::io;
@@ -31,8 +30,8 @@ pub(crate) use connection::keep_alive;
 use connection::{Open, Reception, Stream};
 use process::{Doubts, Process};
 use queue::Queue;
-use stalls::Stalls;
 
+use crate::stalls::Stalls;
 use crate::tls::Identity;
 use crate::{frame, lock};
 
@@ -99,10 +98,10 @@ struct Wishes {
     refused: Option<Process>,
 }
 
-struct Task(AbortHandle);
+pub(crate) struct Task(AbortHandle);
 
 impl Task {
-    fn spawn(work: impl Future<Output: Send + 'static> + Send + 'static) -> Self {
+    pub(crate) fn spawn(work: impl Future<Output: Send + 'static> + Send + 'static) -> Self {
         Self(tokio::spawn(work).abort_handle())
     }
 }
@@ -144,6 +143,7 @@ impl PeerLinks {
 
     /// Replaces the table. Connections to nodes that have left it are closed.
     pub fn set_peers(&self, peers: Arc<Peers>) {
+        self.local.stalls.set_limit(peers.stall_limit);
         let mut table = lock(&self.table);
         table.by_key = peers.admitted.iter().map(|(&node, contact)| (contact.key, node)).collect();
         table.peers = Some(peers.clone());

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use swarmpost_base::NodeId;
 use swarmpost_map::Contact;
 use swarmpost_net::{Calls, Listener, PeerLinks, Services, call};
-use swarmpost_service::{Event, Peers};
+use swarmpost_service::{Event, Peers, STALL_MAX};
 use swarmpost_wire::peer::{Channel, PeerFrame};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -44,7 +44,12 @@ impl Node {
 
     fn admit(&self, peer: NodeId, contact: Contact, warm: bool) {
         let warm = Vec::from_iter(warm.then_some(peer));
-        self.links.set_peers(Arc::new(Peers { me: self.id, admitted: [(peer, contact)].into(), warm }));
+        self.links.set_peers(Arc::new(Peers {
+            me: self.id,
+            admitted: [(peer, contact)].into(),
+            warm,
+            stall_limit: STALL_MAX,
+        }));
     }
 
     async fn expect_up(&mut self) {
@@ -116,7 +121,12 @@ async fn a_peer_that_leaves_the_table_is_cut_off_and_a_warm_link_returns_with_it
     a.expect_up().await;
     b.expect_up().await;
     b.admit(NodeId(9), a.contact, false);
-    b.links.set_peers(Arc::new(Peers { me: b.id, admitted: [].into(), warm: vec![] }));
+    b.links.set_peers(Arc::new(Peers {
+        me: b.id,
+        admitted: [].into(),
+        warm: vec![],
+        stall_limit: STALL_MAX,
+    }));
     a.expect_down().await;
     b.expect_down().await;
     b.admit(a.id, a.contact, false);

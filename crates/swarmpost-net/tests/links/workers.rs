@@ -9,7 +9,7 @@ use swarmpost_link::quinn::AsyncUdpSocket;
 use swarmpost_link::{Connecting, Dialer, GuardEvent, STREAMS_MAX, Sockets, SystemSockets};
 use swarmpost_map::{Contact, Duty, Pass};
 use swarmpost_net::{Listener, PeerLinks, Services, WorkerLinks};
-use swarmpost_service::LinkEvent;
+use swarmpost_service::{LinkEvent, STALL_MAX};
 use swarmpost_wire::link::{Hello, LinkId, Notice, Obstacle, StreamId, Target};
 use tokio::sync::mpsc;
 
@@ -42,12 +42,17 @@ fn start(udp_allowed: bool) -> (Dialer, Contact, mpsc::Receiver<LinkEvent>) {
 
 /// Returns the guard's contact for UDP, and its address for TCP.
 pub fn start_guard() -> (Contact, SocketAddr, mpsc::Receiver<LinkEvent>) {
+    start_guard_with(STALL_MAX)
+}
+
+fn start_guard_with(stall_limit: Duration) -> (Contact, SocketAddr, mpsc::Receiver<LinkEvent>) {
     let any = SocketAddr::from(([127, 0, 0, 1], 0));
     let (socket, listener) = (WorkerLinks::bind(any).unwrap(), Listener::bind(any).unwrap());
     let contact = Contact { key: key(1).public(), address: socket.local_addr().unwrap() };
     let tcp = listener.address().unwrap();
     let (sender, events) = mpsc::channel(64);
     let links = WorkerLinks::new(&key(1), socket, 8, sender.clone()).unwrap();
+    links.set_stall_limit(stall_limit);
     let services =
         Services { peers: PeerLinks::new(&key(1), tcp, sender), workers: Some(links.clone()), calls: None };
     tokio::spawn(listener.serve(key(1), services, 16));
@@ -180,4 +185,19 @@ async fn no_download_stops_at_a_guard_that_is_short_of_time() {
     }
     elsewhere.shutdown_background();
     assert_eq!(outcomes, [Some(3_000_000); 200]);
+}
+
+#[tokio::test]
+async fn an_onion_that_waited_through_a_stall_of_its_guard_is_lost_with_its_link() {
+    for udp_allowed in [true, false] {
+        let (guard, tcp, mut endings) = start_guard_with(Duration::from_secs(2));
+        let mut worker = Worker::dial(&Dialer::new(Arc::new(Detour { udp_allowed, tcp })), guard, PASS);
+        let fresh = worker.ask(128, 10, false);
+        worker.answer(fresh).await;
+        assert!(matches!(next(&mut endings).await, LinkEvent::Drained(..)));
+        worker.ask(128, 10, false);
+        // The guard shares this thread.
+        std::thread::sleep(Duration::from_millis(2100));
+        assert!(matches!(next(&mut endings).await, LinkEvent::Closed), "the onion was passed on");
+    }
 }

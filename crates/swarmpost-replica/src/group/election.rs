@@ -66,6 +66,8 @@ struct Campaign {
     refused: BTreeSet<NodeId>,
     /// Those of the refusers that have committed other entries than this copy.
     diverged: BTreeSet<NodeId>,
+    /// Those that call themselves current, and have not committed all that this copy has compacted.
+    incomparable: BTreeSet<NodeId>,
 }
 
 impl Election {
@@ -217,6 +219,7 @@ impl Group {
                 granted,
                 refused: BTreeSet::new(),
                 diverged: BTreeSet::new(),
+                incomparable: BTreeSet::new(),
             });
             if !trial {
                 self.election.due = Some(node.now + self.patience(node));
@@ -351,6 +354,7 @@ impl Group {
         let has_diverged = self.contradicts(ballot.commit) || (ballot.damaged && !ballot.granted);
         // Later terms would outvote committed entries, if this log came from elsewhere.
         let lacks_commit = self.lacks(ballot.commit);
+        let is_incomparable = standing.is_current() && ballot.commit.index < self.log().snapshot().index;
         if !ballot.granted && !has_diverged && ballot.term > self.raft.term {
             return self.call(node, |raft| raft.become_follower(ballot.term, raft::INVALID_ID));
         }
@@ -359,6 +363,7 @@ impl Group {
         else {
             return;
         };
+        campaign.incomparable.extend(is_incomparable.then_some(from));
         if ballot.granted && !has_diverged && !lacks_commit {
             campaign
                 .granted
@@ -384,7 +389,10 @@ impl Group {
             None if node.lost.contains(&voter) && !campaign.refused.contains(&voter) => Answer::Bad,
             None => Answer::Silent,
         };
-        if self.suffices(node, node.now, answer) {
+        // Such a majority cannot have committed what is here, so this log is from elsewhere. Nor do they need it.
+        let is_alien = !self.is_current()
+            && rule::is_majority(&self.membership, |voter| campaign.incomparable.contains(&voter));
+        if !is_alien && self.suffices(node, node.now, answer) {
             // Disks that were all restored would otherwise use the terms of their lost future again, and a later backup
             // of one of them would pass for a match. The log of a group that has never had a leader has no such future.
             if campaign.trial && !self.is_current() && self.last_index() > 1 {

@@ -118,14 +118,21 @@ impl Group {
 
     /// Whether a peer's entry differs from one that is committed here.
     pub(super) fn contradicts(&self, position: Position) -> bool {
-        position.index <= self.raft.raft_log.committed
-            && position.term != 0
-            && self.term_at(position.index).is_some_and(|term| term != position.term)
+        let is_other = |term| position.term != 0 && term != position.term;
+        (position.index <= self.raft.raft_log.committed && self.term_at(position.index).is_some_and(is_other))
+            || self.is_later_than_snapshot(position)
+    }
+
+    /// Terms never fall along a log, which is all that is known of the entries that the snapshot has replaced.
+    fn is_later_than_snapshot(&self, position: Position) -> bool {
+        let snapshot = self.log().snapshot();
+        position.index < snapshot.index && position.term > snapshot.term
     }
 
     /// Whether this log does not hold an entry that a peer has committed, as far as can be told.
     pub(super) fn lacks(&self, commit: Position) -> bool {
-        commit.index >= self.log().snapshot().index && self.term_at(commit.index) != Some(commit.term)
+        (commit.index >= self.log().snapshot().index && self.term_at(commit.index) != Some(commit.term))
+            || self.is_later_than_snapshot(commit)
     }
 
     /// Two different entries are committed at one index, and a majority has the other.

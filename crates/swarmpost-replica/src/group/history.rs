@@ -75,6 +75,16 @@ impl Group {
             }
             return true;
         }
+        if node.is_unplanned(&self.plan, theirs) {
+            // Either the plan is on its way, or a restore of everything has given that history up.
+            if !matches!(note.body, Body::Where(_)) {
+                self.tell_whereabouts(from);
+            }
+            return false;
+        }
+        if node.is_unplanned(&self.plan, mine) && theirs.number == self.plan.history {
+            self.on_diverged(from);
+        }
         // Two copies that were cut off from each other may both have obeyed one order.
         let is_outdone =
             theirs.number == mine.number && lacks_voters && is_bid && (!note.lacks_voters || theirs > mine);
@@ -136,6 +146,10 @@ impl Group {
     pub(super) fn tick_history(&mut self, node: &mut Node) {
         if self.is_superseded() && self.leader().is_some() {
             self.stand_down(node);
+        }
+        // A disk from a future that was given up may have any term that was reached then, and must never be the later.
+        if let Some(term) = node.first_term.filter(|term| self.is_leader() && self.raft.term < *term) {
+            self.call(node, |raft| raft.become_follower(term, raft::INVALID_ID));
         }
         let Some(mut survey) = self.survey.take_if(|survey| node.now >= survey.ends_at) else { return };
         survey.logs.extend(self.last_usable().map(|last| (self.me, last)));

@@ -10,11 +10,13 @@ use swarmpost_base::{Moment, NodeId};
 use super::Group;
 use crate::node::Node;
 use crate::rule::{self, Standing};
-use crate::wire::Body;
-use crate::{READ_FRESHNESS, Topics};
+use crate::wire::{Body, Position};
+use crate::{KIND_DATA, KIND_MEMBERSHIP, READ_FRESHNESS, Topics};
 
 /// How often a member asks while it has readers. It is two ticks, less room for a late one.
 const CHECK_PERIOD: Duration = Duration::from_millis(400);
+/// No more entries than this are looked at for a reader, while none can be committed.
+const UNDECIDED_ENTRIES_MAX: usize = 256;
 
 /// One copy's recent checks.
 pub struct PeerChecks {
@@ -33,8 +35,8 @@ struct Check {
     asked_at: Moment,
     /// What the leader was told that this member follows.
     followed: Topics,
-    /// Each voter's standing and last index, as they were at some time after `asked_at`.
-    answers: BTreeMap<NodeId, (Standing, u64)>,
+    /// Each voter's standing and last entry, as they were at some time after `asked_at`. The term is 0 if it was not told.
+    answers: BTreeMap<NodeId, (Standing, Position)>,
 }
 
 impl PeerChecks {
@@ -61,7 +63,7 @@ impl Group {
             return;
         }
         let (id, followed) = (self.peer_checks.last_id.wrapping_add(1), self.renew_following(node));
-        let answers = [(self.me, (self.standing, self.last_index()))].into();
+        let answers = [(self.me, (self.standing, self.position(self.last_index())))].into();
         self.peer_checks.last_id = id;
         self.peer_checks.recent.push_back(Check { id, asked_at: now, followed, answers });
         for voter in self.membership.all_voters().filter(|voter| *voter != self.me) {
@@ -71,32 +73,54 @@ impl Group {
 
     pub(super) fn on_ask_last(&self, node: &mut Node, from: NodeId, id: u64) {
         self.send_later(node, from, Body::Last { id, index: self.last_index() });
-    }
-
-    pub(super) fn on_last(&mut self, from: NodeId, standing: Standing, id: u64, index: u64) {
-        let check = self.peer_checks.recent.iter_mut().find(|check| check.id == id);
-        if let Some(check) = check.filter(|_| self.membership.votes(from)) {
-            check.answers.insert(from, (standing, index));
+        if !self.raft.commit_to_current_term() {
+            self.send_later(node, from, Body::LastAt { id, last: self.position(self.last_index()) });
         }
     }
 
-    /// The latest moment by which, as the voters show, nothing past `applied` had been committed.
+    pub(super) fn on_last(&mut self, from: NodeId, standing: Standing, id: u64, last: Position) {
+        let check = self.peer_checks.recent.iter_mut().find(|check| check.id == id);
+        if let Some(check) = check.filter(|_| self.membership.votes(from)) {
+            check.answers.insert(from, (standing, last));
+        }
+    }
+
+    /// The latest moment by which, as the voters show, nothing past `applied` that `is_wanted` had been committed.
     ///
     /// Answers are weighed now, and not when they came: the entries up to `applied` may have changed seats or voters.
-    pub(super) fn vouched_by_peers(&self, applied: u64) -> Option<Moment> {
+    pub(super) fn vouched_by_peers(&self, applied: u64, is_wanted: impl Fn(&[u8]) -> bool) -> Option<Moment> {
         if !self.has_voters_of(applied) {
             return None;
         }
+        let unwanted = applied + 1..=self.last_unwanted(applied, is_wanted);
+        let is_no_news = |Position { index, term }| {
+            index <= applied || (unwanted.contains(&index) && self.term_at(index) == Some(term))
+        };
         let holds_no_more = |check: &Check, voter| {
             check
                 .answers
                 .get(&voter)
-                .is_some_and(|&(claim, last)| last <= applied && self.is_seated(voter, claim))
+                .is_some_and(|&(claim, last)| is_no_news(last) && self.is_seated(voter, claim))
         };
         let mut newest_first = self.peer_checks.recent.iter().rev();
         newest_first
             .find(|check| rule::is_majority(&self.membership, |voter| holds_no_more(check, voter)))
             .map(|check| check.asked_at.min(self.peer_checks.led_at))
+    }
+
+    /// How far past `applied` the log holds nothing that changes the voters or a reader's answer, committed or not.
+    ///
+    /// A leader gives no read index until it has committed an entry, which full disks can prevent. Only then is this needed.
+    fn last_unwanted(&self, applied: u64, is_wanted: impl Fn(&[u8]) -> bool) -> u64 {
+        if self.raft.commit_to_current_term() {
+            return applied;
+        }
+        let is_unwanted = |index: &u64| match self.entries(*index, *index, 0).as_deref() {
+            Ok([entry]) if entry.kind == KIND_DATA => !is_wanted(&entry.data),
+            Ok([entry]) => entry.kind != KIND_MEMBERSHIP,
+            _ => false,
+        };
+        (applied + 1..).take(UNDECIDED_ENTRIES_MAX).take_while(is_unwanted).last().unwrap_or(applied)
     }
 
     /// Whether the configuration in force here is the last one up to `index`.

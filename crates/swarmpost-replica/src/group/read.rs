@@ -96,7 +96,14 @@ impl Group {
         self.reads.must_ask
     }
 
-    pub fn freshness(&mut self, node: &Node, applied: u64, since: Moment, lacks_notice: bool) -> Freshness {
+    pub fn freshness(
+        &mut self,
+        node: &Node,
+        applied: u64,
+        since: Moment,
+        lacks_notice: bool,
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> Freshness {
         if !self.is_current() || !self.membership.contains(self.me) {
             return Freshness::Unavailable;
         }
@@ -106,7 +113,7 @@ impl Group {
         let is_asking = last_asked_at.is_some_and(|asked_at| asked_at >= since && now - asked_at < ASK_AGAIN);
         let newest = self.reads.answers.back().filter(usable);
         let vouched = self
-            .vouched_by_peers(applied)
+            .vouched_by_peers(applied, is_wanted)
             .map(|asked_at| ReadIndex { asked_at, index: applied })
             .filter(|answer| usable(&answer) && !lacks_notice);
         let renew_at = newest

@@ -56,6 +56,16 @@ impl Group {
         scrubbed
     }
 
+    pub fn check_files(&mut self) {
+        self.raft.mut_store().log.spot_check();
+    }
+
+    /// Whether the log may lack entries that the others have. Damage that none of them can mend leaves it no worse than theirs.
+    pub(super) fn is_being_mended(&self, now: Moment) -> bool {
+        let is_hopeless = self.repair.stalled.is_some_and(|(since, _)| now - since >= REPAIR_TIME_MAX);
+        self.log().suspects_damage() || !(is_hopeless || self.log().damaged().is_empty())
+    }
+
     /// Whether damage keeps a new history from its members. Without them it takes no entry, so the damage never expires.
     pub(super) fn is_held_up_by_damage(&self, node: &Node) -> bool {
         !self.has_enough_voters(node) && self.repair.stalled.is_some()

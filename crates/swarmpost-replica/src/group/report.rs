@@ -40,7 +40,7 @@ impl Group {
             CopyHealth::Waiting("the disk is full".into())
         } else if self.lacks_quorum(node, now) {
             CopyHealth::Waiting(self.why_no_quorum(node, now))
-        } else if self.is_current() && self.lag.keeps_up(now) {
+        } else if self.is_current() && self.lag.keeps_up(now) && !self.is_being_mended(now) {
             CopyHealth::Current
         } else {
             CopyHealth::CatchingUp

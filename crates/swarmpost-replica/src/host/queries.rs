@@ -75,12 +75,7 @@ impl Replicas {
         self.working(group).map(Group::log)
     }
 
-    /// Whether an owner that has applied up to `applied` may say "that is the end". It asks for a read index when one is due.
-    pub fn freshness(&mut self, now: Now, group: GroupId, applied: u64) -> Freshness {
-        self.freshness_since(now, group, applied, Moment::default())
-    }
-
-    /// As [`Replicas::freshness`], for a reader of `topic`. It also waits to hear how an entry has fared for which `is_wanted` holds.
+    /// As [`Replicas::freshness_since`] at any time, for a reader of `topic`. It also waits to hear how a wanted entry has fared.
     pub fn freshness_about(
         &mut self,
         now: Now,
@@ -90,13 +85,21 @@ impl Replicas {
         is_wanted: impl Fn(&[u8]) -> bool,
     ) -> Freshness {
         let lacks_notice =
-            self.working(group).is_some_and(|group| group.may_lack_notice(applied, topic, is_wanted));
-        self.judge_freshness(now, group, applied, Moment::default(), lacks_notice)
+            self.working(group).is_some_and(|group| group.may_lack_notice(applied, topic, &is_wanted));
+        self.judge_freshness(now, group, applied, Moment::default(), lacks_notice, is_wanted)
     }
 
-    /// As [`Replicas::freshness`], but only a read index asked for at or after `since` will do.
-    pub fn freshness_since(&mut self, now: Now, group: GroupId, applied: u64, since: Moment) -> Freshness {
-        self.judge_freshness(now, group, applied, since, false)
+    /// Whether an owner that has applied up to `applied` may say "that is the end", by a proof that was asked for at or after
+    /// `since`. It asks for one when that is due. `is_wanted` says whether an entry could change the reader's answer.
+    pub fn freshness_since(
+        &mut self,
+        now: Now,
+        group: GroupId,
+        applied: u64,
+        since: Moment,
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> Freshness {
+        self.judge_freshness(now, group, applied, since, false, is_wanted)
     }
 
     fn judge_freshness(
@@ -106,12 +109,13 @@ impl Replicas {
         applied: u64,
         since: Moment,
         lacks_notice: bool,
+        is_wanted: impl Fn(&[u8]) -> bool,
     ) -> Freshness {
         self.node.now = now.moment;
         let Some(copy) = self.groups.get_mut(&group).filter(|copy| copy.end.is_none()) else {
             return Freshness::Unavailable;
         };
-        let freshness = copy.freshness(&self.node, applied, since, lacks_notice);
+        let freshness = copy.freshness(&self.node, applied, since, lacks_notice, is_wanted);
         if copy.must_ask_read() {
             self.dirty.insert(group);
         }

@@ -12,6 +12,7 @@ use crate::GroupId;
 use crate::identity::{History, Identity};
 use crate::recorded::Recorded;
 use crate::rule::Standing;
+use crate::tombstone::Tombstone;
 use crate::wire::{Append, Ballot, Body, Canvass, Heartbeat, Note, Position, SnapshotPart};
 
 /// Part of a snapshot is dropped if no more comes for this long.
@@ -97,7 +98,23 @@ impl Replicas {
         self.send_without_copy(from, (id, history), answer);
     }
 
-    /// One that a fellow holder contradicts is from a future that a restore of everything gave up.
+    /// Removes the tombstones of moves that were decided before the plans' history began at `start`, and of which it knows nothing.
+    pub(super) fn remove_given_up_tombstones(&mut self, start: u64) {
+        let me = self.node.settings.me;
+        let is_given_up = |(id, left): &(&GroupId, &Tombstone)| {
+            left.membership.plan_version < start
+                && self.plans.get(id).is_some_and(|plan| {
+                    plan.target.contains(&me)
+                        && (left.identity.history.number, left.membership.index)
+                            > (plan.history, plan.config_index)
+                })
+        };
+        for id in Vec::from_iter(self.tombstones.iter().filter(is_given_up).map(|(id, _)| *id)) {
+            self.remove_false_tombstone(me, id);
+        }
+    }
+
+    /// One that a holder contradicts is from a future that a restore of everything gave up.
     fn remove_false_tombstone(&mut self, from: NodeId, id: GroupId) {
         let holders = self.plans.get(&id).map_or(&[][..], |plan| &plan.holders);
         if [self.node.settings.me, from].iter().all(|node| holders.contains(node))
@@ -129,6 +146,7 @@ impl Replicas {
     ) {
         let is_meant_for_me = part.membership.contains(self.node.settings.me)
             && !self.is_superseded(id, history)
+            && !self.plans.get(&id).is_some_and(|plan| self.node.is_unplanned(plan, history))
             && !self.is_buried(id, history, part.membership.index);
         if let Some(parked) = self.parked.get_mut(&id) {
             if is_meant_for_me && matches!(parked.state, State::Unreadable) {

@@ -164,8 +164,7 @@ fn open_k21_a_new_member_is_filled_though_one_entry_is_damaged_everywhere() {
 }
 
 #[test]
-#[should_panic(expected = "for a report of it")]
-fn open_n9_an_idle_copy_whose_entries_all_go_bad_is_reported() {
+fn an_idle_copy_whose_entries_all_go_bad_is_reported() {
     let mut cluster = Cluster::new(5, 5);
     let indexes = [(); 20].map(|()| cluster.save());
     cluster.run(secs(2));
@@ -173,4 +172,59 @@ fn open_n9_an_idle_copy_whose_entries_all_go_bad_is_reported() {
     cluster.until("a report of it", secs(90), |cluster| {
         cluster.report(1, GROUP).unwrap().health != CopyHealth::Current
     });
+}
+
+fn is_current(cluster: &Cluster, id: u32) -> bool {
+    cluster.report(id, GROUP).unwrap().health == CopyHealth::Current
+}
+
+/// Once the copy counts again, every entry up to `last` can be read.
+fn assert_counts_only_once_mended(cluster: &mut Cluster, id: u32, last: u64) {
+    cluster.counts_copies = false;
+    cluster.act(id, |replicas, _| replicas.check_files());
+    assert!(!is_current(cluster, id), "a damaged copy is counted on");
+    cluster.until("its repair", secs(5), |cluster| is_current(cluster, id));
+    let log = cluster.node(id).log(GROUP).unwrap();
+    assert!((log.first_index()..=last).all(|index| log.entry(index).is_ok()));
+}
+
+#[test]
+fn a_copy_that_another_program_has_written_to_counts_only_once_it_is_mended() {
+    for (is_newest, is_busy) in [(false, false), (true, false), (true, true)] {
+        let mut cluster = Cluster::new(5, 5);
+        let mut last = cluster.save_many(GROUP, 100, 3000);
+        cluster.run(secs(12));
+        let disk = cluster.machines[&2].data.shared();
+        let mut segments = cluster.machines[&2].data.files();
+        segments.retain(|(path, bytes)| path.ends_with(".segment") && *bytes > 8000);
+        let (path, _) = if is_newest { segments.last() } else { segments.first() }.unwrap();
+        disk.open(path).unwrap().write_at(&[0; 4000], 1000).unwrap();
+        if is_busy {
+            last = cluster.save();
+        }
+        assert_counts_only_once_mended(&mut cluster, 2, last);
+    }
+}
+
+#[test]
+fn an_idle_copy_whose_segments_cannot_be_read_counts_only_once_it_is_mended() {
+    let mut cluster = Cluster::new(5, 5);
+    let last = cluster.save_many(GROUP, 100, 3000);
+    cluster.run(secs(12));
+    let disk = &cluster.machines[&2].data;
+    for (path, bytes) in disk.files().into_iter().filter(|(path, _)| path.ends_with(".segment")) {
+        (0..bytes).step_by(512).for_each(|offset| disk.break_sector(&path, offset));
+    }
+    assert_counts_only_once_mended(&mut cluster, 2, last);
+}
+
+#[test]
+fn a_copy_counts_though_it_lacks_an_entry_that_every_other_lacks_too() {
+    let mut cluster = Cluster::new(5, 5);
+    let index = cluster.save();
+    cluster.save();
+    cluster.run(secs(2));
+    damage(&mut cluster, 1..=5, index);
+    cluster.run(secs(25));
+    assert!((1..=5).all(|id| cluster.metric(id, "damaged_entries") == 1 && is_current(&cluster, id)));
 }

@@ -510,7 +510,9 @@ impl Cluster {
     /// Asks as a reader would, and checks that a fresh answer misses nothing acknowledged over two seconds ago.
     pub fn read(&mut self, id: u32, group: GroupId) -> Freshness {
         let applied = self.machines[&id].applied.get(&group).copied().unwrap_or(0);
-        let freshness = self.act(id, |replicas, now| replicas.freshness(now, group, applied));
+        let freshness = self.act(id, |replicas, now| {
+            replicas.freshness_since(now, group, applied, Default::default(), |_| true)
+        });
         let mut old = self
             .acknowledged
             .iter()

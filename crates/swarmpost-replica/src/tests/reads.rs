@@ -76,7 +76,7 @@ fn a_member_that_is_behind_a_readers_cursor_waits_and_in_the_end_says_that_it_ca
     let since = cluster.now;
     let ask = |cluster: &mut Cluster| {
         let applied = cluster.machines[&2].applied[&GROUP];
-        cluster.act(2, |replicas, now| replicas.freshness_since(now, GROUP, applied, since))
+        cluster.act(2, |replicas, now| replicas.freshness_since(now, GROUP, applied, since, |_| true))
     };
     cluster.until("a refusal", secs(4), |cluster| {
         let freshness = ask(cluster);

@@ -88,3 +88,19 @@ fn elect_amid_sends(phase: u32) {
     world.run(seconds(40));
     assert_eq!(world.read(a, &mailbox).ids, []);
 }
+
+#[test]
+fn time_for_which_most_members_are_paused_does_not_count_against_mail() {
+    for paused in [0..3, 2..5, 0..5] {
+        let policy = swarmpost_map::Policy { retention: seconds(60), ..Default::default() };
+        let (mut world, mailbox, members) = swarm_in::<5>(Layout { policy, ..Layout::default() });
+        world.run(seconds(2));
+        each(&mut world, &members[paused.clone()], |world, node| world.set_paused(node, true));
+        world.run(seconds(90));
+        each(&mut world, &members[paused], |world, node| world.set_paused(node, false));
+        world.run(seconds(30));
+        assert_eq!(world.read(members[0], &mailbox).ids.len(), 1, "the pause has counted");
+        world.run(seconds(35));
+        assert_eq!(world.read(members[0], &mailbox).ids, []);
+    }
+}

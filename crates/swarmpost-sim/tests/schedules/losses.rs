@@ -185,7 +185,6 @@ fn a_restarted_founder_names_a_lost_survivor_that_is_off_and_asks_it_once_it_run
     [true, false].into_iter().for_each(assert_restarted_founder_asks);
 }
 
-/// A survivor whose log is set aside says nothing unasked.
 fn assert_restarted_founder_asks(is_set_aside: bool) {
     let (mut world, mailbox, letters, survivors @ [best, other]) = two_survivors();
     world.kill(other);
@@ -198,17 +197,22 @@ fn assert_restarted_founder_asks(is_set_aside: bool) {
     assert!(world.damage(best, &letters[2].body));
     world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
     world.run(seconds(5));
-    world.await_stranded(SHARD);
-    let health = world.copy(best, SHARD).unwrap().health;
-    assert!(matches!(&health, CopyHealth::Waiting(why) if why.contains(&other.to_string())), "{health:?}");
-
-    world.kill(best);
+    for _ in 0..2 {
+        world.start(best);
+        world.await_stranded(SHARD);
+        let health = world.copy(best, SHARD).unwrap().health;
+        assert!(
+            matches!(&health, CopyHealth::Waiting(why) if why.contains(&other.to_string())),
+            "{health:?}"
+        );
+        world.kill(best);
+    }
     if is_set_aside {
         swarmpost_disk::Disk::rename(world.disk(other), "groups/0", "set-aside/0-1").unwrap();
     }
     world.start(other);
     world.run(seconds(10));
-    assert_eq!(world.copy(other, SHARD).is_none(), is_set_aside);
+    assert!(world.copy(other, SHARD).is_some_and(|copy| copy.history == 0));
     world.start(best);
     world.heal();
     assert!(world.read(best, &mailbox).ids.contains(&letters[2].id));
@@ -228,6 +232,33 @@ fn a_swarm_that_comes_back_short_of_what_the_directory_saw_is_stranded_and_its_r
         each(&mut world, &[&directory[..], &members].concat(), World::start);
         world.await_stranded(SHARD);
         accept_loss(&mut world, &members);
+        world.heal();
+    }
+}
+
+#[test]
+fn a_swarm_goes_on_with_two_backups_from_a_new_historys_first_moments_and_a_third_member_rebooted() {
+    for (with_founder, reboot) in [true, false].into_iter().flat_map(|with_founder| {
+        [World::reboot_cleanly, World::power_cut].map(|reboot| (with_founder, reboot))
+    }) {
+        let (mut world, mailbox, [lost @ .., founder]) = swarm::<5>();
+        world.save_many(&mailbox, 50);
+        world.set_copy_pace(20_000);
+        lose(&mut world, &lost);
+        accept_loss(&mut world, &[founder]);
+        let mut members = world.nodes(NodeRole::Storage);
+        world.wait_for("two learners", seconds(30), |world| {
+            members[..3].iter().all(|node| world.copy(*node, SHARD).is_some_and(|copy| copy.history > 0))
+        });
+        assert_eq!(world.copy(founder, SHARD).unwrap().voters, [founder]);
+        members.rotate_left(usize::from(!with_founder));
+        let backups = [0, 1].map(|place| world.backup(members[place]));
+        world.heal();
+        world.save_many(&mailbox, 3);
+
+        each(&mut world, &members[..2], World::power_cut);
+        reboot(&mut world, members[2]);
+        members.iter().zip(&backups).for_each(|(node, backup)| world.roll_back(*node, backup));
         world.heal();
     }
 }

@@ -134,3 +134,38 @@ fn a_member_that_is_behind_serves_no_page_of_mail_that_is_gone() {
     world.wait_for("expiry", seconds(60), |world| world.read(others[0], &mailbox).ids.is_empty());
     assert_eq!(world.fetch(e, &mailbox, Cursor::default(), None).ids, []);
 }
+
+/// The last two members are full and behind, and the leader is gone. Nobody can commit an entry.
+fn assert_reads_go_on_past_two_full_disks<const N: usize>() {
+    for dies_in_mid_send in [false, true] {
+        let (mut world, mailbox, members) = swarm::<N>();
+        let (busy, sound) = (world.mailbox_in(SHARD), &members[1..N - 2]);
+        each(&mut world, &members[N - 2..], |world, node| world.set_free_space(node, Some(0)));
+        let items: Vec<_> = (0..8).map(|_| world.item(3000)).collect();
+        items.iter().for_each(|item| world.save(&mailbox, item));
+        world.run(seconds(2));
+        let last = world.item(3000);
+        if dies_in_mid_send {
+            assert_eq!(world.send(members[0], &busy, std::slice::from_ref(&last)), Sent::Saved);
+        }
+        world.power_cut(members[0]);
+        for _ in 0..3 {
+            world.run(seconds(20));
+            for &member in sound {
+                let fetched = world.fetch(member, &mailbox, Cursor::default(), None);
+                assert!(fetched.end && fetched.ids.len() == 9, "{member} serves no read");
+                let fetched = world.fetch(member, &busy, Cursor::default(), None);
+                assert!(
+                    !(dies_in_mid_send && fetched.end) || fetched.ids == [last.id],
+                    "saved mail is missed"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn reads_go_on_when_the_leader_dies_beside_two_full_disks() {
+    assert_reads_go_on_past_two_full_disks::<5>();
+    assert_reads_go_on_past_two_full_disks::<6>();
+}

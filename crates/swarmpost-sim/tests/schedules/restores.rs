@@ -80,10 +80,22 @@ fn a_node_that_has_the_members_of_a_lost_future_and_none_of_its_entries_sets_tha
 
 #[test]
 fn a_member_that_left_only_in_a_lost_future_is_refilled_in_spite_of_its_tombstone() {
-    [0, 40].into_iter().for_each(give_a_member_its_lost_tombstone);
+    for (later_messages, is_announced) in [(0, true), (40, true), (0, false), (40, false)] {
+        give_a_member_its_lost_tombstone(later_messages, is_announced);
+    }
 }
 
-fn give_a_member_its_lost_tombstone(later_messages: usize) {
+/// Until a new history is announced, a lost future's map would be taken for the newest. So that is left out.
+fn put_in(world: &mut World, node: NodeId, future: &Backup, is_announced: bool) {
+    if is_announced {
+        return world.roll_back(node, future);
+    }
+    world.kill(node);
+    world.delete_files(node, "groups/");
+    ["groups/", "tombstones/"].into_iter().for_each(|part| world.copy_files(node, future, part));
+}
+
+fn give_a_member_its_lost_tombstone(later_messages: usize, is_announced: bool) {
     let (mut world, mailbox, [.., leaver]) = swarm::<6>();
     let backup = world.backup_everything();
     world.save_many(&mailbox, 20);
@@ -91,10 +103,12 @@ fn give_a_member_its_lost_tombstone(later_messages: usize) {
     world.wait_for("its exit", seconds(60), |world| !world.is_running(leaver));
     let lost_future = world.backup(leaver);
     world.restore_everything(&backup);
-    world.start_new_history();
+    if is_announced {
+        world.start_new_history();
+    }
     world.save_many(&mailbox, later_messages);
 
-    world.roll_back(leaver, &lost_future);
+    put_in(&mut world, leaver, &lost_future, is_announced);
     world.heal();
     world.kill(leaver);
     world.start(leaver);
@@ -166,7 +180,7 @@ fn a_directory_member_that_missed_a_replacement_elects_no_leader_with_a_clone() 
 }
 
 /// Five suspects, of which the one returned has a tombstone from a future that a restore gave up.
-fn suspects_with_a_lost_tombstone() -> (World, NodeId) {
+fn suspects_with_a_lost_tombstone(is_announced: bool) -> (World, NodeId) {
     let (mut world, mailbox, members @ [.., leaver]) = swarm::<5>();
     let backup = world.backup_everything();
     let newcomer = world.join(NodeRole::Storage);
@@ -176,23 +190,32 @@ fn suspects_with_a_lost_tombstone() -> (World, NodeId) {
     let lost_future = world.backup(leaver);
     world.destroy(newcomer);
     world.restore_everything(&backup);
-    world.start_new_history();
+    if is_announced {
+        world.start_new_history();
+    }
     each(&mut world, &members, World::power_cut);
-    world.roll_back(leaver, &lost_future);
+    put_in(&mut world, leaver, &lost_future, is_announced);
     each(&mut world, &members, World::start);
     (world, leaver)
 }
 
 #[test]
+fn members_get_past_a_lost_futures_tombstone_by_themselves() {
+    let (mut world, _) = suspects_with_a_lost_tombstone(true);
+    world.wait_for("a leader", seconds(60), |world| world.leader(SHARD).is_some());
+    world.heal();
+}
+
+#[test]
 #[should_panic(expected = "for a leader")]
-fn open_k20_members_get_past_a_lost_futures_tombstone_by_themselves() {
-    let (mut world, _) = suspects_with_a_lost_tombstone();
+fn open_k20_members_get_past_a_lost_futures_tombstone_though_no_new_history_was_begun() {
+    let (mut world, _) = suspects_with_a_lost_tombstone(false);
     world.wait_for("a leader", seconds(60), |world| world.leader(SHARD).is_some());
 }
 
 #[test]
 fn members_that_wait_only_for_a_lost_futures_tombstone_name_its_node_and_lose_nothing() {
-    let (mut world, leaver) = suspects_with_a_lost_tombstone();
+    let (mut world, leaver) = suspects_with_a_lost_tombstone(false);
     world.run(seconds(20));
     let shard = world.status().shards.remove(0);
     let names_it = |health: &CopyHealth| matches!(health, CopyHealth::Waiting(why) if why.contains(&format!("stop {leaver}")));
@@ -204,4 +227,76 @@ fn members_that_wait_only_for_a_lost_futures_tombstone_name_its_node_and_lose_no
         status.shards[0].outlook == Outlook::Serving
     });
     world.heal();
+}
+
+/// Puts `node`'s disk from a lost future in, after mail has been saved. If `all_reboot`, nobody is current then.
+fn assert_lost_future_costs_nothing(
+    mut world: World,
+    mailbox: &Mailbox,
+    node: NodeId,
+    future: &Backup,
+    all_reboot: bool,
+) {
+    let (saved, members) = (world.save_many(mailbox, 3), world.members(mailbox));
+    world.run(seconds(2));
+    each(&mut world, if all_reboot { &members } else { std::slice::from_ref(&node) }, World::power_cut);
+    let is_announced = world.network().map.about.history_start() > 0;
+    put_in(&mut world, node, future, is_announced);
+    each(&mut world, &members, World::start);
+    world.run(seconds(10));
+    world.heal();
+    assert!(world.read_everywhere(mailbox).iter().all(|fetched| fetched.ids[1..4] == saved));
+    let sets_aside =
+        |node: &&NodeId| world.disk(**node).files().iter().any(|(path, _)| path.starts_with("set-aside"));
+    assert_eq!(Vec::from_iter(members.iter().filter(sets_aside)), [&node]);
+}
+
+#[test]
+fn a_disk_from_a_loss_that_was_accepted_only_in_a_lost_future_costs_no_mail() {
+    for (is_alone, all_reboot) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut world, mailbox, [wiped @ .., founder]) = swarm::<5>();
+        let backup = world.backup_everything();
+        world.save_many(&mailbox, 30);
+        world.set_copy_pace(20_000);
+        each(&mut world, &wiped, World::power_cut);
+        each(&mut world, &wiped, World::wipe);
+        each(&mut world, &wiped, World::start);
+        world.await_stranded(SHARD);
+        world.give_up(&[SHARD], &[founder]);
+        world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
+        world.wait_for("the new history", seconds(60), |world| {
+            let voters = if is_alone { 1 } else { 5 };
+            world.copy(founder, SHARD).is_some_and(|copy| copy.history > 0 && copy.voters.len() == voters)
+        });
+        let future = world.backup(founder);
+        world.restore_everything(&backup);
+        world.start_new_history();
+        assert_lost_future_costs_nothing(world, &mailbox, founder, &future, all_reboot);
+    }
+}
+
+#[test]
+fn a_disk_from_a_lost_future_that_has_compacted_its_log_wins_no_election() {
+    for (is_announced, all_reboot) in [(true, false), (true, true), (false, false)] {
+        let (mut world, mailbox, members @ [late, ..]) = swarm::<5>();
+        let backup = world.backup_everything();
+        // Each power cut takes the term further than the one after the restore will.
+        for _ in 0..8 {
+            each(&mut world, &members, World::power_cut);
+            each(&mut world, &members, World::start);
+            world.save_many(&mailbox, 10);
+        }
+        let last = world.save_many(&mailbox, 1)[0];
+        world.wait_for("its log to be compacted", seconds(600), |world| {
+            world.leap(Duration::from_hours(4 * 24));
+            world.run(seconds(20));
+            world.holders(last).is_empty()
+        });
+        let future = world.backup(late);
+        world.restore_everything(&backup);
+        if is_announced {
+            world.start_new_history();
+        }
+        assert_lost_future_costs_nothing(world, &mailbox, late, &future, all_reboot);
+    }
 }

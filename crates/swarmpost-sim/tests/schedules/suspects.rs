@@ -246,3 +246,29 @@ fn a_swarm_outlives_most_of_the_directory_once_the_operator_has_declared_that_lo
     world.save_many(&mailbox, 1);
     assert_eq!(world.read(members[0], &mailbox).ids.len(), 2);
 }
+
+#[test]
+fn signers_that_were_declared_lost_and_have_come_back_are_waited_for_again() {
+    for is_first_cut_off in [false, true] {
+        let (mut world, mailbox, members) = swarm::<5>();
+        let directory = world.nodes(swarmpost_map::NodeRole::Directory);
+        each(&mut world, &directory[1..], World::kill);
+        each(&mut world, &members, World::power_cut);
+        each(&mut world, &members, World::start);
+        world.order(swarmpost_directory::admin::Request::DeclareLost(directory[1..].to_vec()));
+        world.wait_for("a leader", seconds(20), |world| world.leader(SHARD).is_some());
+        world.give_up_orders();
+        world.run(seconds(5));
+        each(&mut world, &directory[1..], World::start);
+        world.run(seconds(5));
+
+        // One member keeps what the signers told it before.
+        let silent = if is_first_cut_off { &directory[..2] } else { &directory[1..] };
+        each(&mut world, silent, World::kill);
+        let leader = world.leader(SHARD).unwrap();
+        let others = Vec::from_iter(members.into_iter().filter(|member| *member != leader));
+        each(&mut world, &others, World::power_cut);
+        each(&mut world, &others, World::start);
+        assert_waits(&mut world, &mailbox, &[leader]);
+    }
+}

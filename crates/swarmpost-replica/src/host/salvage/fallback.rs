@@ -15,6 +15,8 @@ use crate::group::End;
 use crate::host::Replicas;
 use crate::host::lifecycle::{Parked, State};
 use crate::peers::TICK;
+use crate::rule::Standing;
+use crate::wire::Note;
 use crate::{GroupId, Io};
 
 /// A leader speaks to a member that has no copy far more often than this.
@@ -29,12 +31,14 @@ pub struct Fallback {
     job: Option<(JobId, mpsc::Receiver<Finding>)>,
     /// The groups whose logs have been taken back, until those are open.
     pub taken_back: BTreeSet<GroupId>,
+    /// For each group, the last history that has been seen to have enough voters. It needs no log from before.
+    grown: BTreeMap<GroupId, u64>,
     next_look: Moment,
     /// How many nodes were lost at the last look.
     lost: usize,
 }
 
-/// A group in a later history, of which this member has no copy yet.
+/// A group in a later history, of which this node has no copy.
 struct Vacancy {
     leader: Option<NodeId>,
     /// When the leader last spoke, or the vacancy was noticed. `None` once the set-aside logs have been looked at.
@@ -52,6 +56,14 @@ impl Fallback {
 
     pub fn hear_leader(&mut self, id: GroupId, leader: NodeId, now: Moment) {
         self.vacancies.insert(id, Vacancy { leader: Some(leader), heard_at: Some(now) });
+    }
+
+    /// Learns from a note of another history than the running copy's.
+    pub fn hear_other_history(&mut self, note: &Note) {
+        if !note.lacks_voters && !matches!(note.standing, Standing::Refilling(_)) {
+            let grown = self.grown.entry(note.group).or_default();
+            *grown = note.history.number.max(*grown);
+        }
     }
 }
 
@@ -86,32 +98,29 @@ impl Replicas {
     fn orphans(&mut self) -> Vec<(GroupId, u64, (u64, u64))> {
         let lost = self.node.lost.len();
         let has_lost_more = std::mem::replace(&mut self.salvage.fallback.lost, lost) < lost;
-        let (node, vacancies, mut orphans) = (&self.node, &mut self.salvage.fallback.vacancies, Vec::new());
+        let Fallback { vacancies, grown, .. } = &mut self.salvage.fallback;
+        let (node, mut orphans) = (&self.node, Vec::new());
         for (&id, plan) in self.plans.iter().filter(|(_, plan)| plan.history > 0) {
             let is_member =
                 plan.holders.contains(&node.settings.me) || plan.target.contains(&node.settings.me);
+            let has_grown = grown.get(&id) >= Some(&plan.history)
+                || self.tombstones.get(&id).is_some_and(|left| {
+                    left.identity.history.number >= plan.history
+                        && left.membership.voters.len() >= node.settings.voters_min
+                });
             if let Some(group) = self.groups.get(&id) {
                 vacancies.remove(&id);
                 if group.may_have_a_better_log(node, node.now) {
                     let last = group.last_index();
                     orphans.push((id, plan.history, (group.term_at(last).unwrap_or(0), last)));
                 }
-            } else if self.parked.contains_key(&id) {
-                continue;
-            } else if !is_member {
-                // The plan may have changed since the log was set aside, and then no leader speaks to this node.
-                let has_left = self.tombstones.get(&id).is_some_and(|left| {
-                    left.identity.history.number >= plan.history
-                        && left.membership.voters.len() >= node.settings.voters_min
-                });
-                if has_lost_more && !has_left && plan.holders.iter().any(|holder| node.lost.contains(holder))
-                {
-                    orphans.push((id, plan.history, (0, 0)));
-                }
-            } else {
+            } else if !self.parked.contains_key(&id) && (is_member || !has_grown) {
                 let vacancy =
                     vacancies.entry(id).or_insert(Vacancy { leader: None, heard_at: Some(node.now) });
-                let is_gone = vacancy.leader.map_or(has_lost_more, |leader| !node.is_live(node.now, leader));
+                // No leader will come to a node that the plan has left out since it set its log aside.
+                let is_gone = vacancy
+                    .leader
+                    .map_or(has_lost_more || !is_member, |leader| !node.is_live(node.now, leader));
                 if vacancy
                     .heard_at
                     .take_if(|heard_at| is_gone || node.now - *heard_at >= LEADER_WAIT)

@@ -1,0 +1,71 @@
+//! Noticing that another program has written to a segment, long before the scrub would come to it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use super::Log;
+use crate::Error;
+
+#[derive(Default)]
+pub struct Overwrites {
+    /// By its number, each segment's stamp as this log left it.
+    stamps: BTreeMap<u64, u64>,
+    /// The entries that may have been overwritten, and have not been read since.
+    unread: VecDeque<Range<u64>>,
+}
+
+impl Log {
+    /// Finds the segments that another program has written to. [`Log::look_past_damage`] then reads them.
+    pub(super) fn look_for_overwrites(&mut self) {
+        let oldest = self.segments.first().map_or(0, |segment| segment.number);
+        self.overwrites.stamps.retain(|number, _| *number >= oldest);
+        (0..self.segments.len()).for_each(|place| self.look_for_overwrite(place));
+    }
+
+    /// Whether there are entries to read that are likely to be damaged.
+    pub fn suspects_damage(&self) -> bool {
+        !self.overwrites.unread.is_empty() || self.damage_ahead.get().is_some()
+    }
+
+    /// Also reads the oldest entry and the newest. If one has gone bad, the rest of its segment may have.
+    pub fn spot_check(&mut self) {
+        self.look_for_overwrites();
+        for index in [self.last_index, self.first_index()] {
+            if !self.is_damaged(index) && matches!(self.entry(index), Err(Error::Damaged(_))) {
+                self.doubt(self.starts.partition_point(|start| *start <= index).saturating_sub(1));
+            }
+        }
+    }
+
+    pub(super) fn look_for_overwrite(&mut self, place: usize) {
+        if self.restamp(place) {
+            self.doubt(place);
+        }
+    }
+
+    fn doubt(&mut self, place: usize) {
+        let Some(&start) = self.starts.get(place) else { return };
+        let entries = start..self.starts.get(place + 1).copied().unwrap_or(self.last_index + 1);
+        self.overwrites.unread.retain(|known| known.start < entries.start || known.end > entries.end);
+        self.overwrites.unread.push_back(entries);
+        self.readers.get_mut().clear();
+    }
+
+    /// Notes a segment's stamp, and says whether it has changed. One that is missing is another check's business.
+    pub(super) fn restamp(&mut self, place: usize) -> bool {
+        let segment = self.segments[place];
+        let stamp = self.folder.disk.change_stamp(&self.folder.path(&segment.name()));
+        stamp.is_ok_and(|stamp| {
+            self.overwrites.stamps.insert(segment.number, stamp).is_some_and(|old| old != stamp)
+        })
+    }
+
+    pub(super) fn read_overwritten(&mut self, max_bytes: u64) {
+        if let Some(entries) = self.overwrites.unread.pop_front() {
+            let (next, _) = self.check(entries.clone(), max_bytes);
+            if next < entries.end.min(self.last_index + 1) {
+                self.overwrites.unread.push_front(next..entries.end);
+            }
+        }
+    }
+}
