@@ -1,11 +1,13 @@
-# Sizes and hashes can test guesses at a text
+# A head's size can test a guess at its text
 
 Status: open
 
-**Known** from the documents' caveats. No fix was built.
+**Known** from the documents' caveats. A text of 400 random letters, followed by the same again, makes a shorter head than one that is followed by 400 others.
+It takes a sender who puts somebody else's words into one message with a secret, and a node or a link's observer who sees the size, to the nearest 128 bytes.
 
-- A head is compressed and then padded, so one that repeats a secret is shorter. Padding to the plain size would undo the compression.
-- A deleted message that was sent under a chosen ID leaves a hash of its content, which is how other content under that ID is refused. Whoever has the device's key can test a guess with it.
-- The page's secret is in its path, and so in the browser's history. It is worthless once `ui` ends. A cookie would go to every port of 127.0.0.1.
+**Cause.** A head is compressed and then padded.
 
-**Test**, expected to fail: `open_k43_…` in `swarmpost-envelope`, for the first. The others have none.
+**Why it stays.** A size that does not depend on the content must have room for content that does not compress, so the only whole fix is no compression. Coarser padding only has the guesser fill up to the next step.
+That would cost every text on every bad link, for a guess that needs the sender's help. A program that quotes others beside a secret can use `Draft::uncompressed`.
+
+**Test**, expected to fail: `open_k43_…` in `swarmpost-envelope`.

@@ -278,3 +278,16 @@ fn a_map_of_another_network_with_the_same_keys_is_refused() {
     let later = test.change(|map, _| drop(map.relays.pop_last()));
     assert_eq!(ours.updated(&later.update_for_node(0)), Err(UpdateError::Unsigned));
 }
+
+#[test]
+#[should_panic(expected = "retired keys have deceived a worker")]
+fn open_k38_retired_directory_keys_deceive_no_worker_who_was_away() {
+    let mut test = TestNetwork::new(4, 1, 5, 4);
+    let (mut thief, mut away) = (test.clone(), worker_at(&test, &test.network));
+    test.replace_directory();
+    let mut present = worker_at(&test, &test.network);
+    thief.change(|map, _| map.shards[0].leader = NodeId(2));
+    let forged = thief.change(|map, _| map.shards[0].leader = NodeId(3)).update_for_worker(0);
+    assert_eq!(present.apply(&forged), Err(UpdateError::Unsigned));
+    assert!(away.apply(&forged).is_err(), "retired keys have deceived a worker");
+}

@@ -7,6 +7,7 @@ mod losses;
 mod moves;
 mod reads;
 mod restores;
+mod seized;
 mod suspects;
 mod watermarks;
 

@@ -44,7 +44,7 @@ pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> an
         return Err(Exit::Refused.because(format!("{warning}\nTo go ahead, add --yes.")));
     }
     output.note(warning);
-    session.ask(Request::Evict(nodes.clone())).await?;
+    take_off_roster(&mut session, &nodes).await?;
     // First, so that the eviction is noted even if the directory is too old to bar the rest.
     if !forgotten.is_empty() {
         session.remember().await?;
@@ -57,6 +57,24 @@ pub async fn evict(selection: &Selection, confirmed: bool, output: Output) -> an
         words::some(&nodes)
     );
     output.result("evicted", &json!({ "nodes": nodes, "costs": costs }), text)
+}
+
+/// A directory node that is to go may lie. So the others are asked first, and only a signed map shows that it is done.
+async fn take_off_roster(session: &mut Session, nodes: &[NodeId]) -> anyhow::Result<()> {
+    let roster = session.network().await?.roster;
+    let (leaving, staying): (Vec<_>, Vec<_>) =
+        roster.with_role(NodeRole::Directory).partition(|(node, _)| nodes.contains(node));
+    if !leaving.is_empty() {
+        session.operator.learn_directory(staying.iter().map(|(_, record)| record.contact));
+    }
+    session.ask(Request::Evict(nodes.to_vec())).await?;
+    if session.network().await?.roster.nodes.keys().any(|node| nodes.contains(node)) {
+        return Err(Exit::Unknown.because(
+            "a directory node has called the eviction done, but the signed map does not show it. \
+             If that node is seized, block its address here and at the other directory nodes. Then run this again",
+        ));
+    }
+    Ok(())
 }
 
 pub fn node_name(node: NodeId) -> String {

@@ -3,6 +3,11 @@
 use std::net::TcpListener;
 use std::process::Command;
 
+use swarmpost_base::NodeId;
+use swarmpost_directory::admin::{Request, Response};
+use swarmpost_local::Operator;
+use swarmpost_net::{Calls, Listener, PeerLinks, Services};
+
 use crate::{PROGRAM, Site};
 
 impl Site {
@@ -86,4 +91,44 @@ fn checks_that_overlap_do_not_fail_each_other() {
             scope.spawn(|| (0..2).for_each(|_| _ = site.ok("check --timeout 60s")));
         }
     });
+}
+
+/// Takes the place of a directory node, with its key. It calls every eviction done, and passes other requests on.
+fn seize(site: &mut Site, number: usize, runtime: &tokio::runtime::Runtime) {
+    site.node(number).stop().unwrap();
+    let config = swarmpost_node::Config::load(&site.path(&format!("h{number}"))).unwrap();
+    let (key, operator) = (config.key().unwrap(), Operator::open(site.folder.path()).unwrap());
+    let others = Vec::from_iter(operator.genesis.directory().into_iter().filter(|it| it.key != key.public()));
+    let _entered = runtime.enter();
+    let (sender, mut events) = tokio::sync::mpsc::channel(64);
+    let calls = Calls::new(operator.key.public(), sender.clone());
+    let peers = PeerLinks::new(&key, config.address, sender);
+    let services = Services { peers, workers: None, calls: Some(calls.clone()) };
+    runtime.spawn(Listener::bind(config.address).unwrap().serve(key, services, 64));
+    runtime.spawn(async move {
+        while let Some(event) = events.recv().await {
+            let swarmpost_service::Event::Called { call, caller, mut request } = event else { continue };
+            if request == Request::Evict(vec![NodeId(number as u32)]).to_call() {
+                request = Request::Evict(Vec::new()).to_call();
+            }
+            for &other in others.iter().filter(|_| caller == operator.key.public()) {
+                let answer = swarmpost_net::call(&operator.key, other, request.clone()).await.unwrap();
+                if other == others[others.len() - 1] || Response::from_answer(&answer).is_ok() {
+                    calls.answer(call, answer);
+                    break;
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn a_seized_directory_node_cannot_call_its_own_eviction_done() {
+    let (mut site, runtime) = (Site::up(5), tokio::runtime::Runtime::new().unwrap());
+    seize(&mut site, 1, &runtime);
+    site.until("--json node list", "\"up\":false");
+    // On a busy machine the thief may still be the first to answer. The command must then say that it has failed.
+    site.until("node evict n1 --yes", "Evicted n1");
+    drop(runtime);
+    assert!(site.json("node list").iter().all(|node| node["host"] != "h1"));
 }

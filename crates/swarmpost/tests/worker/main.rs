@@ -5,6 +5,7 @@ mod deleting;
 mod disk;
 mod field;
 mod groups;
+mod guesses;
 mod harness;
 mod home;
 mod honesty;

@@ -1,0 +1,37 @@
+//! What a thief can still do with a directory node, or with a key that the operator has replaced.
+
+use swarmpost_base::SigningKey;
+use swarmpost_directory::admin::Request;
+use swarmpost_map::PassRecord;
+use swarmpost_service::{CallId, Event};
+
+use crate::*;
+
+fn hand_over_to(seed: u8) -> Request {
+    let key = SigningKey::from_seed([seed; 32]);
+    Request::ReplaceOperator { key: key.public(), pass: PassRecord::derive(&key, 2) }
+}
+
+#[test]
+#[should_panic(expected = "a seized leader has taken the network")]
+fn open_k38_a_seized_directory_leader_is_evicted_whatever_it_does_first() {
+    let mut world = World::new(1, Layout::default());
+    // Only the leader sees who called, so a seized one can take any request for the operator's.
+    let (leader, caller) = (world.status().leader, world.operator_key());
+    world
+        .inject(leader, Event::Called { call: CallId(u64::MAX), caller, request: hand_over_to(2).to_call() });
+    world.run(seconds(2));
+    let evicted = world.admin(Request::Evict(vec![leader]));
+    assert!(evicted.is_ok(), "a seized leader has taken the network: {evicted:?}");
+}
+
+#[test]
+#[should_panic(expected = "the replaced key is answered")]
+fn open_k38_a_replaced_key_stays_refused_when_every_node_is_restored() {
+    let mut world = World::new(1, Layout::default());
+    let backup = world.backup_everything();
+    world.admin(hand_over_to(2)).unwrap();
+    world.admin(Request::Status).unwrap_err();
+    world.restore_everything(&backup);
+    assert!(world.admin(Request::Status).is_err(), "the replaced key is answered");
+}
