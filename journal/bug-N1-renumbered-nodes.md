@@ -19,4 +19,4 @@ of a log's state went to version 3, in which the holder is trusted again. Releas
 Logs that 0.3.0 has already set aside stay there. Moving one back to `groups/N`, while the node is stopped, now works.
 
 **Tests.** `a_node_whose_number_changes_stores_the_map_and_builds_its_role_again_before_it_handles_a_frame`, in `swarmpost-agent`, and
-`logs_that_nodes_wrote_under_their_former_numbers_go_on_as_suspects`, in `swarmpost-replica`. The simulator names machines by their numbers, so it still cannot draw this.
+`logs_that_nodes_wrote_under_their_former_numbers_go_on_as_suspects`, in `swarmpost-replica`. The simulator draws it too, by having two machines change places.

@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** The clock that ages mail, `Now::running`, counts no more than a second of any gap between two turns of the process. It is read through one `Stopwatch`, in the node and in the simulator.
 Taking stalls off each shard's clock had been put off because the simulator lets days pass by a leap. A leap is now added after the stopwatch, and stands for time in which all ran.
+At first every role had it. But onion keys age by the same clock, and an idle relay sleeps for 5 s, so its keys would have lived five times as long. Only storage nodes have it now.
 
 **Cost.** A member that was paused alone, and then leads, expires mail later by as much, unless it has applied a stamp since. So does one whose turns take over a second.
 

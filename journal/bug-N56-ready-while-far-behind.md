@@ -12,4 +12,5 @@ Status: fixed
 
 **Test.** `a_member_that_was_killed_or_cut_off_counts_only_once_it_has_caught_up`, in `swarmpost-sim/tests/directory_recovery.rs`.
 
-**Limit.** A member that was paused on a connection that survives first reads what was queued for it, and learns that it is behind only at the end of that.
+**A connection that survives.** A member that had been paused or cut off first read what was queued for it, and seemed to keep up with that. The first test reset the connections, and so hid it.
+Each frame echoes the receiver's clock, so a word that was sent over 2 s ago now counts for nothing. The test is `a_member_that_was_paused_on_connections_that_survive_…`, which failed before.

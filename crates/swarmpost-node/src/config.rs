@@ -170,7 +170,7 @@ impl Config {
             ..NodeCard::new(self.role, &self.host, Contact { key, address: self.address })
         };
         card.check().map_err(|reason| anyhow!(reason))?;
-        Ok(card.after(self.last_card().as_ref(), Clock::new(Default::default()).now().wall))
+        Ok(card.after(self.last_card().as_ref(), Clock::new(Default::default(), self.role).now().wall))
     }
 
     fn last_card(&self) -> Option<NodeCard> {

@@ -83,7 +83,7 @@ fn open_and_drive(config: &Config, seams: Seams) -> anyhow::Result<Exit> {
     let (runtime, _runtime_lock) = runtime_folder::open(config, key.public())?;
     let disks = (seams.disks)(Disks { keys, data, runtime })?;
 
-    let clock = Clock::new(seams.wall_offset_ms);
+    let clock = Clock::new(seams.wall_offset_ms, config.role);
     let tokio = swarmpost_net::napping_runtime()
         .max_blocking_threads(JOB_THREADS_MAX)
         .thread_name("disk")

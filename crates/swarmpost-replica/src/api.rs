@@ -106,6 +106,12 @@ pub struct Plan {
     pub history: u64,
 }
 
+impl Plan {
+    pub(crate) fn has_member(&self, node: NodeId) -> bool {
+        self.holders.contains(&node) || self.target.contains(&node)
+    }
+}
+
 /// Who can take a proposal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lead {

@@ -183,6 +183,11 @@ impl Peers {
         self.peers.get(&node).filter(|peer| now - peer.heard_at < SILENCE)?.header.as_ref()
     }
 
+    /// A moment on this node's clock before which the peer's last frame had not left, if the peer hears this node.
+    pub fn sent_no_earlier(&self, now: Moment, node: NodeId) -> Option<Moment> {
+        self.live(now, node).filter(|header| header.echo != 0).map(|header| Moment(header.echo))
+    }
+
     pub fn live_since(&self, now: Moment, node: NodeId) -> Option<Moment> {
         self.live(now, node).map(|_| self.peers[&node].live_since)
     }

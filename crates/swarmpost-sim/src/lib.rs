@@ -35,6 +35,7 @@ mod node;
 mod operator;
 mod probe;
 mod radio;
+mod renumbering;
 mod seeds;
 mod sightings;
 mod worker;

@@ -107,7 +107,7 @@ impl World {
     }
 
     pub(crate) fn set_peers(&mut self, id: NodeId, peers: Arc<Peers>) {
-        if peers.me != self.node(id).id {
+        if peers.me != self.node(id).id && !self.node(id).former_numbers.contains(&peers.me) {
             return self.fail(format!("{id} was admitted as {}", peers.me));
         }
         let Some(process) = self.process(id) else { return };
@@ -162,7 +162,12 @@ impl World {
     fn admits(&self, id: NodeId, peer: NodeId) -> bool {
         let peers = self.node(id).process.as_ref().and_then(|process| process.peers.as_ref());
         let known = peers.zip(self.name_for(id, peer));
-        known.is_some_and(|(peers, name)| name != peers.me && peers.admitted.contains_key(&name))
+        let key = self.node(peer).key.public();
+        known.is_some_and(|(peers, name)| {
+            name != peers.me
+                && id != peer
+                && peers.admitted.get(&name).is_some_and(|contact| contact.key == key)
+        })
     }
 
     fn end(&mut self, id: NodeId, peer: NodeId) -> Option<&mut Connection> {

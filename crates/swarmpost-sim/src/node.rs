@@ -28,6 +28,8 @@ const RESTART_DELAY: Duration = Duration::from_millis(500);
 pub(crate) struct Node {
     /// Whose key it runs under. Only a clone's machine has another number.
     pub id: NodeId,
+    /// What its folders may still say.
+    pub former_numbers: Vec<NodeId>,
     pub key: SigningKey,
     pub card: NodeCard,
     pub keys: MemoryDisk,
@@ -63,7 +65,7 @@ pub(crate) struct Node {
     pub moment_origin: Moment,
     /// How long its hardware clock has wrongly said that it was suspended.
     pub supposed_sleep: Duration,
-    /// Read at each of its process's steps.
+    /// Read at each of a storage node's steps.
     stopwatch: Stopwatch,
 }
 
@@ -125,6 +127,7 @@ impl Node {
     pub fn with_key(id: NodeId, key: SigningKey, card: NodeCard) -> Self {
         Self {
             id,
+            former_numbers: Vec::new(),
             card,
             key,
             keys: MemoryDisk::new(),
@@ -332,7 +335,9 @@ impl World {
             return;
         }
         let node = self.node_mut(id);
-        node.stopwatch.read(node.moment_origin + elapsed);
+        if node.card.role == NodeRole::Storage {
+            node.stopwatch.read(node.moment_origin + elapsed);
+        }
         let Some(process) = &mut node.process else { return };
         let _span = tracing::info_span!("at", s = elapsed.as_secs_f64(), node = %id).entered();
         let (mut actions, mut witnesses) = (Vec::new(), Vec::new());

@@ -224,7 +224,9 @@ fn a_survivor_that_leaves_in_the_refill_takes_its_log_back_if_the_founder_dies()
     let mut refill = Refill::begin(false);
     refill.await_part_of_a_copy();
     refill.world.insist(Request::Retire(vec![refill.other]));
-    refill.world.wait_for("it to leave", seconds(10), |world| world.copy(refill.other, SHARD).is_none());
+    refill.world.wait_for("it to leave", seconds(10), |world| {
+        world.copy(refill.other, SHARD).is_none_or(|copy| copy.history == 0)
+    });
     refill.world.run(seconds(8));
     refill.world.destroy(refill.founder);
     refill.world.insist(Request::DeclareLost(vec![refill.founder]));
@@ -237,7 +239,9 @@ fn a_survivor_that_leaves_in_the_refill_takes_its_log_back_if_the_founder_loses_
         let mut refill = Refill::begin(false);
         refill.await_part_of_a_copy();
         refill.world.insist(Request::Retire(vec![refill.other]));
-        refill.world.wait_for("it to leave", seconds(10), |world| world.copy(refill.other, SHARD).is_none());
+        refill.world.wait_for("it to leave", seconds(10), |world| {
+            world.copy(refill.other, SHARD).is_none_or(|copy| copy.history == 0)
+        });
         refill.world.run(seconds(8));
         if restarts {
             refill.world.kill(refill.other);
@@ -246,6 +250,33 @@ fn a_survivor_that_leaves_in_the_refill_takes_its_log_back_if_the_founder_loses_
         refill.wipe_founder();
         refill.assert_next_acceptance_loses_nothing();
     }
+}
+
+#[test]
+fn no_shard_begins_empty_in_the_seconds_before_a_survivor_takes_its_log_back() {
+    let (mut world, members) = swarm_of_five(1);
+    let mailbox = world.mailbox_in(SHARD);
+    let saved = world.save_many(&mailbox, 5);
+    world.run(seconds(2));
+    let (lost, survivors) = members.split_at(3);
+    each(&mut world, lost, World::destroy);
+    join_five(&mut world);
+    world.insist(Request::DeclareLost(lost.to_vec()));
+    world.await_stranded(SHARD);
+    world.give_up(&[SHARD], &[]);
+    // The founder is heard, and hears nobody ask for a copy.
+    let (other, founder, storage) = (survivors[0], survivors[1], world.nodes(NodeRole::Storage));
+    world.filter_frames(move |from, to, _| !(to == founder && storage.contains(&from)));
+    world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
+    world.wait_for("the other log to be set aside", seconds(5), |world| {
+        world.disk(other).files().iter().any(|(path, _)| path.starts_with("set-aside"))
+    });
+    world.wipe(founder);
+    world.start(founder);
+    world.heal_network();
+    world.insist(Request::AcceptLoss(vec![SHARD]));
+    world.heal();
+    assert!(world.read(founder, &mailbox).ids.starts_with(&saved), "mail is lost");
 }
 
 #[test]
@@ -377,6 +408,43 @@ fn a_member_that_was_killed_or_cut_off_counts_only_once_it_has_caught_up() {
         assert!(status.why_not_ready(&[behind]).is_some() && status.why_not_stop(&others[..2]).is_some());
         world.heal();
         assert_eq!(roll_call(&mut world).why_not_stop(&others[..2]), None);
+    }
+}
+
+#[test]
+fn a_member_that_was_paused_on_connections_that_survive_counts_only_once_it_has_caught_up() {
+    for is_paused in [true, false] {
+        let (mut world, mut members) = swarm_of_five(1);
+        let mailbox = world.mailbox_in(SHARD);
+        world.run(seconds(2));
+        let leader = world.leader(SHARD).unwrap();
+        members.sort_by_key(|member| *member == leader);
+        let (behind, others) = (members[0], &members[1..]);
+        if is_paused {
+            world.set_paused(behind, true)
+        } else {
+            world.partition(&[behind], others)
+        }
+        for _ in 0..150 {
+            let items = [(); 4].map(|()| world.item(7_000));
+            assert_eq!(world.send(leader, &mailbox, &items), Sent::Saved);
+        }
+        world.run(seconds(3));
+        world.delay(leader, behind, Duration::from_millis(300));
+        world.slow_disk(behind, Duration::from_millis(300));
+        world.rejoin(&[behind], others);
+        world.set_paused(behind, false);
+        let end = world.copy(leader, SHARD).unwrap().synced;
+        world.run(Duration::from_millis(5));
+        world.wait_for("it to catch up", seconds(60), |world| {
+            let copy = world.copy(behind, SHARD).unwrap();
+            assert!(
+                copy.health != CopyHealth::Current || copy.last_usable.is_some_and(|(_, last)| last >= end),
+                "paused {is_paused}: {copy:?}"
+            );
+            copy.health == CopyHealth::Current
+        });
+        world.heal();
     }
 }
 

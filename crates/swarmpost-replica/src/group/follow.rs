@@ -48,7 +48,12 @@ impl Group {
         };
         self.step(node, append);
         if self.heard_leader(node, from, term) {
-            self.lag.hear(node.now, commit, self.last_index());
+            self.lag.hear_if_recent(
+                node.now,
+                node.peers.sent_no_earlier(node.now, from),
+                commit,
+                self.last_index(),
+            );
         }
     }
 
@@ -69,7 +74,12 @@ impl Group {
             Message { context: read_context(read_round), ..message(MessageType::MsgHeartbeat, from, term) },
         );
         if self.heard_leader(node, from, term) {
-            self.lag.hear(node.now, leader_commit.index, self.last_index());
+            self.lag.hear_if_recent(
+                node.now,
+                node.peers.sent_no_earlier(node.now, from),
+                leader_commit.index,
+                self.last_index(),
+            );
             if unseated.is_some_and(|seat| self.standing == Standing::Current(seat)) {
                 self.lose_seat(node);
             } else if let Some(seat) = cleared {

@@ -21,7 +21,7 @@ pub struct Lag {
 
 impl Lag {
     /// The leader has committed up to `commit`, and this log reaches `last`.
-    pub fn hear(&mut self, now: Moment, commit: u64, last: u64) {
+    fn hear(&mut self, now: Moment, commit: u64, last: u64) {
         if self.in_touch_since.is_none() {
             *self = Self { in_touch_since: Some(now), ..Self::default() };
         }
@@ -35,6 +35,14 @@ impl Lag {
             self.goal.get_or_insert((self.told, now));
             // After a break there is no telling how long the rest will take. The first words may be old ones, too.
             self.has_kept_up &= self.in_touch_since.is_some_and(|since| now - since >= LAG_MAX);
+        }
+    }
+
+    /// The same, unless the word was sent long ago, or by a leader that does not hear this node. That says nothing of now.
+    pub fn hear_if_recent(&mut self, now: Moment, sent_at: Option<Moment>, commit: u64, last: u64) {
+        match sent_at.filter(|sent_at| now - *sent_at < LAG_MAX) {
+            Some(_) => self.hear(now, commit, last),
+            None => *self = Self::default(),
         }
     }
 

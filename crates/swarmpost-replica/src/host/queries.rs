@@ -161,6 +161,8 @@ impl Replicas {
     pub fn reports(&self, now: Now) -> Vec<ShardReport> {
         let stopped =
             self.parked.iter().map(|(id, parked)| Group::report_unopened(*id, parked.reason.clone()));
+        let awaited = self.awaited_from_set_aside(now.moment).into_iter();
+        let stopped = stopped.chain(awaited.map(|id| Group::report_unopened(id, None)));
         let mut reports: Vec<_> =
             self.groups.values().map(|group| group.report(&self.node, now.moment)).chain(stopped).collect();
         for report in &mut reports {

@@ -115,9 +115,7 @@ fn earlier_logs<'a>(
     id: GroupId,
     history: u64,
 ) -> impl Iterator<Item = (String, Box<Log>)> + 'a {
-    let names = disk.list(SET_ASIDE).unwrap_or_default();
-    let names = names.into_iter().filter(move |name| name.starts_with(&format!("{}-", id.0)));
-    names.filter_map(move |name| {
+    names_set_aside(disk, id).filter_map(move |name| {
         match look_in_folder(settings, disk.clone(), id, &format!("{SET_ASIDE}/{name}")) {
             Ok(Found::Copy { log, recorded, .. }) if recorded.identity.history.number < history => {
                 Some((name, log))
@@ -125,4 +123,9 @@ fn earlier_logs<'a>(
             _ => None,
         }
     })
+}
+
+fn names_set_aside(disk: &Arc<dyn Disk>, id: GroupId) -> impl Iterator<Item = String> + use<> {
+    let names = disk.list(SET_ASIDE).unwrap_or_default();
+    names.into_iter().filter(move |name| name.starts_with(&format!("{}-", id.0)))
 }

@@ -1,6 +1,7 @@
 //! More harm than the promises cover, and the operator's way back from each.
 
 mod last_copies;
+mod returns;
 
 use std::{sync::Arc, time::Duration};
 
@@ -25,7 +26,10 @@ const DISASTERS: &[(&str, Disaster, f64)] = &[
     ("a swarm is lost, and what is left is damaged", last_copies::lose_a_swarm_over_damage, 0.05),
     ("nodes are evicted while the directory is short of one", evict_while_short, 0.04),
     ("the directory is restored", restore_the_directory, 0.05),
-    ("the whole network is restored", restore_everything, 0.05),
+    ("the whole network is restored", restore_everything, 0.07),
+    ("a new history's founder is lost", last_copies::lose_the_founder, 0.03),
+    ("former members come back on backups", returns::revive_former_members, 0.03),
+    ("later nodes get other numbers", returns::renumber_later_nodes, 0.03),
 ];
 
 /// Now and then strikes a new network with one disaster, and sees it healed.
@@ -152,6 +156,7 @@ fn restore_everything(world: &mut World, traffic: &mut Traffic, storm: &mut Stor
     leaver.into_iter().for_each(|node| world.retire(node));
     traffic.work_for(world, 20);
     world.run(QUIET);
+    returns::drift(world, traffic)?;
     traffic.send_a_worker_away(world);
     storm.keep_backups(world);
 

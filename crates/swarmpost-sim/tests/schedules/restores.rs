@@ -300,3 +300,51 @@ fn a_disk_from_a_lost_future_that_has_compacted_its_log_wins_no_election() {
         assert_lost_future_costs_nothing(world, &mailbox, late, &future, all_reboot);
     }
 }
+
+#[test]
+fn a_restore_of_storage_alone_is_stranded_until_the_loss_is_accepted_and_its_readers_are_told() {
+    for stops_first in [false, true] {
+        let (mut world, mailbox, members) = swarm::<5>();
+        let (writer, reader) = (world.add_worker(), world.add_worker());
+        let write = |world: &mut World| {
+            world.queue(writer, world.address(reader), Message::text("Back on Tuesday."));
+            world.heal();
+            world.run(seconds(3));
+        };
+        write(&mut world);
+        let kept = world.read(members[0], &mailbox).ids;
+        each(&mut world, if stops_first { &members } else { &[] }, World::stop_and_wait);
+        let backups = members.map(|node| world.backup(node));
+        write(&mut world);
+
+        each(&mut world, &members, World::power_cut);
+        members.iter().zip(&backups).for_each(|(node, backup)| world.restore_folder(*node, backup));
+        assert_waits(&mut world, &mailbox, &members[..2]);
+        assert_eq!(world.await_stranded(SHARD), [SHARD]);
+        world.give_up(&[SHARD], &members);
+        world.expect_word_of_loss(&[SHARD]);
+        world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
+        write(&mut world);
+        assert!(world.read(members[0], &mailbox).ids.starts_with(&kept));
+        world.check_old_cursors(&mailbox);
+    }
+}
+
+#[test]
+#[should_panic(expected = "for the new map")]
+fn open_n461_a_follower_who_calls_before_the_new_history_with_a_lost_map_gets_the_whole_of_the_new_one() {
+    let mut world = World::new(1, Layout::default());
+    let (worker, backup) = (world.add_worker(), world.backup_everything());
+    let newcomer = world.join(NodeRole::Relay);
+    world.run(seconds(15));
+    world.destroy(newcomer);
+    world.restore_everything(&backup);
+    world.set_online(worker, false);
+    world.run(seconds(2));
+    world.set_online(worker, true);
+    world.run(seconds(5));
+    world.start_new_history();
+    world.wait_for("the new map", seconds(60), |world| {
+        world.engine(worker).map().map().is_some_and(|map| map.about.history_start() > 0)
+    });
+}

@@ -10,14 +10,14 @@ use bytes::Bytes;
 use swarmpost_base::{Moment, NodeId};
 use swarmpost_service::{Action, JobId};
 
-use super::earlier_logs;
+use super::{earlier_logs, names_set_aside};
 use crate::group::End;
 use crate::host::Replicas;
 use crate::host::lifecycle::{Parked, State};
 use crate::peers::TICK;
 use crate::rule::Standing;
 use crate::wire::Note;
-use crate::{GroupId, Io};
+use crate::{GroupId, Io, Plan};
 
 /// A leader speaks to a member that has no copy far more often than this.
 const LEADER_WAIT: Duration = Duration::from_secs(5);
@@ -94,33 +94,53 @@ impl Replicas {
         io.out.push(Action::Job(*io.last_job, Box::new(job)));
     }
 
+    /// Whether this node has no copy of `id`, and would take back one of an earlier history if nobody were filling it.
+    fn is_vacant(&self, id: GroupId, plan: &Plan) -> bool {
+        let has_grown = self.salvage.fallback.grown.get(&id) >= Some(&plan.history)
+            || self.tombstones.get(&id).is_some_and(|left| {
+                left.identity.history.number >= plan.history
+                    && left.membership.voters.len() >= self.node.settings.voters_min
+            });
+        plan.history > 0
+            && !self.groups.contains_key(&id)
+            && !self.parked.contains_key(&id)
+            && (plan.has_member(self.node.settings.me) || !has_grown)
+    }
+
+    /// The groups whose logs may be about to come back. The directory must not take this node for one without a copy.
+    pub(in crate::host) fn awaited_from_set_aside(&self, now: Moment) -> Vec<GroupId> {
+        let fallback = &self.salvage.fallback;
+        let is_undecided = |id| match fallback.vacancies.get(&id) {
+            Some(Vacancy { heard_at: None, .. }) => fallback.is_looking(),
+            Some(Vacancy { leader: Some(_), heard_at: Some(heard_at) }) => now - *heard_at >= 2 * TICK,
+            _ => true,
+        };
+        let vacant = self.plans.iter().filter(|(id, plan)| self.is_vacant(**id, plan) && is_undecided(**id));
+        vacant.map(|(id, _)| *id).filter(|id| names_set_aside(&self.data, *id).next().is_some()).collect()
+    }
+
     /// The groups that nobody is filling here any more, each with the number of its history and the end of its log.
     fn orphans(&mut self) -> Vec<(GroupId, u64, (u64, u64))> {
-        let lost = self.node.lost.len();
-        let has_lost_more = std::mem::replace(&mut self.salvage.fallback.lost, lost) < lost;
-        let Fallback { vacancies, grown, .. } = &mut self.salvage.fallback;
         let (node, mut orphans) = (&self.node, Vec::new());
+        let has_lost_more =
+            std::mem::replace(&mut self.salvage.fallback.lost, node.lost.len()) < node.lost.len();
         for (&id, plan) in self.plans.iter().filter(|(_, plan)| plan.history > 0) {
-            let is_member =
-                plan.holders.contains(&node.settings.me) || plan.target.contains(&node.settings.me);
-            let has_grown = grown.get(&id) >= Some(&plan.history)
-                || self.tombstones.get(&id).is_some_and(|left| {
-                    left.identity.history.number >= plan.history
-                        && left.membership.voters.len() >= node.settings.voters_min
-                });
+            let is_vacant = self.is_vacant(id, plan);
+            let vacancies = &mut self.salvage.fallback.vacancies;
             if let Some(group) = self.groups.get(&id) {
                 vacancies.remove(&id);
                 if group.may_have_a_better_log(node, node.now) {
                     let last = group.last_index();
                     orphans.push((id, plan.history, (group.term_at(last).unwrap_or(0), last)));
                 }
-            } else if !self.parked.contains_key(&id) && (is_member || !has_grown) {
+            } else if is_vacant {
                 let vacancy =
                     vacancies.entry(id).or_insert(Vacancy { leader: None, heard_at: Some(node.now) });
                 // No leader will come to a node that the plan has left out since it set its log aside.
-                let is_gone = vacancy
-                    .leader
-                    .map_or(has_lost_more || !is_member, |leader| !node.is_live(node.now, leader));
+                let is_gone =
+                    vacancy.leader.map_or(has_lost_more || !plan.has_member(node.settings.me), |leader| {
+                        !node.is_live(node.now, leader)
+                    });
                 if vacancy
                     .heard_at
                     .take_if(|heard_at| is_gone || node.now - *heard_at >= LEADER_WAIT)

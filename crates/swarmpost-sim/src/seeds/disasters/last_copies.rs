@@ -85,8 +85,56 @@ pub fn lose_a_swarm_over_damage(world: &mut World, traffic: &mut Traffic, _: &mu
     Some(())
 }
 
+/// The founder of a new history is lost before it has handed its log on. What the other survivor held must outlive that.
+pub fn lose_the_founder(world: &mut World, traffic: &mut Traffic, _: &mut Storm) -> Option<()> {
+    let mailbox = world.pick(&traffic.mailboxes)?;
+    traffic.work_for(world, 10);
+    for _ in 0..world.random.random_range(0..80) {
+        let letter = world.item(7_000);
+        world.save(&mailbox, &letter);
+    }
+    world.run(QUIET);
+    let slow = world.pick(&[2_000, 20_000, 200_000]);
+    world.set_copy_pace(slow?);
+    let mut lost = world.members(&mailbox);
+    lost.shuffle(&mut world.random);
+    let survivors = lost.split_off(lost.len() - 2);
+    let (stranded, shard) = (lose(world, traffic, &mailbox, &lost), world.shard_of(&mailbox));
+    world.give_up(&stranded, &survivors);
+    world.expect_word_of_loss(&stranded);
+    world.admin(Request::AcceptLoss(stranded.clone())).ok()?;
+    let history = |world: &World, node| world.copy(node, shard).map_or(0, |copy| copy.history);
+    world.wait_for("a founder", MINUTE, |world| survivors.iter().any(|node| history(world, *node) > 0));
+    let place = usize::from(history(world, survivors[0]) == 0);
+    let (founder, other) = (survivors[place], survivors[1 - place]);
+    for _ in 0..2 {
+        world.join(NodeRole::Storage);
+    }
+    for step in 0..3 {
+        let pause = world.draw(Duration::ZERO..QUIET / 2);
+        world.run(pause);
+        match step {
+            _ if world.random.random_bool(0.5) => {}
+            0 => world.retire(other),
+            _ => world.pick(&[World::kill, World::power_cut, World::stop_and_wait])?(world, other),
+        }
+        world.start(other);
+    }
+    world.power_cut(founder);
+    world.wipe(founder);
+    if world.random.random_bool(0.5) {
+        world.start(founder);
+    } else {
+        world.destroy(founder);
+        world.insist(Request::DeclareLost(vec![founder]));
+    }
+    world.set_copy_pace(world.layout.policy.copy_bytes_per_second);
+    accept_until_served(world, &stranded);
+    Some(())
+}
+
 /// One or two members, and the rest.
-fn split(world: &mut World, mailbox: &Mailbox) -> (Vec<NodeId>, Vec<NodeId>) {
+pub fn split(world: &mut World, mailbox: &Mailbox) -> (Vec<NodeId>, Vec<NodeId>) {
     let mut lost = world.members(mailbox);
     lost.shuffle(&mut world.random);
     (lost.split_off(lost.len() - world.random.random_range(1..=2)), lost)
@@ -109,6 +157,10 @@ fn lose(world: &mut World, traffic: &mut Traffic, mailbox: &Mailbox, lost: &[Nod
 /// Accepts the loss, and again whenever the status calls for that, until all shards take mail.
 fn accept(world: &mut World, stranded: &[ShardId]) {
     world.expect_word_of_loss(stranded);
+    accept_until_served(world, stranded);
+}
+
+fn accept_until_served(world: &mut World, stranded: &[ShardId]) {
     world.wait_for("every shard to take mail", 3 * MINUTE, |world| {
         world.run(Duration::from_secs(1));
         let Ok(Response::Status(status)) = world.admin(Request::RollCall) else { return false };

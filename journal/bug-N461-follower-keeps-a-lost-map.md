@@ -1,0 +1,11 @@
+# A follower kept a lost future's map for as long as its link lasted
+
+Status: open
+
+**Found by** the simulator, once its restores gave up futures in which onion keys had changed.
+
+**How it showed.** A worker called its guard between a restore of everything and `new-history`. Its mail was still unsent two minutes after that, sealed to keys that no node had.
+
+**Cause.** The guard took the worker to hold the restored version, and sent a patch on that, which did not fit. The worker resolved to ask for the whole map at its next dial, and had no reason to dial.
+
+**Test.** `open_n461_…`, in the simulator's schedules, is expected to fail.
