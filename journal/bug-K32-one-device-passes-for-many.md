@@ -2,17 +2,20 @@
 
 Status: open
 
-**Known** from a trial at 0.1.0 and the documents' caveats. In the test models, 20,000 made-up mailboxes keep a new worker's first mail out of a shard while the flood lasts, and 50,000 idle links keep a newcomer off a read guard.
+**Known** from a trial at 0.1.0 and the documents' caveats. In the member's test model, 20,000 made-up mailboxes keep a new worker's first mail out of a shard while the flood lasts, and each costs 220 bytes of memory after its mail has expired.
+They also make every mailbox's [share of a filling disk](bug-K32-flood-fills-the-disks.md) smaller. A guard's links are now [shared by address](bug-K32-one-address-takes-a-guard.md), so taking them all needs 50,000 addresses.
 
-**Cause.** All workers share one pass, links and keys cost nothing, and no node may learn who a worker is. A node sees the same from one device with 20,000 keys as from 20,000 new workers, so no rule can serve those and refuse this.
-That takes personal invites or tokens.
+**Cause.** All workers share one pass, keys cost nothing, and no node may learn who a worker is. A member sees the same from one device with 20,000 keys as from 20,000 new workers, so no rule can serve those and refuse this.
+A guard knows the address, but not which sends are to new mailboxes. That takes personal invites or tokens.
 
-**Considered.**
+**Why a made-up mailbox is kept.** Its maker holds its key, and can read and drop as an owner does, so it cannot be told from that of a worker who is away. That worker is promised a count of what expired, and a cursor that holds for good.
+So something must be kept for each. Neither way round that was built:
 
-- Forgetting a mailbox once all its mail has expired, so that a made-up one costs no memory for good. Its numbers would start again, and an honest reader who returns would be told of a loss and not of what expired.
-  It also changes the index's keys and the snapshot. Not built. A year's flood leaves about 46 MB for each shard.
-- Closing a full read guard's oldest link, as a send guard does. A flooder who keeps dialling would then cut every honest follower's link in turn, and each new handshake costs them data.
+- Forgetting a mailbox whose mail has all expired. Its numbers would start again, and an honest reader who returns would be told of a loss, with a wrong count. That trades memory for a wrong answer.
+- Keeping idle mailboxes' counters on disk alone. The index is a cache that may be deleted or damaged, and snapshots are made from memory, so this needs a new durable table. The snapshot would still hold about 40 bytes for each.
+
+The growth is bounded: about 4 MB for a shard at once, 46 MB after a year's flood, and 100 MB after ten.
 
 **Meanwhile** the status [names the nodes](bug-K32-status-healthy-in-a-flood.md), and revoking the pass ends it.
 
-**Tests**, expected to fail: `floods::open_k32_a_new_worker_gets_mail_…` in the member, and `open_k32_a_read_guard_…` in the relay.
+**Tests**, expected to fail: `floods::open_k32_a_new_worker_gets_mail_…` and `open_k32_a_made_up_mailbox_…` in the member, and `open_k32_a_read_guard_…` in the relay.

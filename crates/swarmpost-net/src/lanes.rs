@@ -49,9 +49,9 @@ async fn admit(links: WorkerLinks, mut lane: Lane, lobby: Lobby) {
         if links.is_relay_behind() {
             tokio::time::timeout(BEHIND_PAUSE, lane.serve_links()).await.ok();
         }
-        let Some(handshake) = lane.accept(&|| lobby.is_crowded()).await else { return };
+        let Some((from, handshake)) = lane.accept(&|| lobby.is_crowded()).await else { return };
         let links = links.clone();
-        lobby.enter(async move { links.greet(handshake.await?, None).await });
+        lobby.enter(async move { links.greet(from, handshake.await?, None).await });
         tokio::task::yield_now().await;
     }
 }

@@ -95,7 +95,7 @@ impl Door {
         match (purpose, &self.services) {
             (Purpose::Worker, Services { workers: Some(workers), .. }) => {
                 swarmpost_link::tune_for_bad_links(socket)?;
-                workers.greet_tcp(stream).await
+                workers.greet_tcp(socket.peer_addr()?.ip(), stream).await
             }
             (Purpose::Call, Services { calls: Some(calls), .. }) => {
                 calls.serve(tls::proven_key(session)?, stream).await

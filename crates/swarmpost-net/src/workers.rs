@@ -1,8 +1,10 @@
 //! The guard's end of workers' links. A worker's address is known only to the socket and to quinn.
+//! The relay is told only which links come from the same place.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -30,6 +32,9 @@ const PARTIAL_BYTES_MAX: usize = 2 << 20;
 /// The same, over all links. Past it each may hold only [`PARTIAL_BYTES_ASSURED`], which is enough for any text.
 const ALL_PARTIAL_BYTES_MAX: usize = 256 << 20;
 const PARTIAL_BYTES_ASSURED: usize = 16 * 1024;
+/// So many links may then hold this much, which is enough for a file. Each is from another source, so one device takes one place.
+const RESERVE_PLACES: usize = 256;
+const RESERVE_PLACE_BYTES: usize = 256 * 1024;
 /// Replies and notices that one link has not taken. Credit keeps a worker that reads at all below this.
 const UNSENT_BYTES_MAX: usize = 128 << 20;
 /// How long a closing link may take to read its last notices.
@@ -51,13 +56,15 @@ pub struct WorkerLinks {
     /// Each link over TCP takes a file handle.
     tcp_handles: Arc<Semaphore>,
     lingering_strangers: Arc<Semaphore>,
-    all_partial_bytes: Arc<AtomicUsize>,
+    partials: Arc<Partials>,
     stalls: Arc<Stalls>,
 }
 
 #[derive(Default)]
 struct Table {
     last: u64,
+    /// Keeps a link's number from showing its address.
+    salt: u128,
     links: HashMap<LinkId, mpsc::UnboundedSender<LinkAction>>,
 }
 
@@ -84,7 +91,9 @@ impl WorkerLinks {
         events: mpsc::Sender<Event>,
     ) -> io::Result<Self> {
         let port = Port::with_lanes(key, socket, rand::make_rng::<Random>(), lanes::count())?;
-        Ok(Self::on_port(port, tcp_links_max, events))
+        let links = Self::on_port(port, tcp_links_max, events);
+        lock(&links.table).salt = rand::random();
+        Ok(links)
     }
 
     /// The same on a port that has been set up already.
@@ -97,7 +106,7 @@ impl WorkerLinks {
             table: Arc::default(),
             tcp_handles: Arc::new(Semaphore::new(tcp_links_max)),
             lingering_strangers: Arc::new(Semaphore::new(LINGERING_STRANGERS_MAX)),
-            all_partial_bytes: Arc::default(),
+            partials: Arc::default(),
             stalls: Arc::new(Stalls::watch()),
         };
         tokio::spawn(pass_on(queued, node_events));
@@ -145,12 +154,19 @@ impl WorkerLinks {
     /// Takes a link over TCP, whose TLS handshake is done. It returns once the worker has said hello.
     pub async fn greet_tcp(
         &self,
+        from: IpAddr,
         stream: impl AsyncBufRead + AsyncWrite + Send + Unpin + 'static,
     ) -> io::Result<()> {
-        self.greet(Wire::new(TcpMux::new(stream, End::Guard, Duration::ZERO)), Some(&self.tcp_handles)).await
+        self.greet(from, Wire::new(TcpMux::new(stream, End::Guard, Duration::ZERO)), Some(&self.tcp_handles))
+            .await
     }
 
-    pub(crate) async fn greet(&self, mut wire: Wire, handles: Option<&Arc<Semaphore>>) -> io::Result<()> {
+    pub(crate) async fn greet(
+        &self,
+        from: IpAddr,
+        mut wire: Wire,
+        handles: Option<&Arc<Semaphore>>,
+    ) -> io::Result<()> {
         let stalls = self.stalls.count();
         let (hello, early) = read_hello(&mut wire).await?;
         let handle = handles.map(|handles| handles.clone().try_acquire_owned());
@@ -159,11 +175,11 @@ impl WorkerLinks {
         let id = {
             let mut table = lock(&self.table);
             table.last += 1;
-            let id = LinkId(table.last);
+            let id = LinkId::from_source(source(table.salt, from), table.last);
             table.links.insert(id, sender);
             id
         };
-        let session = Session::new(wire, self.all_partial_bytes.clone(), handle);
+        let session = Session::new(wire, Partial::new(id, self.partials.clone()), handle);
         tokio::spawn(self.clone().serve(id, session, actions, hello, early, stalls));
         Ok(())
     }
@@ -228,6 +244,15 @@ impl WorkerLinks {
     }
 }
 
+/// One device can have any number of IPv6 addresses, in a block of up to a /48.
+fn source(salt: u128, address: IpAddr) -> u64 {
+    let block = match address.to_canonical() {
+        IpAddr::V6(address) => IpAddr::V6((address.to_bits() & !(u128::MAX >> 48)).into()),
+        address => address,
+    };
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((salt, block))
+}
+
 /// All links together take one place among those who wait for the node. If each had its own, a crowd would keep the
 /// middles' replies from being read.
 async fn pass_on(mut queued: mpsc::Receiver<Event>, node: mpsc::Sender<Event>) {
@@ -250,7 +275,8 @@ async fn linger(mut wire: Wire) {
 pub async fn read_as_guard(bytes: &[u8]) -> Vec<LinkEvent> {
     let mut wire = swarmpost_link::testing::wire(bytes, End::Guard);
     let Ok(((hello, _), mut happened)) = read_hello(&mut wire).await else { return Vec::new() };
-    let (mut session, mut news) = (Session::new(wire, Arc::default(), None), vec![LinkEvent::Opened(hello)]);
+    let (mut session, mut news) =
+        (Session::new(wire, Partial::new(LinkId(0), Arc::default()), None), vec![LinkEvent::Opened(hello)]);
     while happened.into_iter().try_for_each(|event| session.handle(event, &mut news)).is_ok()
         && let Ok(more) = session.wire.next_events().await
     {
@@ -294,23 +320,52 @@ async fn read_hello(wire: &mut Wire) -> io::Result<(Greeting, Vec<MuxEvent>)> {
     }
 }
 
-/// One link's share of the bytes in incomplete onions.
+/// What all links hold in incomplete onions.
+#[derive(Default)]
+struct Partials {
+    bytes: AtomicUsize,
+    /// The sources that have a place in the reserve.
+    reserve: Mutex<HashSet<LinkId>>,
+}
+
+/// One link's share of that.
 struct Partial {
     bytes: usize,
-    all: Arc<AtomicUsize>,
+    source: LinkId,
+    has_place: bool,
+    all: Arc<Partials>,
 }
 
 impl Partial {
+    fn new(link: LinkId, all: Arc<Partials>) -> Self {
+        Self { bytes: 0, source: link.source(), has_place: false, all }
+    }
+
     fn add(&mut self, bytes: usize) -> io::Result<()> {
         self.bytes += bytes;
-        let is_crowded = self.all.fetch_add(bytes, Ordering::Relaxed) + bytes > ALL_PARTIAL_BYTES_MAX;
-        let allowed = if is_crowded { PARTIAL_BYTES_ASSURED } else { PARTIAL_BYTES_MAX };
-        if self.bytes > allowed { Err(violation("too many incomplete onions")) } else { Ok(()) }
+        let is_crowded = self.all.bytes.fetch_add(bytes, Ordering::Relaxed) + bytes > ALL_PARTIAL_BYTES_MAX;
+        let is_allowed = match is_crowded {
+            true => {
+                self.bytes <= PARTIAL_BYTES_ASSURED || self.bytes <= RESERVE_PLACE_BYTES && self.take_place()
+            }
+            false => self.bytes <= PARTIAL_BYTES_MAX,
+        };
+        if is_allowed { Ok(()) } else { Err(violation("too many incomplete onions")) }
+    }
+
+    fn take_place(&mut self) -> bool {
+        let mut reserve = lock(&self.all.reserve);
+        self.has_place |= reserve.len() < RESERVE_PLACES && reserve.insert(self.source);
+        self.has_place
     }
 
     fn remove(&mut self, bytes: usize) {
         self.bytes -= bytes;
-        self.all.fetch_sub(bytes, Ordering::Relaxed);
+        self.all.bytes.fetch_sub(bytes, Ordering::Relaxed);
+        if self.has_place && self.bytes <= PARTIAL_BYTES_ASSURED {
+            self.has_place = false;
+            lock(&self.all.reserve).remove(&self.source);
+        }
     }
 }
 
@@ -339,8 +394,7 @@ enum Stream {
 }
 
 impl Session {
-    fn new(wire: Wire, all_partial_bytes: Arc<AtomicUsize>, handle: Option<OwnedSemaphorePermit>) -> Self {
-        let partial = Partial { bytes: 0, all: all_partial_bytes };
+    fn new(wire: Wire, partial: Partial, handle: Option<OwnedSemaphorePermit>) -> Self {
         Self { wire, streams: HashMap::new(), partial, _handle: handle }
     }
 
@@ -407,10 +461,34 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_source_is_one_ipv4_address_or_one_block_of_ipv6() {
+        let of = |address: &str| LinkId::from_source(source(1, address.parse().unwrap()), 5).source();
+        assert_eq!(of("192.0.2.1"), of("::ffff:192.0.2.1"));
+        assert_ne!(of("::ffff:192.0.2.1"), of("::ffff:192.0.2.2"));
+        assert_eq!(of("2001:db8:1:2::1"), of("2001:db8:1:3::9"));
+        assert_ne!(of("2001:db8:1::1"), of("2001:db8:2::1"));
+    }
+
+    #[test]
+    fn one_address_that_leaves_onions_unfinished_stops_no_other_workers_file() {
+        let all = Arc::<Partials>::default();
+        let hold = |source, bytes| {
+            let mut partial = Partial::new(LinkId::from_source(source, 1), all.clone());
+            partial.add(bytes).ok().map(|()| partial)
+        };
+        let sizes = [PARTIAL_BYTES_MAX, RESERVE_PLACE_BYTES, PARTIAL_BYTES_ASSURED];
+        let _hoard: Vec<_> = sizes.iter().flat_map(|&bytes| (0..1000).map(move |_| hold(1, bytes))).collect();
+        let uploads: Vec<_> = (2..1000).filter_map(|source| hold(source, ONION_BYTES_MAX)).collect();
+        assert_eq!(uploads.len(), RESERVE_PLACES - 1);
+        drop(uploads);
+        assert!(hold(1000, ONION_BYTES_MAX).is_some());
+    }
+
+    #[test]
     fn many_links_together_hold_no_more_than_the_limit_and_a_text_still_fits() {
-        let all = Arc::<AtomicUsize>::default();
+        let all = Arc::<Partials>::default();
         let hold = |bytes| {
-            let mut partial = Partial { bytes: 0, all: all.clone() };
+            let mut partial = Partial::new(LinkId(0), all.clone());
             partial.add(bytes).ok().map(|()| partial)
         };
         assert!(hold(PARTIAL_BYTES_MAX + 1).is_none());
@@ -418,6 +496,6 @@ mod tests {
         assert_eq!(hoarders.len() * PARTIAL_BYTES_MAX, ALL_PARTIAL_BYTES_MAX);
         assert!(hold(PARTIAL_BYTES_ASSURED).is_some());
         drop(hoarders);
-        assert_eq!(all.load(Ordering::Relaxed), 0);
+        assert_eq!(all.bytes.load(Ordering::Relaxed), 0);
     }
 }

@@ -20,7 +20,7 @@ const UNANSWERED_MAX: usize = 32_768;
 const UNANSWERED_BYTES_MAX: usize = 64 << 20;
 /// A link may have only this part of what is left free of those two, so a few links leave room for the rest.
 const LINK_SHARE_DIVISOR: usize = 4;
-/// Past this, the link with the most waiting is closed, so slow readers cannot exhaust the relay.
+/// Past this, the source with the most waiting loses its fullest link, so slow readers cannot exhaust the relay.
 const QUEUED_BYTES_MAX: u64 = 512 << 20;
 const WINDOW_BYTES_MAX: u32 = 2 << 20;
 const CREDIT_STEP_BYTES: u32 = 32 * 1024;
@@ -261,11 +261,16 @@ impl Guard {
         if self.queued_bytes <= QUEUED_BYTES_MAX {
             return None;
         }
-        let mut by_link = BTreeMap::new();
+        let mut by_link = BTreeMap::<LinkId, u64>::new();
         self.streams
             .iter()
             .for_each(|((link, _), stream)| *by_link.entry(*link).or_insert(0) += stream.queued_bytes());
-        by_link.into_iter().max_by_key(|&(_, bytes)| bytes).map(|(link, _)| link)
+        let mut by_source = BTreeMap::new();
+        by_link.iter().for_each(|(link, bytes)| *by_source.entry(link.source()).or_insert(0) += bytes);
+        by_link
+            .into_iter()
+            .max_by_key(|&(link, bytes)| (by_source[&link.source()], bytes))
+            .map(|(link, _)| link)
     }
 
     pub fn uses(&self, node: NodeId) -> bool {

@@ -29,6 +29,9 @@ pub type Allowance = TokenBucket<1000>;
 #[derive(Default)]
 pub struct Links {
     open: BTreeMap<LinkId, Link>,
+    /// How many of them each [source](LinkId::source) has, and the same by size.
+    counts: BTreeMap<LinkId, usize>,
+    crowds: BTreeSet<(usize, LinkId)>,
     /// The send links, by their last onion.
     by_last_use: BTreeSet<(Moment, LinkId)>,
     /// Updates to the current map, by the version that they start from.
@@ -73,18 +76,38 @@ impl Links {
                 self.send_update(cx, link, from);
             }
             cx.out.push(Action::Link(link, LinkAction::Close));
-        } else if self.stopping
-            || self.open.len() >= LINKS_MAX && self.longest_silent(cx.now.moment).is_none()
-        {
-            self.crowded_total += u64::from(!self.stopping);
+        } else if self.stopping {
             self.send_away(cx, link);
-        } else {
-            let closed = self.longest_silent(cx.now.moment).filter(|_| self.open.len() >= LINKS_MAX);
-            closed.into_iter().for_each(|silent| self.turn_away(cx, silent, Notice::Idle));
+        } else if self.open.len() < LINKS_MAX {
             self.admit(cx, link, hello);
-            return closed;
+        } else if let Some(silent) = self.longest_silent(cx.now.moment) {
+            self.turn_away(cx, silent, Notice::Idle);
+            self.admit(cx, link, hello);
+            return Some(silent);
+        } else {
+            let crowding = self.crowding_out(link);
+            self.crowded_total += 1;
+            self.send_away(cx, crowding.unwrap_or(link));
+            return crowding.inspect(|_| self.admit(cx, link, hello));
         }
         None
+    }
+
+    /// The newest link of the source that has the most, unless the newcomer's would then have more.
+    fn crowding_out(&self, newcomer: LinkId) -> Option<LinkId> {
+        let own = self.counts.get(&newcomer.source()).copied().unwrap_or(0);
+        let &(_, source) = self.crowds.last().filter(|(most, _)| *most > own + 1)?;
+        self.open.range(source..=source.source_end()).next_back().map(|(&link, _)| link)
+    }
+
+    fn count(&mut self, link: LinkId, change: isize) {
+        let source = link.source();
+        let before = self.counts.remove(&source).unwrap_or(0);
+        self.crowds.remove(&(before, source));
+        if let count @ 1.. = before.saturating_add_signed(change) {
+            self.counts.insert(source, count);
+            self.crowds.insert((count, source));
+        }
     }
 
     fn admit(&mut self, cx: &mut Context<'_>, id: LinkId, Hello { pass, duty, map_version }: Hello) {
@@ -96,6 +119,7 @@ impl Links {
         let used_at = (duty == Duty::Send).then_some(cx.now.moment);
         self.by_last_use.extend(used_at.map(|at| (at, id)));
         self.open.insert(id, Link { pass, map_version, is_held, used_at, allowance: Allowance::default() });
+        self.count(id, 1);
         self.send_map(cx, id);
     }
 
@@ -121,7 +145,9 @@ impl Links {
     }
 
     pub fn forget(&mut self, id: LinkId) {
-        if let Some(at) = self.open.remove(&id).and_then(|link| link.used_at) {
+        let Some(link) = self.open.remove(&id) else { return };
+        self.count(id, -1);
+        if let Some(at) = link.used_at {
             self.by_last_use.remove(&(at, id));
         }
     }

@@ -591,12 +591,51 @@ fn a_full_middle_ends_the_oldest_circuit_of_the_guard_with_the_most() {
 }
 
 #[test]
+fn one_address_cannot_take_all_of_a_guards_links() {
+    for duty in Duty::GUARDS {
+        let mut bench = Bench::new();
+        bench.serve_as(duty);
+        let (pass, mut links) = (bench.network.invite.pass, 1..);
+        let mut greet =
+            |source| bench.greet(LinkId::from_source(source, links.next().unwrap()).0, pass, duty, None);
+        let is_welcome = |greeted: &Output| matches!(greeted.notices[..], [.., Notice::Welcome { .. }]);
+        assert!((2..=50_000).all(|_| is_welcome(&greet(7))));
+        for source in [8, 8, 9] {
+            let greeted = greet(source);
+            assert!(is_welcome(&greeted) && greeted.closed, "idle links keep a worker out");
+            // Dialling again wins it no place back.
+            assert!(matches!(greet(7).notices[..], [Notice::GoAway { .. }]));
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "idle links keep a worker out")]
-fn open_k32_a_read_guard_that_is_full_of_idle_links_takes_a_newcomer() {
+fn open_k32_a_read_guard_that_is_full_of_idle_links_from_as_many_addresses_takes_a_newcomer() {
     let mut bench = Bench::new();
     let pass = bench.network.invite.pass;
-    (2..=50_000).for_each(|link| _ = bench.greet(link, pass, Duty::Read, None));
+    let greet =
+        |bench: &mut Bench, link| bench.greet(LinkId::from_source(link, link).0, pass, Duty::Read, None);
+    (2..=50_000).for_each(|link| _ = greet(&mut bench, link));
     bench.now = bench.now + Duration::from_secs(600);
-    let greeted = bench.greet(50_001, pass, Duty::Read, None);
+    let greeted = greet(&mut bench, 50_001);
     assert!(matches!(greeted.notices[..], [.., Notice::Welcome { .. }]), "idle links keep a worker out");
+}
+
+#[test]
+fn unread_replies_on_many_links_of_one_address_close_no_other_workers_download() {
+    let mut bench = Bench::new();
+    bench.event(Event::PeerUp(NodeId(7)));
+    let pass = bench.network.invite.pass;
+    let mut leave_unread = |link: LinkId, frames| {
+        bench.greet(link.0, pass, Duty::Read, None);
+        let routes = vec![Route { middle: NodeId(7), header: Bytes::new() }];
+        let onion = Onion { priority: Priority::Newest, twice: false, routes, payload: Bytes::new() };
+        let leg = bench.event(Event::Link(link, LinkEvent::Onion(StreamId(0), onion))).opened()[0];
+        (0..frames).for_each(|_| _ = bench.reply(leg, 16 << 10, false));
+        leg
+    };
+    let honest = leave_unread(LinkId::from_source(1, 1), 11);
+    (2..3400).for_each(|link| _ = leave_unread(LinkId::from_source(2, link), 10));
+    assert!(matches!(bench.reply(honest, 100, true).downs[..], [Down::Reply { .. }]));
 }

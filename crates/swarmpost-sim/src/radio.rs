@@ -366,7 +366,7 @@ impl World {
         tokio::spawn(async move {
             while let Some(stream) = connections.recv().await {
                 let (handshake, links) = (acceptor.accept(stream), greeter.clone());
-                tokio::spawn(async move { links.greet_tcp(handshake.await?).await });
+                tokio::spawn(async move { links.greet_tcp(address.ip(), handshake.await?).await });
             }
         });
         if let Some(old) = airwaves.guards.insert(id, Guard { starts, host, links, workers: BTreeMap::new() })

@@ -94,6 +94,25 @@ pub enum Obstacle {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
+impl LinkId {
+    const NUMBER_BITS: u32 = 40;
+
+    /// A guard's link. The low 24 bits of `source` are the same for links that come from one place.
+    pub fn from_source(source: u64, number: u64) -> Self {
+        Self(source << Self::NUMBER_BITS | number)
+    }
+
+    /// The first of the range of links that come from the same place. It does not say where that is.
+    pub fn source(self) -> Self {
+        Self::from_source(self.0 >> Self::NUMBER_BITS, 0)
+    }
+
+    /// The last of that range.
+    pub fn source_end(self) -> Self {
+        Self(self.0 | ((1 << Self::NUMBER_BITS) - 1))
+    }
+}
+
 /// One onion's stream within its link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId(pub u64);

@@ -2,6 +2,7 @@
 //!
 //! A quota does not protect the disk: a drop frees none of it, and anyone with the pass can make more mailboxes. So once
 //! mail has taken half of a disk's room in a day or two, each mailbox gets an even share of half of the rest each day.
+//! That would still fill it before anything expires, so the last of a disk that mail has taken goes far more slowly.
 //! A leader whose own disk is smaller than most of the swarm's goes by theirs. Nothing is evicted, and the operator has days to revoke the pass.
 
 use std::collections::BTreeMap;
@@ -13,6 +14,8 @@ use swarmpost_base::{MailboxId, Moment, NodeId};
 const DAY: Duration = Duration::from_hours(24);
 /// Shares are cut for at least this many mailboxes, so that the first few leave some for those to come.
 const MAILBOXES_MIN: usize = 64;
+/// Once only one part in this many is left of a disk, as small a part of that is shared out each day.
+const LAST_PART: u64 = 16;
 /// Asking the disk costs a system call.
 const LOOK_GAP: Duration = Duration::from_millis(10);
 const ASK_GAP: Duration = Duration::from_secs(1);
@@ -81,13 +84,16 @@ impl Ration {
         // What another program writes here takes nothing from the other members' disks.
         let is_mail = grown > (most_room - room) / 2;
         let surplus = self.surplus_of_most(&voters);
-        self.fellows = if room < most_room / 4 * 3 { voters } else { Vec::new() };
+        // This needs no history, so neither a restart nor a slow flood gets round it.
+        let is_nearly_full = |room| logged > MESSAGE_BYTES_MAX as u64 && room < logged / (LAST_PART - 1);
+        self.fellows = if room < most_room / 4 * 3 || is_nearly_full(room) { voters } else { Vec::new() };
         let (room, most_room) = (room.saturating_add(surplus), most_room.saturating_add(surplus));
         let has_halved = room < most_room / 2 && is_mail;
         // Shards that move here take room too, and are no flood. Each of a swarm's members may lead a part of one.
         let proposed = self.today.proposed_bytes + self.yesterday.proposed_bytes;
         let is_flood = proposed > MESSAGE_BYTES_MAX as u64 && proposed * SWARM_MEMBERS_MAX as u64 > room;
-        self.share_bytes = (has_halved && is_flood).then(|| room / 2 / mailboxes.max(MAILBOXES_MIN) as u64);
+        let part = if is_nearly_full(room) { Some(LAST_PART) } else { (has_halved && is_flood).then_some(2) };
+        self.share_bytes = part.map(|part| room / part / mailboxes.max(MAILBOXES_MIN) as u64);
     }
 
     /// What a majority of `voters` has at least. One that has not said is taken to have none.
@@ -157,6 +163,32 @@ mod tests {
     fn a_disk_that_something_else_has_filled_is_not_rationed() {
         assert!(after(GB).allows(Account::Mail(mailbox(1)), GB));
         assert!(!after(5 * GB).allows(Account::Mail(mailbox(1)), GB));
+    }
+
+    #[test]
+    fn a_flood_to_every_mailbox_leaves_room_until_its_first_day_expires_though_each_day_has_a_new_leader() {
+        let (mut room, disk) = (100 * GB, 100 * GB);
+        for _ in 0..16 {
+            let (mut ration, mut now) = (Ration::default(), Moment(1));
+            for account in (0..200)
+                .map(mailbox)
+                .flat_map(|to| [Account::Mail(to), Account::Parts(to), Account::Record(to)])
+            {
+                loop {
+                    now = now + LOOK_GAP;
+                    ration.review(now, || {
+                        Some(Survey { room, logged: disk - room, mailboxes: 200, voters: Vec::new() })
+                    });
+                    let bytes = 128 << 10;
+                    if room < bytes || !ration.allows(account, bytes) {
+                        break;
+                    }
+                    ration.charge(account, bytes);
+                    room -= bytes;
+                }
+            }
+        }
+        assert!(room > GB / 4, "{room}");
     }
 
     #[test]

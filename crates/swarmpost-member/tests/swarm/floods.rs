@@ -240,8 +240,7 @@ fn a_leader_with_the_only_small_disk_rations_no_mail() {
 }
 
 #[test]
-#[should_panic(expected = "the disks are full")]
-fn open_k32_a_flood_that_goes_on_for_days_fills_no_disk() {
+fn a_flood_that_goes_on_for_days_fills_no_disk() {
     let (mut fleet, ada) = (with_small_disks(), Owner::new(1));
     for _ in 0..4 {
         fill_disks(&mut fleet, (2..4).map(Owner::new));
@@ -294,4 +293,26 @@ fn a_loop_of_drops_does_not_have_a_deep_mailbox_read_again_and_again() {
     assert_eq!(fleet.has_parts(LEADER, &ada, 20_001, 1), [true]);
     assert_eq!(fleet.drop(LEADER, &ada, 20_001), Reply::Dropped);
     assert_eq!(fleet.has_parts(LEADER, &ada, 20_001, 1), [false]);
+}
+
+#[test]
+fn a_flood_fills_no_disk_though_its_leader_keeps_restarting() {
+    let (mut fleet, ada) = (with_small_disks(), Owner::new(1));
+    for _ in 0..6 {
+        fill_disks(&mut fleet, (2..4).map(Owner::new));
+        fleet.post(LEADER, Event::Stop);
+        fleet.run_until("it exits", |fleet| fleet.nodes[&LEADER].exit.is_some());
+        fleet.start(LEADER);
+        fleet.settle(&nodes([1, 2, 3, 4, 5]));
+    }
+    assert_eq!(fleet.send(LEADER, &ada, vec![text(1)]), saved(1), "the disks are full");
+}
+
+#[test]
+#[should_panic(expected = "a made-up mailbox is kept for good")]
+fn open_k32_a_made_up_mailbox_costs_no_memory_once_its_mail_has_expired() {
+    let mut fleet = Fleet::new(5);
+    assert_eq!(fleet.send(LEADER, &Owner::new(2), vec![text(1)]), saved(1));
+    fleet.age(30 * DAY);
+    assert_eq!(fleet.metric(LEADER, "member_mailboxes"), 0, "a made-up mailbox is kept for good");
 }

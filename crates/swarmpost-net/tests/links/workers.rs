@@ -201,3 +201,29 @@ async fn an_onion_that_waited_through_a_stall_of_its_guard_is_lost_with_its_link
         assert!(matches!(next(&mut endings).await, LinkEvent::Closed), "the onion was passed on");
     }
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn the_relay_is_told_which_links_come_from_one_address() {
+    let any = SocketAddr::from(([127, 0, 0, 1], 0));
+    let (socket, listener) = (WorkerLinks::bind(any).unwrap(), Listener::bind(any).unwrap());
+    // Each answers by one protocol alone.
+    let addresses = [socket.local_addr().unwrap(), listener.address().unwrap()];
+    let (sender, mut events) = mpsc::channel(64);
+    let workers = Some(WorkerLinks::new(&key(99), socket, 8, sender.clone()).unwrap());
+    let services = Services { peers: PeerLinks::new(&key(99), addresses[1], sender), workers, calls: None };
+    tokio::spawn(listener.serve(key(99), services, 16));
+    let (mut sources, mut kept) = (Vec::new(), Vec::new());
+    for address in addresses {
+        for last in [2, 3] {
+            let dialer = Dialer::new(Arc::new(SystemSockets { source: Some([127, 0, 0, last].into()) }));
+            kept.push(Worker::dial(&dialer, Contact { key: key(99).public(), address }, PASS));
+            loop {
+                if let swarmpost_service::Event::Link(link, LinkEvent::Opened(_)) = next(&mut events).await {
+                    break sources.push(link.source());
+                }
+            }
+        }
+    }
+    assert!(sources[0] != sources[1] && sources[..2] == sources[2..], "{sources:?}");
+}

@@ -89,18 +89,19 @@ impl Lane {
         poll_fn(|cx| if self.take_in(cx) { Poll::Pending } else { Poll::Ready(None) }).await
     }
 
-    /// The same until a new connection comes, and returns the rest of its handshake.
+    /// The same until a new connection comes, and returns where from, and the rest of its handshake.
     /// While `is_crowded`, a forged address must not cost a handshake, so each is first asked to prove itself.
     pub async fn accept(
         &mut self,
         is_crowded: &(dyn Fn() -> bool + Sync),
-    ) -> Option<impl Future<Output = io::Result<Wire>> + use<>> {
+    ) -> Option<(std::net::IpAddr, impl Future<Output = io::Result<Wire>> + use<>)> {
         loop {
             let incoming = poll_fn(|cx| match self.take_in(cx) {
                 true => self.waiting.pop_front().map_or(Poll::Pending, |(_, first)| Poll::Ready(Some(first))),
                 false => Poll::Ready(None),
             })
             .await?;
+            let from = incoming.remote_address().ip();
             let mux = if is_crowded() && !incoming.remote_address_validated() {
                 self.ask_for_proof(incoming);
                 None
@@ -109,7 +110,7 @@ impl Lane {
             };
             self.show_load(&lock(&self.switch));
             if let Some(mut mux) = mux {
-                return Some(async { mux.handshake().run_as_guard().await.map(|()| Wire::new(mux)) });
+                return Some((from, async { mux.handshake().run_as_guard().await.map(|()| Wire::new(mux)) }));
             }
             tokio::task::consume_budget().await;
         }
