@@ -34,6 +34,7 @@ pub struct Keyring {
     /// Oldest first.
     keys: Vec<Key>,
     aged_at: Option<Moment>,
+    peeled_total: u64,
 }
 
 struct Key {
@@ -84,7 +85,7 @@ impl Keyring {
                 Ok(Key::new(serial, secret, ReplayRecord::open(disk.clone(), replay_path(serial))?))
             })
             .collect::<io::Result<_>>()?;
-        let mut keyring = Self { disk, keys, aged_at: None };
+        let mut keyring = Self { disk, keys, aged_at: None, peeled_total: 0 };
         if keyring.keys.is_empty() {
             keyring.add_key(random.random(), random)?;
             // Starting at a random age staggers the fleet's rotations.
@@ -131,6 +132,17 @@ impl Keyring {
         now + AGE_WRITE_INTERVAL
     }
 
+    /// How many onions it has peeled since it was opened.
+    pub fn peeled_total(&self) -> u64 {
+        self.peeled_total
+    }
+
+    /// Work for any thread, after which no power cut makes it forget the onions peeled so far.
+    pub fn sync_replays(&mut self) -> impl FnOnce() -> io::Result<()> + Send + use<> {
+        let files: Vec<_> = self.keys.iter_mut().filter_map(|key| key.seen.file_to_sync()).collect();
+        move || files.iter().try_for_each(|file| file.sync())
+    }
+
     /// An opener with the keys of this moment.
     pub fn member_opener(&self) -> HeaderOpener {
         HeaderOpener(self.keys.iter().map(|key| (key.public.serial, key.opening.clone())).collect())
@@ -164,6 +176,7 @@ impl Keyring {
         Cipher::for_payload(seed).open(&mut payload).ok_or(PeelError::Unreadable)?;
         payload.truncate(payload.len() - TAG_BYTES);
         key.seen.insert(&name);
+        self.peeled_total += 1;
         Ok((Layer { seed: Zeroizing::new(*seed), name }, rest.to_vec(), payload.freeze()))
     }
 

@@ -19,7 +19,7 @@ const SNAPSHOT_VERSION: u64 = 1;
 /// A chain of Bloom filters, each as large as all before it, a file of tags to refill them from, and a snapshot that
 /// spares most of the refilling.
 ///
-/// Neither file is synced, so a power cut may forget the last tags. Reply keys are salted for that case.
+/// A power cut may forget the tags since the file was last synced. Reply keys are salted for that case.
 pub struct ReplayRecord {
     disk: Arc<dyn Disk>,
     path: String,
@@ -28,6 +28,7 @@ pub struct ReplayRecord {
     capacity: u64,
     file: Arc<dyn File>,
     file_bytes: u64,
+    synced_bytes: u64,
     unwritten: Vec<u8>,
     count_at_snapshot: u64,
 }
@@ -40,7 +41,10 @@ impl ReplayRecord {
 
     pub fn open(disk: Arc<dyn Disk>, path: String) -> io::Result<Self> {
         let mut record = match disk.open(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Self::create(disk, path),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                // A new key's file has its name synced with the key.
+                return Self::create(disk, path).inspect(|record| _ = record.disk.sync_folder(""));
+            }
             file => Self::empty(disk, path, file?),
         };
         let size = record.file.size()? / 8 * 8;
@@ -70,6 +74,7 @@ impl ReplayRecord {
             capacity: 0,
             file,
             file_bytes: 0,
+            synced_bytes: 0,
             unwritten: VERSION.to_vec(),
             count_at_snapshot: 0,
         }
@@ -109,6 +114,13 @@ impl ReplayRecord {
             // Without one, a start is only slower.
             let _ = self.write_snapshot();
         }
+    }
+
+    /// Writes new tags out, and returns their file if it has grown since it was last returned.
+    pub fn file_to_sync(&mut self) -> Option<Arc<dyn File>> {
+        self.write_out();
+        (std::mem::replace(&mut self.synced_bytes, self.file_bytes) < self.file_bytes)
+            .then(|| self.file.clone())
     }
 
     fn snapshot_path(&self) -> String {

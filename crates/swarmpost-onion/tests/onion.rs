@@ -167,6 +167,19 @@ fn a_replay_is_rejected_after_a_restart_too() {
 }
 
 #[test]
+fn a_replay_is_rejected_after_a_power_cut_once_the_record_is_synced() {
+    let mut world = World::new();
+    let (onion, _) = world.seal(&send(128), None);
+    assert!(world.peel(&onion, 0).is_ok());
+    world.middle.sync_replays()().unwrap();
+    world.middle_disk.power_cut();
+    world.middle = Keyring::open(world.middle_disk.shared(), &mut world.random).unwrap();
+    let again = world.middle.peel_middle(&onion.routes[0].header, onion.payload.clone(), &mut world.random);
+    assert_eq!(again.err(), Some(PeelError::Replayed));
+}
+
+/// Only a middle's refusal waits for a sync.
+#[test]
 #[should_panic(expected = "a power cut has let a replay in")]
 fn open_k38_a_replay_is_rejected_after_a_power_cut_too() {
     let mut world = World::new();

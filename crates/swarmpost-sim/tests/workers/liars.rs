@@ -37,6 +37,10 @@ fn without_a_quorum(lie: Lie) -> (Vec<State>, bool) {
 }
 
 fn to_a_full_mailbox(lie: Lie) -> (Vec<State>, bool) {
+    to_a_full_mailbox_then(lie, |_| {})
+}
+
+fn to_a_full_mailbox_then(lie: Lie, fault: impl FnOnce(&mut World)) -> (Vec<State>, bool) {
     let policy = Policy { mailbox_bytes_max: 8000, ..Policy::default() };
     let mut world = world_of(41, Layout { policy, ..Layout::default() });
     let [alice, bob, carol] = [(); 3].map(|()| writer(&mut world));
@@ -47,6 +51,8 @@ fn to_a_full_mailbox(lie: Lie) -> (Vec<State>, bool) {
         world.with_engine(bob, |engine, now| engine.fetch(now.moment));
         world.run(3 * SECOND);
         world.with_engine(bob, |engine, _| engine.drop_fetched());
+        world.run(3 * SECOND);
+        fault(world);
     })
 }
 
@@ -143,4 +149,50 @@ fn a_guard_that_passes_maps_on_is_kept_however_often_they_change() {
         world.run(MINUTE);
         assert_eq!(guard(&world), first);
     }
+}
+
+#[test]
+fn a_replay_stays_refused_after_the_middles_lose_power() {
+    let mut world = world_of(44, Layout::default());
+    let (alice, bob) = (writer(&mut world), writer(&mut world));
+    let down = world.nodes(NodeRole::Storage);
+    down.iter().for_each(|&node| world.kill(node));
+    world.run(10 * SECOND);
+    world.lie_once(Lie::KeepsSpare);
+    let id = text(&mut world, alice, bob);
+    world.run_until(MINUTE, |world| !outcomes(world, alice, id).is_empty());
+    assert_eq!(outcomes(&world, alice, id), [State::Refused(Refusal::NoQuorum)]);
+    world.command(alice, |tx| tx.cancel(tx.outbox(1)?[0].row)).unwrap();
+    world.nodes(NodeRole::Relay).into_iter().for_each(|node| world.power_cut(node));
+    world.all_nodes().into_iter().for_each(|node| world.start(node));
+    world.run(20 * SECOND);
+    world.send_kept_onions();
+    world.run(10 * SECOND);
+    assert_eq!(world.holders(id), []);
+}
+
+#[test]
+fn a_middle_whose_disk_hangs_still_says_that_a_member_is_down() {
+    let mut world = world_of(45, Layout::default());
+    let (alice, bob) = (writer(&mut world), writer(&mut world));
+    world.nodes(NodeRole::Storage).into_iter().for_each(|node| world.kill(node));
+    world.run(10 * SECOND);
+    world.nodes(NodeRole::Relay).into_iter().for_each(|node| world.hold_jobs(node, true));
+    let id = text(&mut world, alice, bob);
+    world.run(MINUTE);
+    assert_eq!(outcomes(&world, alice, id), [State::Refused(Refusal::NoQuorum)]);
+}
+
+#[test]
+fn a_member_refuses_a_replay_that_the_middles_have_forgotten() {
+    let cut_power = |world: &mut World| {
+        for node in world.nodes(NodeRole::Relay) {
+            world.power_cut(node);
+            world.start(node);
+        }
+    };
+    assert_eq!(
+        to_a_full_mailbox_then(Lie::KeepsSpare, cut_power),
+        (vec![State::Refused(Refusal::MailboxFull)], false)
+    );
 }
