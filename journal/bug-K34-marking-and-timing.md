@@ -2,9 +2,27 @@
 
 Status: open
 
-**Known** from `swarmpost-lab curious`. The [threat model](../docs/threat-model.md#what-is-left) has each guess and its odds. No fix was built or measured.
+**Known** from `swarmpost-lab curious`. The [threat model](../docs/threat-model.md#what-is-left) has each guess and its odds.
 
 **Cause of marking.** A guard with the pass chooses when and how much it writes to a known address, and the swarm must show that mail to its reader within 5 s. The guard then sees which link is sent that much.
-Hiding it would take as many bytes on the other links at that moment, and a mark can be 25 MiB, or be repeated until one link stands out. That goes against an idle link's costing next to nothing.
 
-**Test**, expected to fail: `curious::tests::open_k34_…` in the lab, for marking. The other guesses have none.
+**Tried.** What fits within the five seconds, and costs an idle link nothing: coarser sizes, and a random delay. The padding was built into the member. The delay was modelled, by telling the guard the time of its mark only to within 3 s.
+Each cell is the marks that the guard found, of 40, in `swarmpost-lab curious` with seed 0 and no faults.
+
+| | light, push | light, polls | heavy, push | heavy, polls |
+|---|---|---|---|---|
+| as shipped, with a mark of 5,000 bytes | 40 | 35 | 28 | 3 |
+| replies of over 1 KiB padded to a multiple of 8 KiB | 37 | 8 | 16 | 3 |
+| every message padded so, and delayed | 32 | 9 | 7 | 4 |
+| the same, and the guard writes 8,300 bytes | 39 | 39 | 3 | 1 |
+
+So a text of 400 bytes would cost 8 KiB and up to 3 s, and a quiet guard would only have to write a little more. It was not kept.
+
+**Why the rest cannot be fixed.**
+
+- *Marking.* A link that is sent nothing within 5 s of a mark is not its reader's. So a mark is hidden only among the links that are sent as much at that time, and each repeat strikes more of those out.
+  Hiding it for good takes traffic on idle links in every 5 s, as large as any mark. Even 8 KiB would be 6 MB an hour, against a target of 40 kB.
+- *Outages.* A follower must have its mail within 5 s of its swarm's return, so it must keep asking. To hide that, every follower would have to ask as often, always.
+- *Senders and members.* A delay hides a write only among others of the same seconds, and a quiet swarm has none. Made-up writes would cost idle workers' bytes, and other people's disks.
+
+**Tests**, expected to fail: three `curious::tests::open_k34_…` in the lab, for marking, outages and senders. The guesses at a group's members, and from knocks, have no trial.

@@ -87,4 +87,20 @@ mod tests {
         let marked = guesses::marked_workers(&trial).unwrap();
         assert!(!marked.beats_chance(), "a guard finds whom it has marked: {marked}");
     }
+
+    #[test]
+    #[should_panic(expected = "guards name a dead swarm's workers")]
+    fn open_k34_an_outage_does_not_show_guards_whose_swarm_it_is() {
+        let trial = Trial::run(Conditions { is_heavy: true, polls: false, has_faults: true }, 100, 1);
+        let named = guesses::workers_of_a_dead_swarm(&trial).unwrap();
+        assert!(!named.beats_chance(), "guards name a dead swarm's workers: {named}");
+    }
+
+    #[test]
+    #[should_panic(expected = "a member guesses authors")]
+    fn open_k34_a_member_of_a_quiet_network_does_not_guess_authors() {
+        let trial = Trial::run(Conditions { is_heavy: false, polls: false, has_faults: false }, 600, 1);
+        let authors = guesses::authors(&trial);
+        assert!(!authors.beats_chance(), "a member guesses authors: {authors}");
+    }
 }
