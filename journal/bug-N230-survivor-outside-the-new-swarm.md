@@ -16,5 +16,5 @@ That script waited for twelve logs to be set aside, which no longer happens. It 
 `a_restarted_founder_names_a_lost_survivor_…` waited for the same. It now runs twice: with the log moved to `set-aside` by hand, and with the log kept.
 
 **The second try.** At first such a node looked only when a holder was declared lost. Reading suggested that a founder which came back with an empty disk would then cost the survivor's mail, and
-`…_if_the_founder_loses_its_disk` showed it. The trigger is gone: a node outside the plan looks at once, unless it has seen that history with five voters, or the founder is asking it for damaged entries.
+`…_if_the_founder_loses_its_disk` showed it, as the tester of the core (a model) then did on real processes, with `regressions/operator/founder_returns_empty` (N406). The trigger is gone: a node outside the plan looks at once, unless it has seen that history with five voters, or the founder is asking it for damaged entries.
 `a_restarted_founder_names_a_lost_survivor_…` asserted that such a survivor had no copy. It now asserts that it has its old one, and that the founder still names it after a restart.

@@ -48,6 +48,9 @@ impl<R: Role> Agent<R> {
                 }),
                 _ => Bytes::new(),
             },
+            Ok(Call::SignersLost(newest)) if caller == self.operator() => {
+                encode_call(&(newest == version && self.take_operators_word(now.moment)))
+            }
             _ if self.my_role == Some(NodeRole::Directory) && self.role.is_some() => {
                 return self.pass_to_role(now, Event::Called { call, caller, request }, out);
             }

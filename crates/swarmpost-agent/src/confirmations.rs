@@ -1,7 +1,7 @@
 //! Asking the signers whether the map is the newest, for a swarm whose members may all be on old disks.
 //!
 //! Any newer map was signed by a majority, so one of a majority knows of it. They need no leader to say so. If a majority
-//! is gone for good, the operator says so to those that are left, and their word must do.
+//! is gone for good, the operator says so to those that are left, and their word must do. If none is left, the operator's must.
 
 use std::collections::BTreeMap;
 use std::{cmp::Reverse, io, time::Duration};
@@ -25,6 +25,8 @@ pub(crate) struct Confirmations {
     open: BTreeMap<CallId, Question>,
     /// When each signer was asked the last question that it answered, and what it said.
     answers: BTreeMap<NodeId, (Moment, Progress, Vec<NodeId>)>,
+    /// When the operator last said that every signer is lost. Like an answer, it holds for the members that ran by then.
+    operators_word: Option<Moment>,
     next_round: Moment,
     gap: Duration,
 }
@@ -45,6 +47,7 @@ impl Confirmations {
     /// A new role opens the disk afresh, so only later questions count.
     pub fn forget_answers(&mut self) {
         self.answers.clear();
+        self.operators_word = None;
     }
 }
 
@@ -106,6 +109,13 @@ impl<R: Role> Agent<R> {
         }
     }
 
+    /// Says whether there is a role to take it.
+    pub(crate) fn take_operators_word(&mut self, now: Moment) -> bool {
+        self.confirmations.operators_word = Some(now);
+        self.pass_confirmation_on();
+        self.role.is_some()
+    }
+
     /// Tells the role what the present signers have said, of the present history of maps.
     pub(crate) fn pass_confirmation_on(&mut self) {
         let Some(role) = &mut self.role else { return };
@@ -127,6 +137,7 @@ impl<R: Role> Agent<R> {
             left.retain(|signer| !lost.contains(signer));
             *count >= self.network.signers().majority().min(left.len())
         });
-        role.map_confirmed(last_needed.map(|((asked_at, ..), _)| *asked_at), &reached);
+        let asked_at = last_needed.map(|((asked_at, ..), _)| *asked_at);
+        role.map_confirmed(asked_at.max(self.confirmations.operators_word), &reached);
     }
 }

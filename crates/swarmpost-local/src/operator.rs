@@ -140,6 +140,12 @@ impl Operator {
         decode_call::<Result<(), String>>(&answer)?.map_err(anyhow::Error::msg)
     }
 
+    /// Tells a storage node that every signer of the map with this version is lost. Says whether it took that.
+    pub async fn declare_signers_lost(&self, node: Contact, version: u64) -> bool {
+        let answer = swarmpost_net::call(&self.key, node, encode_call(&Call::SignersLost(version))).await;
+        answer.is_ok_and(|answer| decode_call(&answer) == Ok(true))
+    }
+
     /// Asks at these directory nodes first from now on, and lists them in [`Operator::genesis`].
     pub fn learn_directory(&mut self, contacts: impl IntoIterator<Item = Contact>) {
         let contacts: Vec<_> = contacts.into_iter().collect();
@@ -153,6 +159,15 @@ impl Operator {
     /// As [`Operator::learn_directory`], with the directory of `network`.
     pub fn learn_directory_of(&mut self, network: &Network) {
         self.learn_directory(network.roster.with_role(NodeRole::Directory).map(|(_, record)| record.contact));
+    }
+
+    /// Whether any directory node answers, with a leader or without.
+    pub async fn reaches_directory(&self) -> bool {
+        let knocks = JoinSet::from_iter(self.directory.iter().map(|&contact| {
+            let (key, knock) = (self.key.clone(), Request::Network { from_version: u64::MAX }.to_call());
+            async move { swarmpost_net::call(&key, contact, knock).await.is_ok() }
+        }));
+        knocks.join_all().await.contains(&true)
     }
 
     /// Asks one directory node, and no other.

@@ -94,6 +94,9 @@ pub enum Call {
     Renumber(Renumbering),
     /// From a storage node that holds this version, to a signer. Answered by a [`Confirmation`].
     Confirm(u64),
+    /// From the operator, to a storage node: every signer of this version is lost, and no node has a newer one. It stands in
+    /// for their [`Confirmation`]s. Answered by whether the node holds that version.
+    SignersLost(u64),
 }
 
 /// What one signer knows that a swarm on old disks might not.

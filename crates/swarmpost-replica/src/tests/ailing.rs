@@ -228,3 +228,23 @@ fn a_copy_counts_though_it_lacks_an_entry_that_every_other_lacks_too() {
     cluster.run(secs(25));
     assert!((1..=5).all(|id| cluster.metric(id, "damaged_entries") == 1 && is_current(&cluster, id)));
 }
+
+#[test]
+fn beside_two_full_disks_an_entry_that_may_have_been_committed_holds_up_only_its_own_readers() {
+    let mut cluster = Cluster::with_ballast();
+    [4, 5].into_iter().for_each(|id| fill(&mut cluster, id));
+    cluster.save_many(GROUP, 20, 3000);
+    cluster.run(secs(2));
+    cluster.lose(|from, _, note| from == 1 && !matches!(note.body, crate::wire::Body::Append(_)));
+    let index = cluster.save();
+    cluster.kill([1]);
+    cluster.run(secs(3));
+    let (applied, since) = (cluster.machines[&2].applied[&GROUP], cluster.now);
+    assert!(applied < index, "the schedule needs an entry that nobody knows to be committed");
+    let ask = |cluster: &mut Cluster, is_wanted: bool| {
+        cluster.act(2, |replicas, now| replicas.freshness_since(now, GROUP, applied, since, |_| is_wanted))
+    };
+    cluster
+        .until("another reader's proof", secs(2), |cluster| ask(cluster, false) == crate::Freshness::Fresh);
+    assert_ne!(ask(&mut cluster, true), crate::Freshness::Fresh);
+}

@@ -242,6 +242,8 @@ fn assert_lost_future_costs_nothing(
     each(&mut world, if all_reboot { &members } else { std::slice::from_ref(&node) }, World::power_cut);
     let is_announced = world.network().map.about.history_start() > 0;
     put_in(&mut world, node, future, is_announced);
+    // The directory hears of it before the others do.
+    world.partition(&[node], &members);
     each(&mut world, &members, World::start);
     world.run(seconds(10));
     world.heal();

@@ -11,6 +11,7 @@ mod log;
 mod loss;
 mod monitor;
 mod nodes;
+mod orphans;
 mod overview;
 mod passes;
 mod recovery;

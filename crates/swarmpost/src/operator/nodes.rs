@@ -7,10 +7,10 @@ use data_encoding::HEXLOWER;
 use serde_json::{Value, json};
 use swarmpost_base::NodeId;
 use swarmpost_directory::admin::{NodeStatus, Request, Response, Status};
-use swarmpost_map::{Host, NodeRole, NodeState};
+use swarmpost_map::{DIRECTORY_NODES_MIN, Host, NodeRole, NodeState};
 
 use super::session::{Folder, Session};
-use super::{eviction, overview, words};
+use super::{eviction, orphans, overview, words};
 use crate::{exit::Exit, output::Output};
 
 const LOOK_GAP: Duration = Duration::from_secs(1);
@@ -252,7 +252,18 @@ pub async fn cancel_retire(selection: &Selection, output: Output) -> anyhow::Res
 
 pub async fn declare_lost(selection: &Selection, output: Output) -> anyhow::Result<()> {
     let (mut session, nodes) = selection.open().await?;
-    if let Response::Awaiting(others) = session.ask(Request::DeclareLost(nodes.clone())).await? {
+    let answer = session.ask(Request::DeclareLost(nodes.clone())).await;
+    if answer.is_err()
+        && nodes.len() >= DIRECTORY_NODES_MIN
+        && !session.operator.reaches_directory().await
+        && let Some((told, all)) = orphans::release(&session, &nodes).await?
+    {
+        return Err(Exit::Unknown.because(format!(
+            "no directory node is left to record that. {told} of {all} storage nodes have been told, so swarms whose \
+             members are running go on. Repeat this whenever most of a swarm has rebooted"
+        )));
+    }
+    if let Response::Awaiting(others) = answer? {
         return Err(Exit::Unknown.because(format!(
             "noted, but the directory has restarted, and changes nothing until it has also heard from {}. \
              Start them, or declare them lost too",

@@ -113,3 +113,28 @@ async fn a_member_that_was_off_during_an_accepted_loss_is_refilled_and_its_old_l
     assert_eq!(seen, (0..9).map(id).collect::<Vec<_>>());
     assert_eq!(fleet.reader(&bob).fetch().await, [0, 6, 7, 8].map(id));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rebooted_swarm_outlives_the_whole_directory_once_the_operator_has_declared_that_lost() {
+    let (mut fleet, bob) = (Fleet::start().await, person(2));
+    let (members, directory) =
+        (fleet.storage(), fleet.network.nodes_with(swarmpost_map::NodeRole::Directory));
+    let alice = fleet.client(&person(1));
+    save(&alice, &letter(&bob, 0)).await;
+    each(&mut fleet, &[&directory[..], &members].concat(), LocalNode::switch_off);
+    each(&mut fleet, &members, LocalNode::start);
+    let [a, b, c] = directory[..] else { panic!("there are three") };
+    fleet.expect(
+        &format!("node declare-lost {a} {b} {} --timeout 3s", members[0]),
+        4,
+        "Mail does not depend",
+    );
+    let row = alice.send(&letter(&bob, 1)).unwrap();
+    assert_ne!(alice.wait_saved(row, Duration::from_secs(3)).await.unwrap(), State::Saved);
+
+    let declare = format!("node declare-lost {a} {b} {c} --timeout 1s");
+    eventually("all are told", || run(&declare, fleet.folder.path()).1.contains("5 of 5 storage nodes"))
+        .await;
+    assert_eq!(alice.wait_saved(row, Duration::from_secs(120)).await.unwrap(), State::Saved);
+    assert_eq!(fleet.reader(&bob).fetch().await, [id(0), id(1)]);
+}
