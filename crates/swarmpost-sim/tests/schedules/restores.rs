@@ -235,15 +235,17 @@ fn assert_lost_future_costs_nothing(
     mailbox: &Mailbox,
     node: NodeId,
     future: &Backup,
-    all_reboot: bool,
+    (all_reboot, future_leads_alone): (bool, bool),
 ) {
     let (saved, members) = (world.save_many(mailbox, 3), world.members(mailbox));
     world.run(seconds(2));
     each(&mut world, if all_reboot { &members } else { std::slice::from_ref(&node) }, World::power_cut);
     let is_announced = world.network().map.about.history_start() > 0;
     put_in(&mut world, node, future, is_announced);
-    // The directory hears of it before the others do.
-    world.partition(&[node], &members);
+    if future_leads_alone {
+        // The directory hears of it before the others do.
+        world.partition(&[node], &members);
+    }
     each(&mut world, &members, World::start);
     world.run(seconds(10));
     world.heal();
@@ -273,7 +275,7 @@ fn a_disk_from_a_loss_that_was_accepted_only_in_a_lost_future_costs_no_mail() {
         let future = world.backup(founder);
         world.restore_everything(&backup);
         world.start_new_history();
-        assert_lost_future_costs_nothing(world, &mailbox, founder, &future, all_reboot);
+        assert_lost_future_costs_nothing(world, &mailbox, founder, &future, (all_reboot, is_alone));
     }
 }
 
@@ -299,7 +301,7 @@ fn a_disk_from_a_lost_future_that_has_compacted_its_log_wins_no_election() {
         if is_announced {
             world.start_new_history();
         }
-        assert_lost_future_costs_nothing(world, &mailbox, late, &future, all_reboot);
+        assert_lost_future_costs_nothing(world, &mailbox, late, &future, (all_reboot, false));
     }
 }
 
