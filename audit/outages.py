@@ -21,8 +21,6 @@ from workers import Device, Letter
 FOLLOWERS = 24
 # How long a fault is left in place for late mail, so that a failure says how late it was.
 PATIENCE_SECONDS = 60
-# After an outage of the relays (docs/retries.md).
-RESUMED_SECONDS = 15
 # The longest that `fetch` waits between dials.
 REDIAL_SECONDS = 8
 # TCP's timer doubles from 0.2 s, so it resends after about 6.5 s and 13 s. This ends in between.
@@ -375,7 +373,7 @@ class Outages:
                         note(follower, f"show {sent.label}", "read", shown)
                 later = crowd.write("once one of two relays is back")
                 wait = crowd.waits(later)[-1]
-                self.record.expect(wait <= RESUMED_SECONDS, "available", f"resumed in {wait:.1f} s")
+                self.record.expect(wait <= VISIBLE_SECONDS, "available", f"resumed in {wait:.1f} s")
                 # `send` ends once its own message is saved, and that overtakes one in parts.
                 whole = [x for x in earlier if len(x.text.encode() + x.file) <= WHOLE_BYTES]
                 crowd.expect_shown(whole + later)

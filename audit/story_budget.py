@@ -12,7 +12,7 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager
 
 from fleet import Fleet, Node, wait_until
 from followers import expect_promptly, following, running, shown_at
-from ledger import NEVER, Letter, Person, Town
+from ledger import NEVER, VISIBLE_SECONDS, Letter, Person, Town
 from outages import machines
 from record import now
 from scenes import at_once, everyone_reads
@@ -80,7 +80,7 @@ def suffer(
         # This one starts afresh, so only the writers decide when it sees their mail.
         with following([office]):
             letters = outpost.write_to_all()
-            expect_promptly(devices, letters, "after the fault", not_before=ended + limit)
+            expect_promptly(devices, letters, "after the fault", not_before=ended + VISIBLE_SECONDS)
             while now() < ended + limit and not all(map(office.has, queued)):
                 time.sleep(0.2)
             for writer in outpost.writers:

@@ -2,14 +2,32 @@
 
 Status: partly fixed
 
-**Known** from the documents' caveats.
+**Known** from the documents' caveats. The times are the simulator's, on a quick link.
 
-**Fixed.** After its swarm's outage a follower could wait 90 s, by its back-off. It now [tries at least every 4 s](bug-N48-restarts-deafen-follower.md), within the hourly budget.
-`reaching::resuming::a_follower_of_many_groups_hears_within_five_seconds_…` in the simulator shows it.
+| after | was | cause | fix |
+|---|---|---|---|
+| a swarm's outage | 90 s | the back-off | [a try every 4 s](bug-N48-restarts-deafen-follower.md) |
+| only part of the swarm came back | 9.5 s | each try went to one member | a round asks members until the rest could not make a quorum |
+| several swarms were down | 4 s more for each | they shared one loan | each has its own rounds, up to eight |
+| links that kept being cut | 63 s | an empty budget lent a dial a minute | it lends one every 3.9 s, for twelve links after the last that worked |
+| a long outage of its guards, the middles or its own link | 7 to 10.5 s | knocks and tries were up to 12 s apart | a follower's are 3.9 s apart. The extra knocks go only to its own guards |
+| a member was away for five minutes | up to 15 s more, by the code | relays then dialled it every 15 s, and turned its readers away meanwhile | they keep to 2 s |
+
+Two nodes that hang together, and reads that are lost twice running or while other mailboxes answer, were measured and took at most 4.2 s. They needed only tests.
+
+Three tries a round would cost 2.2 MB an hour in any outage of a swarm. So a middle that cannot reach a member now also says whether it reaches fewer than three of that swarm, and one try is then enough.
+That is one byte of the frame's padding. Earlier clients ignore it, and behind an earlier middle a follower makes all three tries.
+
+**Cost.** In some faults the five seconds now [pass the budget](bug-N520-loans-pass-the-budget.md). Relays dial a dead node seven times as often, until it leaves the map.
+
+**What failed.** Having storage nodes dial the middles as they start would save the last 2 s. It does nothing for a partition, and it moved every seeded schedule of the simulator, of which three tests then failed by chance. It was dropped.
+Having middles hold a subscription until its member is back would cost no bytes. It needs a new request, and several of them open for each swarm, and was not built.
 
 **Open.**
-- If only some members come back, or several of a follower's swarms are down together, a try can go to the wrong place, and each such costs 4 s more.
-- After links that keep being cut a follower can wait 90 s. Five seconds would take a dial every four, about 10 MB an hour, for as long as the cuts last.
-- Reads that are lost twice running or while other mailboxes answer, two relays that die together, and a dead guard on a slow link were not worked on.
+- A read that is lost three times running, each time with its spare route, takes 8 to 10 s. Only a timer tells a lost read from a slow one, so for any timer some number of losses takes over 5 s.
+- More than eight swarms that are down together share eight rounds. Rounds for 250 would be 50 kB a second from each follower, which is the flood that retries must not become.
+- After twelve links in a row that were cut before any answer, dials are spaced up to a minute apart again.
+- A relay can take 2 s to find a member again, and a round can just miss that. No run has shown over 4.6 s, but the sum allows about 6 s from the member's start.
 
-`open_k29_…` there is expected to fail, for cut links.
+**Tests.** `reaching::five_seconds` in the simulator, where `open_k29_…` is expected to fail, and `a_peer_that_has_long_been_away_…` in the net crate.
+Every random run now checks the times too, and the audit's `one_duty_down` and `budget_…` stories allow a follower 5 s where they allowed 15 or 90.

@@ -17,6 +17,7 @@ gives the next one twice as long and 2 s more, up to 20 s, and a minute without 
 **Cost.** A send guard that really dies in mid-upload over TCP is left 2 s later, and a second one that does so within a minute 6 s later. So is a second read guard in mid-download, by 2 s.
 
 **What failed.** Learning only from guards that were left missed the downloads, where the old guard spoke again before the dial had finished.
-At 8 kbit/s down, a fifth of the worst supported link, a read whose first frame takes over 4 s still costs a dial. The file arrives all the same.
+The download's test then failed on one seed in four: a file's first frame came after its read had been given up, and the proxy still passed all of that answer on.
+Over TCP, a backlog or a file now has 2 s more to begin. At 8 kbit/s down, a fifth of the worst supported link, a read whose first frame takes over 4 s still costs a dial. The file arrives all the same.
 
 **Tests.** `reaching::stalls::files_get_out_through_a_proxy_…` and `files_come_in_through_a_proxy_…` in the simulator, and `regressions/device/slow_proxy_never_uploads`.

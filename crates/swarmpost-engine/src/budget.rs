@@ -49,6 +49,8 @@ pub(crate) enum Loan {
     Dial(Duty),
     /// The same, where no relay's own process has shown that it runs.
     BlindDial,
+    /// A follower's, soon after a link that worked.
+    FollowerDial,
     /// A dial after the other duty's has worked.
     SecondDial,
     /// A small try that watches for the end of an outage.
@@ -70,6 +72,7 @@ impl Loan {
             Self::Small => 3,
             Self::Refused => 4,
             Self::Large => 5,
+            Self::FollowerDial => 6,
         }
     }
 }
@@ -87,7 +90,7 @@ pub(crate) struct Budget {
     reserve: f64,
     filled_at: Moment,
     /// When each kind of loan was last made, by [`Loan::place`].
-    lent: [Option<(Moment, Loan)>; 6],
+    lent: [Option<(Moment, Loan)>; 7],
     large_loans_lost: u32,
 }
 
@@ -97,7 +100,7 @@ impl Default for Budget {
             income: INCOME_MAX,
             reserve: RESERVE_MAX,
             filled_at: Moment::default(),
-            lent: [None; 6],
+            lent: [None; 7],
             large_loans_lost: 0,
         }
     }
@@ -203,7 +206,7 @@ impl Budget {
         at + match loan {
             Loan::Dial(_) if loan == last => TRY_GAP_MAX + PATIENCE,
             Loan::BlindDial => 3 * TRY_GAP_MAX,
-            Loan::Scout => SCOUT_GAP_MAX,
+            Loan::Scout | Loan::FollowerDial => SCOUT_GAP_MAX,
             Loan::Large if self.large_loans_lost >= LARGE_LOANS_LOST_MAX => {
                 Duration::from_secs_f64(bytes as f64 / INCOME_RATE)
             }

@@ -13,7 +13,7 @@ use swarmpost_wire::link::{LinkId, PULSE_GAP, Target};
 use crate::Output;
 use crate::context::{Context, RelayKey, key_of};
 use crate::link::Link;
-use crate::timing::{self, HOLD, PATIENCE, PROBE_GAP, SMALL_TRY_GAP_MAX};
+use crate::timing::{self, HOLD, PATIENCE, PAUSE, PROBE_GAP, SCOUT_GAP_MAX, SMALL_TRY_GAP_MAX};
 
 /// One witness's answers that convict a guard. On the worst link, chance loses three probes in a row less than once in 100.
 const ANSWERS_TO_CONVICT: u32 = 3;
@@ -52,12 +52,16 @@ pub(crate) struct Round<'a> {
     pub rtt: Duration,
     /// Whether a request waits on the verdict, and not only a subscription.
     pub is_urgent: bool,
+    /// Whether a follower is waiting, who is owed mail within 5 s of an outage's end.
+    pub is_followers: bool,
 }
 
 pub(crate) struct Inquiry {
     pub since: Moment,
     pub round_at: Moment,
     last_round_at: Moment,
+    /// Rounds before this are a follower's extra ones.
+    full_round_at: Moment,
     rounds: u32,
     rounds_before_knocks: u32,
     is_thrifty: bool,
@@ -82,6 +86,7 @@ impl Inquiry {
             since: now,
             round_at: now,
             last_round_at: now,
+            full_round_at: now,
             rounds: 0,
             rounds_before_knocks: 0,
             is_thrifty,
@@ -186,11 +191,18 @@ impl Inquiry {
         self.unanswered_since.map(|since| since + timing::outage(rtt))
     }
 
+    /// Whether a round that leaves now asks only the worker's own guards, in the one way that last worked.
+    pub(crate) fn is_light_round(&self, now: Moment) -> bool {
+        now < self.full_round_at
+    }
+
     /// Sends a round, and sets when the next is due.
     pub(crate) fn ask(&mut self, cx: &mut Context, round: Round) {
-        let Round { suspect, mut links, relays, rtt, is_urgent } = round;
+        let Round { suspect, mut links, relays, rtt, is_urgent, is_followers } = round;
         let (now, age) = (cx.now, cx.now - self.since);
-        let is_tcp_due = !self.has_udp_answer() && self.vain_rounds > 0 && age >= timing::echo(rtt);
+        let is_light = self.is_light_round(now);
+        let is_tcp_due =
+            !is_light && !self.has_udp_answer() && self.vain_rounds > 0 && age >= timing::echo(rtt);
         let ways = [(false, !cx.memory.used_tcp), (true, cx.memory.used_tcp || is_tcp_due)];
         // QUIC repeats what follows a lost probe, and nobody repeats a knock.
         links.retain(|_| {
@@ -238,8 +250,12 @@ impl Inquiry {
             Some(_) => (age / 32).max(PULSE_GAP),
             None => (age / 8).max(PULSE_GAP / 4),
         };
-        let gap =
-            (if is_urgent { age } else { 2 * age }).min(longest).min(SMALL_TRY_GAP_MAX).max(rtt + PROBE_GAP);
+        let usual = (if is_urgent { age } else { 2 * age }).min(longest).min(SMALL_TRY_GAP_MAX);
+        let is_shortened = is_followers && usual > PULSE_GAP;
+        if is_shortened && !is_light {
+            self.full_round_at = now + (usual - PAUSE);
+        }
+        let gap = if is_shortened { SCOUT_GAP_MAX } else { usual }.max(rtt + PROBE_GAP);
         self.round_at = now + if self.quick_rounds > 0 { PROBE_GAP } else { gap };
         (self.last_round_at, self.rounds, self.quick_rounds) =
             (now, self.rounds + 1, self.quick_rounds.saturating_sub(1));
@@ -262,7 +278,7 @@ impl Inquiry {
             self.answers.entry(witness).or_insert(Answers { count: 0, first_at: now, last_at: now });
         (answers.count, answers.last_at) = (answers.count + 1, now);
         if answers.count < 2 * ANSWERS_TO_CONVICT {
-            self.round_at = self.round_at.min(self.last_round_at + PROBE_GAP);
+            (self.round_at, self.full_round_at) = (self.round_at.min(self.last_round_at + PROBE_GAP), now);
         }
     }
 

@@ -19,7 +19,7 @@ use crate::budget::{Claim, Loan};
 use crate::context::{Context, RelayKey, key_of, relay_of};
 use crate::detector::Inquiry;
 use crate::link::Link;
-use crate::timing::{self, HOLD, PATIENCE, PROBE_GAP, TRY_GAP_MAX};
+use crate::timing::{self, HOLD, PATIENCE, PROBE_GAP, SCOUT_GAP_MAX, TRY_GAP_MAX};
 
 const DIALS_AT_ONCE: usize = 3;
 const STRANGERS_PER_ROUND: usize = 2;
@@ -32,6 +32,10 @@ const GAP_GROWTH: f64 = 1.5;
 const FRESH_DIALS: u32 = 6;
 /// After more handshakes than this in a row have not finished, a host that answers by TCP is likely to be frozen.
 const UNFINISHED_BY_CHANCE: u32 = 6;
+/// While no guard reaches a middle, another is tried at least this often.
+const OTHER_GUARD_GAP_MAX: Duration = Duration::from_mins(15);
+/// For so many links after one that carried its subscription, a follower's dials keep to its five seconds.
+const FOLLOWER_LINKS: u32 = 12;
 
 /// One duty's dials. It outlasts searches, so that a link which keeps failing does not start afresh each time.
 #[derive(Default)]
@@ -47,6 +51,8 @@ pub(crate) struct Dialler {
     is_hurried: bool,
     /// Dials since a handshake last finished.
     unfinished_dials: u32,
+    /// What is left of [`FOLLOWER_LINKS`].
+    follower_links: u32,
     search: Search,
 }
 
@@ -87,6 +93,19 @@ impl Dialler {
         self.tried.clear();
     }
 
+    pub(crate) fn note_following(&mut self) {
+        self.follower_links = FOLLOWER_LINKS;
+    }
+
+    pub(crate) fn is_followers(&self) -> bool {
+        self.follower_links > 0
+    }
+
+    /// A guard has turned the worker away, or is of no use, or a false alarm has caused a dial. That is no cut.
+    pub(crate) fn note_vain_link(&mut self) {
+        self.follower_links /= 2;
+    }
+
     pub(crate) fn hurry(&mut self) {
         (self.next_at, self.is_hurried) = (self.next_at.min(self.last_at + PATIENCE), true);
     }
@@ -111,7 +130,7 @@ impl Dialler {
 
     /// A handshake has finished. It is in vain until a member answers.
     pub(crate) fn note_up(&mut self, cx: &mut Context, link: &Link) {
-        self.unfinished_dials = 0;
+        (self.unfinished_dials, self.follower_links) = (0, self.follower_links.saturating_sub(1));
         if self.tried.get(&link.key).is_none_or(|&at| at < link.dialled_at) {
             self.note_try(cx, link.key, link.rtt);
         }
@@ -141,11 +160,16 @@ impl Dialler {
         })
     }
 
+    /// The guards that a round knocks at.
+    pub(crate) fn guard_doors(&self, cx: &Context, need: &Need) -> Vec<Target> {
+        let guards = cx.free_guards(need.hello.duty);
+        guards.filter(|guard| need.suspect.is_none_or(|link| link.key != key_of(guard))).collect()
+    }
+
     /// Whom the next round knocks at.
     pub(crate) fn doors(&mut self, cx: &mut Context, need: &Need) -> Vec<Target> {
         let Need { inquiry, hello: Hello { duty, .. }, .. } = *need;
-        let mut doors: Vec<_> = cx.free_guards(duty).collect();
-        doors.retain(|guard| need.suspect.is_none_or(|link| link.key != key_of(guard)));
+        let mut doors = self.guard_doors(cx, need);
         let has_hope = doors.iter().any(|guard| self.is_untried_and_there(inquiry, guard));
         let patience = if cx.is_flapping() && need.suspect.is_some_and(|link| link.doubted_since.is_some()) {
             HOLD
@@ -201,10 +225,23 @@ impl Dialler {
         let is_promising =
             self.unfinished_dials <= UNFINISHED_BY_CHANCE || self.has_answered_since_try(inquiry, key, false);
         let loan = if is_promising { Loan::Dial(hello.duty) } else { Loan::BlindDial };
-        let loans = [is_sure.then_some(Loan::SecondDial), lacks_link.then_some(loan)];
-        let claim = if is_sure || self.is_hurried { Claim::Fresh } else { claim };
+        let is_likely = self.is_there(inquiry, key) || self.search.blind_dials == 0 && !need.is_link_down;
+        let is_followers = self.follower_links > 0 && lacks_link && is_promising && is_likely;
+        let loans = [
+            is_sure.then_some(Loan::SecondDial),
+            lacks_link.then_some(loan),
+            is_followers.then_some(Loan::FollowerDial),
+        ];
+        // A follower's rounds can use up all income, and must not keep it with such a guard for good.
+        let is_overdue = !lacks_link && cx.now >= self.last_at + OTHER_GUARD_GAP_MAX;
+        let claim = if is_sure || self.is_hurried || is_overdue { Claim::Fresh } else { claim };
         if let Err(at) = cx.budget.pay_dial(cx.now, claim, &Vec::from_iter(loans.into_iter().flatten())) {
             return Some(sure_at.filter(|&at| at > cx.now).map_or(at, |sure_at| at.min(sure_at)));
+        }
+        if lacks_link && is_promising && is_likely {
+            // Each quiet minute makes up for one.
+            let quiet = (cx.now - self.next_at).div_duration_f64(TRY_GAP_MAX) as u32;
+            self.vain_dials = self.vain_dials.saturating_sub(quiet);
         }
         let (link, target) = (cx.new_link_id(), inquiry.door_of(target));
         if self.is_there(inquiry, key) {
@@ -298,13 +335,12 @@ impl Dialler {
     }
 
     fn note_try(&mut self, cx: &mut Context, key: RelayKey, rtt: Duration) {
-        // Each quiet minute makes up for one.
-        let quiet = (cx.now - self.next_at).div_duration_f64(TRY_GAP_MAX) as u32;
-        self.vain_dials = self.vain_dials.saturating_sub(quiet);
         let growth = GAP_GROWTH.powi(self.vain_dials.saturating_sub(QUICK_DIALS) as i32);
         let gap = timing::handshake(rtt).mul_f64(growth);
         self.vain_dials += u32::from(gap < TRY_GAP_MAX);
-        self.next_at = cx.now + gap.min(TRY_GAP_MAX).mul_f64(cx.random.random_range(0.85..1.0));
+        let is_followers = self.follower_links > 0 && self.unfinished_dials <= UNFINISHED_BY_CHANCE;
+        let longest = if is_followers { SCOUT_GAP_MAX } else { TRY_GAP_MAX };
+        self.next_at = cx.now + gap.min(longest).mul_f64(cx.random.random_range(0.85..1.0));
         self.tried.insert(key, cx.now);
     }
 

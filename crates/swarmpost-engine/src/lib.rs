@@ -6,6 +6,7 @@
 
 mod budget;
 mod context;
+mod cuts;
 mod detector;
 mod dialler;
 mod discretion;

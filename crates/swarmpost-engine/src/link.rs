@@ -38,11 +38,6 @@ impl Owed {
     pub(crate) fn is_urgent(self) -> bool {
         self.mid_stream || self.unsent.is_some()
     }
-
-    /// Whether more than a few packets are on their way.
-    pub(crate) fn is_transfer(self) -> bool {
-        self.mid_stream || self.unsent.is_some_and(|(_, bytes)| bytes >= TCP_BATCH_BYTES)
-    }
 }
 
 /// What is wrong with a link.
@@ -254,6 +249,13 @@ impl Link {
         .filter_map(|(at, trouble)| Some((at?, trouble)))
     }
 
+    /// Whether it is TCP, with more than a few packets on their way. Those of a stream that was given up count too.
+    pub(crate) fn is_in_tcp_transfer(&self, owed: Owed) -> bool {
+        let was_downloading = self.heard_at <= self.flowed_at + PROBE_GAP;
+        let is_held_up = |(_, bytes)| bytes >= TCP_BATCH_BYTES || was_downloading;
+        self.tcp && (owed.mid_stream || owed.unsent.is_some_and(is_held_up))
+    }
+
     /// Without them, a slow frame looks like none.
     pub(crate) fn has_statistics(&self) -> bool {
         self.status_at >= self.heard_at
@@ -265,6 +267,12 @@ impl Link {
         self.has_statistics() && !self.tcp && has_lasted && self.heard_at <= self.flowed_at + PROBE_GAP
     }
 
+    /// How long the first of so many bytes may take to show, beyond a round trip.
+    pub(crate) fn batch_time(&self, bytes: usize) -> Duration {
+        let batch = if self.tcp { bytes.min(TCP_BATCH_BYTES) } else { 0 };
+        Duration::from_secs_f64(batch as f64 / TCP_RATE_MIN)
+    }
+
     fn pause(&self) -> Duration {
         let usual = (self.rtt / 2).max(PAUSE);
         self.packets_time.filter(|_| self.was_full()).map_or(usual, |time| time.max(2 * PROBE_GAP))
@@ -273,11 +281,7 @@ impl Link {
     fn silent_at(&self, owed: Owed) -> Option<Moment> {
         let patience = timing::echo(self.rtt).max(PAUSE);
         let upload = owed.unsent.map(|(since, bytes)| {
-            let batch = if self.tcp { bytes.min(TCP_BATCH_BYTES) } else { 0 };
-            since.max(self.heard_at)
-                + patience
-                + self.packet_up_time
-                + Duration::from_secs_f64(batch as f64 / TCP_RATE_MIN)
+            since.max(self.heard_at) + patience + self.packet_up_time + self.batch_time(bytes)
         });
         let welcome = (!self.spoke).then(|| self.heard_at + patience);
         let pulse = self.pulse_missed_at(owed).map(|at| at + timing::echo(self.rtt));

@@ -393,6 +393,7 @@ impl Network {
         let bytes = codec::encoded_len(&ask.request) + REQUEST_BYTES;
         retry.is_subscription = matches!(&ask.request.op, mail::Op::Fetch(fetch) if fetch.follow);
         retry.is_write = duty == Duty::Send;
+        retry.members = map.members(map.shard_of(mailbox)).len();
         if !self.retries.admits(now, (swarm, bytes), retry, &mut self.budget, &mut self.random) {
             return None;
         }
@@ -494,14 +495,14 @@ impl Network {
         tracing::debug!(%failure, %middle, %member, "a request failed");
         self.retries.fail(now, retry, failure, &mut self.budget, &mut self.random);
         // What a member says is sealed, and must not show in the choice of middles.
-        if matches!(failure, Failure::Middle | Failure::Member | Failure::Silence) {
+        if matches!(failure, Failure::Middle | Failure::Member | Failure::Swarm | Failure::Silence) {
             retry.note_middle(middle);
         }
         match failure {
             Failure::Middle => self.paths.shun(now, middle),
             // One silence is most likely chance.
             Failure::Silence if retry.silences() < 2 => {}
-            Failure::Silence | Failure::Member | Failure::Declined(Refusal::NoQuorum) => {
+            Failure::Silence | Failure::Member | Failure::Swarm | Failure::Declined(Refusal::NoQuorum) => {
                 self.paths.shun(now, member);
                 retry.pass_over(member);
             }

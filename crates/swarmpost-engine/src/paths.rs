@@ -94,7 +94,15 @@ impl Paths {
             let unhinted = !retry.hints().contains(&hop.node);
             let follower = trip.aim == Aim::Leader && hop.node != leader;
             let is_avoided = Some(hop.node) == trip.avoided_member;
-            (retry.has_tried(hop.node), self.is_shunned(now, hop.node), unhinted, follower, is_avoided)
+            let is_shunned = self.is_shunned(now, hop.node);
+            (
+                !retry.asks_again(hop.node),
+                retry.has_tried(hop.node),
+                is_shunned,
+                unhinted,
+                follower,
+                is_avoided,
+            )
         });
         members
     }

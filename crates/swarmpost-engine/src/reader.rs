@@ -10,6 +10,7 @@ use swarmpost_mail::{Error, Result, Tx};
 use swarmpost_wire::mail::Span;
 
 use crate::Receive;
+use crate::cuts::Cuts;
 use crate::dropper::Lookout;
 use crate::exchange::Exchange;
 use crate::network::Network;
@@ -35,6 +36,7 @@ pub(crate) struct Reader {
     receive: Receive,
     readings: BTreeMap<MailboxId, Reading>,
     lookout: Lookout,
+    cuts: Cuts,
     /// When all mailboxes were last asked for, until the first of them have been loaded.
     fetch_at_load: Option<Moment>,
     /// From 0 to 1. All mailboxes share it, so that their polls wake the radio once.
@@ -48,6 +50,7 @@ impl Reader {
             receive: Receive::Manual,
             readings: BTreeMap::new(),
             lookout: Lookout::default(),
+            cuts: Cuts::default(),
             fetch_at_load: None,
             poll_phase: None,
         }
@@ -113,7 +116,7 @@ impl Reader {
             self.lookout.exchanges.values().filter(|_| network.link().is_some() && !self.is_mail_coming());
         let reads = readings.flat_map(|reading| {
             reading
-                .due_at(network, self.mode(reading), self.poll_phase.unwrap_or_default())
+                .due_at(network, self.mode(reading), self.poll_phase.unwrap_or_default(), &self.cuts)
                 .into_iter()
                 .chain(reading.backlog_due_at())
         });
@@ -139,6 +142,7 @@ impl Reader {
         if std::mem::take(&mut self.stale) {
             self.reload(tx, network, now)?;
         }
+        self.cuts.note_link(now, network.link());
         // What has just been heard may end a reading, and the next run then knows.
         if network.link().is_none() || tx.incoming().has_changed() {
             return Ok(());
@@ -153,10 +157,10 @@ impl Reader {
         let own = tx.identity().mailbox();
         readings.sort_by_key(|(reading, _)| (reading.mailbox != own, reading.overflows, reading.shared));
         for (reading, mode) in &mut readings {
-            if reading.due_at(network, *mode, poll_phase).is_some_and(|at| at <= now) {
+            if reading.due_at(network, *mode, poll_phase, &self.cuts).is_some_and(|at| at <= now) {
                 let newest =
                     may_read_ahead.then_some(if reading.shared { NEWEST_POSTS } else { newest_own(network) });
-                reading.ask(tx, network, now, *mode == Receive::Push, newest)?;
+                reading.ask(tx, network, now, *mode == Receive::Push, newest, &self.cuts)?;
             }
         }
         for (reading, _) in readings {

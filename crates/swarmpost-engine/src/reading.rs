@@ -14,6 +14,7 @@ use swarmpost_wire::mail::{Cursor, Fetch, Op, Page, Range, Refusal, Reply, Reque
 use swarmpost_wire::record::RecordPage;
 
 use crate::Receive;
+use crate::cuts::Cuts;
 use crate::exchange::{Exchange, Heard};
 use crate::network::{Ask, Network};
 use crate::paths::Aim;
@@ -157,7 +158,13 @@ impl Reading {
     }
 
     /// When the front stream's next request should be made.
-    pub(crate) fn due_at(&self, network: &Network, mode: Receive, poll_phase: f64) -> Option<Moment> {
+    pub(crate) fn due_at(
+        &self,
+        network: &Network,
+        mode: Receive,
+        poll_phase: f64,
+        cuts: &Cuts,
+    ) -> Option<Moment> {
         if let Some(open) = &self.front.open {
             let resting_since = open.resting_since?;
             return Some(self.wanted_since.unwrap_or(resting_since + RESUBSCRIBE_AFTER));
@@ -167,6 +174,7 @@ impl Reading {
                 Some(next_poll(last, interval.max(POLL_INTERVAL_MIN), poll_phase))
             }
             (Receive::Manual, _) => self.wanted_since,
+            (Receive::Push, _) if self.shared && self.wanted_since.is_none() => Some(cuts.groups_at()),
             _ => Some(Moment::default()),
         };
         Some(at?.max(self.front.exchange.retry.due_at()))
@@ -192,6 +200,7 @@ impl Reading {
         now: Moment,
         follow: bool,
         newest: Option<Span>,
+        cuts: &Cuts,
     ) -> Result<()> {
         let Some(stored) = tx.incoming().mailbox(&self.mailbox)? else { return Ok(()) };
         let mut fetch = Fetch { cursor: stored.cursor, follow, record: stored.record, ..Fetch::default() };
@@ -214,7 +223,8 @@ impl Reading {
         }
         let routine = self.wanted_since.is_none() && self.finished_at(network).is_some();
         let is_live = self.front.open.as_ref().is_some_and(|open| open.resting_since.is_some());
-        self.front.ask(network, now, &stored, fetch, !routine);
+        let is_thrifty = self.shared && self.wanted_since.is_none() && cuts.is_spell();
+        self.front.ask(network, now, &stored, fetch, !routine && !is_thrifty);
         self.front.open.iter_mut().for_each(|open| open.is_live = is_live);
         Ok(())
     }

@@ -318,6 +318,11 @@ impl Requests {
                     out.push(Output::Cancel { link: link.id, stream });
                 }
                 let (failure, harmless) = match error {
+                    ReadError::Middle(_)
+                        if flight.request.is_read && flight.request.reader.is_swarm_out() =>
+                    {
+                        (Failure::Swarm, first)
+                    }
                     ReadError::Middle(MiddleFailure::Unreachable) => (Failure::Member, first),
                     ReadError::Middle(MiddleFailure::Lost | MiddleFailure::Reset) => (Failure::Member, false),
                     ReadError::Middle(MiddleFailure::Busy) => (Failure::Busy(SLACK), first),
@@ -480,6 +485,10 @@ impl Flight {
             // A lost packet of its own would have come again by then.
             _ if self.overtaken.is_some_and(|(first, last)| last > first.max(link.resumed_at) + resent) => {
                 Some(clock)
+            }
+            // A proxy would still pass on all of a large answer that was given up.
+            Stage::Asked if priority >= Priority::Backlog => {
+                Some(excused + wait + 2 * queued + link.batch_time(usize::MAX))
             }
             Stage::Asked => Some(excused + wait + 2 * queued),
             Stage::Flowing => Some(excused + wait + 2 * link.rtt),

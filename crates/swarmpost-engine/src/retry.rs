@@ -5,13 +5,13 @@ use std::fmt;
 use std::time::Duration;
 
 use rand::RngExt;
-use swarmpost_base::limits::SWARM_MEMBERS_MAX;
+use swarmpost_base::limits::{ACK_COPIES_MIN, SWARM_MEMBERS_MAX};
 use swarmpost_base::{Moment, NodeId, Random, SwarmId};
 use swarmpost_wire::mail::Refusal;
 
 use crate::budget::{Budget, Claim, Loan, Paid, SMALL_BYTES};
 use crate::timing::{
-    FLEET_TRIP, HOLD, PATIENCE, PAUSE, PROBE_GAP, REST, SCOUT_GAP_MAX, SMALL_TRY_GAP_MAX, TRY_GAP_MAX,
+    FLEET_TRIP, HOLD, MEMORY, PATIENCE, PAUSE, PROBE_GAP, REST, SCOUT_GAP_MAX, SMALL_TRY_GAP_MAX, TRY_GAP_MAX,
 };
 
 /// Failures in a row that are retried at once, while such retries are few beside successes.
@@ -28,6 +28,8 @@ const FOLLOWERS_OF_SUCCESS: u32 = 4;
 /// New mail for a swarm that is down goes this far apart, after a burst, and leaves the link to other mail.
 const FIRST_TRY_GAP: Duration = Duration::from_millis(250);
 const FIRST_TRIES_AT_ONCE: u32 = 8;
+/// So many swarms that are down get a follower's rounds at the full pace. More would flood the link and the relays.
+const WATCHED_AT_FULL_PACE: usize = 8;
 pub(crate) const ANSWER_WAIT_MIN: Duration = Duration::from_millis(350);
 
 /// Why a request came to nothing.
@@ -41,6 +43,8 @@ pub(crate) enum Failure {
     Middle,
     /// The middle could not reach the member, or lost it.
     Member,
+    /// Nor does it reach enough of the others for the swarm to serve. Only a read is told so.
+    Swarm,
     /// A relay pushed back, or a member that had not opened the onion.
     Busy(Duration),
     /// The member said no.
@@ -56,6 +60,7 @@ impl fmt::Display for Failure {
             Self::LinkLost => "the link to the guard ended",
             Self::Middle => "the middle relay failed",
             Self::Member => "the swarm member is unreachable",
+            Self::Swarm => "the swarm member is unreachable, and so are most others",
             Self::Busy(_) => "a node is busy",
             Self::Declined(refusal) => return refusal.fmt(f),
             Self::Unsettled => "the answer was unusable",
@@ -71,7 +76,7 @@ impl Failure {
 
     /// Whether the swarm could not be reached, or not enough of it.
     fn is_unreached(&self) -> bool {
-        matches!(self, Self::Silence | Self::Member | Self::Declined(Refusal::NoQuorum))
+        matches!(self, Self::Silence | Self::Member | Self::Swarm | Self::Declined(Refusal::NoQuorum))
     }
 
     /// Whether the same request may well work once the nodes have recovered.
@@ -112,6 +117,12 @@ pub(crate) struct Retry {
     /// Whether it found no member, or too few.
     is_unreached: bool,
     was_silent: bool,
+    /// Whether it was told that the whole swarm is out.
+    was_swarm_out: bool,
+    /// How many more members a follower's present round is to ask.
+    round_tries_left: usize,
+    /// How many the swarm has.
+    pub members: usize,
     /// Whether the swarm had no room for it.
     is_short_of_room: bool,
     /// Whether somebody is waiting to see the fault end. Such work may try before `backoff_until`, one piece at a time.
@@ -229,13 +240,19 @@ impl Retry {
         self.obstacle().filter(|_| self.is_persistent())
     }
 
-    /// How long after one scout the next goes.
+    /// How long after one try at the middles the next goes.
     fn scouts_gap(&self, now: Moment) -> Duration {
-        let failing_for = now - self.first_failure_at;
-        match self.fell_short {
-            true => (failing_for / 16).min(SMALL_TRY_GAP_MAX - REST / 2),
-            false => (failing_for / 4).clamp(PAUSE, SCOUT_GAP_MAX),
-        }
+        ((now - self.first_failure_at) / 16).min(SMALL_TRY_GAP_MAX - REST / 2)
+    }
+
+    /// The same for a follower's rounds, at whatever is down.
+    fn rounds_gap(&self, now: Moment) -> Duration {
+        ((now - self.first_failure_at) / if self.fell_short { 8 } else { 4 }).clamp(PAUSE, SCOUT_GAP_MAX)
+    }
+
+    /// Whether this member goes first. One try at it has answered for its whole swarm, and may again.
+    pub(crate) fn asks_again(&self, member: NodeId) -> bool {
+        self.was_swarm_out && self.has_missed_all() && self.tried == [member]
     }
 
     pub(crate) fn silences(&self) -> u32 {
@@ -285,6 +302,20 @@ enum Blocker {
     Refusals(SwarmId),
 }
 
+/// A follower is owed mail within 5 s of a fault's end, whatever that costs. So one of its subscriptions makes a round
+/// every few seconds. It asks members until those that are left could not make a quorum, or a middle says so of them all.
+struct Watch {
+    round_at: Moment,
+    is_swarm_out: bool,
+}
+
+impl Watch {
+    /// Whether any subscription still makes its rounds.
+    fn is_kept(&self, now: Moment) -> bool {
+        now < self.round_at + PATIENCE
+    }
+}
+
 /// Spares the nodes, as the budget spares the link. It keeps quick retries to a fifth of successes, and however much
 /// work waits on one thing that keeps failing, it lets one piece try at a time.
 #[derive(Default)]
@@ -292,8 +323,10 @@ pub(crate) struct Retries {
     debt: u32,
     /// When each may be tried next.
     blockers: BTreeMap<Blocker, Moment>,
-    /// When the next scout goes to each.
-    scouts: BTreeMap<Blocker, Moment>,
+    /// When the next try at the middles goes, of those that are no subscription's.
+    scout_at: Option<Moment>,
+    /// What keeps subscriptions from opening.
+    watches: BTreeMap<Blocker, Watch>,
     /// How many attempts in a row, of any work, have failed to reach each swarm.
     misses: BTreeMap<SwarmId, usize>,
     /// For each swarm that is down, when the first tries so far would all have gone at their pace.
@@ -316,12 +349,19 @@ impl Retries {
     ) -> bool {
         retry.swarm = Some(swarm);
         let is_scout = retry.is_scout && bytes <= SMALL_BYTES;
+        if is_scout && self.takes_round(now, retry) {
+            let paid = budget.pay_anyway(now, bytes);
+            (retry.paid, retry.answered_at, retry.favour, retry.delays) = (paid, None, None, 0);
+            return true;
+        }
         let turn_at = self.turn_at(now, swarm, retry, is_scout).filter(|&at| at > now);
         let paid = match turn_at {
             Some(at) => Err(at),
             None if retry.is_repeat => self.pay(now, (swarm, bytes), retry, is_scout, budget),
             None => Ok(Paid::default()),
         };
+        let round_at = self.watch(retry).filter(|_| is_scout && retry.is_subscription).map(|it| it.round_at);
+        let paid = paid.map_err(|at| round_at.map_or(at, |round_at| at.min(round_at)));
         retry.awaits_budget = paid.is_err() && turn_at.is_none();
         self.is_budget_awaited |= retry.awaits_budget;
         let paid = match paid {
@@ -338,9 +378,34 @@ impl Retries {
         if let Some(turn) = retry.blocker().and_then(|blocker| self.blockers.get_mut(&blocker)) {
             *turn = now + if retry.fell_short { retry.scouts_gap(now) } else { PAUSE };
         }
-        self.scouts.extend(retry.obstacle().filter(|_| is_scout).map(|it| (it, now + retry.scouts_gap(now))));
+        if is_scout && !retry.is_subscription {
+            self.scout_at = Some(now + retry.scouts_gap(now));
+        }
         (retry.paid, retry.answered_at, retry.favour, retry.delays) = (paid, None, None, 0);
         true
+    }
+
+    /// Whether this attempt belongs to a follower's round, which waits for nothing.
+    fn takes_round(&mut self, now: Moment, retry: &mut Retry) -> bool {
+        if retry.round_tries_left > 0 {
+            retry.round_tries_left -= 1;
+            return true;
+        }
+        let watched = self.watches.values().filter(|watch| watch.is_kept(now)).count();
+        let watch = retry.obstacle().and_then(|obstacle| self.watches.get_mut(&obstacle));
+        let Some(watch) = watch.filter(|watch| retry.is_subscription && watch.round_at <= now) else {
+            return false;
+        };
+        watch.round_at = now + retry.rounds_gap(now) * watched.div_ceil(WATCHED_AT_FULL_PACE).max(1) as u32;
+        if retry.is_unreached {
+            retry.round_tries_left = retry.members.saturating_sub(ACK_COPIES_MIN);
+            retry.tried = retry.tried.pop().filter(|_| retry.was_swarm_out).into_iter().collect();
+        }
+        true
+    }
+
+    fn watch(&self, retry: &Retry) -> Option<&Watch> {
+        self.watches.get(&retry.obstacle()?)
     }
 
     /// When its turn comes, if it must wait for one.
@@ -356,13 +421,21 @@ impl Retries {
             }
             *paced = (*paced).max(now) + FIRST_TRY_GAP;
         }
+        // A follower's round will see the fault end, and set this off.
+        let is_watched = |watch: &Watch| (watch.is_swarm_out || retry.fell_short) && watch.is_kept(now);
+        if retry.has_missed_all()
+            && self.watch(retry).is_some_and(is_watched)
+            && now < retry.backoff_until + MEMORY / 2
+        {
+            return Some(now + if retry.fell_short { REST } else { HOLD });
+        }
         let turn_at = retry.blocker().and_then(|blocker| self.blockers.get(&blocker)).copied();
         let usual = turn_at.max(Some(retry.backoff_until));
-        if is_scout { usual.min(self.scout_at(retry)) } else { usual }
-    }
-
-    fn scout_at(&self, retry: &Retry) -> Option<Moment> {
-        self.scouts.get(&retry.obstacle()?).copied()
+        match () {
+            () if !is_scout => usual,
+            () if retry.is_subscription => self.watch(retry).and(usual),
+            () => usual.min(self.scout_at),
+        }
     }
 
     fn pay(
@@ -384,7 +457,8 @@ impl Retries {
         let loan = match () {
             () if is_proved && !is_small => Some(Loan::Large),
             () if retry.is_short_of_room => (bytes <= 2 * SMALL_BYTES).then_some(Loan::Refused),
-            () if is_scout => Some(Loan::Scout),
+            () if is_scout && !self.watch(retry).is_some_and(|it| it.is_kept(now)) => Some(Loan::Scout),
+            () if is_scout && retry.is_subscription => None,
             () => is_small.then_some(Loan::Small),
         };
         let (passes, until) = &mut self.passes;
@@ -405,13 +479,13 @@ impl Retries {
     /// A reply was of use.
     pub(crate) fn succeed(&mut self, now: Moment, retry: &mut Retry, budget: &mut Budget) {
         let mut clear =
-            |blocker| self.blockers.remove(&blocker).is_some() | self.scouts.remove(&blocker).is_some();
+            |blocker| self.blockers.remove(&blocker).is_some() | self.watches.remove(&blocker).is_some();
         if let Some(swarm) = retry.swarm {
             self.misses.remove(&swarm);
             clear(Blocker::Refusals(swarm));
             self.relief.swarms.extend(clear(Blocker::Swarm(swarm)).then_some(swarm));
         }
-        self.relief.has_way |= clear(Blocker::Middles);
+        self.relief.has_way |= clear(Blocker::Middles) | self.scout_at.take().is_some();
         self.debt = self.debt.saturating_sub(1);
         if retry.answered_at.is_none() && retry.is_repeat {
             budget.refund(retry.paid);
@@ -462,7 +536,9 @@ impl Retries {
             }
             Failure::Declined(Refusal::NoQuorum | Refusal::Damaged | Refusal::PartsMissing) => Duration::ZERO,
             Failure::Declined(_) => REST,
-            Failure::Silence | Failure::Middle | Failure::Member | Failure::Unsettled => Duration::ZERO,
+            Failure::Silence | Failure::Middle | Failure::Member | Failure::Swarm | Failure::Unsettled => {
+                Duration::ZERO
+            }
         };
         if retry.failures == 0 {
             retry.first_failure_at = now;
@@ -472,7 +548,16 @@ impl Retries {
         retry.is_unreached = failure.is_unreached();
         retry.is_short_of_room = failure.is_want_of_room();
         retry.was_silent = *failure == Failure::Silence;
+        retry.was_swarm_out = *failure == Failure::Swarm;
+        // An answer, though a bad one, shows that a follower need not wait longer for the next.
+        retry.silences = if retry.is_subscription && !retry.was_silent { 0 } else { retry.silences };
         retry.silences += u32::from(retry.was_silent);
+        if let Some(watch) = retry.obstacle().and_then(|obstacle| self.watches.get_mut(&obstacle)) {
+            watch.is_swarm_out = retry.was_swarm_out || watch.is_swarm_out && !retry.is_subscription;
+        }
+        if retry.was_swarm_out || !least.is_zero() {
+            retry.round_tries_left = 0;
+        }
         if let Some(blocker) = retry.blocker() {
             self.blockers.entry(blocker).or_insert(now);
         }
@@ -503,7 +588,12 @@ impl Retries {
         retry.due_at = retry.backoff_until;
         // A crowd that has lost a member together is still spread out, since no scout has gone yet.
         if let Some(obstacle) = retry.obstacle().filter(|_| retry.is_scout) {
-            let scout_at = *self.scouts.entry(obstacle).or_insert(now + REST);
+            let first = Watch { round_at: now + REST, is_swarm_out: false };
+            let scout_at = match retry.is_subscription {
+                true if retry.round_tries_left > 0 => now,
+                true => self.watches.entry(obstacle).or_insert(first).round_at,
+                false => *self.scout_at.get_or_insert(first.round_at),
+            };
             let spread = random.random_range(Duration::ZERO..=least.min(REST));
             retry.due_at = retry.due_at.min(scout_at.max(earliest + spread));
         }

@@ -159,6 +159,8 @@ impl GuardSlot {
             self.dialler.put_off(cx.now + cx.random.random_range(Duration::ZERO..SLACK));
             if link.is_welcome {
                 cx.pardon();
+            } else if link.spoke {
+                self.dialler.note_vain_link();
             }
             cx.budget.lose(cx.now, link.wasted_bytes());
             cx.give_up(link.key, if link.is_welcome { Duration::ZERO } else { HOLD });
@@ -169,6 +171,9 @@ impl GuardSlot {
     pub(crate) fn advance(&mut self, cx: &mut Context, setting: Setting) {
         let (now, owed) = (cx.now, setting.owed);
         self.timer = None;
+        if owed.following && now >= self.wary_until {
+            self.dialler.note_following();
+        }
         let trouble = self.link.as_ref().and_then(|link| {
             let is_unproved = owed.anything && self.inquiry.as_ref().is_some_and(|it| it.awaits_proof(link));
             link.trouble(now, owed).or(is_unproved.then_some(Trouble::Silent))
@@ -179,6 +184,7 @@ impl GuardSlot {
             if let Some((inquiry, link)) = self.inquiry.as_ref().zip(self.link.as_ref()) {
                 if self.dialler.last_at >= inquiry.since {
                     self.wary_until = now + TRY_GAP_MAX;
+                    self.dialler.note_vain_link();
                 }
                 if inquiry.was_outage(now, link) {
                     cx.memory.outage_ended_at = Some(now);
@@ -227,7 +233,7 @@ impl GuardSlot {
         });
         inquiry.forget_if_cut_off(now, rtt);
         let silent = self.link.as_ref().filter(|_| is_silent);
-        self.grace.is_standing_still = silent.is_some_and(|link| link.tcp) && owed.is_transfer();
+        self.grace.is_standing_still = silent.is_some_and(|link| link.is_in_tcp_transfer(owed));
         let grace_until = inquiry.since + self.grace.length(inquiry.since, self.duty);
         if self.grace.is_standing_still && now < grace_until {
             (self.timer, self.inquiry) = (Some(grace_until), Some(inquiry));
@@ -299,12 +305,20 @@ impl GuardSlot {
             // A member may be why a stream has paused, and other guards need not hear of that.
             let is_early =
                 trouble == Some(Trouble::Paused) && now < inquiry.since + timing::echo(rtt) && !is_dashing;
-            let relays = if is_early || is_settled { Vec::new() } else { self.dialler.doors(cx, &need) };
+            let relays = match () {
+                () if is_early || is_settled => Vec::new(),
+                () if inquiry.is_light_round(now) => self.dialler.guard_doors(cx, &need),
+                () => self.dialler.doors(cx, &need),
+            };
             // A guard that is only of no use still shows that the worker's own link works.
             let own = self.standby.iter().chain(self.link.iter().filter(|_| !is_silent));
             let links = own.map(|link| (link.id, link.tcp)).chain(setting.witness).collect();
             tracing::debug!(duty = ?self.duty, ?trouble, ?verdict, knocks = relays.len(), "probing");
-            inquiry.ask(cx, Round { suspect: silent, links, relays, rtt, is_urgent: owed.is_urgent() });
+            let is_followers = self.dialler.is_followers() && trouble != Some(Trouble::Useless);
+            inquiry.ask(
+                cx,
+                Round { suspect: silent, links, relays, rtt, is_urgent: owed.is_urgent(), is_followers },
+            );
         }
         timers.extend([Some(inquiry.round_at), Some(self.dialler.busy_until(&inquiry, rtt))]);
         timers.extend([inquiry.cut_off_at(rtt), Some(inquiry.since + timing::outage(rtt))]);
@@ -315,6 +329,9 @@ impl GuardSlot {
     fn adopt(&mut self, cx: &mut Context, trouble: Option<Trouble>) {
         tracing::debug!(duty = ?self.duty, ?trouble, "a new link is in use");
         if let Some(old) = std::mem::replace(&mut self.link, self.standby.take()) {
+            if trouble == Some(Trouble::Useless) && !old.leaving {
+                self.dialler.note_vain_link();
+            }
             cx.give_up(old.key, if trouble == Some(Trouble::Useless) { HOLD } else { Duration::ZERO });
             cx.close(old);
         }

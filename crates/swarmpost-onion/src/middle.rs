@@ -11,6 +11,8 @@ use crate::{Keyring, PeelError};
 /// The first plaintext byte of a frame that the member wrote. Other values are a receipt or a [`MiddleFailure`].
 pub(crate) const FROM_MEMBER: u8 = 0;
 pub(crate) const RECEIPT: u8 = 6;
+/// The byte after a failure's map version, if the whole swarm is out.
+pub(crate) const SWARM_OUT: u8 = 1;
 
 /// What the middle adds to a member's frame.
 pub(crate) const fn middle_overhead(first: bool) -> usize {
@@ -73,8 +75,17 @@ impl MiddleCircuit {
     }
 
     /// A last frame that tells the worker what went wrong, and the middle's map version. To the guard it looks like an acknowledgment.
-    pub fn fail(mut self, failure: MiddleFailure, map_version: u64) -> Bytes {
-        self.sealer.seal([&[failure as u8], &map_version.to_le_bytes()], padded_len(0)).into()
+    pub fn fail(self, failure: MiddleFailure, map_version: u64) -> Bytes {
+        self.end(failure, &map_version.to_le_bytes())
+    }
+
+    /// [`MiddleFailure::Unreachable`], and that so are too many others of that member's swarm for it to serve.
+    pub fn fail_for_swarm(self, map_version: u64) -> Bytes {
+        self.end(MiddleFailure::Unreachable, &[&map_version.to_le_bytes()[..], &[SWARM_OUT]].concat())
+    }
+
+    fn end(mut self, failure: MiddleFailure, news: &[u8]) -> Bytes {
+        self.sealer.seal([&[failure as u8], news], padded_len(0)).into()
     }
 }
 

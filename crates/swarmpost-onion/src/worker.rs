@@ -15,7 +15,7 @@ use crate::layer::{
     Cipher, Layer, LayerOpener, MEMBER_INFO, MIDDLE_INFO, OWNER_PURPOSE, Seed, TAG_BYTES, header_name,
 };
 use crate::member::{LAST_FLAG, OwnerProof, REPLY_BYTES_MAX, signed_bytes};
-use crate::middle::{FROM_MEMBER, RECEIPT};
+use crate::middle::{FROM_MEMBER, RECEIPT, SWARM_OUT};
 
 /// A node, and the key to seal its layer to.
 #[derive(Clone, Copy, Debug)]
@@ -115,6 +115,7 @@ pub struct ReplyReader {
     pending: BytesMut,
     ended: bool,
     is_queued: bool,
+    is_swarm_out: bool,
     map_version: u64,
 }
 
@@ -137,6 +138,7 @@ impl ReplyReader {
             pending: BytesMut::new(),
             ended: false,
             is_queued: false,
+            is_swarm_out: false,
             map_version: 0,
         }
     }
@@ -166,6 +168,7 @@ impl ReplyReader {
         }
         if kind != FROM_MEMBER {
             self.map_version = version_in(inner);
+            self.is_swarm_out = inner.get(size_of::<u64>()) == Some(&SWARM_OUT);
             return Err(MiddleFailure::from_kind(kind).map_or(ReadError::Damaged, ReadError::Middle));
         }
         let (prefix, rest) =
@@ -187,6 +190,11 @@ impl ReplyReader {
     /// Whether the only frame so far is a receipt: the request is waiting its turn at the member.
     pub fn is_queued(&self) -> bool {
         self.is_queued
+    }
+
+    /// Whether the middle, with its failure, said that it reaches too few of the member's swarm for that to serve.
+    pub fn is_swarm_out(&self) -> bool {
+        self.is_swarm_out
     }
 
     /// The version of the map at the node that wrote the last frame, or 0 if that did not say.

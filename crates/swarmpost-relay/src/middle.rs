@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use swarmpost_base::{Moment, NodeId};
+use swarmpost_base::{Moment, NodeId, limits::ACK_COPIES_MIN};
 use swarmpost_map::{Duty, NodeRole};
 use swarmpost_onion::{MiddleCircuit, MiddleFailure, PeelError};
 use swarmpost_service::Context;
@@ -135,7 +135,12 @@ impl Middle {
             }
         };
         if role_of(cx, peeled.member) != Some(NodeRole::Storage) || !peers.usable(peeled.member) {
-            return self.report(cx, guard, peeled.circuit, MiddleFailure::Unreachable);
+            if is_send_guard(cx, guard) || !is_swarm_out(cx, peers, peeled.member) {
+                return self.report(cx, guard, peeled.circuit, MiddleFailure::Unreachable);
+            }
+            self.failed_total += 1;
+            let sealed = peeled.circuit.fail_for_swarm(cx.network.map.version);
+            return back(cx, guard, Back::Reply { sealed, last: true });
         }
         if self.is_behind(peeled.member, cx.now.moment) {
             // The guard would take this for the answer, and close the route that is being served.
@@ -203,6 +208,12 @@ impl Middle {
         self.unanswered.remove(&member);
         Some(circuit)
     }
+}
+
+/// A follower that is told so need not try the other members one by one.
+fn is_swarm_out(cx: &Context<'_>, peers: &Peers, member: NodeId) -> bool {
+    let swarm = cx.network.map.swarms.values().find(|members| members.contains(&member));
+    swarm.is_some_and(|members| members.iter().filter(|&&it| peers.usable(it)).count() < ACK_COPIES_MIN)
 }
 
 fn is_send_guard(cx: &Context<'_>, (guard, _): Leg) -> bool {

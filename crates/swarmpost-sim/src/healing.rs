@@ -89,11 +89,15 @@ impl World {
         }
     }
 
-    /// Brings every worker online, and runs until all that they queued is saved and delivered.
+    /// Brings every worker online, and runs until all that they queued is saved and delivered, each in its time.
     pub fn await_letters(&mut self) {
-        self.workers().for_each(|worker| self.set_online(worker, true));
+        let (start, followers) = (self.time(), self.followers());
+        // Waking a worker cuts its back-off short, so those who are online are left alone.
+        self.offline_workers().into_iter().for_each(|worker| self.set_online(worker, true));
         let is_done = self.run_until(HEALING_TIME_MAX, |world| {
             world.run(LOOK_GAP);
+            let verdict = world.check_resuming(start, &followers);
+            world.check(verdict);
             world.overdue_letter().is_none() && world.devices.iter().all(|device| !device.awaits_word_of_loss)
         });
         if let Some(id) = self.overdue_letter().filter(|_| !is_done) {

@@ -1,5 +1,6 @@
 //! Workers that run the real client engine, and the checks on what they report.
 
+mod resuming;
 mod spending;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,6 +57,8 @@ struct Letter {
     is_text: bool,
     was_unknown: bool,
     is_saved: bool,
+    /// When its sender last heard of it.
+    settled_at: Duration,
     /// Whether it was saved before a loss that the operator accepted.
     is_given_up: bool,
 }
@@ -138,6 +141,7 @@ impl World {
                 is_text,
                 was_unknown: false,
                 is_saved: false,
+                settled_at: queued,
                 is_given_up: false,
             },
         );
@@ -277,7 +281,9 @@ impl World {
         let unprompted = || format!("{worker:?} reported {event:?} without a member's reply");
         match event {
             Event::Outcome { mailbox, id, state, .. } => {
+                let now = self.time();
                 let Some(letter) = self.devices[worker.0].letters.get_mut(id) else { return Ok(()) };
+                letter.settled_at = now;
                 letter.was_unknown |= *state == State::Unknown;
                 letter.is_saved |= *state == State::Saved;
                 match state {

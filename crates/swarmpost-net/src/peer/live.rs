@@ -17,10 +17,8 @@ use crate::{frame, lock};
 const BACKOFF_FIRST: Duration = Duration::from_millis(40);
 /// The longest that a waiting frame is held back for the next dial.
 const DEMAND_BACKOFF_MAX: Duration = Duration::from_millis(200);
+/// However long a peer has been away, since a middle turns a member's readers away until it has a link to it again.
 const WARM_BACKOFF_MAX: Duration = Duration::from_secs(2);
-/// After this many failures in a row the peer is not just restarting, and is tried less often.
-const FAILURES_UNTIL_GONE: u32 = 200;
-const GONE_BACKOFF: Duration = Duration::from_secs(15);
 /// A connection that ends sooner than this counts as a failure, so that one which keeps breaking backs off.
 const STEADY_AFTER: Duration = Duration::from_secs(1);
 /// How long to wait for the peer's own dial, after it claimed the right of way.
@@ -166,8 +164,17 @@ async fn next_offer(link: &Link) -> Open {
 fn backoff(failures: u32) -> Duration {
     let longest = match failures {
         0 => Duration::ZERO,
-        FAILURES_UNTIL_GONE.. => GONE_BACKOFF,
         _ => WARM_BACKOFF_MAX.min(BACKOFF_FIRST * (1 << (failures - 1).min(8))),
     };
     longest.mul_f64(rand::random_range(0.5..1.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_that_has_long_been_away_is_still_dialled_every_two_seconds() {
+        assert!([9, 200, u32::MAX].into_iter().all(|failures| backoff(failures) <= Duration::from_secs(2)));
+    }
 }

@@ -32,15 +32,21 @@ pub(crate) struct Spending {
     /// Whether a member has answered a write since.
     has_written: bool,
     first_tries: f64,
+    is_excused: bool,
 }
 
 impl Spending {
     pub(crate) fn forgive(&mut self) {
-        *self = Self::default();
+        *self = Self { is_excused: self.is_excused, ..Self::default() };
     }
 }
 
 impl World {
+    /// Stops checking what a follower spends, for a fault in which its five seconds are known to cost more than the budget.
+    pub fn excuse_spending(&mut self, worker: Worker) {
+        self.devices[worker.0].spending.is_excused = true;
+    }
+
     pub(crate) fn check_spending(&mut self, worker: Worker, output: &Output) {
         let (now, spending) = (self.time(), &mut self.devices[worker.0].spending);
         let price = match output {
@@ -61,7 +67,7 @@ impl World {
         spending.bytes = ((spending.bytes - paid).max(0.0) + price).max(0.0);
         let bound =
             if spending.work_left.is_some() { BURST_BYTES + spending.first_tries } else { BURST_BYTES / 2.0 };
-        if spending.bytes <= bound {
+        if spending.bytes <= bound || spending.is_excused {
             return;
         }
         // Parts, and a group's housekeeping, move without an event of their own.

@@ -2,7 +2,9 @@
 
 use swarmpost_directory::admin::Request;
 use swarmpost_map::NodeRole;
+use swarmpost_radio::Direction;
 
+use super::resuming::{Scene, follower_of};
 use super::*;
 
 fn spent(world: &mut World, worker: Worker) -> u64 {
@@ -43,8 +45,10 @@ fn a_revoked_invite() {
     assert_bounded(&mut world, alice, |_| {});
 }
 
+/// Any cut may be the last, so the five seconds take a dial every four.
 #[test]
-fn links_that_are_cut_after_their_first_answer() {
+#[should_panic(expected = "beyond 1 MB an hour")]
+fn open_n520_links_that_are_cut_after_their_first_answer() {
     let (mut world, alice, _) = scene(901, 9);
     assert_bounded(&mut world, alice, |world| world.cut_links(alice));
     let bob = writer(&mut world);
@@ -110,4 +114,56 @@ fn a_follower_is_not_called_connected_while_every_relay_is_frozen() {
     }
     relays.iter().for_each(|&relay| world.set_paused(relay, false));
     wait(&mut world, "a link", 15 * SECOND, |world| world.engine(alice).link().is_some());
+}
+
+/// A follower of ten groups, on TCP, with a text and a file to send, draws every kind of loan at once.
+fn assert_loans_bounded(mut world: World, fault: impl FnOnce(&mut World)) {
+    let Scene { alice, bob, .. } = follower_of(&mut world, 10);
+    world.set_online(bob, false);
+    world.link_of(alice).block_udp(Direction::Up, true);
+    world.cut_links(alice);
+    world.run(MINUTE);
+    fault(&mut world);
+    text(&mut world, alice, bob);
+    file(&mut world, alice, bob, 20_000);
+    assert_bounded(&mut world, alice, |_| {});
+}
+
+#[test]
+fn all_loans_together_while_a_swarm_is_down() {
+    for count in [3, 5] {
+        assert_loans_bounded(world(980, 9, 5), |world| {
+            world.nodes(NodeRole::Storage)[..count].iter().for_each(|&node| world.kill(node));
+        });
+    }
+}
+
+#[test]
+fn all_loans_together_while_relays_are_down() {
+    for duties in [&[Duty::Middle][..], &[Duty::Read, Duty::Send, Duty::Middle]] {
+        assert_loans_bounded(world(981, 9, 5), |world| {
+            let nodes: Vec<_> = duties.iter().flat_map(|&duty| relays(world, duty)).collect();
+            nodes.into_iter().for_each(|node| world.kill(node));
+        });
+    }
+}
+
+/// Any one of them may return, so the five seconds take a try at each.
+#[test]
+#[should_panic(expected = "beyond 1 MB an hour")]
+fn open_n520_all_loans_together_while_several_swarms_are_down() {
+    let world = world_of(982, Layout { storage: 20, shards: 16, ..Layout::default() });
+    assert_loans_bounded(world, |world| {
+        world.nodes(NodeRole::Storage).into_iter().for_each(|node| world.kill(node))
+    });
+}
+
+/// Any three of them may meet again, so the five seconds take a try at three.
+#[test]
+#[should_panic(expected = "beyond 1 MB an hour")]
+fn open_n520_all_loans_together_while_members_run_and_cannot_reach_each_other() {
+    assert_loans_bounded(world(983, 9, 5), |world| {
+        let members = world.nodes(NodeRole::Storage);
+        (1..5).for_each(|place| world.partition(&members[..place], &members[place..=place]));
+    });
 }

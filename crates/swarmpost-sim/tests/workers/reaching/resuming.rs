@@ -9,8 +9,14 @@ use super::*;
 
 const OFFICE: Profile = Profile { up_kbit: 20_000, down_kbit: 20_000, ..LAN };
 
-/// A follower of `count` groups, their admin, and the groups.
-fn follower_of(world: &mut World, count: usize) -> (Worker, Worker, Vec<PublicKey>) {
+/// A follower of some groups, and their admin.
+pub(super) struct Scene {
+    pub alice: Worker,
+    pub bob: Worker,
+    pub groups: Vec<PublicKey>,
+}
+
+pub(super) fn follower_of(world: &mut World, count: usize) -> Scene {
     world.allow_groups();
     let (alice, bob) = (worker_on(world, OFFICE), writer(world));
     let (people, admin) = ([world.address(alice)], world.address(bob));
@@ -23,12 +29,12 @@ fn follower_of(world: &mut World, count: usize) -> (Worker, Worker, Vec<PublicKe
     world.sync(&[bob]);
     world.sync(&[bob, alice]);
     world.run(10 * SECOND);
-    (alice, bob, groups)
+    Scene { alice, bob, groups }
 }
 
 /// A text, and a post to every tenth group, must each be there within `limit` of the last one's being saved.
 #[track_caller]
-fn assert_hears(world: &mut World, (alice, bob, groups): &(Worker, Worker, Vec<PublicKey>), limit: Duration) {
+fn assert_hears(world: &mut World, Scene { alice, bob, groups }: &Scene, limit: Duration) {
     let mut post = |group| world.command(*bob, |tx| tx.entry(tx.post(group, Message::text("news"), None)?));
     let mut ids: Vec<_> = groups.iter().step_by(10).map(|group| post(group).unwrap().id).collect();
     ids.push(text(world, *bob, *alice));
@@ -84,7 +90,7 @@ fn a_follower_of_many_groups_hears_within_five_seconds_after_each_outage_of_its_
 fn a_follower_over_tcp_hears_within_fifteen_seconds_after_each_outage_of_the_middles() {
     let mut world = world(872, 9, 5);
     let (scene, middles) = (follower_of(&mut world, 10), relays(&world, Duty::Middle));
-    world.link_of(scene.0).block_udp(Direction::Up, true);
+    world.link_of(scene.alice).block_udp(Direction::Up, true);
     world.run(30 * SECOND);
     for seconds in [15, 15, 15, 120, 15] {
         outage(&mut world, &middles, seconds * SECOND);
@@ -213,11 +219,12 @@ fn a_broadcast_to_a_hung_swarm_holds_up_no_other_mail() {
 }
 
 #[test]
-fn a_follower_over_tcp_hears_within_ninety_seconds_of_a_spell_of_restarting_guards() {
+fn a_follower_over_tcp_hears_within_five_seconds_of_a_spell_of_restarting_guards() {
     for seed in 885..897 {
         let mut world = world(seed, 6, 5);
         let (alice, bob) = (worker_on(&mut world, Profile::MOBILE), writer(&mut world));
         world.link_of(alice).block_udp(Direction::Up, true);
+        world.excuse_spending(alice);
         world.run(30 * SECOND);
         let guards = relays(&world, Duty::Read);
         for _ in 0..80 {
@@ -226,7 +233,10 @@ fn a_follower_over_tcp_hears_within_ninety_seconds_of_a_spell_of_restarting_guar
             world.run(up_for);
         }
         let id = text(&mut world, bob, alice);
-        wait(&mut world, "the text", 90 * SECOND, |world| delivered(world, alice) == [id]);
+        await_outbox(&mut world, bob, MINUTE);
+        // A handshake and a request over TCP take their round trips on top.
+        let limit = 5 * SECOND + 4 * Profile::MOBILE.rtt;
+        wait(&mut world, "the text", limit, |world| delivered(world, alice) == [id]);
     }
 }
 
@@ -234,7 +244,7 @@ fn a_follower_over_tcp_hears_within_ninety_seconds_of_a_spell_of_restarting_guar
 #[should_panic(expected = "in the first minute")]
 fn open_k28_a_follower_of_many_groups_keeps_to_the_budget_while_its_guards_restart() {
     let mut world = world(900, 6, 5);
-    let ((alice, ..), guards) = (follower_of(&mut world, 60), relays(&world, Duty::Read));
+    let (Scene { alice, .. }, guards) = (follower_of(&mut world, 60), relays(&world, Duty::Read));
     let before = world.traffic(alice);
     for _ in 0..15 {
         outage(&mut world, &guards, SECOND / 2);
@@ -243,20 +253,6 @@ fn open_k28_a_follower_of_many_groups_keeps_to_the_budget_while_its_guards_resta
     let after = world.traffic(alice);
     let spent = after.up_bytes + after.down_bytes - before.up_bytes - before.down_bytes;
     assert!(spent < 300_000, "{spent} bytes in the first minute");
-}
-
-#[test]
-#[should_panic(expected = "waited 5s for the text")]
-fn open_k29_a_follower_hears_within_five_seconds_of_a_spell_of_cut_links() {
-    let mut world = world(901, 9, 5);
-    let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
-    for _ in 0..90 {
-        world.run(SECOND);
-        world.cut_links(alice);
-    }
-    let id = text(&mut world, bob, alice);
-    await_outbox(&mut world, bob, MINUTE);
-    wait(&mut world, "the text", 5 * SECOND, |world| delivered(world, alice) == [id]);
 }
 
 #[test]
@@ -272,4 +268,20 @@ fn a_file_of_which_only_the_last_part_did_not_fit_goes_within_ninety_seconds() {
         empty_mailbox(&mut world, bob);
         await_outbox(&mut world, alice, 90 * SECOND);
     }
+}
+
+#[test]
+fn groups_cost_little_while_links_are_cut_faster_than_their_posts_are_owed() {
+    let mut world = world(903, 6, 5);
+    let scene = follower_of(&mut world, 60);
+    let before = world.traffic(scene.alice);
+    for _ in 0..20 {
+        world.cut_links(scene.alice);
+        world.run(3 * SECOND);
+    }
+    let after = world.traffic(scene.alice);
+    let spent = after.up_bytes + after.down_bytes - before.up_bytes - before.down_bytes;
+    assert!(spent < 300_000, "{spent} bytes in the first minute");
+    world.cut_links(scene.alice);
+    assert_hears(&mut world, &scene, 5 * SECOND);
 }
