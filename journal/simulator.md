@@ -136,3 +136,8 @@ as a member. A leader that rebuilt its index forgot a whole leap, so mail expire
 
 **Five safeguards were at first not shown to be needed**, because the patch missed or the test proved nothing. In one test, a leap had made the leader resign, so the clock in question never stamped anything. In
 another, the newer map always reached the directory before it could sign. Building the weakened crates in the usual target folder was a mistake too: cargo then took them for the real ones.
+
+## Seed 5038 at 046eb80
+
+It reported a loss, and the fault was the checker's. A leader that was cut off appended a message which it never committed. The resend was saved as another entry. Those two logs survived, and a broken sector
+then took the saved entry, which the operator gave up. The checker had counted the message as held by both. Where a survivor is to be damaged, it now asks that both hold the same entry.

@@ -132,7 +132,8 @@ impl MapCache {
             let mut next = self.verified.clone();
             next.apply(update).map(|_| next)
         });
-        self.wants_whole = next == Err(UpdateError::Unsigned);
+        self.wants_whole =
+            next.as_ref().is_err_and(|error| self.wants_whole || *error == UpdateError::Unsigned);
         self.verified = next?;
         let newer = self.verified.version() > before;
         self.unsaved |= newer && self.store_map;

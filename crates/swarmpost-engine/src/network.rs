@@ -253,6 +253,7 @@ impl Network {
     }
 
     fn update_map(&mut self, now: Moment, id: LinkId, update: &[u8]) {
+        let asked_from = self.map_cache.version_to_ask_from();
         match self.map_cache.apply(update) {
             Ok(true) => {
                 self.retries.earn(update.len(), &mut self.budget);
@@ -261,7 +262,8 @@ impl Network {
             Ok(false) => {}
             Err(error) => {
                 tracing::warn!(%error, "a relay sent a map that cannot be used");
-                if self.map_cache.map().is_none() {
+                // Only a new link can ask for the whole map.
+                if self.map_cache.map().is_none() || self.map_cache.version_to_ask_from() < asked_from {
                     self.with_slots(now, |slots, cx| slots.on_closed(cx, id, Obstacle::HungUp));
                 }
             }

@@ -109,20 +109,25 @@ impl Image {
     /// Whether `pieces` of the newest `depth` entries name `id`. Finding the bytes in a file would prove nothing, since
     /// they may be in a suffix that was cut, so the log is opened as a node would open it.
     pub fn holds(&self, shard: ShardId, id: MessageId, pieces: usize, depth: usize) -> bool {
+        self.naming(shard, id, pieces, depth).len() == pieces
+    }
+
+    /// The newest `count` of those entries, or as many as there are.
+    pub fn naming(&self, shard: ShardId, id: MessageId, count: usize, depth: usize) -> Vec<Bytes> {
         let mut logs = self.logs.borrow_mut();
         let open =
             || Log::open(self.disk.shared(), &format!("groups/{}", shard.0), Config::default()).ok()?;
         let Some((log, entries)) = logs.entry(shard).or_insert_with(|| Some((open()?, Vec::new()))) else {
-            return false;
+            return Vec::new();
         };
         let finder = Finder::new(&id.0);
         let newest_first = (log.first_index()..=log.last_index()).rev().take(depth).enumerate();
-        let mut naming = newest_first.filter(|&(place, index)| {
+        let naming = newest_first.filter_map(|(place, index)| {
             if place == entries.len() {
                 entries.push(log.entry(index).map(|entry| entry.data).unwrap_or_default());
             }
-            finder.find(&entries[place]).is_some()
+            finder.find(&entries[place]).map(|_| entries[place].clone())
         });
-        naming.nth(pieces - 1).is_some()
+        naming.take(count).collect()
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use swarmpost_base::{MailboxId, MessageId, NodeId, ShardId};
 use swarmpost_directory::admin::{Outlook, Request as Order, Response};
 use swarmpost_map::Network;
@@ -58,13 +59,31 @@ impl World {
     /// Excuses the loss of what `shards` have saved so far, except for messages that all of `survivors` hold now.
     /// No reply from before may still be on its way.
     pub fn give_up(&mut self, shards: &[ShardId], survivors: &[NodeId]) {
+        self.give_up_unless(shards, survivors, |_| true);
+    }
+
+    /// The same, before one of `survivors` is damaged. Another mends it only with the very same entry, and not with an
+    /// attempt at that message which a deposed leader never committed.
+    pub fn give_up_before_damage(&mut self, shards: &[ShardId], survivors: &[NodeId]) {
+        self.give_up_unless(shards, survivors, |entries| entries.windows(2).all(|pair| pair[0] == pair[1]));
+    }
+
+    /// `will_do` is shown each survivor's entries for a message that they all hold.
+    fn give_up_unless(
+        &mut self,
+        shards: &[ShardId],
+        survivors: &[NodeId],
+        will_do: fn(&[Vec<Bytes>]) -> bool,
+    ) {
         self.note(format_args!("give up what {survivors:?} lack of {shards:?}"));
         let images: Vec<_> = survivors.iter().map(|node| Image::of(self.disk(*node))).collect();
         let mailboxes: Vec<MailboxId> = self.ledger.mailboxes.keys().copied().collect();
         for mailbox in mailboxes {
             let shard = self.network.map.shard_of(&mailbox);
             let survives = |id: MessageId, pieces| {
-                !images.is_empty() && images.iter().all(|image| image.holds(shard, id, pieces, usize::MAX))
+                let entries =
+                    Vec::from_iter(images.iter().map(|image| image.naming(shard, id, pieces, usize::MAX)));
+                !entries.is_empty() && entries.iter().all(|held| held.len() == pieces) && will_do(&entries)
             };
             if shards.contains(&shard) {
                 self.ledger.account(mailbox).give_up(survives);

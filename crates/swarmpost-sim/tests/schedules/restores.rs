@@ -335,8 +335,7 @@ fn a_restore_of_storage_alone_is_stranded_until_the_loss_is_accepted_and_its_rea
 }
 
 #[test]
-#[should_panic(expected = "for the new map")]
-fn open_n461_a_follower_who_calls_before_the_new_history_with_a_lost_map_gets_the_whole_of_the_new_one() {
+fn a_follower_who_calls_before_the_new_history_with_a_lost_map_gets_the_whole_of_the_new_one() {
     let mut world = World::new(1, Layout::default());
     let (worker, backup) = (world.add_worker(), world.backup_everything());
     let newcomer = world.join(NodeRole::Relay);

@@ -59,7 +59,7 @@ pub fn lose_a_swarm_over_damage(world: &mut World, traffic: &mut Traffic, _: &mu
     traffic.work_for(world, 10);
     let stranded = lose(world, traffic, &mailbox, &lost);
     if survivors.len() > 1 && world.random.random_bool(0.7) {
-        world.give_up(&stranded, &survivors);
+        world.give_up_before_damage(&stranded, &survivors);
         let damaged = world.pick(&survivors)?;
         for letter in &letters {
             match world.random.random_range(0..4) {
