@@ -259,15 +259,17 @@ fn w11_flipped_bits_cost_only_the_rows_that_they_hit() {
         let (scene, mut random) =
             (Scene::new(passphrase), Random::seed_from_u64(passphrase.is_some().into()));
         let mut noticed = 0;
-        // How many flips fall on unused bytes depends on the number of tables, so it goes on until enough have not.
-        for (round, flips) in [1, 1, 1, 10, 100].repeat(36).into_iter().enumerate() {
-            if round >= 120 && noticed > 80 {
-                break;
-            }
+        for flips in [1, 1, 1, 10, 100].repeat(24) {
             let flip = |bytes: &mut Vec<u8>| {
-                (0..flips).for_each(|_| {
-                    bytes[random.random_range(0..scene.store_bytes())] ^= 1 << random.random_range(0..8)
-                })
+                for _ in 0..flips {
+                    // Each table has a page of its own, which may be nearly all unused.
+                    let is_used = |place: &usize| bytes[*place..].iter().take(64).any(|byte| *byte != 0);
+                    // A flip that is drawn again moves no later one.
+                    let mut own = Random::from_rng(&mut random);
+                    let mut places = std::iter::repeat_with(|| own.random_range(0..scene.store_bytes()));
+                    let place = places.find(is_used).unwrap();
+                    bytes[place] ^= 1 << random.random_range(0..8);
+                }
             };
             let Some(report) = scene.survives(edit(flip)) else { continue };
             noticed += 1;
