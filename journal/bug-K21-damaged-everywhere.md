@@ -9,6 +9,7 @@ Status: partly fixed
 **Cause.** A copy waits at a damaged entry, and only a new history reported that.
 
 **Fix.** The member that is being filled reports the entry, once its leader has asked for it in vain for 10 s, and the status is Degraded. **The refill still waits** until a sound copy returns or the mail expires.
-Sending a blank in its place would hide a message that the others may still serve from their files of heads. Rebuilding the entry from those files was not tried.
+Sending a blank in its place would hide a message that the others may still serve from their files of heads. Rebuilding the entry from those files was not tried, and would help only with heads, which are a fifth of the bytes.
+Copying the hole was rejected on paper: the new member could apply nothing past it, so a shard that moved would have nobody left to serve it. What remains to try is to let `accept-loss` give the entry up, as it does in a new history.
 
 **Test.** `a_copy_that_an_entry_damaged_everywhere_holds_up_says_so`, in `swarmpost-replica`. `open_k21_…` beside it is expected to fail.

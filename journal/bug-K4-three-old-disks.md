@@ -17,5 +17,7 @@ The record is not in the directory's log or in the map, where it would have made
 
 **Cost.** One small frame a second from each node that leads a busy shard, and one fsync a second on each directory node. Three old disks now stop a shard until the operator acts.
 What is left: mail of the last second before all three stopped, or from while the directory was down, is not in the record.
+That cannot be known. Compare a run in which the three saved such mail and went back to backups with one in which it was never sent and they lost power: every node outside the three holds the same bytes, and so do they.
+Only a record that each acknowledgment waited for would differ, and that would put the directory on every message's path, or be a fourth copy.
 
-**Test.** `a_swarm_that_comes_back_short_of_what_the_directory_saw_is_stranded_and_its_readers_are_told`, in the simulator's schedules.
+**Tests.** `a_restore_of_storage_alone_is_stranded_…` and `a_swarm_that_comes_back_short_of_what_the_directory_saw_is_stranded_and_its_readers_are_told`, in the simulator's schedules.
