@@ -20,4 +20,4 @@ The tests are `a_copy_that_another_program_has_written_to_…` in `swarmpost-rep
 go in files of their own. It now asks at once and again, and a yes is right only when all the entries have been mended.
 
 **What cannot be known.** A medium that changes bytes by itself changes nothing else. Take two nodes that differ in one such byte: until it is read, all that they can observe is the same. Reading a member's 27 GB takes minutes, and it could
-rot behind the reader. The scrub bounds that time. A write by another program while the node is stopped is left to the scrub too, since a restore changes every time of change.
+rot behind the reader. The scrub bounds that time, and `open_k15_…` shows it. A write by another program while the node is stopped is left to the scrub too, since a restore changes every time of change.

@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** A new history of maps gives every shard a lowest term, from its start, as an accepted loss does. A leader below that calls an election above it, so the sound logs are later than any that was given up.
 Terms never fall along a log, so a snapshot contradicts an earlier entry with a higher term, and its holder is set aside. Before `new-history`, a suspect is not elected by a majority of current members that has not committed what it has compacted.
 
-**Cost.** One election in each shard after `new-history`. While a member of 0.3.0 leads, the term stays low. Until `new-history` has been run, a later disk that returns while all the others are suspects can still win.
+**Cost.** One election in each shard after `new-history`. While a member of 0.3.0 leads, the term stays low. Until `new-history` has been run, a later disk that returns while all the others are suspects can still win, which `open_k4_…` shows.
 
 **Tests.** `a_disk_from_a_lost_future_that_has_compacted_its_log_wins_no_election`, in the simulator's schedules, and `regressions/operator/later_disk_wins_election`.

@@ -248,3 +248,13 @@ fn beside_two_full_disks_an_entry_that_may_have_been_committed_holds_up_only_its
         .until("another reader's proof", secs(2), |cluster| ask(cluster, false) == crate::Freshness::Fresh);
     assert_ne!(ask(&mut cluster, true), crate::Freshness::Fresh);
 }
+
+#[test]
+#[should_panic(expected = "a damaged copy is counted on")]
+fn open_k15_a_copy_whose_medium_has_changed_an_entry_silently_counts_only_once_it_is_mended() {
+    let mut cluster = Cluster::new(5, 5);
+    let [_, middle, last] = [(); 3].map(|()| cluster.save());
+    cluster.run(secs(12));
+    damage(&mut cluster, [2], middle);
+    assert_counts_only_once_mended(&mut cluster, 2, last);
+}

@@ -281,7 +281,17 @@ fn a_disk_from_a_loss_that_was_accepted_only_in_a_lost_future_costs_no_mail() {
 
 #[test]
 fn a_disk_from_a_lost_future_that_has_compacted_its_log_wins_no_election() {
-    for (is_announced, all_reboot) in [(true, false), (true, true), (false, false)] {
+    assert_compacted_future_wins_no_election(&[(true, false), (true, true), (false, false)]);
+}
+
+#[test]
+#[should_panic(expected = "was acknowledged, and is lost")]
+fn open_k4_a_later_disk_costs_no_mail_at_a_power_cut_though_no_new_history_was_begun() {
+    assert_compacted_future_wins_no_election(&[(false, true)]);
+}
+
+fn assert_compacted_future_wins_no_election(cases: &[(bool, bool)]) {
+    for &(is_announced, all_reboot) in cases {
         let (mut world, mailbox, members @ [late, ..]) = swarm::<5>();
         let backup = world.backup_everything();
         // Each power cut takes the term further than the one after the restore will.
