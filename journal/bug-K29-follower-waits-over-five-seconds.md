@@ -11,6 +11,7 @@ Status: partly fixed
 | several swarms were down | 4 s more for each | they shared one loan | each has its own rounds, up to eight |
 | links that kept being cut | 63 s | an empty budget lent a dial a minute | it lends one every 3.9 s, for twelve links after the last that worked |
 | a long outage of its guards, the middles or its own link | 7 to 10.5 s | knocks and tries were up to 12 s apart | a follower's are 3.9 s apart. The extra knocks go only to its own guards |
+| its guard came back while the only other hung | 7.7 s; 5.7 s in `one_duty_down` | the guard's reset ended the old link, and the search waited for its next round | a link's end starts a round at once |
 | a member was away for five minutes | up to 15 s more, by the code | relays then dialled it every 15 s, and turned its readers away meanwhile | they keep to 2 s |
 
 Two nodes that hang together, and reads that are lost twice running or while other mailboxes answer, were measured and took at most 4.2 s. They needed only tests.
@@ -27,7 +28,7 @@ Having middles hold a subscription until its member is back would cost no bytes.
 - A read that is lost three times running, each time with its spare route, takes 8 to 10 s. Only a timer tells a lost read from a slow one, so for any timer some number of losses takes over 5 s.
 - More than eight swarms that are down together share eight rounds. Rounds for 250 would be 50 kB a second from each follower, which is the flood that retries must not become.
 - After twelve links in a row that were cut before any answer, dials are spaced up to a minute apart again.
-- A relay can take 2 s to find a member again, and a round can just miss that. No run has shown over 4.6 s, but the sum allows about 6 s from the member's start.
+- A relay can take 2 s to find a member again, and a round can just miss that. No test has shown over 5 s, but the sum allows about 6 s from the member's start.
 
 **Tests.** `reaching::five_seconds` in the simulator, where `open_k29_…` is expected to fail, and `a_peer_that_has_long_been_away_…` in the net crate.
 Every random run now checks the times too, and the audit's `one_duty_down` and `budget_…` stories allow a follower 5 s where they allowed 15 or 90.

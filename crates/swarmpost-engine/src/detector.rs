@@ -251,7 +251,7 @@ impl Inquiry {
             None => (age / 8).max(PULSE_GAP / 4),
         };
         let usual = (if is_urgent { age } else { 2 * age }).min(longest).min(SMALL_TRY_GAP_MAX);
-        let is_shortened = is_followers && usual > PULSE_GAP;
+        let is_shortened = is_followers && usual > SCOUT_GAP_MAX;
         if is_shortened && !is_light {
             self.full_round_at = now + (usual - PAUSE);
         }

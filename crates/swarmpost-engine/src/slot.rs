@@ -156,6 +156,8 @@ impl GuardSlot {
             self.inquiry.iter_mut().for_each(|inquiry| inquiry.round_at = cx.now);
         }
         if let Some(link) = self.link.take_if(|link| link.id == id) {
+            // A guard that was being probed has most likely just restarted.
+            self.inquiry.iter_mut().for_each(|inquiry| inquiry.round_at = cx.now);
             self.dialler.put_off(cx.now + cx.random.random_range(Duration::ZERO..SLACK));
             if link.is_welcome {
                 cx.pardon();

@@ -22,7 +22,6 @@ mod copies;
 mod faults;
 mod groups;
 mod healing;
-mod ideal;
 mod keys_folder;
 mod ledger;
 mod liars;

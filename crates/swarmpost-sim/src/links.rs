@@ -3,21 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swarmpost_base::{NodeId, codec::encoded_len};
+use swarmpost_base::NodeId;
 use swarmpost_service::{Event, LinkAction, LinkEvent};
-use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Priority, StreamId};
+use swarmpost_wire::link::{Down, Hello, LinkId, Notice, StreamId};
 
 use crate::{Exchange, Worker, World, copies::Witness};
 
 /// How long either end of a dead link takes to give it up.
 const SILENCE_MAX: Duration = Duration::from_secs(20);
-/// What an acknowledgment, a hello or a cancellation takes on a slow link.
-const CONTROL_BYTES: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Links {
     pub sightings: Option<Vec<crate::Sighting>>,
-    pub are_ideal: bool,
     /// The relay that the network's DNS name leads to.
     pub named: Option<NodeId>,
     open: BTreeMap<LinkId, Link>,
@@ -61,9 +58,6 @@ impl World {
             link,
             Link { owner, guard, dead_since: None, received_bytes: 0, busy_until: BTreeMap::new() },
         );
-        if let Some(worker) = self.radio_user(link) {
-            self.keep_alive(worker, link, hello.duty);
-        }
         self.send_up(link, LinkEvent::Opened(hello));
         link
     }
@@ -76,44 +70,21 @@ impl World {
             LinkEvent::Opened(_) | LinkEvent::Closed => None,
         };
         let is_last = matches!(event, LinkEvent::Closed);
-        let (worker, mut bytes) = (self.radio_user(link), CONTROL_BYTES);
-        match (worker, &event) {
-            (Some(worker), LinkEvent::Onion(stream, onion)) => {
-                let radio = self.ideal(worker);
-                radio.open.insert((link, *stream));
-                radio.bulk.extend((onion.priority >= Priority::Backlog).then_some((link, *stream)));
-                (radio.traffic.onions, bytes) = (radio.traffic.onions + 1, encoded_len(onion));
-            }
-            (Some(worker), LinkEvent::Cancelled(stream)) => self.withdraw(worker, link, true, *stream),
-            _ => {}
-        }
-        self.cross(link, (true, stream), bytes, is_last, move |world, _, guard| {
+        self.cross(link, (true, stream), is_last, move |world, _, guard| {
             if is_last {
                 world.links.open.remove(&link);
             }
             if let LinkEvent::Onion(stream, _) = event
                 && world.is_awake(guard)
             {
-                world.cross(link, (false, Some(stream)), CONTROL_BYTES, false, move |world, owner, _| {
+                world.cross(link, (false, Some(stream)), false, move |world, owner, _| {
                     world.reach_owner(owner, link, Arrival::Delivered(stream), None);
                 });
             }
-            let is_kept = match (worker, &event) {
-                (Some(worker), LinkEvent::Onion(_, onion)) => {
-                    world.ideal(worker).keeps_onion.as_mut().is_none_or(|keeps| keeps(guard, onion))
-                }
-                (Some(worker), LinkEvent::Cancelled(stream)) => {
-                    world.withdraw(worker, link, false, *stream);
-                    true
-                }
-                _ => true,
-            };
-            if is_kept {
-                if let Some((worker, _)) = world.ends_of(link) {
-                    world.watch_request(worker, guard, &event);
-                }
-                world.deliver(guard, Event::Link(link, event), None);
+            if let Some((worker, _)) = world.ends_of(link) {
+                world.watch_request(worker, guard, &event);
             }
+            world.deliver(guard, Event::Link(link, event), None);
         });
     }
 
@@ -126,10 +97,7 @@ impl World {
                 world.reach_owner(owner, link, Arrival::Echo, None);
             }
         };
-        match self.radio_user(link) {
-            Some(worker) => self.radio_probe(worker, link, echo),
-            None => self.after(2 * self.layout.link_delay.end, echo),
-        }
+        self.after(2 * self.layout.link_delay.end, echo);
     }
 
     pub(crate) fn guard_acts(
@@ -147,20 +115,11 @@ impl World {
             self.watch_reply(worker, guard, &action);
         }
         match action {
-            LinkAction::Notice(notice) => {
-                self.cross(link, (false, None), encoded_len(&notice), false, move |world, owner, _| {
-                    world.reach_owner(owner, link, Arrival::Notice(notice), None);
-                })
-            }
-            LinkAction::Down(stream, frame) => self.cross(
-                link,
-                (false, Some(stream)),
-                encoded_len(&frame),
-                false,
-                move |world, owner, guard| {
-                    if let Some(worker) = world.radio_user(link).filter(|_| frame.ends_stream()) {
-                        world.ideal(worker).open.remove(&(link, stream));
-                    }
+            LinkAction::Notice(notice) => self.cross(link, (false, None), false, move |world, owner, _| {
+                world.reach_owner(owner, link, Arrival::Notice(notice), None);
+            }),
+            LinkAction::Down(stream, frame) => {
+                self.cross(link, (false, Some(stream)), false, move |world, owner, guard| {
                     if let Down::Reply { sealed, .. } = &frame {
                         world
                             .links
@@ -174,10 +133,11 @@ impl World {
                         );
                     }
                     world.reach_owner(owner, link, Arrival::Down(stream, frame), witness);
-                },
-            ),
-            LinkAction::Close => self
-                .cross(link, (false, None), CONTROL_BYTES, false, move |world, _, _| world.break_link(link)),
+                })
+            }
+            LinkAction::Close => {
+                self.cross(link, (false, None), false, move |world, _, _| world.break_link(link))
+            }
         }
     }
 
@@ -215,18 +175,6 @@ impl World {
         Some((link.dead_since.map_or(Duration::ZERO, |since| self.elapsed - since), link.received_bytes))
     }
 
-    /// The far end of a link that can still carry frames.
-    pub(crate) fn guard_of(&self, link: LinkId) -> Option<NodeId> {
-        self.links.open.get(&link).filter(|link| link.dead_since.is_none()).map(|link| link.guard)
-    }
-
-    fn radio_user(&self, link: LinkId) -> Option<Worker> {
-        match self.links.open.get(&link)?.owner {
-            Owner::Worker(worker) if self.devices[worker.0].ideal.is_some() => Some(worker),
-            _ => None,
-        }
-    }
-
     pub(crate) fn open_links(&self) -> Vec<LinkId> {
         self.links.open.keys().copied().collect()
     }
@@ -235,7 +183,6 @@ impl World {
         &mut self,
         id: LinkId,
         lane: (bool, Option<StreamId>),
-        bytes: usize,
         is_last: bool,
         arrive: impl FnOnce(&mut Self, Owner, NodeId) + 'static,
     ) {
@@ -244,9 +191,6 @@ impl World {
                 arrive(world, owner, guard);
             }
         };
-        if let Some(worker) = self.radio_user(id) {
-            return self.radio_send(worker, id, lane, bytes, Box::new(arrive));
-        }
         let (now, delay) = (self.elapsed, self.draw(self.layout.link_delay.clone()));
         let Some(link) = self.links.open.get_mut(&id) else { return };
         // Nothing overtakes the hello, and a clean close overtakes nothing.

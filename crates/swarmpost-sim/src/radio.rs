@@ -147,12 +147,6 @@ impl World {
     /// Puts a worker on a link of this nature, with the real transport, or changes the nature of the one it is on.
     pub fn set_profile(&mut self, worker: Worker, spec: impl Into<LinkSpec>) {
         let (now, spec) = (self.elapsed, spec.into());
-        if self.links.are_ideal {
-            let (up_kbit, down_kbit) = (spec.up_kbit as u32, spec.down_kbit as u32);
-            let rtt = Duration::from_secs_f64(spec.rtt.low);
-            return self
-                .set_ideal_profile(worker, crate::Profile { rtt, up_kbit, down_kbit, loss: spec.loss });
-        }
         let runtime = self.airwaves.get_or_insert_with(|| Airwaves::new(now)).runtime.handle().clone();
         let _in_runtime = runtime.enter();
         if let Some(radio) = &self.devices[worker.0].radio {
@@ -176,9 +170,6 @@ impl World {
     /// Drops all of a worker's packets, or stops doing so. Neither end is told.
     pub fn set_dark(&mut self, worker: Worker, is_dark: bool) {
         self.note(format_args!("{worker:?} dark: {is_dark}"));
-        if let Some(ideal) = &mut self.devices[worker.0].ideal {
-            return ideal.is_dark = is_dark;
-        }
         [Direction::Up, Direction::Down]
             .into_iter()
             .for_each(|way| self.link_of(worker).set_dark(way, is_dark));
@@ -191,9 +182,6 @@ impl World {
 
     /// Keeps from the worker's engine all that its transport knows of packets.
     pub fn hide_link_statistics(&mut self, worker: Worker) {
-        if let Some(ideal) = &mut self.devices[worker.0].ideal {
-            return ideal.has_statistics = false;
-        }
         self.radio(worker).has_statistics = false;
     }
 
@@ -210,17 +198,11 @@ impl World {
 
     /// Has guards take, and then ignore, each of this worker's onions for which `keeps` is false.
     pub fn filter_onions(&mut self, worker: Worker, keeps: impl FnMut(NodeId, &Onion) -> bool + 'static) {
-        if let Some(ideal) = &mut self.devices[worker.0].ideal {
-            return ideal.keeps_onion = Some(Box::new(keeps));
-        }
         self.radio(worker).keeps_onion = Some(Box::new(keeps));
     }
 
     /// What a worker has put on its link since [`World::set_profile`].
     pub fn traffic(&mut self, worker: Worker) -> Traffic {
-        if let Some(ideal) = &self.devices[worker.0].ideal {
-            return ideal.traffic;
-        }
         let [up_bytes, down_bytes] = self.link_of(worker).carried_bytes();
         Traffic { up_bytes, down_bytes, ..self.radio(worker).traffic }
     }

@@ -37,7 +37,6 @@ pub(crate) struct Device {
     pub awaits_word_of_loss: bool,
     /// Without one, the link is quick and loses nothing.
     pub radio: Option<Radio>,
-    pub ideal: Option<crate::ideal::Ideal>,
     /// What its wall clock is ahead of 1970 by when the world begins.
     clock: Duration,
     pub spending: Spending,
@@ -83,7 +82,6 @@ impl World {
             crashes: 0,
             awaits_word_of_loss: false,
             radio: None,
-            ideal: None,
             clock: Duration::ZERO,
             spending: Spending::default(),
             events: Vec::new(),

@@ -65,12 +65,11 @@ impl World {
             return statuses;
         }
         let status = |(own, link): (&LinkId, &Option<LinkId>)| {
-            let (silent_for, received_bytes) =
-                self.radio_health(worker, (*link)?).or(self.link_health((*link)?))?;
+            let (silent_for, received_bytes) = self.link_health((*link)?)?;
             Some((
                 *own,
                 Input::Status {
-                    rtt: Some(self.link_round_trip(worker)),
+                    rtt: Some(self.link_round_trip()),
                     silent_for,
                     received_bytes,
                     tcp: false,
@@ -78,8 +77,7 @@ impl World {
                 },
             ))
         };
-        let has_statistics = self.devices[worker.0].ideal.as_ref().is_none_or(|radio| radio.has_statistics);
-        self.devices[worker.0].links.iter().filter(|_| has_statistics).filter_map(status).collect()
+        self.devices[worker.0].links.iter().filter_map(status).collect()
     }
 
     pub(crate) fn reach_worker(
@@ -103,16 +101,15 @@ impl World {
         self.tell_worker(worker, own, input, witness);
     }
 
-    fn link_round_trip(&self, worker: Worker) -> Duration {
-        let plain = self.layout.link_delay.start + self.layout.link_delay.end;
-        self.devices[worker.0].ideal.as_ref().map_or(plain, |radio| radio.profile.rtt)
+    fn link_round_trip(&self) -> Duration {
+        self.layout.link_delay.start + self.layout.link_delay.end
     }
 
     /// A paused relay's host still answers by TCP.
     fn knock(&mut self, worker: Worker, link: LinkId, relay: NodeId, tcp: bool) {
-        let (rtt, crashes) = (self.link_round_trip(worker), self.devices[worker.0].crashes);
+        let (rtt, crashes) = (self.link_round_trip(), self.devices[worker.0].crashes);
         let is_there = if tcp { self.is_running(relay) } else { self.is_awake(relay) };
-        if (self.devices[worker.0].ideal.is_none() || self.radio_knock(worker)) && is_there {
+        if is_there {
             self.after(rtt, move |world| {
                 if world.devices[worker.0].crashes == crashes {
                     world.tell_worker(worker, link, Input::Echo, None);
@@ -122,14 +119,13 @@ impl World {
     }
 
     fn dial_guard(&mut self, worker: Worker, own: LinkId, guard: NodeId, hello: Hello) {
-        let (rtt, crashes) = (self.link_round_trip(worker), self.devices[worker.0].crashes);
-        let done = move |world: &mut Self, connected: bool| {
+        let (rtt, crashes) = (self.link_round_trip(), self.devices[worker.0].crashes);
+        let done = move |world: &mut Self| {
             let device = &world.devices[worker.0];
             if device.crashes != crashes || !device.links.contains_key(&own) {
                 return;
             }
-            let link = (connected && world.is_awake(guard))
-                .then(|| world.open_link(Owner::Worker(worker), guard, hello));
+            let link = world.is_awake(guard).then(|| world.open_link(Owner::Worker(worker), guard, hello));
             world.devices[worker.0].links.insert(own, link);
             world.tell_worker(
                 worker,
@@ -138,10 +134,6 @@ impl World {
                 None,
             );
         };
-        match self.devices[worker.0].ideal {
-            Some(_) => self.radio_dial(worker, guard, done),
-            None => self
-                .after(if self.is_awake(guard) { rtt } else { CONNECT_WAIT }, move |world| done(world, true)),
-        }
+        self.after(if self.is_awake(guard) { rtt } else { CONNECT_WAIT }, done);
     }
 }

@@ -8,9 +8,7 @@ use swarmpost_link::{Dialer, GuardEvent, GuardLink};
 use swarmpost_map::{Contact, Duty, Pass};
 use swarmpost_net::WorkerLinks;
 use swarmpost_service::{Event, LinkAction, LinkEvent};
-use swarmpost_wire::link::{
-    Down, Hello, LinkId, Notice, Obstacle, Onion, Priority, Route, StreamId, TWICE_BYTES_MAX,
-};
+use swarmpost_wire::link::{Down, Hello, LinkId, Notice, Onion, Priority, Route, StreamId, TWICE_BYTES_MAX};
 use tokio::sync::mpsc;
 
 use crate::next;
@@ -60,9 +58,6 @@ pub fn serve(links: WorkerLinks, mut events: mpsc::Receiver<Event>) -> mpsc::Rec
 
 pub struct Worker {
     pub link: GuardLink,
-    dial: Box<dyn Fn() -> GuardLink + Send>,
-    /// What has been asked, until the link is up.
-    early: Option<Vec<Onion>>,
     twice: bool,
     pub events: mpsc::Receiver<(LinkId, GuardEvent)>,
     /// Reply bytes so far, and whether that is all, by stream.
@@ -76,10 +71,13 @@ impl Worker {
 
     pub fn dial_for(duty: Duty, twice: bool, dialer: &Dialer, guard: Contact, pass: Pass) -> Self {
         let (sender, events) = mpsc::channel(16);
-        let (dialer, hello) = (dialer.clone(), Hello { pass, duty, map_version: Some(0) });
-        let dial =
-            Box::new(move || dialer.dial_with(LinkId(1), guard.into(), hello.clone(), twice, sender.clone()));
-        Self { link: dial(), dial, early: Some(Vec::new()), twice, events, replies: vec![] }
+        let hello = Hello { pass, duty, map_version: Some(0) };
+        Self {
+            link: dialer.dial_with(LinkId(1), guard.into(), hello, twice, sender),
+            twice,
+            events,
+            replies: vec![],
+        }
     }
 
     pub fn ask(&mut self, up_bytes: usize, down_bytes: u32, bulk: bool) -> usize {
@@ -93,7 +91,6 @@ impl Worker {
             routes,
             payload: payload.into(),
         };
-        self.early.iter_mut().for_each(|early| early.push(onion.clone()));
         self.link.open(StreamId(self.replies.len() as u64), onion);
         self.replies.push((0, false));
         self.replies.len() - 1
@@ -111,12 +108,6 @@ impl Worker {
         match next(&mut self.events).await.1 {
             GuardEvent::Down(StreamId(stream), Down::Reply { sealed, last, .. }) => {
                 self.replies[stream as usize] = (self.replies[stream as usize].0 + sealed.len(), last);
-            }
-            GuardEvent::Up { .. } => self.early = None,
-            // As the engine does, and the time counts.
-            GuardEvent::Closed(Obstacle::Silence) if let Some(early) = &self.early => {
-                self.link = (self.dial)();
-                (0..).zip(early).for_each(|(stream, onion)| self.link.open(StreamId(stream), onion.clone()));
             }
             event @ (GuardEvent::Down(..) | GuardEvent::Closed(_)) => {
                 panic!("{event:?}")

@@ -15,10 +15,7 @@ impl World {
     pub(crate) fn followers(&self) -> Vec<Worker> {
         let is_following = |worker: &Worker| {
             let device = &self.devices[worker.0];
-            device.online
-                && device.receive == Receive::Push
-                && device.radio.is_none()
-                && device.ideal.is_none()
+            device.online && device.receive == Receive::Push && device.radio.is_none()
         };
         self.workers().filter(is_following).collect()
     }

@@ -20,10 +20,6 @@ use swarmpost_sim::{Layout, Profile, Worker, World};
 const SECOND: Duration = Duration::from_secs(1);
 const MINUTE: Duration = Duration::from_secs(60);
 
-/// Tests whose limits the real transport does not meet yet. `SWARMPOST_REAL_LINKS=1` runs them on it all the same.
-const IDEALISED: [&str; 4] =
-    ["text_comes_first", "w2_a_restored_key", "a_send_is_put_off_only", "an_hour_of_outages"];
-
 /// A network whose nodes are 20 to 160 ms apart, with segments large enough for attachments.
 fn world(seed: u64, relays: usize, storage: usize) -> World {
     let node_delay = Duration::from_millis(10)..Duration::from_millis(80);
@@ -34,13 +30,7 @@ fn world(seed: u64, relays: usize, storage: usize) -> World {
 }
 
 fn world_of(seed: u64, layout: Layout) -> World {
-    let mut world = World::new(swarmpost_sim::shifted(seed), layout);
-    let test = std::thread::current().name().unwrap_or_default().to_owned();
-    if IDEALISED.iter().any(|name| test.contains(name)) && std::env::var_os("SWARMPOST_REAL_LINKS").is_none()
-    {
-        world.idealise_links();
-    }
-    world
+    World::new(swarmpost_sim::shifted(seed), layout)
 }
 
 /// A worker on a link of that nature, which has its map and both its links, and is online with push.
@@ -110,6 +100,12 @@ fn assert_usually_within<T: PartialOrd + Debug>(runs: impl Iterator<Item = T>, l
     runs.sort_by(|one, other| one.partial_cmp(other).unwrap());
     println!("{runs:?}");
     assert!(runs[runs.len() / 2] <= limit && runs[runs.len() - 1] <= worst, "{runs:?}");
+}
+
+/// For a target that every run is to meet.
+#[track_caller]
+fn assert_always_within<T: PartialOrd + Debug>(runs: impl Iterator<Item = T>, target: T) {
+    runs.for_each(|run| assert!(run <= target, "{run:?} misses the target of {target:?}"));
 }
 
 /// Waits for something that is costly to check, and returns how long it took, to 50 ms.

@@ -119,6 +119,12 @@ fn a_slow_upload_is_never_taken_for_a_lost_one() {
     assert_usually_within((21..26).map(bytes_of_a_slow_upload), 390_000, 396_500);
 }
 
+#[test]
+#[should_panic(expected = "misses the target")]
+fn open_n521_a_slow_upload_always_takes_under_390_kb() {
+    assert_always_within((21..101).map(bytes_of_a_slow_upload), 390_000);
+}
+
 fn bytes_of_a_slow_upload(seed: u64) -> u64 {
     let mut world = world(seed, 6, 5);
     let (alice, bob) = (worker_on(&mut world, Profile::AWFUL), writer(&mut world));

@@ -199,36 +199,58 @@ fn a_worker_that_only_sends_or_only_fetches_dials_once_and_one_that_stays_keeps_
     assert_eq!(dials_on_waking(Receive::Push, false, true), 2);
 }
 
-/// When a worker that wakes with one text has its own mailbox's first page, and when the text leaves.
-fn read_and_send_on_waking(world: &mut World, from: Worker, to: Worker) -> [Moment; 2] {
+/// For a worker that wakes with one text: when its first read leaves, when the text does, and when its send guard lets it in.
+fn read_and_send_on_waking(world: &mut World, from: Worker, to: Worker) -> [Moment; 3] {
     world.set_online(from, false);
     world.run(MINUTE);
     let (id, seen) = (text(world, from, to), world.events(from).len());
     world.set_online(from, true);
-    wait(world, "the send", 6 * SECOND, |world| is_saved(world, from, id));
+    let woke = world.time();
+    world.wait_for("a send link", 6 * SECOND, |world| world.engine(from).link_for(Duty::Send).is_some());
+    let (welcomed, left) = (Moment(0) + world.time(), 6 * SECOND - (world.time() - woke));
+    wait(world, "the send", left, |world| is_saved(world, from, id));
     world.run(SECOND);
-    Duty::GUARDS.map(|wanted| {
+    let [read, send] = Duty::GUARDS.map(|wanted| {
         let started = |event: &Event| match event {
             Event::Path { duty, started, .. } if *duty == wanted => Some(*started),
             _ => None,
         };
         world.events(from)[seen..].iter().find_map(started).unwrap()
-    })
+    });
+    [read, send, welcomed]
 }
 
-#[test]
-fn a_send_is_put_off_only_if_it_would_reach_the_senders_own_swarm_together_with_its_fetch() {
+/// A worker, somebody in the same swarm, and somebody in another.
+fn near_and_far() -> (World, [Worker; 3]) {
     let mut world = world(43, 6, 10);
     let alice = worker_on(&mut world, Profile { loss: 0.0, ..Profile::MOBILE });
     let others: Vec<_> = (0..30).map(|_| writer(&mut world)).collect();
     let map = world.network().map.clone();
     let swarm = |worker| map.placement(map.shard_of(&world.address(worker).mailbox())).swarm;
     let (near, far): (Vec<_>, Vec<_>) = others.iter().partition(|&&other| swarm(other) == swarm(alice));
-    let [read, send] = read_and_send_on_waking(&mut world, alice, far[0]);
-    assert!(send <= read + Duration::from_millis(5));
+    (world, [alice, near[0], far[0]])
+}
+
+/// The two handshakes share the link, so one ends a little after the other.
+#[test]
+#[should_panic(expected = "misses the target")]
+fn open_n521_a_send_to_another_swarm_leaves_with_the_first_read() {
+    let (mut world, [alice, _, far]) = near_and_far();
+    let lags = (0..20).map(|_| read_and_send_on_waking(&mut world, alice, far));
+    assert_always_within(lags.map(|[read, send, _]| send - read), Duration::from_millis(5));
+}
+
+#[test]
+fn a_send_is_put_off_only_if_it_would_reach_the_senders_own_swarm_together_with_its_fetch() {
+    let (mut world, [alice, near, far]) = near_and_far();
+    for _ in 0..20 {
+        // It leaves with the handshake's last packet, a round trip before the guard's welcome.
+        let [_, send, welcomed] = read_and_send_on_waking(&mut world, alice, far);
+        assert!(send + Profile::MOBILE.rtt <= welcomed + Duration::from_millis(5));
+    }
     let gaps: Vec<_> = (0..20)
-        .map(|_| read_and_send_on_waking(&mut world, alice, near[0]))
-        .map(|[read, send]| send.max(read) - read)
+        .map(|_| read_and_send_on_waking(&mut world, alice, near))
+        .map(|[read, send, _]| send.max(read) - read)
         .collect();
     let (least, most) = (*gaps.iter().min().unwrap(), *gaps.iter().max().unwrap());
     assert!(least >= Duration::from_millis(250) && most > least + SECOND, "{gaps:?}");

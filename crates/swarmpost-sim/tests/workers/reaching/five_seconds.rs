@@ -236,3 +236,28 @@ fn its_own_link_returns() {
         },
     ));
 }
+
+fn one_of_two_returns_while_its_twin_hangs(duty: Duty) {
+    assert_all_within_five_seconds((0..40).map(|phase| {
+        let mut world = world_of(1000 + u64::from(phase), Layout { relays: 6, ..Layout::default() });
+        let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
+        let mut pair = relays(&world, duty);
+        pair.rotate_left(phase as usize % 2);
+        world.run(10 * SECOND);
+        world.set_paused(pair[0], true);
+        world.kill(pair[1]);
+        world.run(length(25, phase));
+        world.start(pair[1]);
+        if duty == Duty::Read { delay(&mut world, alice, bob) } else { fresh_delay(&mut world, alice) }
+    }));
+}
+
+#[test]
+fn a_guard_returns_while_its_twin_hangs() {
+    one_of_two_returns_while_its_twin_hangs(Duty::Read);
+}
+
+#[test]
+fn a_middle_returns_while_its_twin_hangs() {
+    one_of_two_returns_while_its_twin_hangs(Duty::Middle);
+}

@@ -1,0 +1,14 @@
+# Worker tests hid targets that the real transport misses
+
+Status: open
+
+**Known** from a review of the tests. Four ran on an idealised link, five had been given medians or looser bounds, and the link tests dialled again after a lost handshake.
+
+**Done.** The idealised link is gone, and so are the link tests' redials. No promise failed on the real transport: each message comes once, no guard is lost to an outage, and a send to the worker's
+own swarm is still put off. That test took "not put off" to mean "with the first read". It now checks, twenty times, that the send leaves with its own handshake's last packet.
+Two of the five medians already held every run to its first limit.
+
+**Open.** Five limits that are only targets are missed on some or all seeds. [The simulator's page](../docs/simulator.md) has the figures. No fix was tried, since they are speed and not correctness.
+The two tests of 25 groups have always judged medians, and chance fails them on some other seeds.
+
+**Tests.** Five named `open_n521_…` in the simulator's worker tests are expected to fail, with the first limits.
