@@ -97,6 +97,7 @@ One file for each decision: the problem, the options that were tried with their 
 - [The clumsy operator](clumsy-operator.md)
 - [The clumsy worker](clumsy-worker.md)
 - [Checking 0.3.0 from outside](outside-check.md)
+- [Where the manual disagreed with itself](disagreements.md)
 - [Taking the whole fleet to real machines](fleet.md)
 - [What the code assumes of its libraries and the file system](assumptions.md)
 
@@ -106,37 +107,27 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 
 ### Open
 
-- [Expired mail is stored again after a short pause of a guard](bug-K12-expired-mail-comes-back.md)
 - [K13: new mail can take a row before mail that was shown and then lost](bug-K13-order-after-a-loss.md)
 - [A backup carries out old changes, and only one device repeats an invitation](bug-K17-old-changes-and-invitations.md)
-- [A lying guard can deliver a send that was called refused](bug-K19-lying-guard-delivers-refused.md)
-- [After some restores a shard waits for the operator](bug-K20-shard-waits-for-the-operator.md)
 - [In a storm a post takes over five seconds to reach followers](bug-K30-hot-group-posts-late.md)
 - [One device can pass for many workers](bug-K32-one-device-passes-for-many.md)
 - [A read guard can mark a mailbox's reader, and one node can guess from timing](bug-K34-marking-and-timing.md)
-- [A power cut lets a replay in, a guard can withhold maps, and replaced keys can still deceive](bug-K38-replays-withheld-maps-old-keys.md)
+- [A wholly restored network answers a replaced operator's key](bug-K38-replaced-key-after-a-whole-restore.md)
+- [Retired directory keys can deceive a worker who missed the hand-over](bug-K38-retired-directory-keys.md)
 - [A leaver's keys work until an admin connects](bug-K40-leaver-keeps-keys.md)
 - [A group from 0.1.0 is stuck if its admin never returns](bug-K41-first-release-groups.md)
 - [K42: strangers' text has no disk budget](bug-K42-strangers-text-has-no-budget.md)
-- [Sizes and hashes can test guesses at a text](bug-K43-guesses-at-a-text.md)
+- [A deleted message's `--id` can test a guess at its text](bug-K43-deleted-id-tests-a-guess.md)
+- [A head's size can test a guess at its text](bug-K43-guesses-at-a-text.md)
+- [The page's secret stays in the browser's history](bug-K43-page-secret-in-history.md)
 - [N73: an invitation that a full mailbox refused is called queued](bug-N73-refused-invitation-called-queued.md)
 - [N74: a rename that is given up still renames another group](bug-N74-queued-rename-takes-the-name.md)
-- [`retire` is granted for disks that cannot hold mail which is all texts](bug-N152-retire-fills-the-new-disks.md)
-- [Two full disks and a crash stop reads](bug-N155-two-full-disks-stop-reads.md)
-- [A pause of most of a swarm uses up the retention](bug-N212-pause-uses-up-retention.md)
-- [An admin who has not taken a group up does not vouch for it](bug-N223-stranger-admin-never-vouches.md)
-- [A change by an admin on 0.3.0 drops the record's mark](bug-N225-old-admin-drops-the-mark.md)
 - [A moved post loses an `--id` of over 128 bytes](bug-N228-moved-post-loses-long-id.md)
-- [An idle follower spends more on a link with a long round trip](bug-N246-idle-cost-on-long-round-trips.md)
 - [N263: a closed group's name can never be used again](bug-N263-closed-groups-name-is-lost.md)
 - [N265: an urgent text overtakes an earlier long text](bug-N265-urgent-overtakes-long-text.md)
 - [N303: five small faults beside the fixes of the page, pictures and `delete`](bug-N303-five-small-faults.md)
-- [N350: an admin's lost leave stopped everybody's posts](bug-N350-admins-lost-leave.md)
-- [N351: a spare device from before the upgrade still vouches for a lost removal](bug-N351-spare-of-last-release-vouches.md)
-- [N352: `new-history` evicted a node that had only inherited an evicted one's number](bug-N352-evicted-number-hits-another-node.md)
-- [N353: behind a slow proxy a small file was not saved](bug-N353-slow-proxy-never-uploads.md)
-- [N360: a queued message whose ID is taken fails, and `sync` then exits 0](bug-N360-taken-id-fails-unsaid.md)
-- [N361: `sync` calls a sound store damaged when a `send` beside it finds its ID taken](bug-N361-taken-id-called-damage.md)
+- [Worker tests hid targets that the real transport misses](bug-N521-targets-hidden-by-tests.md)
+- [A lying middle can deliver a send that was called refused](bug-N540-lying-middle-delivers-refused.md)
 
 ### Partly fixed
 
@@ -145,25 +136,24 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [K7: an open page queued into a store that had been replaced](bug-K7-replaced-store.md)
 - [A restored device had no groups after its swarm's loss](bug-K14-restored-device-has-no-groups.md)
 - [`ok-to-stop` counted a member whose disk had hung, or whose file had been overwritten](bug-K15-unnoticed-bad-disk-counts.md)
+- [After some restores a shard waits for the operator](bug-K20-shard-waits-for-the-operator.md)
 - [An entry that is damaged in every copy blocks a refill](bug-K21-damaged-everywhere.md)
 - [K23 and N165: a process that was suspended, or had no link, stopped all sending](bug-K23-one-process-stops-sending.md)
 - [With restarting guards a follower overspent, and then waited](bug-K28-restarting-guards.md)
 - [A follower could wait over five seconds](bug-K29-follower-waits-over-five-seconds.md)
 - [A file for a full mailbox resumed after four minutes](bug-K31-file-for-full-mailbox.md)
-- [A flood of files filled the disks, and stopped everybody's mail](bug-K32-flood-fills-the-disks.md)
 - [A few large records kept new groups out of a shard for 400 days](bug-K32-records-fill-a-shard.md)
 - [A swarm's restore quietly undid a removal](bug-K35-restore-undoes-removal.md)
 - [A post could be shown under a removed person's key](bug-K36-post-under-removed-key.md)
-- [A node whose segments could not be read stayed Healthy](bug-N9-unreadable-segments.md)
+- [A power cut let a replayed onion in](bug-K38-replay-after-a-power-cut.md)
+- [A seized directory node can stop its own eviction](bug-K38-seized-directory-node.md)
 - [N27: the count of missed mail was too high](bug-N27-missed-count-too-high.md)
 - [N36: six small faults of the commands and the library](bug-N36-small-faults-of-the-commands.md)
 - [N76: small faults of the chat page](bug-N76-small-faults-of-the-page.md)
-- [An outage used up the retention at a member that stayed on](bug-N153-outage-uses-up-retention.md)
 - [`sync` gave up in mid-upload on a slow link](bug-N167-sync-gives-up-in-mid-upload.md)
 - [N208: a backup that was copied over an open store went unnoticed](bug-N208-backup-copied-over-open-store.md)
 - [An admin's spare device vouched for a lost removal](bug-N221-spare-device-vouches.md)
-- [A founder who had left took the group back after a loss](bug-N229-departed-founder-vouches.md)
-- [One member's short disk rationed a whole swarm](bug-N232-one-short-disk-rations-a-swarm.md)
+- [The budget's loans together passed 1 MB an hour](bug-N520-loans-pass-the-budget.md)
 
 ### Fixed
 
@@ -177,15 +167,20 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [K9: the page lost a photo, and the texts behind it, when `ui` ended](bug-K9-page-loses-what-it-prepares.md)
 - [A removed member was not told of the posts that they missed](bug-K10-removed-member-not-told.md)
 - [K11: a second device's other message under one `--id` was called saved](bug-K11-one-id-two-messages.md)
+- [Expired mail was stored again after a pause of a guard](bug-K12-expired-mail-comes-back.md)
+- [A lying guard could deliver a send that was called refused](bug-K19-lying-guard-delivers-refused.md)
 - [A learner never caught up with a shard that was written faster than the pace](bug-K21-learner-never-catches-up.md)
 - [A disk with no byte left could neither vote nor free itself](bug-K22-full-disks-cannot-vote-or-free-themselves.md)
 - [One full new node kept a sound one from getting any shard](bug-K22-full-newcomer-blocks-repair.md)
 - [K23: the store was upgraded under an earlier program](bug-K23-upgrade-under-older-program.md)
 - [A large record started again after each cut](bug-K25-record-starts-again.md)
+- [A flood of files filled the disks, and stopped everybody's mail](bug-K32-flood-fills-the-disks.md)
+- [One address could take all of a guard's links and buffers](bug-K32-one-address-takes-a-guard.md)
 - [One flood of sends took all of a guard's, a member's or a leader's queue](bug-K32-one-flood-fills-shared-queues.md)
 - [The status was Healthy while a flood turned mail away](bug-K32-status-healthy-in-a-flood.md)
 - [Idle subscriptions kept every other reader out](bug-K32-subscriptions-crowd-out-readers.md)
 - [Mail that posed as a later release's kept an owner from emptying their mailbox](bug-K33-posing-mail-stops-drop.md)
+- [A guard could withhold maps for good](bug-K38-withheld-maps.md)
 - [A node that was admitted again ran under its old number](bug-N1-renumbered-nodes.md)
 - [`start-over` went back to an earlier retention](bug-N2-start-over-forgets-settings.md)
 - [An upload that took more than a day never ended](bug-N3-upload-over-days.md)
@@ -194,6 +189,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A member that was behind served mail that was gone](bug-N6-stale-member-serves-gone-mail.md)
 - [A leader with a hung disk kept the lead for 33 s](bug-N7-stalled-leader-keeps-the-lead.md)
 - [A leader handed over again and again to an heir that reached no majority](bug-N8-handover-loop.md)
+- [A node whose segments could not be read stayed Healthy](bug-N9-unreadable-segments.md)
 - [N10 and N11: a label's ID was derived, and recorded, apart from what was queued](bug-N10-id-belongs-to-the-bytes.md)
 - [N11: other content under one label was `Saved` and hidden, after a `labelled_id` in a read](bug-N11-label-forgotten-in-read.md)
 - [N12: `sync` exited 0 with a refused message unsaved](bug-N12-sync-ok-with-unsaved.md)
@@ -282,7 +278,10 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [`status --wait` was refused if it began before the restored nodes](bug-N146-waiting-status-misses-earlier-key.md)
 - [One full disk kept a swarm down after a power cut](bug-N150-power-cut-with-one-full-disk.md)
 - [A voter with a hung disk never became a learner](bug-N151-hung-voter-keeps-its-vote.md)
+- [`retire` was granted for disks that could not hold mail which was all texts](bug-N152-retire-fills-the-new-disks.md)
+- [An outage used up the retention at a member that stayed on](bug-N153-outage-uses-up-retention.md)
 - [A hung member that was declared lost was still waited for](bug-N154-lost-hung-member-blocks-recovery.md)
+- [Two full disks and a crash stopped reads](bug-N155-two-full-disks-stop-reads.md)
 - [N156: shards never went on after their founder died in the refill](bug-N156-founder-dies-in-refill.md)
 - [A leader leaned on a hung member, and three sound ones could not replace it](bug-N157-leader-leans-on-hung-member.md)
 - [N158: a late page showed a message that had been counted as dropped](bug-N158-late-page-passes-the-cursor.md)
@@ -314,14 +313,19 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N209: a damaged index of the outbox made `sync` give up intact mail](bug-N209-outbox-index-fails-mail.md)
 - [With most of the directory gone, a reboot locked a swarm's mail away](bug-N210-swarm-dies-with-the-directory.md)
 - [One full disk kept the directory leaderless after a power cut](bug-N211-full-directory-disk.md)
+- [A pause of most of a swarm used up the retention](bug-N212-pause-uses-up-retention.md)
 - [After an outage, a leader's clock could stay stopped](bug-N213-clock-stays-stopped.md)
 - [An admin whose leave waited held everybody's posts](bug-N220-leaving-admin-never-vouches.md)
 - [N222: a sound resend of what 0.3.0 had sent was called a different message](bug-N222-sound-resend-called-conflict.md)
+- [An admin who has not taken a group up does not vouch for it](bug-N223-stranger-admin-never-vouches.md)
 - [After a loss, stepping down overtook an announcement](bug-N224-step-down-after-loss.md)
+- [A change by an admin on 0.3.0 drops the record's mark](bug-N225-old-admin-drops-the-mark.md)
 - [A group's old numbered name went to another group](bug-N226-numbered-name-moves.md)
 - [One used `--id` made `move-posts` move nothing](bug-N227-used-id-blocks-move.md)
+- [A founder who had left took the group back after a loss](bug-N229-departed-founder-vouches.md)
 - [A founder's death lost mail of a survivor that the shard was leaving](bug-N230-survivor-outside-the-new-swarm.md)
 - [`evict --host` barred no key of a node that joined after the backup](bug-N231-evict-by-host-bars-nothing.md)
+- [One member's short disk rationed a whole swarm](bug-N232-one-short-disk-rations-a-swarm.md)
 - [`new-history` and `admit` failed on a directory restored to 0.3.0](bug-N233-new-history-on-the-last-release.md)
 - [A refused file kept every text from its reader](bug-N234-file-uses-the-texts-share.md)
 - [`pass revoke` confirmed a number that was never a pass](bug-N235-revoking-no-pass.md)
@@ -334,6 +338,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N242: a warning that a full disk cut short spoiled the next message](bug-N242-full-log-garbles-message.md)
 - [N243: a short fade left a device on a TCP link that carried nothing](bug-N243-stuck-on-tcp.md)
 - [N245: two followers on a link that kept being cut took the upload from each other](bug-N245-cut-link-moves-the-lock.md)
+- [An idle follower spent more on a link with a long round trip](bug-N246-idle-cost-on-long-round-trips.md)
 - [A closed group's last posts were lost beside a slow follower](bug-N261-closed-group-loses-last-posts.md)
 - [N262: a passphrase or an invite could not come through a pipe](bug-N262-pipe-refused.md)
 - [N264: usual spellings of a proxy's address were refused](bug-N264-proxy-spellings.md)
@@ -342,3 +347,19 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N301: a PNG's colour profile could take a gigabyte](bug-N301-colour-profile-takes-a-gigabyte.md)
 - [N302: a page whose store had been replaced said "Connected", and showed nothing new](bug-N302-replaced-store-page-deaf.md)
 - [N320: a name that a group gave up for a look-alike went to another group](bug-N320-look-alike-frees-a-name.md)
+- [N350: an admin's lost leave stopped everybody's posts](bug-N350-admins-lost-leave.md)
+- [N351: a spare device from before the upgrade still vouches for a lost removal](bug-N351-spare-of-last-release-vouches.md)
+- [N352: `new-history` evicted a node that had only inherited an evicted one's number](bug-N352-evicted-number-hits-another-node.md)
+- [Behind a slow proxy a small file was never saved](bug-N353-slow-proxy-never-uploads.md)
+- [N360: a queued message whose ID is taken fails, and `sync` then exits 0](bug-N360-taken-id-fails-unsaid.md)
+- [N361: `sync` calls a sound store damaged when a `send` beside it finds its ID taken](bug-N361-taken-id-called-damage.md)
+- [One later disk that had been through `accept-loss` undid a restore](bug-N400-later-history-undoes-restore.md)
+- [One later disk with a compacted log was elected, and overwrote the others](bug-N401-compacted-later-disk-wins.md)
+- [N443: the key that a refused `replace-key` left behind became the operator's](bug-N443-left-over-key-becomes-the-operators.md)
+- [N444: two of the operator's commands at once could lose the note of an eviction](bug-N444-commands-at-once-lose-notes.md)
+- [N445: `network init` and `monitor-key` could not be repeated after a kill](bug-N445-killed-set-up-cannot-be-repeated.md)
+- [Signers that had been declared lost were not waited for after they came back](bug-N460-lost-signers-come-back.md)
+- [A follower kept a lost future's map for as long as its link lasted](bug-N461-follower-keeps-a-lost-map.md)
+- [A shard began empty in the seconds before a survivor took its log back](bug-N462-shard-begins-empty-past-a-survivor.md)
+- [N500: a leave that a loss took was not sent again for a week](bug-N500-lost-leave-notice.md)
+- [Empty pieces of a record took room, and counted for nothing](bug-N541-empty-pieces-count-for-nothing.md)
