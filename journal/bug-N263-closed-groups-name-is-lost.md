@@ -1,6 +1,6 @@
 # N263: a closed group's name can never be used again
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the worker's commands (a model), by hand.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** The closed group keeps its name, the worker chose it, and a group that is over cannot be renamed or forgotten.
 
-**What is left.** No fix was tried. A group that is over could step aside when the worker chooses its name again.
+**Fix.** A group that the worker is out of, with no change left to make, takes a number when they choose its name again. It costs nothing.
 
-**Test.** `regressions/groups/closed_groups_name_is_lost` is expected to fail.
+**Test.** `names::the_name_of_a_group_that_is_over_can_be_chosen_again` in the simulator's tests of groups. On real processes: `groups/closed_groups_name_is_lost`.

@@ -1,6 +1,6 @@
 # N73: an invitation that a full mailbox refused is called queued
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the chat page (a model), in Chromium.
 
@@ -9,6 +9,8 @@ The same report says that a held removal cannot be answered once its admin has b
 
 **Cause.** `Tx::owed` lists unsent invitations without their count of refusals, and the store does not keep the reason.
 
-**What is left.** No fix was tried for the first. The fix for N39 lets a held change be given up whatever the worker's standing, which should end the second; nobody has tried it on the page.
+**Fix.** The store keeps each notice's last refusal, and `outbox` and the page give it. With that, `--wait` excuses only a full mailbox, as the manual says:
+it had exited 0 after any refusal. It costs one small row for each refused notice. The fix for N39 lets a held change be given up whatever the worker's
+standing, which should end the second fault; nobody has tried that on the page.
 
-**Test.** `regressions/groups/refused_invitation_called_queued` is expected to fail.
+**Test.** `owed::only_a_full_mailbox_excuses_an_invitation` in the simulator's tests of groups. On real processes: `groups/refused_invitation_called_queued`.

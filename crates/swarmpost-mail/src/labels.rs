@@ -6,7 +6,7 @@
 
 use data_encoding::HEXLOWER;
 use swarmpost_base::{MessageId, PublicKey, codec};
-use swarmpost_envelope::{Message, Packed};
+use swarmpost_envelope::{LABEL_BYTES_MAX, Message, Packed};
 use swarmpost_store::{Body, Record};
 
 use crate::social::InputError;
@@ -57,6 +57,17 @@ impl Tx<'_> {
             _ => {}
         }
         let own = self.derived_id(name, packed);
+        // A post that was moved here from another group had only that left of its label.
+        if let Some(stand_in) = stand_in(label)
+            && self.tied_id(conversation, own)?.is_none()
+        {
+            let moved = self.derived_id(self.identity().message_id(conversation, &stand_in), packed);
+            if self.tied_id(conversation, moved)?.is_some()
+                || self.others_copy(conversation, moved.under_same_label())?.is_some()
+            {
+                return Ok(moved);
+            }
+        }
         match self.printed_id(conversation, label)? {
             Some(printed) if self.tied_id(conversation, own)?.is_none() => Ok(printed),
             _ => Ok(own),
@@ -196,6 +207,11 @@ impl Tx<'_> {
     fn is_used(&self, conversation: &PublicKey, id: MessageId) -> Result<bool> {
         Ok(self.meaning(conversation, id)?.is_some() || self.find(conversation, id, true)?.is_some())
     }
+}
+
+/// What travels in place of a label that is too long, since the recipient tells a repeat by it.
+pub(crate) fn stand_in(label: &str) -> Option<String> {
+    (label.len() > LABEL_BYTES_MAX).then(|| blake3::hash(label.as_bytes()).to_hex().to_string())
 }
 
 fn says_same(one: MessageId, other: MessageId) -> bool {

@@ -1,5 +1,6 @@
 //! Groups, what has happened in them, and the notices that wait to be sent. What is sealed here is the caller's.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Serialize, de::DeserializeOwned};
@@ -12,6 +13,9 @@ const EVENTS_MAX: u32 = 1000;
 
 /// The settings that are pages of the record of mailbox `?1`.
 const PAGES: &str = "name BETWEEN 'page of ' || hex(?1) AND 'page of ' || hex(?1) || '~'";
+
+/// With a notice's place, the setting that says why it was last refused.
+const REFUSAL: &str = "refusal of notice ";
 
 /// See [`Transaction::groups`].
 pub struct Groups<'a>(pub(crate) &'a Transaction<'a>);
@@ -150,11 +154,19 @@ impl Groups<'_> {
         self.0.column(sql, (now.0 as i64, gap.as_millis() as i64, limit as u32))
     }
 
-    /// How many notices are to be sent, for one group or all, and how many of those have been refused.
-    pub fn unsent_notices(&self, key: Option<&PublicKey>) -> Result<(u64, u64)> {
-        let sql = "SELECT count(*), count(nullif(refused, 0)) FROM notices WHERE sent_at IS NULL AND conversation = coalesce(?, conversation)";
-        let counts = self.0.rows(sql, [key.map(|key| key.0)], |found| Ok(<(u32, u32)>::try_from(found)?))?;
-        Ok(counts.first().map_or((0, 0), |&(unsent, refused)| (unsent.into(), refused.into())))
+    /// How many notices are to be sent, for one group or all.
+    pub fn unsent_notices(&self, key: Option<&PublicKey>) -> Result<u64> {
+        let sql =
+            "SELECT count(*) FROM notices WHERE sent_at IS NULL AND conversation = coalesce(?, conversation)";
+        self.0.value::<u32>(sql, [key.map(|key| key.0)]).map(u64::from)
+    }
+
+    /// Why each of a group's notices was last refused, by its place.
+    pub fn refusals<T: DeserializeOwned>(&self, key: &PublicKey) -> Result<BTreeMap<i64, T>> {
+        let sql = "SELECT place, settings.sealed FROM notices JOIN settings ON name = ? || place
+                   WHERE sent_at IS NULL AND refused > 0 AND conversation = ?";
+        let read = |found: &rusqlite::Row| Ok((found.get(0)?, self.0.unseal(found.get(1)?)?));
+        Ok(BTreeMap::from_iter(self.0.rows(sql, (REFUSAL, key.0), read)?))
     }
 
     /// Keeps a notice that has been saved, in case it must be sent again.
@@ -162,13 +174,15 @@ impl Groups<'_> {
         self.0.run("UPDATE notices SET sent_at = ? WHERE place = ?", (at.0 as i64, place))
     }
 
-    /// Counts a refusal.
-    pub fn refuse_notice(&self, place: i64) -> Result<()> {
+    /// Counts a refusal, and keeps its reason.
+    pub fn refuse_notice(&self, place: i64, why: &impl Serialize) -> Result<()> {
+        self.0.set_setting(&format!("{REFUSAL}{place}"), why)?;
         self.0.run("UPDATE notices SET refused = refused + 1 WHERE place = ?", [place])
     }
 
     /// Forgets a notice.
     pub fn remove_notice(&self, place: i64) -> Result<()> {
+        self.0.run("DELETE FROM settings WHERE name = ?", [format!("{REFUSAL}{place}")])?;
         self.0.run("DELETE FROM notices WHERE place = ?", [place])
     }
 

@@ -46,6 +46,11 @@ pub enum InputError {
     /// Contacts and groups share one set of names.
     #[error("a contact or group is already called \"{0}\"")]
     NameTaken(String),
+    /// The worker has asked to give a group the name that another still has.
+    #[error(
+        "you are renaming another group to \"{0}\", so the name leads to neither until that is made or given up"
+    )]
+    NameWanted(String),
     /// A group was named where a person is needed.
     #[error("that is a group, not a person")]
     NotAPerson,
@@ -53,19 +58,19 @@ pub enum InputError {
     #[error("that is a person, not a group")]
     NotAGroup,
     /// The worker left the group or was removed, or it was closed.
-    #[error("you are no longer in that group")]
+    #[error("you are no longer in that group, as far as this device has heard")]
     NotInGroup,
     /// Only admins change a group.
     #[error("only the group's admin can do that")]
     NotAdmin,
     /// The person to be removed is not there.
-    #[error("that person is not in the group")]
+    #[error("that person is not in the group, as far as this device has heard")]
     NotAMember,
     /// That is what leaving is for.
     #[error("the admin cannot be removed by themselves; leave the group instead")]
     AdminStays,
     /// The person is an ordinary member, or none.
-    #[error("that person is not an admin of the group")]
+    #[error("that person is not an admin of the group, as far as this device has heard")]
     NotAnAdmin,
     /// The group is for announcements.
     #[error("only the group's admins may post there")]

@@ -45,11 +45,7 @@ impl Tx<'_> {
     /// [`Tx::post`], for a message that was packed outside the transaction.
     pub fn post_packed(&self, conversation: &PublicKey, packed: Packed, label: Option<&str>) -> Result<Row> {
         let packed = match label {
-            // The recipient tells a repeat by its label, so one that is too long to travel is stood in for.
-            Some(label) if label.len() > swarmpost_envelope::LABEL_BYTES_MAX => {
-                packed.with_label(&blake3::hash(label.as_bytes()).to_hex())
-            }
-            Some(label) => packed.with_label(label),
+            Some(label) => packed.with_label(crate::labels::stand_in(label).as_deref().unwrap_or(label)),
             None => packed,
         };
         let message = packed.message().clone();

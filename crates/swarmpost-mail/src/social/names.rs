@@ -37,6 +37,9 @@ impl Tx<'_> {
                 Err(InputError::Unconfirmed { name: tidy(text), inviter: self.address_text(&group.admin)? }
                     .into())
             }
+            Some(_) if self.groups().is_wanted_for_another(text, &key)? => {
+                Err(InputError::NameWanted(tidy(text)).into())
+            }
             // Only the worker's list can say whether the name was another's on the device before this one.
             Some(_) if self.groups().is_list_unread()? && !self.has_chosen_name(&key)? => {
                 Err(InputError::KeysLost.into())
@@ -73,31 +76,56 @@ impl Tx<'_> {
     }
 
     /// Reserves a name that the worker typed for `owner`, and returns it tidied. A group that had it only by somebody
-    /// else's choice steps aside.
+    /// else's choice, or that the worker is out of, steps aside.
     pub(crate) fn free_name(&self, name: &str, owner: &PublicKey) -> Result<String> {
+        let (name, rivals) = self.rivals_for(name, owner)?;
+        for (holder, theirs) in rivals {
+            if fold(&theirs) != fold(&name) {
+                // It is typed otherwise, so the worker's own name does not reserve it.
+                self.keep_former_name(&theirs, &holder)?;
+            }
+            self.step_aside(&holder, &theirs)?;
+            self.groups().list_is_behind()?;
+        }
+        self.reserve(&name, Some(owner))?;
+        Ok(name)
+    }
+
+    /// A name that the worker typed for `owner`, tidied, with the groups that would step aside for it and their names.
+    pub(super) fn rivals_for(
+        &self,
+        name: &str,
+        owner: &PublicKey,
+    ) -> Result<(String, Vec<(PublicKey, String)>)> {
         let is_one_line = !name.trim().contains(char::is_control);
         let name = tidy(name);
         let fits = name.chars().count() <= NAME_CHARACTERS_MAX && !fold(&name).is_empty();
         if !fits || !is_one_line || name.parse::<WrittenAddress>().is_ok() {
             return Err(InputError::BadName.into());
         }
+        let mut rivals = Vec::new();
         match self.named(&name)?.filter(|holder| holder != owner) {
-            Some(holder) if self.is_named_by_another(&holder, &name)? => {
-                self.step_aside(&holder, &name)?;
-                self.groups().list_is_behind()?;
+            Some(holder) if self.is_named_by_another(&holder, &name)? || self.is_past(&holder)? => {
+                rivals.push((holder, name.clone()));
             }
             Some(_) => return Err(InputError::NameTaken(name).into()),
             None => {}
         }
         for (holder, theirs) in self.look_alikes(&name, owner, GROUPS_ONLY)? {
             if self.is_named_by_another(&holder, &theirs)? {
-                // It is typed otherwise, so the worker's own name does not reserve it.
-                self.keep_former_name(&theirs, &holder)?;
-                self.step_aside(&holder, &theirs)?;
+                rivals.push((holder, theirs));
             }
         }
-        self.reserve(&name, Some(owner))?;
-        Ok(name)
+        Ok((name, rivals))
+    }
+
+    /// Whether a conversation is a group that the worker is out of, and has nothing left to do in.
+    fn is_past(&self, key: &PublicKey) -> Result<bool> {
+        let is_out = matches!(
+            self.membership(key)?,
+            Some(Membership::Left | Membership::Removed | Membership::Closed)
+        );
+        Ok(is_out && self.unfinished_changes(key)?[0] == 0)
     }
 
     /// A name for `owner` like the one that `chooser` suggests. It is none that the worker has used for anything else.
@@ -204,7 +232,7 @@ impl Tx<'_> {
     }
 
     /// What `reserved_names` knows a name by that a group once had.
-    fn former_hash(&self, name: &str) -> [u8; 32] {
+    pub(super) fn former_hash(&self, name: &str) -> [u8; 32] {
         self.identity().derive_secret("swarmpost 3 former name", fold(name).as_bytes())
     }
 
@@ -237,6 +265,17 @@ impl Tx<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Keeps from other groups a name that this one has had on some device, unless another had it first.
+    pub(super) fn note_name_of(&self, name: &str, group: &PublicKey) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO reserved_names VALUES (?, ?)";
+        self.execute(sql, (self.former_hash(name), group.0)).map(drop)
+    }
+
+    /// Keeps from all groups a name that two of them have had.
+    pub(super) fn retire_name(&self, name: &str) -> Result<()> {
+        self.keep_former_name(name, &NOBODY)
     }
 
     fn keep_former_name(&self, name: &str, owner: &PublicKey) -> Result<()> {

@@ -132,3 +132,88 @@ fn a_post_whose_label_is_taken_in_the_other_group_is_moved_without_it() {
     [admin, bob].into_iter().for_each(|worker| world.sync(&[worker]));
     assert_eq!(texts(&world, bob, group), ["first", "second"]);
 }
+
+#[test]
+fn a_moved_post_is_known_by_a_label_that_is_too_long_to_travel() {
+    let mut world = world(122);
+    let (group, [admin]) = team(&mut world, 0);
+    let label = "x".repeat(129);
+    let order = |tx: &Tx, to: &PublicKey, text| tx.post(to, Message::text(text), Some(&label));
+    let old = world.command(admin, |tx| tx.create_group("old")).unwrap();
+    world.command(admin, |tx| order(tx, &old, "pay")).unwrap();
+    let moved = world.command(admin, |tx| tx.move_posts(&old, &group)).unwrap();
+    for _ in 0..2 {
+        assert_eq!(moved, [world.command(admin, |tx| order(tx, &group, "pay")).unwrap()]);
+        assert!(world.command(admin, |tx| order(tx, &group, "do not pay")).is_err());
+    }
+}
+
+fn rename(world: &mut World, admin: Worker, group: PublicKey, name: &str) {
+    world.command(admin, |tx| tx.rename_group(&group, name)).unwrap();
+    world.sync(&[admin]);
+}
+
+#[test]
+fn a_name_that_a_group_had_on_one_device_goes_to_no_other_group_on_the_second() {
+    for is_renamed_again in [true, false] {
+        let mut world = world(123);
+        let (group, [north, laptop]) = team(&mut world, 0);
+        let (vendor, phone) = (world.add_worker(), world.restore_from_phrase(laptop));
+        let [seller, worker] = [vendor, laptop].map(|one| world.address(one));
+        for device in [laptop, phone] {
+            world.command(device, |tx| tx.add_contact("vendor", &seller)).unwrap();
+            world.sync(&[device]);
+        }
+        go_offline(&mut world, &[phone]);
+        for name in ["clinic", "north clinic"].into_iter().take(1 + usize::from(is_renamed_again)) {
+            rename(&mut world, north, group, name);
+            world.sync(&[laptop]);
+        }
+        world.command(vendor, |tx| tx.add_members(&tx.create_group("clinic")?, &[worker])).unwrap();
+        [vendor, laptop, phone, laptop].into_iter().for_each(|one| world.sync(&[one]));
+        for device in [laptop, phone] {
+            assert!(named(&world, device, "clinic").is_none_or(|key| key == group), "{is_renamed_again}");
+        }
+    }
+}
+
+#[test]
+fn another_group_keeps_its_name_until_a_rename_to_it_is_in_force() {
+    for is_given_up in [true, false] {
+        let mut world = world(124);
+        let (theirs, [colleague, bob]) = team(&mut world, 0);
+        let other = [world.address(colleague)];
+        let own = world.command(bob, |tx| tx.create_group("mine")).unwrap();
+        world
+            .command(bob, |tx| tx.add_members(&own, &other).and_then(|()| tx.add_admins(&own, &other)))
+            .unwrap();
+        [bob, colleague].into_iter().for_each(|one| world.sync(&[one]));
+        go_offline(&mut world, &[bob]);
+        world.command(bob, |tx| tx.rename_group(&own, "team")).unwrap();
+        assert_eq!((world.look(bob, |tx| tx.look_up("team")), named(&world, bob, "team")), (theirs, None));
+        if is_given_up {
+            rename(&mut world, colleague, own, "ours");
+            world.sync(&[bob]);
+            world.command(bob, |tx| tx.cancel_changes(&own)).unwrap();
+        }
+        world.sync(&[bob]);
+        let expected = if is_given_up { [Some(theirs), None] } else { [Some(own), Some(theirs)] };
+        assert_eq!([named(&world, bob, "team"), named(&world, bob, "team-2")], expected);
+    }
+}
+
+#[test]
+fn the_name_of_a_group_that_is_over_can_be_chosen_again() {
+    let mut world = world(125);
+    let (old, [admin, _]) = team(&mut world, 0);
+    world.command(admin, |tx| tx.close_group(&old)).unwrap();
+    assert!(world.command(admin, |tx| tx.create_group("team")).is_err(), "the close is only queued");
+    world.sync(&[admin]);
+    let new = world.command(admin, |tx| tx.create_group("team")).unwrap();
+    world.sync(&[admin]);
+    let restored = world.restore_from_phrase(admin);
+    for device in [restored, admin, restored] {
+        world.sync(&[device]);
+        assert_eq!([named(&world, device, "team"), named(&world, device, "team-2")], [Some(new), Some(old)]);
+    }
+}

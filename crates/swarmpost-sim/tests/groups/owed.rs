@@ -2,6 +2,8 @@
 
 use swarmpost_client::social::{OwedKind, TaskName};
 
+use swarmpost_wire::mail::{Refusal, Reply};
+
 use super::*;
 
 #[test]
@@ -87,7 +89,9 @@ fn many_refused_invitations_each_back_off_and_a_sync_ends() {
         .command(admin, |tx| tx.add_members(&tx.create_group("team")?, &Vec::from_iter(strangers(100))))
         .unwrap();
     world.sync(&[admin]);
-    assert_eq!(world.look(admin, |tx| tx.owed(None))[0].people.len(), 100);
+    let owed = world.look(admin, |tx| tx.owed(None)).remove(0);
+    assert_eq!(owed.people.len(), 100);
+    assert!(owed.refused && owed.text.ends_with("(refused: the recipient's mailbox is full)"), "{owed:?}");
     let seen = world.events(admin).len();
     world.run(Duration::from_secs(60));
     // A full mailbox is left alone for 2 s at least.
@@ -112,4 +116,27 @@ fn a_device_that_was_restored_while_the_list_was_lost_finds_its_groups_once_that
     world.sync(&[bob]);
     world.sync(&[restored]);
     assert_eq!(summaries(&world, restored)[0].member_count, 2);
+}
+
+#[test]
+fn only_a_full_mailbox_excuses_an_invitation() {
+    let mut world = world(126);
+    let (group, [admin]) = team(&mut world, 0);
+    world.set_online(admin, false);
+    world.command(admin, |tx| tx.add_members(&group, &Vec::from_iter(strangers(1)))).unwrap();
+    world.set_online(admin, true);
+    world.wait_for("the change", Duration::from_secs(10), |world| {
+        world.look(admin, |tx| tx.unfinished_changes(&group)) == [0, 1, 0]
+    });
+    for (refusal, excused) in
+        [(Refusal::MailboxFull, 1), (Refusal::DiskFull, 0), (Refusal::TooManyMailboxes, 0)]
+    {
+        let refuse = |tx: &Tx| {
+            let (name, _) = tx.groups().tasks(1)?.pop().unwrap();
+            tx.groups().take_reply(&tx.groups().task(name)?.unwrap(), &Reply::Declined(refusal.clone()))
+        };
+        world.command(admin, refuse).unwrap();
+        assert_eq!(world.look(admin, |tx| tx.unfinished_changes(&group)), [0, 1, excused]);
+        assert!(world.look(admin, |tx| tx.owed(None))[0].text.contains(&refusal.to_string()));
+    }
 }

@@ -152,22 +152,41 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
         GroupCommand::Join(_) | GroupCommand::Leave { .. } => |tx: &Tx, name: &str| tx.look_up(name),
         _ => |tx: &Tx, name: &str| tx.resolve(name),
     };
-    let queue = |name: String, done, delivery, work: &Work| {
-        client.write(|tx| {
-            let key = find(tx, &name)?;
-            let last_event = tx.group_events(&key, 1)?.pop().map(|event| event.number);
-            let is_alone = tx.unfinished_changes(&key)?[0] == 0;
-            Ok(Queued { key, name, done, last_event, goal: work(tx, &key)?, is_alone, delivery })
+    let queue = async |name: String, done, delivery: Delivery, work: &Work| {
+        let try_once = || {
+            client.write(|tx| {
+                let key = find(tx, &name)?;
+                let last_event = tx.group_events(&key, 1)?.pop().map(|event| event.number);
+                let is_alone = tx.unfinished_changes(&key)?[0] == 0;
+                Ok((key, last_event, is_alone, work(tx, &key)?))
+            })
+        };
+        let mut taken = try_once();
+        if let Err(Error::Input(error)) = &taken
+            && let Ok(key) = client.read(|tx| find(tx, &name))
+            && catch_up(&client, &key, error, &delivery).await
+        {
+            taken = try_once();
+        }
+        taken.map(|(key, last_event, is_alone, goal)| Queued {
+            key,
+            name,
+            done,
+            last_event,
+            goal,
+            is_alone,
+            delivery,
         })
     };
-    let change = |change: Change,
-                  done,
-                  goal: fn(Vec<Address>) -> Goal,
-                  work: fn(&Tx, &PublicKey, &[Address]) -> Result<(), Error>| {
+    let change = async |change: Change,
+                        done,
+                        goal: fn(Vec<Address>) -> Goal,
+                        work: fn(&Tx, &PublicKey, &[Address]) -> Result<(), Error>| {
         queue(change.group, done, change.delivery, &|tx, key| {
             let people = tx.resolve_people(&change.people)?;
             work(tx, key, &people).map(|()| Some(goal(people)))
         })
+        .await
     };
     let queued = match command {
         GroupCommand::List => return list_groups(&client, output),
@@ -183,40 +202,55 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
             }
             Ok(Queued { key, name, done: "Created", last_event: None, goal: None, is_alone: true, delivery })
         }),
-        GroupCommand::Add(it) => change(
-            it,
-            "Added to",
-            |people| Goal::Members(people, true),
-            |tx, key, people| tx.add_members(key, people),
-        ),
-        GroupCommand::Remove(it) => change(
-            it,
-            "Removed from",
-            |people| Goal::Members(people, false),
-            |tx, key, people| tx.remove_members(key, people),
-        ),
-        GroupCommand::Admin(AdminCommand::Add(it)) => change(
-            it,
-            "Made admin of",
-            |people| Goal::Admins(people, true),
-            |tx, key, people| tx.add_admins(key, people),
-        ),
-        GroupCommand::Admin(AdminCommand::Remove(it)) => change(
-            it,
-            "No longer admin of",
-            |people| Goal::Admins(people, false),
-            |tx, key, people| tx.remove_admins(key, people),
-        ),
-        GroupCommand::Rename { group, name, delivery } => queue(group, "Renamed", delivery, &|tx, key| {
-            tx.rename_group(key, &name).map(|()| Some(Goal::Named(name.clone())))
-        }),
+        GroupCommand::Add(it) => {
+            change(
+                it,
+                "Added to",
+                |people| Goal::Members(people, true),
+                |tx, key, people| tx.add_members(key, people),
+            )
+            .await
+        }
+        GroupCommand::Remove(it) => {
+            change(
+                it,
+                "Removed from",
+                |people| Goal::Members(people, false),
+                |tx, key, people| tx.remove_members(key, people),
+            )
+            .await
+        }
+        GroupCommand::Admin(AdminCommand::Add(it)) => {
+            change(
+                it,
+                "Made admin of",
+                |people| Goal::Admins(people, true),
+                |tx, key, people| tx.add_admins(key, people),
+            )
+            .await
+        }
+        GroupCommand::Admin(AdminCommand::Remove(it)) => {
+            change(
+                it,
+                "No longer admin of",
+                |people| Goal::Admins(people, false),
+                |tx, key, people| tx.remove_admins(key, people),
+            )
+            .await
+        }
+        GroupCommand::Rename { group, name, delivery } => {
+            queue(group, "Renamed", delivery, &|tx, key| {
+                tx.rename_group(key, &name).map(|()| Some(Goal::Named(name.clone())))
+            })
+            .await
+        }
         GroupCommand::Join(Own { group, delivery }) => {
-            queue(group, "Joined", delivery, &|tx, key| tx.join_group(key).map(|()| None))
+            queue(group, "Joined", delivery, &|tx, key| tx.join_group(key).map(|()| None)).await
         }
         GroupCommand::Leave { own: Own { group, delivery }, close } => {
             let leave =
                 |tx: &Tx, key: &PublicKey| if close { tx.close_group(key) } else { tx.leave_group(key) };
-            queue(group, "Left", delivery, &|tx, key| leave(tx, key).map(|()| Some(Goal::Out)))
+            queue(group, "Left", delivery, &|tx, key| leave(tx, key).map(|()| Some(Goal::Out))).await
         }
         GroupCommand::Confirm(Own { group, delivery }) => {
             queue(group, "Changed", delivery, &|tx, key| match tx.confirm_changes(key) {
@@ -224,11 +258,13 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
                 Err(Error::Input(InputError::NothingHeld)) if tx.unfinished_changes(key)?[0] > 0 => Ok(None),
                 confirmed => confirmed.map(|()| None),
             })
+            .await
         }
         GroupCommand::Cancel(Own { group, delivery }) => {
             queue(group, "Gave up the held changes to", delivery, &|tx, key| {
                 tx.cancel_changes(key).map(|()| None)
             })
+            .await
         }
     };
     let queued = queued.map_err(|error| match error {
@@ -236,6 +272,28 @@ pub async fn group(session: &Session, command: GroupCommand) -> anyhow::Result<(
         error => error.into(),
     })?;
     carry_out(&client, output, queued).await
+}
+
+/// If a change was turned down by what the device last heard, tries to hear more. Returns whether it was.
+async fn catch_up(client: &Client, key: &PublicKey, error: &InputError, delivery: &Delivery) -> bool {
+    use InputError::*;
+    let hear = async || {
+        // Only an invitation tells of a new seat.
+        if *error == NotInGroup {
+            return client.fetch().await;
+        }
+        let mut changes = client.changes();
+        client.write(|tx| tx.check_group(key))?;
+        while !client.read(|tx| tx.is_group_checked(key))? && changes.changed().await.is_ok() {}
+        Ok(())
+    };
+    let may_be_outdated =
+        matches!(error, NotAMember | NotAnAdmin | NotAdmin | NotInGroup | WouldClose | Rejected(_));
+    if may_be_outdated {
+        // Whatever stops that, the first answer stands.
+        _ = delivery.attempt(client, async |limit| Ok(_ = tokio::time::timeout(limit, hear()).await)).await;
+    }
+    may_be_outdated
 }
 
 /// Tells a person, beside a command's own output, what has happened in their groups.

@@ -11,6 +11,7 @@ pub fn describe(owed: &Owed) -> String {
         (Some(group), true) => {
             format!("{group}: {}. Answer with `swarmpost group confirm` or `group cancel`", owed.text)
         }
+        (Some(group), false) if owed.refused => format!("{group}: {}", owed.text),
         (Some(group), false) => format!("{group}: {}  (queued)", owed.text),
         (None, _) => format!("{}  (queued)", owed.text),
     }
@@ -33,6 +34,9 @@ pub async fn flush(client: &Client, key: &PublicKey) -> Result<(), Error> {
         Ok::<_, Error>(has_work || tx.owed(Some(key))?.iter().any(|owed| !owed.held))
     };
     let group_done = async {
+        if client.read(|tx| tx.groups().awaits_reading(key))? {
+            client.fetch().await?;
+        }
         let mut changes = client.changes();
         while client.read(is_waiting)? && changes.changed().await.is_ok() {}
         Ok(())

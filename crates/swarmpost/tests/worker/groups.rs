@@ -292,3 +292,22 @@ fn a_command_answers_for_its_own_change_and_not_for_an_earlier_one_that_is_held(
     change(&ann, &["remove"], &dan);
     assert!(ann.json(&["outbox"])[0]["held"] == true && ann.json(&["group", "members", "team"]).len() == 2);
 }
+
+#[test]
+fn a_change_is_not_turned_down_by_what_the_device_last_heard() {
+    let world = World::running();
+    let [laptop, bob] = team(&world, ["laptop", "bob"]);
+    let (phone, carol) = (from_phrase(&world, &laptop, "phone"), world.worker("carol"));
+    phone.ok(&["sync"]);
+    change(&laptop, &["add"], &carol);
+    change(&phone, &["remove"], &carol);
+    phone.fails(&["group", "remove", "team", &carol.address, "--wait"], 2, "not in the group");
+
+    change(&laptop, &["remove"], &bob);
+    bob.run(&["sync"]);
+    assert_eq!(state(&bob), "removed");
+    change(&laptop, &["add"], &bob);
+    bob.ok(&["group", "leave", "team", "--wait"]);
+    laptop.ok(&["sync"]);
+    assert_eq!(laptop.json(&["group", "members", "team"]).len(), 1);
+}

@@ -167,3 +167,10 @@ fn open_k41_a_group_of_the_first_release_works_without_its_admin() {
         "its posts wait for an admin who never returns"
     );
 }
+
+#[test]
+fn somebody_who_is_removed_before_their_group_has_moved_is_told() {
+    let (_folder, _network, [ann, _, bob, ..]) = released("0.1.0");
+    ann.ok(&["group", "remove", "Team", &bob.address, "--wait"]);
+    assert_eq!(state(&bob, "Team").0, "removed");
+}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use swarmpost_base::PublicKey;
-use swarmpost_group::{Choice, List};
+use swarmpost_group::{Choice, List, Reserved};
 use swarmpost_wire::held::Held;
 
 use super::{Groups, Kept};
@@ -22,12 +22,23 @@ impl Groups<'_> {
             let (key, given) = (kept.key(), &kept.named_after);
             let Some(name) = tx.about(&key)?.and_then(|about| about.name) else { continue };
             // Devices may call a group differently, so a choice stands until something has happened to it.
-            let is_outdated = match listed.remove(&key) {
+            let old = listed.remove(&key);
+            let is_outdated = match &old {
                 Some(old) if old.named_after != *given && kept.tracker.reading().is_some() => true,
                 Some(old) => old.name != name && tx.is_chosen_for_another(&old.name, &key)?,
                 None => true,
             };
-            if is_outdated && !is_request(tx, &key)? {
+            if is_request(tx, &key)? {
+                continue;
+            }
+            // The list keeps every name that a group has had on any device.
+            if let Some(old) = old.filter(|old| old.name != name) {
+                if !tx.is_chosen_for_another(&old.name, &key)? {
+                    tx.note_name_of(&old.name, &key)?;
+                }
+                tx.note_name_of(&name, &key)?;
+            }
+            if is_outdated {
                 choices.insert(key, Choice { name, named_after: given.clone() });
             }
         }
@@ -82,7 +93,30 @@ impl Groups<'_> {
             }
             tx.adopt_reserved(&reserved)?;
         }
-        self.give_names(later)
+        self.give_names(later)?;
+        self.give_up_names_of_others(&list.reserved(next), &choices)
+    }
+
+    /// Takes from each group a name that somebody else gave it, and that another device has had for another group.
+    fn give_up_names_of_others(
+        self,
+        reserved: &[Reserved],
+        choices: &BTreeMap<PublicKey, Choice>,
+    ) -> Result<()> {
+        let tx = self.0;
+        let listed = choices.iter().map(|(key, choice)| (tx.former_hash(&choice.name), Some(*key)));
+        // A choice is the first word on its name, unless the list has reserved that.
+        let owners = BTreeMap::from_iter(listed.chain(reserved.iter().map(|one| (one.name, one.group))));
+        let mut names = Vec::new();
+        for (key, about) in tx.group_conversations()? {
+            let name = about.name.unwrap_or_default();
+            let is_anothers = owners.get(&tx.former_hash(&name)).is_some_and(|owner| *owner != Some(key));
+            if is_anothers && !tx.has_chosen_name(&key)? {
+                tx.retire_name(&name)?;
+                names.push(self.unname(&key, choices)?);
+            }
+        }
+        self.give_names(names)
     }
 
     /// Takes a group's name away, and returns the one that it is to have, if that is free.

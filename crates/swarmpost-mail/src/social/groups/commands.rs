@@ -9,6 +9,7 @@ use swarmpost_envelope::{Address, Destination};
 use swarmpost_group::tracker::{Standing, Tracker};
 use swarmpost_group::{ADMINS_MAX, Cause, Charter, LISTED_MAX, Rejection, Wish};
 use swarmpost_store::Keys;
+use swarmpost_wire::mail::Refusal;
 
 use super::Kept;
 use crate::social::contacts::{About, Group};
@@ -87,8 +88,14 @@ impl Tx<'_> {
 
     /// Gives a group another name, for all its members. It keeps the old one until that is in force.
     pub fn rename_group(&self, key: &PublicKey, name: &str) -> Result<()> {
-        let (kept, name) = (self.administered(key)?, self.free_name(name, key)?);
-        if kept.tracker.entry.name == name {
+        let (kept, (name, rivals)) = (self.administered(key)?, self.rivals_for(name, key)?);
+        let is_its_own = kept.tracker.entry.name == name;
+        if is_its_own || rivals.is_empty() {
+            self.free_name(&name, key)?;
+        } else {
+            self.groups().want_name(key, &name)?;
+        }
+        if is_its_own {
             // Only this device has been calling it something else.
             self.put_about(key, &About { name: Some(name.clone()), ..self.about(key)?.unwrap_or_default() })?;
         }
@@ -192,6 +199,17 @@ impl Tx<'_> {
         self.db.outbox().rows_for(&MailboxId(*from))?.into_iter().map(move_one).collect()
     }
 
+    /// Has a group's record fetched. A change is judged by the record that the device has, so one that was turned down
+    /// may be taken once [`Tx::is_group_checked`].
+    pub fn check_group(&self, key: &PublicKey) -> Result<()> {
+        self.groups().doubt(key).map(drop)
+    }
+
+    /// Whether that record has come.
+    pub fn is_group_checked(&self, key: &PublicKey) -> Result<bool> {
+        Ok(self.groups().get(key)?.is_none_or(|kept| !kept.tracker.is_in_doubt()))
+    }
+
     /// Where this device stands with a group, or `None` if the conversation is with a person.
     pub fn membership(&self, key: &PublicKey) -> Result<Option<Membership>> {
         Ok(self.group(key)?.map(|group| group.membership))
@@ -238,11 +256,12 @@ impl Tx<'_> {
     }
 
     /// For one group: how many changes are not yet in force, how many notices are not yet saved, and how many of
-    /// those notices are refused.
+    /// those notices a full mailbox has refused.
     pub fn unfinished_changes(&self, key: &PublicKey) -> Result<[u64; 3]> {
         let changes = self.groups().get(key)?.map_or(0, |kept| kept.tracker.changes_waiting());
-        let (unsent, refused) = self.db.groups().unsent_notices(Some(key))?;
-        Ok([changes.into(), unsent, refused])
+        let refusals = self.db.groups().refusals::<Refusal>(key)?;
+        let full = refusals.values().filter(|refusal| **refusal == Refusal::MailboxFull).count();
+        Ok([changes.into(), self.db.groups().unsent_notices(Some(key))?, full as u64])
     }
 
     /// The names of groups that cannot go on for now, each with the reason.

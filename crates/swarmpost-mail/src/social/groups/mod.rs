@@ -15,6 +15,7 @@ mod owed;
 mod pages;
 mod questions;
 mod released;
+mod renames;
 mod room;
 mod route;
 mod strangers;
@@ -147,6 +148,7 @@ impl Groups<'_> {
             kept.tracker.check_removal(&mut cx);
             (work(&mut kept.tracker, &mut cx), cx.effects)
         });
+        self.settle_names(kept, &archive, &decisions)?;
         if decisions != before.1 {
             self.put_decisions(&key, decisions)?;
         }
@@ -186,7 +188,10 @@ impl Groups<'_> {
                         self.notify(&key, person, Notice::Leave { group: key, seat })
                     })?;
                 }
-                Effect::Uninvite(people) => self.withdraw_invitations(&key, &people)?,
+                Effect::Uninvite(people) => {
+                    self.withdraw_invitations(&key, &people)?;
+                    self.tell_released_of_removal(&key, &people)?;
+                }
                 Effect::Show(step) => self.log_step(&key, step)?,
                 Effect::Rejected(why) => self.log(&key, GroupEventKind::Rejected, Some(why.to_string()))?,
                 Effect::Held(what) => self.log(&key, GroupEventKind::Held, Some(tx.question_text(&what)?))?,

@@ -10,7 +10,7 @@ use swarmpost_envelope::{Address, Content, Destination, Stamp};
 use swarmpost_group::tracker::{REPEAT_AFTER, Standing, Tracker};
 use swarmpost_group::{Charter, Entry, Seat};
 use swarmpost_store::Keys;
-use swarmpost_wire::mail::{Era, Item, ItemId, ItemKind, Op};
+use swarmpost_wire::mail::{Era, Item, ItemId, ItemKind, Op, Refusal};
 
 use super::{Groups, Kept, Task, TaskName};
 use crate::Result;
@@ -32,7 +32,7 @@ pub(super) enum Notice {
         group: PublicKey,
         seat: Seat,
     },
-    /// To someone whose removal from a released group was still queued at the upgrade.
+    /// To someone who is removed from a released group, and may know nothing of its record.
     Removed {
         group: PublicKey,
     },
@@ -127,14 +127,14 @@ impl Groups<'_> {
         Ok(Some(Task::new(TaskName::Notice(place), mailbox, Op::Send(vec![item]), None)))
     }
 
-    pub(super) fn notice_answered(self, place: i64, is_saved: bool) -> Result<()> {
-        let groups = self.0.db.groups();
+    pub(super) fn notice_answered(self, place: i64, refusal: Option<&Refusal>) -> Result<()> {
+        let (groups, is_saved) = (self.0.db.groups(), refusal.is_none());
         let notice = groups.notice::<Outgoing>(place)?;
         if is_saved && let Some((_, Outgoing::Notice(to, id, _))) = &notice {
             self.0.db.sent().saved(&to.0, *id)?;
         }
         Ok(match notice {
-            Some(_) if !is_saved => groups.refuse_notice(place),
+            Some(_) if let Some(refusal) = refusal => groups.refuse_notice(place, refusal),
             Some((_, outgoing)) if outgoing.invitation().is_some() => {
                 groups.notice_sent(place, self.0.wall())
             }

@@ -1,10 +1,13 @@
 //! All that a device still owes besides messages. The field names are its JSON.
 
+use std::collections::BTreeMap;
+
 use data_encoding::HEXLOWER;
 use serde::Serialize;
 use swarmpost_base::PublicKey;
 use swarmpost_envelope::Address;
 use swarmpost_group::tracker::Standing;
+use swarmpost_wire::mail::Refusal;
 
 use super::{Groups, Kept};
 use crate::{Result, Tx};
@@ -26,6 +29,8 @@ pub struct Owed {
     pub people: Vec<String>,
     /// All that in words. It holds names: escape it before showing it.
     pub text: String,
+    /// Whether a swarm has turned it down, as `text` says. It is tried again.
+    pub refused: bool,
 }
 
 /// See [`Owed`].
@@ -54,9 +59,9 @@ impl Tx<'_> {
         };
         for key in keys {
             let group = self.about(&key)?.and_then(|about| about.name);
-            let mut add = |kind, held, count, people: &[Address], text| {
+            let owed = |kind, held, count, people: &[Address], text| {
                 let people = people.iter().map(|person| self.address_text(person)).collect::<Result<_>>()?;
-                all.push(Owed {
+                Ok::<_, crate::Error>(Owed {
                     key: Some(HEXLOWER.encode(&key.0)),
                     group: group.clone(),
                     kind,
@@ -64,8 +69,11 @@ impl Tx<'_> {
                     count,
                     people,
                     text,
-                });
-                Ok::<_, crate::Error>(())
+                    refused: false,
+                })
+            };
+            let mut add = |kind, held, count, people: &[Address], text| {
+                owed(kind, held, count, people, text).map(|one| all.push(one))
             };
             if let Some(kept) = groups.get(&key)? {
                 for question in groups.decisions(&key)?.questions {
@@ -86,25 +94,28 @@ impl Tx<'_> {
                     add(OwedKind::Change, false, 1, &[], "leaving".to_owned())?;
                 }
             }
-            let (mut invited, mut others) = (Vec::new(), 0);
+            let refusals = self.db.groups().refusals::<Refusal>(&key)?;
+            let mut by_refusal = BTreeMap::<_, (Vec<_>, u64)>::new();
             for place in self.db.groups().unsent_notices_of(&key)? {
+                let (invited, others) =
+                    by_refusal.entry(refusals.get(&place).map(Refusal::to_string)).or_default();
                 match groups.invitee(place)?.filter(|person| *person != self.identity().address()) {
                     Some(person) => invited.push(person),
-                    None => others += 1,
+                    None => *others += 1,
                 }
             }
-            if !invited.is_empty() {
-                let text = format!("inviting {}", self.names_text(&invited, 0)?);
-                add(OwedKind::Invitations, false, invited.len() as u64, &invited, text)?;
-            }
-            if others > 0 {
-                add(
-                    OwedKind::Notices,
-                    false,
-                    others,
-                    &[],
-                    "telling its admins, or your other devices".to_owned(),
-                )?;
+            for (refusal, (invited, others)) in by_refusal {
+                let (first, why) =
+                    (all.len(), refusal.as_ref().map(|why| format!(" (refused: {why})")).unwrap_or_default());
+                if !invited.is_empty() {
+                    let text = format!("inviting {}{why}", self.names_text(&invited, 0)?);
+                    all.push(owed(OwedKind::Invitations, false, invited.len() as u64, &invited, text)?);
+                }
+                if others > 0 {
+                    let text = format!("telling its admins, or your other devices{why}");
+                    all.push(owed(OwedKind::Notices, false, others, &[], text)?);
+                }
+                all[first..].iter_mut().for_each(|one| one.refused = refusal.is_some());
             }
         }
         if groups.is_list_owed()? {
@@ -117,6 +128,7 @@ impl Tx<'_> {
                 count: 1,
                 people: Vec::new(),
                 text,
+                refused: false,
             });
         }
         Ok(all)
@@ -126,7 +138,7 @@ impl Tx<'_> {
     pub fn owed_counts(&self) -> Result<[u64; 2]> {
         let (groups, mut decisions) = (self.groups(), self.groups().all_decisions()?);
         let (mut queued, mut held) =
-            (self.db.groups().unsent_notices(None)?.0 + u64::from(groups.is_list_owed()?), 0);
+            (self.db.groups().unsent_notices(None)? + u64::from(groups.is_list_owed()?), 0);
         for kept in groups.all()? {
             queued += u64::from(kept.tracker.changes_waiting()) + u64::from(kept.owes_keys());
             held += decisions.remove(&kept.key()).unwrap_or_default().questions.len() as u64;

@@ -2,6 +2,8 @@
 //!
 //! Nothing is written to those any more. They are read in order, and the admin's device then gives the group a record.
 
+use std::collections::BTreeSet;
+
 use serde::Deserialize;
 use swarmpost_base::{MailboxId, PublicKey, codec};
 use swarmpost_envelope::{Address, Destination, GroupId, GroupKeys, MailboxKeys};
@@ -111,6 +113,17 @@ impl Groups<'_> {
         if self.is_founder(&from, key)? { self.end_released(key, membership) } else { Ok(()) }
     }
 
+    /// Tells those of `people` who were in a released group that they are out. They may never have had an invitation
+    /// to its record, and would wait for one.
+    pub(super) fn tell_released_of_removal(self, key: &PublicKey, people: &[Address]) -> Result<()> {
+        if !self.is_founder(&self.0.identity().address(), key)? {
+            return Ok(());
+        }
+        let released = BTreeSet::from_iter(self.released_members(key)?);
+        let mut told = people.iter().filter(|person| released.contains(person));
+        told.try_for_each(|person| self.notify(key, *person, Notice::Removed { group: *key }))
+    }
+
     fn is_founder(self, person: &Address, key: &PublicKey) -> Result<bool> {
         Ok(self.0.group(key)?.is_some_and(|group| GroupId::new(person, &group.nonce).conversation() == *key))
     }
@@ -134,6 +147,11 @@ impl Groups<'_> {
     /// Nothing more will come to a released mailbox, so its end is as good as a `Close`.
     pub(super) fn epoch_ended(self, mailbox: &MailboxId) -> Result<()> {
         self.epoch_at(mailbox)?.map_or(Ok(()), |(key, ..)| self.close_epoch(&key, mailbox))
+    }
+
+    /// Whether a released group of this worker's takes no change until its mailboxes, and the worker's own, are read.
+    pub fn awaits_reading(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.get(key)?.is_some_and(|kept| kept.must_move))
     }
 
     /// Hears that the worker's own mailbox has been read to its end, and with it every released notice there.

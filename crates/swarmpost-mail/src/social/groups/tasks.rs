@@ -174,16 +174,20 @@ impl Groups<'_> {
                     | Refusal::Lost(_)
             )
         );
-        let is_refused = match reply {
+        let refusal = match reply {
             Reply::Declined(refusal) | Reply::Sent { rest: Some(NotSaved::Refused(refusal)), .. } => {
-                // These say nothing of the request.
-                !matches!(
-                    refusal,
-                    Refusal::NoQuorum | Refusal::Elsewhere(_) | Refusal::Damaged | Refusal::Busy { .. }
-                )
+                Some(refusal)
             }
-            _ => false,
+            _ => None,
         };
+        // These say nothing of the request.
+        let refusal = refusal.filter(|refusal| {
+            !matches!(
+                refusal,
+                Refusal::NoQuorum | Refusal::Elsewhere(_) | Refusal::Damaged | Refusal::Busy { .. }
+            )
+        });
+        let is_refused = refusal.is_some();
         self.0.changes.borrow_mut().groups = true;
         if let (TaskName::Group(key), Reply::Declined(Refusal::Lost(era))) = (task.name, reply) {
             self.hear_refusal(&key, *era)?;
@@ -203,7 +207,9 @@ impl Groups<'_> {
                 self.list_put_answered(put, is_done)?
             }
             (TaskName::Answers, _, Reply::Probed(answered)) => self.take_answers(&task.places, answered)?,
-            (TaskName::Notice(place), ..) if is_done || is_refused => self.notice_answered(place, is_done)?,
+            (TaskName::Notice(place), ..) if is_done || is_refused => {
+                self.notice_answered(place, refusal.filter(|_| !is_done))?
+            }
             _ => {}
         }
         // After these a record's writer has something else to try.
