@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use swarmpost_base::MessageId;
-use swarmpost_wire::mail::{Item, ItemKind, Lane, Tag};
+use swarmpost_wire::mail::{Item, ItemId, ItemKind, Lane, Tag};
 
-use super::{Ledger, Slot};
+use super::{Fault, Ledger, Slot};
 use crate::command::{LANES, Mail};
 
 impl Ledger {
@@ -51,6 +51,21 @@ impl Ledger {
             });
             sequence.keep_heads(0);
         }
+    }
+
+    /// Whether `mail` is a head of which a part was blanked.
+    pub(super) fn lacks_part(&self, mail: &Mail<'_>) -> Result<bool, Fault> {
+        let (ItemKind::Head { parts: count }, Some(parts)) = (mail.kind, mail.parts) else {
+            return Ok(false);
+        };
+        for part in 0..count {
+            let place = self.find(&mail.mailbox, ItemId { id: mail.id, part: Some(part) })?;
+            // One from before those is a copy that the head did not claim.
+            if place.is_none_or(|place| place.number < parts.first_number) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 

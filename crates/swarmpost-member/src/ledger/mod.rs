@@ -344,7 +344,11 @@ impl Ledger {
                 if is_inherited {
                     self.fill_gap_before(index, &mail);
                 }
-                self.store(index, &mail)?;
+                let place = self.store(index, &mail)?;
+                // Such a head is still served, but only a resend can make its message whole.
+                if is_inherited && self.lacks_part(&mail)? {
+                    self.recent_ids.remove(&(place, mail.item_id()));
+                }
                 recipient = Some(mail.mailbox);
             }
             Command::Confirm => {}
@@ -386,7 +390,8 @@ impl Ledger {
         })
     }
 
-    fn store(&mut self, index: u64, mail: &Mail<'_>) -> Result<(), Fault> {
+    /// Returns the mailbox's place.
+    fn store(&mut self, index: u64, mail: &Mail<'_>) -> Result<u32, Fault> {
         let place = self.place_or_new(mail.mailbox);
         let mailbox = &mut self.mailboxes[place as usize];
         let sequence = &mut mailbox.lanes[mail.kind.lane()];
@@ -431,7 +436,7 @@ impl Ledger {
         self.recent_ids.insert((place, mail.item_id()), Place { index, number: mail.number, bytes });
         self.header.calendar.note_item(index, mail.parts.map(|parts| parts.first_index));
         self.header.witness = Some((index, mail.id));
-        Ok(())
+        Ok(place)
     }
 
     fn drop_through(&mut self, mailbox: u32, through: Lanes<u64>) -> Result<(), Fault> {

@@ -8,6 +8,7 @@ use swarmpost_wire::mail::ItemKind;
 use super::*;
 use crate::FjallIndex;
 use crate::clock::ShardTime;
+use crate::command::Parts;
 
 const MAILBOX: MailboxId = MailboxId(PublicKey([1; 32]));
 const GENERATION: Generation = Generation(1);
@@ -197,4 +198,26 @@ fn a_file_of_heads_gives_back_those_that_were_not_dropped_and_none_that_is_spoil
 
     index.retain_files(&|_| false).unwrap();
     assert!(!path.exists());
+}
+
+#[test]
+fn a_head_whose_part_was_given_up_does_not_stand_in_for_a_resend() {
+    for blanked in [None, Some(0), Some(1), Some(2)] {
+        let folder = tempfile::tempdir().unwrap();
+        let index = Arc::new(FjallIndex::open(folder.path()).unwrap());
+        let mut ledger = Ledger::from_snapshot(index, GENERATION, (1, 1), &[]).unwrap();
+        ledger.begin_in_history(2);
+        let Command::Mail(head) = mail(1) else { unreachable!() };
+        for index in 0..3 {
+            let part = Mail { number: u64::from(index) + 1, kind: ItemKind::Part { index }, ..head };
+            let entry = if blanked == Some(index) { Command::Confirm } else { Command::Mail(part) };
+            append(&mut ledger, &entry).unwrap();
+            save(&mut ledger);
+        }
+        let parts = Some(Parts { first_index: 2, first_number: 1, last_number: 3, bytes: 3 * 128 });
+        append(&mut ledger, &Command::Mail(Mail { kind: ItemKind::Head { parts: 3 }, parts, ..head }))
+            .unwrap();
+        assert_eq!(indexes(&ledger, 0).unwrap(), [5]);
+        assert_eq!(ledger.find(&MAILBOX, name(1)).unwrap().is_some(), blanked.is_none());
+    }
 }
