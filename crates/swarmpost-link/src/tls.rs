@@ -11,6 +11,7 @@ use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
+use rustls::time_provider::TimeProvider;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
     SignatureScheme,
@@ -86,7 +87,7 @@ impl Identity {
 
     /// Workers are anonymous. Everyone else must prove a key, which [`proven_key`] then returns.
     pub fn server_config(&self, purpose: Purpose) -> Arc<ServerConfig> {
-        let builder = ServerConfig::builder_with_provider(PROVIDER.clone())
+        let builder = ServerConfig::builder_with_details(PROVIDER.clone(), Arc::new(NoClock))
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3 suites");
         let builder = match purpose {
@@ -108,7 +109,7 @@ pub fn client_config(
     me: Option<&Identity>,
     server: impl Into<Option<PublicKey>>,
 ) -> Arc<ClientConfig> {
-    let builder = ClientConfig::builder_with_provider(PROVIDER.clone())
+    let builder = ClientConfig::builder_with_details(PROVIDER.clone(), Arc::new(NoClock))
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has TLS 1.3 suites")
         .dangerous()
@@ -175,6 +176,16 @@ macro_rules! verify_raw_signatures {
             true
         }
     };
+}
+
+/// Raw keys have no dates, and rustls's own clock panics before 1970.
+#[derive(Debug)]
+struct NoClock;
+
+impl TimeProvider for NoClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(std::time::Duration::ZERO))
+    }
 }
 
 #[derive(Debug)]

@@ -8,6 +8,8 @@ use moxcms::{ColorProfile, DataColorSpace, Layout, TransformOptions};
 
 use crate::jpeg;
 
+use crate::metadata::Metadata;
+
 /// Enough for a camera's JPEG of 160 megapixels, or a progressive one of 55.
 const DECODED_BYTES_MAX: u64 = 512 << 20;
 const PNG_EXTRA_BYTES_MAX: u64 = 8 << 20;
@@ -63,7 +65,8 @@ pub(crate) fn decode(file: &[u8], side: impl Fn((u32, u32)) -> u32) -> Result<Op
         if scaling_bytes((width, height), decoder.color_type().bytes_per_pixel(), side) > DECODED_BYTES_MAX {
             return Ok(None);
         }
-        let (orientation, profile) = (decoder.orientation()?, decoder.icc_profile()?);
+        let orientation = Metadata::of(file).and_then(|metadata| metadata.orientation());
+        let (orientation, profile) = (orientation.unwrap_or(decoder.orientation()?), decoder.icc_profile()?);
         let (mut picture, rough_side) = (DynamicImage::from_decoder(decoder)?, side.saturating_mul(2));
         if width.max(height) > rough_side {
             picture = picture.thumbnail(rough_side, rough_side);

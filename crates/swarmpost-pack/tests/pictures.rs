@@ -134,3 +134,28 @@ fn a_strangers_preview_must_be_small_in_pixels_too() {
     preview[frame + 5] = 0x3f;
     assert!(!is_preview(&preview) && !is_preview(b"<svg/>"));
 }
+
+#[test]
+fn an_orientation_in_xmp_or_late_in_a_png_is_followed() {
+    let xmp = br#"<x:xmpmeta><rdf:Description tiff:Orientation="6"/></x:xmpmeta>"#;
+    let exif = b"MM\0*\0\0\0\x08\0\x01\x01\x12\0\x03\0\0\0\x01\0\x06\0\0\0\0\0\0";
+    let jpeg = picture(1500, 1000);
+    let png = encoded(pixels(&jpeg), ImageFormat::Png);
+    let in_png = |name: &[u8], contents: &[u8]| {
+        let (named, (before, end)) = ([name, contents].concat(), png.split_at(png.len() - 12));
+        let [length, sum] = [contents.len() as u32, crc32fast::hash(&named)].map(u32::to_be_bytes);
+        [before, &length, &named, &sum, end].concat()
+    };
+    let segment = [&b"http://ns.adobe.com/xap/1.0/\0"[..], xmp].concat();
+    let files = [
+        [b"\xff\xd8\xff\xe1", &(segment.len() as u16 + 2).to_be_bytes()[..], &segment, &jpeg[2..]].concat(),
+        in_png(b"iTXt", &[&b"XML:com.adobe.xmp\0\0\0\0\0"[..], xmp].concat()),
+        in_png(b"eXIf", exif),
+    ];
+    for file in files {
+        assert_eq!(pixels(&photo(&file).unwrap()).dimensions(), (853, 1280));
+        let bare = swarmpost_pack::without_metadata(&file).unwrap();
+        assert!(bare.windows(exif.len()).any(|bytes| bytes == exif));
+        assert!(!bare.windows(7).any(|bytes| bytes == b"xmpmeta"));
+    }
+}

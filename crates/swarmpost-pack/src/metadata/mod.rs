@@ -9,9 +9,11 @@ mod stills;
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use image::metadata::Orientation;
 use memchr::memmem;
+use regex::bytes::Regex;
 
 use crate::guard::guarded;
 
@@ -68,13 +70,50 @@ pub(crate) enum Content<'a> {
     Placeless,
 }
 
+impl Piece<'_> {
+    fn orientation_of_xmp(&self) -> Option<Orientation> {
+        static PROPERTY: LazyLock<Regex> = LazyLock::new(|| {
+            Regex::new(r#"(?-u)tiff:Orientation\s*(?:=\s*["']|>)\s*([1-8])\b"#).expect("it is fixed")
+        });
+        let Content::Text(text) = &self.content else { return None };
+        Orientation::from_exif(PROPERTY.captures(text)?[1][0] - b'0')
+    }
+}
+
 impl<'a> Metadata<'a> {
     /// Divides a JPEG, PNG, WebP or GIF, or a file of ISO boxes.
     pub fn of(file: &'a [u8]) -> Option<Self> {
         let mut metadata = Self::walked(file)?;
         metadata.pieces.sort_by_key(|piece| piece.at.start);
         metadata.is_complete &= marks(file).all(|mark| metadata.covers(mark));
+        metadata.keep_orientation_of_xmp(file);
         Some(metadata)
+    }
+
+    /// Which way up a still picture is. Exif's word counts before XMP's, wherever in the file either stands.
+    pub fn orientation(&self) -> Option<Orientation> {
+        self.by_exif().or_else(|| self.pieces.iter().find_map(Piece::orientation_of_xmp))
+    }
+
+    fn by_exif(&self) -> Option<Orientation> {
+        self.pieces.iter().find_map(|piece| match piece.content {
+            Content::Exif(exif) => Orientation::from_exif_chunk(exif),
+            _ => None,
+        })
+    }
+
+    /// It is kept as Exif, which more programs read.
+    fn keep_orientation_of_xmp(&mut self, file: &[u8]) -> Option<()> {
+        let wrap = match image::guess_format(file).ok().filter(|_| self.by_exif().is_none())? {
+            image::ImageFormat::Jpeg => stills::jpeg_exif,
+            image::ImageFormat::Png => stills::png_exif,
+            image::ImageFormat::WebP => stills::webp_exif,
+            _ => return None,
+        };
+        let (turn, piece) =
+            self.pieces.iter_mut().find_map(|piece| Some((piece.orientation_of_xmp()?, piece)))?;
+        piece.blank = wrap(exif_for(turn)?);
+        Some(())
     }
 
     fn walked(file: &'a [u8]) -> Option<Self> {
@@ -147,7 +186,11 @@ pub(crate) fn marks(file: &[u8]) -> impl Iterator<Item = usize> {
 
 /// Exif data that says only which way up the picture is, unless `exif` says that it is upright.
 fn orientation_alone(exif: &[u8]) -> Option<Vec<u8>> {
-    let turn = Orientation::from_exif_chunk(exif).filter(|&turn| turn != Orientation::NoTransforms)?;
+    exif_for(Orientation::from_exif_chunk(exif)?)
+}
+
+fn exif_for(turn: Orientation) -> Option<Vec<u8>> {
+    (turn != Orientation::NoTransforms).then_some(())?;
     Some([&b"MM\0*\0\0\0\x08\0\x01\x01\x12\0\x03\0\0\0\x01\0"[..], &[turn.to_exif()], &[0; 6]].concat())
 }
 

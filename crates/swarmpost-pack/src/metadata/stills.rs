@@ -39,14 +39,10 @@ pub(super) fn jpeg<'a>(file: &'a [u8], found: &mut Metadata<'a>) -> Option<()> {
             0xee if is(b"Adobe") && contents.len() == 12 => {}
             0xe1 if is(EXIF) => {
                 let exif = &contents[EXIF.len()..];
-                let segment = |exif: Vec<u8>| {
-                    let length = (2 + EXIF.len() + exif.len()) as u16;
-                    [&[0xff, marker][..], &length.to_be_bytes(), EXIF, &exif].concat()
-                };
                 found.replace(
                     at,
                     Content::Exif(exif),
-                    orientation_alone(exif).map(segment).unwrap_or_default(),
+                    orientation_alone(exif).map(jpeg_exif).unwrap_or_default(),
                 )?;
             }
             0xe1 if is(XMP) => found.add(at, Content::Text(contents.into()))?,
@@ -58,6 +54,20 @@ pub(super) fn jpeg<'a>(file: &'a [u8], found: &mut Metadata<'a>) -> Option<()> {
         }
     }
     Some(())
+}
+
+pub(super) fn jpeg_exif(exif: Vec<u8>) -> Vec<u8> {
+    let length = (2 + EXIF.len() + exif.len()) as u16;
+    [&[0xff, 0xe1][..], &length.to_be_bytes(), EXIF, &exif].concat()
+}
+
+pub(super) fn png_exif(exif: Vec<u8>) -> Vec<u8> {
+    let named = [&b"eXIf"[..], &exif].concat();
+    [&(exif.len() as u32).to_be_bytes()[..], &named, &crc32fast::hash(&named).to_be_bytes()].concat()
+}
+
+pub(super) fn webp_exif(exif: Vec<u8>) -> Vec<u8> {
+    [&b"EXIF"[..], &(exif.len() as u32).to_le_bytes(), &exif].concat()
 }
 
 /// Apple's programs add an empty caption, and its digest, to each picture that they export.
@@ -87,16 +97,11 @@ pub(super) fn png<'a>(file: &'a [u8], found: &mut Metadata<'a>) -> Option<()> {
             b"acTL" | b"fcTL" | b"fdAT" => {}
             b"tIME" | b"iDOT" | b"hIST" => found.add(at, Content::Placeless)?,
             b"eXIf" => {
-                let chunk = |exif: Vec<u8>| {
-                    let named = [name, &exif].concat();
-                    [&(exif.len() as u32).to_be_bytes()[..], &named, &crc32fast::hash(&named).to_be_bytes()]
-                        .concat()
-                };
                 let exif = contents.strip_prefix(EXIF).unwrap_or(contents);
                 found.replace(
                     at,
                     Content::Exif(exif),
-                    orientation_alone(exif).map(chunk).unwrap_or_default(),
+                    orientation_alone(exif).map(png_exif).unwrap_or_default(),
                 )?;
             }
             b"tEXt" => found.add(at, Content::Text(contents.into()))?,
@@ -138,12 +143,11 @@ pub(super) fn webp<'a>(file: &'a [u8], found: &mut Metadata<'a>) -> Option<()> {
         match name {
             b"VP8 " | b"VP8L" | b"VP8X" | b"ALPH" | b"ANIM" | b"ANMF" | b"ICCP" => {}
             b"EXIF" => {
-                let chunk = |exif: Vec<u8>| [name, &(exif.len() as u32).to_le_bytes(), &exif].concat();
                 let exif = contents.strip_prefix(EXIF).unwrap_or(contents);
                 found.replace(
                     at,
                     Content::Exif(exif),
-                    orientation_alone(exif).map(chunk).unwrap_or_default(),
+                    orientation_alone(exif).map(webp_exif).unwrap_or_default(),
                 )?;
             }
             b"XMP " => found.add(at, Content::Text(contents.into()))?,
@@ -159,7 +163,7 @@ pub(super) fn mend_webp_header(file: &mut [u8], has_exif: bool) {
     let length = file.len() as u32 - 8;
     file[4..8].copy_from_slice(&length.to_le_bytes());
     if let Some([b'V', b'P', b'8', b'X', _, _, _, _, flags]) = file.get_mut(12..21) {
-        *flags &= !(HAS_XMP | if has_exif { 0 } else { HAS_EXIF });
+        *flags = *flags & !(HAS_XMP | HAS_EXIF) | if has_exif { HAS_EXIF } else { 0 };
     }
 }
 
