@@ -120,10 +120,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A deleted message's `--id` can test a guess at its text](bug-K43-deleted-id-tests-a-guess.md)
 - [A head's size can test a guess at its text](bug-K43-guesses-at-a-text.md)
 - [The page's secret stays in the browser's history](bug-K43-page-secret-in-history.md)
-- [N73: an invitation that a full mailbox refused is called queued](bug-N73-refused-invitation-called-queued.md)
-- [N74: a rename that is given up still renames another group](bug-N74-queued-rename-takes-the-name.md)
-- [A moved post loses an `--id` of over 128 bytes](bug-N228-moved-post-loses-long-id.md)
-- [N263: a closed group's name can never be used again](bug-N263-closed-groups-name-is-lost.md)
 - [N265: an urgent text overtakes an earlier long text](bug-N265-urgent-overtakes-long-text.md)
 - [N303: five small faults beside the fixes of the page, pictures and `delete`](bug-N303-five-small-faults.md)
 - [Worker tests hid targets that the real transport misses](bug-N521-targets-hidden-by-tests.md)
@@ -132,8 +128,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 ### Partly fixed
 
 - [A restore of every node, with no command, goes unnoticed](bug-K4-whole-restore-unnoticed.md)
-- [K6: harm to `mail.db-wal` lost queued mail without a word](bug-K6-log-loses-queued-mail.md)
-- [K7: an open page queued into a store that had been replaced](bug-K7-replaced-store.md)
 - [A restored device had no groups after its swarm's loss](bug-K14-restored-device-has-no-groups.md)
 - [`ok-to-stop` counted a member whose disk had hung, or whose file had been overwritten](bug-K15-unnoticed-bad-disk-counts.md)
 - [After some restores a shard waits for the operator](bug-K20-shard-waits-for-the-operator.md)
@@ -148,11 +142,10 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A power cut let a replayed onion in](bug-K38-replay-after-a-power-cut.md)
 - [A seized directory node can stop its own eviction](bug-K38-seized-directory-node.md)
 - [N27: the count of missed mail was too high](bug-N27-missed-count-too-high.md)
-- [N36: six small faults of the commands and the library](bug-N36-small-faults-of-the-commands.md)
 - [N76: small faults of the chat page](bug-N76-small-faults-of-the-page.md)
 - [`sync` gave up in mid-upload on a slow link](bug-N167-sync-gives-up-in-mid-upload.md)
-- [N208: a backup that was copied over an open store went unnoticed](bug-N208-backup-copied-over-open-store.md)
 - [An admin's spare device vouched for a lost removal](bug-N221-spare-device-vouches.md)
+- [N421: a message that another device sent again under its printed ID was shown twice](bug-N421-printed-id-on-another-device.md)
 - [The budget's loans together passed 1 MB an hour](bug-N520-loans-pass-the-budget.md)
 
 ### Fixed
@@ -163,6 +156,8 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [Three old disks lost mail, and nobody was told](bug-K4-three-old-disks.md)
 - [One foreign log of 0.1.0 spoiled four sound members](bug-K5-foreign-groups-folder.md)
 - [Two leftover watermarks of 0.1.0 lost mail](bug-K5-leftover-watermarks.md)
+- [K6: harm to `mail.db-wal` lost queued mail without a word](bug-K6-log-loses-queued-mail.md)
+- [K7: an open page queued into a store that had been replaced](bug-K7-replaced-store.md)
 - [K8: an update gave a damaged row a fresh checksum](bug-K8-fresh-checksum.md)
 - [K9: the page lost a photo, and the texts behind it, when `ui` ended](bug-K9-page-loses-what-it-prepares.md)
 - [A removed member was not told of the posts that they missed](bug-K10-removed-member-not-told.md)
@@ -220,6 +215,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N33: `init --passphrase` ignored the passphrase file](bug-N33-passphrase-file-ignored.md)
 - [N34: a text of 7,400 to 8,000 bytes was held back with its photo](bug-N34-caption-held-with-its-photo.md)
 - [N35: each file of a much-used name took longer to write](bug-N35-much-used-name-is-slow.md)
+- [N36: six small faults of the commands and the library](bug-N36-small-faults-of-the-commands.md)
 - [A name went to another's group on a restored device](bug-N37-name-moves-on-restore.md)
 - [An admin's device threw a saved leave away](bug-N38-leave-thrown-away.md)
 - [A held removal vanished behind a leave](bug-N39-held-removal-vanishes.md)
@@ -265,7 +261,9 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N70: with eight tabs, a text took 24 s to leave](bug-N70-many-tabs-hold-up-sending.md)
 - [N71: the page said "stopped" of a running program, and "Connected" of a dead one](bug-N71-false-stopped-and-connected.md)
 - [N72: a reload discarded drafts, and a question took the focus from a typist](bug-N72-drafts-and-focus.md)
+- [N73: an invitation that a full mailbox refused is called queued](bug-N73-refused-invitation-called-queued.md)
 - [N74: a group's details kept old names, and its "Waiting" lines multiplied](bug-N74-details-go-stale.md)
+- [N74: a rename that is given up still renames another group](bug-N74-queued-rename-takes-the-name.md)
 - [N75: on a second device, one's own posts showed as a stranger's, and unread](bug-N75-own-posts-as-a-strangers.md)
 - [A loop of drops held up other workers' sends](bug-N77-drop-loop-slows-others.md)
 - [After a swarm's short outage, an upload stood still for minutes](bug-N78-upload-stands-still.md)
@@ -310,6 +308,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N205: `delete` still destroyed an edited copy whose bytes had come back](bug-N205-delete-shreds-returned-edit.md)
 - [N206: a photo that the device lacked the memory for ended every later `sync`](bug-N206-photo-kills-every-start.md)
 - [N207: a double click sent the next picture with its location too](bug-N207-double-click-answers-twice.md)
+- [N208: a backup that was copied over an open store went unnoticed](bug-N208-backup-copied-over-open-store.md)
 - [N209: a damaged index of the outbox made `sync` give up intact mail](bug-N209-outbox-index-fails-mail.md)
 - [With most of the directory gone, a reboot locked a swarm's mail away](bug-N210-swarm-dies-with-the-directory.md)
 - [One full disk kept the directory leaderless after a power cut](bug-N211-full-directory-disk.md)
@@ -322,6 +321,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A change by an admin on 0.3.0 drops the record's mark](bug-N225-old-admin-drops-the-mark.md)
 - [A group's old numbered name went to another group](bug-N226-numbered-name-moves.md)
 - [One used `--id` made `move-posts` move nothing](bug-N227-used-id-blocks-move.md)
+- [A moved post loses an `--id` of over 128 bytes](bug-N228-moved-post-loses-long-id.md)
 - [A founder who had left took the group back after a loss](bug-N229-departed-founder-vouches.md)
 - [A founder's death lost mail of a survivor that the shard was leaving](bug-N230-survivor-outside-the-new-swarm.md)
 - [`evict --host` barred no key of a node that joined after the backup](bug-N231-evict-by-host-bars-nothing.md)
@@ -341,6 +341,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [An idle follower spent more on a link with a long round trip](bug-N246-idle-cost-on-long-round-trips.md)
 - [A closed group's last posts were lost beside a slow follower](bug-N261-closed-group-loses-last-posts.md)
 - [N262: a passphrase or an invite could not come through a pipe](bug-N262-pipe-refused.md)
+- [N263: a closed group's name can never be used again](bug-N263-closed-groups-name-is-lost.md)
 - [N264: usual spellings of a proxy's address were refused](bug-N264-proxy-spellings.md)
 - [`evict --host` and `retire --host` were not safe to repeat](bug-N270-by-host-not-repeatable.md)
 - [N300: part of a name still led to a message for somebody else](bug-N300-partial-name-still-opens.md)
@@ -355,6 +356,10 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N361: `sync` calls a sound store damaged when a `send` beside it finds its ID taken](bug-N361-taken-id-called-damage.md)
 - [One later disk that had been through `accept-loss` undid a restore](bug-N400-later-history-undoes-restore.md)
 - [One later disk with a compacted log was elected, and overwrote the others](bug-N401-compacted-later-disk-wins.md)
+- [N404: a resent file was called saved, though `accept-loss` had given up one of its parts](bug-N404-resent-file-saved-without-part.md)
+- [N420: on a second device, a group's old name led to another's group](bug-N420-old-name-on-second-device.md)
+- [N424: `group remove` said that a member was not in the group](bug-N424-member-called-absent.md)
+- [N442: somebody who was removed before their 0.1.0 group had moved was never told](bug-N442-removed-before-the-move.md)
 - [N443: the key that a refused `replace-key` left behind became the operator's](bug-N443-left-over-key-becomes-the-operators.md)
 - [N444: two of the operator's commands at once could lose the note of an eviction](bug-N444-commands-at-once-lose-notes.md)
 - [N445: `network init` and `monitor-key` could not be repeated after a kill](bug-N445-killed-set-up-cannot-be-repeated.md)
@@ -363,3 +368,6 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A shard began empty in the seconds before a survivor took its log back](bug-N462-shard-begins-empty-past-a-survivor.md)
 - [N500: a leave that a loss took was not sent again for a week](bug-N500-lost-leave-notice.md)
 - [Empty pieces of a record took room, and counted for nothing](bug-N541-empty-pieces-count-for-nothing.md)
+- [N700: a `repair` that was killed never said what it had lost](bug-N700-killed-repair-gives-no-account.md)
+- [N701: a home whose making was cut short was taken for one that had lost its key](bug-N701-killed-restore-is-reclaimed.md)
+- [N702: mail that was missed after a swarm's loss was not counted](bug-N702-missed-after-a-loss-not-counted.md)

@@ -14,7 +14,10 @@ A heartbeat was not used, since it would wake an idle device. Attempts that are 
 
 **Cost.** 2.5 s before a takeover, or 10 s with a message in flight.
 
-**What is left.** A process that is suspended inside a write keeps SQLite's lock, which nothing can take from it. Others then queue nothing, and fail with an error: each try waits 30 s, and one `send` took about three minutes. `open_k23_…` shows it. A suspended `fetch` that is in mid-batch keeps others from printing.
+**Ctrl-Z.** A command now puts it off until it has no transaction open and no turn to print, and then stops itself. A line that does not fit its pipe can delay that for 5 s. The test is `ctrl_z_waits_until_a_command_holds_up_no_other`.
+The first version listened for the signals in a task. It hung after `fg`: one of the runtime's threads waited for the client, and the other was not the one that polled. It has a thread of its own now.
+
+**What is left.** SIGSTOP cannot be put off. A process that it stops inside a write keeps SQLite's lock, which nothing can take from it. Others then queue nothing, and fail with an error: each try waits 30 s, and one `send` took about three minutes. `open_k23_…` shows it. A `fetch` that it stops in mid-batch keeps others from printing.
 
 **Tests.** `mail_leaves_past_a_suspended_follower_which_then_carries_on`, `mail_leaves_past_a_follower_that_has_no_link`, those in `transfer_lock.rs`, and `regressions/known/k23_frozen_process_stops_sending` and `device/linkless_process_blocks_sending`.
 `a_finished_fetch_succeeds_though_the_outbox_is_stuck` had used this bug to keep its outbox stuck. Its holder now answers.

@@ -1,6 +1,6 @@
 # K6: harm to `mail.db-wal` lost queued mail without a word
 
-Status: partly fixed
+Status: fixed
 
 **Found by** earlier work: it was a caveat in the manual, and a tester (a model) then showed it on real processes.
 
@@ -15,4 +15,7 @@ If a reader holds that up for half a second, a mark has whichever process ends i
 
 **Tests.** `queued_mail_outlives_the_loss_of_the_log_after_a_crash`, and `regressions/known/k6_wal_loses_queued_mail`. Two older tests need mail in the log, and now commit it through `Store`.
 
-**What is left.** The engine's own commits stay in the log. Losing them has received mail fetched and printed again, and forgets attempts, so `cancel` may not warn that one arrived. `open_k6_an_attempt_outlives_the_loss_of_the_log` shows it.
+**The engine's own commits.** That fix left them in the log. Losing them had mail printed again, and forgot attempts, so `cancel` might not warn that one had arrived.
+The log is now also moved after a message's first attempt and when it becomes unknown, after every change by a program, and before `fetch` prints a batch. Each costs three more fsyncs.
+What stays in the log is mail that nobody has been shown, which is fetched again. A reader that has outlasted one wait is not waited for again, or a suspended one would cost each commit half a second.
+The tests are `an_attempt_outlives_the_loss_of_the_log`, which had been expected to fail, and `an_attempt_that_is_under_way_…`.

@@ -1,6 +1,6 @@
 # K7: an open page queued into a store that had been replaced
 
-Status: partly fixed
+Status: fixed
 
 **Found by** earlier work: it was a caveat in the manual, and a tester (a model) then showed it on real processes.
 
@@ -14,4 +14,6 @@ Status: partly fixed
 
 **Tests.** `nothing_is_queued_into_a_store_that_has_been_replaced`, and `regressions/known/k7_page_queues_into_replaced_store`.
 
-**What is left.** Nothing notices two machines that use one home on a network file system. That was reasoned, and has not been shown.
+**Two machines on one home.** SQLite's processes share memory, so two machines on a network file system would overwrite each other's commits. `machine.lock` now names the boot of the machine that has the store open,
+and each of its processes holds a shared lock on that. Another machine gets `Error::OtherMachine`. `a_home_is_not_opened_while_another_machine_has_it` plays the other machine with a lock and a foreign name.
+No real network file system was tried, and one that does not share locks between machines defeats this.

@@ -1,6 +1,6 @@
 # N208: a backup that was copied over an open store went unnoticed
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the device's fixes (a model), in the fix for K7.
 
@@ -14,4 +14,7 @@ Status: partly fixed
 
 **Tests.** `nothing_is_queued_into_a_store_that_a_backup_has_been_copied_over`, and `backup_copied_over_open_page`.
 
-**What is left.** A backup since which no message was stored is not noticed. The open program's log is still laid over the copy, which can leave a store that needs `repair`. `open_n208_a_backup_with_the_same_messages_is_noticed_too` shows the first.
+**A backup with the same messages.** That fix missed it, and the open program's log was still laid over the copy, which made a mixture of the two. The first commit in each empty log now counts it, in `tally`.
+So the main file alone has the store's count, or one less. A count that falls is a replacement, a process that has noticed one does not checkpoint as it closes, and a log that cannot continue the main file is set aside at the next opening.
+A backup that is at most one log old cannot be told from the file that the log continues, and is as good as that.
+The tests are `a_backup_with_the_same_messages_is_noticed_too`, which had been expected to fail, and `a_log_is_never_laid_over_a_backup`.

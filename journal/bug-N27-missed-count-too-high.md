@@ -14,4 +14,7 @@ Status: partly fixed
 
 **Tests.** `what_was_shown_is_not_counted_as_missed`, and `regressions/device/missed_count_too_high`.
 
-**What is left.** Posts that expired before a worker joined a group are still counted, since a page says only how many are gone. A swarm keeps one number for all that was ever dropped, so mail that expired before a later drop is called dropped (K18). Neither was attempted. `open_n27_posts_that_expired_before_one_joined_are_not_counted` shows the first.
+**Posts from before one joined** were counted too, since a page says only how many are gone. But all mail lives equally long, so until the invitation would have expired, whatever has expired in the group is older than it.
+The first page of such a group now counts none. An invitation that follows mail which expired unread may be a repeat, and earns no such trust. `posts_that_expired_before_one_joined_are_not_counted` had been expected to fail.
+
+**What is left.** A swarm keeps one number for all that was ever dropped, so mail that expired before a later drop is called dropped (K18). The total is right. That was not attempted.

@@ -16,4 +16,7 @@ sync(carol, *[phone] * CONTROL)
 removal = phone("group", "remove", "team", carol.address, "--wait")
 need(phone.send("team", "now that Carol is out"), "the post was not saved")
 has_read = "now that Carol is out" in carol.fetch()
-verdict(not (has_read and "not in the group" in removal.err), f"exit {removal.code} {removal.err.strip()}; she reads the next post: {has_read}")
+verdict(
+    not (has_read and "not in the group" in removal.err),
+    f"exit {removal.code} {removal.err.strip()}; she reads the next post: {has_read}",
+)

@@ -34,4 +34,7 @@ change(vendor, "create", "clinic", laptop.address)
 sync(laptop, phone, laptop, phone)
 names = [sorted(line["name"] for line in device("group", "list").lines("group")) for device in (laptop, phone)]
 code = phone("send", "clinic", "tuesday's patients", "--wait").code
-verdict(not vendor.fetch(), f"laptop and phone list {names}; the phone's `send clinic` exits {code}; the vendor has {vendor.shown}")
+verdict(
+    not vendor.fetch(),
+    f"laptop and phone list {names}; the phone's `send clinic` exits {code}; the vendor has {vendor.shown}",
+)

@@ -71,6 +71,15 @@ async fn act(client: &Client, heard: &Heard, words: &[&str]) -> Answer {
             });
             row?.to_string()
         }
+        ["letter", to, label, text, data, packing] => {
+            let (to, text, data) = (person(to)?, std::fs::read_to_string(text)?, std::fs::read(data)?);
+            let file = if data.is_empty() { Message::default() } else { Message::file("file.bin", data) };
+            let message = Message { text, ..file }.with_label(label);
+            let id = client.read(|tx| tx.labelled_id(&to.0, label, &message))?;
+            client
+                .send(&Draft { compress: packing == "compressed", ..Draft::to(to, message).with_id(id) })?
+                .to_string()
+        }
         ["parts", row] => {
             let entry = client.read(|tx| tx.entry(Row(row.parse().unwrap_or(0))))?;
             format!("{} {}", entry.parts_done, entry.parts)
@@ -165,6 +174,11 @@ async fn act(client: &Client, heard: &Heard, words: &[&str]) -> Answer {
                 Vec::from_iter(new.iter().map(|entry| &*entry.message.text)).join("|"),
             )
         })?,
+        ["take_lines"] => serde_json::to_string(&client.write(|tx| {
+            let new = tx.new_messages(100_000)?.into_iter();
+            new.map(|entry| tx.mark_shown(entry.row).and_then(|_| tx.line(entry)))
+                .collect::<Result<Vec<_>, _>>()
+        })?)?,
         ["missing", from] => {
             person(from).and_then(|from| client.read(|tx| tx.missing_from(&from)))?.to_string()
         }

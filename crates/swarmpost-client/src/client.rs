@@ -1,6 +1,6 @@
 //! The handle that programs use.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use rand::SeedableRng;
@@ -29,6 +29,19 @@ const LAST_ANSWER_WAIT: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Client(Arc<Handle>);
 
+/// A [`Client`] that does not keep it running.
+#[derive(Clone, Default)]
+pub struct WeakClient(Weak<Handle>);
+
+impl WeakClient {
+    /// Runs `work` while the client, if it still exists, has no transaction open. A process that is suspended then holds up no other.
+    pub fn between_transactions<T>(&self, work: impl FnOnce() -> T) -> T {
+        let client = self.0.upgrade().map(Client);
+        let _idle = client.as_ref().map(Client::lock);
+        work()
+    }
+}
+
 struct Handle {
     /// Taken when the handle is dropped.
     driver: Option<Arc<Mutex<Driver>>>,
@@ -36,8 +49,6 @@ struct Handle {
     changes: watch::Receiver<()>,
     identity: Identity,
     downloads: Option<Downloads>,
-    /// Whether the store is on a disk, and synced.
-    is_durable: bool,
     /// When the last fetch began that reached every end. It is locked while one is under way.
     last_round: tokio::sync::Mutex<Option<Moment>>,
     task: AbortHandle,
@@ -57,7 +68,6 @@ impl Client {
     fn start(store: Store, home: Option<&Home>, mut options: Options) -> Result<Self> {
         let (identity, store_map, wake) = (store.identity().clone(), home.is_some(), Arc::new(Notify::new()));
         let shared = home.filter(|_| options.store_mode == StoreMode::Shared);
-        let is_durable = shared.is_some();
         let sharing = shared.map(|home| home.sharing(wake.clone())).transpose()?;
         let settings = Settings { map: options.map.take(), map_memo: options.map_memo.clone(), store_map };
         let engine = Engine::with_settings(store, Random::from_rng(&mut rand::rng()), settings)?;
@@ -72,10 +82,14 @@ impl Client {
             changes,
             identity,
             downloads,
-            is_durable,
             last_round: Default::default(),
             task,
         })))
+    }
+
+    /// A handle that does not keep the client running.
+    pub fn downgrade(&self) -> WeakClient {
+        WeakClient(Arc::downgrade(&self.0))
     }
 
     /// Whose client it is.
@@ -178,7 +192,7 @@ impl Client {
     /// needs a later release. Like [`Client::fetch`], it needs a timeout.
     pub async fn drop_fetched(&self) -> Result<Dropped> {
         self.with_driver(|driver| {
-            self.move_log(driver);
+            driver.engine.store().move_log();
             driver.engine.drop_fetched();
         });
         self.until(|| Ok(self.lock().engine.is_dropped()?.then_some(()))).await?;
@@ -221,20 +235,19 @@ impl Client {
     /// Runs `work` in one transaction, which commits if it succeeds.
     pub fn write<T, E: From<Error>>(&self, work: impl FnOnce(&Tx) -> Result<T, E>) -> Result<T, E> {
         self.with_driver(|driver| {
-            let (value, has_queued) =
-                driver.write(|tx| work(tx).map(|value| (value, tx.has_changed_outbox())))?;
-            if has_queued {
-                self.move_log(driver);
+            let before = driver.engine.store().own_version();
+            let value = driver.write(work)?;
+            if driver.engine.store().own_version() != before {
+                driver.engine.store().move_log();
             }
             Ok(value)
         })
     }
 
-    /// For what the swarm cannot give back.
-    fn move_log(&self, driver: &Driver) {
-        if self.0.is_durable {
-            driver.engine.store().move_log();
-        }
+    /// Moves received mail out of the store's log, as [`Client::write`] does with what a program changes. If the log were
+    /// lost after a crash, that mail would be fetched again under other rows, so do this before noting a row elsewhere.
+    pub fn move_log(&self) {
+        self.lock().engine.store().move_log();
     }
 
     /// Signals whenever the store or the link has changed, even if another process changed the store.

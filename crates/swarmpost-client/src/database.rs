@@ -6,15 +6,15 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use rusqlite::{Connection, ErrorCode, OpenFlags};
+use rusqlite::{Connection, ErrorCode, OpenFlags, config::DbConfig};
 use swarmpost_base::{WallTime, system_random};
 use swarmpost_envelope::Identity;
 use swarmpost_mail::Disk;
 
 use crate::home::{STORE_SUFFIXES, at};
-use crate::overwriting::Overwriting;
+use crate::overwriting::{Overwriting, has_foreign_log};
 use crate::wreck::PAGE_BYTES;
-use crate::{Downloads, Error, Home, Result, Store};
+use crate::{Downloads, Error, Home, Result, Store, machine};
 
 /// How long to wait for another process's transaction.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -51,6 +51,7 @@ struct Folder {
     files: [(PathBuf, Option<FileId>); 3],
     /// Only for a store that others may use.
     overwriting: Option<Overwriting>,
+    _machine: Option<File>,
 }
 
 /// A file's device and inode.
@@ -64,6 +65,14 @@ impl Disk for Folder {
     fn is_in_place(&self) -> bool {
         self.files.iter().all(|(path, id)| id.is_none() || id_of(path) == *id)
             && !self.overwriting.as_ref().is_some_and(Overwriting::has_happened)
+    }
+
+    fn is_durable(&self) -> bool {
+        self.overwriting.is_some()
+    }
+
+    fn has_empty_log(&self) -> bool {
+        self.is_durable() && self.files[1].0.metadata().is_ok_and(|facts| facts.len() == 0)
     }
 
     fn free_bytes(&self) -> u64 {
@@ -106,6 +115,7 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
     if !path.metadata().is_ok_and(|facts| facts.len() > 0) {
         return Err(Error::Damaged("its file is missing or empty".into()));
     }
+    let _machine = if mode == StoreMode::Shared { machine::claim(&path.with_file_name(""))? } else { None };
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let connection = Connection::open_with_flags(path, flags)?;
     connection.busy_timeout(BUSY_TIMEOUT)?;
@@ -122,6 +132,10 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
     let is_older = pragma(&connection, "user_version")? < 3;
     // That read has opened the log. The program may change its working folder.
     let whole_path = std::path::absolute(path).map_err(at(path))?;
+    if mode == StoreMode::Shared && has_foreign_log(&connection, &whole_path) {
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        return Err(Error::Replaced);
+    }
     let files = STORE_SUFFIXES.map(|suffix| {
         let mut file = whole_path.clone();
         file.as_mut_os_string().push(suffix);
@@ -133,8 +147,14 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
         StoreMode::Scratch => None,
     };
     let overwriting = (mode == StoreMode::Shared).then(|| Overwriting::watch(whole_path));
-    let folder =
-        Folder { overwriting, open: folder, path: path.with_file_name(""), copied: Cell::default(), files };
+    let folder = Folder {
+        overwriting,
+        open: folder,
+        path: path.with_file_name(""),
+        copied: Cell::default(),
+        files,
+        _machine,
+    };
     let free_bytes = folder.free_bytes();
     let store = Store::open(connection, identity, Box::new(folder), &mut system_random())?;
     upgrading.map_or(Ok(()), |folder| folder.lock_shared()).map_err(at(path))?;
@@ -142,6 +162,12 @@ pub(crate) fn open(path: &Path, identity: Identity, mode: StoreMode, folder: Fil
         tracing::warn!(%error, "the store will reuse the room of deleted files, but not give it back");
     }
     Ok(store)
+}
+
+/// See [`has_foreign_log`]. It changes neither file.
+pub(crate) fn is_log_foreign(path: &Path) -> Result<bool> {
+    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    Ok(has_foreign_log(&connection, &std::path::absolute(path).map_err(at(path))?))
 }
 
 /// If the store is an earlier release's, trades the shared lock on its folder for the only one, and returns that.

@@ -9,12 +9,12 @@ use swarmpost_base::{WallTime, system_random};
 use swarmpost_envelope::{Identity, KeyFileError};
 use swarmpost_map::Invite;
 
-use crate::database;
 use crate::routing::Routing;
 use crate::sharing::Sharing;
 use crate::transfer_lock::TransferLock;
 use crate::wreck::{Log, Wreck};
 use crate::{Error, Options, Result, Salvage, Store, StoreMode};
+use crate::{database, machine};
 
 /// Two copies, so that damage to one file cannot cost the key.
 const KEY_FILES: [&str; 2] = ["key", "key.copy"];
@@ -72,6 +72,9 @@ impl Home {
     /// [`Home::set_passphrase`] then writes the key anew.
     pub fn reclaim(path: impl AsRef<Path>, identity: Identity) -> Option<Self> {
         let home = Self { path: path.as_ref().to_owned(), identity };
+        if home.path.join(UNFINISHED_FILE).exists() && !Self::exists(&home.path) {
+            return None;
+        }
         let stored = || home.store(StoreMode::Shared)?.read(WallTime(0), |tx| tx.invite());
         (home.spare_invite().is_ok() || stored().is_ok()).then_some(home)
     }
@@ -181,6 +184,25 @@ impl Home {
 
     /// Opens the store.
     pub fn store(&self, mode: StoreMode) -> Result<Store> {
+        match self.open_store(mode) {
+            Err(Error::Replaced) => self.set_foreign_log_aside().and_then(|()| self.open_store(mode)),
+            opened => opened,
+        }
+    }
+
+    /// For a main file that a backup has replaced. Its log would make a mixture of the two.
+    fn set_foreign_log_aside(&self) -> Result<()> {
+        let _turn = take_turn(&self.path)?;
+        let folder = File::open(&self.path).map_err(at(&self.path))?;
+        folder.try_lock().map_err(|_| Error::HomeInUse(self.path.clone()))?;
+        // Another process may have had its turn first.
+        if database::is_log_foreign(&self.path.join(STORE_FILE))? {
+            self.rename_all(self.store_files(STORE_FILE).into_iter().zip(self.names_aside()).skip(1))?;
+        }
+        Ok(())
+    }
+
+    fn open_store(&self, mode: StoreMode) -> Result<Store> {
         let folder = match mode {
             StoreMode::Shared => self.share()?,
             StoreMode::Scratch => File::open(&self.path).map_err(at(&self.path))?,
@@ -214,10 +236,21 @@ impl Home {
         let _turn = take_turn(&self.path)?;
         let folder = File::open(&self.path).map_err(at(&self.path))?;
         folder.try_lock().map_err(|_| Error::HomeInUse(self.path.clone()))?;
-        let path = self.path.join(STORE_FILE);
+        let (path, _machine) = (self.path.join(STORE_FILE), machine::claim(&self.path)?);
         if !path.exists() && self.path.join(NEXT_STORE_FILE).exists() {
             // A rebuild was cut short between its renames.
             self.swap_stores()?;
+            let store = database::open(
+                &path,
+                self.identity.clone(),
+                StoreMode::Scratch,
+                folder.try_clone().map_err(at(&path))?,
+            );
+            if let Ok(Some(salvage)) =
+                store.and_then(|store| store.read(WallTime(0), |tx| tx.untold_salvage()))
+            {
+                return Ok(salvage);
+            }
         }
         let wreck = Wreck::new(&path, &self.path.join(LOG_FILE)).map_err(at(&path))?;
         self.start_store(Some(&wreck), invite)
@@ -233,7 +266,12 @@ impl Home {
         let store = database::create(&next, self.identity.clone())?;
         let ((salvage, sealed_invite), _) = store.write((Options::default().wall_clock)(), |tx| {
             let salvage = match wreck {
-                Some(wreck) => tx.salvage(|| wreck.cells(), wreck.is_mixed())?,
+                Some(wreck) => {
+                    let mut old = self.store_files(STORE_FILE).into_iter().zip(self.names_aside());
+                    let set_aside = old.find_map(|(from, to)| from.exists().then_some(to));
+                    let salvage = Salvage { set_aside, ..tx.salvage(|| wreck.cells(), wreck.is_mixed())? };
+                    tx.set_untold_salvage(Some(&salvage)).map(|()| salvage)?
+                }
                 None => tx.create().map(|()| Salvage::default())?,
             };
             let invite = tx.invite().or_else(|_| invite.cloned().map_or_else(|| self.spare_invite(), Ok))?;
@@ -250,17 +288,22 @@ impl Home {
 
     /// Puts the next store in place. Returns the name, never used before, that the old one has now.
     fn swap_stores(&self) -> Result<Option<PathBuf>> {
+        let (aside, next) =
+            (self.names_aside(), (self.path.join(NEXT_STORE_FILE), self.path.join(STORE_FILE)));
+        self.rename_all(self.store_files(STORE_FILE).into_iter().zip(aside.clone()).chain([next]))?;
+        Ok(aside.into_iter().find(|file| file.exists()))
+    }
+
+    fn names_aside(&self) -> [PathBuf; 3] {
         let mut names =
             (1u32..).map(|number| self.store_files(&format!("{SET_ASIDE_PREFIX}{number}-{STORE_FILE}")));
-        let aside =
-            names.find(|files| !files.iter().any(|file| file.exists())).expect("numbers do not run out");
-        let next = (self.path.join(NEXT_STORE_FILE), self.path.join(STORE_FILE));
-        for (from, to) in self.store_files(STORE_FILE).into_iter().zip(aside.clone()).chain([next]) {
-            if from.exists() {
-                fs::rename(&from, to).and_then(|()| File::open(&self.path)?.sync_all()).map_err(at(&from))?;
-            }
-        }
-        Ok(aside.into_iter().find(|file| file.exists()))
+        names.find(|files| !files.iter().any(|file| file.exists())).expect("numbers do not run out")
+    }
+
+    fn rename_all(&self, pairs: impl Iterator<Item = (PathBuf, PathBuf)>) -> Result<()> {
+        pairs.filter(|(from, _)| from.exists()).try_for_each(|(from, to)| {
+            fs::rename(&from, to).and_then(|()| File::open(&self.path)?.sync_all()).map_err(at(&from))
+        })
     }
 
     fn store_files(&self, name: &str) -> [PathBuf; 3] {

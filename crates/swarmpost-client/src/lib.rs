@@ -24,6 +24,7 @@ mod downloads;
 mod driver;
 mod guard_links;
 mod home;
+mod machine;
 mod options;
 mod overwriting;
 mod preparing;
@@ -32,7 +33,7 @@ mod sharing;
 mod transfer_lock;
 mod wreck;
 
-pub use client::Client;
+pub use client::{Client, WeakClient};
 pub use database::StoreMode;
 pub use downloads::Downloads;
 pub use driver::instant_of;

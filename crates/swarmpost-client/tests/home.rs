@@ -441,8 +441,7 @@ async fn nothing_is_queued_into_a_store_that_a_backup_has_been_copied_over() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the attempt is forgotten")]
-async fn open_k6_an_attempt_outlives_the_loss_of_the_log() {
+async fn an_attempt_outlives_the_loss_of_the_log() {
     let (_folder, home) = new_home(None);
     let row = queue(&open(&home).unwrap(), 0);
     let store = home.store(Default::default()).unwrap();
@@ -454,12 +453,102 @@ async fn open_k6_an_attempt_outlives_the_loss_of_the_log() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the copy went unnoticed")]
-async fn open_n208_a_backup_with_the_same_messages_is_noticed_too() {
+async fn a_backup_with_the_same_messages_is_noticed_too() {
     let (_folder, home) = new_home(None);
     let backup = copy_of(&home);
     open(&home).unwrap().write(|tx| tx.set_low_data(true)).unwrap();
     let client = open(&home).unwrap();
     fs::copy(backup.path().join("mail.db"), home.path().join("mail.db")).unwrap();
     assert!(client.send(&Draft::to(identity().address(), message(0))).is_err(), "the copy went unnoticed");
+}
+
+/// The home as a crash would leave it, if its log were then lost.
+fn without_log(home: &Home) -> (TempDir, Client) {
+    let copy = copy_of(home);
+    fs::remove_file(copy.path().join("mail.db-wal")).unwrap();
+    let client = open(&Home::unlock(copy.path(), None).unwrap()).unwrap();
+    (copy, client)
+}
+
+#[tokio::test]
+async fn an_attempt_that_is_under_way_and_a_programs_every_change_outlive_the_loss_of_the_log() {
+    let (_folder, home) = new_home(None);
+    let (client, mailbox) = (open(&home).unwrap(), Identity::from_seed([2; 32]).mailbox());
+    let row = queue(&client, 0);
+    client.write(|tx| tx.set_low_data(true)).unwrap();
+    assert!(without_log(&home).1.read(|tx| tx.low_data()).unwrap());
+
+    let attempt = |tx: &swarmpost_client::Tx| {
+        tx.outgoing().open_attempt(&Vec::from_iter(tx.outgoing().head_parcel(&mailbox, 1)?))
+    };
+    home.store(Default::default()).unwrap().write(WallTime(0), attempt).unwrap();
+    let (_copy, crashed) = without_log(&home);
+    assert_eq!(
+        crashed.write(|tx| tx.cancel(row).and_then(|_| tx.entry(row))).unwrap().state,
+        State::Abandoned
+    );
+}
+
+#[tokio::test]
+async fn a_log_is_never_laid_over_a_backup() {
+    for is_open in [false, true] {
+        let (_folder, home) = new_home(None);
+        queue(&open(&home).unwrap(), 0);
+        let backup = copy_of(&home);
+        (1..10).for_each(|number| _ = queue(&open(&home).unwrap(), number));
+        let store = home.store(Default::default()).unwrap();
+        commit(&store, 10);
+        let crashed = copy_of(&home);
+        let home = if is_open { home } else { Home::unlock(crashed.path(), None).unwrap() };
+        // Closing a file would end this process's locks on it.
+        let mut copy = std::process::Command::new("cp");
+        assert!(
+            copy.args([backup.path(), home.path()].map(|at| at.join("mail.db"))).status().unwrap().success()
+        );
+        if is_open {
+            assert!(matches!(store.read(WallTime(0), |tx| tx.low_data()), Err(Error::Replaced)));
+            assert!(matches!(outbox(&home), Err(Error::HomeInUse(_))));
+        }
+        drop(store);
+        assert_eq!(outbox(&home).unwrap(), [message(0)]);
+        assert!(Home::set_aside(home.path()).iter().any(|file| file.ends_with("damaged-1-mail.db-wal")));
+    }
+}
+
+#[tokio::test]
+async fn a_home_is_not_opened_while_another_machine_has_it() {
+    let (_folder, home) = new_home(None);
+    let path = home.path().join("machine.lock");
+    fs::write(&path, "00000000-0000-0000-0000-000000000000\n").unwrap();
+    let theirs = fs::File::open(path).unwrap();
+    theirs.lock_shared().unwrap();
+    assert!(matches!(open(&home), Err(Error::OtherMachine(_))));
+    assert!(matches!(home.rebuild(None), Err(Error::OtherMachine(_))));
+    drop(theirs);
+    let (_first, _second) = (open(&home).unwrap(), open(&home).unwrap());
+}
+
+#[tokio::test]
+async fn a_rebuild_that_was_cut_short_still_gives_its_account() {
+    let (_folder, home) = new_home(None);
+    queue(&open(&home).unwrap(), 0);
+    damage(&home, "settings", |page| page.fill(0));
+    let salvage = home.rebuild(None).unwrap();
+    assert!(!salvage.is_whole());
+    assert_eq!(open(&home).unwrap().read(|tx| tx.untold_salvage()).unwrap().as_ref(), Some(&salvage));
+    fs::rename(home.path().join("mail.db"), home.path().join("mail.db.next")).unwrap();
+    assert_eq!(home.rebuild(None).unwrap(), salvage);
+}
+
+#[test]
+fn a_home_that_was_never_finished_is_made_again_and_not_reclaimed() {
+    let (_folder, home) = new_home(None);
+    ["key", "key.copy"].iter().for_each(|name| fs::remove_file(home.path().join(name)).unwrap());
+    fs::rename(home.path().join("mail.db"), home.path().join("mail.db.next")).unwrap();
+    fs::write(home.path().join("unfinished.lock"), "").unwrap();
+    assert!(Home::reclaim(home.path(), identity()).is_none());
+    Home::create(home.path(), identity(), &TestNetwork::new(4, 1, 5, 1).invite, None)
+        .unwrap()
+        .check()
+        .unwrap();
 }

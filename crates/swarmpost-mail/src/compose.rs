@@ -97,6 +97,7 @@ impl Tx<'_> {
         let listed = self.add_outgoing(draft, packed, id, origin)?;
         if matches!(draft.to, Destination::Members(_)) {
             self.db.sent().expect_echo(&draft.conversation, id)?;
+            self.remember_printed(&draft.conversation, &listed.record, Some(listed.row))?;
         }
         self.enter_outbox(&listed, false).map(|()| listed.row)
     }
@@ -131,7 +132,7 @@ impl Tx<'_> {
     }
 
     fn queue_again(&self, draft: &Draft, packed: &Packed, row: Row, meaning: Option<Meaning>) -> Result<()> {
-        let Listed { phase, record, .. } = self.listed(row)?;
+        let Listed { phase, mut record, .. } = self.listed(row)?;
         let is_same = match (stored::content(&record), &record.body) {
             (Some(content), _) => content.is(packed.message()),
             (None, _) if let Some(meaning) = meaning.filter(|meaning| meaning.content.is_some()) => {
@@ -147,6 +148,14 @@ impl Tx<'_> {
         };
         if !is_same {
             return Err(InputError::IdReused(row).into());
+        }
+        if let Body::Chat { urgent: urgent @ false, .. } = &mut record.body
+            && packed.message().urgent
+        {
+            *urgent = true;
+            self.db.messages().put(row, &record)?;
+            self.db.outbox().put(row, &record)?;
+            self.changes.borrow_mut().outbox.push(record.mailbox);
         }
         if phase == Phase::UnderWay {
             return Ok(());

@@ -36,6 +36,11 @@ pub enum Error {
     /// The store cannot be rebuilt while it is open.
     #[error("another program is using {0}; close it first")]
     HomeInUse(PathBuf),
+    /// The home is on a network file system, and another machine has its store open.
+    #[error(
+        "a program on another machine is using {0}; end it, or give this machine a home of its own with `swarmpost restore`"
+    )]
+    OtherMachine(PathBuf),
     /// The store is an earlier release's, and is not upgraded while that may be using it.
     #[error(
         "an earlier Swarmpost is still using {0}, perhaps as `fetch --follow` or `ui`; end it, so that the store can be upgraded"

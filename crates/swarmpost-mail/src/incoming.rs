@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use swarmpost_base::{MailboxId, SigningKey, WallTime};
-use swarmpost_envelope::{Identity, KNOWN_FORMATS, MailboxKeys, OpenError, Opened};
+use swarmpost_envelope::{Content, Identity, KNOWN_FORMATS, MailboxKeys, OpenError, Opened};
 use swarmpost_store::{Keys, Left, Mailbox, Place, Unopened};
 use swarmpost_wire::mail::{Cursor, Item, ItemKind, Page, Tag};
 use swarmpost_wire::record::Known;
@@ -114,6 +114,10 @@ impl Incoming<'_> {
         if page.next() >= mailbox.cursor.number {
             (mailbox.cursor, mailbox.waiting) =
                 (Place { number: page.next(), tag: page.tag.0 }, page.remaining);
+        }
+        if is_end {
+            // A history that has gone back gives the later numbers to new mail.
+            mailbox.counted_through = mailbox.counted_through.min(mailbox.cursor.number);
         }
         if awaited.any {
             self.leave_behind(&mailbox, &awaited, is_end)?;
@@ -236,8 +240,11 @@ impl Incoming<'_> {
         let Arrival { number, expires_at, passed, .. } = *arrival;
         match (open_with_any(keys, item), item.kind) {
             (Ok(opened), _) => {
-                let digest = opened.content.digest();
-                return self.0.take_head(arrival, opened, digest).map(|()| Some(digest));
+                let (digest, is_notice) =
+                    (opened.content.digest(), matches!(opened.content, Content::Group(_)));
+                let take = || self.0.take_head(arrival, opened, digest);
+                if is_notice { self.0.noting_invitation(mailbox, expires_at, take) } else { take() }?;
+                return Ok(Some(digest));
             }
             (Err(OpenError::Unsupported), ItemKind::Head { parts }) => {
                 let head = Unopened {
@@ -275,18 +282,20 @@ impl Incoming<'_> {
         };
         let (dropped, gone) = (missed(page.dropped)?, missed(page.gone())?);
         mailbox.dropped = mailbox.dropped.saturating_add(dropped);
-        mailbox.expired = mailbox.expired.saturating_add(gone - dropped);
-        if let expired @ 1.. = gone - dropped {
+        if let expired @ 1.. = if self.0.has_just_joined(mailbox)? { 0 } else { gone - dropped } {
+            mailbox.expired = mailbox.expired.saturating_add(expired);
             self.0.db.sent().presume_expired(&echoes_of(mailbox), expired)?;
         }
+        let through = page.after.saturating_add(page.gone());
+        let passes_some = page.gone() > 0 && through > mailbox.cursor.number;
         if page.gone() > 0 {
             self.lose_gone_files(&mailbox.name, page)?;
-            let through = page.after.saturating_add(page.gone());
-            if through > mailbox.cursor.number {
-                self.0.db.mailboxes().set_gone_through(&mailbox.name, through)?;
-            }
         }
-        if gone > 0 {
+        if passes_some {
+            self.0.db.mailboxes().set_gone_through(&mailbox.name, through)?;
+        }
+        // After a loss, what is not counted again may be new all the same, and hold an invitation.
+        if gone > 0 || (passes_some && mailbox.name == self.0.identity().mailbox()) {
             self.0.unless_rejected(|| self.0.groups().missed(&mailbox.name))?;
         }
         Ok(())

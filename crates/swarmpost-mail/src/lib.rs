@@ -15,6 +15,7 @@ mod error;
 mod event;
 mod gone;
 mod incoming;
+mod joining;
 mod labels;
 mod outgoing;
 mod repair;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use swarmpost_base::{MailboxId, MessageId, SigningKey, codec};
 use swarmpost_envelope::Destination;
-use swarmpost_store::{Body, Loss, Phase, Queued, Record, Stage, Upload};
+use swarmpost_store::{Body, Listed, Loss, Phase, Queued, Record, Stage, Upload};
 use swarmpost_wire::mail::{Item, ItemKind, Op, Refusal, Request};
 
 use crate::social::Route;
@@ -230,6 +230,8 @@ impl Outgoing<'_> {
     /// Counts an attempt. This commits before the onion leaves, so that a crash cannot hide it.
     pub fn open_attempt(&self, parcels: &[Parcel]) -> Result<()> {
         let outbox = self.0.db.outbox();
+        self.0.changes.borrow_mut().attempts |=
+            parcels.iter().any(|parcel| parcel.is_head() && !parcel.tried);
         Ok(parcels.iter().try_for_each(|parcel| match parcel.item.kind {
             ItemKind::Part { index } => outbox.try_part(parcel.row, index),
             _ => outbox.add_attempts(parcel.place, 1),
@@ -250,7 +252,11 @@ impl Outgoing<'_> {
 
     /// The safeguard behind "refused means not stored": from now on this message is unknown until it is saved.
     pub fn doubt(&self, row: Row) -> Result<()> {
-        if self.0.db.outbox().doubt(row)? { self.announce(row, State::Unknown) } else { Ok(()) }
+        if !self.0.db.outbox().doubt(row)? {
+            return Ok(());
+        }
+        self.0.changes.borrow_mut().attempts = true;
+        self.announce(row, State::Unknown)
     }
 
     /// Turns the attempts of a process that is gone, or has hung up, into doubts.
@@ -280,9 +286,11 @@ impl Outgoing<'_> {
             (Some(_), _) => self.end(row, Phase::Done, State::Saved).and_then(|()| self.note_saved(parcel)),
             // It was cancelled too late.
             (None, ItemKind::Head { .. })
-                if tx.listed(row).is_ok_and(|listed| listed.phase == Phase::Abandoned) =>
+                if let Ok(Listed { phase: Phase::Abandoned, record, .. }) = tx.listed(row) =>
             {
                 tx.db.messages().set_phase(row, Phase::Done)?;
+                let (mailbox, id) = (record.mailbox, record.id);
+                tx.emit(Event::Outcome { row, mailbox, id, state: State::Saved, attempts: 1 });
                 self.note_saved(parcel)
             }
             (None, _) => Ok(()),

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use swarmpost_store::{Body, Cell, Listed, Loss, Phase};
 
 use crate::{Result, Row, State, Tx, stored};
@@ -11,10 +11,12 @@ use crate::{Result, Row, State, Tx, stored};
 /// The swarm's word on when parts expire was lost with them.
 const RETENTION_USUAL: Duration = Duration::from_hours(14 * 24);
 
+const UNTOLD: &str = "salvage untold";
+
 /// What a repair kept and lost. A count of losses is `None` if the store's own count was lost too.
 ///
 /// The field names are the JSON of `swarmpost repair`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Salvage {
     /// Where the damaged file is now, unless it was missing.
     #[serde(serialize_with = "lossily")]
@@ -132,6 +134,16 @@ impl Tx<'_> {
             self.read_everything_again()?;
         }
         Ok(salvage)
+    }
+
+    /// The account of the rebuild that made this store, if it is still to be told. The rebuild may have been killed.
+    pub fn untold_salvage(&self) -> Result<Option<Salvage>> {
+        Ok(self.setting(UNTOLD)?.flatten())
+    }
+
+    /// Keeps one, or notes that it has been told.
+    pub fn set_untold_salvage(&self, salvage: Option<&Salvage>) -> Result<()> {
+        self.set_setting(UNTOLD, &salvage)
     }
 
     fn mend_outbox(&self, doubt_all: bool, salvage: &mut Salvage) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use rusqlite::{Connection, Params, types::FromSql};
+use rusqlite::{Connection, Params, config::DbConfig, types::FromSql};
 use serde::{Serialize, de::DeserializeOwned};
 use swarmpost_base::{MailboxId, Random, WallTime};
 use swarmpost_envelope::Identity;
@@ -27,6 +27,16 @@ pub trait Disk: Send {
     /// Whether the files that were opened are still those that the next program would open.
     fn is_in_place(&self) -> bool {
         true
+    }
+
+    /// Whether commits are synced, so that they are meant to outlast anything.
+    fn is_durable(&self) -> bool {
+        false
+    }
+
+    /// Whether the store has a log that is synced, and holds nothing.
+    fn has_empty_log(&self) -> bool {
+        false
     }
 
     /// What tells the store's file from a copy of it, and outlasts a rename.
@@ -122,26 +132,44 @@ impl Store {
         work: impl FnOnce(&Tx) -> Result<T, E>,
     ) -> Result<(T, Changes), E> {
         let tx = self.lend(wall, self.database.write().map_err(Error::from)?);
+        let (before, begins_log) = (self.own_version(), tx.disk().is_some_and(Disk::has_empty_log));
         let value = work(&tx)?;
+        if begins_log && self.own_version() != before {
+            tx.db.count_log().map_err(Error::from)?;
+        }
         if tx.changes.borrow().deleted {
             tx.db.erase_after_commit().map_err(Error::from)?;
         }
         self.check_in_place()?;
         tx.db.commit().map_err(Error::from)?;
         self.check_in_place()?;
+        let changes = tx.changes.into_inner();
+        if changes.attempts {
+            self.move_log();
+        }
         self.finish_erasing();
-        Ok((value, tx.changes.into_inner()))
+        Ok((value, changes))
     }
 
     fn check_in_place(&self) -> Result<()> {
-        if self.disk.as_ref().is_none_or(|disk| disk.is_in_place()) { Ok(()) } else { Err(Error::Replaced) }
+        if self.disk.as_ref().is_none_or(|disk| disk.is_in_place()) {
+            return Ok(());
+        }
+        // Closing would otherwise write the log into whatever has taken the main file's place.
+        self.database.connection().set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        Err(Error::Replaced)
     }
 
     /// Moves all commits out of the store's log, where damage would look like a power cut and undo them unnoticed.
     ///
     /// If another process keeps reading, that happens when its transaction ends.
     pub fn move_log(&self) {
-        if let Err(error) = self.database.empty_log_soon() {
+        if self
+            .disk
+            .as_ref()
+            .is_some_and(|disk| disk.is_durable() && !disk.has_empty_log() && disk.is_in_place())
+            && let Err(error) = self.database.empty_log_soon()
+        {
             tracing::debug!(%error, "the latest commits stay in the store's log for now");
         }
     }
@@ -187,6 +215,8 @@ pub struct Changes {
     pub groups: bool,
     /// Whether the invite has.
     pub invite: bool,
+    /// Whether a message may now reach its swarm, and so must never again be called certainly not stored.
+    pub attempts: bool,
     /// Whether a person has deleted something.
     pub deleted: bool,
 }
@@ -242,12 +272,6 @@ impl Tx<'_> {
     /// Checks the database's structure, and every row against its checksum and its seal. It reads all of the store.
     pub fn check_integrity(&self) -> Result<()> {
         Ok(self.db.check_integrity()?)
-    }
-
-    /// Whether this transaction has changed what is to be sent.
-    pub fn has_changed_outbox(&self) -> bool {
-        let changes = self.changes.borrow();
-        !changes.outbox.is_empty() || changes.groups
     }
 
     /// Whether all that was deleted has been overwritten. That waits for any other process's open transaction.

@@ -1,5 +1,6 @@
 //! What becomes of one head that has been opened: it is shown once, in its place, or passed over.
 
+use data_encoding::HEXLOWER;
 use swarmpost_base::{MailboxId, MessageId, PublicKey, WallTime};
 use swarmpost_envelope::{Address, Content, Opened};
 use swarmpost_store::{Body, Phase, Record};
@@ -175,6 +176,7 @@ impl Tx<'_> {
 
     /// Records a received message as seen, under every name that it has.
     pub(crate) fn remember(&self, conversation: &PublicKey, record: &Record, row: Option<Row>) -> Result<()> {
+        self.remember_printed(conversation, record, row)?;
         let mut names =
             label_name(conversation, record).into_iter().chain([name(&record.mailbox, record.id)]);
         Ok(names.try_for_each(|name| self.db.seen().add(&name, row))?)
@@ -208,6 +210,9 @@ impl Tx<'_> {
         if earlier.is_some_and(|earlier| earlier.record.from == record.from) {
             return Ok(true);
         }
+        if self.is_under_printed_id(conversation, record)? {
+            return Ok(true);
+        }
         let Some((name, alone)) = label_name(conversation, record).zip(label_alone(conversation, record))
         else {
             return Ok(false);
@@ -215,6 +220,27 @@ impl Tx<'_> {
         let released = self.db.seen().row_of(&alone)?.map_or(Ok(None), |row| self.intact(row))?;
         Ok(self.db.seen().contains(&name)?
             || released.is_some_and(|released| label_name(conversation, &released) == Some(name)))
+    }
+
+    /// A message without a label is printed with its ID. Another device that is given that makes a label of it, and
+    /// either may arrive first.
+    fn is_under_printed_id(&self, conversation: &PublicKey, record: &Record) -> Result<bool> {
+        let Some(name) = printed_name(conversation, record) else { return Ok(false) };
+        let first = labelled_as(record).map_or(Ok(None), |id| self.find(conversation, id, false))?;
+        let first = first.map_or(Ok(None), |row| self.intact(row))?;
+        Ok(self.db.seen().contains(&name)?
+            || first.is_some_and(|first| printed_name(conversation, &first) == Some(name)))
+    }
+
+    /// If a message's label is a printed ID, keeps the message that has that ID from being shown as well.
+    pub(crate) fn remember_printed(
+        &self,
+        conversation: &PublicKey,
+        record: &Record,
+        row: Option<Row>,
+    ) -> Result<()> {
+        let name = labelled_as(record).and_then(|_| printed_name(conversation, record));
+        Ok(name.map_or(Ok(()), |name| self.db.seen().add(&name, row))?)
     }
 
     /// If a message lacks its parts, the swarm has them at its new number, now that its head has come again.
@@ -263,7 +289,20 @@ fn label_name(conversation: &PublicKey, record: &Record) -> Option<[u8; 16]> {
     Some(short_hash(&conversation.0, &[label_alone(conversation, record)?, sent::hash_of(record)?].concat()))
 }
 
-/// What earlier releases knew it by.
+/// The ID that a message's label spells, if any.
+fn labelled_as(record: &Record) -> Option<MessageId> {
+    let Body::Chat { label: Some(label), .. } = &record.body else { return None };
+    Some(MessageId(HEXLOWER.decode(label.as_bytes()).ok()?.try_into().ok()?))
+}
+
+/// What `seen` knows a message by that has no label, or such a one. Only the latter is remembered so.
+fn printed_name(conversation: &PublicKey, record: &Record) -> Option<[u8; 16]> {
+    let has_label = matches!(record.body, Body::Chat { label: Some(_), .. });
+    let id = if has_label { labelled_as(record)? } else { record.id };
+    Some(short_hash(&conversation.0, &[&record.from.0[..], &id.0, &sent::hash_of(record)?].concat()))
+}
+
+/// What earlier releases knew a labelled message by.
 fn label_alone(conversation: &PublicKey, record: &Record) -> Option<[u8; 16]> {
     let Body::Chat { label, .. } = &record.body else { return None };
     let subject =

@@ -37,7 +37,9 @@ impl Database {
 
     /// Empties the log after a short wait for other transactions, or else leaves that to whichever of them ends last.
     pub fn empty_log_soon(&self) -> Result<()> {
-        self.with_patience(READER_WAIT_MS, || self.empty_log()).or_else(|_| {
+        // A reader that has outlasted one wait may be suspended, and must not cost each commit another.
+        let wait_ms = if self.erasing_mark()?.is_some() { 0 } else { READER_WAIT_MS };
+        self.with_patience(wait_ms, || self.empty_log()).or_else(|_| {
             let tx = self.write()?;
             tx.erase_after_commit().and_then(|()| tx.commit())?;
             self.finish_erasing()

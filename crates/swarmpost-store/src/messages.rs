@@ -132,6 +132,11 @@ impl Messages<'_> {
         self.list("new ORDER BY row LIMIT ?", [limit])
     }
 
+    /// All of those, without opening any.
+    pub fn unshown_rows(&self) -> Result<Vec<Row>> {
+        self.0.column("SELECT row FROM messages WHERE new", [])
+    }
+
     /// The first `limit` that come after a place in the order of delivery.
     pub fn delivered_after(&self, delivery: u64, limit: u32) -> Result<Vec<Listed>> {
         self.list(
@@ -218,7 +223,8 @@ impl Messages<'_> {
 
     /// Replaces a message's record.
     pub fn put(&self, row: Row, record: &Record) -> Result<()> {
-        self.0.run("UPDATE messages SET sealed = ? WHERE row = ?", (self.0.seal(record), row))
+        let sql = "UPDATE messages SET sealed = ?, urgent = urgent OR ? WHERE row = ?";
+        self.0.run(sql, (self.0.seal(record), record.is_urgent(), row))
     }
 
     /// Turns a received message into one that this device has sent, in the same place.

@@ -82,6 +82,12 @@ impl Outbox<'_> {
         self.upload_all(row, false)
     }
 
+    /// Replaces a message's record, if it is here. It keeps its place.
+    pub fn put(&self, row: Row, record: &Record) -> Result<()> {
+        let sql = "UPDATE outbox SET sealed = ?, urgent = ? WHERE row = ?";
+        self.0.run(sql, (self.0.seal(record), record.is_urgent(), row))
+    }
+
     /// Takes a message out, and returns what was known of it.
     pub fn remove(&self, row: Row) -> Result<Option<Queued>> {
         let queued = self.get(row)?;

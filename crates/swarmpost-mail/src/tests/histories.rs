@@ -46,6 +46,18 @@ fn after_a_divergence_all_is_read_again_and_only_what_is_new_is_shown() {
 }
 
 #[test]
+fn new_mail_that_is_missed_after_a_loss_is_counted_though_its_numbers_were_used_before() {
+    let device = Device::new();
+    device.receive(0, &device.texts(1..=9));
+    let old = device.place();
+    device.with(|tx| tx.incoming().diverged(&device.mailbox(), old));
+    device.receive(0, &device.texts(1..=2));
+    device.take(Page { after: 2, dropped: 3, expired: 1, ..Page::default() });
+    let summary = device.with(|tx| tx.summary());
+    assert_eq!((summary.dropped, summary.expired), (3, 1));
+}
+
+#[test]
 fn a_page_of_a_new_history_is_not_skipped_where_it_overlaps_the_old_one() {
     let device = Device::new();
     device.receive(0, &[device.text(1), device.text(2)]);

@@ -84,3 +84,52 @@ fn what_an_earlier_release_sent_is_known_under_any_label_and_packing() {
         }
     }
 }
+
+#[test]
+fn a_message_that_another_device_sends_again_under_its_printed_id_is_shown_once() {
+    let printed = data_encoding::HEXLOWER.encode(&[1; 16]);
+    for (order, shown) in [([0, 1, 2], ["pay 400", "pay 900"]), ([2, 1, 0], ["pay 900", "pay 400"])] {
+        let device = Device::new();
+        let heads = [
+            device.letter(1, &Message::text("pay 400")),
+            device.letter(2, &Message::text("pay 400").with_label(&printed)),
+            device.letter(3, &Message::text("pay 900").with_label(&printed)),
+        ];
+        device.receive(0, &order.map(|place| heads[place][0].clone()));
+        assert_eq!(device.shown(), shown);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has come back")]
+fn open_n421_it_is_shown_once_too_if_the_first_has_been_deleted() {
+    let (device, printed) = (Device::new(), data_encoding::HEXLOWER.encode(&[1; 16]));
+    device.receive(0, &[device.text(1)]);
+    device.with(|tx| tx.delete(Row(1)));
+    device.receive(1, &device.letter(2, &Message::text("1").with_label(&printed)));
+    assert!(device.shown().is_empty(), "it has come back");
+}
+
+#[test]
+fn a_repeat_that_is_urgent_makes_a_queued_message_so() {
+    let (device, to) = (Device::new(), peer().address().0);
+    let post = |urgent| device.with(|tx| tx.post(&to, Message { urgent, ..Message::text("a") }, Some("x")));
+    let row = post(false);
+    assert_eq!([post(true), post(false)], [row; 2]);
+    assert_eq!(device.with(|tx| tx.outgoing().urgent()).len(), 1);
+    let opened =
+        swarmpost_envelope::open(&swarmpost_envelope::MailboxKeys::Person(peer()), &device.ready()[0].item);
+    assert!(
+        matches!(opened.unwrap().content, swarmpost_envelope::Content::Chat { message, .. } if message.urgent)
+    );
+}
+
+#[test]
+fn a_message_that_was_cancelled_too_late_is_announced_when_it_proves_saved() {
+    let device = Device::new();
+    let (row, heads) = (device.queue(Message::text("a")), device.ready());
+    device.with(|tx| tx.outgoing().open_attempt(&heads).and_then(|()| tx.cancel(row)));
+    device.with(|tx| tx.outgoing().mark_saved(&heads[0]));
+    let last = device.events.borrow_mut().pop();
+    assert!(matches!(last, Some(Event::Outcome { row: of, state: State::Saved, .. }) if of == row));
+}

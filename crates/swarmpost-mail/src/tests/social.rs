@@ -103,17 +103,22 @@ fn a_groups_rows_stay_set_aside_while_it_waits_for_its_record() {
 }
 
 #[test]
-#[should_panic(expected = "counted as missed")]
-fn open_n27_posts_that_expired_before_one_joined_are_not_counted() {
-    let (device, charter) = (Device::new(), Charter::new(&peer(), [1; 16]));
-    device.receive(
-        0,
-        &[device.notice(1, codec::encode(&(2u8, 0u8, charter, "team", Seat::FIRST, None::<()>)))],
-    );
-    let (name, keys) = (charter.mailbox, swarmpost_store::Keys::Group(charter.conversation()));
-    device.with(|tx| {
-        tx.db.mailboxes().start(&swarmpost_store::Mailbox::new(name, keys))?;
-        tx.incoming().take_page(&name, &Page { expired: 5, ..Page::default() })
-    });
-    assert_eq!(device.with(|tx| tx.summary()).expired, 0, "they are counted as missed");
+fn posts_that_expired_before_one_joined_are_not_counted() {
+    // The invitation has a minute left. One that follows mail which expired may be a repeat.
+    for (own_expired, seconds_later, counted) in [(0, 0, 0), (0, 61, 5), (1, 0, 6)] {
+        let (device, charter) = (Device::new(), Charter::new(&peer(), [1; 16]));
+        let invitation =
+            device.notice(1, codec::encode(&(2u8, 0u8, charter, "team", Seat::FIRST, None::<()>)));
+        device.with(|tx| device.page(tx, 0, own_expired, &[invitation]));
+        device.wall.set(WallTime(1000 * seconds_later));
+        let (name, keys) = (charter.mailbox, swarmpost_store::Keys::Group(charter.conversation()));
+        let expired = |after, expired| {
+            device.with(|tx| {
+                tx.db.mailboxes().start(&swarmpost_store::Mailbox::new(name, keys))?;
+                tx.incoming().take_page(&name, &Page { after, expired, ..Page::default() })?;
+                Ok(tx.summary()?.expired)
+            })
+        };
+        assert_eq!([expired(0, 5), expired(5, 2)], [counted, counted + 2]);
+    }
 }

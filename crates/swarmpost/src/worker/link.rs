@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use swarmpost_client::{Client, Dropped, Error, Receive, State, Tx, social::Progress};
+use swarmpost_client::{Client, Dropped, Error, Receive, Row, State, Tx, social::Progress};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
@@ -119,8 +119,12 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
     let (client, output) = (session.offline()?, session.output);
     // The chat page may have ended while it was preparing a photo.
     client.queue_unqueued()?;
-    let (before, unsent) = client.read(|tx| {
-        Ok::<_, Error>((tx.progress()?, [tx.unreported_failures()?, tx.outbox_rows()?].concat()))
+    let (before, was_new, unsent) = client.read(|tx| {
+        Ok::<_, Error>((
+            tx.progress()?,
+            unprinted(tx)?,
+            [tx.unreported_failures()?, tx.outbox_rows()?].concat(),
+        ))
     })?;
     client.set_online(true);
     let work = async {
@@ -140,12 +144,13 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
         Ok::<_, Error>((in_state(State::Saved).count(), failed))
     })?;
     let outbox = after.queued + after.refused + after.unknown + after.held;
-    let received = after.new.saturating_sub(before.new);
+    let new = client.read(unprinted)?;
+    let received = new.difference(&was_new).count();
     let bytes =
         (after.bytes_sent + after.bytes_received).saturating_sub(before.bytes_sent + before.bytes_received);
     let fields =
         json!({ "sent": sent, "received": received, "outbox": outbox, "new": after.new, "bytes": bytes });
-    let next = if after.new > 0 { " `swarmpost fetch` prints them." } else { "" };
+    let next = if !new.is_empty() { " `swarmpost fetch` prints them." } else { "" };
     let text = format!("Sent {sent} and received {received}, in {}.{next}", indicatif::DecimalBytes(bytes));
     output.result("sync", &fields, text)?;
     if let Some(&first) = failed.first() {
@@ -173,6 +178,12 @@ pub async fn sync(session: &Session, patience: Patience) -> anyhow::Result<()> {
             Err(exit.because(format!("{} not saved; `swarmpost outbox` says why", count(left, "message"))))
         }
     }
+}
+
+/// What `fetch` has yet to print, if only to say that its file is held.
+fn unprinted(tx: &Tx) -> Result<BTreeSet<Row>, Error> {
+    let messages = tx.tables().messages();
+    Ok(messages.unshown_rows()?.into_iter().chain(messages.unnoted(u32::MAX)?).collect())
 }
 
 /// The counts at a moment when all in the outbox is refused or unknown. Another process may be trying some again.

@@ -15,6 +15,7 @@ mod secrets;
 mod send;
 mod session;
 mod status;
+mod suspending;
 mod unfinished;
 mod warnings;
 mod whole_lines;

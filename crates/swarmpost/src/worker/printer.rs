@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::{MessageId, codec};
 use swarmpost_client::social::{FileState, Line};
 use swarmpost_client::{Client, Downloads, Entry, Error, Home, Row, State, StillPacked, Tx};
-use tokio::{sync::watch, task::JoinSet, time::Instant};
+use tokio::sync::{MutexGuard, watch};
+use tokio::{task::JoinSet, time::Instant};
 
-use super::{files, session::Session, whole_lines::WholeLines, words};
+use super::{files, session::Session, suspending, whole_lines::WholeLines, words};
 use crate::output::Output;
 
 /// Each message is marked in the lock file as soon as it is printed, and in the store with this many to a commit.
@@ -82,7 +83,7 @@ impl Printer {
     }
 
     async fn print_new(&mut self) -> anyhow::Result<()> {
-        self.take_turn().await?;
+        let mut turn = self.take_turn().await?;
         loop {
             let writer = self.writer.clone();
             self.under_way.spawn_blocking(move || writer.print_batch());
@@ -91,20 +92,30 @@ impl Printer {
                 self.writer.lock.unlock()?;
                 return has_more.map(drop);
             }
+            if suspending::is_wanted() {
+                self.writer.lock.unlock()?;
+                drop(turn);
+                turn = self.take_turn().await?;
+            }
         }
     }
 
-    async fn take_turn(&self) -> anyhow::Result<()> {
+    async fn take_turn(&self) -> anyhow::Result<MutexGuard<'static, ()>> {
         let started = Instant::now();
         loop {
+            while suspending::is_wanted() {
+                tokio::time::sleep(suspending::CHECK_GAP).await;
+            }
+            let turn = suspending::PRINTING.lock().await;
             match self.writer.lock.try_lock() {
                 Err(TryLockError::WouldBlock) if started.elapsed() < self.turn_wait => {
+                    drop(turn);
                     tokio::time::sleep(LOCK_RETRY).await;
                 }
                 Err(TryLockError::WouldBlock) => bail!(
                     "another `fetch` is still printing, perhaps into a pager; close it and fetch again. Nothing is lost"
                 ),
-                locked => return Ok(locked?),
+                locked => return Ok(locked.map(|()| turn)?),
             }
         }
     }
@@ -179,6 +190,9 @@ impl Writer {
         })?;
         entries.sort_by_key(|entry| entry.row);
         entries.truncate(BATCH_MESSAGES as usize);
+        if !entries.is_empty() {
+            self.client.move_log();
+        }
         let printed = self.print_each(&entries);
         if let Err(error) = self.store_kept_marks() {
             self.lock.sync_data().ok();
@@ -194,7 +208,7 @@ impl Writer {
             // The next batch has what has changed, in its place.
             let Some(line) = self.render(entry)? else { break };
             if !self.out.print(&line)? {
-                return Ok(false);
+                return Ok(!self.out.is_stopped());
             }
             marks.push(Mark::of(entry));
             self.lock.write_all_at(&codec::encode(&marks), 0).context("cannot write in the home")?;

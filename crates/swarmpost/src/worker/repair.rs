@@ -2,7 +2,8 @@
 
 use serde::Serialize;
 use serde_json::json;
-use swarmpost_client::{Error, Row, Salvage};
+use swarmpost_base::WallTime;
+use swarmpost_client::{Error, Row, Salvage, StoreMode};
 
 use super::{account::read_invite, session::Session, words::count};
 
@@ -17,18 +18,17 @@ pub fn repair(session: &Session, invite: Option<&str>) -> anyhow::Result<()> {
         salvage: &'a Salvage,
     }
     let (home, invite) = (session.unlock()?, invite.map(read_invite).transpose()?);
-    match home.check() {
-        Err(Error::Damaged(_)) => {
-            let salvage = &home.rebuild(invite.as_ref())?;
-            session.output.result("repair", &Repaired { rebuilt: true, salvage }, describe(salvage))
-        }
-        Err(error) => Err(error.into()),
-        Ok(()) => session.output.result(
-            "repair",
-            &json!({ "rebuilt": false }),
-            "The store is sound. Nothing was changed.",
-        ),
-    }
+    let salvage = match home.check() {
+        Err(Error::Damaged(_)) => Some(home.rebuild(invite.as_ref())?),
+        Err(error) => return Err(error.into()),
+        Ok(()) => home.store(StoreMode::Shared)?.read(WallTime(0), |tx| tx.untold_salvage())?,
+    };
+    let Some(salvage) = &salvage else {
+        let text = "The store is sound. Nothing was changed.";
+        return session.output.result("repair", &json!({ "rebuilt": false }), text);
+    };
+    session.output.result("repair", &Repaired { rebuilt: true, salvage }, describe(salvage))?;
+    Ok(home.store(StoreMode::Shared)?.write(WallTime(0), |tx| tx.set_untold_salvage(None)).map(drop)?)
 }
 
 fn describe(salvage: &Salvage) -> String {

@@ -114,3 +114,66 @@ fn a_follower_that_exempts_the_guards_by_their_addresses_counts_as_having_no_pro
     alice.fails(&["send", &bob.address, "round", "--wait"], 1, "without the proxy");
     assert_eq!(bob.fetch(), ["exempt too"]);
 }
+
+#[test]
+fn ctrl_z_waits_until_a_command_holds_up_no_other() {
+    let world = World::running();
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    let written = Vec::from_iter((0..40).map(|number| format!("{number} {}", "word ".repeat(1000))));
+    written.iter().for_each(|text| _ = alice.ok(&["send", &bob.address, text, "--timeout", "0"]));
+    alice.ok(&["sync"]);
+    let start = |arguments: &[&str]| {
+        let mut command = Command::new(PROGRAM);
+        command
+            .arg("--home")
+            .arg(&bob.home)
+            .arg("--json")
+            .args(arguments)
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap()
+    };
+    let suspend = |child: &std::process::Child| {
+        kill_process(Pid::from_child(child), Signal::TSTP).unwrap();
+        eventually(|| fs::read_to_string(format!("/proc/{}/stat", child.id())).unwrap().contains(") T "));
+    };
+    let is_locked = |name| File::open(bob.home.join(name)).is_ok_and(|file| file.try_lock().is_err());
+
+    // Its pipe fills, so it is in the middle of a batch.
+    let paged = start(&["fetch"]);
+    eventually(|| rustix::io::ioctl_fionread(paged.stdout.as_ref().unwrap()).unwrap() > 0);
+    suspend(&paged);
+    let was_locked = is_locked("printing.lock");
+    let rest = if was_locked { Vec::new() } else { bob.fetch() };
+    kill_process(Pid::from_child(&paged), Signal::CONT).unwrap();
+    let stdout = String::from_utf8(paged.wait_with_output().unwrap().stdout).unwrap();
+    assert!(!was_locked && !rest.is_empty());
+    assert!([texts(&Ran { code: 0, stdout, stderr: String::new() }.lines()), rest].concat() == written);
+
+    // A large file passes through the log, so this is inside its write.
+    let mut send = start(&[
+        "send",
+        &alice.address,
+        "--file",
+        &world.file("survey", 25_000_000).0,
+        "--no-compress",
+        "--wait",
+    ]);
+    while fs::metadata(bob.home.join("mail.db-wal")).map_or(0, |facts| facts.len()) < 1_000_000 {
+        assert!(send.try_wait().unwrap().is_none());
+    }
+    suspend(&send);
+    let other = bob.run(&["send", &alice.address, "past it", "--timeout", "0"]);
+    send.kill().and_then(|()| send.wait()).unwrap();
+    assert_eq!(other.code, 0, "{other:?}");
+}
+
+#[test]
+fn sync_counts_a_message_whose_file_is_held() {
+    let world = World::running();
+    let (alice, bob) = (world.worker("alice"), world.worker("bob"));
+    bob.ok(&["low-data", "on"]);
+    alice.ok(&["send", &bob.address, "--file", &world.file("survey", 50_000).0, "--wait"]);
+    assert!(bob.ok(&["sync"]).contains("received 1"));
+    assert!(bob.ok(&["sync"]).contains("received 0"));
+}

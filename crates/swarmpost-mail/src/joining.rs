@@ -1,0 +1,51 @@
+//! Posts that expired before the worker joined their group were never theirs to miss.
+//!
+//! A page says only how many are gone. But all mail lives equally long, so until an invitation would have expired,
+//! whatever has expired in its group is older than it.
+
+use std::collections::BTreeMap;
+
+use swarmpost_base::WallTime;
+use swarmpost_store::{Keys, Mailbox};
+
+use crate::settings::LAST_SYNC;
+use crate::{Result, Tx};
+
+/// When the invitation expires to each group that has not been read yet, by the device's clock.
+const INVITED: &str = "invited until";
+
+type Invited = BTreeMap<[u8; 32], WallTime>;
+
+impl Tx<'_> {
+    /// Runs `take` for a notice in `mailbox`, which may be the first word of a group.
+    pub(crate) fn noting_invitation(
+        &self,
+        mailbox: &Mailbox,
+        expires_at: WallTime,
+        take: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let groups = || self.column::<[u8; 32]>("SELECT conversation FROM groups", []);
+        let known = groups()?;
+        take()?;
+        let Some(group) = groups()?.into_iter().find(|group| !known.contains(group)) else { return Ok(()) };
+        // An invitation is repeated if the first expired unread, and then posts may have since.
+        let was_away = self
+            .setting::<WallTime>(LAST_SYNC)?
+            .is_none_or(|at| self.wall() - at >= expires_at - self.wall());
+        if mailbox.expired > 0 && was_away {
+            return Ok(());
+        }
+        let mut invited: Invited = self.setting(INVITED)?.unwrap_or_default();
+        invited.retain(|_, until| *until > self.wall());
+        invited.insert(group, expires_at);
+        self.set_setting(INVITED, &invited)
+    }
+
+    /// Whether this is the first page of a group, and its invitation has yet to expire.
+    pub(crate) fn has_just_joined(&self, mailbox: &Mailbox) -> Result<bool> {
+        let (Keys::Group(group), 0) = (mailbox.keys, mailbox.cursor.number) else { return Ok(false) };
+        let mut invited: Invited = self.setting(INVITED)?.unwrap_or_default();
+        let Some(until) = invited.remove(&group.0) else { return Ok(false) };
+        self.set_setting(INVITED, &invited).map(|()| self.wall() < until)
+    }
+}

@@ -1,0 +1,47 @@
+//! Ctrl-Z, put off until this process holds nothing that another on its home would wait for.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use signal_hook::consts::{SIGCONT, SIGSTOP, SIGTSTP};
+use signal_hook::{flag, iterator::Signals, low_level::raise};
+use swarmpost_client::{Client, WeakClient};
+
+/// How long a line that is larger than its pipe, or a file that is being written, may hold a suspension up.
+const PRINTING_WAIT: Duration = Duration::from_secs(5);
+pub const CHECK_GAP: Duration = Duration::from_millis(5);
+
+/// 1 from a request to suspend until the next one to go on.
+static WANTED: LazyLock<Arc<AtomicUsize>> = LazyLock::new(Arc::default);
+/// A command has one client at a time.
+static CLIENT: Mutex<Option<WeakClient>> = Mutex::new(None);
+/// Held with the turn to print.
+pub static PRINTING: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+
+/// Whether the process is about to be suspended, so that no line should be begun.
+pub fn is_wanted() -> bool {
+    WANTED.load(Ordering::SeqCst) == 1
+}
+
+pub fn watch(client: &Client) -> io::Result<()> {
+    if CLIENT.lock().unwrap_or_else(PoisonError::into_inner).replace(client.downgrade()).is_some() {
+        return Ok(());
+    }
+    flag::register_usize(SIGCONT, WANTED.clone(), 0)?;
+    flag::register_usize(SIGTSTP, WANTED.clone(), 1)?;
+    let mut requests = Signals::new([SIGTSTP])?;
+    // Not a task: the runtime's threads may all be waiting for the client.
+    thread::Builder::new().spawn(move || requests.forever().for_each(|_| suspend())).map(drop)
+}
+
+fn suspend() {
+    let (began, mut printing) = (Instant::now(), PRINTING.try_lock());
+    while printing.is_err() && is_wanted() && began.elapsed() < PRINTING_WAIT {
+        thread::sleep(CHECK_GAP);
+        printing = PRINTING.try_lock();
+    }
+    let client = CLIENT.lock().unwrap_or_else(PoisonError::into_inner).clone().unwrap_or_default();
+    client.between_transactions(|| is_wanted() && raise(SIGSTOP).is_ok());
+}
