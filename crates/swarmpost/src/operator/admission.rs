@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use serde_json::json;
 use swarmpost_directory::admin::{CARDS_MAX, Request, Response};
 use swarmpost_directory::check_cards;
-use swarmpost_local::Operator;
 use swarmpost_map::{Departure, Duty, Host, Network, NodeCard, NodeRole, Renumbering, Roster};
 use swarmpost_node::files::NETWORK_FILE;
 use tokio::task::JoinSet;
 
-use super::{cards::Cards, recovery, session::Session, words};
+use super::session::{self, Session};
+use super::{cards::Cards, recovery, words};
 use crate::{exit::Exit, output::Output};
 
 const CALLS_AT_ONCE: usize = 64;
@@ -152,7 +152,9 @@ pub async fn renumber(mut session: Session, source: &Cards, output: Output) -> a
     let cards = source.read()?;
     source.check_addresses(&cards, &Roster::default())?;
     // Nodes keep to the list whatever the directory then says, so it is judged first, by the newest map that they have.
-    if let Some(Network { roster, .. }) = newest_map(&session, &cards).await {
+    if let Some(network) = newest_map(&session, &cards).await? {
+        session.take_key_of(&network)?;
+        let roster = network.roster;
         let is_news = |card: &&NodeCard| {
             let known = roster.nodes.values().find(|record| record.contact.key == card.contact.key);
             roster.departure(card.contact.key).is_none()
@@ -198,18 +200,16 @@ pub async fn renumber(mut session: Session, source: &Cards, output: Output) -> a
 }
 
 /// By the first few of `cards`' nodes that answer.
-async fn newest_map(session: &Session, cards: &[NodeCard]) -> Option<Network> {
+async fn newest_map(session: &Session, cards: &[NodeCard]) -> anyhow::Result<Option<Network>> {
+    let keys = session::keys_in(&session.folder)?;
     for batch in cards.chunks(CALLS_AT_ONCE) {
-        let mut calls = JoinSet::new();
-        for card in batch {
-            let (key, address) = (session.operator.key.clone(), card.contact.address);
-            calls.spawn(async move { Operator::describe(&key, address).await.ok() });
-        }
-        let described = calls.join_all().await.into_iter().flatten();
-        let maps = described.filter(|(genesis, _)| genesis.salt == session.operator.genesis.salt);
-        if let Some(newest) = maps.filter_map(|(_, map)| map).max_by_key(|map| map.version) {
-            return Some(newest);
+        let calls = batch.iter().map(|card| session::describe(keys.clone(), card.contact.address));
+        let described = JoinSet::from_iter(calls).join_all().await.into_iter().flatten();
+        let own = described.filter(|(genesis, _)| genesis.salt == session.operator.genesis.salt);
+        let newest = own.filter_map(|(_, map)| map).max_by_key(|map| map.version);
+        if newest.is_some() {
+            return Ok(newest);
         }
     }
-    None
+    Ok(None)
 }

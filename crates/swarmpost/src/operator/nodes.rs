@@ -256,7 +256,7 @@ pub async fn declare_lost(selection: &Selection, output: Output) -> anyhow::Resu
     if answer.is_err()
         && nodes.len() >= DIRECTORY_NODES_MIN
         && !session.operator.reaches_directory().await
-        && let Some((told, all)) = orphans::release(&session, &nodes).await?
+        && let Some((told, all)) = orphans::release(&mut session, &nodes).await?
     {
         return Err(Exit::Unknown.because(format!(
             "no directory node is left to record that. {told} of {all} storage nodes have been told, so swarms whose \

@@ -3,18 +3,18 @@
 use std::collections::BTreeSet;
 
 use swarmpost_base::NodeId;
-use swarmpost_local::Operator;
 use swarmpost_map::{Network, NodeRole};
 use tokio::task::JoinSet;
 
-use super::session::Session;
+use super::session::{self, Session};
 
 /// Tells the storage nodes, if `lost` names every signer of the fleet's newest map. Returns how many took it, and of how many.
-pub async fn release(session: &Session, lost: &[NodeId]) -> anyhow::Result<Option<(usize, usize)>> {
+pub async fn release(session: &mut Session, lost: &[NodeId]) -> anyhow::Result<Option<(usize, usize)>> {
     let Some(network) = newest_map(session).await? else { return Ok(None) };
     if !network.signing_nodes().all(|signer| lost.contains(&signer)) {
         return Ok(None);
     }
+    session.take_key_of(&network)?;
     let calls = JoinSet::from_iter(network.roster.with_role(NodeRole::Storage).map(|(_, record)| {
         let (operator, contact, version) = (session.operator.clone(), record.contact, network.version);
         async move { operator.declare_signers_lost(contact, version).await }
@@ -26,16 +26,13 @@ pub async fn release(session: &Session, lost: &[NodeId]) -> anyhow::Result<Optio
 /// Asks every node that the folder knows of, and then every node that their maps name.
 async fn newest_map(session: &Session) -> anyhow::Result<Option<Network>> {
     let (operator, mut newest) = (&session.operator, session.remembered()?.pop());
-    let mut asked = BTreeSet::new();
+    let (keys, mut asked) = (session::keys_in(&session.folder)?, BTreeSet::new());
     loop {
         let first = operator.genesis.nodes.iter().map(|card| card.contact);
         let later = newest.iter().flat_map(|network| network.roster.nodes.values()).map(|node| node.contact);
         let unasked =
             first.chain(later).map(|contact| contact.address).filter(|address| asked.insert(*address));
-        let calls = JoinSet::from_iter(unasked.map(|address| {
-            let key = operator.key.clone();
-            async move { Operator::describe(&key, address).await }
-        }));
+        let calls = JoinSet::from_iter(unasked.map(|address| session::describe(keys.clone(), address)));
         if calls.is_empty() {
             return Ok(newest);
         }

@@ -12,7 +12,7 @@ use swarmpost_local::Operator;
 use swarmpost_map::{Departure, Exclusion, History, Network, NodeRecord, NodeRole, NodeState, PassRecord};
 use swarmpost_node::files::{self, NETWORK_FILE};
 
-use super::session::{Folder, Session};
+use super::session::{self, Folder, Session};
 use super::{eviction, loss, monitor, words};
 use crate::{exit::Exit, output::Output};
 
@@ -21,11 +21,11 @@ const UNREADABLE: &str = "the request is unreadable";
 
 /// Writes the network file again, from what one node knows.
 pub async fn find(folder: &Folder, node: &str, output: Output) -> anyhow::Result<()> {
-    let key = Operator::read_key(&folder.dir).map_err(|error| Exit::BadInput.because(error))?;
+    let keys = session::keys_in(&folder.dir).map_err(|error| Exit::BadInput.because(error))?;
     let (genesis, network) = match node.parse::<SocketAddr>() {
-        Ok(address) => {
-            Operator::describe(&key, address).await.map_err(|error| Exit::Unreachable.because(error))?
-        }
+        Ok(address) => session::describe(keys.clone(), address)
+            .await
+            .map_err(|error| Exit::Unreachable.because(error))?,
         Err(_) => Operator::describe_folder(Path::new(node)).map_err(|error| {
             Exit::BadInput.because(format!("{node} is neither an IP:PORT nor a node's folder: {error:#}"))
         })?,
@@ -35,14 +35,14 @@ pub async fn find(folder: &Folder, node: &str, output: Output) -> anyhow::Result
     if files::read_network(&file).is_ok_and(|held| held.salt != genesis.salt) {
         return Err(Exit::BadInput.because(format!("{node} is in another network than {}", file.display())));
     }
-    if network.operator().unwrap_or(genesis.operator) != key.public() {
-        return Err(Exit::Refused.because(format!("{node} knows another key as its operator's")));
-    }
     let mut session = Session {
-        operator: Operator::new(key, genesis),
+        operator: Operator::new(keys[0].clone(), genesis),
         timeout: folder.timeout,
         folder: folder.dir.clone(),
     };
+    if !session.take_key_of(&network)? {
+        return Err(Exit::Refused.because(format!("{node} knows another key as its operator's")));
+    }
     session.operator.learn_directory_of(&network);
     session.write_network_file()?;
     let directory: Vec<_> =
@@ -90,9 +90,8 @@ pub async fn start_over(mut session: Session, confirmed: bool, output: Output) -
 }
 
 async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<()> {
-    let present = Operator::read_key(&session.folder)?;
-    let replaced = Operator::replaced_keys(&session.folder)?;
-    let mut keys: Vec<_> = [present.clone()].into_iter().chain(replaced.into_iter().rev()).collect();
+    let mut keys = session::keys_in(&session.folder)?;
+    let present = keys[0].clone();
     let answered = find_answered_key(session, &keys).await?;
     keys.rotate_left(answered);
     session.operator.key = keys[0].clone();

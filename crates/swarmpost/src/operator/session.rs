@@ -1,13 +1,15 @@
 //! One command's talk with the directory, which it retries through an election.
 
-use std::path::PathBuf;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::Args;
+use swarmpost_base::SigningKey;
 use swarmpost_directory::admin::{AdminError, Outlook, Request, Response, Status};
 use swarmpost_local::Operator;
-use swarmpost_map::Network;
+use swarmpost_map::{Genesis, Network};
 use swarmpost_node::files::{self, NETWORK_FILE};
 
 use crate::{exit::Exit, output::Output};
@@ -122,6 +124,13 @@ impl Session {
         Ok(())
     }
 
+    /// Takes up the key that nodes with this map answer. Returns whether the folder has it.
+    pub fn take_key_of(&mut self, network: &Network) -> anyhow::Result<bool> {
+        let answered = network.operator().unwrap_or(self.operator.genesis.operator);
+        let key = keys_in(&self.folder)?.into_iter().find(|key| key.public() == answered);
+        Ok(key.map(|key| self.operator.key = key).is_some())
+    }
+
     /// Whether the directory has a leader, or soon elects one.
     pub async fn finds_leader(&mut self) -> anyhow::Result<bool> {
         let start = Instant::now();
@@ -220,4 +229,25 @@ fn informed(status: Status) -> Result<Status, AdminError> {
 
 fn is_electing(status: &Status) -> bool {
     status.founded && status.shards.iter().any(|shard| shard.outlook == Outlook::Unconfirmed)
+}
+
+/// Every key that the network of `folder` may answer, the present one first. A restored network knows only an earlier one.
+pub fn keys_in(folder: &Path) -> anyhow::Result<Vec<SigningKey>> {
+    let earlier = Operator::replaced_keys(folder)?.into_iter().rev();
+    Ok([Operator::read_key(folder)?].into_iter().chain(earlier).collect())
+}
+
+/// [`Operator::describe`], with the first of `keys` that the node answers.
+pub async fn describe(
+    keys: Vec<SigningKey>,
+    address: SocketAddr,
+) -> anyhow::Result<(Genesis, Option<Network>)> {
+    let mut failure = None;
+    for key in keys {
+        match Operator::describe(&key, address).await {
+            Ok(described) => return Ok(described),
+            Err(error) => _ = failure.get_or_insert(error),
+        }
+    }
+    Err(failure.context("there is no key")?)
 }

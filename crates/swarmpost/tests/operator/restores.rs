@@ -155,6 +155,25 @@ fn every_node_changes_its_address_at_once() {
 }
 
 #[test]
+fn a_backup_from_before_a_new_key_comes_back_at_other_addresses() {
+    let mut site = Site::with_workers();
+    site.ok("--home ann send Bob waiting --wait");
+    site.back_up(ALL);
+    site.ok("network replace-key");
+    site.restore(ALL);
+    let cards: String = ALL.map(|node| site.readdress(node)).collect();
+    site.write("new-cards", &cards);
+    site.start(ALL);
+    site.until(&format!("network find {}", site.address(1, 1)), "now lists the directory");
+    site.ok("network renumber new-cards --timeout 60s");
+    site.ok("network new-history --yes --timeout 60s");
+    site.settle();
+    site.write("invite", &site.ok("network invite"));
+    site.ok("--home bob rejoin --invite invite");
+    site.bob_gets("waiting");
+}
+
+#[test]
 fn a_network_with_empty_data_starts_over_only_when_it_is_told_to() {
     let mut site = Site::with_workers();
     site.wipe(ALL, &["data"]);
