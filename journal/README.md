@@ -368,6 +368,10 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [A shard began empty in the seconds before a survivor took its log back](bug-N462-shard-begins-empty-past-a-survivor.md)
 - [N500: a leave that a loss took was not sent again for a week](bug-N500-lost-leave-notice.md)
 - [Empty pieces of a record took room, and counted for nothing](bug-N541-empty-pieces-count-for-nothing.md)
+- [N620: after `repair`, a post that waited behind a removal reached that person](bug-N620-repair-forgets-a-removal.md)
+- [N621: after `repair`, a group's name led to another group](bug-N621-repair-swaps-names.md)
+- [N622: a queued post that `repair` had kept was thrown away by the next `sync`](bug-N622-repair-fails-an-intact-post.md)
+- [N623: `repair` said that nothing was lost, and had lost a queued leave](bug-N623-repair-forgets-a-leave.md)
 - [N700: a `repair` that was killed never said what it had lost](bug-N700-killed-repair-gives-no-account.md)
 - [N701: a home whose making was cut short was taken for one that had lost its key](bug-N701-killed-restore-is-reclaimed.md)
 - [N702: mail that was missed after a swarm's loss was not counted](bug-N702-missed-after-a-loss-not-counted.md)

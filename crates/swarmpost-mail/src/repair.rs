@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use swarmpost_store::{Body, Cell, Listed, Loss, Phase};
 
+use crate::social::Whole;
 use crate::{Result, Row, State, Tx, stored};
 
 /// The swarm's word on when parts expire was lost with them.
@@ -53,7 +54,7 @@ pub struct Salvage {
     pub refetched_files: Vec<Row>,
     /// The names of groups whose keys are lost, until the next sync fetches them.
     pub lost_keys: Vec<String>,
-    /// The names of groups that this worker administers, and whose list of members, or waiting changes, may be lost.
+    /// The names of groups whose waiting changes or leave, or whose list of members from 0.1.0, may be lost.
     pub lost_members: Vec<String>,
 }
 
@@ -95,8 +96,12 @@ impl Tx<'_> {
     ) -> Result<Salvage> {
         let (db, counts) = (&self.db, self.db.salvage(cells)?);
         let is_whole = |table| counts.missing(db, table).map(|missing| missing == Some(0));
-        let keys_whole = is_whole("epochs")? && is_whole("groups")?;
-        let changes_whole = is_whole("members")? && is_whole("group_archives")?;
+        let whole = Whole {
+            keys: is_whole("epochs")? && is_whole("groups")?,
+            changes: is_whole("members")? && is_whole("group_archives")?,
+            names: is_whole("conversations")?,
+            settings: is_whole("settings")?,
+        };
         let mut salvage = Salvage {
             messages: db.messages().rows()?.len() as u64,
             lost_messages: counts.missing(db, "messages")?,
@@ -124,13 +129,13 @@ impl Tx<'_> {
 
         salvage.unsent = db.outbox().count()?;
         self.list_nameless_people()?;
-        (salvage.lost_keys, salvage.lost_members) = self.groups().mend(keys_whole, changes_whole)?;
+        (salvage.lost_keys, salvage.lost_members) = self.groups().mend(whole)?;
         db.messages()
             .rows()?
             .into_iter()
             .try_for_each(|row| self.mend_message(self.listed(row)?, &mut salvage))?;
         let lost_kept = counts.missing(db, "unopened")? != Some(0);
-        if !keys_whole || lost_kept || salvage.lost_messages != Some(0) || salvage.lost_names != Some(0) {
+        if !whole.keys || !whole.names || lost_kept || salvage.lost_messages != Some(0) {
             self.read_everything_again()?;
         }
         Ok(salvage)

@@ -76,8 +76,18 @@ impl Tracker {
     /// Keeps posts held if a repair has lost the removal that they waited for. It comes before every other step.
     pub fn check_removal(&mut self, cx: &mut Context<impl CryptoRng>) {
         if self.is_removing && !cx.has_removal() {
-            cx.hold(Question { wish: Wish::Remove(Vec::new()), made_at: 0, cause: Cause::Forgotten });
+            cx.effects.push(self.hold_forgotten_removal(cx.decisions));
         }
+        // Or it has lost the tracker, and kept the intents.
+        self.count_intents(cx);
+    }
+
+    /// Holds posts until the worker has removed somebody again, or says that they need not.
+    pub fn hold_forgotten_removal(&mut self, decisions: &mut Decisions) -> Effect {
+        let question = Question { wish: Wish::Remove(Vec::new()), made_at: 0, cause: Cause::Forgotten };
+        decisions.questions.push(question.clone());
+        self.is_removing = true;
+        Effect::Held(question)
     }
 
     /// Holds the worker's stepping down, since they have something to do first. Returns whether there was one.

@@ -21,11 +21,11 @@ use swarmpost_store::Keys;
 
 pub use contacts::Membership;
 pub use error::InputError;
-pub(crate) use groups::Route;
 pub use groups::{
     Answered, GROUP_MEMBERS_MAX, GROUPS_MAX, GroupEvent, GroupEventKind, Groups, Leaving, Owed, OwedKind,
     Task, TaskName, Urgency,
 };
+pub(crate) use groups::{Route, Whole};
 pub use listing::{Conversation, File, FileState, GroupSummary, Line, LineState, parse_key};
 pub use names::NAME_CHARACTERS_MAX;
 pub use progress::Progress;

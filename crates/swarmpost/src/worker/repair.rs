@@ -100,9 +100,9 @@ fn describe(salvage: &Salvage) -> String {
             "Sync; if they do not return, ask the admin to add you again.",
         ),
         (
-            "Perhaps some members of your groups",
+            "Perhaps changes to groups, or a leave",
             salvage.lost_members.join(", "),
-            "Sync, and check `swarmpost group members`. If any is missing, make a new group.",
+            "Sync, check `swarmpost group members`, and ask again for what is missing.",
         ),
     ];
     for (what, which, advice) in losses.iter().filter(|(_, which, _)| !which.is_empty()) {

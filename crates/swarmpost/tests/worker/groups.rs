@@ -9,7 +9,7 @@ use swarmpost_map::Policy;
 use crate::harness::*;
 
 /// A group called "team" that the first of `names` made with the others, all of whom have it.
-fn team<const N: usize>(world: &World, names: [&str; N]) -> [Worker; N] {
+pub fn team<const N: usize>(world: &World, names: [&str; N]) -> [Worker; N] {
     let workers = names.map(|name| world.worker(name));
     let others = workers[1..].iter().map(|worker| worker.address.as_str());
     workers[0].ok(&Vec::from_iter(["group", "create", "team", "--wait"].into_iter().chain(others)));
@@ -37,7 +37,7 @@ fn change(admin: &Worker, verb: &[&str], person: &Worker) {
     admin.ok(&[&["group"], verb, &["team", &person.address, "--wait"]].concat());
 }
 
-fn state(worker: &Worker) -> String {
+pub fn state(worker: &Worker) -> String {
     worker.json(&["group", "list"])[0]["group"]["state"].as_str().unwrap().to_owned()
 }
 

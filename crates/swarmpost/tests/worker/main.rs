@@ -12,6 +12,7 @@ mod honesty;
 mod input;
 mod labels;
 mod mail;
+mod mending;
 mod names;
 mod overlapping;
 mod oversized;

@@ -125,7 +125,7 @@ impl Groups<'_> {
         Ok((*key, choices.get(key).map_or(old, |choice| choice.name.clone())))
     }
 
-    fn give_names(self, names: Vec<(PublicKey, String)>) -> Result<()> {
+    pub(super) fn give_names(self, names: Vec<(PublicKey, String)>) -> Result<()> {
         let tx = self.0;
         names.into_iter().try_for_each(|(key, name)| {
             let name = match is_request(tx, &key)? {

@@ -38,6 +38,11 @@ impl Groups<'_> {
         if state.renewed_at.is_some() || state.doubts > 0 { self.read_list_again() } else { Ok(()) }
     }
 
+    /// Has the list count as unread, as on a restored device.
+    pub(super) fn forget_list(self) -> Result<()> {
+        self.change_list(|state| *state = ListState::default())
+    }
+
     pub(in crate::social) fn list_is_behind(self) -> Result<()> {
         self.change_list(|state| state.is_behind = true)
     }
@@ -127,7 +132,7 @@ impl Groups<'_> {
         if self.is_list_in_doubt()? { Ok(()) } else { self.resume_vouching() }
     }
 
-    fn take_entry(self, entry: &Entry) -> Result<()> {
+    pub(super) fn take_entry(self, entry: &Entry) -> Result<()> {
         let key = entry.charter.conversation();
         let new = || {
             Kept::new(
@@ -151,7 +156,7 @@ impl Groups<'_> {
         Ok(self.0.db.setting(STATE)?.unwrap_or_default())
     }
 
-    fn list_record(self) -> Result<Held> {
+    pub(super) fn list_record(self) -> Result<Held> {
         Ok(self.0.db.setting(RECORD)?.unwrap_or_default())
     }
 

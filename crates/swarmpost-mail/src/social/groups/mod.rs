@@ -10,6 +10,7 @@ mod eras;
 mod events;
 mod leaves;
 mod list;
+mod mending;
 mod notices;
 mod owed;
 mod pages;
@@ -30,6 +31,7 @@ use swarmpost_store::{Keys, Mailbox};
 
 pub use commands::{GROUP_MEMBERS_MAX, GROUPS_MAX, Leaving};
 pub use events::{GroupEvent, GroupEventKind};
+pub(crate) use mending::Whole;
 use notices::{Answer, Notice};
 pub use owed::{Owed, OwedKind};
 pub(crate) use route::Route;
@@ -148,6 +150,12 @@ impl Groups<'_> {
             kept.tracker.check_removal(&mut cx);
             (work(&mut kept.tracker, &mut cx), cx.effects)
         });
+        if let Some(view) = &kept.tracker.view
+            && self.take_lost_removal(kept)?
+            && view.is_admin
+        {
+            effects.push(kept.tracker.hold_forgotten_removal(&mut decisions));
+        }
         self.settle_names(kept, &archive, &decisions)?;
         if decisions != before.1 {
             self.put_decisions(&key, decisions)?;
@@ -295,27 +303,5 @@ impl Groups<'_> {
         } else {
             self.forget_echoes(mailbox)
         }
-    }
-
-    /// After a repair, has every record fetched again. Returns the names of the groups that may have lost their keys,
-    /// and of those that may have lost changes that were waiting.
-    pub(crate) fn mend(self, keys_whole: bool, changes_whole: bool) -> Result<(Vec<String>, Vec<String>)> {
-        let (tx, mut without_keys, mut without_changes) = (self.0, Vec::new(), Vec::new());
-        self.adopt_released()?;
-        for mut kept in self.all()? {
-            kept.tracker.doubt();
-            self.put(&mut kept)?;
-        }
-        for (key, about) in tx.group_conversations()? {
-            match self.get(&key)? {
-                _ if about.group.is_none_or(|group| group.membership != Membership::Active) => {}
-                None if !keys_whole && !self.has_epochs(&key)? => without_keys.extend(about.name),
-                Some(kept) if !changes_whole && (kept.must_move || kept.tracker.is_changing()) => {
-                    without_changes.extend(about.name)
-                }
-                _ => {}
-            }
-        }
-        self.read_list_again().map(|()| (without_keys, without_changes))
     }
 }

@@ -31,12 +31,12 @@ impl Groups<'_> {
         let held = |reason: &str| Ok(Some(Route::Held(reason.to_owned())));
         let Some(kept) = self.get(&queue.0)? else {
             return match self.0.group(&queue.0)?.map(|group| group.membership) {
-                None => Ok(None),
+                None if !self.is_lost(&queue.0)? => Ok(None),
                 Some(Membership::Removed | Membership::Closed) => held("you are no longer in the group"),
                 Some(_) if self.has_epochs(&queue.0)? => {
                     held("the group's admin has not connected with this release yet")
                 }
-                Some(_) => held("this device has lost the group's keys, and fetches them when it syncs"),
+                _ => held("this device has lost the group's keys, and fetches them when it syncs"),
             };
         };
         let tracker = &kept.tracker;

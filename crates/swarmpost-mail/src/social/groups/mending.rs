@@ -1,0 +1,147 @@
+//! Groups after a repair. A group has rows in several tables, and damage may have taken any of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use data_encoding::HEXLOWER;
+use swarmpost_base::PublicKey;
+use swarmpost_group::tracker::Archive;
+use swarmpost_group::{Entry, List};
+use swarmpost_store::{Keys, To};
+
+use super::{Groups, Kept};
+use crate::Result;
+use crate::social::Membership;
+use crate::social::contacts::{About, Group};
+
+/// The setting that holds each group whose row was lost, until its record has been opened again, and whether a queued
+/// removal may have gone with it.
+const LOST: &str = "groups that were lost";
+
+/// Which tables have certainly lost nothing.
+#[derive(Clone, Copy)]
+pub(crate) struct Whole {
+    pub keys: bool,
+    pub changes: bool,
+    pub names: bool,
+    pub settings: bool,
+}
+
+impl Groups<'_> {
+    /// Has every record fetched again. Returns the names of the groups that may have lost their keys, and of those that
+    /// may have lost changes that were waiting.
+    pub(crate) fn mend(self, whole: Whole) -> Result<(Vec<String>, Vec<String>)> {
+        let (tx, list, held) = (self.0, List::of(self.0.identity()), self.list_record()?);
+        self.adopt_released()?;
+        let listed = list.entries(&held).into_iter().map(|(_, entry)| (entry.charter.conversation(), entry));
+        let listed = BTreeMap::from_iter(listed);
+        let nameless = if whole.names { BTreeSet::new() } else { self.name_again(&listed)? };
+        for mut kept in self.all()? {
+            kept.tracker.doubt();
+            self.put(&mut kept)?;
+        }
+        let (mut lost, mut without_keys, mut without_changes) = (self.lost()?, Vec::new(), Vec::new());
+        for key in self.every_trace()? {
+            let about = tx.about(&key)?.unwrap_or_default();
+            let membership = about.group.map(|group| group.membership);
+            let name = about.name.unwrap_or_else(|| HEXLOWER.encode(&key.0[..4]));
+            if let Some(kept) = self.get(&key)? {
+                let is_changing = kept.must_move || kept.tracker.is_changing();
+                if membership == Some(Membership::Active) && !whole.changes && is_changing {
+                    without_changes.push(name);
+                }
+                continue;
+            }
+            if whole.keys
+                || self.has_epochs(&key)?
+                || matches!(membership, Some(Membership::Removed | Membership::Closed))
+            {
+                continue;
+            }
+            let has_archive = tx.db.groups().archive::<Archive>(&key)?.is_some();
+            let may_lack_removal = !whole.settings || !whole.changes && !has_archive;
+            *lost.entry(key).or_default() |= may_lack_removal;
+            let is_known = match (membership, listed.get(&key)) {
+                (Some(Membership::Left), Some(entry)) => {
+                    self.take_entry(&Entry { left: entry.seats.clone(), ..entry.clone() }).map(|()| true)?
+                }
+                (Some(Membership::Left) | None, _) => false,
+                _ => !nameless.contains(&key),
+            };
+            if may_lack_removal || !is_known {
+                without_changes.push(name.clone());
+            }
+            without_keys.push(name);
+        }
+        if !lost.is_empty() {
+            tx.set_setting(LOST, &lost)?;
+        }
+        if !whole.names && held.record().is_none() {
+            self.forget_list()?;
+        }
+        self.read_list_again().map(|()| (without_keys, without_changes))
+    }
+
+    /// Whether damage has taken a group's row, which has yet to come back.
+    pub(super) fn is_lost(self, key: &PublicKey) -> Result<bool> {
+        Ok(self.lost()?.contains_key(key))
+    }
+
+    /// Whether a group that is back may have lost a removal. It says so once.
+    pub(super) fn take_lost_removal(self, kept: &Kept) -> Result<bool> {
+        let mut lost = self.lost()?;
+        let Some(may_lack_removal) = lost.remove(&kept.key()) else { return Ok(false) };
+        self.0.set_setting(LOST, &lost).map(|()| may_lack_removal)
+    }
+
+    fn lost(self) -> Result<BTreeMap<PublicKey, bool>> {
+        Ok(self.0.setting(LOST)?.unwrap_or_default())
+    }
+
+    /// Gives the groups that have lost their conversations the names that the list has for them, and returns them.
+    /// Namesakes that it lacks get names that no group can have had, since the worker goes on typing the old ones.
+    fn name_again(self, listed: &BTreeMap<PublicKey, Entry>) -> Result<BTreeSet<PublicKey>> {
+        let (tx, mut known) = (self.0, listed.clone());
+        known.retain(|_, entry| entry.left != entry.seats);
+        known.extend(self.all()?.into_iter().map(|kept| (kept.key(), kept.tracker.entry)));
+        let choices = List::of(tx.identity()).choices(&self.list_record()?);
+        let (mut nameless, mut names) = (BTreeSet::new(), Vec::new());
+        let stem = |name: &str| tx.name_hash(name.trim_end_matches(|c: char| c.is_ascii_digit() || c == '-'));
+        let stems = Vec::from_iter(known.values().map(|entry| stem(&entry.name)));
+        for (key, Entry { charter, name, .. }) in known {
+            if tx.about(&key)?.is_some() {
+                continue;
+            }
+            let (admin, nonce, membership) = (charter.founder, charter.nonce, Membership::Active);
+            let group = Some(Group { admin, nonce, membership, member_count: 1 });
+            let choice = choices.get(&key);
+            tx.put_about(&key, &About { group, written_to: choice.is_some(), ..About::default() })?;
+            let has_namesake = stems.iter().filter(|other| **other == stem(&name)).count() > 1;
+            let name = match choice {
+                Some(choice) => choice.name.clone(),
+                None if has_namesake => format!("{} {name}", HEXLOWER.encode(&key.0[..2])),
+                None => name,
+            };
+            names.push((key, name));
+            nameless.insert(key);
+        }
+        self.give_names(names).map(|()| nameless)
+    }
+
+    /// The groups of which anything is left.
+    fn every_trace(self) -> Result<BTreeSet<PublicKey>> {
+        let tx = self.0;
+        let mut keys = BTreeSet::from_iter(tx.group_conversations()?.into_iter().map(|(key, _)| key));
+        for mailbox in tx.db.mailboxes().all()? {
+            if let Keys::Group(key) = mailbox.keys {
+                keys.insert(key);
+            }
+        }
+        for row in tx.db.unsent()? {
+            let record = tx.listed(row)?.record;
+            if matches!(record.to, Some(To::Members)) {
+                keys.insert(record.mailbox.0);
+            }
+        }
+        Ok(keys)
+    }
+}
