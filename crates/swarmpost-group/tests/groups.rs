@@ -174,6 +174,18 @@ fn removing_one_of_20_000_costs_the_admin_and_each_reader_under_2_kb() {
     assert_eq!(world.open(1).err(), Some(Shut::NotMember));
 }
 
+/// The roll has added 10 bytes for each member since this target was set.
+#[test]
+#[should_panic(expected = "joining takes")]
+fn open_n521_joining_a_group_of_20_000_takes_under_400_kb() {
+    let mut world = World::new(20_000, false);
+    world.change(0, Wish::Promote(addresses([1, 2]))).unwrap();
+    for who in [12_344, 12_900, 19_999] {
+        let (_, recovery) = world.update(who, &Held::default());
+        assert!(recovery < 400_000, "joining takes {recovery} B");
+    }
+}
+
 #[test]
 fn a_full_group_refuses_another_member_and_can_still_remove_one() {
     let mut world = World::new(MEMBERS_MAX, false);

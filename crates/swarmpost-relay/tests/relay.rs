@@ -516,6 +516,27 @@ fn a_guard_with_too_much_unanswered_pushes_back_until_an_answer_comes() {
     assert_eq!(bench.ask(2, &[7]).opened().len(), 1);
 }
 
+/// As when relays are short of CPU: the middle answers its pings, and far too few onions.
+#[test]
+#[should_panic(expected = "a guard that is seconds behind takes more")]
+fn open_k31_a_guard_whose_onions_have_waited_for_seconds_pushes_back() {
+    let mut bench = Bench::new();
+    let hello = Hello { pass: bench.network.invite.pass, duty: Duty::Read, map_version: Some(0) };
+    let routes = vec![Route { middle: NodeId(7), header: Bytes::new() }];
+    let onion = Onion { priority: Priority::Newest, twice: false, routes, payload: vec![0; 512].into() };
+    for link in (2..16_000).map(LinkId) {
+        bench.event(Event::Link(link, LinkEvent::Opened(hello.clone())));
+        bench.event(Event::Link(link, LinkEvent::Onion(StreamId(0), onion.clone())));
+    }
+    for _ in 0..4 {
+        bench.wait(500);
+        bench.event(Event::Peer(NodeId(7), PeerFrame::Pong));
+    }
+    let output = bench.ask(1, &[7]);
+    assert!(output.opened().is_empty(), "a guard that is seconds behind takes more");
+    assert!(matches!(output.downs[..], [Down::Broken(Breakage::Busy { .. })]));
+}
+
 #[test]
 fn a_reply_meant_for_a_relays_last_life_reaches_no_worker_of_this_one() {
     let mut bench = Bench::new();

@@ -95,6 +95,23 @@ fn a_reader_waits_out_a_crowd_with_no_failure_and_nothing_else_on_the_device_wai
     assert_eq!(scene.metric("replica_campaigns_total"), campaigns);
 }
 
+/// A follower who wakes with the crowd waits behind it for its subscription, and so for every post.
+#[test]
+#[should_panic(expected = "a saved post is not shown within five seconds")]
+fn open_k30_a_post_reaches_a_follower_within_five_seconds_in_a_storm() {
+    let mut scene = Scene::new(1);
+    scene.storm(&scene.world.nodes(NodeRole::Storage), 14);
+    let Scene { mut world, alice, bob, hot, .. } = scene;
+    world.set_online(bob, true);
+    world.command(alice, |tx| tx.post(&hot, Message::text("more"), None)).unwrap();
+    await_outbox(&mut world, alice, 5 * SECOND);
+    let is_shown = |world: &World| {
+        world.look(bob, |tx| tx.history(&hot, None, 10)).iter().any(|entry| entry.message.text == "more")
+    };
+    let took = wait(&mut world, "the post", MINUTE, is_shown);
+    assert!(took <= 5 * SECOND, "a saved post is not shown within five seconds, but after {took:?}");
+}
+
 #[test]
 fn a_queued_reader_does_not_wait_for_a_member_that_has_fallen_silent() {
     let mut scene = Scene::new(2);
