@@ -38,6 +38,6 @@ pub(crate) fn may_send(from: NodeRole, to: NodeRole, frame: &PeerFrame) -> bool 
         PeerFrame::Forward(..) => matches!((from, to), (Relay, Relay | Storage)),
         PeerFrame::Back(..) => matches!((from, to), (Relay | Storage, Relay)),
         PeerFrame::Replica(_) => matches!((from, to), (Storage, Storage) | (Directory, Directory)),
-        PeerFrame::Member(_) => matches!((from, to), (Storage, Storage)),
+        PeerFrame::Member(_) => matches!((from, to), (Storage, Storage | Relay)),
     }
 }

@@ -327,7 +327,7 @@ fn only_a_node_of_the_same_role_may_speak_raft_and_only_a_relay_may_bring_an_oni
                 (other_relay, onion.clone()),
             ],
         ),
-        (RELAY, vec![(other_relay, onion.clone())]),
+        (RELAY, vec![(other_storage, member.clone()), (other_relay, onion.clone())]),
         (DIRECTORY, vec![(other_directory, raft.clone())]),
     ];
     for (me, heard) in cases {

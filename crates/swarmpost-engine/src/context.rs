@@ -115,8 +115,10 @@ impl Context<'_> {
         *until = (*until).max(self.now + wait.min(MEMORY / 2));
     }
 
-    /// Dials this relay last from now on, and not at all for `wait`.
+    /// Dials this relay last from now on, and not at all for `wait`, unless it has itself said when to come back.
     pub(crate) fn give_up(&mut self, key: RelayKey, wait: Duration) {
+        let has_said = self.memory.held.get(&key).is_some_and(|&until| until > self.now);
+        let wait = if has_said { Duration::ZERO } else { wait };
         self.memory.passed_over.retain(|_, until| *until > self.now);
         self.memory.passed_over.insert(key, self.now + wait);
         relay_of(self.map_cache, key).into_iter().for_each(|(node, _)| self.memory.guards.demote(node));

@@ -139,7 +139,11 @@ impl Dialler {
     /// Until when a handshake in progress holds the next back. On a slow link, another would only get in its way.
     pub(crate) fn busy_until(&self, inquiry: &Inquiry, rtt: Duration) -> Moment {
         let until = |dial: &Link| match inquiry.answered_at(dial.key) {
-            _ if dial.received_bytes.is_some_and(|bytes| bytes > 0) => dial.heard_at + PATIENCE,
+            _ if dial.received_bytes.is_some_and(|bytes| bytes > 0) => {
+                // A guard that has restarted in the middle of it still answers, and never finishes it.
+                let hopeless_at = self.is_followers().then(|| dial.dialled_at + timing::long_handshake(rtt));
+                hopeless_at.into_iter().fold(dial.heard_at + PATIENCE, Moment::min)
+            }
             Some(at) => at.max(dial.dialled_at) + timing::handshake(rtt) + rtt,
             None => Moment::default(),
         };

@@ -40,6 +40,11 @@ pub(crate) fn handshake(rtt: Duration) -> Duration {
     rtt + PAUSE
 }
 
+/// When a handshake that is being answered has taken longer than loss and a slow link explain.
+pub(crate) fn long_handshake(rtt: Duration) -> Duration {
+    REST + 16 * rtt
+}
+
 /// When an answer from beyond the guard is late, even if one packet was lost.
 pub(crate) fn reply(rtt: Duration) -> Duration {
     2 * rtt + FLEET_TRIP + PAUSE

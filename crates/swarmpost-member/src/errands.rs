@@ -29,6 +29,8 @@ const ANSWER_WAIT_MAX: Duration = Duration::from_secs(4);
 /// How long a leader that has lost its quorum keeps a request that is in its log, since a member may only be restarting.
 /// It is less than the silence after which a leader that is cut off knows it, so it delays no failover.
 const QUORUM_WAIT_MAX: Duration = Duration::from_secs(1);
+/// How long after a stall of its own a member says that it is busy, where it would say that there is no quorum.
+const WAKING_TIME_MAX: Duration = Duration::from_secs(5);
 /// How long a member that has no copy waits on one node before it tries another.
 const STRANGER_WAIT_MAX: Duration = Duration::from_secs(1);
 /// How soon a request that no node has is looked at again, if no news of a leader comes first. The rest wait for a tick.
@@ -43,6 +45,8 @@ pub struct Errands {
     next_review: Moment,
     /// Who last carried a request out in each shard: the best first guess once this member has no copy.
     last_leaders: BTreeMap<ShardId, NodeId>,
+    /// See [`Errands::note_stall`].
+    unsure_until: Moment,
 }
 
 /// What the open errands hold.
@@ -98,6 +102,7 @@ struct Errand {
     hint: Option<NodeId>,
     guesses: usize,
     hints_heard: u32,
+    unsure_until: Moment,
 }
 
 impl Errands {
@@ -109,7 +114,14 @@ impl Errands {
             last_ticket: first_ticket,
             next_review: Moment(0),
             last_leaders: BTreeMap::new(),
+            unsure_until: Moment(0),
         }
+    }
+
+    /// This node has stood still, so the others' silence shows nothing until they have had time to elect a leader.
+    pub fn note_stall(&mut self, now: Moment) {
+        self.unsure_until = now + WAKING_TIME_MAX;
+        self.open.values_mut().for_each(|errand| errand.unsure_until = self.unsure_until);
     }
 
     pub fn len(&self) -> usize {
@@ -135,6 +147,7 @@ impl Errands {
             hint: self.last_leaders.get(&shard).copied(),
             guesses: 0,
             hints_heard: 0,
+            unsure_until: self.unsure_until,
         };
         if !self.loads.has_room_for(&errand) {
             return errand.give_up(cx, totals, Refusal::Busy { retry_after_ms: RETRY_AFTER_MS });
@@ -343,6 +356,10 @@ impl Errand {
     }
 
     fn finish(self, cx: &mut Context<'_>, totals: &mut Totals, mut reply: Reply) {
+        let op = &self.unchecked.request.op;
+        if cx.now.moment < self.unsure_until && reply == refused(op, Refusal::NoQuorum) {
+            reply = refused(op, Refusal::Busy { retry_after_ms: RETRY_AFTER_MS });
+        }
         // "Refused" means certainly not stored.
         if let Reply::Sent { rest: Some(rest), .. } = &mut reply
             && self.maybe_stored

@@ -21,6 +21,7 @@ mod clock;
 mod command;
 mod errands;
 mod index;
+mod isolation;
 mod keeper;
 mod leader;
 mod ledger;

@@ -18,6 +18,7 @@ use crate::checked;
 use crate::circuit::{self, Circuit};
 use crate::errands::Errands;
 use crate::index::Index;
+use crate::isolation::Isolation;
 use crate::metrics::Totals;
 use crate::openers::Openers;
 use crate::peer::Message;
@@ -33,6 +34,9 @@ const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// A member that has been stalled takes no write for as long as its sockets need to empty. An old send could bring back mail that has expired since.
 const AFTER_STALL_MS: u32 = 1000;
+
+/// A member that has stood still for this long may take its peers for dead.
+const MISSED_HEARTBEATS: Duration = Duration::from_secs(1);
 
 const BALLAST_BYTES_MAX: u64 = 16 << 20;
 
@@ -52,6 +56,7 @@ pub struct Member {
     queue: Queue,
     openers: Openers,
     respite: Respite,
+    isolation: Isolation,
     /// In this turn.
     sends_peeled: usize,
     errands: Errands,
@@ -105,6 +110,7 @@ impl Member {
             queue: Queue::default(),
             openers: Openers::default(),
             respite: Respite::default(),
+            isolation: Isolation::default(),
             sends_peeled: 0,
             errands: Errands::new(random.random::<u64>() / 2),
             reads: Reads::default(),
@@ -207,6 +213,9 @@ impl Member {
 
     fn notice_stall(&mut self, cx: &Context<'_>) {
         let now = cx.now.moment;
+        if now - self.next_turn >= MISSED_HEARTBEATS {
+            self.errands.note_stall(now);
+        }
         if now - self.next_turn >= stall_limit(cx.network.roster.policy.retention) {
             self.writes_from = now + Duration::from_millis(AFTER_STALL_MS.into());
         }
@@ -302,6 +311,7 @@ impl Role for Member {
                 }
             },
             Some(Event::Peer(from, PeerFrame::Member(bytes))) => self.hear(cx, from, &bytes),
+            Some(Event::PeerUp(peer)) => self.isolation.peer_up(cx, peer),
             Some(Event::PeerDown(peer)) => {
                 self.queue.peer_down(peer);
                 self.errands.peer_down(peer);
@@ -337,6 +347,7 @@ impl Role for Member {
         self.shards.end_batch();
         let replicas =
             self.shards.replicas.flush(&mut Io { now: cx.now, last_job: cx.last_job, out: cx.out });
+        self.isolation.review(cx, &self.shards);
         self.wind_down(cx);
         let index = self.shards.keeper.wake_at().filter(|_| self.life == Life::Serving);
         self.next_turn = [

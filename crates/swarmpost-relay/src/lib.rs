@@ -14,11 +14,11 @@ mod token_bucket;
 use std::time::Duration;
 
 use rand::RngExt;
-use swarmpost_base::{Moment, NodeId, Now, Random};
+use swarmpost_base::{Moment, NodeId, Now, Random, codec};
 use swarmpost_map::{Duty, NodeRole};
 use swarmpost_service::{Action, Context, Event, Exit, LinkEvent, Role};
 use swarmpost_wire::link::LinkId;
-use swarmpost_wire::peer::PeerFrame;
+use swarmpost_wire::peer::{Isolated, PeerFrame};
 use swarmpost_wire::report::{RoleReport, TURNED_AWAY};
 
 use crate::{guard::Guard, links::Links, middle::Middle, peers::Peers};
@@ -65,6 +65,9 @@ impl Relay {
             }
             (Some(NodeRole::Storage), PeerFrame::Back(circuit, frame)) => {
                 self.middle.on_back(cx, (from, circuit), frame)
+            }
+            (Some(NodeRole::Storage), PeerFrame::Member(bytes)) => {
+                self.peers.set_isolated(from, codec::decode(&bytes) == Ok(Isolated(true)))
             }
             (Some(NodeRole::Relay), PeerFrame::Back(circuit, frame)) => {
                 self.guard.on_back(cx, &mut self.peers, (from, circuit), frame);

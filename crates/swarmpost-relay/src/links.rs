@@ -15,6 +15,8 @@ const LINKS_MAX: usize = 50_000;
 /// A send link that has carried nothing for this long gives way to a newcomer, once the guard is full.
 const SILENT_AFTER: Duration = Duration::from_secs(60);
 const GO_AWAY: Notice = Notice::GoAway { retry_after_ms: 5000 };
+/// A restart may be over by then, and a follower may have no other guard.
+const COME_BACK_SOON: Notice = Notice::GoAway { retry_after_ms: 2000 };
 /// Each update costs a worker its signatures, so changes that come close together share one.
 const MAP_INTERVAL: Duration = Duration::from_secs(10);
 const CACHED_UPDATES_MAX: usize = 64;
@@ -77,7 +79,7 @@ impl Links {
             }
             cx.out.push(Action::Link(link, LinkAction::Close));
         } else if self.stopping {
-            self.send_away(cx, link);
+            self.turn_away(cx, link, COME_BACK_SOON);
         } else if self.open.len() < LINKS_MAX {
             self.admit(cx, link, hello);
         } else if let Some(silent) = self.longest_silent(cx.now.moment) {
@@ -159,7 +161,7 @@ impl Links {
     /// Tells every worker to move on, but leaves the links open for replies still to come.
     pub fn send_all_away(&mut self, cx: &mut Context<'_>) {
         self.stopping = true;
-        self.open.keys().for_each(|&link| notify(cx, link, GO_AWAY));
+        self.open.keys().for_each(|&link| notify(cx, link, COME_BACK_SOON));
     }
 
     /// Closes the links whose pass is no longer good, and returns them.

@@ -213,7 +213,10 @@ impl Middle {
 /// A follower that is told so need not try the other members one by one.
 fn is_swarm_out(cx: &Context<'_>, peers: &Peers, member: NodeId) -> bool {
     let swarm = cx.network.map.swarms.values().find(|members| members.contains(&member));
-    swarm.is_some_and(|members| members.iter().filter(|&&it| peers.usable(it)).count() < ACK_COPIES_MIN)
+    swarm.is_some_and(|members| {
+        let mut reached = members.iter().filter(|&&it| peers.usable(it));
+        reached.clone().count() < ACK_COPIES_MIN && reached.all(|&it| peers.is_isolated(it))
+    })
 }
 
 fn is_send_guard(cx: &Context<'_>, (guard, _): Leg) -> bool {

@@ -30,6 +30,8 @@ pub struct Peers {
 #[derive(Default)]
 struct Peer {
     avoided: bool,
+    /// Whether it is a member that has said that it has no quorum.
+    is_isolated: bool,
     /// When it was last heard, or began to be watched.
     quiet_since: Moment,
     owing_since: Option<Moment>,
@@ -51,6 +53,14 @@ impl Peer {
 impl Peers {
     pub fn usable(&self, node: NodeId) -> bool {
         self.all.get(&node).is_none_or(|peer| !peer.avoided)
+    }
+
+    pub fn is_isolated(&self, member: NodeId) -> bool {
+        self.all.get(&member).is_some_and(|peer| peer.is_isolated)
+    }
+
+    pub fn set_isolated(&mut self, member: NodeId, is_isolated: bool) {
+        self.all.entry(member).or_default().is_isolated = is_isolated;
     }
 
     /// The least round trip seen to `node`, or zero.

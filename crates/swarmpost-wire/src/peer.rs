@@ -37,7 +37,7 @@ pub enum FrameOf<P> {
     Pong,
     /// Raft traffic, in the replica crate's encoding.
     Replica(P),
-    /// Forwarded sends and the like, in the member crate's encoding.
+    /// Forwarded sends and the like, in the member crate's encoding. To a middle, it holds an [`Isolated`].
     Member(P),
     /// Maps, reports and orders, in the encoding of [`crate::report`].
     Control(P),
@@ -82,6 +82,10 @@ impl<P> FrameOf<P> {
         matches!(self, Self::Forward(_, ForwardOf::Open { .. }) | Self::Back(_, BackOf::Reply { .. })).into()
     }
 }
+
+/// From a member to a middle: whether none of its shards has a quorum. It holds until the connection ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Isolated(pub bool);
 
 /// One onion's passage over one link, numbered by the node nearer the worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

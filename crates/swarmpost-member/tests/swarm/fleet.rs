@@ -308,6 +308,8 @@ impl Fleet {
                     self.post(from, Event::Peer(MIDDLE, PeerFrame::Forward(circuit, credit)));
                 }
             }
+            // What the map's middles are told, which have no part here.
+            Action::Send(to, _, PeerFrame::Member(_)) if !self.nodes.contains_key(&to) => {}
             Action::Send(to, ..) if self.isolated.contains(&from) != self.isolated.contains(&to) => {}
             Action::Send(to, ..) if self.cut.contains(&(from, to)) => {}
             Action::Send(to, ..) if self.nodes[&to].member.is_none() => self.post(from, Event::PeerDown(to)),

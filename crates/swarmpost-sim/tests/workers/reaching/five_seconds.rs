@@ -261,3 +261,53 @@ fn a_guard_returns_while_its_twin_hangs() {
 fn a_middle_returns_while_its_twin_hangs() {
     one_of_two_returns_while_its_twin_hangs(Duty::Middle);
 }
+
+/// Each guard has a request to finish, so it lives long enough to turn away the followers of the other.
+#[test]
+fn its_guards_stop_cleanly_together_and_return() {
+    assert_all_within_five_seconds((0..6).map(|phase| {
+        let mut world = world_of(1050 + phase, Layout { relays: 6, ..Layout::default() });
+        let followers = [(); 6].map(|()| worker_on(&mut world, LAN));
+        let bob = writer(&mut world);
+        world.run(10 * SECOND);
+        let (guards, middles) = (relays(&world, Duty::Read), relays(&world, Duty::Middle));
+        set_down(&mut world, &middles, true, true);
+        followers.iter().for_each(|&follower| world.cut_links(follower));
+        world.run(SECOND / 4);
+        guards.iter().for_each(|&guard| world.stop(guard));
+        world.run(SECOND / 4);
+        set_down(&mut world, &middles, true, false);
+        guards.iter().for_each(|&guard| world.reboot_cleanly(guard));
+        delay(&mut world, followers[0], bob)
+    }));
+}
+
+#[test]
+fn a_guard_restarts_in_the_middle_of_a_handshake() {
+    assert_all_within_five_seconds((0..30).map(|phase| {
+        let mut world = world_of(1060, Layout { relays: 6, ..Layout::default() });
+        let (alice, bob) = (worker_on(&mut world, LAN), writer(&mut world));
+        world.run(10 * SECOND);
+        world.cut_links(alice);
+        world.run(Duration::from_millis(2) * phase);
+        for guard in relays(&world, Duty::Read) {
+            world.kill(guard);
+            world.start(guard);
+        }
+        delay(&mut world, alice, bob)
+    }));
+}
+
+#[test]
+fn a_swarm_returns_of_which_the_middles_reach_only_two() {
+    assert_all_within_five_seconds((0..6).map(|phase| {
+        let (mut world, alice) = scene(1070 + u64::from(phase), 9, 5);
+        let mut members = world.nodes(NodeRole::Storage);
+        members.rotate_left(phase as usize % 5);
+        set_down(&mut world, &members[..3], false, true);
+        world.partition(&members[..3], &relays(&world, Duty::Middle));
+        world.run(length(40, phase));
+        set_down(&mut world, &members[..3], false, false);
+        fresh_delay(&mut world, alice)
+    }));
+}

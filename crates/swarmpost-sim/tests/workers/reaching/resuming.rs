@@ -187,6 +187,26 @@ fn push_back_is_no_verdict() {
     assert!(is_saved(&world, alice, id), "{:?}", outcomes(&world, alice, id));
 }
 
+/// Each member has heard nothing from the others, but only because it has stood still itself.
+#[test]
+fn a_swarm_that_wakes_from_a_stall_is_not_said_to_lack_a_quorum() {
+    let refused = (0..60).filter(|&phase| {
+        let mut world = world_of(1100 + u64::from(phase), Layout::default());
+        let (alice, bob) = (writer(&mut world), writer(&mut world));
+        let members = world.nodes(NodeRole::Storage);
+        world.run(5 * SECOND);
+        members.iter().for_each(|&node| world.set_paused(node, true));
+        world.run(if phase % 2 == 0 { 12 * SECOND } else { 6 * SECOND });
+        members.iter().for_each(|&node| world.slow_disk(node, SECOND / 10 * (phase % 5)));
+        members.iter().for_each(|&node| world.set_paused(node, false));
+        world.run(SECOND / 50 * phase);
+        let id = text(&mut world, alice, bob);
+        world.wait_for("a verdict", MINUTE, |world| world.engine(alice).is_flushed().unwrap());
+        !is_saved(&world, alice, id)
+    });
+    assert_eq!(Vec::from_iter(refused), [0; 0]);
+}
+
 #[test]
 fn thousands_of_full_mailboxes_hold_up_no_other_mail() {
     let mut world = with_quota(883, 300);
