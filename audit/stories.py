@@ -79,6 +79,7 @@ def main() -> int:
     parser.add_argument(
         "--only", nargs="+", choices=[*STORIES, *UPGRADES, *ROLLING], metavar="STORY"
     )
+    parser.add_argument("--but", nargs="+", default=[], choices=STORIES, metavar="STORY")
     options = parser.parse_args()
     founders = {
         **dict.fromkeys(STORIES, options.binary),
@@ -86,6 +87,7 @@ def main() -> int:
         **dict.fromkeys(ROLLING, options.previous),
     }
     names = options.only or [name for name, founder in founders.items() if founder]
+    names = [name for name in names if name not in options.but]
     if not all(founders[name] for name in names):
         parser.error("an upgrade needs --released or --previous")
     if len(names) == 1:

@@ -247,7 +247,11 @@ def empty_data(town: Town, _: random.Random) -> None:
     town.must("network", "start-over", "--yes", "--timeout", "60s")
     fleet.settle()
     ann.deliver(bob)
-    bob.deliver("team")
+    # The loss may have undone a removal, so posts wait until the group's admin has fetched.
+    post = bob.send("team", 5)
+    town.expect(post.saved == NEVER, "a post waits for its group's admin after a loss")
+    everyone_reads(ann)
+    bob.flush(post)
     town.run("network", "start-over", "--yes")
     ann.deliver("team")
     everyone_reads(ann, bob)
