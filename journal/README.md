@@ -124,6 +124,7 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N303: five small faults beside the fixes of the page, pictures and `delete`](bug-N303-five-small-faults.md)
 - [Worker tests hid targets that the real transport misses](bug-N521-targets-hidden-by-tests.md)
 - [A lying middle can deliver a send that was called refused](bug-N540-lying-middle-delivers-refused.md)
+- [N651: after an upgrade from 0.1.0 or 0.2.0, the very same `send --id` can be called a different message](bug-N651-resend-after-an-upgrade-called-different.md)
 
 ### Partly fixed
 
@@ -372,6 +373,9 @@ One file for each bug, or each cause of one: who found it, how it showed, its ca
 - [N621: after `repair`, a group's name led to another group](bug-N621-repair-swaps-names.md)
 - [N622: a queued post that `repair` had kept was thrown away by the next `sync`](bug-N622-repair-fails-an-intact-post.md)
 - [N623: `repair` said that nothing was lost, and had lost a queued leave](bug-N623-repair-forgets-a-leave.md)
+- [N650: a backup from before `replace-key` could not be restored at other addresses](bug-N650-restore-elsewhere-before-a-new-key.md)
+- [N652: the runbook for a low disk asked for too few nodes](bug-N652-five-newcomers-take-nothing.md)
+- [N653: in the upgrade from 0.1.0, `declare-lost --host` denied that the dead host existed](bug-N653-first-release-hosts-have-no-names.md)
 - [N700: a `repair` that was killed never said what it had lost](bug-N700-killed-repair-gives-no-account.md)
 - [N701: a home whose making was cut short was taken for one that had lost its key](bug-N701-killed-restore-is-reclaimed.md)
 - [N702: mail that was missed after a swarm's loss was not counted](bug-N702-missed-after-a-loss-not-counted.md)

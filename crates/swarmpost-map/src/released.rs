@@ -134,7 +134,8 @@ impl Network {
         let nodes_admitted = self.changes.4.last_key().map_or(0, |node| node.0);
         let mut roster = crate::Roster { policy, passes, founded, nodes_admitted, ..Default::default() };
         for (&node, &(contact, id, role, state)) in &self.nodes {
-            let host = roster.hosts.entry(id).or_insert_with(|| Host::named(format!("recovered:{id}")));
+            let host =
+                roster.hosts.entry(id).or_insert_with(|| Host::named(format!("{}{id}", Host::NAMELESS)));
             host.role = host.role.or((role != NodeRole::Directory).then_some(role));
             host.duty = duties.get(&id).copied();
             let public = self.map.relays.get(&node).map(|(_, public)| public.address);

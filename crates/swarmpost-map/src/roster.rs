@@ -95,6 +95,9 @@ pub struct Host {
 }
 
 impl Host {
+    /// What stands before the number of a host of release 0.1.0, until its name is known.
+    pub const NAMELESS: &str = "recovered:";
+
     /// A host with no role yet.
     pub fn named(name: impl Into<String>) -> Self {
         Self { name: name.into(), role: None, duty: None, relayed_at: BTreeSet::new() }

@@ -133,3 +133,15 @@ fn a_message_that_was_cancelled_too_late_is_announced_when_it_proves_saved() {
     let last = device.events.borrow_mut().pop();
     assert!(matches!(last, Some(Event::Outcome { row: of, state: State::Saved, .. }) if of == row));
 }
+
+#[test]
+#[should_panic(expected = "called another message")]
+fn open_n651_a_file_that_the_first_release_sent_is_known_on_another_device() {
+    let (device, to) = (Device::new(), peer().address().0);
+    let row = device.with(|tx| tx.post(&to, report(1), Some("x")));
+    device.with(|tx| {
+        let head = tx.outgoing().head_parcel(&peer().mailbox(), 1)?.unwrap();
+        tx.outgoing().mark_taken(&head, tx.identity().message_id(&to, "x"))
+    });
+    assert_eq!(device.state(row), State::Saved, "it is called another message");
+}

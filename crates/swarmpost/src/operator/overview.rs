@@ -1,9 +1,11 @@
 //! The status for commands that only look, which must answer while the directory has no leader too.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use swarmpost_base::NodeId;
+use swarmpost_base::{NodeId, PublicKey};
 use swarmpost_directory::admin::{AdminError, Request, Response, Status};
+use swarmpost_map::{Host, NodeCard};
 
 use super::session::Session;
 use crate::exit::Exit;
@@ -28,7 +30,24 @@ pub async fn glance(session: &mut Session) -> anyhow::Result<Status> {
         }
         answer => answer,
     });
-    look.await
+    let mut status = look.await?;
+    let hosts = status.nodes.iter_mut().map(|node| (node.key, &mut node.host));
+    name_hosts(hosts.collect(), &session.operator.genesis.nodes);
+    Ok(status)
+}
+
+/// A map of release 0.1.0 has no names for hosts, and only a leader adds them. The `first` cards have most.
+fn name_hosts(mut hosts: Vec<(PublicKey, &mut String)>, first: &[NodeCard]) {
+    let mut names = BTreeMap::new();
+    for (key, host) in hosts.iter().filter(|(_, host)| host.starts_with(Host::NAMELESS)) {
+        let card = first.iter().find(|card| card.contact.key == *key);
+        names.extend(card.map(|card| (host.to_string(), &card.host)));
+    }
+    for (_, host) in &mut hosts {
+        if let Some(name) = names.get(*host) {
+            host.clone_from(name);
+        }
+    }
 }
 
 /// The nodes that keep turning requests away. Only a leader knows, and one of release 0.3.0 refuses the question.
@@ -43,4 +62,22 @@ pub async fn overloaded(session: &mut Session, status: &Status) -> anyhow::Resul
             Err(error) => Err(error),
         });
     look.await
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmpost_map::{Contact, NodeRole};
+
+    use super::*;
+
+    #[test]
+    fn a_nameless_host_is_called_as_its_first_card_calls_it() {
+        let key = |number| PublicKey([number; 32]);
+        let contact = |number| Contact { key: key(number), address: ([127, 0, 0, 1], 1).into() };
+        let first =
+            [(1, "d1"), (4, "old")].map(|(of, host)| NodeCard::new(NodeRole::Storage, host, contact(of)));
+        let mut hosts = ["recovered:h1", "recovered:h1", "recovered:h2", "renamed"].map(String::from);
+        name_hosts((1..).map(key).zip(&mut hosts).collect(), &first);
+        assert_eq!(hosts, ["d1", "d1", "recovered:h2", "renamed"]);
+    }
 }
