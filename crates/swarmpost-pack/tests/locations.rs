@@ -208,7 +208,7 @@ fn metadata_among_a_videos_samples_is_never_called_removed() {
 
 #[test]
 fn a_video_keeps_sound_that_is_counted_in_packets() {
-    for name in ["pcm_mulaw.mov", "adpcm_ima_wav.mov"] {
+    for name in ["pcm_mulaw.mov", "adpcm_ima_wav.mov", "adpcm_ms_96k.mov"] {
         let video = sample(name);
         let data =
             memchr::memmem::find(&video, b"mdat").unwrap()..memchr::memmem::rfind(&video, b"moov").unwrap();

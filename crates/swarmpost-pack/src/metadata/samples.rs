@@ -46,6 +46,12 @@ fn packet(entry: &[u8]) -> Option<(usize, usize)> {
         (0, b"agsm") => (33, 160),
         (0, _) => (channels * field(18, 2)?.div_ceil(8), 1),
         (1, _) => (field(36, 4)?, field(28, 4)?),
+        // Above 65 kHz FFmpeg gives these one sample a packet. Each channel has a header, and then two samples a byte.
+        (2, b"ms\0\x02" | b"ms\0\x11") if field(60, 4)? == 1 => {
+            let (header_bytes, in_header) = if codec[3] == 2 { (7, 2) } else { (4, 1) };
+            let for_channel = field(56, 4)?.checked_div(field(40, 4)?)?;
+            (field(56, 4)?, for_channel.checked_sub(header_bytes)?.checked_mul(2)? + in_header)
+        }
         (2, _) => (field(56, 4)?, field(60, 4)?),
         _ => return None,
     };
