@@ -67,8 +67,12 @@ impl Downloads {
         // Unpacking is slow, so a file is opened only if something here has its size.
         let (mut by_size, mut staying) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         self.files().into_iter().for_each(|(path, bytes)| by_size.entry(bytes).or_default().push(path));
-        let going = BTreeSet::from_iter(rows.iter().copied());
+        let mut going = BTreeSet::from_iter(rows.iter().copied());
         for &row in rows {
+            going.extend(client.read(|tx| tx.other_half(row))?);
+        }
+        let mut kept = None;
+        for &row in &going {
             let Some(file) = file_of(client, row)? else { continue };
             let Some(alike) = by_size.get(&file.bytes) else { continue };
             let Some(message) = unless_damaged(client.content(row))? else { continue };
@@ -76,7 +80,18 @@ impl Downloads {
                 if !unless_gone(Self::is_copy(path, &message.data)).map_err(at(path))? {
                     continue;
                 }
-                if client.read(|tx| goes_with(tx, path, row, (&file.name, &message.data), &going))? {
+                let copy = copy_name(path, &message.data);
+                let goes = if client.read(|tx| is_from_earlier_release(tx, path, &copy, row, &file.name))? {
+                    let kept = match &mut kept {
+                        Some(kept) => kept,
+                        None => kept.insert(kept_files(client, &going)?),
+                    };
+                    let alike = kept.get(&(file.name.clone(), file.bytes)).map_or(&[][..], Vec::as_slice);
+                    !hand_on(client, &copy, &message.data, alike)?
+                } else {
+                    client.read(|tx| goes_with(tx, &copy, row, &going))?
+                };
+                if goes {
                     unless_gone(erase(path)).map_err(at(path))?;
                     staying.remove(path);
                 } else {
@@ -88,25 +103,52 @@ impl Downloads {
     }
 }
 
-/// Whether the program wrote `path` for the file of `row`, which has this name and data, and for no message that is kept.
-fn goes_with(
-    tx: &Tx,
-    path: &Path,
-    row: Row,
-    (name, data): (&str, &[u8]),
-    going: &BTreeSet<Row>,
-) -> Result<bool> {
-    let copies = tx.tables().copies();
-    let owners = copies.rows_of(&copy_name(path, data))?;
-    if !owners.is_empty() {
-        let is_kept = |owner: &Row| !going.contains(owner) && tx.entry(*owner).is_ok();
-        return Ok(owners.contains(&row) && !owners.iter().any(is_kept));
-    }
-    // An earlier release kept no list. It wrote each file that came under its name, or that and a number.
-    let found = String::from_utf8_lossy(name_of(path));
+/// Whether the program wrote a copy for the file of `row`, and for no message that is kept.
+fn goes_with(tx: &Tx, copy: &[u8], row: Row, going: &BTreeSet<Row>) -> Result<bool> {
+    let owners = tx.tables().copies().rows_of(copy)?;
+    let is_kept = |owner: &Row| !going.contains(owner) && tx.entry(*owner).is_ok();
+    Ok(owners.contains(&row) && !owners.iter().any(is_kept))
+}
+
+/// An earlier release kept no list. It wrote each file that came under its `name`, or that and a number.
+fn is_from_earlier_release(tx: &Tx, path: &Path, copy: &[u8], row: Row, name: &str) -> Result<bool> {
+    let (copies, found) = (tx.tables().copies(), String::from_utf8_lossy(name_of(path)));
     let mut numbers = found.split(['-', '.']).filter_map(|digits| digits.parse().ok()).chain([1]);
     let is_named_so = numbers.any(|number| Downloads::numbered(name, number) == found);
-    Ok(is_named_so && copies.is_unlisted(row)? && !tx.entry(row)?.outgoing)
+    Ok(is_named_so
+        && copies.rows_of(copy)?.is_empty()
+        && copies.is_unlisted(row)?
+        && !tx.entry(row)?.outgoing)
+}
+
+/// The received messages that stay, by their file's name and size.
+fn kept_files(client: &Client, going: &BTreeSet<Row>) -> Result<BTreeMap<(String, u64), Vec<Row>>> {
+    let mut kept = BTreeMap::<_, Vec<_>>::new();
+    for row in client.read(|tx| Ok::<_, Error>(tx.tables().messages().rows()?))? {
+        if !going.contains(&row)
+            && client.read(|tx| tx.entry(row)).is_ok_and(|entry| !entry.outgoing)
+            && let Some(file) = file_of(client, row)?
+        {
+            kept.entry((file.name, file.bytes)).or_default().push(row);
+        }
+    }
+    Ok(kept)
+}
+
+/// Lists an earlier release's copy for those of the `others` that have its data. Returns whether any has.
+fn hand_on(client: &Client, copy: &[u8], data: &[u8], others: &[Row]) -> Result<bool> {
+    let mut sharing = Vec::new();
+    for &other in others {
+        if unless_damaged(client.content(other))?.is_some_and(|message| message.data == data) {
+            sharing.push(other);
+        }
+    }
+    let Some((first, rest)) = sharing.split_first() else { return Ok(false) };
+    client.write(|tx| {
+        let copies = tx.tables().copies();
+        copies.add(*first, copy)?;
+        Ok(rest.iter().try_for_each(|other| copies.share(*other, copy)).map(|()| true)?)
+    })
 }
 
 /// What the store knows a copy by. Once the worker has edited it, it is their own, whatever comes later with those bytes.

@@ -9,6 +9,21 @@ use crate::{Error, Result, Row, Tx, stored};
 impl Tx<'_> {
     /// Removes a message from the device, and from the outbox. One that was delivered is not delivered again.
     pub fn delete(&self, row: Row) -> Result<()> {
+        self.other_half(row)?.into_iter().chain([row]).try_for_each(|row| self.delete_row(row))
+    }
+
+    /// A note to oneself is stored as sent and as received. Given either row, this is the other.
+    pub fn other_half(&self, row: Row) -> Result<Option<Row>> {
+        let (messages, own) = (self.db.messages(), self.identity().address().0);
+        if messages.conversation(row)? != Some(own) {
+            return Ok(None);
+        }
+        let Some(id) = messages.id(row)? else { return Ok(None) };
+        let halves = [messages.find(&own, id, true)?, messages.find(&own, id, false)?];
+        Ok(halves.into_iter().flatten().find(|half| *half != row))
+    }
+
+    fn delete_row(&self, row: Row) -> Result<()> {
         match self.listed(row) {
             Ok(Listed { conversation, record, .. }) => {
                 match record.to {
@@ -55,6 +70,11 @@ impl Tx<'_> {
 
     /// Removes a message's file, or gives up fetching it. Its text stays.
     pub fn delete_file(&self, row: Row) -> Result<()> {
+        self.delete_file_of_row(row)?;
+        self.other_half(row)?.map_or(Ok(()), |other| self.delete_file_of_row(other))
+    }
+
+    fn delete_file_of_row(&self, row: Row) -> Result<()> {
         let (entry, record) = (self.entry(row)?, self.listed(row)?.record);
         if entry.file_deleted {
             return Ok(());

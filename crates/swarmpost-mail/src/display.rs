@@ -104,7 +104,9 @@ impl Tx<'_> {
             return Ok(());
         }
         let source = |record: &Record| (record.from, record.mailbox, record.device);
-        let mut recent = match self.db.messages().before(conversation, Some(row), OVERTAKERS_MAX.into()) {
+        let own = self.identity().address().0;
+        let mut recent = match self.db.messages().before(conversation, &own, Some(row), OVERTAKERS_MAX.into())
+        {
             // A damaged neighbour must not stop the mailbox.
             Err(swarmpost_store::Error::Damaged(_)) => return Ok(()),
             recent => recent?,

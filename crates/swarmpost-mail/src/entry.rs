@@ -127,7 +127,7 @@ impl Tx<'_> {
     pub fn history(&self, conversation: &PublicKey, before: Option<Row>, limit: u32) -> Result<Vec<Entry>> {
         self.db
             .messages()
-            .before(conversation, before, limit)?
+            .before(conversation, &self.identity().address().0, before, limit)?
             .into_iter()
             .rev()
             .map(|one| self.describe(one))

@@ -147,6 +147,8 @@ impl Tx<'_> {
             if record.from == self.identity().address().0 {
                 self.db.messages().mark_one_read(row)?;
             }
+        } else if self.other_half(row)?.is_some() {
+            self.db.messages().mark_one_read(row)?;
         }
         if !is_early {
             self.db.mailboxes().pass_time(&arrival.mailbox, time)?;

@@ -22,7 +22,7 @@ impl Tx<'_> {
     pub fn history_from(&self, conversation: &PublicKey, from: Row, limit: u32) -> Result<Vec<Entry>> {
         self.db
             .display()
-            .rows_from(conversation, from, limit)?
+            .rows_from(conversation, &self.identity().address().0, from, limit)?
             .into_iter()
             .map(|row| self.entry(row))
             .collect()

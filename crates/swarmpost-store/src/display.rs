@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use swarmpost_base::{PublicKey, WallTime};
 
+use crate::messages::IS_SHOWN;
 use crate::{Result, Row, Transaction};
 
 /// What a millisecond adds to `display`.
@@ -142,11 +143,19 @@ impl Display<'_> {
         self.0.value("SELECT max(display) FROM messages WHERE conversation = ?", [conversation.0])
     }
 
-    /// A row, and those of its conversation that are shown after it.
-    pub fn rows_from(&self, conversation: &PublicKey, from: Row, limit: u32) -> Result<Vec<Row>> {
-        let sql = "SELECT row FROM messages WHERE conversation = ? AND (display, row) >= (?, ?)
-                   ORDER BY display, row LIMIT ?";
-        self.0.column(sql, (conversation.0, self.position_in(conversation, from)?, from, limit))
+    /// A row, and those of its conversation that are shown after it. In the worker's `own` a note is listed once.
+    pub fn rows_from(
+        &self,
+        conversation: &PublicKey,
+        own: &PublicKey,
+        from: Row,
+        limit: u32,
+    ) -> Result<Vec<Row>> {
+        let sql = format!(
+            "SELECT row FROM messages WHERE {IS_SHOWN} AND conversation = ? AND (display, row) >= (?, ?)
+             ORDER BY display, row LIMIT ?"
+        );
+        self.0.column(&sql, (own.0, conversation.0, self.position_in(conversation, from)?, from, limit))
     }
 
     /// The same, for the unread ones. Without a row it starts at the first.

@@ -15,6 +15,11 @@ use crate::{Error, Record, Result, Time, Transaction};
 pub(crate) const TABLES_BY_ROW: [&str; 9] =
     ["seen", "parts", "scraps", "downloads", "budget", "unechoed", "noted", "early", "lost"];
 
+/// Leaves out the received half of a note to oneself, once it is read. `?1` is the worker's key.
+pub(crate) const IS_SHOWN: &str = "(conversation IS NOT ?1 OR outgoing OR unread OR NOT EXISTS (
+    SELECT 1 FROM messages AS sent INDEXED BY messages_by_id
+    WHERE sent.id = messages.id AND sent.conversation = ?1 AND sent.outgoing AND sent.phase <= 1))";
+
 /// Names a message on this device, for good. Later messages of a mailbox have higher rows, and none is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Row(pub i64);
@@ -121,10 +126,19 @@ impl Messages<'_> {
     }
 
     /// The last `limit` messages of a conversation that are shown before a row, latest first.
-    pub fn before(&self, conversation: &PublicKey, row: Option<Row>, limit: u32) -> Result<Vec<Listed>> {
+    /// In the worker's `own` conversation a note is listed once.
+    pub fn before(
+        &self,
+        conversation: &PublicKey,
+        own: &PublicKey,
+        row: Option<Row>,
+        limit: u32,
+    ) -> Result<Vec<Listed>> {
         let display = row.map_or(Ok(i64::MAX), |row| self.0.display().position_in(conversation, row))?;
-        let filter = "conversation = ? AND (display, row) < (?, ?) ORDER BY display DESC, row DESC LIMIT ?";
-        self.list(filter, (conversation.0, display, row.unwrap_or(Row(0)), limit))
+        let filter = format!(
+            "{IS_SHOWN} AND conversation = ? AND (display, row) < (?, ?) ORDER BY display DESC, row DESC LIMIT ?"
+        );
+        self.list(&filter, (own.0, conversation.0, display, row.unwrap_or(Row(0)), limit))
     }
 
     /// The first `limit` that are delivered and not yet handed to a program.

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use serde_json::{Value, json};
+use swarmpost_client::{Home, StoreMode};
 
 use crate::harness::*;
 
@@ -76,4 +77,40 @@ fn a_store_that_a_repair_set_aside_is_named_and_left_alone() {
     let said = delete(&ann, &sent);
     assert_eq!([&said[0], &said[1][0]], [&json!(false), &aside]);
     assert!(fs::exists(aside.as_str().unwrap()).unwrap());
+}
+
+#[test]
+fn an_earlier_releases_copy_goes_with_the_last_message_that_it_serves() {
+    let world = World::running();
+    let (ann, bob) = (world.worker("ann"), world.worker("bob"));
+    let form = world.file("form.bin", 100).0;
+    let receive = || {
+        ann.ok(&["send", &bob.address, "--file", &form, "--wait"]);
+        bob.json(&["fetch"]).remove(0)
+    };
+    let old = [receive(), receive()];
+    // This is how an upgrade leaves the list.
+    let unlist = format!("DELETE FROM copies; INSERT INTO copies VALUES ({}, x'')", old[1]["row"]);
+    let store = Home::unlock(&bob.home, None).unwrap().store(StoreMode::Shared).unwrap();
+    store.database().connection().execute_batch(&unlist).unwrap();
+    drop(store);
+    let new = receive();
+    for line in &old {
+        assert_eq!(delete(&bob, line), json!([false, [path(&new)]]));
+    }
+    assert_eq!(delete(&bob, &new), json!([true, []]));
+    assert!(!path(&new).exists());
+}
+
+#[test]
+fn a_note_to_oneself_is_listed_once_and_goes_whole_by_either_row() {
+    let world = World::running();
+    let (ann, form) = (world.worker("ann"), world.file("form.bin", 100).0);
+    for half in 0..2 {
+        let sent = ann.json(&["send", &ann.address, "--file", &form, "--wait"]).remove(0);
+        let halves = [sent, ann.json(&["fetch"]).remove(0)];
+        assert_eq!(ann.json(&["history", &ann.address]).len(), 1);
+        assert_eq!(delete(&ann, &halves[half]), json!([true, []]));
+        assert!(ann.json(&["history"]).is_empty() && !path(&halves[1]).exists());
+    }
 }
