@@ -1,14 +1,16 @@
 # The page's secret stays in the browser's history
 
-Status: open
+Status: fixed
 
-**Known** from the documents' caveats. On real processes, a link that has been opened lets a second caller in. It is worthless once `ui` ends, and works only from the same machine.
+**Known** from the documents' caveats. On real processes, a link that had been opened let a second caller in, from the same machine and until `ui` ended.
 
-**Cause.** The link is the only proof that a browser is the worker's, and browsers record the links that they open, fragments included.
+**Cause.** The link was the only proof that a browser is the worker's, and browsers record the links that they open or download.
 
-**Considered**, and not built.
+**Fix.** The page chooses a new secret, keeps it in local storage, and gives it to the server, which takes only the first. From then on the link gives the page's code and no mail.
+Files are saved from memory, and pictures have no "Save image", so the new secret is in no list of downloads. A cookie would not do: browsers send it to every port of 127.0.0.1.
 
-- A link that works once, and is traded for a secret in the tab's storage. The printed link could then not open a second tab, or a closed one again, and scripts that ask the page's server by it would break. Pictures and downloads would put the new secret into links again.
-- A cookie. Browsers send it to every port of 127.0.0.1, so any other user's server on the machine could collect it.
+**Cost.** A second browser, or a new private window, needs `ui` to be run again. A script can use the link only until a browser has opened it.
+The first browser keeps its way in until `ui` ends, so that a closed tab can be opened again.
 
-**Test**, expected to fail: `guesses::open_k43_a_link_…` in the command's tests.
+**Tests.** "nothing that a browser records lets another caller in", in `browser/details.test.js`, and `a_link_that_has_been_claimed_gives_only_the_pages_files`.
+They replace a test that asked for the page twice without running it, as no browser does.

@@ -11,6 +11,6 @@ The same report says that a held removal cannot be answered once its admin has b
 
 **Fix.** The store keeps each notice's last refusal, and `outbox` and the page give it. With that, `--wait` excuses only a full mailbox, as the manual says:
 it had exited 0 after any refusal. It costs one small row for each refused notice. The fix for N39 lets a held change be given up whatever the worker's
-standing, which should end the second fault; nobody has tried that on the page.
+standing, which ends the second fault.
 
-**Test.** `owed::only_a_full_mailbox_excuses_an_invitation` in the simulator's tests of groups. On real processes: `groups/refused_invitation_called_queued`.
+**Test.** `owed::only_a_full_mailbox_excuses_an_invitation` in the simulator's tests of groups. On real processes: `groups/refused_invitation_called_queued`. In a browser: `browser/groups.test.js`.

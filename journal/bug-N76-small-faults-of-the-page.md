@@ -1,18 +1,22 @@
 # N76: small faults of the chat page
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the tester of the chat page (a model), in Chromium.
 
-| how it showed | state |
+| how it showed | cause and fix |
 |---|---|
-| Quotes in a file's name became `%22` | Fixed: the name goes in a field of its own. The test of what was not sent covers it |
-| A video with no location was said to have one | Changed: the page uses the commands' words for what cannot be read. Not tested |
-| Times lacked their date after midnight | Changed: a new day redraws them. Not tested |
-| A double click added a member twice, or opened Delete after Cancel | Changed: the box empties at once, and a second click is ignored. Tested only for Discard |
-| Posts to a closed group said "Trying again" | Changed. Not tested |
-| Delete could not be reached by touch; at 360 px names broke in mid-word | Changed in the style sheet. Not tested |
-| A note to oneself shows twice | Open: the sent row and the received row are both in the conversation |
-| A deleted text stays in the list's preview; a removed member's details still list "You"; the focus is lost after an action | Open, not traced |
+| Quotes in a file's name became `%22` | A form rewrites them. The name goes in a field of its own |
+| A video with no location was said to have one | The page uses the commands' words for what cannot be read |
+| Times lacked their date after midnight | A new day redraws them |
+| A double click added a member twice, or opened Delete after Cancel | The box empties at once, and a second click is ignored |
+| Posts to a closed group said "Trying again" | Those words are left out once the worker is out of the group |
+| Delete could not be reached by touch; at 360 px names broke in mid-word | Changed in the style sheet |
+| A note to oneself showed twice | It is stored as sent and as received. The received row is now stored as read and not listed, and `delete` of either takes both. `fetch` still prints it |
+| A deleted text stayed in the list's preview | A stranger's emptied conversation that had a draft was drawn from the page's memory of it, last message included |
+| A removed member's details listed "You" | They showed the last list that had come. A group that is no longer followed now shows no list and no count |
+| The focus was lost after an action | The button went with its message or banner. The focus moves to the conversation, or to the dialog's Done |
 
-**Test.** `regressions/device/note_to_oneself_twice` is expected to fail.
+**Cost.** `history` lists a note to oneself once, where it listed two rows. One that an earlier release stored shows twice until it has been read.
+
+**Tests.** `browser/details.test.js`, `deleting::a_note_to_oneself_is_listed_once_and_goes_whole_by_either_row`, and `regressions/device/note_to_oneself_twice`.

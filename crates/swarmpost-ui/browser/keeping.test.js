@@ -6,6 +6,7 @@ import { readFileSync, utimesSync } from "node:fs";
 import { test } from "node:test";
 
 import { file, largePhoto, newWorker, start, world } from "./setting.js";
+import { apiOf } from "./world.js";
 
 /** @param {import("playwright-core").Page} page */
 const taken = (page) => page.waitForResponse((response) => /conversations\/\w+$/.test(response.url()));
@@ -155,7 +156,7 @@ test("a first post to a stranger's group is asked about", async (context) => {
 
   const body = new FormData();
   body.set("text", "Round the question");
-  const path = page.url().replace("#", "api/conversations/");
+  const path = `${await apiOf(page)}conversations/${page.url().split("#")[1]}`;
   assert.equal((await fetch(path, { method: "POST", body })).status, 400);
   await write("Who are you?");
   await answer("Join and send");
@@ -188,3 +189,21 @@ test("a double click answers for one unsent message only", async (context) => {
     ["first.png"],
   );
 });
+
+for (const step of ["before the program has it", "before the program's answer has come"]) {
+  test(`a text stays in the box if the program ends ${step}`, async (context) => {
+    const { me, amina, page, open, write } = await start(context);
+    const isStored = step.includes("answer");
+    await open("Amina");
+    await page.route(/conversations\/\w+$/, async (route) => {
+      if (isStored) await route.fetch();
+      await world.stop(me.home, "SIGKILL");
+      await route.abort();
+    });
+    await write("Fuel on Friday");
+    await page.getByRole("alert").getByText("Perhaps not sent").waitFor();
+    await page.waitForFunction(() => document.querySelector("textarea")?.value === "Fuel on Friday");
+    me.run("sync");
+    assert.equal(amina.run("fetch").length, Number(isStored));
+  });
+}

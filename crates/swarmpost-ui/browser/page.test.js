@@ -10,7 +10,7 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { World, hands, launchBrowser, run } from "./world.js";
+import { World, apiOf, hands, launchBrowser, run } from "./world.js";
 
 const browser = await launchBrowser();
 const world = new World();
@@ -23,7 +23,10 @@ const page = await browser.newPage({ viewport: { width: 1100, height: 760 } });
 /** @type {string[]} */
 const troubles = [];
 page.on("pageerror", (error) => troubles.push(error.message));
-page.on("request", (request) => request.url().startsWith(url) || troubles.push(`loaded ${request.url()}`));
+page.on(
+  "request",
+  (request) => new URL(request.url()).origin === new URL(url).origin || troubles.push(`loaded ${request.url()}`),
+);
 await page.goto(url);
 
 const { button, answer, message, open, write, screenshot } = hands(page);
@@ -74,7 +77,7 @@ test("a stranger is a request, whose markup stays text, and can be blocked", asy
   await open("request");
   assert.equal(await message("bold").locator(".text").textContent(), markup);
   assert.equal(await page.locator("#messages :is(b, i), nav :is(b, img)").count(), 0);
-  const { headers } = await fetch(url + (await message("bold").getByRole("link").getAttribute("href")));
+  const { headers } = await fetch(`${await apiOf(page)}files/${(await message("bold").getAttribute("id"))?.slice(1)}`);
   assert.deepEqual(
     [headers.get("content-type"), headers.get("content-disposition")],
     ["application/octet-stream", "attachment"],
@@ -248,7 +251,7 @@ test("a file goes out whole, and in low-data mode comes in only on request", asy
   await footer("1 file not fetched").waitFor();
   await screenshot("low-data");
   await button("Fetch").click();
-  const [download] = await Promise.all([page.waitForEvent("download"), message("readings").getByRole("link").click()]);
+  const [download] = await Promise.all([page.waitForEvent("download"), message("readings").locator(".save").click()]);
   assert.equal(download.suggestedFilename(), "survey.csv");
   assert.deepEqual(readFileSync(await download.path()), readFileSync(survey));
 });
@@ -329,7 +332,7 @@ test("earlier messages come a page at a time, and back again", async () => {
   for (let number = 1; number <= 260; number++) {
     const body = new FormData();
     body.set("text", `Reading ${number}.`);
-    await fetch(`${url}api/conversations/${key}`, { method: "POST", body });
+    await fetch(`${await apiOf(page)}conversations/${key}`, { method: "POST", body });
   }
   await message("Reading 260.").getByText("Saved").waitFor();
   for (const number of [161, 111, 61, 11]) {
@@ -416,11 +419,11 @@ test("another site in the same browser gets nothing, even with the link", async 
     async ([link, key]) => {
       const body = new FormData();
       body.set("text", "forged");
-      const image = Object.assign(new Image(), { src: `${link}address.svg` });
-      const post = fetch(`${link}api/conversations/${key}`, { method: "POST", body, mode: "no-cors" });
-      return (await Promise.allSettled([fetch(`${link}api/state`), image.decode(), post])).map(({ status }) => status);
+      const image = Object.assign(new Image(), { src: `${link}../address.svg` });
+      const post = fetch(`${link}conversations/${key}`, { method: "POST", body, mode: "no-cors" });
+      return (await Promise.allSettled([fetch(`${link}state`), image.decode(), post])).map(({ status }) => status);
     },
-    [url, key],
+    [await apiOf(page), key],
   );
   site.close();
   assert.deepEqual(outcomes.slice(0, 2), ["rejected", "rejected"]);

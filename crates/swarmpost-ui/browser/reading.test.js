@@ -4,29 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { newWorker, start, world } from "./setting.js";
-
-/**
- * Returns what has a worker send numbered texts to the contact "Me", far sooner than a command for each would.
- * @param {ReturnType<typeof world.worker>} worker
- */
-async function sender(worker) {
-  const path = `${await world.serve(worker.home)}api/conversations/${worker.run("contact", "list")[0].key}`;
-  let last = 0;
-  /**
-   * @param {number} count
-   * @param {boolean} [urgent]
-   */
-  return async (count, urgent) => {
-    for (let sent = 0; sent < count; sent++) {
-      const body = new FormData();
-      body.set("text", `Reading ${++last}.`);
-      if (urgent) body.set("urgent", "");
-      await fetch(path, { method: "POST", body });
-    }
-    worker.run("sync");
-  };
-}
+import { newWorker, sender, start, world } from "./setting.js";
 
 /**
  * The numbers of the texts that are on screen.
@@ -185,13 +163,14 @@ test("on a second device the worker's own posts are theirs, and are not unread",
   assert.match((await message("From the laptop").getAttribute("class")) ?? "", /\bmine\b/);
 });
 
-test("open, N303: a text that is taller than the screen is not read until its start has been shown", async (context) => {
-  const { me, amina, page, message, open } = await start(context);
+test("a text that is taller than the screen is not read until its start has been shown", async (context) => {
+  const { me, amina, page, button, message, open } = await start(context);
   amina.run("send", "Me", `Leave now\n${"More\n".repeat(150)}`, "--urgent", "--wait");
   await page.locator("nav .unread").waitFor();
   await open("Amina");
   await message("Leave now").waitFor();
-  const read = page.locator("nav .unread").waitFor({ state: "detached" });
-  await read.catch(() => {});
-  assert.throws(() => assert.equal(me.run("history")[0].unread, 1), assert.AssertionError, "this bug is fixed");
+  await setTimeout(3000);
+  assert.equal(me.run("history")[0].unread, 1);
+  await button("Show").click();
+  await page.locator("nav .unread").waitFor({ state: "detached" });
 });

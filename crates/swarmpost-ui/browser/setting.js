@@ -57,3 +57,25 @@ export async function largePhoto() {
   await page.close();
   return file("field.jpg", Buffer.from(url.split(",")[1], "base64"));
 }
+
+/**
+ * Returns what has a worker send numbered texts to the contact "Me", far sooner than a command for each would.
+ * @param {ReturnType<typeof world.worker>} worker
+ */
+export async function sender(worker) {
+  const path = `${await world.serve(worker.home)}api/conversations/${worker.run("contact", "list")[0].key}`;
+  let last = 0;
+  /**
+   * @param {number} count
+   * @param {boolean} [urgent]
+   */
+  return async (count, urgent) => {
+    for (let sent = 0; sent < count; sent++) {
+      const body = new FormData();
+      body.set("text", `Reading ${++last}.`);
+      if (urgent) body.set("urgent", "");
+      await fetch(path, { method: "POST", body });
+    }
+    worker.run("sync");
+  };
+}

@@ -55,13 +55,24 @@ export class World {
   /**
    * Starts `swarmpost ui`, and returns its link.
    * @param {string} home
+   * @param {string[]} [under] A command that runs it.
    * @returns {Promise<string>}
    */
-  async serve(home) {
-    const server = spawn(PROGRAM, ["--json", "--home", home, "ui"], { stdio: ["ignore", "pipe", "ignore"] });
+  async serve(home, under = []) {
+    const [program, ...args] = [...under, PROGRAM, "--json", "--home", home, "ui"];
+    const server = spawn(program, args, { stdio: ["pipe", "pipe", "ignore"] });
     this.#servers.push(server);
     const [line] = await once(createInterface(server.stdout), "line");
     return JSON.parse(line).url;
+  }
+
+  /**
+   * Changes the link of a home's `swarmpost ui` that runs under `wire.py`.
+   * @param {string} home
+   * @param {Record<string, unknown>} settings
+   */
+  tune(home, settings) {
+    this.#servers.findLast(({ spawnargs }) => spawnargs.includes(home))?.stdin?.write(`${JSON.stringify(settings)}\n`);
   }
 
   /**
@@ -101,6 +112,17 @@ export function run(...args) {
     .split("\n")
     .filter(Boolean)
     .map((line) => JSON.parse(line));
+}
+
+/**
+ * Where a page that has loaded asks its program.
+ * @param {import("playwright-core").Page} page
+ */
+export function apiOf(page) {
+  return page.evaluate(() => {
+    const secret = localStorage.getItem(location.pathname);
+    return new URL(secret ? `/${secret}/api/` : "api/", location.href).href;
+  });
 }
 
 /**

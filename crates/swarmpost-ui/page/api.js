@@ -1,4 +1,6 @@
-// What the page asks of the program that serves it. Paths are relative, because the page's own holds the secret.
+// What the page asks of the program that serves it.
+
+import { CLAIM, ROOT } from "./secret.js";
 
 /**
  * @typedef {object} Attachment
@@ -103,12 +105,23 @@
  * @property {Conversation[]} conversations
  */
 
+let isClaimed = false;
+
 /**
  * @param {string} path
  * @param {RequestInit} [options]
  */
 async function request(path, options) {
-  const response = await fetch(`api/${path}`, options).catch(() => {
+  isClaimed ||= (await reach(CLAIM, { method: "POST" })).ok;
+  return reach(`${ROOT}api/${path}`, options);
+}
+
+/**
+ * @param {string} url
+ * @param {RequestInit} [options]
+ */
+async function reach(url, options) {
+  const response = await fetch(url, options).catch(() => {
     throw new Error("Swarmpost has stopped. Run “swarmpost ui” again, and open the link that it prints.");
   });
   if (!response.ok) throw new Error(await response.text(), { cause: response.status });
@@ -182,6 +195,22 @@ export async function unqueuedFile(id, name) {
 }
 
 /**
+ * A link to the file would leave the secret in the browser's list of downloads.
+ * @param {number} row
+ */
+export async function fileOf(row) {
+  return (await request(`files/${row}`)).blob();
+}
+
+/**
+ * @param {number} row
+ * @returns {Promise<string[]>} The files that may still hold it.
+ */
+export function erase(row) {
+  return ask(`messages/${row}`, { method: "DELETE" });
+}
+
+/**
  * @param {string} address
  * @returns {Promise<string | null>} What the worker calls that person, if they are a contact.
  */
@@ -210,7 +239,10 @@ export async function post(key, text, file, { asPhoto, urgent, replaces }) {
   if (asPhoto) body.set("photo", "");
   if (urgent) body.set("urgent", "");
   if (replaces) body.set("replaces", String(replaces));
-  return ask(`conversations/${key}`, { method: "POST", body });
+  return ask(`conversations/${key}`, { method: "POST", body }).catch((error) => {
+    // With no answer, the program may have stored it just before it ended.
+    throw error.cause ? error : new Error(`Perhaps not sent. ${error.message} Look there before you send this again.`);
+  });
 }
 
 /**

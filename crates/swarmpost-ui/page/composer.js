@@ -104,7 +104,10 @@ export function withUnsent(conversations, unqueued) {
     const nothing = { name: null, inviter: null, last: null, group: null, unread: 0 };
     visited.set(key, { key, address, request: false, blocked: false, urgent: false, ...nothing });
   }
-  const unlisted = [...visited.values()].filter(({ key }) => !keys.has(key));
+  // One is off the program's list because all its messages are deleted.
+  const unlisted = [...visited.values()]
+    .filter(({ key }) => !keys.has(key))
+    .map((one) => ({ ...one, last: null, unread: 0, urgent: false }));
   const all = [...conversations, ...unlisted].map((conversation) => {
     const messages = unqueuedOf(conversation.key);
     const draft = !isEmpty(draftOf(conversation.key)) && "draft";
@@ -144,7 +147,7 @@ export function showUnqueued() {
         ? make(
             "p",
             { className: "meta" },
-            make("span", { className: "danger" }, message.problem.text.replace(/^(?!Not sent)/, "Not sent: ")),
+            make("span", { className: "danger" }, message.problem.text.replace(/^(?!Not sent|Perhaps)/, "Not sent: ")),
             !!message.problem.is_location &&
               make(
                 "button",

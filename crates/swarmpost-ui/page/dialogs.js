@@ -4,6 +4,7 @@ import { act, contactName } from "./api.js";
 import { ask, attempt, find, make, showAll } from "./dom.js";
 import { count, isolated, nameOr } from "./format.js";
 import { listOwed } from "./owed.js";
+import { ROOT } from "./secret.js";
 
 /** @import { Conversation, Group, State } from "./api.js" */
 
@@ -15,6 +16,7 @@ const lowData = find("input", "low-data");
  */
 export function showDialogs(state, open) {
   find("code", "address").textContent = state.address;
+  find("img", "address-code").src ||= `${ROOT}address.svg`;
   lowData.checked = state.progress.low_data;
   if (!open) return;
 
@@ -80,7 +82,11 @@ export function showDialogs(state, open) {
  * @param {Group} group
  * @param {boolean} isAdmin
  */
-function drawMembers(state, key, { admins, members, member_count }, isAdmin) {
+function drawMembers(state, key, { admins, members, member_count, state: membership }, isAdmin) {
+  // The last list that came has the worker in it, and no later one will come.
+  if (membership === "removed") return make("p", {}, "You were removed, so this device cannot tell who is in it.");
+  if (membership === "left" || membership === "closed")
+    return make("p", {}, "This device no longer follows who is in it.");
   const names = new Map(state.conversations.map(({ address, name }) => [address, name])).set(state.address, "You");
   /**
    * @param {string} verb

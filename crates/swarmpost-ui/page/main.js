@@ -5,6 +5,7 @@ import { withUnsent } from "./composer.js";
 import { showConversations } from "./conversations.js";
 import { showDialogs } from "./dialogs.js";
 import { attempt, find } from "./dom.js";
+import "./focus.js";
 import { showOwed } from "./owed.js";
 import { showLink, showStatus } from "./status.js";
 import { showThread } from "./thread.js";

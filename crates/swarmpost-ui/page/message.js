@@ -1,12 +1,15 @@
 // One message, with its file and its state.
 
-import { act } from "./api.js";
+import { act, erase, fileOf } from "./api.js";
 import { ask, attempt, make } from "./dom.js";
 import { nameOr, size, time } from "./format.js";
+import { ROOT } from "./secret.js";
 
 /** @import { Attachment, Entry } from "./api.js" */
 
 const PHOTO = /\.(jpe?g|png|gif|webp)$/i;
+/** A browser has started to save a file by then. */
+const SAVE_MILLISECONDS = 60_000;
 const STATES = {
   received: "From another of your devices",
   queued: "Queued",
@@ -28,8 +31,10 @@ export function drawMessage({ row, from, from_name, text, written_at, state, rea
   if (state === "refused") label = `Refused: ${reason}${isOver ? "" : ". Trying again"}`;
   if (state === "failed" && reason) label = `Not sent: ${reason}`;
   if (state === "cancelled" && reason) label = `Stopped, but ${reason}`;
-  const erase = attempt(async () => {
-    if (await ask("Delete this message from this device?", "Delete")) await act("delete", { row });
+  const remove = attempt(async () => {
+    if (!(await ask("Delete this message from this device?", "Delete"))) return;
+    const staying = await erase(row);
+    if (staying.length) throw new Error(`Deleted, but these files stay, and may still hold it: ${staying.join(", ")}`);
   });
   const unsent = state === "queued" || state === "unknown" || state === "refused";
   return make(
@@ -47,9 +52,19 @@ export function drawMessage({ row, from, from_name, text, written_at, state, rea
       mine && make("span", { className: state === "refused" ? "danger" : "" }, ` · ${label}`),
       unsent
         ? make("button", { onclick: attempt(() => act("cancel", { row })) }, "Cancel")
-        : make("button", { className: "quiet", onclick: erase }, "Delete"),
+        : make("button", { className: "quiet", onclick: remove }, "Delete"),
     ),
   );
+}
+
+/**
+ * @param {number} row
+ * @param {string} name
+ */
+async function save(row, name) {
+  const href = URL.createObjectURL(await fileOf(row));
+  make("a", { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), SAVE_MILLISECONDS);
 }
 
 /**
@@ -59,16 +74,18 @@ export function drawMessage({ row, from, from_name, text, written_at, state, rea
 function drawFile(row, { name, bytes, done_bytes, state, expires_at, preview, reason }) {
   const title = [make("bdi", {}, name), ` (${size(bytes)})`];
   const box = make("div", { className: "file" });
-  const href = `api/files/${row}`;
+  const src = `${ROOT}api/files/${row}`;
   const fetchNow = attempt(() => act("download", { row }));
   if (preview && state !== "here") {
     const onclick = state === "fetching" ? fetchNow : null;
-    box.append(make("img", { className: "preview", src: `${href}/preview`, alt: `Preview of ${name}`, onclick }));
+    box.append(
+      make("div", { onclick }, make("img", { className: "preview", src: `${src}/preview`, alt: `Preview of ${name}` })),
+    );
   }
   if (state === "here") {
-    const photo = PHOTO.test(name) && make("img", { src: href, alt: name, loading: "lazy" });
+    const photo = PHOTO.test(name) && make("img", { src, alt: name, loading: "lazy" });
     if (photo) photo.onerror = () => photo.remove();
-    box.append(make("a", { href, download: name }, photo, ...title));
+    box.append(make("button", { className: "save", onclick: attempt(() => save(row, name)) }, photo, ...title));
   } else if (state === "fetching") {
     box.append(...title, make("progress", { value: done_bytes / bytes, ariaLabel: "Fetching" }));
     box.append(make("button", { className: "quiet", onclick: fetchNow }, "Get this first"));

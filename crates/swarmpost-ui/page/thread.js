@@ -81,9 +81,12 @@ export async function showThread(conversation, ownAddress) {
 }
 
 /** @param {Group} group */
-function describe({ member_count, announce, changes_waiting }) {
+function describe({ member_count, announce, changes_waiting, state }) {
   const waiting = changes_waiting > 0 && `${count(changes_waiting, "change")} not yet in force`;
-  return [count(member_count, "member"), announce && "announcements", waiting].filter(Boolean).join(" · ");
+  const isFollowed = state === "active" || state === "invited";
+  return [isFollowed && count(member_count, "member"), announce && "announcements", waiting]
+    .filter(Boolean)
+    .join(" · ");
 }
 
 /** @param {Group | null} group */

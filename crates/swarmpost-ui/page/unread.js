@@ -10,6 +10,9 @@ import { count } from "./format.js";
 const LOOK_MILLISECONDS = 400;
 /** The program lists more than this. */
 const COUNTED_MAX = 99;
+const LINE_PIXELS = 32;
+/** A browser scrolls by whole pixels. */
+const SLACK_PIXELS = 2;
 
 const scroller = find("div", "scroller");
 
@@ -18,8 +21,12 @@ const scroller = find("div", "scroller");
  * @type {number[]}
  */
 let unseen = [];
-/** @type {number[]} */
+/**
+ * The ends of messages that were on screen at the last look, and those that have been at two in a row.
+ * @type {string[]}
+ */
 let glimpsed = [];
+const seen = new Set();
 
 /**
  * @param {Conversation | undefined} open
@@ -45,20 +52,31 @@ export function showUnread(open, shown, { urgent, first }, goTo) {
   });
 }
 
+/**
+ * Which of a message's two ends are on screen. A tall one never has both.
+ * @param {number} row
+ */
+function endsInView(row) {
+  const [box, frame] = [document.getElementById(`m${row}`)?.getBoundingClientRect(), scroller.getBoundingClientRect()];
+  if (!box || box.height === 0) return [];
+  const line = Math.min(LINE_PIXELS, box.height);
+  /** @param {number} top */
+  const shows = (top) => top >= frame.top - SLACK_PIXELS && top + line <= frame.bottom + SLACK_PIXELS;
+  return [shows(box.top) && `${row} start`, shows(box.bottom - line) && `${row} end`].filter((end) => end !== false);
+}
+
 /** @param {number} row */
 function isInView(row) {
-  const [box, frame] = [document.getElementById(`m${row}`)?.getBoundingClientRect(), scroller.getBoundingClientRect()];
-  if (!box || box.height === 0) return false;
-  const visible = Math.min(box.bottom, frame.bottom) - Math.max(box.top, frame.top);
-  return visible >= Math.min(box.height - 1, frame.height / 2);
+  return endsInView(row).length === 2;
 }
 
 setInterval(
   attempt(async () => {
     const isCovered = document.hidden || document.querySelector("dialog[open]");
     const before = glimpsed;
-    glimpsed = isCovered ? [] : unseen.filter(isInView);
-    const rows = glimpsed.filter((row) => before.includes(row));
+    glimpsed = isCovered ? [] : unseen.flatMap(endsInView);
+    glimpsed.filter((end) => before.includes(end)).forEach((end) => seen.add(end));
+    const rows = unseen.filter((row) => seen.has(`${row} start`) && seen.has(`${row} end`));
     if (rows.length > 0) await act("mark_seen", { rows });
   }),
   LOOK_MILLISECONDS,

@@ -1,6 +1,6 @@
 //! What the page asks for, and does. `page/api.js` is the other end.
 
-use std::{sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Multipart, Path, Query, State, multipart::MultipartError};
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use swarmpost_client::social::{
     Conversation, GroupEvent, Line, Owed, Preparation, Progress, Unqueued, parse_key,
 };
-use swarmpost_client::{Address, Client, Error, Message, PHOTO_FILE_BYTES_MAX, Row, Tx};
+use swarmpost_client::{Address, Client, Downloads, Error, Home, Message, PHOTO_FILE_BYTES_MAX, Row, Tx};
 use tokio::sync::{Semaphore, watch};
 
 use crate::sending::{self, Written};
@@ -30,9 +30,12 @@ const TEXT_BYTES_MAX: usize = 64 * 1024;
 const FORM_OVERHEAD_BYTES: usize = 64 * 1024;
 /// What may be shown in the page. Nothing that can hold a script is here, SVG least of all.
 const PHOTO_TYPES: [&str; 4] = ["image/jpeg", "image/png", "image/gif", "image/webp"];
+const UNKNOWN_TYPE: &str = "application/octet-stream";
 
 struct App {
     client: Client,
+    /// The home's folder.
+    folder: PathBuf,
     waiting_room: Semaphore,
     /// Counts the client's changes, so that a page can say which it has seen.
     change: watch::Receiver<u64>,
@@ -41,7 +44,7 @@ struct App {
 type Shared = State<Arc<App>>;
 
 /// The routes, and the task that must run beside them.
-pub(crate) fn routes(client: Client) -> (Router, impl Future<Output = ()>) {
+pub(crate) fn routes(client: Client, folder: PathBuf) -> (Router, impl Future<Output = ()>) {
     let ((counter, change), mut changes) = (watch::channel(0), client.changes());
     let counting = async move {
         while changes.changed().await.is_ok() {
@@ -59,10 +62,16 @@ pub(crate) fn routes(client: Client) -> (Router, impl Future<Output = ()>) {
         .route("/api/owed", get(owed))
         .route("/api/contact-name", get(contact_name))
         .route("/api/actions", post(act))
+        .route("/api/messages/{row}", axum::routing::delete(delete))
         .route("/api/files/{row}", get(file))
         .route("/api/files/{row}/preview", get(preview))
         .layer(DefaultBodyLimit::max(PHOTO_FILE_BYTES_MAX + FORM_OVERHEAD_BYTES))
-        .with_state(Arc::new(App { client, waiting_room: Semaphore::new(WAITING_REQUESTS_MAX), change }));
+        .with_state(Arc::new(App {
+            client,
+            folder,
+            waiting_room: Semaphore::new(WAITING_REQUESTS_MAX),
+            change,
+        }));
     (router, counting)
 }
 
@@ -226,7 +235,21 @@ async fn unqueued_text(State(app): Shared, Path(id): Path<u64>) -> Result<Json<S
 }
 
 async fn unqueued_file(State(app): Shared, Path(id): Path<u64>) -> Result<Response, Failure> {
-    blocking(move || Ok(app.client.read(|tx| tx.unqueued_message(id))?.data)).await.map(attachment)
+    let data = blocking(move || Ok(app.client.read(|tx| tx.unqueued_message(id))?.data)).await?;
+    // By its type the page decides again whether to prepare it. HEIF, AVIF and the videos are one family to it.
+    let is_of_boxes = data.get(4..8) == Some(b"ftyp") || infer::video::is_mov(&data);
+    Ok(attachment(data, if is_of_boxes { "video/mp4" } else { UNKNOWN_TYPE }))
+}
+
+/// Answers with the files that may still hold what was deleted.
+async fn delete(State(app): Shared, Path(row): Path<Row>) -> Result<Json<Vec<String>>, Failure> {
+    blocking(move || {
+        let mut staying = Downloads::of(&app.folder).remove_copies(&app.client, &[row])?;
+        app.client.write(|tx| tx.delete(row))?;
+        staying.extend(Home::set_aside(&app.folder));
+        Ok(Json(staying.iter().map(|path| path.display().to_string()).collect()))
+    })
+    .await
 }
 
 #[derive(Deserialize)]
@@ -297,9 +320,6 @@ enum Action {
     Cancel {
         row: Row,
     },
-    Delete {
-        row: Row,
-    },
     Download {
         row: Row,
     },
@@ -310,13 +330,7 @@ enum Action {
 
 /// Answers with the conversation that the action made, if any.
 async fn act(State(app): Shared, Json(action): Json<Action>) -> Result<Json<Option<String>>, Failure> {
-    let made = blocking(move || {
-        if let Action::Delete { row } = action {
-            app.client.remove_copies(&[row])?;
-        }
-        Ok(app.client.write(|tx| perform(tx, action))?)
-    });
-    let made = made.await?;
+    let made = blocking(move || Ok(app.client.write(|tx| perform(tx, action))?)).await?;
     Ok(Json(made.map(|key| data_encoding::HEXLOWER.encode(&key.0))))
 }
 
@@ -355,7 +369,6 @@ fn perform(tx: &Tx, action: Action) -> Result<Option<swarmpost_base::PublicKey>,
         })?,
         Action::Discard { id } => drop(tx.remove_unqueued(id)?),
         Action::Cancel { row } => drop(tx.withdraw(row)?),
-        Action::Delete { row } => tx.delete(row)?,
         Action::Download { row } => tx.request_attachment(row)?,
         Action::LowData { on } => tx.set_low_data(on)?,
     }
@@ -363,13 +376,13 @@ fn perform(tx: &Tx, action: Action) -> Result<Option<swarmpost_base::PublicKey>,
 }
 
 async fn file(State(app): Shared, Path(row): Path<Row>) -> Result<Response, Failure> {
-    Ok(attachment(blocking(move || Ok(app.client.content(row)?)).await?.data))
+    Ok(attachment(blocking(move || Ok(app.client.content(row)?)).await?.data, UNKNOWN_TYPE))
 }
 
 /// A file's type is judged by its bytes, and opening its link always saves it, so it can never become a page here.
-fn attachment(data: Bytes) -> Response {
+fn attachment(data: Bytes, otherwise: &'static str) -> Response {
     let photo = infer::get(&data).map(|kind| kind.mime_type()).filter(|kind| PHOTO_TYPES.contains(kind));
-    let kind = photo.unwrap_or("application/octet-stream");
+    let kind = photo.unwrap_or(otherwise);
     ([(header::CONTENT_TYPE, kind), (header::CONTENT_DISPOSITION, "attachment")], data).into_response()
 }
 

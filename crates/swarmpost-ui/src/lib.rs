@@ -10,6 +10,7 @@ mod sending;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
 use std::sync::Arc;
 
 use axum::{Router, middleware};
@@ -32,14 +33,14 @@ impl Server {
         Ok(Self { listener, gate })
     }
 
-    /// The link to open. It holds the secret, which is new for each server.
+    /// The link to open. It is new for each server, and only the first browser to open it gets in.
     pub fn url(&self) -> String {
         self.gate.url()
     }
 
-    /// Answers until the future is dropped.
-    pub async fn serve(self, client: Client) -> io::Result<()> {
-        let (api, counting) = api::routes(client.clone());
+    /// Answers until the future is dropped. `folder` is that of the client's home.
+    pub async fn serve(self, client: Client, folder: &Path) -> io::Result<()> {
+        let (api, counting) = api::routes(client.clone(), folder.to_owned());
         let page = assets::routes().merge(api);
         // Around the router rather than inside it, so that the secret is checked and removed before any routing.
         let gated = Router::new()

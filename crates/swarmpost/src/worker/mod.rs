@@ -166,8 +166,10 @@ async fn ui(session: &Session, port: u16) -> anyhow::Result<()> {
     let url = server.url();
     let serving = async {
         session.output.result("ui", &json!({ "url": url }), &url)?;
-        session.output.note("Open that link in a browser, and keep it to yourself. Ctrl-C stops the page.");
-        Ok(server.serve(client.clone()).await?)
+        session
+            .output
+            .note("Open that link in a browser. After that it works in no other. Ctrl-C stops the page.");
+        Ok(server.serve(client.clone(), &session.folder).await?)
     };
     link::until_interrupted(&client, serving).await.map(drop)
 }

@@ -1,0 +1,16 @@
+// A button that goes once it has done its work would take the keyboard's place with it.
+
+import { find } from "./dom.js";
+
+/** @type {Element | undefined} */
+let focused;
+
+document.addEventListener("focusin", ({ target }) => (focused = target instanceof Element ? target : undefined));
+
+new MutationObserver(() => {
+  if (!focused || focused.checkVisibility() || ![focused, document.body].includes(document.activeElement ?? focused))
+    return;
+  // Neither does anything on a stray Enter that cannot be undone.
+  const done = [...document.querySelectorAll("dialog[open] [data-closes]")].at(-1);
+  (done instanceof HTMLElement ? done : find("div", "scroller")).focus({ preventScroll: true });
+}).observe(document.body, { subtree: true, childList: true, attributeFilter: ["hidden", "open"] });

@@ -1,0 +1,20 @@
+// The link stays in the browser's history. So the page gives the program a new secret, and puts that in no link.
+
+const SECRET_BYTES = 16;
+
+/** The same in every tab of this browser, for as long as the link is. */
+const secret = await navigator.locks.request("secret", () => {
+  const kept = localStorage.getItem(location.pathname);
+  if (kept) return kept;
+  const bytes = crypto.getRandomValues(new Uint8Array(SECRET_BYTES));
+  const chosen = Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  localStorage.clear();
+  localStorage.setItem(location.pathname, chosen);
+  return chosen;
+});
+
+/** What the path of everything but the page's own files starts with. */
+export const ROOT = `/${secret}/`;
+
+/** The path that has the program take the secret. Posting to it again does no harm. */
+export const CLAIM = `claim/${secret}`;
