@@ -14,7 +14,9 @@ which costs one round trip.
 **Test.** `trust::a_post_that_is_stored_after_its_authors_removal_is_not_shown_whatever_key_it_is_sealed_with` in the simulator's tests of groups,
 seen to fail without the fix.
 
-**Left.** A reader who has missed more than 64 turns cannot place the older posts. A group of over 200 that only 0.2.0 has changed has no roll until
-an admin connects, and nothing else that a member holds names its members. Refusing its posts would lose them.
+A reader who had missed more than 64 turns could at first not place the older posts. They now ask for the earlier turns before reading on, at one round
+trip for each 64, and keep all that they have yet to read past. An older node sends only the latest. `trust::a_reader_who_missed_many_changes_…` was
+seen to fail without that.
 
-`trust::open_k36_…`, in the simulator's tests of groups, shows what is open, and is expected to fail.
+**Left.** A group of over 200 that only 0.2.0 has changed has no roll until
+an admin connects, and nothing else that a member holds names its members. Refusing its posts would lose them.

@@ -26,6 +26,11 @@ impl<'a> Draft<'a> {
         self.slots.put(Slot { shelf, index, written: self.number, data: data.into() });
     }
 
+    /// Has the record say what a shelf holds, though nothing is written there.
+    pub fn restate(&mut self, shelf: u8) {
+        self.written = self.written.with(shelf);
+    }
+
     /// Lists the parent with a `note`, and forgets the ancestors before `oldest` that need not be kept.
     pub fn put_history(&mut self, note: &[u8], oldest: u32) {
         let parent = self.parent.id();
@@ -43,7 +48,11 @@ impl<'a> Draft<'a> {
     ) -> Held {
         let written = self.written;
         for shelf in (SUMS + 1..SHELVES).filter(|&shelf| written.contains(shelf)) {
-            let first = self.slots.on(shelf).next().filter(|_| shelf == HISTORY).map_or(0, |slot| slot.index);
+            let first = match self.slots.on(shelf).next() {
+                Some(slot) if shelf == HISTORY => slot.index,
+                Some(_) => 0,
+                None => u32::MAX,
+            };
             self.put(SUMS, shelf.into(), codec::encode(&ShelfSum { first, hash: self.slots.hash(shelf) }));
         }
         let (number, sums) = (self.number, self.slots.hash(SUMS));

@@ -18,6 +18,7 @@ use crate::{Admin, EventKind, Group, Intent, Step, Wish};
 
 /// So many fit one slot.
 const BRIDGE_LINKS_MAX: usize = 80;
+const REDO: &str = "swarmpost 2 group redo";
 
 /// The changes that a group has lost.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -45,17 +46,25 @@ impl Group {
         let mut readmitted = Vec::new();
         self.follow_removals(after, &mut readmitted, true);
         new.follow_removals(after, &mut readmitted, false);
-        let intent = |wish| {
+        let intent = |purpose, wish| {
             // Every admin names it alike, so that only one carries it out.
-            let hash = blake3::derive_key("swarmpost 2 group redo", &codec::encode(&(after, &wish)));
+            let hash = blake3::derive_key(purpose, &codec::encode(&(after, &wish)));
             Intent {
                 id: *hash.first_chunk().expect("a hash has 32 bytes"),
                 made_at: new.held.id().number,
                 wish,
             }
         };
-        let [intents, amends] = [self.wishes_lost(new, after), self.amends(new)]
-            .map(|wishes| wishes.into_iter().flatten().map(intent).collect());
+        let [mut intents, endings, returns, amends] = [
+            (REDO, self.wishes_lost(new, after)),
+            ("swarmpost 4 group ending", self.endings_lost(new, after)),
+            ("swarmpost 4 group return", self.returns_lost(new, after)),
+            (REDO, self.amends(new)),
+        ]
+        .map(|(purpose, wishes)| {
+            Vec::from_iter(wishes.into_iter().flatten().map(|one| intent(purpose, one)))
+        });
+        intents.extend(endings.into_iter().chain(returns).filter(|one| !one.wish.people().is_empty()));
         Some(Undone { after, readmitted, intents, amends })
     }
 
@@ -110,11 +119,8 @@ impl Group {
     /// The steps of `fork` that are by someone whom the lost records had demoted or removed.
     fn usurped_steps(&self, fork: &Self) -> impl Iterator<Item = Step> {
         let after = self.last_shared_with(fork);
-        let lost = self.steps().into_iter().filter(|step| step.number > after).flat_map(|step| step.events);
-        let ousted = lost
-            .filter(|event| matches!(event.kind, EventKind::Demoted | EventKind::Removed | EventKind::Left));
-        let former =
-            BTreeSet::from_iter(ousted.flat_map(|event| event.people).filter(|one| !self.has_admin(one)));
+        let mut former = self.named_after(after, &[EventKind::Demoted, EventKind::Removed, EventKind::Left]);
+        former.retain(|one| !self.has_admin(one));
         fork.steps().into_iter().filter(move |step| step.number > after && former.contains(&step.by))
     }
 
@@ -164,6 +170,39 @@ impl Group {
             wishes.insert(0, Wish::Rename(self.state.name.clone()));
         }
         Some(wishes)
+    }
+
+    /// Ends the seats and terms that the lost records ended, and that `new` has given since, or never had.
+    ///
+    /// Those that it never had are given and ended in one record. That changes the keys which their holders know, and
+    /// overtakes an admin who saw only the giving. For the others the wish is itself overtaken, and its author asked.
+    fn endings_lost(&self, new: &Self, after: u32) -> Option<Vec<Wish>> {
+        let [had, has]: [BTreeMap<_, _>; 2] = [self.roster()?, new.roster()?].map(BTreeMap::from_iter);
+        let only_lost = |kinds| &self.named_after(after, kinds) - &new.named_after(after, kinds);
+        let mut out = only_lost(&[EventKind::Removed, EventKind::Left]);
+        out.retain(|one| !had.contains_key(one) && has.get(one).is_none_or(|seat| seat.joined > after));
+        let mut demoted = only_lost(&[EventKind::Demoted]);
+        demoted.retain(|one| had.contains_key(one) && !self.has_admin(one) && !new.has_admin(one));
+        Some(vec![
+            Wish::Add(out.iter().copied().filter(|one| !has.contains_key(one)).collect()),
+            Wish::Remove(Vec::from_iter(out)),
+            Wish::Promote(Vec::from_iter(demoted.clone())),
+            Wish::Demote(Vec::from_iter(demoted)),
+        ])
+    }
+
+    /// Gives a new seat to those who were removed and added again, for the members who saw only the removal.
+    fn returns_lost(&self, new: &Self, after: u32) -> Option<Vec<Wish>> {
+        let [had, has]: [BTreeMap<_, _>; 2] = [self.roster()?, new.roster()?].map(BTreeMap::from_iter);
+        let mut back = self.named_after(after, &[EventKind::Removed]);
+        back.retain(|one| had.contains_key(one) && has.get(one).is_some_and(|seat| seat.joined <= after));
+        Some(vec![Wish::Add(Vec::from_iter(back))])
+    }
+
+    /// Whom the steps after record `after` name in events of these kinds.
+    fn named_after(&self, after: u32, kinds: &[EventKind]) -> BTreeSet<Address> {
+        let events = self.steps().into_iter().filter(|step| step.number > after).flat_map(|step| step.events);
+        events.filter(|event| kinds.contains(&event.kind)).flat_map(|event| event.people).collect()
     }
 }
 

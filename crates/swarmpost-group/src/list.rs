@@ -153,9 +153,23 @@ impl List {
             draft.put(RESERVED, index, self.secret.seal(&(RESERVED, index), &new));
             written += 1;
         }
-        (written > 0).then(|| {
-            draft.put_history(&[], u32::MAX);
-            draft.sign(&self.mailbox(), &self.key, self.key.public(), self.key.public(), Vec::new())
-        })
+        (written > 0).then(|| self.sign(draft))
+    }
+
+    /// The record after `held`, which has only the shelves that its swarm could send. It empties the others, so that the
+    /// list is whole, and every device can write what it knows again.
+    pub fn mended(&self, held: &Held) -> Held {
+        let mut draft = Draft::after(held);
+        if draft.slots.on(ENTRIES).next().is_none() {
+            // A choice names its group by an entry's slot.
+            draft.slots.trim(CHOICES, u32::MAX);
+        }
+        [ENTRIES, CHOICES, RESERVED].into_iter().for_each(|shelf| draft.restate(shelf));
+        self.sign(draft)
+    }
+
+    fn sign(&self, mut draft: Draft) -> Held {
+        draft.put_history(&[], u32::MAX);
+        draft.sign(&self.mailbox(), &self.key, self.key.public(), self.key.public(), Vec::new())
     }
 }

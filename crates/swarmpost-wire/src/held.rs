@@ -338,15 +338,18 @@ impl Held {
         Self { record: Some(record), id, slots, lacking, uploads }
     }
 
-    /// Whether its successions lead from the mailbox's key to the key that signed the record.
+    /// Whether it is signed, and has the shelves by which the others are checked.
     pub fn is_authentic(&self, mailbox: &MailboxId) -> bool {
+        self.is_signed(mailbox) && !self.lacking.meets(Shelves::OWN)
+    }
+
+    /// Whether its successions lead from the mailbox's key to the key that signed the record.
+    pub fn is_signed(&self, mailbox: &MailboxId) -> bool {
         let admin = self.slots.on(SUCCESSIONS).try_fold(mailbox.0, |old, slot| {
             let succession = codec::decode::<Succession>(&slot.data).ok()?;
             succession.is_signed_by(mailbox, &old).then_some(succession.key)
         });
-        let signed =
-            admin.zip(self.record()).is_some_and(|(admin, record)| record.is_signed_by(mailbox, &admin));
-        signed && !self.lacking.meets(Shelves::OWN)
+        admin.zip(self.record()).is_some_and(|(admin, record)| record.is_signed_by(mailbox, &admin))
     }
 
     /// Cuts this record into the pieces that bring a swarm up to it from record `base`, whose shelves `lacking` it has

@@ -18,7 +18,8 @@ pub const HISTORY: u8 = 1;
 /// The shelf whose slots, from 0, are the [`Succession`]s that lead from the mailbox's key to the admin key.
 pub const SUCCESSIONS: u8 = 2;
 /// No record has this shelf. The last page of an answer ends with a slot on it, in which the swarm lists [`Turn`]s.
-const TURNS: u8 = SHELVES;
+/// A request that starts at index `n` of it is answered with the turns from record `n` back.
+pub const TURNS: u8 = SHELVES;
 /// The most turns in one answer.
 pub const TURNS_MAX: usize = 64;
 /// The longest slot, and the longest body with its extras.
@@ -200,6 +201,11 @@ impl RecordPage {
     pub fn turns(&self) -> Vec<Turn> {
         let slot = self.slots.last().filter(|slot| slot.shelf == TURNS);
         slot.and_then(|slot| codec::decode(&slot.data).ok()).unwrap_or_default()
+    }
+
+    /// The record of its earliest turn, if there may be earlier ones that it had no room for.
+    pub fn turns_cut_at(&self) -> Option<u32> {
+        self.turns().get(TURNS_MAX - 1).map(|turn| turn.record)
     }
 
     pub(crate) fn add_turns(&mut self, turns: &[Turn]) {

@@ -167,6 +167,7 @@ impl Tracker {
         if self.upload.as_ref().is_some_and(|upload| upload.base != id.number) || cx.archive.held.id() != id {
             (self.upload, cx.archive.attempt) = (None, None);
         }
+        self.invite_latecomers(cx, &group);
         cx.archive.held = group.held.clone();
         self.founding = None;
         self.offers.retain(|seat| seat.joined > id.number);

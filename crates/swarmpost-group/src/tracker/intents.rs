@@ -70,6 +70,10 @@ impl Tracker {
     pub fn take_questions(&mut self, cx: &mut Context<impl CryptoRng>) -> Vec<Question> {
         let questions = std::mem::take(&mut cx.decisions.questions);
         self.count_intents(cx);
+        if !self.is_sound() {
+            // This admin's word may have waited for the answer.
+            self.doubt();
+        }
         questions
     }
 

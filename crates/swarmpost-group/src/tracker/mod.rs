@@ -140,7 +140,7 @@ pub struct Tracker {
     /// Stored apart, since trackers of release 0.3.0 and before have none.
     #[serde(skip)]
     pub vouching: Vouching,
-    /// Whether this device has changed the keys, and has yet to hear at which post. It is stored apart too.
+    /// Whether this device has yet to hear at which posts the keys changed. It is stored apart too.
     #[serde(skip)]
     pub awaits_turn: bool,
 }

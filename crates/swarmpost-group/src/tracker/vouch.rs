@@ -173,9 +173,21 @@ impl Tracker {
         }
     }
 
-    /// Another of the worker's devices may know of a removal, and only they can say that none does.
+    /// Another of the worker's devices may know of a removal, and only they can say that none does. Nor can the device say
+    /// whether an addition was meant to undo a removal that its swarm lost.
     fn may_give_word<R>(&self, cx: &Context<R>) -> bool {
-        !cx.has_other_devices || self.vouching.has_word_of(&cx.me.address())
+        let is_asked = (cx.decisions.questions.iter())
+            .any(|question| matches!(question.wish, Wish::Remove(_)) && question.cause == Cause::Overtaken);
+        !is_asked && (!cx.has_other_devices || self.vouching.has_word_of(&cx.me.address()))
+    }
+
+    /// Invites those whom records that were put back have seated since this device invited everybody.
+    pub(super) fn invite_latecomers(&self, cx: &mut Context<impl CryptoRng>, group: &Group) {
+        if !self.vouching.is_sound() && self.vouching.invited_in == self.vouching.era {
+            let (known, roster) = (cx.archive.held.id().number, group.roster().into_iter().flatten());
+            let late = roster.filter(|(_, seat)| seat.joined > known);
+            cx.effects.extend(late.map(|(person, seat)| Effect::InviteAgain(person, seat)));
+        }
     }
 
     fn next_mark<R>(&self, cx: &Context<R>, group: &Group) -> Option<Mark> {

@@ -73,3 +73,8 @@ pub fn forget_chosen_names(tx: &Tx) -> Result<()> {
 pub fn nonce(tx: &Tx, group: &PublicKey) -> Result<Option<[u8; 16]>> {
     Ok(tx.group(group)?.map(|group| group.nonce))
 }
+
+/// Bytes that only the latest record of the worker's list of groups holds.
+pub fn list_sums(tx: &Tx) -> Result<Option<[u8; 32]>> {
+    Ok(tx.groups().list_record()?.record().map(|signed| signed.record.sums))
+}

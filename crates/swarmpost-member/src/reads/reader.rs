@@ -4,6 +4,7 @@ use swarmpost_base::PublicKey;
 use swarmpost_onion::UncheckedRequest;
 use swarmpost_wire::held::RecordPages;
 use swarmpost_wire::mail::{Op, Reply};
+use swarmpost_wire::record::TURNS;
 
 use super::source::Source;
 use super::task::{Failure, Next, Task};
@@ -50,7 +51,8 @@ impl Reader {
             let first =
                 if let Op::GetRecordFrom(_, first) = self.unchecked.request.op { first } else { (0, 0) };
             let pages = held.pages(&known, source.oldest_record()?).starting_at(first);
-            self.state = State::Learning(pages.with_turns(source.turns(known.id.number)?).into());
+            let latest = held.id().number.min(if first.0 == TURNS { first.1 } else { u32::MAX });
+            self.state = State::Learning(pages.with_turns(source.turns(latest, known.id.number)?).into());
             return self.next(source);
         }
         let key = held.reader(source.mailbox);

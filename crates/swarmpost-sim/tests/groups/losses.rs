@@ -354,3 +354,39 @@ fn an_admin_who_knows_that_they_are_out_does_not_take_the_group_back() {
         assert_eq!([heir, carol].map(|worker| texts(&world, worker, group).len()), [1, 0], "{loss:?}");
     }
 }
+
+#[test]
+fn a_list_of_groups_is_mended_of_which_a_loss_blanked_an_early_record() {
+    for is_restored_first in [false, true] {
+        let mut world = network(135);
+        let (_, [ann]) = team(&mut world, 0);
+        let first = world.look(ann, swarmpost_client::social::testing::list_sums).unwrap();
+        world.command(ann, |tx| tx.create_group("second")).unwrap();
+        world.sync(&[ann]);
+        world.disconnect_workers();
+        world.run(Duration::from_secs(10));
+
+        let mut members = world.nodes(NodeRole::Storage);
+        let survivor = members.pop().unwrap();
+        world.stop_and_wait(survivor);
+        members.iter().for_each(|&node| world.destroy(node));
+        assert!(world.damage(survivor, &first));
+        world.start(survivor);
+        members.iter().for_each(|_| _ = world.join(NodeRole::Storage));
+        world.insist(Request::DeclareLost(members));
+        world.give_up(&[ShardId(0)], &[]);
+        // The second gives the entry up.
+        for _ in 0..2 {
+            world.await_stranded(ShardId(0));
+            world.admin(Request::AcceptLoss(vec![ShardId(0)])).unwrap();
+            world.run(Duration::from_secs(30));
+        }
+
+        let early = is_restored_first.then(|| world.restore_from_phrase(ann));
+        world.sync(early.as_slice());
+        world.sync(&[ann]);
+        let restored = early.unwrap_or_else(|| world.restore_from_phrase(ann));
+        world.sync(&[restored]);
+        assert_eq!(summaries(&world, restored).len(), 2);
+    }
+}

@@ -316,8 +316,7 @@ fn a_file_of_a_group_that_waits_to_be_joined_holds_up_no_sync_and_comes_once_it_
 }
 
 #[test]
-#[should_panic(expected = "a forged post is shown")]
-fn open_k36_a_reader_who_missed_many_changes_shows_no_post_from_after_its_authors_removal() {
+fn a_reader_who_missed_many_changes_shows_no_post_from_after_its_authors_removal() {
     let mut world = world(95);
     let (group, [admin, carol, away]) = team(&mut world, 0);
     world.set_online(away, false);
@@ -328,12 +327,16 @@ fn open_k36_a_reader_who_missed_many_changes_shows_no_post_from_after_its_author
     let author = identity(&world, carol);
     let forged = world.look(admin, |tx| testing::post_with_first_key(tx, &group, &author, "forged")).unwrap();
     store(&mut world, forged);
-    for number in 0..70 {
+    for number in 0..270 {
         world.command(admin, |tx| tx.rename_group(&group, &format!("team {number}"))).unwrap();
         world.sync(&[admin]);
         post(&mut world, admin, group, "renamed");
         world.sync(&[admin]);
     }
-    world.sync(&[away]);
-    assert!(!texts(&world, away, group).contains(&"forged".to_owned()), "a forged post is shown");
+    for reader in [away, world.restore_from_phrase(away)] {
+        world.sync(&[reader]);
+        let shown = world.look(reader, |tx| tx.history(&group, None, 1000));
+        assert!(shown.iter().all(|entry| entry.message.text != "forged"), "a forged post is shown");
+        assert_eq!(shown.len(), 271);
+    }
 }

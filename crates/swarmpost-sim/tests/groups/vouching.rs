@@ -1,7 +1,7 @@
 //! Whose word a group waits for after a loss, and who may give it.
 
 use super::losses::{LOSSES, Loss, is_held, lose, network};
-use super::standing::{ADD, DEMOTE, LEAVE, PROMOTE, REMOVE, go_offline, make};
+use super::standing::{ADD, DEMOTE, LEAVE, PROMOTE, REMOVE, go_offline, make, queue};
 use super::*;
 
 /// Each connects alone, in this order, until all have heard from all.
@@ -182,4 +182,111 @@ fn open_n221_a_device_does_not_vouch_for_another_of_which_the_loss_left_no_trace
     let row = post(&mut world, bob, group, "not for carol");
     take_turns(&mut world, &[first, bob]);
     assert!(is_held(&world, bob, row));
+}
+
+fn is_member(world: &World, admin: Worker, group: PublicKey, person: Worker) -> bool {
+    world.look(admin, |tx| tx.members(&group, 200)).contains(&world.address(person))
+}
+
+#[test]
+fn an_admin_whose_lost_removal_a_waiting_addition_has_undone_is_asked_before_posts_go() {
+    for is_confirmed in [true, false] {
+        let mut world = network(130);
+        let (group, [remover, absent, bob, carol]) = team(&mut world, 0);
+        make(&mut world, remover, PROMOTE, group, &[absent]);
+        world.sync(&[absent]);
+        lose(&mut world, Loss::Restored, |world| {
+            queue(world, absent, ADD, group, &[carol]);
+            remove(world, remover, group, carol);
+        });
+        take_turns(&mut world, &[absent, remover]);
+        post(&mut world, bob, group, "private");
+        take_turns(&mut world, &[bob, carol]);
+        assert!(texts(&world, carol, group).is_empty(), "the removed person reads on");
+
+        let answer =
+            |tx: &Tx| if is_confirmed { tx.confirm_changes(&group) } else { tx.cancel_changes(&group) };
+        world.command(remover, answer).unwrap();
+        take_turns(&mut world, &[remover, absent, bob, carol]);
+        assert_eq!(texts(&world, remover, group), ["private"]);
+        assert_eq!(texts(&world, carol, group).is_empty(), is_confirmed);
+    }
+}
+
+#[test]
+fn an_admin_who_saw_only_an_addition_does_not_undo_the_removal_that_was_lost_with_it() {
+    for is_remover_first in [true, false] {
+        let mut world = network(131);
+        let (group, [remover, witness, absent]) = team(&mut world, 0);
+        make(&mut world, remover, PROMOTE, group, &[witness, absent]);
+        world.sync(&[witness, absent]);
+        let carol = world.add_worker();
+        lose(&mut world, Loss::Restored, |world| {
+            make(world, remover, ADD, group, &[carol]);
+            take_turns(world, &[witness, carol]);
+            remove(world, remover, group, carol);
+        });
+        rename(&mut world, absent, group);
+        go_offline(&mut world, &[absent]);
+        let order = if is_remover_first { [remover, witness, absent] } else { [witness, remover, absent] };
+        take_turns(&mut world, &order);
+        post(&mut world, absent, group, "private");
+        take_turns(&mut world, &[absent, carol]);
+        assert!(texts(&world, carol, group).is_empty(), "the removed person reads on");
+        if !is_remover_first {
+            world.command(remover, |tx| tx.confirm_changes(&group)).unwrap();
+        }
+        take_turns(&mut world, &order);
+        assert!(!is_member(&world, remover, group, carol) && texts(&world, remover, group) == ["private"]);
+        let stored = world.stored_posts(remover).remove(0);
+        assert!(!world.look(carol, |tx| swarmpost_client::social::testing::opens(tx, &group, &stored)));
+    }
+}
+
+#[test]
+fn an_admin_who_saw_only_a_promotion_does_not_undo_the_demotion_that_was_lost_with_it() {
+    let mut world = network(132);
+    let (group, [ann, witness, absent, bob]) = team(&mut world, 0);
+    make(&mut world, ann, PROMOTE, group, &[witness, absent]);
+    world.sync(&[witness, absent]);
+    lose(&mut world, Loss::Restored, |world| {
+        make(world, ann, PROMOTE, group, &[bob]);
+        take_turns(world, &[witness]);
+        make(world, ann, DEMOTE, group, &[bob]);
+    });
+    rename(&mut world, absent, group);
+    take_turns(&mut world, &[ann, witness, absent]);
+    assert!(!world.look(ann, |tx| tx.admins(&group)).contains(&world.address(bob)), "an admin again");
+}
+
+#[test]
+fn somebody_whose_addition_a_former_admin_puts_back_is_invited_again() {
+    let mut world = network(133);
+    let (group, [founder, heir]) = team(&mut world, 0);
+    make(&mut world, founder, PROMOTE, group, &[heir]);
+    world.sync(&[heir]);
+    let newcomer = world.add_worker();
+    lose(&mut world, Loss::Restored, |world| {
+        make(world, founder, ADD, group, &[newcomer]);
+        make(world, founder, LEAVE, group, &[]);
+    });
+    take_turns(&mut world, &[heir, founder, newcomer]);
+    assert_eq!(summaries(&world, newcomer).len(), 1);
+}
+
+#[test]
+fn a_member_does_not_wait_for_a_lost_removal_that_had_been_taken_back() {
+    let mut world = network(134);
+    let (group, [ann, absent, bob, carol]) = team(&mut world, 0);
+    make(&mut world, ann, PROMOTE, group, &[absent]);
+    world.sync(&[absent]);
+    lose(&mut world, Loss::Restored, |world| {
+        remove(world, ann, group, carol);
+        take_turns(world, &[bob]);
+        make(world, ann, ADD, group, &[carol]);
+    });
+    rename(&mut world, absent, group);
+    post(&mut world, bob, group, "report");
+    take_turns(&mut world, &[ann, absent, bob, carol]);
+    assert_eq!(texts(&world, carol, group), ["report"]);
 }

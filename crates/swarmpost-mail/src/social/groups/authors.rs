@@ -17,18 +17,22 @@ const AUTHORS: &str = "authors in";
 const FORMER: &str = "former authors in";
 /// For each record, the first post that was stored under it.
 const TURNS: &str = "turns in";
+/// Of those that the device has read past.
 const TURNS_KEPT: usize = 4 * TURNS_MAX;
 
 impl Groups<'_> {
     /// Keeps what a swarm has said of where its records came into force.
     pub(super) fn note_turns(self, key: &PublicKey, turns: Vec<Turn>) -> Result<()> {
-        let Some(latest) = turns.first() else { return Ok(()) };
+        let Some(latest) = turns.iter().map(|turn| turn.record).max() else { return Ok(()) };
         let mut known = self.turns(key)?;
         // The swarm may have lost later ones.
-        known.retain(|record, _| *record < latest.record);
+        known.retain(|record, _| *record < latest);
         known.extend(turns.iter().map(|turn| (turn.record, turn.first)));
-        self.0
-            .set_setting(&setting(TURNS, key), &BTreeMap::from_iter(known.into_iter().rev().take(TURNS_KEPT)))
+        let mailbox =
+            self.get(key)?.map(|kept| self.0.db.mailboxes().find(&kept.tracker.entry.charter.mailbox));
+        let read = mailbox.transpose()?.flatten().map_or(0, |mailbox| mailbox.cursor.number);
+        let count = TURNS_KEPT + known.values().filter(|first| **first > read).count();
+        self.0.set_setting(&setting(TURNS, key), &BTreeMap::from_iter(known.into_iter().rev().take(count)))
     }
 
     /// Whether post `number` was stored after its author was put out. A member can seal one with an earlier key.

@@ -94,7 +94,15 @@ impl Groups<'_> {
             tx.adopt_reserved(&reserved)?;
         }
         self.give_names(later)?;
-        self.give_up_names_of_others(&list.reserved(next), &choices)
+        self.give_up_names_of_others(&list.reserved(next), &choices)?;
+        // A rename that this device has yet to read must not take one of them.
+        for (key, Choice { name, .. }) in &choices {
+            let is_elsewhere = tx.about(key)?.is_some_and(|about| about.name.as_ref() != Some(name));
+            if is_elsewhere && !tx.is_chosen_for_another(name, key)? {
+                tx.note_name_of(name, key)?;
+            }
+        }
+        Ok(())
     }
 
     /// Takes from each group a name that somebody else gave it, and that another device has had for another group.

@@ -80,12 +80,17 @@ impl Groups<'_> {
         all.retain(|kept| !kept.tracker.entry.seats.is_empty());
         let choices = self.choices_to_write(&all, list.choices(&held))?;
         let entries = Vec::from_iter(all.into_iter().map(|kept| kept.tracker.entry));
-        let next = list.with_names(&held, &entries, &choices, &self.0.reserved_names()?);
+        let is_whole = held.lacking() == Shelves::default();
+        let next = match is_whole {
+            true => list.with_names(&held, &entries, &choices, &self.0.reserved_names()?),
+            // A device that knows of no group has nothing to put in its place.
+            false => (!entries.is_empty()).then(|| list.mended(&held)),
+        };
         if let Some(next) = &next {
             self.note_maker_of(&held)?;
             self.note_made_here(next)?;
         }
-        let next = next.or_else(|| is_time.then(|| held.clone()));
+        let next = next.or_else(|| (is_time && is_whole).then(|| held.clone()));
         match next.and_then(|next| next.upload(held.id().number, Shelves::default()).pop()) {
             Some(put) => Ok(task(Op::PutRecord(put.into()), Some(list.key().clone()))),
             None => {
@@ -112,10 +117,14 @@ impl Groups<'_> {
             return Ok(());
         }
         let record = pages.first().and_then(|page| page.record.clone());
+        let is_damaged = pages.first().is_some_and(|page| page.lacking != Shelves::default());
         let next = record
             .map(|record| held.clone().followed_by(record, pages.into_iter().flat_map(|page| page.slots)));
-        let next =
-            next.filter(|next| next.lacking() == Shelves::default() && next.is_authentic(&list.mailbox()));
+        // A damaged list is fetched from the start, so that the device holds just what is left of it.
+        let is_all = |next: &Held| {
+            if is_damaged { known.id.number == 0 } else { next.lacking() == Shelves::default() }
+        };
+        let next = next.filter(|next| is_all(next) && next.is_signed(&list.mailbox()));
         let is_answered = next.is_some() || known.id.number == 0;
         let next = next.unwrap_or_default();
         self.0.db.set_setting(RECORD, &next)?;
@@ -156,7 +165,7 @@ impl Groups<'_> {
         Ok(self.0.db.setting(STATE)?.unwrap_or_default())
     }
 
-    pub(super) fn list_record(self) -> Result<Held> {
+    pub(in crate::social) fn list_record(self) -> Result<Held> {
         Ok(self.0.db.setting(RECORD)?.unwrap_or_default())
     }
 

@@ -1,10 +1,11 @@
 //! The pages of a record that is still arriving. They are kept, so that a fetch which is cut goes on where it stopped.
 //!
 //! The record may change between two answers. The slots written since the first are then fetched too, and replace the older.
+//! So are the turns that an answer had no room for.
 
 use swarmpost_base::MailboxId;
 use swarmpost_wire::mail::Op;
-use swarmpost_wire::record::{Known, RecordId, RecordPage};
+use swarmpost_wire::record::{Known, RecordId, RecordPage, Shelves, TURNS};
 
 use super::{Groups, Task};
 use crate::Result;
@@ -22,6 +23,9 @@ impl Groups<'_> {
         };
         task.request.op = match (last.slots.last().filter(|_| !last.end), records(&earlier).first()) {
             (Some(slot), _) => Op::GetRecordFrom(*asked, (slot.shelf, slot.index.saturating_add(1))),
+            (None, _) if let Some(record) = turns_wanted(&earlier) => {
+                Op::GetRecordFrom(*asked, (TURNS, record))
+            }
             (None, first) => Op::GetRecord(Known { id: first.copied().unwrap_or_default(), ..*known }),
         };
         Ok(Task { earlier, ..task })
@@ -45,7 +49,7 @@ impl Groups<'_> {
             (task.earlier.clone(), pages.first().is_none_or(|page| page.record.is_none()));
         all.extend(pages.iter().map(|page| (asked, page.clone())));
         let records = records(&all);
-        if !is_lost && records.first() != records.last() {
+        if !is_lost && (records.first() != records.last() || turns_wanted(&all).is_some()) {
             return self.keep_page(task, &pages).map(|()| None);
         }
         self.0.db.groups().forget_pages(&task.request.mailbox)?;
@@ -71,4 +75,12 @@ impl Groups<'_> {
 fn records(pages: &[Asked]) -> Vec<RecordId> {
     let of_last = pages.iter().filter(|(asked, _)| pages.last().is_some_and(|(last, _)| last == asked));
     of_last.filter_map(|(_, page)| Some(page.record.as_ref()?.id())).collect()
+}
+
+/// The record from which to ask for more turns. An older swarm sends the latest again, and is not asked twice.
+fn turns_wanted(pages: &[Asked]) -> Option<u32> {
+    let ((asked, last), before) = pages.split_last()?;
+    let record = last.turns_cut_at().filter(|_| asked.shelves != Shelves::default())?;
+    let mut cuts = before.iter().filter(|(one, _)| one == asked).filter_map(|(_, page)| page.turns_cut_at());
+    cuts.all(|earlier| record < earlier).then_some(record)
 }

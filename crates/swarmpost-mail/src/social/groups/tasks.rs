@@ -156,6 +156,12 @@ impl Groups<'_> {
     /// Takes the record with which a swarm answered a fetch that named `known`.
     pub fn take_record_for(self, mailbox: &MailboxId, known: Known, pages: Vec<RecordPage>) -> Result<()> {
         match self.0.db.mailboxes().get(mailbox)?.keys {
+            // Only a request for the record itself can go on to the earlier turns.
+            Keys::Group(key) if pages.last().is_some_and(|page| page.turns_cut_at().is_some()) => self
+                .update(&key, |kept| {
+                    kept.tracker.awaits_turn = true;
+                    kept.tracker.doubt();
+                }),
             Keys::Group(key) => self.take_pages(&key, known, None, pages),
             _ => Ok(()),
         }
@@ -232,7 +238,7 @@ impl Groups<'_> {
         doubts: Option<u32>,
         pages: Vec<RecordPage>,
     ) -> Result<()> {
-        self.note_turns(key, pages.last().map(RecordPage::turns).unwrap_or_default())?;
+        self.note_turns(key, pages.iter().flat_map(RecordPage::turns).collect())?;
         self.step_in(key, |tracker, cx| tracker.take_pages(cx, known, doubts, pages))?;
         self.get(key)?.map_or(Ok(()), |kept| self.judge_early_leaves(&kept))
     }
