@@ -155,6 +155,7 @@ impl Tx<'_> {
             *urgent = true;
             self.db.messages().put(row, &record)?;
             self.db.outbox().put(row, &record)?;
+            self.hurry_texts_before(row)?;
             self.changes.borrow_mut().outbox.push(record.mailbox);
         }
         if phase == Phase::UnderWay {
@@ -259,7 +260,8 @@ impl Tx<'_> {
 
     fn enter_outbox(&self, listed: &Listed, doubted: bool) -> Result<()> {
         self.changes.borrow_mut().outbox.push(listed.record.mailbox);
-        Ok(self.db.outbox().add(listed.row, &listed.conversation, &listed.record, doubted)?)
+        self.db.outbox().add(listed.row, &listed.conversation, &listed.record, doubted)?;
+        if listed.record.is_urgent() { self.hurry_texts_before(listed.row) } else { Ok(()) }
     }
 
     /// `origin` is a device and its sequence number.

@@ -28,6 +28,7 @@ mod take;
 #[cfg(test)]
 mod tests;
 mod unread;
+mod urgent;
 
 pub use ahead::Ahead;
 pub use budget::{DiskBudget, FREE_BYTES_MIN};
@@ -43,3 +44,4 @@ pub use repair::Salvage;
 pub use settings::{Summary, Usage};
 pub use store::{Changes, Disk, Store, Tx};
 pub use swarmpost_store::{Loss, Row};
+pub use urgent::is_want_of_room;

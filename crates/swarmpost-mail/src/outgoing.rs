@@ -8,7 +8,7 @@ use swarmpost_store::{Body, Listed, Loss, Phase, Queued, Record, Stage, Upload};
 use swarmpost_wire::mail::{Item, ItemKind, Op, Refusal, Request};
 
 use crate::social::Route;
-use crate::{Error, Event, Result, Row, State, Tx, stored};
+use crate::{Error, Event, Result, Row, State, Tx, is_want_of_room, stored};
 
 /// One item on its way out.
 #[derive(Clone)]
@@ -145,11 +145,15 @@ impl Outgoing<'_> {
     /// The places of the heads that may go next, in order.
     ///
     /// Text overtakes a message whose parts are still on their way, and an urgent file overtakes other files. Nothing else changes places.
+    /// A long text that is urgent, or comes before urgent mail, is not overtaken.
     pub fn ready_heads(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<i64>> {
         let mut heads = Vec::new();
         for with_parts in [false, true] {
             let queued = self.0.db.outbox().heads(mailbox, with_parts, limit)?.into_iter();
             heads.extend(queued.map_while(|(place, early)| (!early).then_some(place)));
+        }
+        if let Some(awaited) = self.0.awaited_text(mailbox, &heads)? {
+            heads.retain(|place| *place < awaited);
         }
         heads.sort_unstable();
         heads.truncate(limit);
@@ -335,7 +339,16 @@ impl Outgoing<'_> {
         tried: impl IntoIterator<Item = Row>,
         refusal: &Refusal,
     ) -> Result<()> {
-        let changed = self.0.db.outbox().refuse(mailbox, from, all, &codec::encode(refusal))?;
+        let (awaited, reason) = (self.0.awaited_text(mailbox, &[])?, codec::encode(refusal));
+        let mut changed = self.0.db.outbox().refuse(mailbox, from, all, &reason)?;
+        // The texts behind a long one either go without it now, or share its refusal.
+        match awaited {
+            Some(_) if is_want_of_room(refusal) => self.0.changes.borrow_mut().outbox.push(*mailbox),
+            Some(place) if place >= from => {
+                changed.extend(self.0.db.outbox().refuse(mailbox, place, true, &reason)?);
+            }
+            _ => {}
+        }
         if !changed.is_empty() && !self.0.db.outbox().yielding(mailbox)?.is_empty() {
             let mut changes = self.0.changes.borrow_mut();
             changes.outbox.push(*mailbox);

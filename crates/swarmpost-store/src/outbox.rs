@@ -165,6 +165,25 @@ impl Outbox<'_> {
         self.0.rows(&sql, (mailbox.as_bytes(), with_parts, limit as u32), |found| Ok(found.try_into()?))
     }
 
+    /// The place and row of each of a mailbox's messages with parts that is urgent, or is not, in order.
+    pub fn with_parts(&self, mailbox: &MailboxId, urgent: bool) -> Result<Vec<(i64, Row)>> {
+        let sql = "SELECT place, row FROM outbox
+                   WHERE mailbox = ? AND (parts > 0) = 1 AND (parts > 0 AND NOT urgent) = ? ORDER BY place";
+        self.0.rows(sql, (mailbox.as_bytes(), !urgent), |found| Ok(found.try_into()?))
+    }
+
+    /// Each refusal that stands on one of a mailbox's messages with parts.
+    pub fn refusals_with_parts(&self, mailbox: &MailboxId) -> Result<Vec<Vec<u8>>> {
+        let sql =
+            "SELECT DISTINCT refusal FROM outbox WHERE mailbox = ? AND (parts > 0) = 1 AND refusal NOT NULL";
+        self.0.column(sql, [mailbox.as_bytes()])
+    }
+
+    /// Has a message leave as if it were urgent. It is not marked so on arrival.
+    pub fn hurry(&self, row: Row) -> Result<()> {
+        self.0.run("UPDATE outbox SET urgent = 1 WHERE row = ?", [row])
+    }
+
     /// A mailbox's first parts that are not yet saved, in order.
     pub fn uploads(&self, mailbox: &MailboxId, limit: usize) -> Result<Vec<Upload>> {
         let sql = format!(

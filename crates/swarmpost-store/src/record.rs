@@ -28,7 +28,8 @@ pub struct Record {
 }
 
 impl Record {
-    pub(crate) fn is_urgent(&self) -> bool {
+    /// Whether its sender marked it urgent.
+    pub fn is_urgent(&self) -> bool {
         matches!(self.body, Body::Chat { urgent: true, .. })
     }
 }

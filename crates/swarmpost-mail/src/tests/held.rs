@@ -62,12 +62,3 @@ fn open_k42_strangers_text_keeps_to_their_budget() {
     device.receive(0, &Vec::from_iter((1..=50).map(letter)));
     assert!(device.shown().concat().len() <= 10_000, "past the strangers' budget");
 }
-
-#[test]
-#[should_panic(expected = "the urgent text goes first")]
-fn open_n265_an_urgent_text_does_not_overtake_an_earlier_long_one() {
-    let device = Device::new();
-    device.queue(Message::text(data_encoding::HEXLOWER.encode(&swarmpost_base::testing::noise(7, 20_000))));
-    let urgent = device.queue(Message { urgent: true, ..Message::text("now") });
-    assert!(device.ready().first().is_none_or(|parcel| parcel.row != urgent), "the urgent text goes first");
-}

@@ -8,6 +8,7 @@ mod labels;
 mod packing;
 mod sent;
 mod social;
+mod urgent;
 
 use std::cell::{Cell, RefCell};
 

@@ -39,3 +39,20 @@ fn a_packed_file_counts_in_the_budget_as_what_it_unpacks_to() {
         .receive(0, &[swarmpost_envelope::seal_head(&peer(), &to, id, Stamp::default(), &content).unwrap()]);
     assert!(matches!(device.state(Row(1)), State::Held { .. }));
 }
+
+#[test]
+#[should_panic(expected = "it counts as delivered")]
+fn open_k42_a_file_that_its_sender_packed_wrongly_is_lost() {
+    let (device, id) = (Device::new(), MessageId([1; 16]));
+    let to = Destination::Person(device.store.identity().address());
+    let packed = Draft::new(to.clone(), report()).pack().unwrap();
+    let (mut content, parts) = packed.seal_parts(&peer(), &device.mailbox().0, id);
+    let swarmpost_envelope::Content::Chat { manifest: Some(manifest), .. } = &mut content else { panic!() };
+    manifest.packing.as_mut().unwrap().digest[0] ^= 1;
+    device
+        .receive(0, &[swarmpost_envelope::seal_head(&peer(), &to, id, Stamp::default(), &content).unwrap()]);
+    for (index, part) in (0..).zip(&parts) {
+        device.with(|tx| tx.downloading().store_part(Row(1), index, Some(part), false));
+    }
+    assert_ne!(device.state(Row(1)), State::Delivered, "it counts as delivered");
+}
