@@ -15,8 +15,10 @@ use crate::{Error, Record, Result, Time, Transaction};
 pub(crate) const TABLES_BY_ROW: [&str; 9] =
     ["seen", "parts", "scraps", "downloads", "budget", "unechoed", "noted", "early", "lost"];
 
-/// Leaves out the received half of a note to oneself, once it is read. `?1` is the worker's key.
-pub(crate) const IS_SHOWN: &str = "(conversation IS NOT ?1 OR outgoing OR unread OR NOT EXISTS (
+/// Leaves out the received half of a note to oneself, once it is read, unless its file must be asked for.
+/// `?1` is the worker's key.
+pub(crate) const IS_SHOWN: &str = "(conversation IS NOT ?1 OR outgoing OR unread
+    OR row IN (SELECT row FROM downloads WHERE NOT wanted) OR NOT EXISTS (
     SELECT 1 FROM messages AS sent INDEXED BY messages_by_id
     WHERE sent.id = messages.id AND sent.conversation = ?1 AND sent.outgoing AND sent.phase <= 1))";
 

@@ -26,6 +26,7 @@ for (const [fate, change] of Object.entries({ demoted: ["admin", "remove"], remo
     await open("Clinic");
     await page.locator("#held").waitFor({ timeout: 120_000 });
     await screenshot(`held-${fate}`);
+    assert.ok(await button("Do it anyway").isHidden());
     await button("Give it up").click();
     await answer("Give up");
     await page.locator("#held").waitFor({ state: "hidden" });
@@ -45,5 +46,6 @@ test("an invitation that a full mailbox has refused says so", async (context) =>
   me.run("group", "create", "Depot", full.address, "--timeout", "0");
   await button("Show what waits").click();
   await page.locator("#owed-list li", { hasText: "mailbox is full" }).waitFor();
+  assert.doesNotMatch(await page.locator("#outbox").innerText(), /queued/);
   await screenshot("invitation-refused");
 });

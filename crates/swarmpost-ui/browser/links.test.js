@@ -131,6 +131,21 @@ for (const [name, link] of Object.entries({
   });
 }
 
+test("while a backlog of text comes through deep buffers, its gap is marked and new mail passes it", async (context) => {
+  const { amina, page, connect, message, screenshot } = await away(context);
+  const send = await sender(amina);
+  await send(500, false, 2000);
+  await connect({ queue: 30, round_trip: 0.3, rates: [10_000, 10_000] });
+  await message("Reading 500.").waitFor();
+  await setTimeout(5000);
+  await send(1);
+  const saved = Date.now();
+  await message("Reading 501.").waitFor();
+  context.diagnostic(`new mail waited ${Date.now() - saved} ms`);
+  await page.getByText("Earlier messages are still arriving").waitFor();
+  await screenshot("gap");
+});
+
 test("after three weeks away, what waited goes, mail has its date, and what expired is counted", async (context) => {
   const { me, amina, page, message, open, screenshot } = await away(context);
   /**

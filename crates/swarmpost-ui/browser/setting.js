@@ -1,6 +1,7 @@
 // A network and a browser for one file of tests, in which each test has a worker of its own.
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after } from "node:test";
@@ -68,11 +69,12 @@ export async function sender(worker) {
   /**
    * @param {number} count
    * @param {boolean} [urgent]
+   * @param {number} [noiseBytes] Makes each that much longer on the link.
    */
-  return async (count, urgent) => {
+  return async (count, urgent, noiseBytes = 0) => {
     for (let sent = 0; sent < count; sent++) {
       const body = new FormData();
-      body.set("text", `Reading ${++last}.`);
+      body.set("text", `Reading ${++last}.${randomBytes(noiseBytes).toString("base64")}`);
       if (urgent) body.set("urgent", "");
       await fetch(path, { method: "POST", body });
     }

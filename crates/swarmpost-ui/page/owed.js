@@ -20,6 +20,8 @@ export async function showOwed({ progress }, open) {
   find("button", "show-owed").hidden = progress.owed + progress.held === 0;
   const questions = open?.group?.questions ?? [];
   find("div", "held").hidden = questions.length === 0;
+  // Only an admin can make a change. One who has asked to leave still is one.
+  find("button", "confirm-held").hidden = !open?.group?.you_are_admin && open?.group?.state !== "left";
   showAll(find("span", "held-text"), questions, (text) => make("p", {}, `${text[0].toUpperCase()}${text.slice(1)}.`));
   await listOwed();
 }

@@ -28,7 +28,9 @@ export function showStatus({ online, progress }, trouble) {
   find("span", "progress-text").textContent = `Catching up: ${left.filter(Boolean).join(" and ")} to go`;
 
   const outbox = [
-    queued && `${queued} queued`,
+    queued > progress.owed && `${queued - progress.owed} queued`,
+    // Some of it may have been refused, which its list says.
+    progress.owed && `${progress.owed} to do for your groups`,
     unknown && `${unknown} unconfirmed`,
     refused && `${refused} refused`,
     progress.held && `${progress.held} held for your answer`,

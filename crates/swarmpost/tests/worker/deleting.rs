@@ -114,3 +114,13 @@ fn a_note_to_oneself_is_listed_once_and_goes_whole_by_either_row() {
         assert!(ann.json(&["history"]).is_empty() && !path(&halves[1]).exists());
     }
 }
+
+#[test]
+fn a_note_whose_file_waits_to_be_asked_for_can_be_found() {
+    let world = World::running();
+    let ann = world.worker("ann");
+    ann.ok(&["low-data", "on"]);
+    ann.ok(&["send", &ann.address, "--file", &world.file("form.bin", 200_000).0, "--wait"]);
+    ann.ok(&["sync"]);
+    assert!(ann.json(&["history", &ann.address]).iter().any(|line| line["file"]["state"] == "waiting"));
+}
