@@ -173,6 +173,12 @@ impl Log {
         }
     }
 
+    /// Each term that the snapshot and the entries up to `last` have, in order.
+    pub fn terms_through(&self, last: u64) -> Vec<u64> {
+        let runs = self.terms.runs_from(self.base.snapshot.index).iter();
+        runs.take_while(|run| run.first_index <= last.min(self.last_index)).map(|run| run.term).collect()
+    }
+
     /// The size of the segments.
     pub fn size_bytes(&self) -> u64 {
         self.segments.iter().map(|segment| u64::from(segment.size_bytes)).sum()

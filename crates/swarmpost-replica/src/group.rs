@@ -168,6 +168,7 @@ impl Group {
             Body::ReadAt { id, commit } => self.on_read_at(id, commit),
             Body::AskLast { id } => self.on_ask_last(node, from, id),
             Body::Last { id, index } => self.on_last(from, note.standing, id, Position { index, term: 0 }),
+            Body::Gaps { term, gaps } => self.on_gaps(from, term, gaps),
             Body::LastAt { id, last } => self.on_last(from, note.standing, id, last),
             Body::Follow(topics) => self.on_follow(node, from, topics),
             Body::AskWhere(theirs) => self.on_ask_where(node, from, theirs),

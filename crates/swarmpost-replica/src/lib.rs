@@ -9,6 +9,7 @@
 
 mod api;
 mod ballast;
+mod gaps;
 mod group;
 mod host;
 mod identity;

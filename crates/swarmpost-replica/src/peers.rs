@@ -53,13 +53,13 @@ struct Peer {
     /// Whether the next flush sends a frame, with whatever notes are waiting.
     pulse_due: bool,
     live_notes: Vec<Note>,
-    reader_notes: Vec<Note>,
+    recent_kind_notes: Vec<Note>,
     copy_notes: Vec<Note>,
 }
 
 impl Peer {
     fn has_notes(&self) -> bool {
-        !self.live_notes.is_empty() || !self.reader_notes.is_empty()
+        !self.live_notes.is_empty() || !self.recent_kind_notes.is_empty()
     }
 }
 
@@ -215,7 +215,8 @@ impl Peers {
     /// Adds a note to the next frame, which is a pulse at the latest.
     pub fn queue_for_later(&mut self, to: NodeId, note: Note) {
         let peer = self.peers.entry(to).or_default();
-        if note.body.is_for_readers() { &mut peer.reader_notes } else { &mut peer.live_notes }.push(note);
+        if note.body.is_recent_kind() { &mut peer.recent_kind_notes } else { &mut peer.live_notes }
+            .push(note);
     }
 
     /// Has the next flush send the notes that are waiting.
@@ -245,8 +246,8 @@ impl Peers {
             if peer.pulse_due {
                 (peer.pulse_due, peer.sent_at) = (false, Some(now.moment));
                 send_frames(*to, Channel::Live, header, &mut peer.live_notes, out);
-                if !peer.reader_notes.is_empty() {
-                    send_frames(*to, Channel::Live, header, &mut peer.reader_notes, out);
+                if !peer.recent_kind_notes.is_empty() {
+                    send_frames(*to, Channel::Live, header, &mut peer.recent_kind_notes, out);
                 }
             }
             if !peer.copy_notes.is_empty() {

@@ -7,11 +7,14 @@ use serde::{Deserialize, Serialize};
 use swarmpost_base::NodeId;
 use swarmpost_base::codec::{self, DecodeError};
 
+use crate::gaps::Gaps;
 use crate::identity::Identity;
 use crate::membership::Membership;
 use crate::seats::Seats;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
+/// Builds between 0.3.0 and 0.4.0 recorded no gaps.
+const GAPLESS_VERSION: u8 = 3;
 /// Releases 0.2.0 and 0.3.0 recorded no former holders, and went on under their old number if the node was given another.
 const MISNUMBERED_VERSION: u8 = 2;
 /// Release 0.1.0 recorded no identity and no seats.
@@ -29,11 +32,19 @@ pub struct Recorded {
     pub refilling: bool,
     /// In the copy that began this history: who held those before it. They may have what is damaged here.
     pub former_holders: BTreeSet<NodeId>,
+    pub gaps: Gaps,
 }
 
 impl Recorded {
     pub fn new(identity: Identity, membership: Membership, seats: Seats, refilling: bool) -> Self {
-        Self { identity, membership, seats, refilling, former_holders: BTreeSet::new() }
+        Self {
+            identity,
+            membership,
+            seats,
+            refilling,
+            former_holders: BTreeSet::new(),
+            gaps: Gaps::default(),
+        }
     }
 
     pub fn encode(&self) -> Bytes {
@@ -51,6 +62,11 @@ impl Recorded {
                 let (identity, membership, seats, refilling) =
                     codec::decode_versioned(MISNUMBERED_VERSION, bytes)?;
                 Self::new(identity, membership, seats, refilling)
+            }
+            Some(&GAPLESS_VERSION) => {
+                let (identity, membership, seats, refilling, former_holders) =
+                    codec::decode_versioned(GAPLESS_VERSION, bytes)?;
+                Self { former_holders, ..Self::new(identity, membership, seats, refilling) }
             }
             _ => codec::decode_versioned(VERSION, bytes)?,
         };

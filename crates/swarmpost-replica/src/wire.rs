@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use swarmpost_base::codec::{self, DecodeError};
 
+use crate::gaps::Gaps;
 use crate::membership::Membership;
 use crate::rule::Standing;
 use crate::seats::{Seat, Seating, Seats};
@@ -145,6 +146,11 @@ pub enum Body {
         id: u64,
         last: Position,
     },
+    /// From the leader, to a member that has taken its snapshot or is passing its seat.
+    Gaps {
+        term: u64,
+        gaps: Gaps,
+    },
 }
 
 /// Enough of a log to tell it from another network's.
@@ -268,8 +274,12 @@ pub fn decode(bytes: &[u8]) -> Result<(Header, Vec<Note>), DecodeError> {
 }
 
 impl Body {
-    /// Whether it only concerns those who read the log. Such notes change none, and have a frame of their own, which a
-    /// release that does not know them drops.
+    /// Whether it goes in a frame of its own, which a release that does not know it drops.
+    pub fn is_recent_kind(&self) -> bool {
+        self.is_for_readers() || matches!(self, Self::Gaps { .. })
+    }
+
+    /// Whether it only concerns those who read the log. Such notes change none.
     pub fn is_for_readers(&self) -> bool {
         matches!(
             self,

@@ -169,6 +169,7 @@ impl Group {
     pub(super) fn copy_acknowledged(&mut self, node: &mut Node, id: NodeId, index: u64) {
         let first_recent = self.raft.store().first_recent();
         let Some(copy) = self.copy_mut(id) else { return };
+        let took_snapshot = matches!(copy.stage, Stage::Snapshot { .. });
         match copy.stage {
             Stage::Probing if index + 1 >= copy.next => copy.enter(Stage::Streaming),
             Stage::Snapshot { index: snapshot, .. } if index >= snapshot => copy.enter(Stage::Streaming),
@@ -179,6 +180,9 @@ impl Group {
             copy.deadline = node.now + STALL;
         }
         copy.next = copy.next.max(index + 1);
+        if took_snapshot {
+            self.send_gaps(node, id);
+        }
         if index + 1 >= first_recent {
             self.member_mut(id).map(|member| member.copy.take());
             self.progress_mut(id).map(raft::Progress::become_replicate);

@@ -8,6 +8,7 @@ use swarmpost_log::Snapshot;
 
 use super::library::{message, read_context};
 use super::{End, Group};
+use crate::gaps::Gaps;
 use crate::node::Node;
 use crate::rule::Standing;
 use crate::store;
@@ -117,6 +118,16 @@ impl Group {
         self.send_once_synced(from, Body::Appended { term, index: position.index, commit });
     }
 
+    /// A log that began with the leader's snapshot has seen none of the gaps before it.
+    pub(super) fn on_gaps(&mut self, from: NodeId, term: u64, mut gaps: Gaps) {
+        gaps.merge(self.disk.recorded.gaps.clone());
+        let is_from_leader = term == self.raft.term && self.leader() == Some(from);
+        // A record that cannot be written would hold up the compaction that frees the disk.
+        if is_from_leader && gaps != self.disk.recorded.gaps && !self.disk.is_refusing {
+            self.disk.record().gaps = gaps;
+        }
+    }
+
     /// Commits up to `commit` if this log holds that very entry, whoever told of it.
     pub(super) fn learn_commit(&mut self, commit: Position) {
         // That a leader's own entry is committed must show that it still has a quorum, so it takes nobody's word for it.
@@ -130,10 +141,16 @@ impl Group {
     pub(super) fn contradicts(&self, position: Position) -> bool {
         let is_other = |term| position.term != 0 && term != position.term;
         (position.index <= self.raft.raft_log.committed && self.term_at(position.index).is_some_and(is_other))
-            || self.is_later_than_snapshot(position)
+            || self.snapshot_excludes(position)
     }
 
-    /// Terms never fall along a log, which is all that is known of the entries that the snapshot has replaced.
+    /// Whether the snapshot has replaced the entry at this index, and that cannot have had this term.
+    fn snapshot_excludes(&self, position: Position) -> bool {
+        let is_skipped = self.disk.recorded.gaps.contains(position.term);
+        self.is_later_than_snapshot(position) || (is_skipped && position.index < self.log().snapshot().index)
+    }
+
+    /// Terms never fall along a log.
     fn is_later_than_snapshot(&self, position: Position) -> bool {
         let snapshot = self.log().snapshot();
         position.index < snapshot.index && position.term > snapshot.term
@@ -142,7 +159,7 @@ impl Group {
     /// Whether this log does not hold an entry that a peer has committed, as far as can be told.
     pub(super) fn lacks(&self, commit: Position) -> bool {
         (commit.index >= self.log().snapshot().index && self.term_at(commit.index) != Some(commit.term))
-            || self.is_later_than_snapshot(commit)
+            || self.snapshot_excludes(commit)
     }
 
     /// Two different entries are committed at one index, and a majority has the other.

@@ -8,6 +8,7 @@ use swarmpost_base::{Moment, NodeId};
 use swarmpost_log::{Entry, Error, HardState, Job, Log, Snapshot, Ticket};
 
 use super::{End, Group};
+use crate::gaps::Gaps;
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::recorded::Recorded;
@@ -313,6 +314,9 @@ impl Group {
             self.disk.record().membership = change;
         }
         while let Some(seats) = self.disk.seatings.pop_front_if(|seats| seats.through <= committed) {
+            // A seat follows every jump of the term, so the gap costs no write of its own.
+            let gaps = Gaps::among(&self.log().terms_through(seats.through));
+            self.disk.record().gaps.merge(gaps);
             self.disk.record().seats = seats;
         }
     }
@@ -324,7 +328,8 @@ impl Group {
         snapshot: Snapshot,
         part: &SnapshotPart,
     ) -> swarmpost_log::Result<()> {
-        let mut recorded = self.disk.recorded.clone();
+        // Nothing shows that the log which goes was a part of the leader's.
+        let mut recorded = Recorded { gaps: Gaps::default(), ..self.disk.recorded.clone() };
         recorded.catch_up(&part.membership, &part.seats);
         let mut restored = raft::eraftpb::Snapshot::default();
         (restored.mut_metadata().index, restored.mut_metadata().term) = (snapshot.index, snapshot.term);

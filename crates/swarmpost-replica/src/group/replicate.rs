@@ -60,6 +60,7 @@ impl Group {
         member.asked_at.get_or_insert(node.now);
         let cleared = last_seat.filter(|_| member.barrier.is_some_and(|barrier| held >= barrier));
         member.is_told_cleared = cleared.is_some();
+        let is_joining = cleared.is_some() && member.standing.is_some_and(|standing| !standing.is_current());
         let unseated = match member.standing {
             Some(Standing::Current(seat)) if last_seat != Some(seat) => Some(seat),
             _ => None,
@@ -78,6 +79,16 @@ impl Group {
             unseated,
         };
         self.send(node, to, Body::Heartbeat(heartbeat));
+        if is_joining {
+            self.send_gaps(node, to);
+        }
+    }
+
+    /// For a member whose log may begin with a snapshot, which hides them.
+    pub(super) fn send_gaps(&self, node: &mut Node, to: NodeId) {
+        if !self.disk.recorded.gaps.is_empty() {
+            self.send(node, to, Body::Gaps { term: self.raft.term, gaps: self.disk.recorded.gaps.clone() });
+        }
     }
 
     /// Any note shows whether its sender may have forgotten something since it last answered.

@@ -7,6 +7,7 @@ use swarmpost_log::{Config, HardState, Log, Snapshot, with_checksum};
 use super::cluster::{Cluster, GROUP, ids, ms, note, secs};
 use crate::identity::Identity;
 use crate::membership::Membership;
+use crate::recorded::Recorded;
 use crate::seats::Seats;
 use crate::wire::{Body, Note};
 use crate::{Entry, KIND_DATA};
@@ -167,4 +168,29 @@ fn logs_that_nodes_wrote_under_their_former_numbers_go_on_as_suspects() {
     cluster.start([6]);
     cluster.run(ms(20));
     assert_eq!((cluster.total("copies_set_aside"), cluster.metric(6, "copies_set_aside")), (1, 1));
+}
+
+#[test]
+fn a_log_that_recorded_no_gaps_keeps_its_former_holders_and_its_mail() {
+    let mut cluster = Cluster::empty(1, 5, 5);
+    cluster.kill(1..=5);
+    cluster.plan(GROUP, 1..=5, Some(1));
+    for id in 1..=5 {
+        let identity = Identity {
+            network: cluster.network,
+            group: GROUP,
+            history: Default::default(),
+            holder: NodeId(id),
+        };
+        let fields = (identity, Membership::founding(&ids(1..=5)), Seats::default(), false, ids([9]));
+        let extra = codec::encode_versioned(3, &fields);
+        assert_eq!(Vec::from_iter(Recorded::decode(&extra, identity).unwrap().former_holders), ids([9]));
+        write_log(&cluster.machines[&id].data, extra, &[OURS]);
+    }
+    cluster.start(1..=5);
+    cluster.assert_heals();
+    cluster.reboot_cleanly(1..=5);
+    cluster.assert_heals();
+    assert_eq!(cluster.ledger[&(GROUP, 2)].data, OURS);
+    assert_eq!(cluster.total("copies_set_aside"), 0);
 }

@@ -281,21 +281,38 @@ fn a_disk_from_a_loss_that_was_accepted_only_in_a_lost_future_costs_no_mail() {
 
 #[test]
 fn a_disk_from_a_lost_future_that_has_compacted_its_log_wins_no_election() {
-    assert_compacted_future_wins_no_election(&[(true, false), (true, true), (false, false)]);
+    // After 40, it has forgotten the gap that the restored members' term falls in.
+    for power_cuts in [8, 40] {
+        assert_compacted_future_wins_no_election(
+            &[(true, false), (true, true), (false, false)],
+            power_cuts,
+            false,
+        );
+    }
+}
+
+#[test]
+fn a_later_disk_costs_no_mail_at_a_power_cut_though_no_new_history_was_begun() {
+    assert_compacted_future_wins_no_election(&[(false, true)], 8, false);
+}
+
+#[test]
+fn a_later_disk_that_was_filled_from_a_snapshot_costs_no_mail_without_a_new_history() {
+    assert_compacted_future_wins_no_election(&[(false, true)], 8, true);
 }
 
 #[test]
 #[should_panic(expected = "was acknowledged, and is lost")]
-fn open_k4_a_later_disk_costs_no_mail_at_a_power_cut_though_no_new_history_was_begun() {
-    assert_compacted_future_wins_no_election(&[(false, true)]);
+fn open_k4_a_later_disk_that_has_been_through_many_power_cuts_costs_no_mail_without_a_new_history() {
+    assert_compacted_future_wins_no_election(&[(false, true)], 40, false);
 }
 
-fn assert_compacted_future_wins_no_election(cases: &[(bool, bool)]) {
+fn assert_compacted_future_wins_no_election(cases: &[(bool, bool)], power_cuts: u32, is_refilled: bool) {
     for &(is_announced, all_reboot) in cases {
         let (mut world, mailbox, members @ [late, ..]) = swarm::<5>();
         let backup = world.backup_everything();
         // Each power cut takes the term further than the one after the restore will.
-        for _ in 0..8 {
+        for _ in 0..power_cuts {
             each(&mut world, &members, World::power_cut);
             each(&mut world, &members, World::start);
             world.save_many(&mailbox, 10);
@@ -306,6 +323,12 @@ fn assert_compacted_future_wins_no_election(cases: &[(bool, bool)]) {
             world.run(seconds(20));
             world.holders(last).is_empty()
         });
+        if is_refilled {
+            world.power_cut(late);
+            world.wipe(late);
+            world.start(late);
+            world.heal();
+        }
         let future = world.backup(late);
         world.restore_everything(&backup);
         if is_announced {

@@ -1,0 +1,58 @@
+//! The terms that a log has skipped. They outlive its entries, so a compacted log can still be told from another.
+
+use serde::{Deserialize, Serialize};
+
+/// Only the latest are kept, since they are written with many a batch.
+const GAPS_MAX: usize = 32;
+/// Failed campaigns skip a few terms too, and would crowd out the jumps.
+const WIDTH_MIN: u64 = 16;
+
+/// Pairs of terms that follow each other among the committed entries, in order. No entry has a term between them.
+///
+/// Members who may all have been restored jump to a random term. So the first term after a restore falls in a gap of the
+/// future that was given up, or lies beyond all of its terms.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gaps(Vec<(u64, u64)>);
+
+impl Gaps {
+    /// The gaps among `terms`, which are those of an unbroken run of committed entries.
+    pub fn among(terms: &[u64]) -> Self {
+        let pairs = terms.windows(2).map(|pair| (pair[0], pair[1]));
+        Self(pairs.filter(|(before, after)| after.saturating_sub(*before) >= WIDTH_MIN).collect())
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.0.extend(other.0);
+        self.0.sort_unstable();
+        self.0.dedup();
+        self.0.drain(..self.0.len().saturating_sub(GAPS_MAX));
+    }
+
+    pub fn contains(&self, term: u64) -> bool {
+        self.0.iter().any(|&(before, after)| before < term && term < after)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gap_holds_only_the_terms_that_a_jump_skipped() {
+        let gaps = Gaps::among(&[1, 4, 500, 501, 9000]);
+        assert!([5, 499, 502, 8999].into_iter().all(|term| gaps.contains(term)));
+        assert!(![0, 1, 4, 500, 501, 9000, 9001].into_iter().any(|term| gaps.contains(term)));
+    }
+
+    #[test]
+    fn the_latest_gaps_are_kept_once_each() {
+        let terms = Vec::from_iter((1..=100).map(|jump| jump * 100));
+        let mut gaps = Gaps::among(&terms[90..]);
+        gaps.merge(Gaps::among(&terms));
+        assert_eq!(gaps, Gaps::among(&terms[terms.len() - GAPS_MAX - 1..]));
+    }
+}
