@@ -8,8 +8,10 @@ Status: partly fixed
 
 **Cause.** A copy waits at a damaged entry, and only a new history reported that.
 
-**Fix.** The member that is being filled reports the entry, once its leader has asked for it in vain for 10 s, and the status is Degraded. **The refill still waits** until a sound copy returns or the mail expires.
+**Fix.** The member that is being filled reports the entry, once its leader has asked for it in vain for 10 s, and the status is Degraded. **The refill still waits** until a sound copy returns, the mail expires or the operator acts.
 Sending a blank in its place would hide a message that the others may still serve from their files of heads. Rebuilding the entry from those files was not tried, and would help only with heads, which are a fifth of the bytes.
-Copying the hole was rejected on paper: the new member could apply nothing past it, so a shard that moved would have nobody left to serve it. What remains to try is to let `accept-loss` give the entry up, as it does in a new history.
+Copying the hole was rejected on paper: the new member could apply nothing past it, so a shard that moved would have nobody left to serve it.
 
-**Test.** `a_copy_that_an_entry_damaged_everywhere_holds_up_says_so`, in `swarmpost-replica`. `open_k21_…` beside it is expected to fail.
+`accept-loss` now [gives such an entry up](bug-N654-backup-unpacked-over-the-folder.md), and the refill ends. Nothing does so unasked, since a member that was declared lost may still come back with it.
+
+**Tests.** `a_copy_that_an_entry_damaged_everywhere_holds_up_says_so`, in `swarmpost-replica`, and `damage_that_blocks_a_refill_can_be_given_up_…`, in the simulator's schedules. `open_k21_…` asks for a refill with no command, and is expected to fail.

@@ -1,5 +1,6 @@
 //! Accepting a loss: giving a shard's history up, and having one node begin the next.
 
+use swarmpost_base::limits::SWARM_MEMBERS_MIN;
 use swarmpost_base::{NodeId, ShardId, WallTime};
 use swarmpost_map::{Founder, History, Roster, ShardPlan};
 use swarmpost_wire::report::{CopyHealth, Order, ShardReport};
@@ -8,6 +9,8 @@ use crate::{fleet::Fleet, state::Draft};
 
 impl Draft {
     /// It changes nothing while the last founder can still do its work, since a later history would supersede that one.
+    ///
+    /// A shard that damage has blocked is only stopped. It may still be saving mail, so its best log is not known until then.
     pub fn accept_loss(&mut self, shard: ShardId, fleet: &Fleet) -> Result<(), String> {
         let plan =
             self.roster.shards.get_mut(shard.0 as usize).ok_or_else(|| format!("there is no {shard}"))?;
@@ -19,6 +22,30 @@ impl Draft {
         };
         if is_under_way {
             return Ok(());
+        }
+        let reported =
+            plan.members().filter_map(|node| fleet.last_copy(node, shard)).map(|copy| copy.history);
+        // Every log's terms are at least as late as the start of the map's history.
+        let last = plan.history.max(History::log_number(self.map.about.history_start()));
+        let next_history = log_history_after(reported.fold(last, u64::max), self.now);
+        let copies = Vec::from_iter(plan.members().filter_map(|node| fleet.copy(node, shard)));
+        let is_at_work = |copy: &&ShardReport| {
+            copy.leads_in_term.is_some()
+                && copy.voters.len() >= SWARM_MEMBERS_MIN
+                && !copy.health.is_stranded()
+        };
+        let is_blocked = copies.iter().any(|copy| copy.health.is_blocked_by_damage());
+        if let Some(leader) = copies.iter().copied().find(is_at_work) {
+            if !is_blocked {
+                return Err(format!("{shard} has a leader, so there is no loss to accept"));
+            }
+            if leader.history >= plan.history {
+                (plan.history, plan.config_index, plan.founder) = (next_history, 0, None);
+            }
+            return Ok(());
+        }
+        if is_blocked && !copies.iter().any(|copy| copy.health.is_stranded()) {
+            return Err(format!("{shard} is electing a leader; ask again soon"));
         }
         // It may be the best, or a founder's in the instant after it has begun.
         let is_opening =
@@ -42,11 +69,8 @@ impl Draft {
             plan.holders.insert(place, founder.node());
         }
         plan.founder = Some(founder);
-        let reported =
-            plan.members().filter_map(|node| fleet.last_copy(node, shard)).map(|copy| copy.history);
-        // Every log's terms are at least as late as the start of the map's history.
-        let last = plan.history.max(History::log_number(self.map.about.history_start()));
-        plan.history = log_history_after(reported.fold(last, u64::max), self.now);
+        let founders = fleet.last_copy(founder.node(), shard).map_or(0, |copy| copy.history);
+        plan.history = next_history.max(log_history_after(founders, self.now));
         // What is left may end before the recorded configuration, and would then never campaign or be believed.
         plan.config_index = 0;
         Ok(())

@@ -257,7 +257,9 @@ impl Office {
                 Request::AcceptLoss(_) if !self.is_sure(cx, state) => {
                     self.put_off(cx, &asked, &status.awaited)
                 }
-                Request::AcceptLoss(shards) => match shards.iter().find(|&&shard| !status.is_stranded(shard))
+                Request::AcceptLoss(shards) => match shards
+                    .iter()
+                    .find(|&&shard| !status.is_stranded(shard) && !status.is_blocked_by_damage(shard))
                 {
                     Some(shard) => {
                         let reason = format!("{shard} is not stranded, so there is no loss to accept");

@@ -211,6 +211,18 @@ impl Status {
         self.shards.get(shard.0 as usize).is_some_and(|shard| shard.outlook == Outlook::Stranded)
     }
 
+    /// Whether damage that no member can mend holds up `shard`, though it has a leader and none that is away may return.
+    pub fn is_blocked_by_damage(&self, shard: ShardId) -> bool {
+        let may_return =
+            |voter: &NodeId| self.node(*voter).is_some_and(|node| !node.up && node.state != NodeState::Lost);
+        self.shards.get(shard.0 as usize).is_some_and(|shard| {
+            shard.leader.is_some()
+                && shard.outlook != Outlook::Stranded
+                && !shard.voters.iter().any(may_return)
+                && shard.copies.iter().flat_map(|copy| &copy.health).any(CopyHealth::is_blocked_by_damage)
+        })
+    }
+
     /// Why one of `nodes` is not yet back at full strength. `None` if they all are.
     pub fn why_not_ready(&self, nodes: &[NodeId]) -> Option<String> {
         let is_behind = |node| {

@@ -12,13 +12,14 @@ use swarmpost_replica::{Io, Replicas, Settings};
 use swarmpost_service::{Action, Context, Disks, Event, Exit, Role, stall_limit};
 use swarmpost_wire::mail::{Refusal, Reply};
 use swarmpost_wire::peer::{Forward, PeerFrame};
-use swarmpost_wire::report::{CopyHealth, Order, Reached, RoleReport, ShardReport};
+use swarmpost_wire::report::{CopyHealth, DAMAGED_EVERYWHERE, Order, Reached, RoleReport, ShardReport};
 
 use crate::checked;
 use crate::circuit::{self, Circuit};
 use crate::errands::Errands;
 use crate::index::Index;
 use crate::isolation::Isolation;
+use crate::ledger::Ledger;
 use crate::metrics::Totals;
 use crate::openers::Openers;
 use crate::peer::Message;
@@ -407,7 +408,14 @@ impl Role for Member {
             let Some(shard) = self.shards.held.get(&report.shard) else { continue };
             report.requests_total = shard.requests_total;
             report.bytes += shard.ledger.as_ref().map_or(0, |ledger| ledger.head_bytes_among(report.bytes));
+            let is_blocked = |ledger: &Ledger| {
+                matches!(report.health, CopyHealth::Current | CopyHealth::CatchingUp)
+                    && self.shards.replicas.is_past_mending(now, report.shard, ledger.applied() + 1)
+            };
             match &shard.standing {
+                Standing::Lagging if shard.ledger.as_ref().is_some_and(is_blocked) => {
+                    report.health = CopyHealth::Waiting(DAMAGED_EVERYWHERE.into())
+                }
                 Standing::Broken(reason) => report.health = CopyHealth::Waiting(reason.clone()),
                 Standing::InStep => {}
                 _ if report.health == CopyHealth::Current => report.health = CopyHealth::CatchingUp,

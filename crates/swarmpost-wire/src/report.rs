@@ -262,7 +262,15 @@ pub const STRANDED: &str =
 /// The same, for a new history that cannot be copied to its members. The nodes that might still help are named after it.
 pub const BEYOND_REPAIR: &str = "entries are damaged in every copy; if no disk can be restored, the operator must accept the loss of those too";
 
+/// The same, for a shard that has a leader, and an entry that its members can neither apply nor hand on.
+pub const DAMAGED_EVERYWHERE: &str = "an entry is damaged in every running copy; start any member that is off, or else accept the loss of what is damaged";
+
 impl CopyHealth {
+    /// Whether it is held up by an entry that no member has mended.
+    pub fn is_blocked_by_damage(&self) -> bool {
+        matches!(self, Self::Waiting(reason) if reason.starts_with(DAMAGED_EVERYWHERE))
+    }
+
     /// Whether the log cannot be opened at all, and never will be.
     pub fn is_unreadable(&self) -> bool {
         matches!(self, Self::Waiting(reason) if reason.starts_with("the log is unreadable"))

@@ -12,9 +12,10 @@ use crate::{admin::Request, losses};
 fn only_the_best_copy_is_told_to_go_on_and_a_repeat_changes_nothing_while_it_can() {
     let mut bench = Bench::new(5, 1);
     let members = bench.configs[0].voters.clone();
+    assert!(bench.decide(Some(Request::AcceptLoss(vec![ShardId(0)]))).is_err(), "it has a leader");
     for (&node, last_usable) in members.iter().zip([None, Some((2, 5)), Some((1, 9)), Some((2, 4)), None]) {
         let mut report = bench.fleet.report(node).unwrap().clone();
-        report.shards[0].last_usable = last_usable;
+        (report.shards[0].last_usable, report.shards[0].leads_in_term) = (last_usable, None);
         bench.fleet.hear(Now::new(bench.now, WallTime(0)), node, report);
     }
     let accept = |bench: &mut Bench| {

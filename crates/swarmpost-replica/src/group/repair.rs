@@ -62,8 +62,12 @@ impl Group {
 
     /// Whether the log may lack entries that the others have. Damage that none of them can mend leaves it no worse than theirs.
     pub(super) fn is_being_mended(&self, now: Moment) -> bool {
-        let is_hopeless = self.repair.stalled.is_some_and(|(since, _)| now - since >= REPAIR_TIME_MAX);
-        self.log().suspects_damage() || !(is_hopeless || self.log().damaged().is_empty())
+        self.log().suspects_damage() || !(self.is_past_mending(now) || self.log().damaged().is_empty())
+    }
+
+    /// Whether it has damage, and every peer has been asked in vain.
+    pub fn is_past_mending(&self, now: Moment) -> bool {
+        self.repair.stalled.is_some_and(|(since, _)| now - since >= REPAIR_TIME_MAX)
     }
 
     /// Whether damage keeps a new history from its members. Without them it takes no entry, so the damage never expires.

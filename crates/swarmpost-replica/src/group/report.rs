@@ -1,7 +1,7 @@
 //! How a copy stands, as the directory and the operator are told.
 
 use swarmpost_base::{Moment, NodeId};
-use swarmpost_wire::report::{BEYOND_REPAIR, CopyHealth, STRANDED, ShardReport};
+use swarmpost_wire::report::{BEYOND_REPAIR, CopyHealth, DAMAGED_EVERYWHERE, STRANDED, ShardReport};
 
 use super::Group;
 use crate::node::Node;
@@ -27,9 +27,11 @@ impl Group {
             CopyHealth::Failing(failure)
         } else if self.is_ailing(now) {
             CopyHealth::Failing("what it writes cannot be read back".into())
-        } else if let Some(index) = self.blocking_damage(now).filter(|_| self.has_enough_voters(node)) {
+        } else if let Some(index) =
+            self.blocking_damage(now).filter(|_| self.has_enough_voters(node) && !self.is_superseded())
+        {
             CopyHealth::Waiting(format!(
-                "entry {index} of {} is damaged in every running copy; this one is filled once a sound copy returns, or that mail expires",
+                "{DAMAGED_EVERYWHERE}. It is entry {index} of {}, and holds up this new copy until that mail expires",
                 self.id
             ))
         } else if self.is_held_up_by_damage(node) && !self.is_superseded() {

@@ -50,6 +50,12 @@ impl Replicas {
         self.working(group).ok_or(ReadError::Absent)?.entries(first, last, bytes_max)
     }
 
+    /// Whether the entry at `index` is damaged, and every peer has been asked for it in vain.
+    pub fn is_past_mending(&self, now: Now, group: GroupId, index: u64) -> bool {
+        self.working(group)
+            .is_some_and(|group| group.log().is_damaged(index) && group.is_past_mending(now.moment))
+    }
+
     /// Whether [`Replicas::entries`] would find the entry at `index` without the disk.
     pub fn is_in_memory(&self, group: GroupId, index: u64) -> bool {
         self.working(group).is_some_and(|group| group.is_in_memory(index))

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use swarmpost_base::codec;
-use swarmpost_directory::admin::Request;
+use swarmpost_directory::admin::{Outlook, Request};
 use swarmpost_map::{NodeRole, Policy};
 use swarmpost_wire::{mail::Item, peer::PeerFrame, report::Control};
 
@@ -111,6 +111,64 @@ fn entries_that_no_survivor_can_read_are_named_and_a_second_acceptance_gives_up_
         let is_there = Vec::from_iter(letters.iter().map(|letter| fetched.ids.contains(&letter.id)));
         assert_eq!(is_there, [true, false, true, true, false]);
     }
+}
+
+/// Five letters in a closed segment, of which the second is damaged at every member.
+fn damaged_everywhere() -> (World, Mailbox, Vec<Item>, [NodeId; 5]) {
+    let (mut world, mailbox, members) = swarm::<5>();
+    let letters: Vec<_> = (0..5).map(|_| world.item(200)).collect();
+    letters.iter().for_each(|letter| world.save(&mailbox, letter));
+    let busy = world.mailbox_in(SHARD);
+    world.save_many(&busy, 80);
+    world.run(seconds(10));
+    assert!(members.iter().all(|node| world.damage(*node, &letters[1].body)));
+    (world, mailbox, letters, members)
+}
+
+/// Accepts the loss as often as the status asks, and finds that it cost the second letter alone.
+fn assert_only_damage_is_given_up(mut world: World, mailbox: &Mailbox, letters: &[Item], members: &[NodeId]) {
+    world.expect_stand_ins(&[SHARD]);
+    world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
+    world.await_stranded(SHARD);
+    accept_loss(&mut world, members);
+    world.run(seconds(5));
+    world.await_stranded(SHARD);
+    world.admin(Request::AcceptLoss(vec![SHARD])).unwrap();
+    world.heal();
+    for fetched in world.read_everywhere(mailbox) {
+        let missing = letters.iter().filter(|letter| !fetched.ids.contains(&letter.id));
+        assert_eq!(Vec::from_iter(missing), [&letters[1]]);
+    }
+}
+
+#[test]
+fn a_shard_that_no_member_can_replay_is_out_until_its_damage_is_given_up() {
+    let (mut world, mailbox, letters, members) = damaged_everywhere();
+    each(&mut world, &members, World::kill);
+    each(&mut world, &members, World::damage_index);
+    each(&mut world, &members, World::start);
+    world.wait_for_status("the damage to be named", seconds(30), |status| {
+        status.shards[0].outlook == Outlook::Refusing && status.is_blocked_by_damage(SHARD)
+    });
+    assert_only_damage_is_given_up(world, &mailbox, &letters, &members);
+}
+
+#[test]
+fn damage_that_blocks_a_refill_can_be_given_up_once_no_voter_may_return() {
+    let (mut world, mailbox, mut letters, [gone, away, rest @ ..]) = damaged_everywhere();
+    assert!(world.admin(Request::AcceptLoss(vec![SHARD])).is_err());
+    world.destroy(gone);
+    world.join(NodeRole::Storage);
+    world.insist(Request::DeclareLost(vec![gone]));
+    world.wait_for_status("the damage to be named", seconds(60), |status| status.is_blocked_by_damage(SHARD));
+    world.kill(away);
+    world.run(seconds(5));
+    assert!(world.admin(Request::AcceptLoss(vec![SHARD])).is_err());
+    letters.push(world.item(200));
+    world.save(&mailbox, &letters[5]);
+    world.start(away);
+    world.wait_for_status("its return", seconds(60), |status| status.is_blocked_by_damage(SHARD));
+    assert_only_damage_is_given_up(world, &mailbox, &letters, &rest);
 }
 
 #[test]

@@ -156,6 +156,7 @@ pub async fn revive_shards(session: &mut Session, shards: &[ShardId]) -> anyhow:
 
 async fn in_swarm(mut session: Session, id: SwarmId, confirmed: bool, output: Output) -> anyhow::Result<()> {
     let status = status_once_decided(&mut session, |shard| shard.swarm == id).await?;
+    let status = stop_blocked_shards(&mut session, status, id, confirmed).await?;
     let swarm = swarms::find(&status, id)?;
     let shards: Vec<_> = swarm.with(&[Outlook::Stranded]).map(|shard| shard.shard).collect();
     if shards.is_empty() {
@@ -180,6 +181,43 @@ async fn in_swarm(mut session: Session, id: SwarmId, confirmed: bool, output: Ou
     let text = format!("Accepted. {risk}. {outlook}");
     output.result("loss_accepted", &json!({ "swarm": id, "shards": shards }), text)?;
     check_none_is_left(swarm.shards.iter().copied())
+}
+
+/// Stops the shards of swarm `id` that damage has blocked, and returns the status once they are stranded.
+async fn stop_blocked_shards(
+    session: &mut Session,
+    status: Status,
+    id: SwarmId,
+    confirmed: bool,
+) -> anyhow::Result<Status> {
+    let shards = status.shards.iter().filter(|shard| shard.swarm == id).map(|shard| shard.shard);
+    let blocked: Vec<_> = shards.filter(|&shard| status.is_blocked_by_damage(shard)).collect();
+    if blocked.is_empty() {
+        return Ok(status);
+    }
+    if !confirmed {
+        return Err(Exit::Refused.because(format!(
+            "entries of {} in {id} are damaged in every running copy. Bring back any disk that may have them.\n\
+             Otherwise the mail in those entries is lost for good, and no mail is taken until five members have been filled again. \
+             To accept that, add --yes.",
+            words::some(&blocked)
+        )));
+    }
+    session.ask(Request::AcceptLoss(blocked.clone())).await?;
+    let start = Instant::now();
+    loop {
+        let status = session.status().await?;
+        if blocked.iter().all(|&shard| status.is_stranded(shard)) {
+            return Ok(status);
+        }
+        if start.elapsed() > GIVING_UP_WAIT + session.timeout {
+            return Err(Exit::Unknown.because(format!(
+                "{} have been stopped, and take no mail until this is run again; see `swarmpost network status`",
+                words::some(&blocked)
+            )));
+        }
+        tokio::time::sleep(LOOK_GAP * 5).await;
+    }
 }
 
 /// Fails if any of `shards` was out, but had no loss to accept.
