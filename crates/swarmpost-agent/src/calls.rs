@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use swarmpost_base::{Moment, Now, PublicKey};
 use swarmpost_map::{Contact, NodeRole, NodeState, Renumbering};
-use swarmpost_service::{Action, CallId, Event, Role};
+use swarmpost_service::{Action, CallId, Context, Event, Role};
 use swarmpost_wire::report::{Call, Confirmation, Description, Enrolment, decode_call, encode_call};
 
 use crate::Agent;
@@ -50,6 +50,13 @@ impl<R: Role> Agent<R> {
             },
             Ok(Call::SignersLost(newest)) if caller == self.operator() => {
                 encode_call(&(newest == version && self.take_operators_word(now.moment)))
+            }
+            Ok(Call::MembersLost(newest, mut nodes)) if caller == self.operator() => {
+                nodes.retain(|node| Some(*node) != self.me && self.gossip.connected().all(|up| up != *node));
+                let tell = |role: &mut Option<R>, cx: &mut Context<'_>| {
+                    role.as_mut().map(|role| role.hear_lost(cx, nodes))
+                };
+                encode_call(&(newest == version && self.with_role(now, out, tell).flatten().is_some()))
             }
             _ if self.my_role == Some(NodeRole::Directory) && self.role.is_some() => {
                 return self.pass_to_role(now, Event::Called { call, caller, request }, out);

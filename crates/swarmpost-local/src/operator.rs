@@ -140,9 +140,9 @@ impl Operator {
         decode_call::<Result<(), String>>(&answer)?.map_err(anyhow::Error::msg)
     }
 
-    /// Tells a storage node that every signer of the map with this version is lost. Says whether it took that.
-    pub async fn declare_signers_lost(&self, node: Contact, version: u64) -> bool {
-        let answer = swarmpost_net::call(&self.key, node, encode_call(&Call::SignersLost(version))).await;
+    /// Tells a storage node of a loss that no directory is left to sign. Says whether it took that.
+    pub async fn tell_of_loss(&self, node: Contact, call: &Call) -> bool {
+        let answer = swarmpost_net::call(&self.key, node, encode_call(call)).await;
         answer.is_ok_and(|answer| decode_call(&answer) == Ok(true))
     }
 

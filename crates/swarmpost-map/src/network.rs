@@ -203,6 +203,22 @@ impl Network {
         Ok(Some(next.hashed()))
     }
 
+    /// Whether this has a later number in the same history, or the same, and yet cannot have come from `earlier`.
+    pub fn has_forked_from(&self, earlier: &Self) -> bool {
+        let is_comparable = self.version >= earlier.version
+            && self.map.about.history_start() == earlier.map.about.history_start()
+            && earlier.roster.founded
+            && !earlier.is_released();
+        let follows = || match earlier.patched(&self.update_for_node(earlier.version)) {
+            Ok(patched) => patched.as_ref().unwrap_or(earlier).digests == self.digests,
+            Err(_) => false,
+        };
+        is_comparable
+            && (self.changes.starting_point(earlier.version) == 0
+                || !self.roster.shuts_out_as_much_as(&earlier.roster)
+                || !follows())
+    }
+
     /// The next version, not yet signed. `map.version` is ignored, and set here.
     pub fn next(&self, map: Map, roster: Roster, handover: Option<Handover>) -> Self {
         self.next_at(self.version + 1, map, roster, handover)

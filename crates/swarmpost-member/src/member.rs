@@ -58,6 +58,8 @@ pub struct Member {
     openers: Openers,
     respite: Respite,
     isolation: Isolation,
+    /// See [`Role::hear_lost`]. Each counts until it connects, or a new map shows that the directory works.
+    told_lost: Vec<NodeId>,
     /// In this turn.
     sends_peeled: usize,
     errands: Errands,
@@ -112,6 +114,7 @@ impl Member {
             openers: Openers::default(),
             respite: Respite::default(),
             isolation: Isolation::default(),
+            told_lost: Vec::new(),
             sends_peeled: 0,
             errands: Errands::new(random.random::<u64>() / 2),
             reads: Reads::default(),
@@ -312,7 +315,12 @@ impl Role for Member {
                 }
             },
             Some(Event::Peer(from, PeerFrame::Member(bytes))) => self.hear(cx, from, &bytes),
-            Some(Event::PeerUp(peer)) => self.isolation.peer_up(cx, peer),
+            Some(Event::PeerUp(peer)) => {
+                if self.told_lost.extract_if(.., |lost| *lost == peer).count() > 0 {
+                    placement::name_the_lost(cx, &mut self.shards.replicas, &self.told_lost);
+                }
+                self.isolation.peer_up(cx, peer)
+            }
             Some(Event::PeerDown(peer)) => {
                 self.queue.peer_down(peer);
                 self.errands.peer_down(peer);
@@ -365,8 +373,14 @@ impl Role for Member {
     }
 
     fn network_changed(&mut self, cx: &mut Context<'_>) {
+        self.told_lost.clear();
         placement::announce(cx, &mut self.shards.replicas);
         self.shards.network_changed(cx);
+    }
+
+    fn hear_lost(&mut self, cx: &mut Context<'_>, nodes: Vec<NodeId>) {
+        self.told_lost = nodes;
+        placement::name_the_lost(cx, &mut self.shards.replicas, &self.told_lost);
     }
 
     fn obey(&mut self, cx: &mut Context<'_>, order: Order) {

@@ -9,8 +9,7 @@ use swarmpost_wire::mail::Refusal;
 /// Tells the replicas where each shard should be.
 pub fn announce(cx: &Context<'_>, replicas: &mut Replicas) {
     let (map, roster) = (&cx.network.map, &cx.network.roster);
-    let lost = roster.nodes.iter().filter(|(_, node)| node.state == NodeState::Lost);
-    replicas.set_lost(lost.map(|(&id, _)| id).chain(cx.network.departed()).collect());
+    name_the_lost(cx, replicas, &[]);
     replicas.set_plan_version(cx.network.version);
     replicas.set_copy_pace(roster.policy.copy_bytes_per_second);
     for ((shard, plan), placement) in (0..).map(ShardId).zip(&roster.shards).zip(&map.shards) {
@@ -24,6 +23,12 @@ pub fn announce(cx: &Context<'_>, replicas: &mut Replicas) {
         replicas.set_plan(shard, plan);
     }
     replicas.set_plans_start(map.about.history_start(), History::log_number(map.about.history_start()));
+}
+
+/// Tells them who is not waited for: those whom the map calls lost, and `others`.
+pub fn name_the_lost(cx: &Context<'_>, replicas: &mut Replicas, others: &[NodeId]) {
+    let lost = cx.network.roster.nodes.iter().filter(|(_, node)| node.state == NodeState::Lost);
+    replicas.set_lost(lost.map(|(id, _)| id).chain(others).copied().chain(cx.network.departed()).collect());
 }
 
 /// The other nodes that may serve a shard which this one does not, likeliest first.

@@ -30,6 +30,8 @@ pub trait Role {
     fn told_lost(&self) -> Vec<NodeId> {
         Vec::new()
     }
+    /// The operator has declared these nodes lost, and no map can say so.
+    fn hear_lost(&mut self, _cx: &mut Context<'_>, _nodes: Vec<NodeId>) {}
     /// How far the shards that it leads have got.
     fn progress(&self) -> BTreeMap<ShardId, Reached> {
         BTreeMap::new()

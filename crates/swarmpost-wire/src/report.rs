@@ -97,6 +97,9 @@ pub enum Call {
     /// From the operator, to a storage node: every signer of this version is lost, and no node has a newer one. It stands in
     /// for their [`Confirmation`]s. Answered by whether the node holds that version.
     SignersLost(u64),
+    /// From the operator, to a storage node: too few signers of this version are left to sign that these nodes are lost.
+    /// Answered by whether the node holds that version.
+    MembersLost(u64, Vec<NodeId>),
 }
 
 /// What one signer knows that a swarm on old disks might not.

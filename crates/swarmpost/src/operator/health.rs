@@ -9,12 +9,10 @@ use swarmpost_map::NodeRole;
 
 use super::findings::{Findings, Verdict};
 use super::session::{MONITOR_KEY_FILE, Session};
-use super::{overview, words};
+use super::{going_back, overview, words};
 use crate::{exit::Exit, output::Output};
 
 const LOOK_GAP: Duration = Duration::from_millis(250);
-/// In the operator's folder: the highest version of the map that a status has shown.
-const SEEN_FILE: &str = "version-seen";
 
 pub async fn status(mut session: Session, wait: Option<Duration>, output: Output) -> anyhow::Result<()> {
     session.fall_back_to_earlier_key().await?;
@@ -46,7 +44,7 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
     {
         findings.add_earlier_key();
     }
-    if has_gone_back(&session, &status) {
+    if going_back::is_seen(&mut session, &status).await {
         findings.add_restore();
     }
     let Findings(findings) = findings;
@@ -88,23 +86,4 @@ pub async fn status(mut session: Session, wait: Option<Duration>, output: Output
     } else {
         Ok(())
     }
-}
-
-/// Whether this folder has seen a later map than any node now holds. No restart or power cut can do that.
-///
-/// Once every node is on a backup, nothing inside the network can tell.
-fn has_gone_back(session: &Session, status: &Status) -> bool {
-    let path = session.folder.join(SEEN_FILE);
-    let network = format!("{} ", data_encoding::HEXLOWER.encode(&session.operator.genesis.salt));
-    let text = std::fs::read_to_string(&path).unwrap_or_default();
-    let seen = text.strip_prefix(&network).and_then(|version| version.trim().parse().ok()).unwrap_or(0);
-    let has_heard_all =
-        !status.leaderless && !status.listening && status.awaited.is_empty() && status.settled;
-    if has_heard_all && status.version > seen {
-        // A folder that cannot be written only has less to go by.
-        std::fs::write(path, format!("{network}{}\n", status.version)).ok();
-    }
-    let remembered =
-        session.operator.remembered(&session.folder).into_iter().flatten().map(|network| network.version);
-    has_heard_all && status.version < remembered.fold(seen, u64::max)
 }

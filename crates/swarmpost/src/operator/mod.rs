@@ -5,6 +5,7 @@ mod cards;
 mod check;
 mod eviction;
 mod findings;
+mod going_back;
 mod health;
 mod key;
 mod log;

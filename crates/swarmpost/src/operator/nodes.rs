@@ -255,13 +255,17 @@ pub async fn declare_lost(selection: &Selection, output: Output) -> anyhow::Resu
     let answer = session.ask(Request::DeclareLost(nodes.clone())).await;
     if answer.is_err()
         && nodes.len() >= DIRECTORY_NODES_MIN
-        && !session.operator.reaches_directory().await
-        && let Some((told, all)) = orphans::release(&mut session, &nodes).await?
+        && let Some(orphans::Told { nodes: (told, all), is_whole_directory }) =
+            orphans::release(&mut session, &nodes).await?
     {
-        return Err(Exit::Unknown.because(format!(
-            "no directory node is left to record that. {told} of {all} storage nodes have been told, so swarms whose \
-             members are running go on. Repeat this whenever most of a swarm has rebooted"
-        )));
+        let text = format!(
+            "{told} of {all} storage nodes have been told, so swarms whose members are running go on. \
+             Repeat this whenever one waits after a reboot"
+        );
+        if is_whole_directory {
+            return Err(Exit::Unknown.because(format!("no directory node is left to record that. {text}")));
+        }
+        output.note(format!("Too few directory nodes are left to record that. {text}."));
     }
     if let Response::Awaiting(others) = answer? {
         return Err(Exit::Unknown.because(format!(

@@ -93,7 +93,8 @@ async fn begin_history(session: &mut Session, output: Output) -> anyhow::Result<
     let mut keys = session::keys_in(&session.folder)?;
     let present = keys[0].clone();
     let answered = find_answered_key(session, &keys).await?;
-    keys.rotate_left(answered);
+    // Only the first few sign, and workers may know the newest.
+    keys[..=answered].rotate_right(1);
     session.operator.key = keys[0].clone();
 
     // Before the history, so that no worker is given a map from which these are missing.

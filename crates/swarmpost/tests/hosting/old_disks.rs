@@ -138,3 +138,26 @@ async fn a_rebooted_swarm_outlives_the_whole_directory_once_the_operator_has_dec
     assert_eq!(alice.wait_saved(row, Duration::from_secs(120)).await.unwrap(), State::Saved);
     assert_eq!(fleet.reader(&bob).fetch().await, [id(0), id(1)]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_swarm_outlives_two_members_and_most_of_the_directory_once_the_operator_has_declared_them_lost() {
+    for signers in [2, 3] {
+        let (mut fleet, bob) = (Fleet::start().await, person(2));
+        let (members, directory) =
+            (fleet.storage(), fleet.network.nodes_with(swarmpost_map::NodeRole::Directory));
+        let (alice, gone) = (fleet.client(&person(1)), [&directory[..signers], &members[..2]].concat());
+        each(&mut fleet, &gone, LocalNode::switch_off);
+        save(&alice, &letter(&bob, 0)).await;
+        each(&mut fleet, &members[4..], LocalNode::switch_off);
+        each(&mut fleet, &members[4..], LocalNode::start);
+        let row = alice.send(&letter(&bob, 1)).unwrap();
+        assert_ne!(alice.wait_saved(row, Duration::from_secs(3)).await.unwrap(), State::Saved);
+
+        let names = Vec::from_iter(gone.iter().map(ToString::to_string)).join(" ");
+        let declare = format!("node declare-lost {names} --timeout 5s");
+        eventually("all are told", || run(&declare, fleet.folder.path()).1.contains("3 of 5 storage nodes"))
+            .await;
+        assert_eq!(alice.wait_saved(row, Duration::from_secs(120)).await.unwrap(), State::Saved);
+        assert_eq!(fleet.reader(&bob).fetch().await, [id(0), id(1)]);
+    }
+}

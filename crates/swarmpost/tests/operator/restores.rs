@@ -236,3 +236,50 @@ fn the_status_tells_a_restore_of_everything_from_a_restart_if_it_has_seen_a_late
     site.ok("network new-history --yes --timeout 60s");
     site.settle();
 }
+
+#[test]
+fn the_status_sees_a_restore_of_everything_though_the_map_has_passed_the_number_that_it_saw() {
+    for is_one_lost in [false, true] {
+        let mut site = Site::with_workers();
+        site.grow("relay", 1);
+        site.ok("network pass rotate");
+        site.settle();
+        site.back_up(1..=15);
+        site.ok("network pass revoke 1");
+        site.settle();
+
+        site.restore(1..=15);
+        site.start(1..=15 - usize::from(is_one_lost));
+        if is_one_lost {
+            site.until("node declare-lost n15 --timeout 5s", "Declared lost");
+        }
+        for quota in 1..=8 {
+            site.until(&format!("network set --mailbox-bytes {quota}00000000 --timeout 5s"), "mailbox");
+        }
+        site.until("network status", "gone back to a backup");
+        site.ok("network pass revoke 1");
+        site.until("network status", "gone back to a backup");
+        site.ok("network new-history --yes --timeout 60s");
+        site.settle();
+    }
+}
+
+#[test]
+fn a_new_history_is_signed_by_the_present_key_however_many_came_before() {
+    let mut site = Site::with_workers();
+    (0..8).for_each(|_| _ = site.ok("network replace-key"));
+    site.back_up(ALL);
+    site.write("invite", &site.ok("network replace-key"));
+    site.grow("directory", 2);
+    site.until("node show n16", ", signs maps");
+    site.ok("node retire n1 n2");
+    ["ann", "bob"].iter().for_each(|worker| _ = site.ok(&format!("--home {worker} rejoin --invite invite")));
+    site.passes_mail("lost");
+
+    site.switch_off(15..=16);
+    site.restore(ALL);
+    site.start(ALL);
+    site.ok("network new-history --yes --timeout 60s");
+    site.settle();
+    site.passes_mail("second");
+}
